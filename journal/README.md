@@ -158,6 +158,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-small-openings](bug-small-openings.md) | Escape sequences in names, a readable log, and two leaks in the transport |
 | [bug-failed-write-truncates](bug-failed-write-truncates.md) | A failed asynchronous write cut off other machines' appends |
 | [bug-asynchronous-append-overwrites](bug-asynchronous-append-overwrites.md) | `RWF_APPEND` through `libaio` or `io_uring` overwrote another machine's append |
+| [bug-plain-writes-refused](bug-plain-writes-refused.md) | The guard against that gave `EINTR` to `fio`, and to `echo` in a container |
 | [bug-busy-setter-blocks-stat](bug-busy-setter-blocks-stat.md) | One user's busy thread held up everybody's `stat` of a file |
 | [bug-reading-proc-deadlocks](bug-reading-proc-deadlocks.md) | Reading a thread's state in `/proc` could deadlock the mount |
 | [bug-one-user-takes-all-locks](bug-one-user-takes-all-locks.md) | One user could take all of a mount's file locks |

@@ -12,10 +12,12 @@ an append has a new offset, and a plain write is no longer in doubt. Most runtim
 **What else was weighed.**
 - *Pushing each new size to the other machines.* The kernel reads its size before it sends anything, so the mount cannot renew a lease first. Every append would have to wait for
   every machine that has the file open, until each had seen its inode's lock free. A machine that was paused would still wake with an old size, so the refusal is needed either way.
-- *Reading the flags from the caller's memory.* That can wait for a page of this very mount, and `io_uring` may have used the entry again.
+- *Reading `io_uring`'s flags from the caller's memory.* The program may have used the entry again.
 - *Having the kernel repeat the call.* It rejects `ERESTARTSYS` from a mount, and an `io_uring` worker hands `EAGAIN` and short writes to the program.
 
-**Cost.** A plain asynchronous or hidden write at this machine's old end of a file gets `EINTR` once. `RWF_APPEND` to a hot log may need many tries. One more operation on the wire, and one more error.
+That refused too much: see [bug-plain-writes-refused](bug-plain-writes-refused.md), which narrows it, and reads `libaio`'s flags after all.
+
+**Cost.** A plain `io_uring` or hidden write at this machine's old end of a file, over bytes that another machine has written since, gets `EINTR` once. `RWF_APPEND` to a hot log may need many tries. One more operation on the wire, and one more error.
 
 **What is left.** With `O_APPEND` and an unseen `RWF_NOAPPEND`, a write is appended unless it is surely below the kernel's size. That overwrites nothing.
 

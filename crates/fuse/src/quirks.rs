@@ -14,6 +14,7 @@ mod pages;
 mod permissions;
 mod refresher;
 mod sizes;
+mod submission;
 mod submounts;
 mod syscall;
 mod tree;

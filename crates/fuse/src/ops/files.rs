@@ -76,7 +76,7 @@ impl Files {
                 };
                 let [end, kernel_end] = [start, to.offset].map(|at| at.saturating_add(length.into()));
                 self.attrs.note_written(to, end, kernel_end, caller.thread).await;
-                if landing == Landing::Unknown {
+                if matches!(landing, Landing::Unknown(_)) {
                     self.attrs.note_possible_append(to.node, end);
                 }
                 Ok(length)
@@ -99,7 +99,7 @@ impl Files {
         let commit = async |client: Client| match landing {
             Landing::AtOffset => client.write_with(inode, write.clone()).await,
             Landing::AtEnd => client.write_with(inode, Write { offset: None, ..write.clone() }).await,
-            Landing::Unknown => client.write_at_end(inode, write.clone()).await,
+            Landing::Unknown(leeway) => client.write_at_end(inode, write.clone(), leeway).await,
         };
         let start = self.callers.act(caller, &commit).await?;
         self.meter.note(|usage| usage.written_bytes += write.data.len() as u64);
@@ -205,6 +205,9 @@ impl Files {
         caller: Caller,
     ) -> Result<FileAttr> {
         let was_announced = self.attrs.take_announcement(node, caller.thread);
+        if changes.size == Some(0) && handle.is_none() {
+            self.attrs.note_emptying(inode, caller.thread);
+        }
         let change = async {
             if let Some((size, handle)) = changes.size.zip(handle)
                 && self
@@ -251,7 +254,7 @@ impl Files {
                 Err(error) => return Err(error.into()),
             }
             self.tree.open_directory(node, caller.thread)?;
-            return Ok((self.handles.open(inode), FopenFlags::empty()));
+            return Ok((self.handles.open(inode, flags), FopenFlags::empty()));
         }
         // This keeps the file while the checks take their time. After `ESTALE`, the kernel looks the name up again.
         let _open = self.client.open_found(inode, self.tree.age_of_lookup(caller.thread, node)).await?;
@@ -259,7 +262,7 @@ impl Files {
         self.attrs.pages().note_open(node, flags);
         let prepared = self.prepare_open(inode, node, flags, caller).await;
         prepared.inspect_err(|_| self.attrs.pages().note_release(node, flags))?;
-        Ok((self.handles.open(inode), kernel::OPEN_FLAGS))
+        Ok((self.handles.open(inode, flags), kernel::OPEN_FLAGS))
     }
 
     /// Checks that the caller may open the inode. Later reads and writes rest on this check.

@@ -55,6 +55,8 @@ pub(crate) struct KernelAttrs {
     sizes: Sizes,
     permissions: KernelPermissions,
     refresher: OnceLock<Refresher>,
+    /// A caller can keep these waiting for good, so they are not the ones that watch setters.
+    memory_readers: OnceLock<Watchers>,
     /// By thread, the file that its `CREATE` has made, until the `GETATTR` that follows in the same `open`.
     created: Mutex<HashMap<u32, FileAttr>>,
 }
@@ -71,6 +73,7 @@ impl KernelAttrs {
             sizes,
             permissions,
             refresher: OnceLock::new(),
+            memory_readers: OnceLock::new(),
             created: Mutex::default(),
         }
     }
@@ -85,6 +88,7 @@ impl KernelAttrs {
     ) {
         self.tree.attach(mount_point.device);
         _ = self.refresher.set(Refresher::new(mount_point, connection.clone()));
+        _ = self.memory_readers.set(Watchers::new(connection.clone()));
         let watchers = Arc::new(Watchers::new(connection.clone()));
         let notifications = Arc::new(Notifications::new(device.into(), notifier, connection));
         self.pages.attach(notifications.clone(), watchers.clone());

@@ -5,12 +5,12 @@
 
 use std::fs;
 use std::pin::pin;
+use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use sixfold_cluster::Connection;
-use sixfold_fs::Client;
 use sixfold_protocol::timing::THREAD_WAIT_MAX;
 use sixfold_transport::Pool;
 
@@ -22,14 +22,11 @@ const TICKS_MIN: u64 = 2;
 
 /// The threads that read `/proc`.
 pub(super) struct Watchers {
-    client: Client,
+    connection: Connection,
     pool: Mutex<Pool<Look>>,
 }
 
-struct Look {
-    thread: u32,
-    line: oneshot::Sender<Option<String>>,
-}
+type Look = Box<dyn FnOnce() + Send>;
 
 /// What has been seen of one thread.
 #[derive(Default)]
@@ -50,29 +47,38 @@ pub(super) enum Progress {
 
 impl Watchers {
     pub(super) fn new(connection: Connection) -> Self {
-        let client = connection.client().clone();
-        let pool = Pool::new("watcher", THREADS_MAX, move |Look { thread, line }| {
-            if !line.is_canceled() {
-                // The file one level up adds the times of all the process's threads.
-                let text = fs::read(format!("/proc/{thread}/task/{thread}/stat")).ok();
-                let text = text.map(|text| String::from_utf8_lossy(&text).into_owned());
+        Self { connection, pool: Mutex::new(Pool::new("watcher", THREADS_MAX, |look: Look| look())) }
+    }
+
+    /// Runs `read`, which may wait for the mount. Gives nothing if it takes longer than `limit`.
+    pub(super) async fn look<T: Send + 'static>(
+        &self,
+        limit: Duration,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let (connection, (report, reported)) = (self.connection.clone(), oneshot::channel());
+        self.pool.lock().submit(Box::new(move || {
+            if !report.is_canceled() {
+                let seen = read();
                 // A task that is woken from outside the client would not be run.
-                connection.spawn(async move { _ = line.send(text) });
+                connection.spawn(async move { _ = report.send(seen) });
             }
-        });
-        Self { client, pool: Mutex::new(pool) }
+        }));
+        let timer = pin!(self.connection.client().sleep(limit));
+        let Either::Left((seen, _)) = select(reported, timer).await else { return None };
+        seen.ok()
     }
 
     pub(super) async fn progress(&self, thread: u32, waking: &mut Waking) -> Progress {
         if !*MAY_READ_PROC || thread == 0 {
             return Progress::Unknown;
         }
-        let (line, read) = oneshot::channel();
-        self.pool.lock().submit(Look { thread, line });
-        match select(read, pin!(self.client.sleep(THREAD_WAIT_MAX))).await {
-            Either::Left((Ok(Some(line)), _)) => waking.judge(&line),
-            Either::Left(_) => Progress::Finished,
-            Either::Right(_) => Progress::Unknown,
+        // The file one level up adds the times of all the process's threads.
+        match self.look(THREAD_WAIT_MAX, move || fs::read(format!("/proc/{thread}/task/{thread}/stat"))).await
+        {
+            Some(Ok(line)) => waking.judge(&String::from_utf8_lossy(&line)),
+            Some(Err(_)) => Progress::Finished,
+            None => Progress::Unknown,
         }
     }
 }

@@ -5,14 +5,17 @@
 //! meanwhile, either would destroy those bytes.
 //!
 //! A request that names no size which the kernel [may have had](super::super::ends) is neither. Any other is obeyed only
-//! on evidence of what the program asked for, or if both readings come to the same. Otherwise it is refused.
+//! on evidence of what the program asked for, or if the wrong reading destroys nothing. Otherwise it is refused.
 
 use fuser::{Errno, FileHandle, INodeNo};
+use sixfold_fs::ops::Leeway;
 use sixfold_protocol::InodeId;
+use sixfold_protocol::timing::CALLER_MEMORY_WAIT_MAX;
 
 use super::{Goal, KernelAttrs, Syscall};
 use crate::failure::{Failure, Result};
 use crate::ops::Position;
+use crate::quirks::syscall::Unseen;
 
 /// Where a write must land.
 #[derive(Clone, Copy, PartialEq)]
@@ -20,13 +23,27 @@ pub(crate) enum Landing {
     AtOffset,
     /// At the end of the file as its leader knows it.
     AtEnd,
-    /// It may be meant for either place, so those must be the same.
-    Unknown,
+    /// It may be meant for either place.
+    Unknown(Leeway),
+}
+
+impl Landing {
+    /// Nearly every write in doubt is a plain one, and many programs give up at `EINTR`. So what ordinary programs do is let
+    /// through. Machines that each write a part of one file fill gaps. A program whose log has been emptied elsewhere leaves
+    /// one. And one that has emptied the file as it opened it means to replace what others write.
+    fn in_doubt(thread: u32, has_emptied: bool) -> Self {
+        match Syscall::read_soon(thread) {
+            Err(Unseen::Hidden) if has_emptied => Self::AtOffset,
+            Err(Unseen::Hidden) => Self::Unknown(Leeway::FillOrLeaveGap),
+            Err(Unseen::RingWorker) => Self::Unknown(Leeway::FillGap),
+            Ok(_) | Err(Unseen::Running) => Self::Unknown(Leeway::None),
+        }
+    }
 }
 
 impl KernelAttrs {
     /// A request has the `O_APPEND` of its descriptor, but neither `RWF_APPEND` nor `RWF_NOAPPEND` (`fuse_write_flags`).
-    /// `/proc` shows those among the arguments of a synchronous call.
+    /// `/proc` shows those among the arguments of a synchronous call, or in the memory of a caller of `io_submit`.
     pub(crate) async fn landing(
         &self,
         Position { node, offset, .. }: Position,
@@ -34,15 +51,29 @@ impl KernelAttrs {
         has_o_append: bool,
         thread: u32,
     ) -> Landing {
+        let has_emptied = self.handles.begin_write(handle);
         if self.sizes.is_surely_inside(node, offset) {
             return Landing::AtOffset;
         }
-        match Syscall::of(thread, &self.client).await.and_then(|call| call.write_flags()) {
+        match self.write_flags(thread).await {
             Some(flags) if flags & libc::RWF_NOAPPEND != 0 => Landing::AtOffset,
             Some(flags) if flags & libc::RWF_APPEND != 0 => Landing::AtEnd,
             _ if has_o_append => Landing::AtEnd,
-            None if self.may_be_kernels_end(node, handle, offset) => Landing::Unknown,
+            None if self.may_be_kernels_end(node, handle, offset) => Landing::in_doubt(thread, has_emptied),
             _ => Landing::AtOffset,
+        }
+    }
+
+    async fn write_flags(&self, thread: u32) -> Option<i32> {
+        let call = Syscall::of(thread, &self.client).await?;
+        let Some(submission) = call.submission(thread) else { return call.write_flags() };
+        self.memory_readers.get()?.look(CALLER_MEMORY_WAIT_MAX, move || submission.write_flags()).await?
+    }
+
+    /// Notes a truncation to nothing that names no open file, as that of an `open` with `O_TRUNC` does.
+    pub(crate) fn note_emptying(&self, inode: InodeId, thread: u32) {
+        if Syscall::at_once(thread).is_none() {
+            self.handles.note_emptying(inode);
         }
     }
 

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader, IoSlice, Write};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use rustix::fs::{FallocateFlags, copy_file_range, fallocate};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2, retry_on_intr};
@@ -145,6 +145,10 @@ fn an_asynchronous_write_at_an_old_end_lands_where_it_was_meant_to() {
         assert_eq!(write(&Log::grown(cluster, mount.clone()), 0, libc::RWF_APPEND), "old.new.me");
         assert_eq!(write(&Log::grown(cluster, mount.clone()), 4, 0), "old.mew.");
         for (flags, expected) in [(libc::RWF_APPEND, "me"), (0, "\0\0\0\0me")] {
+            // A hidden caller's append leaves a gap, which has a test of its own. Only root is sure to see its callers.
+            if flags != 0 && !(may_switch_user() && mount == cluster.path(0, "")) {
+                continue;
+            }
             let log = Log::new(cluster, mount.clone());
             fs::write(&log.elsewhere, "").unwrap();
             assert_eq!(write(&log, 4, flags), expected);
@@ -166,6 +170,93 @@ fn an_asynchronous_write_is_not_refused_unless_it_is_in_doubt() {
         assert_eq!(interface.write(&reopened, b"d", 8, 0), Ok(1));
         assert_eq!(interface.write(&reopened, b"e", 9, 0), Ok(1));
         assert_eq!(log.text(), "old.abncdenew.");
+    });
+}
+
+#[test]
+fn machines_that_each_fill_a_part_of_a_file_are_never_refused() {
+    in_every_way(|cluster, interface, mount| {
+        for length in [10, 5000, 100_000] {
+            let (log, part) = (Log::new(cluster, mount.clone()), vec![b'a'; length]);
+            let other = File::options().write(true).open(&log.elsewhere).unwrap();
+            other.write_all_at(b"b", 4 + 2 * length as u64).unwrap();
+            for offset in [4, 4 + length as u64] {
+                assert_eq!(interface.write(&log.file, &part, offset, 0), Ok(length));
+            }
+            assert!(log.text() == format!("old.{}b", "a".repeat(2 * length)));
+        }
+    });
+}
+
+#[test]
+fn stripes_of_zeroes_that_another_machine_has_appended_are_no_gap() {
+    const LENGTH: usize = 10_000;
+    in_every_way(|cluster, interface, mount| {
+        let log = Log::new(cluster, mount);
+        File::options().append(true).open(&log.elsewhere).unwrap().write_all(&[0; LENGTH]).unwrap();
+        retry_on_intr(|| interface.write(&log.file, &[b'a'; LENGTH], 0, libc::RWF_APPEND)).unwrap();
+        assert_eq!(log.text().find('a'), Some(4 + LENGTH));
+    });
+}
+
+#[test]
+fn a_write_through_io_submit_that_proc_shows_is_never_refused() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    for (flags, expected) in [(libc::RWF_APPEND, "old.new.me"), (0, "old.mew.")] {
+        let log = Log::grown(&cluster, cluster.path(0, ""));
+        assert_eq!(Interface::Native.write(&log.file, b"me", 4, flags), Ok(2));
+        assert_eq!(log.text(), expected);
+    }
+}
+
+/// A shell's `echo` does not repeat a write after `EINTR`.
+#[test]
+fn a_hidden_shell_may_redirect_to_a_file_that_another_machine_is_changing() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let blind = BlindMount::new(&cluster);
+    let run = |script| {
+        let mut shell = Command::new("bash");
+        shell.args(["-ec", script, "bash"]).args([blind.0.join("status"), cluster.path(1, "status")]);
+        assert!(shell.status().unwrap().success(), "{script}");
+        fs::read_to_string(cluster.path(1, "status")).unwrap()
+    };
+    // The first of these creates the file.
+    for _ in 0..2 {
+        assert_eq!(run(r#"exec 3>"$1"; echo them >"$2"; echo mine >&3"#), "mine\n");
+    }
+    assert_eq!(run(r#"exec 3<>"$1"; echo first >&3; : >"$2"; echo next >&3"#), "\0\0\0\0\0\0next\n");
+}
+
+/// To refuse these would be to refuse the plain writes of a hidden shell, or of machines that each fill a part of a file.
+#[test]
+#[ignore = "known issue: mount-9"]
+fn an_append_whose_flag_is_unseen_neither_fills_nor_leaves_a_gap() {
+    in_every_way(|cluster, interface, mount| {
+        for size in [0, 100] {
+            let log = Log::new(cluster, mount.clone());
+            File::options().write(true).open(&log.elsewhere).unwrap().set_len(size).unwrap();
+            retry_on_intr(|| interface.write(&log.file, b"me", 0, libc::RWF_APPEND)).unwrap();
+            assert_eq!(log.text().find("me"), Some(size as usize), "the append went to the old end");
+        }
+    });
+}
+
+/// To refuse this would be to refuse a hidden shell's `echo >file`.
+#[test]
+#[ignore = "known issue: mount-9"]
+fn an_append_through_a_descriptor_that_emptied_its_file_overwrites_nothing() {
+    in_every_way(|cluster, interface, mount| {
+        let elsewhere = cluster.path(1, "log");
+        let log = Log { file: File::create(mount.join("log")).unwrap(), elsewhere };
+        log.append_elsewhere();
+        retry_on_intr(|| interface.write(&log.file, b"me", 0, libc::RWF_APPEND)).unwrap();
+        assert_eq!(log.text(), "new.me", "the append replaced another machine's");
     });
 }
 

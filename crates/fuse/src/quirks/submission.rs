@@ -1,0 +1,74 @@
+//! Reads the flags of `libaio`'s writes from the memory of a thread that is in `io_submit`.
+//!
+//! The kernel runs those writes one by one on that thread (`FUSE_ASYNC_DIO` is off), so the request that it is waiting for is
+//! still in its list. Nothing says which one it is.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+/// A longer list is not read.
+const REQUESTS_MAX: u64 = 4096;
+/// `IOCB_CMD_PWRITE` and `IOCB_CMD_PWRITEV`.
+const WRITES: [u16; 2] = [1, 8];
+/// The offsets of `aio_rw_flags` and `aio_lio_opcode` in an `iocb`.
+const FLAGS_AT: u64 = if cfg!(target_endian = "little") { 12 } else { 8 };
+const OPCODE_AT: u64 = 16;
+
+/// The arguments of an `io_submit`.
+pub(super) struct Submission {
+    pub(super) thread: u32,
+    pub(super) list_at: u64,
+    pub(super) count: u64,
+}
+
+impl Submission {
+    /// The flags that say where to write, if all the writes agree on them.
+    ///
+    /// The memory may be a mapping of a file on this mount, so no task may call this.
+    pub(super) fn write_flags(&self) -> Option<i32> {
+        let memory = File::open(format!("/proc/{}/mem", self.thread)).ok()?;
+        let mut agreed = None;
+        for index in 0..Some(self.count).filter(|&count| count <= REQUESTS_MAX)? {
+            let request_at = u64::from_ne_bytes(field(&memory, self.list_at, index * 8)?);
+            if WRITES.contains(&u16::from_ne_bytes(field(&memory, request_at, OPCODE_AT)?)) {
+                let flags = i32::from_ne_bytes(field(&memory, request_at, FLAGS_AT)?);
+                let flags = flags & (libc::RWF_APPEND | libc::RWF_NOAPPEND);
+                if *agreed.get_or_insert(flags) != flags {
+                    return None;
+                }
+            }
+        }
+        agreed
+    }
+}
+
+fn field<const LENGTH: usize>(memory: &File, address: u64, offset: u64) -> Option<[u8; LENGTH]> {
+    let mut bytes = [0; LENGTH];
+    memory.read_exact_at(&mut bytes, address.checked_add(offset)?).ok().map(|()| bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn write_flags(requests: &[(u16, i32)]) -> Option<i32> {
+        let lay_out = |&(opcode, flags): &(u16, i32)| {
+            let mut request = [0; 64];
+            request[FLAGS_AT as usize..][..4].copy_from_slice(&flags.to_ne_bytes());
+            request[OPCODE_AT as usize..][..2].copy_from_slice(&opcode.to_ne_bytes());
+            request
+        };
+        let requests = Vec::from_iter(requests.iter().map(lay_out));
+        let list = Vec::from_iter(requests.iter().map(|request| request.as_ptr().expose_provenance() as u64));
+        let (list_at, count) = (list.as_ptr().expose_provenance() as u64, list.len() as u64);
+        Submission { thread: std::process::id(), list_at, count }.write_flags()
+    }
+
+    #[test]
+    fn flags_count_only_if_every_write_in_the_list_has_them() {
+        let (read, plain, append) = ((0, 0), (1, libc::RWF_DSYNC), (8, libc::RWF_APPEND));
+        assert_eq!(write_flags(&[plain, read, plain]), Some(0));
+        assert_eq!(write_flags(&[read, append]), Some(libc::RWF_APPEND));
+        assert_eq!(write_flags(&[plain, append]), None);
+    }
+}

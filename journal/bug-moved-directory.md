@@ -16,7 +16,10 @@ tried the old path, `getcwd` gave `ENOENT`, and a tmpfs beneath the directory wa
 
 **What is left.**
 - `getcwd` sends no request, so it lags until one of these happens. With nothing mounted on the volume, a look at the old path still makes it fail.
-- A call that changes names may hold the very locks that the move needs, so nothing is tried for it.
+- A `rename` may hold the very locks that the move needs, so nothing is tried for it. The same goes for any call that changes names and looks the old name up.
 - Linux 6.12 drops a name after any error from its lookup, by its source. Only 7.3 was run.
 
-**Tests.** `posix::in_use::the_parent_of_a_working_directory_is_its_new_one_at_once` and `a_look_at_the_old_path_of_a_moved_directory_detaches_no_mount_beneath_it`.
+**Tried against the fix.** A working directory was moved to and fro 60 times. `open` and `stat` through `..` were always right. But `mkdir` and `unlink` acted on the old parent, because every call that
+changes names was left out. Those lock only the directory that they change, so they now wait for the move too.
+
+**Tests.** `posix::in_use::the_parent_of_a_working_directory_is_its_new_one_at_once`, `a_name_is_removed_from_the_new_parent_of_a_working_directory` and `a_look_at_the_old_path_of_a_moved_directory_detaches_no_mount_beneath_it`.

@@ -29,7 +29,8 @@ impl KernelAttrs {
         if parent.is_none() && self.in_time(self.tree.leads_to(&place, dir)).await != Some(false) {
             return;
         }
-        if !self.may_hold_directory_locks(thread).await {
+        // Any other call has locked at most this directory, and a move needs only the lock of its old parent.
+        if Syscall::of(thread, &self.client).await.is_none_or(|call| call.rename_flags().is_none()) {
             self.follow(node, &place).await;
         }
     }

@@ -169,6 +169,19 @@ fn the_parent_of_a_working_directory_is_its_new_one_at_once() {
 }
 
 #[test]
+fn a_name_is_removed_from_the_new_parent_of_a_working_directory() {
+    let cluster = cluster("mkdir -p queue/job running; touch queue/claim running/claim");
+    let elsewhere = cluster.path(1, "");
+    // Unlike `rm`, `unlink` makes no `stat` first.
+    let script = format!(
+        "there={elsewhere:?}; cd queue/job
+        mv $there/queue/job $there/running/; unlink ../claim
+        cd $there; echo */claim"
+    );
+    assert_eq!(shell(&cluster.path(0, ""), &script), "queue/claim\n");
+}
+
+#[test]
 fn a_look_at_the_old_path_of_a_moved_directory_detaches_no_mount_beneath_it() {
     if !may_switch_user() {
         return;

@@ -20,5 +20,9 @@ Lower and upper bounds on the size would not have done. A `stat` can raise the k
 **Cost.** A read of `/proc` for an `ftruncate` to the present size. And one false `ESTALE`, which SEMANTICS.md states: after `fallocate` or a copy, the kernel
 announces nothing until it next takes attributes.
 
-**Tests.** `posix::stale_ends`, with both interfaces, and with a mount from which `/proc` hides every caller. In the random histories, a third of the processes
+**Tried against the fix.** Each of 19 calls was followed by another machine's append, and then by a failing write or an `ftruncate`: as root and as a user, seen and hidden. Two of them fooled a mount that cannot tell its
+callers apart. A `getxattr` for the length of `security.capability`, and a refused `chown`, look like an announcement, which then lasted for as long as the kernel kept the file. It now lasts for 10 s. Within that time
+a hidden caller's rollback is still obeyed, since both requests are the same as an `ftruncate`'s. `a_stray_question_about_capabilities_excuses_no_truncation` shows that, and is expected to fail.
+
+**Tests.** `announcements::tests`. `posix::stale_ends`, with both interfaces, and with a mount from which `/proc` hides every caller. In the random histories, a third of the processes
 now read and write through `io_submit`, and some of their writes fail with `EFAULT`.

@@ -4,6 +4,7 @@
 //! some calls from those without asking the mount. On a local disk that is right, but here another machine may have
 //! changed the file. [`KernelTree`] guards the tree, [`KernelAttrs`] the attributes, and [`Pages`] the page cache.
 
+mod announcements;
 mod attributes;
 mod ends;
 mod history;

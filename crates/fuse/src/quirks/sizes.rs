@@ -26,13 +26,11 @@ use sixfold_protocol::timing::{CALLER_DELAY_MAX, THREAD_POLL, THREAD_WAIT_MAX};
 use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 
 use super::Pages;
+use super::announcements::Announcements;
 use super::ends::Ends;
 use super::notifications::Notifications;
 use super::syscall::Syscall;
 use super::waking::{Progress, Waking, Watchers};
-
-/// Only callers that `/proc` hides, which all count as one thread, or a flood of `getxattr` can have this many.
-const ANNOUNCEMENTS_MAX: usize = 64;
 
 pub(super) struct Sizes {
     client: Client,
@@ -72,8 +70,7 @@ struct Told {
     /// The most that any raise is trying for.
     goal: u64,
     ends: Ends,
-    /// The threads that have announced a change, oldest first.
-    announcements: Vec<u32>,
+    announcements: Announcements,
     setter: Option<Setter>,
     /// The setter's reply may be below the size that the kernel had.
     setter_lowers: bool,
@@ -214,18 +211,11 @@ impl Sizes {
     }
 
     pub(super) fn note_announcement(&self, node: INodeNo, thread: u32) {
-        self.with(node, |Told { announcements, .. }| {
-            announcements.retain(|&other| other != thread || thread == 0);
-            announcements.push(thread);
-            announcements.drain(..announcements.len().saturating_sub(ANNOUNCEMENTS_MAX));
-        });
+        self.with(node, |told| told.announcements.note(thread, Instant::now()));
     }
 
     pub(super) fn take_announcement(&self, node: INodeNo, thread: u32) -> bool {
-        let take = |Told { announcements, .. }: &mut Told| {
-            announcements.iter().position(|&other| other == thread).map(|place| announcements.remove(place))
-        };
-        self.with(node, take).flatten().is_some()
+        self.with(node, |told| told.announcements.take(thread, Instant::now())) == Some(true)
     }
 
     /// Notes that the size last told came from a thread's `GETATTR`.

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
-use rustix::fs::{FallocateFlags, copy_file_range, fallocate};
+use rustix::fs::{FallocateFlags, copy_file_range, fallocate, fgetxattr};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2, retry_on_intr};
 use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::Signal;
@@ -96,6 +96,18 @@ fn an_asynchronous_write_from_a_bad_address_leaves_the_size_alone() {
         fs::write(&log.elsewhere, "").unwrap();
         assert_eq!(interface.append_from_nowhere(&log.file), Err(Errno::FAULT));
         assert_eq!(log.text(), "");
+    });
+}
+
+/// To a mount that cannot see its caller, these two requests are those of an `ftruncate`.
+#[test]
+#[ignore = "known issue: mount-1"]
+fn a_stray_question_about_capabilities_excuses_no_truncation() {
+    in_every_way(|cluster, interface, mount| {
+        let log = Log::grown(cluster, mount);
+        assert_eq!(fgetxattr(&log.file, "security.capability", &mut [0_u8; 0]), Err(Errno::NODATA));
+        assert_eq!(interface.append_from_nowhere(&log.file), Err(Errno::FAULT));
+        assert_eq!(log.text(), "old.new.", "a failed write cut off another machine's append");
     });
 }
 

@@ -17,4 +17,15 @@ Delaying the recall of a lease, as for `sendfile`'s pages, does not do it. Pages
 So the leader would have to tell every machine that has the file open after the commit, and hold back the writer's answer until each kernel had the value. That is a new message, and a lease that is renewed for as long as a file is
 open. A machine that was paused would still give the old answer on waking. The random histories therefore still allow the new owner's `EPERM`.
 
+**The pushes that were tried.** A script took a running mount's device, and sent the kernel each notification by hand, around another machine's growth of an open file from 3 bytes to 5, and its `chown`.
+
+| Push | Asynchronous read, copy | `FIONREAD` | An append's position | The new owner's `fchmod` |
+|---|---|---|---|---|
+| None, or invalidating the attributes, before or after the change | false end | old | old | `EPERM` |
+| A huge size before the change, which a recall could give | right | huge | huge, and `EFBIG` under `RLIMIT_FSIZE` | `EPERM` |
+| The same, and then an `fstat` before the change | false end | old | old | `EPERM` |
+| The new size after the change | right | right | right | `EPERM` |
+
+So a recall cannot do it: the huge size trades two wrong answers for three, and any `stat` undoes it. The last row would work for sizes, and needs the new message. No notification carries an owner, so that needs a `stat` by the refresher as well.
+
 **Tests.** `posix::stale_ends::a_copy_or_an_asynchronous_reader_that_starts_inside_a_file_goes_on_to_its_true_end`. `an_asynchronous_read_sees_what_another_machine_has_appended` is expected to fail.

@@ -10,3 +10,5 @@ The first can so have 32,768, and the next 16,384. It takes 17 users to use them
 **Cost.** A single user can have half as many as before.
 
 **Test.** `lock_shares::tests::a_greedy_user_leaves_room_for_the_next`.
+
+**Tried against the fix.** On a real mount, 17 processes of one user asked for 35,700 locks and got 32,768. Another user could still lock. After they had ended, the first user got as many again.

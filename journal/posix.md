@@ -63,3 +63,14 @@ million names once. The listing mount then held 49 MB, and the one server that w
 We broke the mount in seven ways at once: no second node for a moved directory, no second try at a lost create, the
 kernel's offset for appends, set-id bits kept, no flushes, no hold on open files, and pages kept after a new mtime. The
 test meant for each of them failed.
+
+## Again on Linux 7.3, after the fixes to truncations, appends and pages
+
+A hidden mount is one in a PID namespace of its own, which sees none of its callers. The load average was about 200.
+
+| Run | Result |
+|---|---|
+| pjdfstest, whole, on an ordinary mount and on a hidden one | 8,798 checks pass on each |
+| xfstests' fsx, 6,000 operations each with plain calls, `libaio` and `io_uring`, on three ordinary mounts and a hidden one at once | clean |
+| fsstress, six processes in one tree through three mounts, one of them hidden, 1,000 operations each | ends, with no hang |
+| `>`, `>>`, `cp`, `cp -al`, `mv`, `fallocate`, `truncate`, rsync, git, SQLite and fio, on files that a second mount was changing | [found a bug](bug-plain-writes-refused.md), and pass with its fix |

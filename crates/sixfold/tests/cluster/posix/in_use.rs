@@ -9,7 +9,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use rustix::fs::{CWD, Mode, OFlags, RenameFlags, mkdir, openat, rename, renameat, renameat_with, rmdir};
+use rustix::fs::{
+    AtFlags, CWD, Mode, OFlags, RenameFlags, mkdir, openat, rename, renameat, renameat_with, rmdir, unlinkat,
+};
 use rustix::io::Errno;
 use rustix::process::Signal;
 
@@ -169,16 +171,12 @@ fn the_parent_of_a_working_directory_is_its_new_one_at_once() {
 }
 
 #[test]
-fn a_name_is_removed_from_the_new_parent_of_a_working_directory() {
+fn a_name_is_removed_from_the_new_parent_of_an_open_directory() {
     let cluster = cluster("mkdir -p queue/job running; touch queue/claim running/claim");
-    let elsewhere = cluster.path(1, "");
-    // Unlike `rm`, `unlink` makes no `stat` first.
-    let script = format!(
-        "there={elsewhere:?}; cd queue/job
-        mv $there/queue/job $there/running/; unlink ../claim
-        cd $there; echo */claim"
-    );
-    assert_eq!(shell(&cluster.path(0, ""), &script), "queue/claim\n");
+    let job = File::open(cluster.path(0, "queue/job")).unwrap();
+    rename(cluster.path(1, "queue/job"), cluster.path(1, "running/job")).unwrap();
+    unlinkat(&job, "../claim", AtFlags::empty()).unwrap();
+    assert_eq!(shell(&cluster.path(1, ""), "echo */claim"), "queue/claim\n");
 }
 
 #[test]

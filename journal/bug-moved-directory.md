@@ -23,3 +23,4 @@ tried the old path, `getcwd` gave `ENOENT`, and a tmpfs beneath the directory wa
 changes names was left out. Those lock only the directory that they change, so they now wait for the move too.
 
 **Tests.** `posix::in_use::the_parent_of_a_working_directory_is_its_new_one_at_once`, `a_name_is_removed_from_the_new_parent_of_an_open_directory` and `a_look_at_the_old_path_of_a_moved_directory_detaches_no_mount_beneath_it`.
+`an_open_directory_shows_its_new_place_to_a_rename_and_in_proc` is expected to fail.

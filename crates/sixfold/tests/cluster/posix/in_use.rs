@@ -179,6 +179,19 @@ fn a_name_is_removed_from_the_new_parent_of_an_open_directory() {
     assert_eq!(shell(&cluster.path(1, ""), "echo */claim"), "queue/claim\n");
 }
 
+/// `getcwd` sends no request, and a `rename` may hold the locks that the kernel needs to follow the move.
+#[test]
+#[ignore = "known issue: mount-17"]
+fn an_open_directory_shows_its_new_place_to_a_rename_and_in_proc() {
+    let cluster = cluster("mkdir -p queue/job running; touch queue/job/result");
+    let job = OwnedFd::from(File::open(cluster.path(0, "queue/job")).unwrap());
+    rename(cluster.path(1, "queue/job"), cluster.path(1, "running/job")).unwrap();
+    let is_shown_moved = shown_path(&job).ends_with("running/job");
+    renameat(&job, "result", &job, "../result").unwrap();
+    let is_in_new_parent = cluster.path(1, "running/result").exists();
+    assert_eq!([is_shown_moved, is_in_new_parent], [true; 2], "the kernel went by the directory's old place");
+}
+
 #[test]
 fn a_look_at_the_old_path_of_a_moved_directory_detaches_no_mount_beneath_it() {
     if !may_switch_user() {

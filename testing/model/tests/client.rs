@@ -15,7 +15,8 @@ use sixfold_protocol::{
     BootId, GrantId, InodeId, READ_QUORUM, SET_SIZE, STRIPE, TermId, Version, WRITE_QUORUM, code, message,
 };
 
-const INODE: InodeId = InodeId(2 << 12);
+/// The model's inode is alive before its first entry, as the top directory is. Births are in the model `lives`.
+const INODE: InodeId = InodeId::ROOT;
 
 #[test]
 fn the_client_decides_as_the_model_does() {

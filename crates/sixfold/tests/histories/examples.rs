@@ -299,6 +299,18 @@ fn an_interrupted_waiter_may_have_held_the_lock_only_if_its_mount_then_lost_its_
 }
 
 #[test]
+fn an_interrupted_upgrade_may_have_held_the_lock_only_if_its_mount_then_lost_its_locks() {
+    let upgrade = LockRequest { api: LockApi::Fcntl, mode: LockMode::Exclusive, bytes: 0..2 };
+    let shared = History::new().then(THERE, lock(LockApi::Fcntl, LockMode::Shared, 1..2), Done);
+    let refused = shared.then(HERE, lock(LockApi::Fcntl, LockMode::Exclusive, 0..1), Failed(EAGAIN));
+    let waited = |history: History, calls| {
+        history.during(calls, THERE, Call::LockWait(FD, upgrade.clone()), Failed(EINTR))
+    };
+    waited(refused.clone(), 1).is_rejected();
+    waited(refused.then(THERE, Call::LoseLocks, Done), 2).is_accepted();
+}
+
+#[test]
 fn range_locks_conflict_by_the_byte_and_go_with_any_close() {
     let exclusive = |bytes| lock(LockApi::Fcntl, LockMode::Exclusive, bytes);
     let locked = History::new().then(HERE, exclusive(0..2), Done);

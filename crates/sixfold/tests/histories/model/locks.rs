@@ -12,6 +12,8 @@ use crate::call::{Call, HEAD, LockApi, LockMode, LockRequest, Outcome};
 
 /// `flock` locks never meet range locks, so the model keeps them on a byte that no range includes.
 const FLOCK_BYTE: u8 = HEAD as u8 + 1;
+/// Takes the place of a description in a lock that was handed to a waiter, which has not heard of it.
+const WAITING: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Standing {
@@ -105,14 +107,15 @@ impl Step<'_> {
             return self.succeed();
         }
         // A waiter on a silent mount may be handed the lock, lose it without hearing of either, and then be interrupted.
-        let is_asked =
-            |lock: &&Lock| (lock.inode, lock.owner) == (inode.id, owner) && bytes.contains(&lock.byte);
-        let own = self.tree.locks.iter().find(is_asked).map(|lock| lock.standing);
-        let may_hold_unaware = self.entry.spans_silence && self.failed_with(libc::EINTR) && own.is_none();
+        // It holds that lock apart from any that its owner had before.
+        let waiter = self.owner(Some(WAITING));
+        let may_hold_unaware = self.entry.spans_silence && self.failed_with(libc::EINTR);
         if self.progress.stage == 1 {
-            self.unlock(inode.id, owner, bytes);
+            let is_held =
+                self.tree.locks.iter().any(|it| (it.owner, it.standing) == (waiter, Standing::Held));
+            self.unlock(inode.id, waiter, bytes);
             self.end_fence_if_unlocked(inode.id);
-            return Err(if own == Some(Standing::Held) { Stop::Disagrees } else { Stop::Returned });
+            return Err(if is_held { Stop::Disagrees } else { Stop::Returned });
         }
         let is_converted = |lock: &Lock| {
             (lock.inode, lock.owner, lock.byte) == (inode.id, owner, FLOCK_BYTE)
@@ -135,6 +138,7 @@ impl Step<'_> {
         for lock in self.tree.locks.iter_mut().filter(|lock| conflicts.contains(lock)) {
             lock.standing = Standing::Lost;
         }
+        let owner = if may_hold_unaware { waiter } else { owner };
         self.unlock(inode.id, owner, bytes.clone());
         let taken =
             bytes.map(|byte| Lock { inode: inode.id, owner, byte, is_exclusive, standing: Standing::Held });

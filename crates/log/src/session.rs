@@ -555,7 +555,7 @@ impl Sessions {
         if reply != Reply::Receiving || !self.is_slow_alone(server, now) {
             self.handle_heard(server, now);
         }
-        self.note_synced(server, &reply);
+        self.note_synced(server, &reply, now);
         let session = self.get(server);
         match reply {
             Reply::Receiving => session.receiving_at = Some(now),

@@ -23,6 +23,13 @@ pub struct Generation {
     pub ended_at: Option<u64>,
 }
 
+impl Generation {
+    /// How far its run had come when it ended, if it has.
+    pub fn end(&self) -> Option<Synced> {
+        Some(Synced { boot: self.boot, batches: self.ended_at? })
+    }
+}
+
 /// The generations that a store has passed through.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct History {
@@ -56,7 +63,17 @@ impl History {
 
     /// Whether the store has all that it had at the end of the history that a peer `remembers`.
     pub fn is_current(&self, remembers: &Self) -> bool {
-        remembers.latest().is_none_or(|latest| self.includes(latest))
+        remembers.latest().is_none_or(|latest| self.includes(latest) && !self.has_ended_sooner(latest))
+    }
+
+    /// Whether this is a copy from within the last generation of a run, which the original went on with.
+    fn has_ended_sooner(&self, last: Generation) -> bool {
+        last.ended_at.is_some_and(|batches| self.cuts_short(Synced { boot: last.boot, batches }))
+    }
+
+    /// Whether the history has that run, and shows it to have ended before it had come so far.
+    pub fn cuts_short(&self, synced: Synced) -> bool {
+        self.runs.iter().filter_map(Generation::end).any(|end| end.falls_short_of(synced))
     }
 
     /// Whether each of the two histories has changes that the other lacks. An old copy only lacks changes. But if an
@@ -149,6 +166,9 @@ pub struct Greeting {
     pub boot: BootId,
     /// Whether it grants locks and accepts log entries.
     pub votes: bool,
+    /// Where the store's log says that the run before this one ended. It is told until a pass has repaired whatever that
+    /// log may lack.
+    pub resumed_from: Option<Synced>,
     /// Its history is one that it has synced, so that a power cut cannot make it look old.
     pub superblock: Superblock,
 }
@@ -160,11 +180,22 @@ pub struct Lineage {
     pub boot: BootId,
     /// The number of that run's first WAL batch.
     pub batches_at_start: u64,
-    /// Set once the store is intact, and has finished an anti-entropy pass in that run: by slot, the run of each peer that
-    /// it had heard by then.
-    pub caught_up_beside: Option<[Option<BootId>; SET_SIZE]>,
+    /// The store is intact, and has finished an anti-entropy pass in that run.
+    pub is_caught_up: bool,
+    /// Which other stores may have lacked data until then.
+    pub company: Company,
     /// As in a [`Greeting`].
     pub superblock: Superblock,
+}
+
+/// What a server has learnt of its set between its start and its first anti-entropy pass, or while its store had lost data.
+/// It tells losses that came together from those that came in turn, however late a client hears of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+pub struct Company {
+    /// By slot, each [`Greeting::resumed_from`] of that time, the server's own too, unless that store has admitted a loss.
+    pub resumed_from: [Option<Synced>; SET_SIZE],
+    /// The most stores that were known to have lost data at once.
+    pub losses: u64,
 }
 
 impl Lineage {
@@ -174,7 +205,7 @@ impl Lineage {
         let last_run = |history: &History| history.latest().map(|run| Generation { number: 0, ..run });
         let outline = |lineage: &Self| {
             let Superblock { loss, history, peers, .. } = &lineage.superblock;
-            (lineage.caught_up_beside, *loss, last_run(history), peers.each_ref().map(last_run))
+            (lineage.is_caught_up, lineage.company, *loss, last_run(history), peers.each_ref().map(last_run))
         };
         outline(self) != outline(earlier)
     }
@@ -187,6 +218,13 @@ pub struct Synced {
     pub boot: BootId,
     /// Batches are numbered across runs. The next run begins at this number or above, unless the store has lost one.
     pub batches: u64,
+}
+
+impl Synced {
+    /// Whether this is an earlier point of the same run.
+    pub fn falls_short_of(self, other: Self) -> bool {
+        self.boot == other.boot && self.batches < other.batches
+    }
 }
 
 #[cfg(test)]

@@ -79,12 +79,13 @@ impl Node {
     pub(crate) fn new(config: Config, store: Store, clock: Arc<dyn Clock>) -> Self {
         let (Config { volume, id, boot, limits }, now) = (config, clock.now());
         let (superblock, batches_at_start) = (store.superblock().clone(), store.next_batch());
+        let peering = Peering::new(id, boot, superblock.clone()).begin_at(batches_at_start);
         Self {
             clock,
             now,
             ticked_at: now,
-            peering: Peering::new(id, boot, superblock.clone()),
-            lineage: Lineage { boot, batches_at_start, caught_up_beside: None, superblock },
+            lineage: Lineage { boot, batches_at_start, is_caught_up: false, company: peering.company(), superblock },
+            peering,
             store,
             sessions: Sessions::new(volume, id, limits.evictions, now),
             quotas: Quotas::new(limits),
@@ -439,11 +440,11 @@ impl Node {
 
     /// A server's own clients only pass on how far each store has come, and need no news.
     fn announce_lineage(&mut self) {
-        let superblock = self.peering.greeting().superblock;
-        let just_now = || (self.backlog.finished_pass() > 0).then(|| self.peering.boots_of_peers());
-        let caught_up_beside =
-            self.lineage.caught_up_beside.or_else(just_now).filter(|_| superblock.loss.is_none());
-        let lineage = Lineage { caught_up_beside, superblock, ..self.lineage };
+        if self.backlog.finished_pass() > 0 {
+            self.peering.note_compared();
+        }
+        let (is_caught_up, company) = (self.peering.is_caught_up(), self.peering.company());
+        let lineage = Lineage { is_caught_up, company, superblock: self.peering.greeting().superblock, ..self.lineage };
         if lineage.is_news_after(&self.lineage) {
             for link in self.sessions.open_links().into_iter().filter(|&it| self.sessions.host(it).is_none())
             {

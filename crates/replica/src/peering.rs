@@ -15,7 +15,7 @@
 
 use std::collections::BTreeSet;
 
-use sixfold_protocol::generation::{Generation, Greeting, History, Loss, Pass, Superblock};
+use sixfold_protocol::generation::{Company, Generation, Greeting, History, Loss, Pass, Superblock, Synced};
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::salvage::{Plan, Role, Step};
 use sixfold_protocol::timing::{ADVANCE_EVERY, GREET_AGAIN_AFTER, GREET_EVERY};
@@ -55,6 +55,11 @@ pub(crate) struct Peering {
     written_at: Instant,
     /// How many WAL records the store had logged when the history last advanced.
     records: u64,
+    /// An anti-entropy pass has finished in this run.
+    is_compared: bool,
+    /// As in a [`Greeting`].
+    resumed_from: Option<Synced>,
+    company: Company,
     is_vouched_for: bool,
     votes: bool,
     confirmed: BTreeSet<InodeId>,
@@ -101,6 +106,9 @@ impl Peering {
             has_ended_loss: false,
             written_at: Instant(0),
             records: 0,
+            is_compared: false,
+            resumed_from: None,
+            company: Company::default(),
             is_vouched_for: false,
             votes: false,
             confirmed: BTreeSet::new(),
@@ -117,9 +125,36 @@ impl Peering {
         self.boot
     }
 
-    /// By slot, the run in which each peer last greeted this server.
-    pub(crate) fn boots_of_peers(&self) -> [Option<BootId>; SET_SIZE] {
-        self.peers.each_ref().map(|peer| Some(peer.greeting.as_ref()?.boot))
+    /// Notes the number of this run's first WAL batch.
+    pub(crate) fn begin_at(mut self, batches: u64) -> Self {
+        let end = self.superblock.history.latest().and_then(|last| last.end());
+        self.resumed_from = end.filter(|end| end.batches == batches && self.loss().is_none());
+        self.company.resumed_from[self.id.slot()] = self.resumed_from;
+        self
+    }
+
+    /// Notes that the store has been compared with its peers in this run.
+    pub(crate) fn note_compared(&mut self) {
+        (self.is_compared, self.resumed_from) = (true, None);
+    }
+
+    pub(crate) fn is_caught_up(&self) -> bool {
+        self.is_compared && self.loss().is_none()
+    }
+
+    pub(crate) fn company(&self) -> Company {
+        self.company
+    }
+
+    fn note_company(&mut self) {
+        if self.is_caught_up() {
+            return;
+        }
+        self.company.losses = self.company.losses.max(self.losses() as u64);
+        for (resumed_from, peer) in self.company.resumed_from.iter_mut().zip(&self.peers) {
+            let Some(greeting) = &peer.greeting else { continue };
+            *resumed_from = resumed_from.or(greeting.resumed_from).filter(|_| !peer.admits_loss());
+        }
     }
 
     pub(crate) fn is_peer(&self, server: ServerId) -> bool {
@@ -214,7 +249,7 @@ impl Peering {
     pub(crate) fn greeting(&self) -> Greeting {
         let superblock =
             Superblock { loss: self.loss(), history: self.synced.clone(), ..self.superblock.clone() };
-        Greeting { boot: self.boot, votes: self.votes, superblock }
+        Greeting { boot: self.boot, votes: self.votes, resumed_from: self.resumed_from, superblock }
     }
 
     /// Takes note of a peer's greeting, and says whether that has shown this store to have lost data.
@@ -270,6 +305,7 @@ impl Peering {
 
     fn note_loss(&mut self, loss: Loss) {
         self.superblock.last_pass.take_if(|_| loss != Loss::Diverged);
+        (self.resumed_from, self.company.resumed_from[self.id.slot()]) = (None, None);
         (self.superblock.loss, self.ending_loss, self.is_vouched_for) = (Some(loss), None, false);
         self.greet_all();
     }
@@ -321,6 +357,7 @@ impl Peering {
     /// Decides anew whether the server votes. `has_waited` says that the leases of its last run have ended,
     /// which has also given every running peer the time to greet it.
     pub(crate) fn review(&mut self, has_waited: bool) {
+        self.note_company();
         let is_repaired = (0..SET_SIZE).filter(|&slot| self.is_witness(slot)).count() >= WITNESSES_MIN;
         let has_diverged = self.loss() == Some(Loss::Diverged) && !is_repaired && !self.is_fork_ruled_out();
         let needs_salvage = has_diverged || self.loss() == Some(Loss::Rejected);
@@ -474,7 +511,7 @@ mod tests {
             }
             peering.handle_greeting(
                 ServerId(peer),
-                &Greeting { boot: BootId(peer.into()), votes: true, superblock },
+                &Greeting { boot: BootId(peer.into()), votes: true, resumed_from: None, superblock },
             );
         }
         peering.review(true);
@@ -496,7 +533,7 @@ mod tests {
     fn greeting_of(peer: u16, history: History, remembered: History) -> Greeting {
         let mut superblock = Superblock { history, ..Superblock::default() };
         superblock.peers[0] = remembered;
-        Greeting { boot: BootId(peer.into()), votes: true, superblock }
+        Greeting { boot: BootId(peer.into()), votes: true, resumed_from: None, superblock }
     }
 
     /// Server 0 starts on a folder that knew each peer in the run which `boot_of` gives.

@@ -3,16 +3,21 @@
 //! The stores check each other, but a peer's memory lags by a moment, and a peer that is down remembers nothing aloud. A
 //! client that has been acknowledged knows exactly how far each write-ahead log had come. If too many stores lack that,
 //! the client stops using the set. It accuses nobody, so a hostile client gains no say.
+//!
+//! Losses that came in turn are within the fault budget, though the client may hear of them all at once, or never hear
+//! that one has ended. So it goes by what the servers say of each other: whether two stores lacked data at the same time.
 
-use sixfold_protocol::generation::{Generation, History, Lineage, Loss, Synced};
+use sixfold_protocol::generation::{Company, Generation, Lineage, Loss, Synced};
 use sixfold_protocol::machine::Action;
 use sixfold_protocol::message::{Forwarded, InodeReply, Reply};
-use sixfold_protocol::{BootId, FORGETFUL_MAX, Instant, LogError, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
+use sixfold_protocol::{BootId, FORGETFUL_MAX, Instant, LogError, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
 use super::{Sessions, State};
 
 /// Of any so many stores, at least one had each acknowledged write.
 const HOLDERS_MIN: usize = SET_SIZE - WRITE_QUORUM + 1;
+/// A store's peers notice that it has gone back, unless it has been down since. A set catches up with only so many down.
+const UNNOTICED_IN_TURN_MAX: usize = SET_SIZE - READ_QUORUM + 1;
 
 #[derive(Default)]
 pub(super) struct Rollbacks {
@@ -26,8 +31,10 @@ struct Store {
     /// How far the store had come. This stands still while the store lacks it, since the right folder may yet return.
     seen: Option<Seen>,
     lack: Option<Lack>,
-    /// If the store has caught up since it went back: what will replace `seen`, and the runs of its peers at the time.
-    caught_up: Option<(Seen, [Option<BootId>; SET_SIZE])>,
+    /// If the store has caught up since it went back, what will replace `seen`.
+    caught_up: Option<Seen>,
+    /// The run in which the store lacked data together with more of its peers than the set allows for.
+    overdrawn_in: Option<BootId>,
     /// Its server has spoken since a store was last found to have gone back.
     is_heard: bool,
 }
@@ -55,7 +62,7 @@ impl Sessions {
         self.rollbacks[usize::from(set.0)].synced()
     }
 
-    pub(super) fn note_synced(&mut self, server: ServerId, reply: &Reply) {
+    pub(super) fn note_synced(&mut self, server: ServerId, reply: &Reply, now: Instant) {
         let (boot, is_hosted) = (self[server].boot, self.config.host.is_some());
         let rollbacks = &mut self.rollbacks[usize::from(server.set().0)];
         // A server's own clients go by its peering. Nobody could mount them again.
@@ -69,6 +76,7 @@ impl Sessions {
             ) => {
                 rollbacks.note_synced(server.slot(), Synced { boot, batches });
                 rollbacks.note_heard(server.slot());
+                self.review_rollbacks(server.set(), now);
             }
             (Reply::Inode(_, InodeReply::Forwarded(_, Forwarded::Done { synced, .. })), _) => {
                 let known = (0..SET_SIZE).filter_map(|slot| Some((slot, synced[slot]?)));
@@ -80,10 +88,13 @@ impl Sessions {
 
     pub(super) fn handle_lineage(&mut self, server: ServerId, lineage: &Lineage, now: Instant) {
         self.get(server).boot = Some(lineage.boot);
-        let (set, rollbacks) = (server.set(), &mut self.rollbacks[usize::from(server.set().0)]);
-        rollbacks.handle_lineage(server.slot(), lineage);
-        let is_rolled_back = !rollbacks.is_sound();
-        if is_rolled_back == self[server].is_rolled_back {
+        self.rollbacks[usize::from(server.set().0)].handle_lineage(server.slot(), lineage);
+        self.review_rollbacks(server.set(), now);
+    }
+
+    fn review_rollbacks(&mut self, set: SetId, now: Instant) {
+        let is_rolled_back = !self.rollbacks[usize::from(set.0)].is_sound();
+        if is_rolled_back == self[set.server(0)].is_rolled_back {
             return;
         }
         match is_rolled_back {
@@ -126,9 +137,14 @@ impl Rollbacks {
     fn handle_lineage(&mut self, slot: usize, lineage: &Lineage) {
         let lacking = self.lacking().count();
         self.stores[slot].judge(lineage, self.is_watching);
+        let is_overdrawn = self.is_overdrawn(&lineage.company);
+        let store = &mut self.stores[slot];
+        // Within a run, a server may take back what it has said: its peers may have noticed the loss after all.
+        let earlier = store.overdrawn_in.filter(|&boot| boot != lineage.boot);
+        store.overdrawn_in = store.lack.and(earlier.or(is_overdrawn.then_some(lineage.boot)));
         // The client may be unable to reach a store that has gone back, and which serves it through a home.
         for (store, remembered) in self.stores.iter_mut().zip(&lineage.superblock.peers) {
-            if self.is_watching && store.seen.is_some_and(|seen| seen.is_cut_short_in(remembered)) {
+            if self.is_watching && store.seen.is_some_and(|seen| remembered.cuts_short(seen.synced)) {
                 store.lack.get_or_insert(Lack::Unnoticed);
             }
         }
@@ -138,33 +154,39 @@ impl Rollbacks {
         self.note_heard(slot);
     }
 
+    /// Whether the stores that lacked data at one time may have lost an acknowledged write between them.
+    fn is_overdrawn(&self, company: &Company) -> bool {
+        let is_short = |slot: &usize| {
+            let both = company.resumed_from[*slot].zip(self.stores[*slot].seen);
+            both.is_some_and(|(resumed_from, seen)| resumed_from.falls_short_of(seen.synced))
+        };
+        let unnoticed = (0..SET_SIZE).filter(is_short).count();
+        let allowed = if unnoticed > 0 { FORGETFUL_MAX } else { SET_SIZE - HOLDERS_MIN };
+        company.losses.saturating_add(unnoticed as u64) > allowed as u64
+    }
+
     /// Stores that have gone back together may have caught up with each other, and the client meets them one at a time.
     /// So none is forgiven until all but one of the servers have shown how their stores stand.
     fn note_heard(&mut self, slot: usize) {
         self.stores[slot].is_heard = true;
-        while self.stores.iter().filter(|store| store.is_heard).count() >= WRITE_QUORUM
-            && let Some((slot, seen)) = (0..SET_SIZE).find_map(|slot| Some((slot, self.forgivable(slot)?)))
-        {
-            self.stores[slot] =
-                Store { seen: Some(seen), is_heard: self.stores[slot].is_heard, ..Store::default() };
+        if self.has_heard_enough() && self.is_sound() {
+            for store in &mut self.stores {
+                if let Some(seen) = store.caught_up.take() {
+                    (store.seen, store.lack) = (Some(seen), None);
+                }
+            }
         }
     }
 
-    /// What a store has now, if it has caught up from peers that had all that this client has seen. Losses that came one
-    /// after another are within the fault budget, even if the client hears of them together.
-    fn forgivable(&self, slot: usize) -> Option<Seen> {
-        let (seen, beside) = self.stores[slot].caught_up?;
-        let went_back_later = |peer: usize| {
-            beside[peer].is_none() || beside[peer] == self.stores[peer].seen.map(|seen| seen.synced.boot)
-        };
-        (self.is_sound() || self.lacking().all(went_back_later)).then_some(seen)
+    fn has_heard_enough(&self) -> bool {
+        self.stores.iter().filter(|store| store.is_heard).count() >= WRITE_QUORUM
     }
 
     /// Whether every acknowledged write is still on some store, and the set will not take it for one that never was.
     fn is_sound(&self) -> bool {
-        let (lacking, mut lacks) = (self.lacking().count(), self.stores.iter().map(|store| store.lack));
-        lacking <= FORGETFUL_MAX
-            || SET_SIZE - lacking >= HOLDERS_MIN && lacks.all(|lack| lack != Some(Lack::Unnoticed))
+        let unnoticed = self.stores.iter().filter(|store| store.lack == Some(Lack::Unnoticed)).count();
+        let allowed = if self.has_heard_enough() { UNNOTICED_IN_TURN_MAX } else { FORGETFUL_MAX };
+        unnoticed <= allowed && self.stores.iter().all(|store| store.overdrawn_in.is_none())
     }
 
     /// The slots of the stores that have gone back.
@@ -189,7 +211,7 @@ impl Store {
             Some(_) if loss.is_some() => Some(Lack::Noticed),
             Some(_) => self.lack.or(Some(Lack::Unnoticed)),
         };
-        (self.lack, self.caught_up) = (lack, lack.and(Some(shown).zip(lineage.caught_up_beside)));
+        (self.lack, self.caught_up) = (lack, lack.and(lineage.is_caught_up.then_some(shown)));
         if lack.is_none() {
             let of_this_run = self.seen.map(|seen| seen.synced).filter(|seen| seen.boot == lineage.boot);
             self.seen = Some(Seen { synced: of_this_run.unwrap_or(synced), ..shown });
@@ -207,12 +229,6 @@ impl Seen {
         // A run that has changed the store for only a moment is in no history, but the next began where it ended.
         (lineage.boot == self.synced.boot || lineage.batches_at_start >= self.synced.batches)
             && self.generation.is_none_or(|generation| history.includes(generation))
-            && !self.is_cut_short_in(history)
-    }
-
-    /// Whether the history has the run that was seen, and shows it to have ended sooner.
-    fn is_cut_short_in(&self, history: &History) -> bool {
-        let Synced { boot, batches } = self.synced;
-        history.runs.iter().any(|run| run.boot == boot && run.ended_at.is_some_and(|end| end < batches))
+            && !history.cuts_short(self.synced)
     }
 }

@@ -198,7 +198,7 @@ fn query(set: SetId, query: &Query) -> Checked {
 }
 
 /// A server is believed about generations: it can make its peers take themselves for old, and so stop its set.
-pub(super) fn greeting(Greeting { boot: _, votes: _, superblock }: &Greeting) -> Checked {
+pub(super) fn greeting(Greeting { boot: _, votes: _, resumed_from: _, superblock }: &Greeting) -> Checked {
     histories(superblock)
 }
 

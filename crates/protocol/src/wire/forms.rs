@@ -171,16 +171,18 @@ forms! {
 
     struct Generation for generation::Generation { 0 rebuilds: u64, 1 boot: BootId, 2 number: u64, 3 ended_at: Option<u64> }
     struct Lineage for generation::Lineage {
-        0 boot: BootId, 1 batches_at_start: u64, 2 caught_up_beside: Option<[Option<BootId>; 6]>,
-        3 superblock: Superblock,
+        0 boot: BootId, 1 batches_at_start: u64, 2 is_caught_up: bool, 3 superblock: Superblock, 4 company: Company,
     }
+    struct Company for generation::Company { 0 resumed_from: [Option<Synced>; 6], 1 losses: u64 }
     struct Synced for generation::Synced { 0 boot: BootId, 1 batches: u64 }
     struct History for generation::History { 0 runs: Vec<Generation>, 1 unlisted_through: u64 }
     enum Loss for generation::Loss { 0 Empty, 1 Old, 2 Damaged, 3 Diverged, 4 Rejected }
     struct Superblock for generation::Superblock {
         0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6]; without last_pass
     }
-    struct Greeting for generation::Greeting { 0 boot: BootId, 1 votes: bool, 2 superblock: Superblock }
+    struct Greeting for generation::Greeting {
+        0 boot: BootId, 1 votes: bool, 2 superblock: Superblock, 3 resumed_from: Option<Synced>,
+    }
 
     struct Activity for activity::Activity {
         0 health: Health, 1 entries: u64, 2 recalls: u64, 3 flushes: Histogram, 4 waiters: u64,

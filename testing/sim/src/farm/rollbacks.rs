@@ -4,11 +4,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use fastrand::Rng;
 use sixfold_disk::Snapshot;
 use sixfold_fs::{Error, Locking, LogError, Result};
 use sixfold_protocol::{InodeId, SET_SIZE};
 
-use super::{Farm, SECOND};
+use super::{Farm, SECOND, both_ways, on_cases};
+use crate::Verdict;
+use crate::dice::Dice;
 use crate::world::{NodeId, Stop};
 
 const NEW: Bytes = Bytes::from_static(&[2; 100]);
@@ -38,13 +41,13 @@ impl Writer {
     }
 
     /// Exchanges the folders of these servers for the other ones, and then starts the servers that are to be `up`.
-    fn swap(&mut self, swapped: Range<NodeId>, up: Range<NodeId>) {
+    fn swap(&mut self, swapped: Range<NodeId>, up: impl IntoIterator<Item = NodeId>) {
         for server in swapped {
             self.farm.world.stop(server, Stop::PowerCut);
             let disk = &self.farm.world.drive(server).disk;
             disk.restore(&std::mem::replace(&mut self.old[server], disk.snapshot()));
         }
-        up.for_each(|server| self.farm.world.start(server));
+        up.into_iter().for_each(|server| self.farm.world.start(server));
         self.farm.pass(15 * SECOND);
     }
 
@@ -53,15 +56,28 @@ impl Writer {
         self.farm.call(self.mount, async move |client| Ok(client.read(file, 0, NEW.len()).await)).0
     }
 
+    fn restart(&mut self, servers: &[NodeId]) {
+        servers.iter().for_each(|&server| self.farm.world.stop(server, Stop::PowerCut));
+        self.swap(0..0, servers.to_vec());
+    }
+
+    /// Returns the links that it has cut.
+    fn cut_off_from(&mut self, servers: impl Iterator<Item = NodeId>) -> Vec<(NodeId, NodeId)> {
+        let cuts = both_ways(servers.map(|server| (self.mount, server)));
+        self.farm.world.network.block(&cuts);
+        cuts
+    }
+
+    fn check_reads_new(&mut self) -> Verdict {
+        let read = self.read();
+        if read == Ok(NEW) { Ok(()) } else { Err(format!("the read gave {read:?}")) }
+    }
+
     #[track_caller]
     fn assert_refuses(&mut self) {
         let read = self.read();
         assert!(matches!(read, Err(Error::Log(LogError::RolledBack { .. }))), "{read:?}");
     }
-}
-
-fn links_between(nodes: Range<NodeId>, servers: Range<NodeId>) -> Vec<(NodeId, NodeId)> {
-    nodes.flat_map(|node| servers.clone().flat_map(move |server| [(node, server), (server, node)])).collect()
 }
 
 #[test]
@@ -77,7 +93,7 @@ fn a_writer_notices_three_disks_that_go_back_by_a_moment() {
 fn a_writer_notices_two_such_disks_beside_a_server_that_was_down_even_if_it_cannot_reach_them() {
     for (locking, cut_off) in [(Locking::Eager, 0..0), (Locking::Home, 0..0), (Locking::Home, 0..2)] {
         let mut writer = Writer::new(locking, |farm| farm.world.stop(5, Stop::PowerCut), Duration::ZERO);
-        writer.farm.world.network.block(&links_between(writer.mount..writer.mount + 1, cut_off));
+        writer.cut_off_from(cut_off);
         writer.swap(0..2, 0..SET_SIZE);
         writer.assert_refuses();
     }
@@ -85,8 +101,7 @@ fn a_writer_notices_two_such_disks_beside_a_server_that_was_down_even_if_it_cann
 
 #[test]
 fn a_writer_notices_disks_that_go_back_to_when_their_peers_last_heard_them() {
-    let mut cuts = links_between(0..SET_SIZE, 0..SET_SIZE);
-    cuts.retain(|(from, to)| from != to);
+    let cuts = both_ways((0..SET_SIZE).flat_map(|one| (0..one).map(move |other| (one, other))));
     let mut writer = Writer::new(Locking::Eager, |farm| farm.world.network.block(&cuts), 10 * SECOND);
     writer.farm.pass(30 * SECOND);
     writer.farm.world.network.unblock(&cuts);
@@ -114,4 +129,79 @@ fn a_writer_goes_on_while_one_disk_after_another_goes_back_by_a_moment_and_catch
         writer.swap(server..server + 1, 0..SET_SIZE);
         assert_eq!(writer.read(), Ok(NEW));
     }
+}
+
+#[test]
+fn a_writer_that_slept_while_two_disks_went_back_together_refuses_also_after_a_restart() {
+    let mut writer = Writer::new(Locking::Home, |farm| farm.world.stop(5, Stop::PowerCut), Duration::ZERO);
+    let cuts = writer.cut_off_from(0..SET_SIZE);
+    writer.swap(0..2, 0..SET_SIZE);
+    writer.farm.world.network.unblock(&cuts);
+    writer.farm.pass(15 * SECOND);
+    writer.assert_refuses();
+    writer.restart(&Vec::from_iter(0..SET_SIZE));
+    writer.assert_refuses();
+}
+
+#[test]
+fn a_writer_that_slept_through_the_restore_of_a_backup_and_a_restart_refuses() {
+    let mut writer = Writer::new(Locking::Home, |_| (), SECOND);
+    let cuts = writer.cut_off_from(0..SET_SIZE);
+    writer.swap(0..SET_SIZE, 0..SET_SIZE);
+    writer.restart(&Vec::from_iter(0..SET_SIZE));
+    writer.farm.world.network.unblock(&cuts);
+    writer.farm.pass(15 * SECOND);
+    writer.assert_refuses();
+}
+
+#[test]
+#[ignore = "known issue: heal-13"]
+fn a_writer_that_slept_while_three_disks_went_back_together_and_restarted_refuses() {
+    let mut writer = Writer::new(Locking::Home, |_| (), Duration::ZERO);
+    let cuts = writer.cut_off_from(0..SET_SIZE);
+    writer.swap(0..3, 0..SET_SIZE);
+    writer.restart(&[0, 1, 2]);
+    writer.farm.world.network.unblock(&cuts);
+    writer.farm.pass(15 * SECOND);
+    assert!(!writer.read().is_ok_and(|bytes| bytes != NEW), "the writer has read older bytes with no error");
+}
+
+/// One disk after another is replaced or goes back, and each heals before the next. Servers restart in between, and the
+/// mount hears all of them, or some, or none.
+#[test]
+fn a_writer_goes_on_whatever_it_has_missed_of_losses_that_came_in_turn() {
+    on_cases(std::env::var("CASES").map_or(60, |it| it.parse().unwrap()), |seed| {
+        let mut rng = Rng::with_seed(seed).fork();
+        let (locking, then) = (rng.pick(&[Locking::Eager, Locking::Home]), rng.pick(&[0, 0, 0, 1]) * SECOND);
+        let (mut writer, mut cuts) = (Writer::new(locking, |_| (), then), Vec::new());
+        let mut order = Vec::from_iter(0..SET_SIZE);
+        rng.shuffle(&mut order);
+        let mut down = order[1..rng.usize(1..=3)].to_vec();
+        for (step, &server) in order[..rng.usize(3..=SET_SIZE)].iter().enumerate() {
+            if step == 0 || rng.bool() {
+                writer.farm.world.network.unblock(&cuts);
+                let odds = rng.pick(&[0, 1, 2, SET_SIZE, SET_SIZE]);
+                cuts = writer.cut_off_from((0..SET_SIZE).filter(|_| rng.usize(..SET_SIZE) < odds));
+            }
+            if rng.usize(..3) == 0 {
+                writer.old[server] = Snapshot::default();
+            }
+            down.retain(|&other| other != server);
+            let up = Vec::from_iter((0..SET_SIZE).filter(|other| !down.contains(other)));
+            writer.swap(server..server + 1, up.clone());
+            if !writer.farm.world.server(server).health().is_in_sync() {
+                // With two servers down, an entry that was in flight can keep a store from catching up.
+                return if down.len() == 2 { Ok(()) } else { Err(format!("step {step} has not healed")) };
+            }
+            if rng.usize(..3) == 0 {
+                writer.restart(&Vec::from_iter(up.into_iter().filter(|_| rng.bool())));
+            }
+            if cuts.len() <= 2 && down.is_empty() {
+                writer.check_reads_new().map_err(|why| format!("after step {step} of {order:?}, {cuts:?} {why}"))?;
+            }
+        }
+        writer.farm.world.network.unblock(&cuts);
+        writer.farm.pass(30 * SECOND);
+        writer.check_reads_new()
+    });
 }

@@ -13,7 +13,9 @@ use sixfold_protocol::message::Want;
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::stripes_of;
 use sixfold_protocol::timing::Timeout;
-use sixfold_protocol::{InodeId, Instant, LogError, STRIPE, SetId, TermId, Version, WallTime, wire};
+use sixfold_protocol::{
+    ClientId, InodeId, Instant, LogError, STRIPE, SetId, TermId, Version, WallTime, wire,
+};
 
 use crate::cache::Cache;
 use crate::session::Sessions;
@@ -114,6 +116,11 @@ impl<'a, S: StateMachine> Object<'a, S> {
     /// The time of day.
     pub fn wall(&self) -> WallTime {
         self.wall
+    }
+
+    /// The client that runs the batch. It has another id after each restart.
+    pub fn leader(&self) -> ClientId {
+        self.sessions.client()
     }
 
     /// The lock term in which the batch runs. A read under a lease has none.

@@ -84,7 +84,13 @@ impl Node {
             clock,
             now,
             ticked_at: now,
-            lineage: Lineage { boot, batches_at_start, is_caught_up: false, company: peering.company(), superblock },
+            lineage: Lineage {
+                boot,
+                batches_at_start,
+                is_caught_up: false,
+                company: peering.company(),
+                superblock,
+            },
             peering,
             store,
             sessions: Sessions::new(volume, id, limits.evictions, now),
@@ -444,7 +450,8 @@ impl Node {
             self.peering.note_compared();
         }
         let (is_caught_up, company) = (self.peering.is_caught_up(), self.peering.company());
-        let lineage = Lineage { is_caught_up, company, superblock: self.peering.greeting().superblock, ..self.lineage };
+        let lineage =
+            Lineage { is_caught_up, company, superblock: self.peering.greeting().superblock, ..self.lineage };
         if lineage.is_news_after(&self.lineage) {
             for link in self.sessions.open_links().into_iter().filter(|&it| self.sessions.host(it).is_none())
             {

@@ -55,17 +55,17 @@ pub(crate) struct Args {
 pub(crate) struct Begun {
     /// How long the operator took to answer.
     pub(crate) waited: Duration,
-    /// The set's counter of inode numbers, and the most blocks that any of its stores, kept or not, showed as given out.
-    blocks_taken: Option<(InodeId, u64)>,
+    /// The set's counter of inode numbers, and the most that any of its stores, kept or not, showed as given out.
+    numbers_taken: Option<(InodeId, u64)>,
 }
 
 impl Begun {
     /// Call this once the set has healed. The count of inode numbers has gone back to that of the kept stores. The wall
     /// clock keeps new files from taking the ids of those in quarantine, and this does so even if that clock is wrong.
     pub(crate) fn finish(&self, survey: &Survey) -> Result<()> {
-        let Some((counter, blocks @ 1..)) = self.blocks_taken else { return Ok(()) };
+        let Some((counter, count @ 1..)) = self.numbers_taken else { return Ok(()) };
         // The count is the size of the counter's inode. Unlike a truncate, this cannot lower it.
-        let raise = Allocate { bytes: 0..blocks, zero: false, keep_size: false };
+        let raise = Allocate { bytes: 0..count, zero: false, keep_size: false };
         survey
             .run(async move |client| client.allocate(counter, raise).await)
             .context("the set is salvaged, but its count of inode numbers could not be raised")
@@ -95,10 +95,10 @@ pub(crate) fn begin(args: &Args, survey: &Survey, deadline: Instant) -> Result<B
     let waited = asked.elapsed();
     set.take(Step::Prepare, forecast.plan)?;
     set.await_all(deadline + waited, |health| health.quarantined == 0)?;
-    let blocks_taken = Some((InodeId::counter(id), set.blocks_taken()?));
+    let numbers_taken = Some((InodeId::counter(id), set.numbers_taken()?));
     set.take(Step::Settle, forecast.plan)?;
     set.await_all(deadline + waited, |health| health.salvage == Some(Step::Settled))?;
-    set.take(Step::Run, forecast.plan).map(|()| Begun { waited, blocks_taken })
+    set.take(Step::Run, forecast.plan).map(|()| Begun { waited, numbers_taken })
 }
 
 struct Set<'a> {
@@ -152,8 +152,8 @@ impl Set<'_> {
         })
     }
 
-    /// The highest count of blocks of inode numbers on any store.
-    fn blocks_taken(&self) -> Result<u64> {
+    /// The highest count of inode numbers on any store.
+    fn numbers_taken(&self) -> Result<u64> {
         let counter = InodeId::counter(self.id);
         let count = |view: &Inspected| match InodeState::decode(counter, &view.metadata).ok()?.life {
             inode::Life::Alive(attrs) => Some(attrs.size),

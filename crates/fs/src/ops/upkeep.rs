@@ -1,5 +1,7 @@
 //! Operations that no program asks for.
 
+use std::ops::Range;
+
 use serde::Deserialize;
 use sixfold_log::{ExpiredReplies, Properties};
 use sixfold_protocol::read_lease::Part;
@@ -9,18 +11,22 @@ use super::{Operation, Step, View};
 use crate::inode::{Attrs, Life};
 use crate::numbers::next_block;
 
-/// Gives the number of a block of inode numbers that nobody else will use. A set's counter has the last as its size.
+/// Gives a block of inode numbers that nobody else will use. A set's counter has the end of the last block as its size,
+/// and a part of the id of the leader that gave it out as its device.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct ReserveNumbers;
 
 impl Operation for ReserveNumbers {
-    type Output = u64;
+    type Output = Range<u64>;
     const PROPERTIES: Properties = Properties::WRITE;
     no_limits!();
 
-    fn apply(&self, inode: &mut View) -> Step<u64> {
-        let attrs = inode.attrs()?;
-        Ok(inode.store_attrs(Attrs { size: next_block(attrs.size, inode.wall()), ..attrs }).size)
+    fn apply(&self, inode: &mut View) -> Step<Range<u64>> {
+        let (attrs, leader) = (inode.attrs()?, inode.leader().0 as u32);
+        let random = inode.term().filter(|_| leader != attrs.device).map(|term| term.0);
+        let block = next_block(attrs.size, inode.wall(), random);
+        inode.store_attrs(Attrs { size: block.end, device: leader, ..attrs });
+        Ok(block)
     }
 }
 

@@ -10,7 +10,9 @@
 use sixfold_protocol::generation::{Company, Generation, Lineage, Loss, Synced};
 use sixfold_protocol::machine::Action;
 use sixfold_protocol::message::{Forwarded, InodeReply, Reply};
-use sixfold_protocol::{BootId, FORGETFUL_MAX, Instant, LogError, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
+use sixfold_protocol::{
+    BootId, FORGETFUL_MAX, Instant, LogError, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM,
+};
 
 use super::{Sessions, State};
 

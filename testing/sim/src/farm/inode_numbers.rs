@@ -1,32 +1,93 @@
 //! No two inodes get the same id, whatever becomes of the count of those that are taken.
 
+use sixfold_disk::Snapshot;
+use sixfold_fs::Client;
 use sixfold_fs::inode::Kind;
-use sixfold_fs::ops::SetAttrs;
+use sixfold_fs::ops::{ReserveNumbers, SetAttrs};
 use sixfold_protocol::timing::OUTAGE_GRACE;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
 use super::{Farm, SECOND, create};
 use crate::world::Stop;
 
+const YEAR: i64 = 365 * 24 * 3600 * 1_000_000_000;
+
 impl Farm {
     fn make_named(&mut self, name: &'static str) -> InodeId {
         self.make(async move |client| create(&client, InodeId::ROOT, name, Kind::File).await)
+    }
+
+    fn back_up(&mut self) -> Vec<Snapshot> {
+        self.make_named("in the backup");
+        (0..SET_SIZE).map(|server| self.world.drive(server).disk.snapshot()).collect()
+    }
+
+    fn restore(&mut self, backup: &[Snapshot]) {
+        for (server, folder) in backup.iter().enumerate() {
+            self.world.stop(server, Stop::PowerCut);
+            self.world.drive(server).disk.restore(folder);
+        }
+        (0..SET_SIZE).for_each(|server| self.world.start(server));
+        self.pass(3 * SECOND);
+    }
+
+    fn move_clocks(&mut self, nanos: i64) {
+        (0..SET_SIZE).for_each(|server| self.world.jump_clock(server, nanos));
     }
 }
 
 #[test]
 fn a_set_that_goes_back_to_a_backup_gives_out_no_id_again() {
     let mut farm = Farm::new(1);
-    farm.make_named("in the backup");
-    let backup = Vec::from_iter((0..SET_SIZE).map(|server| farm.world.drive(server).disk.snapshot()));
+    let backup = farm.back_up();
     let lost = farm.make_named("newer than the backup");
-    for (server, folder) in backup.iter().enumerate() {
-        farm.world.stop(server, Stop::PowerCut);
-        farm.world.drive(server).disk.restore(folder);
-    }
-    (0..SET_SIZE).for_each(|server| farm.world.start(server));
-    farm.pass(5 * SECOND);
+    farm.restore(&backup);
     assert!(farm.make_named("after the restore").number() > lost.number());
+}
+
+#[test]
+fn a_set_that_goes_back_just_after_a_crowd_has_begun_to_create_gives_out_no_id_again() {
+    let mut farm = Farm::new(1);
+    let backup = farm.back_up();
+    let crowd = farm.mounts(300);
+    let reserve = async |client: Client| client.apply(InodeId::VOLUME, ReserveNumbers).await;
+    let taken = crowd.iter().map(|&mount| farm.call(mount, reserve).0.end).max().unwrap();
+    crowd.iter().for_each(|&mount| farm.world.stop(mount, Stop::Crash));
+    farm.restore(&backup);
+    assert!(farm.make_named("after the restore").number() >= taken);
+}
+
+#[test]
+fn a_set_that_goes_back_gives_out_no_id_again_although_its_clocks_are_or_were_far_out() {
+    for (first, then) in [(10, -10), (0, -10), (-60, 0), (200, 0)] {
+        let mut farm = Farm::new(1);
+        farm.move_clocks(first * YEAR);
+        farm.make_named("before the clocks move again");
+        farm.move_clocks(then * YEAR);
+        let backup = farm.back_up();
+        let lost = farm.make_named("newer than the backup");
+        farm.restore(&backup);
+        assert_ne!(farm.make_named("after the restore").number(), lost.number(), "{first} and {then} years");
+    }
+}
+
+#[test]
+#[ignore = "known issue: heal-7"]
+fn a_set_that_goes_back_together_with_its_clocks_gives_out_no_id_again() {
+    let mut farm = Farm::new(1);
+    let backup = farm.back_up();
+    farm.pass(60 * SECOND);
+    let began = farm.world.now();
+    let lost = Vec::from_iter(farm.mounts(32).into_iter().zip(0..).map(|(mount, name)| {
+        farm.call(mount, async move |client| {
+            create(&client, InodeId::ROOT, format!("{name}"), Kind::File).await
+        })
+        .0
+    }));
+    farm.restore(&backup);
+    farm.move_clocks(-((farm.world.now() - began).as_nanos() as i64) + SECOND.as_nanos() as i64 / 2);
+    let new = farm.make_named("after the restore");
+    assert!(lost.iter().all(|lost| lost.number() != new.number()), "a lost file's number is in use again");
 }
 
 #[test]

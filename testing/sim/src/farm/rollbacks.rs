@@ -170,7 +170,7 @@ fn a_writer_that_slept_while_three_disks_went_back_together_and_restarted_refuse
 /// mount hears all of them, or some, or none.
 #[test]
 fn a_writer_goes_on_whatever_it_has_missed_of_losses_that_came_in_turn() {
-    on_cases(std::env::var("CASES").map_or(60, |it| it.parse().unwrap()), |seed| {
+    on_cases(100, |seed| {
         let mut rng = Rng::with_seed(seed).fork();
         let (locking, then) = (rng.pick(&[Locking::Eager, Locking::Home]), rng.pick(&[0, 0, 0, 1]) * SECOND);
         let (mut writer, mut cuts) = (Writer::new(locking, |_| (), then), Vec::new());
@@ -197,7 +197,9 @@ fn a_writer_goes_on_whatever_it_has_missed_of_losses_that_came_in_turn() {
                 writer.restart(&Vec::from_iter(up.into_iter().filter(|_| rng.bool())));
             }
             if cuts.len() <= 2 && down.is_empty() {
-                writer.check_reads_new().map_err(|why| format!("after step {step} of {order:?}, {cuts:?} {why}"))?;
+                writer
+                    .check_reads_new()
+                    .map_err(|why| format!("after step {step} of {order:?}, {cuts:?} {why}"))?;
             }
         }
         writer.farm.world.network.unblock(&cuts);

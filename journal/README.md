@@ -207,3 +207,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-late-stat-sees-a-false-size](bug-late-stat-sees-a-false-size.md) | On Linux 7.3, a `stat` that woke late could show a size that the file never had |
 | [bug-locks-hides-waiters](bug-locks-hides-waiters.md) | `sixfold locks` left out the waiters of a busy mount, and did not say so |
 | [bug-write-back-taken-for-a-write](bug-write-back-taken-for-a-write.md) | A `chmod` beside a mapping could still zero another machine's append |
+| [bug-mount-refuses-a-sound-set](bug-mount-refuses-a-sound-set.md) | A mount that had been out of touch took losses that came in turn for one fault |

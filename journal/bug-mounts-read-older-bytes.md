@@ -11,10 +11,10 @@ ten seconds in which their peers had not heard them; or four old disks with the 
 - Two stores are enough. Each entry can be decoded from three servers, but a recovery that hears only two of those allows for one forgetful server, and drops it.
 - Each server also shows what it remembers of its peers. Otherwise a mount that could not reach the two stores would be served by a home that could.
 - A store is forgiven only after a pass, which is where the fault budget says that its loss ends, and once five servers have been heard. Our first version forgave each of three old stores as it met them, since they had caught up with each other.
-- A store says which runs of its peers it caught up beside. Seed 322 had a client that was cut off while one disk was replaced, and heard of that only together with the next loss. It took the two for one fault, and refused a sound set.
+- A store says [which of its peers lacked data at the same time](bug-mount-refuses-a-sound-set.md), or a client that hears of two losses together could not tell that they came in turn.
 
 **The cost.** A `Done` is about 50 bytes longer, and a session begins with up to 4 kB of histories. After a deliberate restore, or a salvage that keeps fewer than two of the stores that a mount knew, that mount must be mounted again. It also refuses
-when two disks go back by a moment and the write has in fact survived on the other four. Within the budget, it refuses wrongly if two disks go back unnoticed in turn, and it hears nothing from the first until that server has restarted once more.
+when two disks go back by a moment and the write has in fact survived on the other four.
 
 **What a mount still misses.** It knows nothing of a run of a server that it has never reached. It accepts rebuilds that it did not see begin, since those may have been repairs. And a copy of a disk that was taken between the sync of a bulk entry's record and that of
 its fragments has the same count of batches as the disk that acknowledged the entry.

@@ -13,7 +13,7 @@ no witness is intact. The superblock records the last pass, with the store's gen
 
 **The cost** is an optional field in the superblock, in format 8.
 
-**One case must stay out:** a diverged copy that is older than the rebuilds of three peers. Take a fork, in which this server and two others served on wrong folders. Three peers are rebuilt from that side, and then this server's right folder returns, as
+**One case must stay out:** a diverged copy that is older than the rebuilds of three peers. Take a fork, in which this server and two others served on wrong folders, which lack only the last moment. The other three are rebuilt from that side, and then this server's right folder returns, as
 the last one with the newer data. All six superblocks are the same in both stories, so a rule that lets the old copy catch up would overwrite the right folder unasked. The other five serve meanwhile, and `status` says what to do.
 
 **The tests** are `a_store_that_is_found_late_to_have_diverged_goes_on_voting_while_another_server_is_down` and its neighbours in the simulator, and `a_pass_on_record_repairs_only_an_earlier_loss_and_only_while_its_witnesses_vouch`.

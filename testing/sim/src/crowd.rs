@@ -298,8 +298,9 @@ fn an_overload_ends_no_healthy_lease() {
 
 #[test]
 #[ignore = "known issue: known-B4"]
-fn an_overload_ends_no_healthy_lease_if_one_home_has_the_log_and_a_directory() {
-    assert_overload_ends_no_lease([0, 1]);
+fn an_overload_ends_no_healthy_lease_wherever_the_directories_have_their_homes() {
+    (0..SET_SIZE * SET_SIZE)
+        .for_each(|pair| assert_overload_ends_no_lease([pair / SET_SIZE, pair % SET_SIZE]));
 }
 
 /// The two shared directories have these `homes`, and the log has server 0.

@@ -72,3 +72,19 @@ fn a_chmod_binds_a_check_that_wakes_late() {
     };
     assert_eq!(thread::spawn(count_let_in).join().unwrap(), 0, "of {ROUNDS} checks, this many passed");
 }
+
+#[test]
+#[ignore = "known issue: mount-16"]
+fn a_new_owner_may_change_the_mode_through_an_older_descriptor() {
+    if !super::may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let (here, elsewhere) = (super::open(&cluster, 0), super::open(&cluster, 1));
+    let change_mode = || {
+        become_ordinary_owner(&elsewhere);
+        fchmod(&here, Mode::RUSR)
+    };
+    let changed = thread::scope(|scope| scope.spawn(change_mode).join().unwrap());
+    assert_eq!(changed, Ok(()), "the kernel went by the old owner");
+}

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use rustix::fs::{FallocateFlags, copy_file_range, fallocate, fgetxattr};
-use rustix::io::{Errno, ReadWriteFlags, pwritev2, retry_on_intr};
+use rustix::io::{Errno, ReadWriteFlags, ioctl_fionread, pwritev2, retry_on_intr};
 use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::Signal;
 
@@ -329,4 +329,14 @@ fn an_asynchronous_read_sees_what_another_machine_has_appended() {
     in_every_way(|cluster, interface, mount| {
         assert_eq!(interface.read(&Log::grown(cluster, mount).file, &mut [0; 4], 4), Ok(4));
     });
+}
+
+#[test]
+#[ignore = "known issue: mount-16"]
+fn a_copy_from_the_old_end_and_fionread_see_what_another_machine_has_appended() {
+    let cluster = Cluster::up("--sets 1");
+    let grown = || Log::grown(&cluster, cluster.path(0, "")).file;
+    let copy = File::create(cluster.path(0, "copy")).unwrap();
+    let copied = copy_file_range(grown(), Some(&mut 4), copy, None, 4).unwrap();
+    assert_eq!((copied, ioctl_fionread(grown()).unwrap()), (4, 8), "the kernel went by its old size");
 }

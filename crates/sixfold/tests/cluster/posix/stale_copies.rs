@@ -223,7 +223,7 @@ fn sendfile_through_a_kept_descriptor_follows_a_file_that_another_machine_keeps_
     for size in 1..=ROUNDS as usize {
         there.write_all_at(&vec![size as u8; size], 0).unwrap();
         here.rewind().unwrap();
-        assert_eq!(sent_from(&here), vec![size as u8; size]);
+        assert_eq!(sent_from(&here), vec![size as u8; size], "the kernel went by its old copy");
     }
 }
 

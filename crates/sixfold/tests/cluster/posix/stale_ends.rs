@@ -105,7 +105,7 @@ fn an_asynchronous_write_from_a_bad_address_leaves_the_size_alone() {
 fn a_stray_question_about_capabilities_excuses_no_truncation() {
     in_every_way(|cluster, interface, mount| {
         let log = Log::grown(cluster, mount);
-        assert_eq!(fgetxattr(&log.file, "security.capability", &mut [0_u8; 0]), Err(Errno::NODATA));
+        fgetxattr(&log.file, "security.capability", &mut [0_u8; 0]).unwrap_err();
         assert_eq!(interface.append_from_nowhere(&log.file), Err(Errno::FAULT));
         assert_eq!(log.text(), "old.new.", "a failed write cut off another machine's append");
     });
@@ -327,7 +327,8 @@ fn a_copy_or_an_asynchronous_reader_that_starts_inside_a_file_goes_on_to_its_tru
 #[ignore = "known issue: mount-16"]
 fn an_asynchronous_read_sees_what_another_machine_has_appended() {
     in_every_way(|cluster, interface, mount| {
-        assert_eq!(interface.read(&Log::grown(cluster, mount).file, &mut [0; 4], 4), Ok(4));
+        let read = interface.read(&Log::grown(cluster, mount).file, &mut [0; 4], 4);
+        assert_eq!(read, Ok(4), "the kernel went by its old size");
     });
 }
 

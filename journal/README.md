@@ -208,3 +208,6 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-locks-hides-waiters](bug-locks-hides-waiters.md) | `sixfold locks` left out the waiters of a busy mount, and did not say so |
 | [bug-write-back-taken-for-a-write](bug-write-back-taken-for-a-write.md) | A `chmod` beside a mapping could still zero another machine's append |
 | [bug-mount-refuses-a-sound-set](bug-mount-refuses-a-sound-set.md) | A mount that had been out of touch took losses that came in turn for one fault |
+| [bug-slow-link-fails-large-writes](bug-slow-link-fails-large-writes.md) | A large write over a slow link failed, above all if another machine used the file |
+| [bug-overloaded-disks-fail-a-read](bug-overloaded-disks-fail-a-read.md) | Overloaded disks starved a read of a busy file, and then failed it |
+| [bug-deaf-server-keeps-its-locks](bug-deaf-server-keeps-its-locks.md) | A server that could send but not hear kept its locks for 3.6 s |

@@ -11,4 +11,4 @@ At first a writer also waited while the lock was contended. A rival often has th
 
 **Cost.** A write lock takes as long as the slowest of six healthy servers, instead of the second slowest. That is at most 50 ms more on a set that is not overloaded.
 
-**Tests.** `one_full_disk_holds_no_create_up` and `one_slow_or_hung_disk_holds_no_create_up`, in the simulator.
+**Tests.** `one_full_disk_holds_no_create_up`, `one_server_whose_disk_hangs_stalls_nothing` and `one_slow_or_hung_disk_holds_no_create_up`, in the simulator.

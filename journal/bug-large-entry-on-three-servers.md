@@ -16,3 +16,5 @@ an entry for up to a minute to a writer that is alive and still holds the lock.
 **What remains.** With only four servers, of which two hold an entry and a third has restarted, the entry may have been acknowledged, and cannot be decoded. Any answer could be wrong, so the file waits for a fifth.
 
 **Tests.** `five_servers_that_are_back_after_a_power_cut_can_read_a_file_that_was_being_written` and `four_servers_can_read_a_file_whose_writer_died_with_the_other_two`, in the simulator.
+
+**Tried against the fix.** All six servers lost power under eighteen writers and five came back, in each locking mode. No call failed. The larger entries did make [a slow link](bug-slow-link-fails-large-writes.md) fail at higher rates than before.

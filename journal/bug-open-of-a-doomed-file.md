@@ -11,3 +11,5 @@ If not it gives `ESTALE`, and the kernel looks the name up again.
 **Cost.** A `stat` for an `open` that follows no recent lookup. Under overload the 0.75 s grow with the latency, as the grace period of garbage collection does, so that a name which others keep replacing can still be opened.
 
 **Test.** `a_late_open_of_a_file_without_a_name_fails_unless_the_file_is_open_already`, on real mounts.
+
+**Tried against the fix.** On real mounts, twelve programs kept opening a name that two other machines kept replacing, through 67 pauses of 0.8 to 5.5 s of their own mount, of one server or of all six. None got an error.

@@ -20,3 +20,5 @@ opened was deleted under a mount that was paused for 5.25 s (10 of 10), where 6 
 delay them by up to a minute.
 
 **Tests.** `farm/pauses.rs`, and `an_open_file_without_a_name_outlives_a_pause_of_all_servers`, in the simulator.
+
+**Tried against the fix.** In 96 simulated runs a mount died with a file lock, half of them in the middle of a slow write, and one server then died, restarted, paused or lost its disk to a hang. The lock was always free within 10 s.

@@ -16,7 +16,9 @@ unsent the transport dropped the connection, and the recoveries that followed fi
 **Cost.** One new reply. A mount has at most 16 MiB of large writes under way to a set, and only one until the first has been timed. The effect on a fast link was not measured.
 A home spends no credit on the writes that it runs for others. Those are limited by their own mounts' credit and windows.
 
-With the [ring](bug-large-entry-on-three-servers.md), 600 writers on 1 Gbit/s wrote 47 MB/s with no error and no lost session. On a real link of 1 Mbit/s the open file and the lock held, but one of two writes of 1020 KiB
-still got `EIO`. That was not traced.
+With the [ring](bug-large-entry-on-three-servers.md), 600 writers on 1 Gbit/s wrote 47 MB/s with no error and no lost session.
 
 **Tests.** `farm/streams/writers.rs` in the simulator, which has gained slow uplinks.
+
+**Tried against the fix.** Eighteen writers of three sizes ran in each locking mode, on fast and slow links, while servers died, paused, filled up or hung, connections broke, and the mount paused. In 48 runs no call failed or starved.
+Slow links [still failed writes](bug-slow-link-fails-large-writes.md) in three other ways.

@@ -21,8 +21,8 @@ use sixfold_protocol::message::{
 };
 use sixfold_protocol::timing::{
     CLOSE_AFTER, CUT_OFF_AFTER, DRAINED_AFTER, FIRST_PONG_WITHIN, HANGS_AFTER, HOSTED_LEASE, LEASE_MAX,
-    LIMPS_FROM, OUTAGE_GRACE, PROBE_AFTER, REAPPLY_AFTER, RECHECK_AFTER, RECONNECT_AFTER, SILENT_AFTER,
-    SUSPECT_MORE_AFTER, Timeout, WITNESS_AFTER, surely_within,
+    LIMPS_FROM, LINK_FULL_FOR, OUTAGE_GRACE, PROBE_AFTER, REAPPLY_AFTER, RECHECK_AFTER, RECONNECT_AFTER,
+    SILENCE_MAX, SILENT_AFTER, SUSPECT_MORE_AFTER, Timeout, WITNESS_AFTER, surely_within,
 };
 use sixfold_protocol::validate::Invalid;
 use sixfold_protocol::{
@@ -523,11 +523,26 @@ impl Sessions {
 
     pub(crate) fn ping(&mut self, server: ServerId, now: Instant) {
         if matches!(self[server].state, State::Opening | State::Open) {
-            let lease = Lease { from: now, lasts: self.lease(now) };
+            let lease = Lease { from: now, lasts: self.lease_from(server, now) };
             self.act(Action::Send(server, Request::Ping(lease)));
             self.get(server).liveness.note_ping(now);
             self.wake_at = self.wake_at.min(now + self.allow_ping(SILENT_AFTER, server, now));
         }
+    }
+
+    /// The lease to ask of one server. A client that could not hear a recall asks for no more than it has asked for already.
+    fn lease_from(&self, server: ServerId, now: Instant) -> Duration {
+        let since = self[server].unanswered_since().filter(|_| self.is_host_deaf(now));
+        self.lease(now).saturating_sub(now - since.unwrap_or(now))
+    }
+
+    /// Whether this client is inside a server that answers it, while all five peers are silent and no overload explains that.
+    fn is_host_deaf(&self, now: Instant) -> bool {
+        let is_silent = |server: ServerId| {
+            self[server].unanswered_since().is_some_and(|since| now - since >= SILENT_AFTER.least())
+        };
+        let hears_only = |host: ServerId| host.set().servers().all(|it| is_silent(it) == (it != host));
+        self.config.host.is_some_and(hears_only) && self.lease(now) == HOSTED_LEASE.least()
     }
 
     /// Since when this client has been hearing from some server or other.
@@ -687,6 +702,7 @@ impl Sessions {
             self.check_connection_if_needed(server, now);
             let due = match (self[server].state, self[server].liveness.unanswered_since()) {
                 (State::Closed { retry_at }, _) => retry_at,
+                (_, Some(_)) if self.is_excused(server, now) => now + RECHECK_AFTER,
                 (_, Some(since)) => self.next_stage_at(server, since, last_heard_at, now),
                 (_, None) => continue,
             };
@@ -720,6 +736,7 @@ impl Sessions {
             |&other: &ServerId| self[other].is_answering() && silent_at(other).is_none_or(|at| now < at);
         match silent_at(server) {
             Some(at) if now < at => self.wake_at = self.wake_at.min(at),
+            Some(_) if self.may_be_crowded_out(server, now) => {}
             Some(_) if server.set().servers().filter(is_heard).count() < WRITE_QUORUM => {
                 let may_end = self.get(server).liveness.note_check(now);
                 self.act(Action::Suspect { server, may_end });
@@ -727,6 +744,20 @@ impl Sessions {
             }
             _ => {}
         }
+    }
+
+    /// Whether a server's silence may be due to this client's own data, which the set is still receiving. On a full link,
+    /// TCP can starve one connection for many seconds, and a new session would only send the data again.
+    fn may_be_crowded_out(&self, server: ServerId, now: Instant) -> bool {
+        let is_receiving =
+            |other: ServerId| self[other].receiving_at.is_some_and(|at| now - at < LINK_FULL_FOR);
+        self[server].unanswered_since().is_some_and(|since| now - since < SILENCE_MAX)
+            && server.set().servers().any(|other| other != server && is_receiving(other))
+    }
+
+    /// Such a server keeps its session. It becomes suspect only if the set can write without it.
+    fn is_excused(&self, server: ServerId, now: Instant) -> bool {
+        self.may_be_crowded_out(server, now) && !self.down(server.set()).is_empty()
     }
 
     /// When a server that has left a ping unanswered `since` becomes suspect, or else loses its connection.

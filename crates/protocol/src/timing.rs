@@ -80,6 +80,8 @@ pub const LEASE_MAX: Duration = secs(2);
 pub const DEAF_MAX: Duration = secs(7);
 /// The same for a read-only client, which has nothing to finish. One call may need several inodes' locks in turn.
 pub const READ_ONLY_DEAF_MAX: Duration = millis(500);
+/// While a mount's request is still arriving, its grants stand for up to this long after it sent its last ping.
+pub const SLOW_HOLDER_MAX: Duration = millis(6500);
 /// Read-only clients get no grant on an inode for at least this long after a writer has asked for its lock or released it.
 /// That outlasts any pause between two of the writer's tries.
 pub const WRITERS_FIRST_FOR: Duration = secs(3);
@@ -142,6 +144,8 @@ pub const RECHECK_AFTER: Duration = millis(20);
 pub const CHECK_GRACE: Duration = millis(400);
 /// A write has usually sent its data this long after it began, unless it waits for something other than the link.
 pub const DRAINED_AFTER: Timeout = Timeout::new(200, 1);
+/// A client's link counts as full for this long after a server has said that a request is arriving slowly.
+pub const LINK_FULL_FOR: Duration = secs(5);
 /// How often a busy mount reports.
 pub const ACTIVITY_REPORT_EVERY: Duration = secs(1);
 /// How long a [`Peak`](crate::time::Peak) is remembered.
@@ -167,6 +171,8 @@ pub const ADVICE_LASTS: Duration = secs(2);
 pub const FIRST_PONG_WITHIN: Timeout = Timeout::new(100, 3);
 /// How long a home may take to start a call.
 pub const START_WITHIN: Duration = millis(2400);
+/// The same for a read, which does no harm by being late. If it were handed back, the home would drop its fetch.
+pub const READ_WITHIN: Timeout = Timeout::new(2400, 7);
 /// A forwarded request can no longer start this long after it was sent, even if the home's clock runs slow.
 pub const FORWARD_OVER_AFTER: Duration = millis(3000);
 /// A home that answers pings but not this call is given up on.
@@ -394,7 +400,8 @@ const _: () = {
     assert!(ms(outlasting(START_WITHIN)) < ms(FORWARD_OVER_AFTER));
     // A home hands a late call back before its client gives the home up.
     assert!(ms(FORWARD_OVER_AFTER) < ms(ANSWER_WITHIN.least));
-    assert!(ms(PARKED_MAX) + ms(START_WITHIN) < ms(ANSWER_WITHIN.least));
+    assert!(ms(PARKED_MAX) + ms(READ_WITHIN.least) < ms(ANSWER_WITHIN.least));
+    assert!(ms(PARKED_MAX) + most(READ_WITHIN) < most(ANSWER_WITHIN));
     assert!(ms(SHUN_FOR) + ms(BACK_OFF.end) < ms(WRITERS_FIRST_FOR));
     // A recalled holder releases its lock before the servers end its session.
     assert!(
@@ -402,6 +409,8 @@ const _: () = {
             && most(TURN_MAX) < ms(DEAF_MAX)
             && most(PARTIAL_LOCK_MAX) < ms(DEAF_MAX)
     );
+    // A holder on a slow link loses its grants before it would lose its session.
+    assert!(ms(SLOW_HOLDER_MAX) < ms(DEAF_MAX));
     // Losing a server holds clients up for less than the promised second: they notice, and its home's lease ends.
     assert!(ms(PROBE_AFTER.least) + ms(SUSPECT_AFTER.least) + ms(outlasting(HOSTED_LEASE.least)) < 1000);
     // A client that does not answer the recall of its read lease holds a write up for less than that second too.

@@ -119,7 +119,7 @@ impl Node {
     /// Neither end may take the other for dead while the client's pings wait behind its data.
     pub(crate) fn handle_receiving(&mut self, link: LinkId) {
         if self.sessions.is_open(link) {
-            self.sessions.note_heard(link, self.now);
+            self.sessions.note_receiving(link, self.now);
             self.outbox.reply(link, Reply::Receiving);
         }
     }

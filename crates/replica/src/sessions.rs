@@ -20,7 +20,7 @@ use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Answer;
 use sixfold_protocol::timing::{
     ACTIVITY_REPORT_EVERY, LEASE_MAX, OPEN_REF_LEASE, PING_GAP_MAX, REPORT_LAG_MAX, SERVER_PAUSE_MIN,
-    SILENCE_MAX, outlasting,
+    SILENCE_MAX, SLOW_HOLDER_MAX, outlasting,
 };
 use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId};
 
@@ -201,6 +201,16 @@ impl Sessions {
         }
     }
 
+    /// Keeps the grants of a client whose pings are stuck behind a log entry. If a waiter got them meanwhile, the entry
+    /// would be refused, and so would every retry. The client is not told, and does not count on the extra time.
+    pub(crate) fn note_receiving(&mut self, link: LinkId, now: Instant) {
+        self.note_heard(link, now);
+        if let Some(session) = self.by_link.get_mut(&link).filter(|session| session.hello.host.is_none()) {
+            let until = (now + LEASE_MAX).min(session.pinged_at + SLOW_HOLDER_MAX);
+            session.expires_at = session.expires_at.max(until);
+        }
+    }
+
     /// Extends a session's lease. Returns false if the session has ended.
     pub(crate) fn renew(&mut self, link: LinkId, lease: Lease, now: Instant) -> bool {
         let Some(session) = self.by_link.get_mut(&link).filter(|session| session.state != State::Closed)
@@ -215,6 +225,11 @@ impl Sessions {
     /// Whether the client can no longer trust any grant of this session.
     pub(crate) fn has_expired(&self, link: LinkId, now: Instant) -> bool {
         self.by_link.get(&link).is_none_or(|session| now >= session.expires_at)
+    }
+
+    /// Whether anything has lately come from the client. On a slow link its lease may have run out all the same.
+    pub(crate) fn is_heard(&self, link: LinkId, now: Instant) -> bool {
+        self.by_link.get(&link).is_some_and(|session| now - session.heard_at < outlasting(LEASE_MAX))
     }
 
     /// Ends a session. Its lease and its open references run out by themselves.

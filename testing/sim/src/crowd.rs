@@ -4,7 +4,7 @@
 //! tests are about what queues do. They have too many calls at once for the search in `check`, so each
 //! program checks its own answers.
 
-mod known_faults;
+mod overloads;
 
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
@@ -315,7 +315,7 @@ fn assert_overload_ends_no_lease(homes: [usize; 2]) {
     crowd.slow_down_servers(MILLISECOND);
     crowd.work(40 * SECOND);
     crowd.finish();
-    assert_eq!(crowd.count("server.revocations"), 0);
+    assert_eq!(crowd.count("server.revocations"), 0, "healthy holders have lost grants");
 }
 
 #[test]

@@ -190,12 +190,12 @@ impl<'a> Local<'a> {
         self.0.store.is_unsettled(inode)
     }
 
-    /// Whether the writer of the last prepared entry still holds the lock here, under a lease that it keeps renewing.
+    /// Whether the writer of the last prepared entry still holds the lock here, and is still heard.
     pub(crate) fn has_live_writer(&mut self, inode: InodeId) -> Result<bool> {
         let slot = self.peering().id().slot();
         let grant = self.copy(inode)?.prepared.last().and_then(|entry| entry.members[slot]);
         let Node { locks, sessions, now, .. } = &*self.0;
-        Ok(locks.writer(inode, grant).is_some_and(|link| !sessions.has_expired(link, *now)))
+        Ok(locks.writer(inode, grant).is_some_and(|link| sessions.is_heard(link, *now)))
     }
 
     /// See [`Sessions::await_close`](crate::sessions::Sessions::await_close).

@@ -2,9 +2,10 @@
 //!
 //! Each test prints its figures, which `journal/lease-timing.md` records.
 
+mod contended_names;
 mod failover;
 mod inode_numbers;
-mod known_faults;
+mod limping;
 mod lock_moves;
 mod pauses;
 mod rebuilds;
@@ -13,6 +14,7 @@ mod recoveries;
 mod refusals;
 mod repairs;
 mod rollbacks;
+mod slowest_call;
 mod streams;
 
 use std::sync::mpsc::{self, Receiver};

@@ -101,7 +101,6 @@ fn one_slow_or_hung_disk_holds_no_create_up() {
 
 /// Every disk is overloaded, but takes well under the 5 s from which it counts as hung.
 #[test]
-#[ignore = "known issue: log-7"]
 fn overloaded_disks_fail_no_read_of_a_file_that_others_write() {
     let mut farm = Farm::new(1);
     let file = farm.make(async |client| {

@@ -90,3 +90,58 @@ fn a_write_that_waits_for_a_dead_holder_keeps_no_other_from_credit() {
     let took = farm.call(mounts[1], write(files[1])).1;
     assert!(took < SECOND, "{took:?}");
 }
+
+/// As TCP does on a link that drops packets.
+#[test]
+fn a_slow_link_that_starves_some_connections_for_seconds_fails_no_write_and_ends_no_session() {
+    let mut farm = Farm::new(1);
+    let (mount, mut tenths) = (farm.mounts(1)[0], 0);
+    let starved = [0, 3, 4].map(|server| (server, mount));
+    farm.write_at_once(mount, (1, IO_BYTES_MAX), GIGABIT / 1000, |farm| {
+        tenths += 1;
+        match tenths {
+            10 => farm.world.network.block(&starved),
+            90 => farm.world.network.unblock(&starved),
+            _ => {}
+        }
+    });
+    assert_eq!(farm.world.network.count_calls(mount), SET_SIZE, "a session has ended");
+}
+
+/// The news that the first write is committed waits behind the second, and so do the pings.
+#[test]
+fn garbage_collection_takes_no_lock_from_a_writer_on_a_slow_link() {
+    let mut farm = Farm::new(1);
+    let (file, mount) = (farm.make_file(), farm.mounts(1)[0]);
+    farm.world.network.limit_uplink(mount, GIGABIT / 1000);
+    let write = async move |client: Client| client.write(file, 0, vec![1; MIB].into()).await;
+    for write in [farm.begin(mount, write), farm.begin(mount, write)] {
+        farm.pass(30 * SECOND);
+        assert_eq!(write.times().count(), 1, "a write hangs");
+    }
+    assert_eq!(farm.of_mounts(&[mount]).entries_failed, 0);
+}
+
+/// Writes a mebibyte over a link of `rate`, to a file that another mount reads once a second.
+fn write_beside_a_reader(rate: u32) {
+    let mut farm = Farm::new(1);
+    let (file, mounts) = (farm.make_file(), farm.mounts(2));
+    farm.world.network.limit_uplink(mounts[0], rate);
+    let reader = farm.keep_reading(mounts[1], SECOND, file);
+    let write = async move |client: Client| client.write(file, 0, vec![1; MIB].into()).await.map(drop);
+    assert_eq!(farm.attempt(mounts[0], write), Ok(()), "a reader has starved a writer on a slow link");
+    farm.pass(2 * SECOND);
+    let took = slowest([&reader]);
+    assert!(took < 7 * SECOND, "a read took {took:?}");
+}
+
+#[test]
+fn a_write_that_takes_longer_to_send_than_a_lease_lasts_succeeds_beside_a_reader() {
+    [GIGABIT / 100, GIGABIT / 200].into_iter().for_each(write_beside_a_reader);
+}
+
+#[test]
+#[ignore = "known issue: a write that takes over 6 s to send fails if others use its file"]
+fn a_write_that_takes_twenty_seconds_to_send_succeeds_beside_a_reader() {
+    write_beside_a_reader(GIGABIT / 1000);
+}

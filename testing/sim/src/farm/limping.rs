@@ -1,48 +1,20 @@
-//! Faults that the journal admits, and three that new seeds have found. Each test asserts the promise.
+//! One server that is neither dead nor well. The other five are enough, so no call may take a second.
 
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
 use sixfold_fs::inode::Kind;
-use sixfold_fs::{Client, Locking, Rename, Result};
+use sixfold_fs::{Client, Rename, Result};
 use sixfold_protocol::{InodeId, SET_SIZE};
 
+use super::slowest_call::Slowest;
 use super::{Farm, LINE, MILLISECOND, Program, SECOND, both_ways, create, home_of, on_cases};
 use crate::Verdict;
 use crate::dice::Dice;
 use crate::world::NodeId;
 
 static MEGABYTE: [u8; 1_000_000] = [7; _];
-
-/// The slowest call so far, its name, and the number of calls.
-#[derive(Clone, Default)]
-struct Slowest(Arc<Mutex<(Duration, &'static str, usize)>>);
-
-impl Slowest {
-    async fn of<T>(
-        &self,
-        name: &'static str,
-        client: &Client,
-        call: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
-        let (began, result) = (client.now(), call.await);
-        let (took, mut slowest) = (client.now() - began, self.0.lock().unwrap());
-        slowest.2 += 1;
-        if took > slowest.0 {
-            (slowest.0, slowest.1) = (took, name);
-        }
-        result
-    }
-
-    fn check(&self) -> Verdict {
-        let (took, name, calls) = *self.0.lock().unwrap();
-        let figures = format!("the slowest of {calls} calls ({name}) took {took:.2?}");
-        println!("{figures}");
-        if took < SECOND { Ok(()) } else { Err(figures) }
-    }
-}
 
 /// Six mounts that write and read six shared files, and publish files by rename. The load is light.
 struct Scene {
@@ -138,7 +110,7 @@ fn stalls_nothing(fault: impl Fn(&mut Scene, bool) + Sync) {
     });
 }
 
-/// This passes. It shows that the load alone is not at fault.
+/// This shows that the load alone is not at fault.
 #[test]
 fn control_one_server_that_is_paused_stalls_nothing() {
     stalls_nothing(|scene, is_on| match is_on {
@@ -149,7 +121,6 @@ fn control_one_server_that_is_paused_stalls_nothing() {
 
 /// The hung server's grant is among the first five, because another is a few milliseconds late.
 #[test]
-#[ignore = "known issue: known-B5"]
 fn one_server_whose_disk_hangs_stalls_nothing() {
     on_cases(5, |seed| {
         let mut farm = Farm::new(seed);
@@ -182,6 +153,21 @@ fn one_server_that_can_send_but_not_hear_stalls_nothing() {
     });
 }
 
+#[test]
+fn a_home_that_can_send_but_not_hear_loses_its_lock_within_a_second() {
+    on_cases(10, |seed| {
+        let mut farm = Farm::new(seed);
+        let (file, writer) = (farm.make_file(), farm.mounts(1)[0]);
+        let append = async move |client: Client| client.append(file, LINE).await;
+        farm.call(writer, append);
+        farm.pass_some_of(SECOND);
+        let others = (0..SET_SIZE).filter(|peer| *peer != home_of(file)).chain([writer]);
+        farm.world.network.block(&Vec::from_iter(others.map(|other| (other, home_of(file)))));
+        let took = farm.call(writer, append).1;
+        if took < SECOND { Ok(()) } else { Err(format!("a write took {took:.2?}")) }
+    });
+}
+
 /// The holder's release misses one of the five servers that the waiter reaches.
 #[test]
 #[ignore = "known issue: known-B5"]
@@ -196,64 +182,4 @@ fn a_lock_moves_within_a_second_between_mounts_that_miss_different_servers() {
         let took = farm.call(mounts[1], write).1;
         if took < SECOND { Ok(()) } else { Err(format!("a write took {took:.2?}")) }
     });
-}
-
-/// `replacers` mounts keep renaming new files over one name, and `exchangers` keep exchanging it with names of their own.
-fn contend(replacers: (usize, Locking), exchangers: (usize, Locking)) {
-    on_cases(4, |seed| {
-        let mut farm = Farm::new(seed);
-        let dir = farm.make(async move |client| {
-            let dir = create(&client, InodeId::ROOT, "dir", Kind::Directory).await?;
-            for name in (0..exchangers.0).map(|it| it.to_string()).chain(["latest".into()]) {
-                create(&client, dir, name, Kind::File).await?;
-            }
-            Ok(dir)
-        });
-        let (slowest, mut programs) = (Slowest::default(), Vec::new());
-        for index in 0..exchangers.0 + replacers.0 {
-            let exchanges = index < exchangers.0;
-            let node = farm.world.add_node(None, if exchanges { exchangers.1 } else { replacers.1 });
-            let slowest = slowest.clone();
-            programs.push(farm.repeat(node, MILLISECOND, move |client| {
-                let (slowest, own) = (slowest.clone(), Bytes::from(index.to_string()));
-                async move {
-                    let (name, how) =
-                        if exchanges { ("exchange", Rename::Exchange) } else { ("replace", Rename::Replace) };
-                    if !exchanges {
-                        slowest.of("create", &client, create(&client, dir, own.clone(), Kind::File)).await?;
-                    }
-                    slowest.of(name, &client, client.rename(dir, own, dir, "latest".into(), how)).await
-                }
-            }));
-        }
-        farm.pass(5 * SECOND);
-        // This ends the programs. The calls that are under way still count.
-        assert!(programs.into_iter().all(|program| program.times().count() > 0), "a program has starved");
-        farm.pass(20 * SECOND);
-        slowest.check()
-    });
-}
-
-#[test]
-#[ignore = "known issue: known-B8"]
-fn twenty_exchangers_among_twenty_replacers_wait_under_a_second() {
-    contend((20, Locking::Home), (20, Locking::Home));
-}
-
-#[test]
-#[ignore = "known issue: known-B8"]
-fn twenty_eager_exchangers_among_twenty_replacers_wait_under_a_second() {
-    contend((20, Locking::Home), (20, Locking::Eager));
-}
-
-#[test]
-#[ignore = "known issue: known-B8"]
-fn twenty_exchangers_among_twenty_eager_replacers_wait_under_a_second() {
-    contend((20, Locking::Eager), (20, Locking::Home));
-}
-
-#[test]
-#[ignore = "known issue: known-B8"]
-fn forty_replacers_that_lock_for_each_operation_wait_under_a_second() {
-    contend((39, Locking::PerOp), (1, Locking::PerOp));
 }

@@ -1,0 +1,69 @@
+//! Forty mounts that all rename over one name. There is no fault, so no call may take a second.
+
+use bytes::Bytes;
+use sixfold_fs::inode::Kind;
+use sixfold_fs::{Locking, Rename};
+use sixfold_protocol::InodeId;
+
+use super::slowest_call::Slowest;
+use super::{Farm, MILLISECOND, SECOND, create, on_cases};
+
+/// `replacers` mounts keep renaming new files over one name, and `exchangers` keep exchanging it with names of their own.
+fn contend(replacers: (usize, Locking), exchangers: (usize, Locking)) {
+    on_cases(4, |seed| {
+        let mut farm = Farm::new(seed);
+        let dir = farm.make(async move |client| {
+            let dir = create(&client, InodeId::ROOT, "dir", Kind::Directory).await?;
+            for name in (0..exchangers.0).map(|it| it.to_string()).chain(["latest".into()]) {
+                create(&client, dir, name, Kind::File).await?;
+            }
+            Ok(dir)
+        });
+        let (slowest, mut programs) = (Slowest::default(), Vec::new());
+        for index in 0..exchangers.0 + replacers.0 {
+            let exchanges = index < exchangers.0;
+            let node = farm.world.add_node(None, if exchanges { exchangers.1 } else { replacers.1 });
+            let slowest = slowest.clone();
+            programs.push(farm.repeat(node, MILLISECOND, move |client| {
+                let (slowest, own) = (slowest.clone(), Bytes::from(index.to_string()));
+                async move {
+                    let (name, how) =
+                        if exchanges { ("exchange", Rename::Exchange) } else { ("replace", Rename::Replace) };
+                    if !exchanges {
+                        slowest.of("create", &client, create(&client, dir, own.clone(), Kind::File)).await?;
+                    }
+                    slowest.of(name, &client, client.rename(dir, own, dir, "latest".into(), how)).await
+                }
+            }));
+        }
+        farm.pass(5 * SECOND);
+        // This ends the programs. The calls that are under way still count.
+        assert!(programs.into_iter().all(|program| program.times().count() > 0), "a program has starved");
+        farm.pass(20 * SECOND);
+        slowest.check()
+    });
+}
+
+#[test]
+#[ignore = "known issue: known-B8"]
+fn twenty_exchangers_among_twenty_replacers_wait_under_a_second() {
+    contend((20, Locking::Home), (20, Locking::Home));
+}
+
+#[test]
+#[ignore = "known issue: known-B8"]
+fn twenty_eager_exchangers_among_twenty_replacers_wait_under_a_second() {
+    contend((20, Locking::Home), (20, Locking::Eager));
+}
+
+#[test]
+#[ignore = "known issue: known-B8"]
+fn twenty_exchangers_among_twenty_eager_replacers_wait_under_a_second() {
+    contend((20, Locking::Eager), (20, Locking::Home));
+}
+
+#[test]
+#[ignore = "known issue: known-B8"]
+fn forty_replacers_that_lock_for_each_operation_wait_under_a_second() {
+    contend((39, Locking::PerOp), (1, Locking::PerOp));
+}

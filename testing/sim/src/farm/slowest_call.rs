@@ -1,0 +1,37 @@
+//! Holding every call of a load to the promised second.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use sixfold_fs::{Client, Result};
+
+use super::SECOND;
+use crate::Verdict;
+
+/// The slowest call so far, its name, and the number of calls.
+#[derive(Clone, Default)]
+pub(super) struct Slowest(Arc<Mutex<(Duration, &'static str, usize)>>);
+
+impl Slowest {
+    pub(super) async fn of<T>(
+        &self,
+        name: &'static str,
+        client: &Client,
+        call: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (began, result) = (client.now(), call.await);
+        let (took, mut slowest) = (client.now() - began, self.0.lock().unwrap());
+        slowest.2 += 1;
+        if took > slowest.0 {
+            (slowest.0, slowest.1) = (took, name);
+        }
+        result
+    }
+
+    pub(super) fn check(&self) -> Verdict {
+        let (took, name, calls) = *self.0.lock().unwrap();
+        let figures = format!("the slowest of {calls} calls ({name}) took {took:.2?}");
+        println!("{figures}");
+        if took < SECOND { Ok(()) } else { Err(figures) }
+    }
+}

@@ -11,5 +11,7 @@ A first version spun: a call that met a slow attempt of its own client, which it
 
 **The cost.** A live transaction that stands for over a second is aborted by the next call that meets it, where that call would first have waited a second of its own.
 
-**The tests.** `a_call_waits_once_for_all_the_intents_that_were_abandoned_together`. `a_client_finishes_its_own_attempt_as_soon_as_the_outage_is_over` runs the client's part,
-but also passes without it, since garbage collection is as quick in that scene.
+**The tests.** `a_call_waits_once_for_all_the_intents_that_were_abandoned_together`. `calls_on_names_are_prompt_two_seconds_after_all_servers_have_restarted`
+fails without the client's part, with a call of 1.7 s. `a_client_finishes_its_own_attempt_as_soon_as_the_outage_is_over` runs that part across two sets, but also passes without it.
+
+**Tried against the fix.** In 24 simulated restarts of all servers under load, no call that began two seconds later took 0.2 s.

@@ -1,10 +1,13 @@
 //! Intents that an outage or a death has left behind, and the calls that meet them.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+
 use bytes::Bytes;
-use sixfold_fs::Rename;
 use sixfold_fs::inode::{Decider, Intent, Kind, Role};
 use sixfold_fs::item::DirEntry;
 use sixfold_fs::ops::{SetName, Vote};
+use sixfold_fs::{Client, Rename};
 use sixfold_protocol::{InodeId, SET_SIZE, SetId};
 
 use crate::plan::Plan;
@@ -103,4 +106,49 @@ fn a_client_finishes_its_own_attempt_as_soon_as_the_outage_is_over() {
     scene.pass(3 * SECOND);
     let lookup = scene.start(reader, async |client| client.entry(ROOT, &"file".into()).await.map(drop));
     assert_eq!(scene.wait(lookup, SECOND / 10), Some(Ok(())));
+}
+
+/// By its number, a mount looks a popular name up, lists its directory, or replaces it from there or from elsewhere.
+async fn use_popular_name(client: &Client, mount: NodeId, dir: InodeId, draft: Bytes) {
+    let from = match mount % 4 {
+        0 => return drop(client.lookup(dir, "x".into()).await),
+        1 => return drop(client.list(dir, 0).await),
+        2 => dir,
+        _ => ROOT,
+    };
+    _ = client.create(from, draft.clone(), new(Kind::File)).await;
+    _ = client.rename(from, draft, dir, "x".into(), Rename::Replace).await;
+}
+
+/// The outage fails the calls that are under way, and leaves their intents behind.
+#[test]
+fn calls_on_names_are_prompt_two_seconds_after_all_servers_have_restarted() {
+    for seed in 0..8 {
+        let mut scene = Scene::new(seed);
+        let maker = scene.mount();
+        let dir = scene.create(maker, ROOT, "dir", new(Kind::Directory));
+        let (is_timed, (report, times)) = (Arc::new(AtomicBool::new(false)), mpsc::channel());
+        for _ in 0..8 {
+            let (mount, is_timed, report) = (scene.mount(), is_timed.clone(), report.clone());
+            scene.start(mount, async move |client| {
+                for count in 0u64.. {
+                    client.sleep(SECOND / 100).await;
+                    let (counts, began) = (is_timed.load(Ordering::Relaxed), client.now());
+                    use_popular_name(&client, mount, dir, format!("{mount}-{count}").into()).await;
+                    if counts {
+                        _ = report.send(client.now() - began);
+                    }
+                }
+            });
+        }
+        scene.pass(SECOND / 2);
+        (0..SET_SIZE).for_each(|server| scene.0.stop(server, Stop::Crash));
+        scene.pass(8 * SECOND);
+        (0..SET_SIZE).for_each(|server| scene.0.start(server));
+        scene.pass(2 * SECOND);
+        is_timed.store(true, Ordering::Relaxed);
+        scene.pass(2 * SECOND);
+        let slowest = times.try_iter().max().expect("calls end");
+        assert!(slowest < SECOND / 2, "a call took {slowest:?} under seed {seed}");
+    }
 }

@@ -8,7 +8,8 @@ it, or with two silent ones, it may have been on five. A home that merged small 
 **Fix.** Every entry has the ring. Ceasing to count a restarted server would have cost nothing, but a disk that has gone back a moment looks just like one that has lost power, and an acknowledged write would be dropped.
 
 **Cost.** A large write sends 2.5 times its size instead of 1.5 times, so a mount whose link is the limit writes 40% less: at most 50 MB/s on 1 Gbit/s, where it was 83. Four of the six servers also put
-a quarter of the write's size in their WAL. No format changes. A share is at most half of a batch of about 3 MiB, far below a frame, and the limit on prepared entries had counted whole stripes already.
+a quarter of the write's size in their WAL, whose two files so reach their full length of up to 66 MiB each on any volume that takes large writes.
+`a_large_file_takes_about_one_and_a_half_times_its_size` therefore counts the WAL apart, and allows it the ring and no more. No format changes. A share is at most half of a batch of about 3 MiB, far below a frame, and the limit on prepared entries had counted whole stripes already.
 
 The shares are now unequal, and at 1 Mbit/s the two parity servers had theirs 12 s before the others. Garbage collection took such an entry for abandoned, and its recovery failed the write. It now leaves
 an entry for up to a minute to a writer that is alive and still holds the lock.

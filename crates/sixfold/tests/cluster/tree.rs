@@ -118,14 +118,18 @@ fn a_large_file_takes_about_one_and_a_half_times_its_size() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     let used = || {
         cluster.dev("down").succeeded();
-        let line =
-            Ran::new(Command::new("du").args(["-s", "-B1"]).arg(cluster.dir.join("server"))).succeeded();
-        line.split('\t').next().unwrap().parse::<f64>().unwrap()
+        [&["-s", "-B1"][..], &["-s", "-B1", "--exclude=wal-?"]].map(|flags| {
+            let line = Ran::new(Command::new("du").args(flags).arg(cluster.dir.join("server"))).succeeded();
+            line.split('\t').next().unwrap().parse::<f64>().unwrap()
+        })
     };
     let before = used();
     cluster.dev("up").succeeded();
     fs::write(cluster.path(0, "large"), noise(1, SIZE)).unwrap();
     cluster.tool("heal --wait 120").succeeded();
-    let ratio = (used() - before) / SIZE as f64;
+    let after = used();
+    let [with_wal, ratio] = [0, 1].map(|measure| (after[measure] - before[measure]) / SIZE as f64);
     assert!((1.4..1.7).contains(&ratio), "it takes {ratio} times its size");
+    // The ring, one more copy of the data, has passed through the WAL. Its files keep their length, up to a fixed limit.
+    assert!(with_wal - 1.0 < 1.7, "with the WAL it takes {with_wal} times its size");
 }

@@ -211,3 +211,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-slow-link-fails-large-writes](bug-slow-link-fails-large-writes.md) | A large write over a slow link failed, above all if another machine used the file |
 | [bug-overloaded-disks-fail-a-read](bug-overloaded-disks-fail-a-read.md) | Overloaded disks starved a read of a busy file, and then failed it |
 | [bug-deaf-server-keeps-its-locks](bug-deaf-server-keeps-its-locks.md) | A server that could send but not hear kept its locks for 3.6 s |
+| [bug-zeroes-taken-for-stores](bug-zeroes-taken-for-stores.md) | A write-back could still commit a zero over an append, or drop a store of zero |

@@ -16,7 +16,7 @@ After growth elsewhere an append left the size too small. The mount now raises i
 A refusal cannot work. `shutil` falls back only if the first call fails, and a page that is cached causes no request that could be refused.
 
 **What is left.** A thread that found the old last page in the cache sent no request, so the mount cannot wait for it. If it loses its processor within the few instructions before it reads the size, for over 1 ms, it still sends zeroes. Only a kernel that
-splices a direct-I/O file without its cache closes that. The second race is with a `truncate` or `chmod` here whose reply brings news of another machine's growth. The kernel then zeroes the new bytes in a cached page, and drops that page a moment later.
+splices a direct-I/O file without its cache closes that. The second race is with a `truncate` here whose reply brings news of another machine's growth. The kernel then zeroes the new bytes in a cached page, and drops that page a moment later.
 As on a local disk, a truncation zeroes the part of a page that a pipe still refers to.
 
 **Cost.** A `stat`, lookup or write that extends a file whose last page has just been read through the cache takes a millisecond or two longer, and up to 0.4 s if the reader is starved of processor time. An append behind another machine's costs a notification if the file is open for reading here.

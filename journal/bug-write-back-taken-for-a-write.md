@@ -11,6 +11,6 @@
 
 By reading, there was a second way: a caller that had slept and was waiting for a processor again showed no call in `/proc`, and so counted as finished.
 
-**Fix.** Only a program's write counts as that proof, and a caller that can run is watched until it sleeps or has run. The second costs one more read of `/proc`.
+**Fix.** Only a program's write counts as that proof, and a caller that can run is watched until it sleeps or has run. [A later fix](bug-zeroes-taken-for-stores.md) keeps a `chmod` from zeroing anything.
 
 **Test.** The same, which then passed 32 times in 32 on two cores.

@@ -164,7 +164,7 @@ impl Files {
         }
         let write = Write { offset: Some(to.offset), data, drop_set_id: true };
         self.commit(Landing::AtOffset, to.inode, write, caller).await?;
-        self.attrs.note_growth(to, end, caller.thread).await;
+        self.attrs.note_written(to, end, end, caller.thread).await;
         // A program may have opened and mapped the file meanwhile.
         pages.drop_edges(to.node, to.offset..end).await;
         Ok(length)
@@ -188,7 +188,7 @@ impl Files {
         };
         self.callers.act(caller, async |client| client.allocate(from.inode, allocate.clone()).await).await?;
         if !allocate.keep_size {
-            self.attrs.note_growth(from, allocate.bytes.end, caller.thread).await;
+            self.attrs.note_written(from, allocate.bytes.end, allocate.bytes.end, caller.thread).await;
         }
         if allocate.zero {
             self.attrs.pages().drop_edges(from.node, allocate.bytes).await;
@@ -223,9 +223,12 @@ impl Files {
                 // The kernel ignores the answer to its rollback. A program is refused only if its truncation would matter.
                 return Some(self.client.stat(inode).await?)
                     .filter(|attrs| attrs.size == size)
+                    .map(|attrs| (attrs, false))
                     .ok_or(Errno::ESTALE.into());
             }
-            Ok(self.callers.act(caller, async |client| client.set_attrs(inode, changes).await).await?)
+            let attrs =
+                self.callers.act(caller, async |client| client.set_attrs(inode, changes).await).await?;
+            Ok((attrs, changes.size.is_some()))
         };
         self.attrs.set_attrs(inode, node, caller.thread, change).await
     }

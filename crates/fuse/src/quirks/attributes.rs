@@ -123,6 +123,10 @@ impl KernelAttrs {
     pub(crate) async fn lookup(&self, node: INodeNo, found: Found, began: Instant, thread: u32) -> FileAttr {
         let Found { inode, mut attrs, has_only_permissions } = found;
         attrs.size = self.sizes.latest(node).filter(|_| has_only_permissions).unwrap_or(attrs.size);
+        if has_only_permissions && self.pages.may_have_stores(node) {
+            // A write may have overtaken the reply that told that size, and the kernel would cut a mapped page down to it.
+            attrs = self.client.stat(inode).await.unwrap_or(attrs);
+        }
         let attr = self.node_attr(node, inode, attrs, began).await;
         self.ensure_permissions(node, inode, &attr, ReplyKind::Entry, thread).await;
         attr
@@ -256,19 +260,19 @@ impl KernelAttrs {
         Ok(attr)
     }
 
-    /// Runs the `change` that a `SETATTR` asks for, and makes the reply.
+    /// Runs the `change` that a `SETATTR` asks for, and makes the reply. The change also says whether it has set the size.
     pub(crate) async fn set_attrs(
         &self,
         inode: InodeId,
         node: INodeNo,
         thread: u32,
-        change: impl Future<Output = Result<Attrs>>,
+        change: impl Future<Output = Result<(Attrs, bool)>>,
     ) -> Result<FileAttr> {
         let _under_way = self.sizes.begin_setattr(node);
         let shared_before = self.sizes.times_shared(node);
         // The refresher's `chown` changes nothing: it only wants a reply that the kernel cannot discard.
-        let mut attrs =
-            if self.is_refresher(thread) { self.client.stat(inode).await? } else { change.await? };
+        let (mut attrs, has_set_size) =
+            if self.is_refresher(thread) { (self.client.stat(inode).await?, false) } else { change.await? };
         let _guard = self.sizes.lock_exclusive(node).await;
         // A `stat` that has overtaken this reply may yet be shown this reply's size, which must then be as new.
         if self.sizes.times_shared(node) != shared_before {
@@ -277,6 +281,9 @@ impl KernelAttrs {
         // During a truncation the kernel sends no write-back, for which the drop of a page with stores would wait.
         if !self.pages.may_have_stores(node) {
             self.pages.drop_tail(node, attrs.size).await;
+        } else if !has_set_size {
+            // No program sees this size. A larger one would have the kernel zero a mapped page, at a moment of its own.
+            attrs.size = attrs.size.min(self.sizes.likely(node).unwrap_or(attrs.size));
         }
         self.sizes.note_setter(node, thread, attrs.size);
         self.note_exact(node, attrs.links, attrs.size);
@@ -355,12 +362,12 @@ impl KernelAttrs {
         let Position { inode, node, offset } = from;
         let page_read = self.pages.begin_read(node, offset..offset + u64::from(length), thread);
         // A call that raises the size from here on finds these pages locked, and deals with them after the reply.
-        let size_at_start = self.sizes.likely_after_read(node, None);
+        let size_at_start = self.sizes.likely(node);
         let is_for_splice = self.is_for_splice(handle, thread).await;
         let mut tries = 0..LOWERING_TRIES_MAX;
         loop {
             let data = read().await?;
-            let extended_from = self.sizes.extended_from(node, offset, &data).await;
+            let zeroed_from = self.sizes.zeroed_from(node, offset, &data, thread).await;
             let end = (data.len() < length as usize).then_some(offset + data.len() as u64);
             if let Some(end) = end {
                 self.sizes.note_end(node, end);
@@ -383,7 +390,7 @@ impl KernelAttrs {
                 .likely_after_read(node, end)
                 .into_iter()
                 .chain(size_at_start)
-                .chain(extended_from)
+                .chain(zeroed_from)
                 .min();
             self.pages.end_read(page_read, &data, size);
             return Ok(data);
@@ -419,20 +426,7 @@ impl KernelAttrs {
         self.sizes.note_next_request(node);
     }
 
-    /// Like `note_written`, for a copy or an allocation.
-    pub(crate) async fn note_growth(self: &Arc<Self>, to: Position, end: u64, thread: u32) {
-        let node = to.node;
-        self.note_written(to, end, end, thread).await;
-        if self.pages.are_used(node) && self.sizes.may_be_below(node, end) && self.pages.may_have_stores(node)
-        {
-            // Otherwise the kernel would zero a page from its old size on, and that page may be read after the reply.
-            self.sizes.raise(node, end).await;
-            self.pages.drop_tail(node, end).await;
-            self.sizes.note_rise(node, end);
-        }
-    }
-
-    /// Notes a finished write that did not come from the page cache, and whose bytes stop at `end`.
+    /// Notes a finished direct write, copy or allocation, whose bytes stop at `end`.
     ///
     /// The kernel extends its size to `kernel_end`, which it reckons from the offset that it sent. If another machine has
     /// resized the file, that is a size which the file never had. `sendfile` would end there, and a caller of `stat` that
@@ -460,34 +454,34 @@ impl KernelAttrs {
             self.sizes.note_setter(node, thread, end);
             // The appender holds the inode's lock until it has the reply, so this correction follows the reply.
             self.refresh_later(inode, node, Goal::Size);
+            self.sizes.note_rise(node, kernel_end);
         } else if end > kernel_end && (shown.is_some() || self.pages.may_be_read(node)) {
             self.sizes.note_growth(node, end);
             self.sizes.raise(node, end).await;
         } else {
-            self.pages.drop_tail(node, kernel_end).await;
+            self.sizes.extend(node, kernel_end).await;
         }
-        self.sizes.note_rise(node, kernel_end);
     }
 
     async fn node_attr(&self, node: INodeNo, inode: InodeId, attrs: Attrs, began: Instant) -> FileAttr {
-        let attr = if self.sizes.would_lower(node, attrs.size, began) {
-            let _guard = self.sizes.lock_exclusive(node).await;
-            self.note_reply(node, inode, &self.client.stat(inode).await.unwrap_or(attrs), began)
-        } else if self.pages.need_raises(node) && self.sizes.may_be_below(node, attrs.size) {
-            let _guard = self.sizes.lock_shared(node).await;
-            let attr = self.note_reply(node, inode, &self.client.stat(inode).await.unwrap_or(attrs), began);
-            self.sizes.raise(node, attr.size).await;
-            attr
+        let needs_raise = |size| self.pages.need_raises(node) && self.sizes.may_be_below(node, size);
+        let _guard = if self.sizes.would_lower(node, attrs.size, began) {
+            self.sizes.lock_exclusive(node).await
+        } else if needs_raise(attrs.size) {
+            self.sizes.lock_shared(node).await
         } else {
-            self.note_reply(node, inode, &attrs, began)
+            return FileAttr { ino: node, ..self.note_reply(node, inode, &attrs, began) };
         };
+        let attr = self.note_reply(node, inode, &self.client.stat(inode).await.unwrap_or(attrs), began);
+        if needs_raise(attr.size) {
+            self.sizes.raise(node, attr.size).await;
+        }
         FileAttr { ino: node, ..attr }
     }
 
     fn note_reply(&self, node: INodeNo, inode: InodeId, attrs: &Attrs, began: Instant) -> FileAttr {
         if !inode.is_directory() {
             self.sizes.note(node, attrs.size, began);
-            self.pages.note_size(node, attrs.size, began);
             self.tree.with_link_count(node, |count| count.note(attrs.links, began));
         }
         file_attr(inode, attrs)

@@ -13,46 +13,52 @@ use sixfold_transport::Pool;
 const THREADS_MAX: usize = 256;
 
 /// Notifications are sent from a pool of threads, because one waits for any page that is being read or written back, and
-/// so for the mount. Each also makes the kernel discard every reply about the file that is on its way.
+/// so for the mount. A drop, or a rise of the size, also makes the kernel discard every reply about the file that is on its way.
 pub(super) struct Notifications(Mutex<Pool<Job>>);
 
 struct Job {
     node: INodeNo,
-    raise_to: Option<u64>,
-    /// The bytes whose pages are to be dropped.
-    bytes: Range<u64>,
+    notice: Notice,
     done: oneshot::Sender<()>,
+}
+
+enum Notice {
+    RaiseTo(u64),
+    DropPages(Range<u64>),
 }
 
 impl Notifications {
     pub(super) fn new(device: File, notifier: Notifier, connection: Connection) -> Self {
-        Self(Mutex::new(Pool::new("notifier", THREADS_MAX, move |Job { node, raise_to, bytes, done }| {
+        Self(Mutex::new(Pool::new("notifier", THREADS_MAX, move |Job { node, notice, done }| {
             if done.is_canceled() {
                 return;
             }
-            raise_to.into_iter().for_each(|size| store_nothing(&device, node, size));
-            // A length of zero means all the rest. This fails only if the node is forgotten.
-            let length = i64::try_from(bytes.end).map_or(0, |end| end - bytes.start as i64);
-            _ = notifier.inval_inode(node, bytes.start as i64, length);
+            match notice {
+                Notice::RaiseTo(size) => store_nothing(&device, node, size),
+                Notice::DropPages(bytes) => {
+                    // A length of zero means all the rest. This fails only if the node is forgotten.
+                    let length = i64::try_from(bytes.end).map_or(0, |end| end - bytes.start as i64);
+                    _ = notifier.inval_inode(node, bytes.start as i64, length);
+                }
+            }
             // A task that is woken from outside the client would not be run.
             connection.spawn(async move { _ = done.send(()) });
         })))
     }
 
-    /// Makes the kernel's size at least `size`, even while the kernel discards our replies. The kernel drops its pages
-    /// when it sees a new size, and so does this.
+    /// Makes the kernel's size at least `size`, even while the kernel discards our replies.
     pub(super) async fn raise(&self, node: INodeNo, size: u64) {
-        self.send(node, Some(size), 0..u64::MAX).await;
+        self.send(node, Notice::RaiseTo(size)).await;
     }
 
     /// Drops each page that has any of these bytes, after writing it back if it has stores.
     pub(super) async fn drop_pages(&self, node: INodeNo, bytes: Range<u64>) {
-        self.send(node, None, bytes).await;
+        self.send(node, Notice::DropPages(bytes)).await;
     }
 
-    async fn send(&self, node: INodeNo, raise_to: Option<u64>, bytes: Range<u64>) {
+    async fn send(&self, node: INodeNo, notice: Notice) {
         let (done, finished) = oneshot::channel();
-        self.0.lock().submit(Job { node, raise_to, bytes, done });
+        self.0.lock().submit(Job { node, notice, done });
         _ = finished.await;
     }
 }

@@ -63,6 +63,12 @@ struct Tail {
     is_replaced: bool,
 }
 
+impl Tail {
+    fn new(reader: u32) -> Self {
+        Self { reader, noted_at: Instant::now(), is_replaced: false }
+    }
+}
+
 /// A read for the page cache. The kernel keeps its pages locked until the reply.
 pub(super) struct PageRead {
     node: INodeNo,
@@ -204,9 +210,11 @@ impl Pages {
         self.evict();
     }
 
-    /// Must come before the kernel is told `size`, in reply to a request that arrived at `began`.
-    pub(super) fn note_size(&self, node: INodeNo, size: u64, began: Instant) {
-        self.twins.lock().cut(node, size, began);
+    /// Notes that the kernel may zero a page beyond `size`, if that page was read before `time`. It is then a tail.
+    pub(super) fn note_size(&self, node: INodeNo, size: u64, time: Instant) {
+        if self.twins.lock().cut(node, size, time) {
+            self.with(node, |file| _ = file.tails.entry(size).or_insert(Tail::new(0)));
+        }
     }
 
     /// Empties the node's page cache. The kernel first writes back the pages that have stores.
@@ -274,9 +282,7 @@ impl Pages {
     }
 
     fn note_tail(&self, node: INodeNo, end: u64, reader: u32) {
-        self.with(node, |file| {
-            file.tails.insert(end, Tail { reader, noted_at: Instant::now(), is_replaced: false })
-        });
+        self.with(node, |file| file.tails.insert(end, Tail::new(reader)));
     }
 
     /// No read waits for an eviction, because the eviction may be waiting for that read's page.

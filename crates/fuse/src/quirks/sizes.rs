@@ -51,12 +51,13 @@ struct Told {
     most: u64,
     /// The size that was last given to the kernel, or a write's end if larger. It is never more than the file has had.
     latest: u64,
-    /// The kernel's size, if it has taken every reply and finished every raise. A rise counts only once it is about to happen.
+    /// The kernel's size, if it has taken every reply. The kernel may zero a page beyond its size, so while programs can
+    /// store into the file, a rise counts only once it has happened, or while `zeroer` stands in for the old size.
     likely: u64,
     /// When `likely` last rose.
     risen_at: Option<Instant>,
-    /// A thread whose `SETATTR` has enlarged the kernel's size, and the size before that, until it has surely finished.
-    extender: Option<(u32, u64)>,
+    /// The last setter that has changed the kernel's size, until it has surely finished.
+    zeroer: Option<Arc<Zeroer>>,
     /// The thread whose `GETATTR` found `latest`, unless anything has been noted since.
     reader: Option<u32>,
     /// The most that a `GETATTR` has found since the kernel was last told of less.
@@ -86,6 +87,14 @@ struct Setter {
     thread: u32,
     size: u64,
     answered_at: Instant,
+}
+
+/// A setter that has the kernel zero a cached page beyond an offset.
+struct Zeroer {
+    setter: Setter,
+    from: u64,
+    /// The call behind its request, unless `/proc` hides that. Almost any call can send a `SETATTR`.
+    call: Option<Syscall>,
 }
 
 /// A task replies before any other task runs, so it need only keep the guard until it returns.
@@ -125,10 +134,13 @@ impl Sizes {
         let mut files = self.files.lock();
         let told = files.entry(node).or_insert_with(|| Told::new(size));
         told.note(size);
-        let needs_raise = self.pages.need_raises(node);
-        if told.risen_at.is_none_or(|at| at <= began) && (size < told.likely || !needs_raise) {
+        let may_be_taken = told.risen_at.is_none_or(|at| at <= began);
+        let lowers = may_be_taken && size < told.likely;
+        if lowers || may_be_taken && !self.pages.need_raises(node) {
             told.likely = size;
         }
+        // A reply that lowers the size cuts even the pages that were read while its request was under way.
+        self.pages.note_size(node, size, if lowers { Instant::now() } else { began });
         if told.exact_at.is_none_or(|at| at <= began) {
             told.most = told.most.max(size);
         }
@@ -157,25 +169,29 @@ impl Sizes {
     }
 
     /// The offset from which a `SETATTR` that has been answered may yet zero `data`, which is being read into the page cache
-    /// at `offset`. Linux 7.3 zeroes what lies between the old size and the new, as soon as it can lock that page.
-    pub(super) async fn extended_from(&self, node: INodeNo, offset: u64, data: &[u8]) -> Option<u64> {
-        let (thread, old_size) = self.with(node, |told| told.extender)??;
-        data.get(old_size.checked_sub(offset)? as usize..)?.iter().find(|&&byte| byte != 0)?;
-        self.wait_for_setter(node).await;
-        if self.is_still_setting(thread).await {
-            return Some(old_size);
+    /// at `offset`. Linux 7.3 zeroes a page beyond both the old size and the new, as soon as it can lock that page.
+    pub(super) async fn zeroed_from(
+        &self,
+        node: INodeNo,
+        offset: u64,
+        data: &[u8],
+        reader: u32,
+    ) -> Option<u64> {
+        let zeroer = self.with(node, |told| told.zeroer.clone())??;
+        let Zeroer { setter, from, call } = &*zeroer;
+        data.get(from.checked_sub(offset)? as usize..)?.iter().find(|&&byte| byte != 0)?;
+        if (reader == 0 || reader != setter.thread)
+            && self.watch(*setter, || true).await == Progress::Blocked
+            && (call.is_none() || Syscall::of(setter.thread, &self.client).await == *call)
+        {
+            return Some(*from);
         }
-        self.with(node, |told| told.extender.take_if(|extender| *extender == (thread, old_size)));
+        self.with(node, |told| told.zeroer.take_if(|it| Arc::ptr_eq(it, &zeroer)));
         None
     }
 
-    /// A setter that has been seen asleep may have woken since, and `/proc` shows no call while it waits for a processor.
-    async fn is_still_setting(&self, thread: u32) -> bool {
-        let (Some(watchers), mut waking) = (self.watchers.get(), Waking::default()) else { return false };
-        while watchers.progress(thread, &mut waking).await == Progress::Runnable {
-            self.client.sleep(THREAD_POLL).await;
-        }
-        Syscall::at_once(thread).is_some_and(|call| call.sets_attrs())
+    pub(super) fn likely(&self, node: INodeNo) -> Option<u64> {
+        self.with(node, |told| told.likely)
     }
 
     /// The kernel's size once it has the reply to a read for the page cache, which may stop short at some `end`.
@@ -248,17 +264,18 @@ impl Sizes {
 
     /// Must come just before a `SETATTR` is answered with `size`, under the exclusive lock.
     pub(super) fn note_setter(&self, node: INodeNo, thread: u32, size: u64) {
-        let setter = Some(Setter { thread, size, answered_at: Instant::now() });
+        let setter = Setter { thread, size, answered_at: Instant::now() };
         self.with(node, |told| {
-            (told.setter, told.setter_lowers) = (setter, told.most > size);
-            told.extender = (size > told.likely).then_some((thread, told.likely));
+            (told.setter, told.setter_lowers) = (Some(setter), told.most > size);
+            let zeroer = || Zeroer { setter, from: size.min(told.likely), call: Syscall::at_once(thread) };
+            told.zeroer = (size != told.likely).then(zeroer).map(Arc::new);
         });
     }
 
     /// Notes a program's write or an `lseek`. Those need the inode's lock, so the last setter has finished. A write-back
     /// needs no such lock, and proves nothing.
     pub(super) fn note_next_request(&self, node: INodeNo) {
-        self.with(node, |told| (told.setter, told.extender) = (None, None));
+        self.with(node, |told| (told.setter, told.zeroer) = (None, None));
     }
 
     pub(super) fn forget(&self, node: INodeNo) {
@@ -299,7 +316,29 @@ impl Sizes {
     }
 
     /// Makes the kernel's size at least `size`. The caller must hold the lock, which keeps further setters away.
+    ///
+    /// The kernel drops its pages when it sees a new size, and so does this.
     pub(super) async fn raise(&self, node: INodeNo, size: u64) {
+        self.raise_and_drop(node, size, 0).await;
+    }
+
+    /// Must come before the reply to a write, copy or allocation that takes the kernel's size up to `size`.
+    ///
+    /// The kernel would extend its size only when the caller wakes. A write-back that began before that moment, and was sent
+    /// after it, would carry the zeroes that the kernel puts beyond the old size, and they would pass for stores.
+    pub(super) async fn extend(&self, node: INodeNo, size: u64) {
+        match self.with(node, |told| told.likely) {
+            Some(old_size) if old_size < size && self.pages.may_have_stores(node) => {
+                self.raise_and_drop(node, size, old_size).await;
+            }
+            _ => {
+                self.pages.drop_tail(node, size).await;
+                self.note_rise(node, size);
+            }
+        }
+    }
+
+    async fn raise_and_drop(&self, node: INodeNo, size: u64, drop_from: u64) {
         let Some(notifications) = self.notifications.get().filter(|_| size > 0) else { return };
         if self.with(node, |told| told.setter).flatten().is_some_and(|setter| setter.size < size) {
             self.wait_for_setter(node).await;
@@ -309,8 +348,8 @@ impl Sizes {
             self.pages.drop_tail(node, size).await;
             notifications.raise(node, size).await;
             self.note_rise(node, size);
-            // A page that was read meanwhile has a twin that allows for the old size.
-            self.pages.drop_tail(node, size).await;
+            // This comes last, because a page whose read began any earlier has a twin that allows for the old size.
+            notifications.drop_pages(node, drop_from..u64::MAX).await;
         });
         while let Either::Right(_) = select(&mut raising, pin!(self.client.sleep(THREAD_WAIT_MAX))).await {
             // The raise may be waiting for a page, the page for a setter, and the setter for our lock.
@@ -332,20 +371,32 @@ impl Sizes {
     }
 
     async fn wait_for_setter(&self, node: INodeNo) {
-        let (Some(watchers), mut waking) = (self.watchers.get(), Waking::default()) else { return };
-        while let Some(Setter { thread, answered_at, .. }) = self.with(node, |told| told.setter).flatten() {
-            match watchers.progress(thread, &mut waking).await {
-                Progress::Unknown if answered_at.elapsed() < THREAD_WAIT_MAX => {}
+        while let Some(setter) = self.with(node, |told| told.setter).flatten() {
+            // Another setter may be answered meanwhile.
+            let is_it = |other: &mut Setter| other.answered_at == setter.answered_at;
+            self.watch(setter, || {
+                self.with(node, |told| told.setter.as_mut().is_some_and(is_it)) == Some(true)
+            })
+            .await;
+            self.with(node, |told| told.setter.take_if(is_it));
+        }
+    }
+
+    /// Waits until a setter has got as far as it can without us, for as long as that matters.
+    async fn watch(&self, setter: Setter, matters: impl Fn() -> bool) -> Progress {
+        let (Some(watchers), mut waking) = (self.watchers.get(), Waking::default()) else {
+            return Progress::Unknown;
+        };
+        while matters() {
+            match watchers.progress(setter.thread, &mut waking).await {
+                Progress::Unknown if setter.answered_at.elapsed() < THREAD_WAIT_MAX => {}
                 // The setter needs nothing from the mount, so this wait needs no limit.
                 Progress::Runnable => {}
-                Progress::Unknown | Progress::Finished => {
-                    // Another setter may have been answered meanwhile.
-                    self.with(node, |told| told.setter.take_if(|setter| setter.answered_at == answered_at));
-                    continue;
-                }
+                progress => return progress,
             }
             self.client.sleep(THREAD_POLL).await;
         }
+        Progress::Finished
     }
 
     fn with<R>(&self, node: INodeNo, work: impl FnOnce(&mut Told) -> R) -> Option<R> {

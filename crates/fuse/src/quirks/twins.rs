@@ -31,7 +31,7 @@ pub(super) struct Twins {
 struct Twin {
     /// Empty for a page of zeroes.
     bytes: Vec<u8>,
-    /// The kernel may have zeroed the page from here on, which it does beyond the end of the file.
+    /// The kernel may have zeroed the page from here on, or may yet do so, which it does beyond the end of the file.
     cut: usize,
     /// When the read that filled the page arrived.
     read_at: Instant,
@@ -71,14 +71,13 @@ impl Twins {
     }
 
     /// Notes that the kernel may zero the rest of the page in which `size` falls, if that page was read before `time`.
-    pub(super) fn cut(&mut self, node: INodeNo, size: u64, time: Instant) {
+    /// Returns whether that is news.
+    pub(super) fn cut(&mut self, node: INodeNo, size: u64, time: Instant) -> bool {
         let at = size as usize % PAGE;
-        if let Some(twin) = self.by_page.get_mut(&(node, size - at as u64))
-            && at > 0
-            && twin.read_at <= time
-        {
-            twin.cut = twin.cut.min(at);
-        }
+        let twin = self.by_page.get_mut(&(node, size - at as u64));
+        twin.filter(|twin| twin.read_at <= time && (1..twin.cut).contains(&at))
+            .map(|twin| twin.cut = at)
+            .is_some()
     }
 
     /// Forgets the pages that start within `bytes` and were read before `time`.
@@ -125,10 +124,6 @@ impl Twin {
         }
         self.bytes.resize(PAGE, 0);
         self.bytes[..start.len()].copy_from_slice(start);
-        if start.len() > self.cut {
-            // The twin now shows what the kernel has done to those bytes.
-            self.cut = start.len();
-        }
     }
 
     fn differs(&self, at: usize, byte: u8) -> bool {
@@ -164,6 +159,15 @@ mod tests {
         let mut twins = served(b"abcde");
         twins.cut(NODE, 2, Instant::now());
         assert_eq!(twins.stored(NODE, 0, b"a\0\0dX"), [false, true, false, false, true]);
+    }
+
+    /// The kernel's truncation waits for a write-back that is under way.
+    #[test]
+    fn a_cut_outlasts_the_commit_of_an_earlier_write_back() {
+        let mut twins = served(b"abc");
+        twins.cut(NODE, 2, Instant::now());
+        twins.note_committed(NODE, 0, b"Xbc");
+        assert_eq!(twins.stored(NODE, 0, b"XY\0"), [false, true, false]);
     }
 
     #[test]

@@ -40,6 +40,8 @@ pub(super) enum Progress {
     /// The thread is gone, or asleep again, or has run for a while. A thread cannot sleep before it has set the size
     /// (`fuse_do_setattr`).
     Finished,
+    /// Like `Finished`, but in a sleep that no signal ends, such as the wait for a locked page that it has yet to zero.
+    Blocked,
     /// The thread has a processor or is waiting for one.
     Runnable,
     Unknown,
@@ -89,6 +91,7 @@ impl Waking {
             Some(("R", ticks)) if ticks < *self.first_ticks.get_or_insert(ticks) + TICKS_MIN => {
                 Progress::Runnable
             }
+            Some(("D", _)) => Progress::Blocked,
             Some(_) => Progress::Finished,
             None => Progress::Unknown,
         }

@@ -1,6 +1,7 @@
 //! Shared mappings: what they show under a file lock, and what their write-back commits.
 
 use std::fs::{self, File, Permissions};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::thread;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use rustix::fs::{FallocateFlags, copy_file_range, fallocate};
 use rustix::process::Signal;
 
 use super::{open, together};
+use crate::asynchronous_io::Interface;
 use crate::support::{Cluster, Node, eventually};
 
 /// A cluster whose file holds `contents`, and that file on mounts 0 and 1.
@@ -126,21 +128,57 @@ fn a_chmod_or_an_extension_beside_a_store_leaves_another_machines_append() {
     }
 }
 
-#[test]
-fn stores_and_chmods_at_once_leave_another_machines_appends() {
+/// Stores into the first byte of a file without a break, while `grow` fills each of the other bytes in turn.
+fn assert_stores_leave_appends(grow: impl Fn(&File, &File, u64) + Sync) {
     let (cluster, here, there) = shared_file(b".");
     let mut header = map(&here);
     let count = || {
         header[0] = header[0].wrapping_add(1);
         thread::sleep(Duration::from_micros(50));
     };
-    beside(count, || {
-        for offset in 1..200 {
-            there.write_all_at(b"x", offset).unwrap();
-            here.set_permissions(Permissions::from_mode(0o600)).unwrap();
-        }
-    });
+    beside(count, || (1..200).for_each(|offset| grow(&here, &there, offset)));
     assert_eq!(contents(&cluster)[1..], [b'x'; 199]);
+}
+
+#[test]
+fn stores_and_chmods_at_once_leave_another_machines_appends() {
+    assert_stores_leave_appends(|here, there, offset| {
+        there.write_all_at(b"x", offset).unwrap();
+        here.set_permissions(Permissions::from_mode(0o600)).unwrap();
+    });
+}
+
+/// What the kernel zeroes must not depend on which system call lies behind a `SETATTR`.
+#[test]
+fn stores_and_a_rare_form_of_chmod_at_once_leave_another_machines_appends() {
+    const FCHMODAT2: libc::c_long = 452;
+    assert_stores_leave_appends(|here, there, offset| {
+        there.write_all_at(b"x", offset).unwrap();
+        // SAFETY: the path outlives the call.
+        let result =
+            unsafe { libc::syscall(FCHMODAT2, here.as_raw_fd(), c"".as_ptr(), 0o600, libc::AT_EMPTY_PATH) };
+        assert_eq!(result, 0);
+    });
+}
+
+/// After each failure the kernel truncates the file to its own size, and takes the size in the reply.
+#[test]
+fn stores_and_failed_asynchronous_writes_at_once_leave_another_machines_appends() {
+    assert_stores_leave_appends(|here, there, offset| {
+        together(3, |role| match role {
+            0 => there.write_all_at(b"x", offset).unwrap(),
+            1 => (0..3).for_each(|_| _ = here.metadata().unwrap()),
+            _ => _ = Interface::Native.append_from_nowhere(here).unwrap_err(),
+        });
+    });
+}
+
+#[test]
+fn stores_and_extensions_at_once_leave_another_machines_appends() {
+    assert_stores_leave_appends(|here, there, offset| {
+        there.write_all_at(b"x", offset).unwrap();
+        here.set_len(offset + 1).unwrap();
+    });
 }
 
 #[test]
@@ -161,6 +199,25 @@ fn a_store_of_zeroes_counts_however_the_file_has_got_its_size() {
         map.flush().unwrap();
         assert_eq!(contents(&cluster), vec![0; size]);
     }
+}
+
+/// The reader has the page read again as soon as a rise of the size has dropped it.
+#[test]
+fn a_store_of_zero_counts_while_another_thread_reads_the_page_of_a_growing_file() {
+    let (cluster, here, there) = shared_file(b"x");
+    // SAFETY: as in `map`.
+    let mut header = unsafe { MmapOptions::new().len(100).map_mut(&here) }.unwrap();
+    let view = map(&here);
+    let store = || {
+        for offset in 1..100 {
+            [&here, &there][offset % 2].write_all_at(b"x", offset as u64).unwrap();
+            here.metadata().unwrap();
+            header[offset] = 0;
+            header.flush().unwrap();
+        }
+    };
+    beside(|| _ = std::hint::black_box(std::hint::black_box(&view)[0]), store);
+    assert_eq!(contents(&cluster)[1..], [0; 99]);
 }
 
 #[test]

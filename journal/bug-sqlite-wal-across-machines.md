@@ -10,6 +10,9 @@ Copies and backups take no such lock, and are not affected.
 
 Refusing every shared mapping would have broken linkers, and SQLite on one machine. The kernel reports no `mmap`, so other programs that use a mapped file as shared memory are not recognised.
 
+An attack on this fix paused the first machine in the middle of a transaction, until a second had taken over and committed. The first then wrote its commit over the second's, since a lost lock stops changes only to the locked file, and SQLite
+never locks the log. The mount now claims the `-wal` file together with the index, so that commit fails. A takeover after a `close`, a killed process or a killed mount was right from the start.
+
 **Cost.** One machine at a time can have a database open in WAL mode.
 
-**Test.** `sqlite_in_wal_mode_works_on_one_machine_at_a_time`.
+**Test.** `sqlite_in_wal_mode_works_on_one_machine_at_a_time` and `sqlite_in_wal_mode_cannot_finish_a_commit_after_another_machine_has_taken_over`.

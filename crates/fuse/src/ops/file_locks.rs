@@ -13,10 +13,10 @@ use std::sync::Arc;
 
 use fuser::{Errno, FileHandle, INodeNo, LockOwner, LockType, RequestId};
 use futures::channel::oneshot;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use sixfold_fs::inode::{FileLock, FileLockOwner};
-use sixfold_fs::{Client, Error, Unlocked};
+use sixfold_fs::{Client, Error, Open, Unlocked};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::{HashMap, HashSet};
 
@@ -31,6 +31,8 @@ pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 /// SQLite's processes share the index of a write-ahead log by mapping a file with this ending, and change it with no lock
 /// that would say when. So only one machine at a time can use such a file.
 const SHARED_MEMORY_SUFFIX: &str = "-shm";
+/// The log itself has this ending instead. SQLite never locks it.
+const LOG_SUFFIX: &str = "-wal";
 /// Each of those processes tests and locks these bytes before it maps the file, and keeps the lock until it is done.
 const SHARED_MEMORY_BYTES: Range<u64> = 128..129;
 /// The owner of the exclusive `flock` by which a mount claims such a file for all its processes.
@@ -52,6 +54,8 @@ struct Local {
     /// Each request that may wait, until a signal interrupts it. Dropping the sender ends the wait.
     waits: HashMap<RequestId, oneshot::Sender<()>>,
     shares: LockShares,
+    /// The write-ahead log that was claimed together with each open file of shared memory.
+    logs: HashMap<FileHandle, (InodeId, Open)>,
 }
 
 impl Local {
@@ -146,10 +150,16 @@ impl FileLocks {
     /// Closes an open file or directory, and frees the locks that were taken through it.
     pub(crate) async fn release(self: Arc<Self>, inode: InodeId, handle: FileHandle) -> Result<()> {
         let _open_until_unlocked = self.handles.take(handle);
+        let log = self.local.lock().logs.remove(&handle);
         // A release can come long after its `close`, when the process has locked again through another descriptor.
-        let owners =
-            self.local.lock().extract(inode, |_, handles| handles.remove(&handle) && handles.is_empty());
-        self.free_all(inode, owners).await
+        let free = |inode| {
+            let owners =
+                self.local.lock().extract(inode, |_, handles| handles.remove(&handle) && handles.is_empty());
+            self.free_all(inode, owners)
+        };
+        let Some((log, _log_open_until_unlocked)) = log else { return free(inode).await };
+        let (own, logs) = join(free(inode), free(log)).await;
+        own.and(logs)
     }
 
     async fn change(&self, request: SetLock, interrupt: Option<oneshot::Receiver<()>>) -> Result<()> {
@@ -183,7 +193,23 @@ impl FileLocks {
     }
 
     /// Keeps other machines from using a file as shared memory until `handle` is closed, unless one of them does already.
+    ///
+    /// The log is claimed too. A mount that was silent for too long has then lost a lock on it, and cannot finish a commit
+    /// over those that another machine has made since.
     async fn claim(&self, inode: InodeId, handle: FileHandle) -> Result<bool> {
+        if !self.lock_for_mount(inode, handle).await? {
+            return Ok(false);
+        }
+        let path = self.handles.path(inode);
+        let log_path =
+            path.strip_suffix(SHARED_MEMORY_SUFFIX).map(|database| format!("{database}{LOG_SUFFIX}"));
+        let Some(log) = log_path.and_then(|path| self.handles.last_opened_at(&path)) else { return Ok(true) };
+        let open = self.client.open(log);
+        let log = self.local.lock().logs.entry(handle).or_insert((log, open)).0;
+        self.lock_for_mount(log, handle).await
+    }
+
+    async fn lock_for_mount(&self, inode: InodeId, handle: FileHandle) -> Result<bool> {
         let owner = self.owner(WHOLE_MOUNT, true);
         let lock = FileLock { owner, bytes: WHOLE_FILE, exclusive: true, pid: 0, serial: 0 };
         let was_asked = self.local.lock().note(inode, owner, handle);

@@ -4,8 +4,10 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 
+use rustix::process::Signal;
+
 use super::{shell, together};
-use crate::support::Cluster;
+use crate::support::{Cluster, Node, eventually};
 
 /// Copies Sixfold's own source to `source` in the cluster's folder, and adds what archivers find hard.
 fn make_source_tree(cluster: &Cluster) {
@@ -130,6 +132,21 @@ fn sqlite_in_wal_mode_works_on_one_machine_at_a_time() {
     assert_eq!(here[0].run(ADD_TAKE), "21");
     drop(here);
     assert_eq!(Sqlite::open(&cluster, 1).run(ADD_TAKE), "22");
+}
+
+#[test]
+fn sqlite_in_wal_mode_cannot_finish_a_commit_after_another_machine_has_taken_over() {
+    let cluster = Cluster::up("--sets 1");
+    let [mut here, mut there] = [0, 1].map(|mount| Sqlite::open(&cluster, mount));
+    here.run("pragma journal_mode = wal; create table takes (number); begin; insert into takes values (2);");
+    cluster.pause(Node::Client(0));
+    eventually("the other machine can commit", || there.run(ADD_TAKE) == "1");
+    cluster.signal(Node::Client(0), Signal::CONT);
+    let refusal = here.run("commit;");
+    assert!(refusal.contains("I/O error"), "{refusal}");
+    assert_eq!(there.run(ADD_TAKE), "2");
+    drop((here, there));
+    assert_eq!(Sqlite::open(&cluster, 0).run("select sum(number), count(*) from takes;"), "2|2");
 }
 
 #[test]

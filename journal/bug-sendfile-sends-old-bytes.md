@@ -16,4 +16,6 @@ so another machine's write does not start while the kernel has such a page. Noth
 
 **Cost.** `sendfile` reads from the mount every time, and a slow receiver can cause a page to be read more than once. The first write to a file that is being sent waits about 20 ms.
 
+**Attacks.** With three processes sending a file without a break, and a fourth storing into it, no write elsewhere took over 0.2 s. A page that one of them read between the recall and the write had no lease, and could be seen just after the write.
+
 **Test.** `sendfile_through_a_kept_descriptor_sees_another_machines_write`.

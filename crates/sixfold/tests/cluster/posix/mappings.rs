@@ -101,6 +101,24 @@ fn a_store_of_the_value_that_an_old_page_shows_overwrites_another_machines_write
     assert_eq!(contents(&cluster), b"a");
 }
 
+/// The kernel pins the pages for the read. If they leave the page cache meanwhile, the bytes go with them.
+#[test]
+#[ignore = "known issue: read-into-mapping"]
+fn a_read_into_a_mapping_counts_while_its_file_is_opened_again() {
+    const BYTES: usize = 1 << 20;
+    let (cluster, here, _) = shared_file(&vec![0; BYTES]);
+    let mut map = map(&here);
+    let read = || {
+        for byte in 1..100 {
+            fs::write(cluster.path(1, "source"), vec![byte; BYTES]).unwrap();
+            File::open(cluster.path(0, "source")).unwrap().read_exact_at(&mut map, 0).unwrap();
+            map.flush().unwrap();
+            assert!(contents(&cluster) == vec![byte; BYTES], "bytes that were read into a mapping are lost");
+        }
+    };
+    beside(|| drop(open(&cluster, 0)), read);
+}
+
 #[test]
 fn a_stat_beside_a_store_leaves_another_machines_append() {
     let (cluster, here, there) = shared_file(b"....");

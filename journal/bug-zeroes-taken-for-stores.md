@@ -11,7 +11,7 @@ The trace and the kernel's source showed more ways for the note to be wrong.
 
 | The way | The fix |
 |---|---|
-| A `SETATTR` that sets no size brought news of another machine's growth | While the file is open for reading and writing, that reply never has more than the kernel's own size. The kernel then zeroes nothing |
+| A `SETATTR` that sets no size brought news of another machine's growth | While the file is open for reading and writing, that reply never has more than the kernel has been given already, so the kernel zeroes nothing. A first version repeated the last size that was *recorded*, and so lowered the kernel's when a raise had given way to that very call |
 | The list of system calls that can send a `SETATTR` was incomplete | There is no list. A caller that does set the size counts as waiting for the page while it is in an uninterruptible sleep, in the same call |
 | The kernel takes a write's end for its size only when the writer wakes, which the trace showed up to 90 ms late. A write-back in between zeroes the page from the old size on | The size is raised before the write is answered |
 | A page that was read during a raise kept the note of the old size, and so lost stores of zero | A raise first sets the size, then records it, and only then drops the pages |

@@ -283,7 +283,7 @@ impl KernelAttrs {
             self.pages.drop_tail(node, attrs.size).await;
         } else if !has_set_size {
             // No program sees this size. A larger one would have the kernel zero a mapped page, at a moment of its own.
-            attrs.size = attrs.size.min(self.sizes.likely(node).unwrap_or(attrs.size));
+            attrs.size = attrs.size.min(self.sizes.max(node));
         }
         self.sizes.note_setter(node, thread, attrs.size);
         self.note_exact(node, attrs.links, attrs.size);

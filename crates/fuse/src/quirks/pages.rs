@@ -289,9 +289,13 @@ impl Pages {
     fn evict(self: &Arc<Self>) {
         let choose = || self.twins.lock().choose_eviction(TWIN_BYTES_MAX);
         while let Some((node, pages)) = choose() {
-            let this = self.clone();
-            self.client.spawn(async move { this.drop_range(node, pages).await });
+            self.drop_later(node, pages);
         }
+    }
+
+    pub(super) fn drop_later(self: &Arc<Self>, node: INodeNo, bytes: Range<u64>) {
+        let this = self.clone();
+        self.client.spawn(async move { this.drop_range(node, bytes).await });
     }
 
     /// Drops every page that has any of these bytes.

@@ -54,7 +54,7 @@ struct Told {
     /// The kernel's size, if it has taken every reply. The kernel may zero a page beyond its size, so while programs can
     /// store into the file, a rise counts only once it has happened, or while `zeroer` stands in for the old size.
     likely: u64,
-    /// When `likely` last rose.
+    /// When `likely` last rose, or was set exactly.
     risen_at: Option<Instant>,
     /// The last setter that has changed the kernel's size, until it has surely finished.
     zeroer: Option<Arc<Zeroer>>,
@@ -151,7 +151,7 @@ impl Sizes {
         self.with(node, |told| {
             (told.most, told.exact_at, told.ends) = (size, Some(Instant::now()), Ends::default());
             told.ends.note_told(size);
-            told.likely = size;
+            (told.likely, told.risen_at) = (size, told.exact_at);
         });
     }
 
@@ -268,7 +268,7 @@ impl Sizes {
         self.with(node, |told| {
             (told.setter, told.setter_lowers) = (Some(setter), told.most > size);
             let zeroer = || Zeroer { setter, from: size.min(told.likely), call: Syscall::at_once(thread) };
-            told.zeroer = (size != told.likely).then(zeroer).map(Arc::new);
+            told.zeroer = (size != told.likely || size != told.most).then(zeroer).map(Arc::new);
         });
     }
 
@@ -344,8 +344,8 @@ impl Sizes {
             self.wait_for_setter(node).await;
         }
         let Some(lowered_at) = self.with(node, |told| told.begin_raise(size)) else { return };
+        self.pages.drop_tail(node, size).await;
         let mut raising = pin!(async {
-            self.pages.drop_tail(node, size).await;
             notifications.raise(node, size).await;
             self.note_rise(node, size);
             // This comes last, because a page whose read began any earlier has a twin that allows for the old size.
@@ -354,7 +354,8 @@ impl Sizes {
         while let Either::Right(_) = select(&mut raising, pin!(self.client.sleep(THREAD_WAIT_MAX))).await {
             // The raise may be waiting for a page, the page for a setter, and the setter for our lock.
             if self.with(node, |told| told.is_being_set) != Some(false) {
-                return;
+                // The kernel has taken the size ahead of that wait, and so will see no reason to drop its pages.
+                return self.pages.drop_later(node, drop_from..u64::MAX);
             }
         }
         self.with(node, |told| told.end_raise(size, lowered_at));

@@ -12,6 +12,7 @@ The trace and the kernel's source showed more ways for the note to be wrong.
 | The way | The fix |
 |---|---|
 | A `SETATTR` that sets no size brought news of another machine's growth | While the file is open for reading and writing, that reply never has more than the kernel has been given already, so the kernel zeroes nothing. A first version repeated the last size that was *recorded*, and so lowered the kernel's when a raise had given way to that very call |
+| A `stat` that began before such a call could find a larger size than the call's reply had | The size is read again before a reply may lower it |
 | The list of system calls that can send a `SETATTR` was incomplete | There is no list. A caller that does set the size counts as waiting for the page while it is in an uninterruptible sleep, in the same call |
 | The kernel takes a write's end for its size only when the writer wakes, which the trace showed up to 90 ms late. A write-back in between zeroes the page from the old size on | The size is raised before the write is answered |
 | A page that was read during a raise kept the note of the old size, and so lost stores of zero | A raise first sets the size, then records it, and only then drops the pages |
@@ -22,5 +23,5 @@ The trace and the kernel's source showed more ways for the note to be wrong.
 
 **Cost.** A write that extends a file which is open for reading and writing on this machine costs two notifications, and so does every other raise, where it cost one. A lookup of such a file costs a `stat` even while the file keeps changing.
 
-**Tests.** In `posix/mappings.rs`: `a_store_of_zero_counts_while_another_thread_reads_the_page_of_a_growing_file`, and the four `stores_and_*_at_once_leave_another_machines_appends`, which need a busy machine to fail.
+**Tests.** In `posix/mappings.rs`: `a_store_of_zero_counts_while_another_thread_reads_the_page_of_a_growing_file`, and the four `stores_and_*_at_once_leave_another_machines_appends`. Without the fix, the first and the one with a rare form of `chmod` fail on a busy machine.
 In `twins.rs`: `a_cut_outlasts_the_commit_of_an_earlier_write_back`.

@@ -275,7 +275,11 @@ impl KernelAttrs {
             if self.is_refresher(thread) { (self.client.stat(inode).await?, false) } else { change.await? };
         let _guard = self.sizes.lock_exclusive(node).await;
         // A `stat` that has overtaken this reply may yet be shown this reply's size, which must then be as new.
-        if self.sizes.times_shared(node) != shared_before {
+        let is_overtaken = self.sizes.times_shared(node) != shared_before;
+        // A `stat` that began earlier may have found more too, and only a real truncation may cut a mapped page.
+        let would_cut =
+            !has_set_size && self.pages.may_have_stores(node) && attrs.size < self.sizes.max(node);
+        if is_overtaken || would_cut {
             attrs = self.client.stat(inode).await.unwrap_or(attrs);
         }
         // During a truncation the kernel sends no write-back, for which the drop of a page with stores would wait.

@@ -15,3 +15,5 @@ a prepared entry gets the slow writer's minute as well.
 
 **The tests.** `a_rebuild_does_not_take_a_file_for_ruined_while_disks_are_full`, `a_rebuild_does_not_take_a_file_for_ruined_while_its_peers_are_cut_off_from_each_other` and
 `a_salvage_mends_or_removes_an_inode_whose_commit_too_few_servers_have`. No test stages the slow writer.
+
+The test with full disks left them 20 KiB. In three seeds of four a store then got room again, took the recovery entry, and the rebuild rightly ended. The disks are now too full for that.

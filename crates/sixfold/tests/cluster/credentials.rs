@@ -12,6 +12,7 @@ use sixfold_cluster::{Access, Connection, Options, Runtime};
 use sixfold_fs::LogError;
 use sixfold_fs::{Client, Config, Error};
 use sixfold_protocol::access::Role;
+use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::{InodeId, ServerId};
 use sixfold_transport::{Policy, SystemClock};
 
@@ -106,12 +107,27 @@ fn a_read_only_credential_changes_nothing_even_in_a_client_that_tries() {
     assert_eq!(fs::read(cluster.path(0, "file")).unwrap(), b"before");
 }
 
+/// Waits until all six servers have applied what a create does to its directory after it has returned.
+fn await_settled_root(cluster: &Cluster) {
+    let admin = Connection::open(&cluster.access(Role::Admin), Options::default()).unwrap();
+    let is_settled = |server| {
+        let client = admin.client().clone();
+        let answer =
+            admin.block_on(async move { client.ask(server, Query::Inspect(vec![InodeId::ROOT])).await });
+        let Ok(Answer::Inspected(copies)) = answer else { return false };
+        copies[0].metadata.is_settled && copies[0].replica_state.last == copies[0].replica_state.committed
+    };
+    eventually("the top directory has settled", || InodeId::ROOT.set().servers().all(is_settled));
+    admin.close();
+}
+
 #[test]
 fn a_read_only_client_reads_after_a_writer_died_in_mid_write_with_two_servers() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     let mut file = File::create(cluster.path(0, "file")).unwrap();
     file.write_all(b"old").unwrap();
     cluster.tool("heal").succeeded();
+    await_settled_root(&cluster);
     // A log entry reaches servers 0 to 2 only, so no four servers agree on the file.
     let (absent, before) = ([3, 4, 5].map(Node::Server), cluster.log(Node::Client(0)).len());
     file.write_all(b"er").unwrap();

@@ -318,9 +318,7 @@ fn links_among_five() -> Vec<(NodeId, NodeId)> {
 
 #[test]
 fn a_rebuild_does_not_take_a_file_for_ruined_while_disks_are_full() {
-    rebuild_waits_for_a_sound_entry(|world| {
-        (0..3).for_each(|server| world.drive(server).leave_only(20 << 10))
-    });
+    rebuild_waits_for_a_sound_entry(|world| (0..3).for_each(|server| world.drive(server).overfill()));
 }
 
 #[test]

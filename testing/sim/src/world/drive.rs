@@ -93,6 +93,13 @@ impl Drive {
         self.disk.set_capacity(self.disk.used_bytes(|_| true) + free_bytes);
     }
 
+    /// Fills the disk so far that nothing which its store can free gives it room again.
+    #[cfg(test)]
+    pub(crate) fn overfill(&mut self) {
+        self.has_misbehaved = true;
+        self.disk.set_capacity(self.disk.used_bytes(|_| true) / 2);
+    }
+
     pub(crate) fn fix(&mut self) {
         (self.slowness, self.failing) = (Duration::ZERO, false);
         self.disk.fail_syncs(false);

@@ -15,3 +15,7 @@ has died or been stolen looks exactly like one that was never started. Revoking 
 **Cost.** A field in the volume file, and a label in such a certificate's name.
 
 **Tests.** `a_restored_folder_revokes_a_servers_credential_that_it_never_had`, and `an_appointment_shuts_out_every_earlier_credential_and_no_later_one`.
+
+**Tried against it.** A server was replaced with the program from before signatures, which names its credential in no description. After the upgrade, a folder from before that replacement ran
+`credential revoke server-3`, said that the server was shut out, and left it serving. That command now also names the revoked credential as the server's only one, which displaces any other.
+`a_restored_folder_revokes_a_servers_credential_that_no_description_names` shows it.

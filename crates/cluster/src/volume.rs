@@ -165,6 +165,13 @@ impl Volume {
         Self { revoked: self.revoked.iter().copied().chain([credential]).collect(), ..self.next() }
     }
 
+    /// The next version, in which a server has no good credential: `last` is revoked, and displaces any other.
+    pub fn with_shut_out(&self, server: ServerId, last: CredentialId) -> Self {
+        let mut next = self.with_revoked(last);
+        next.appoint(server, last);
+        next
+    }
+
     /// The next version, in which traffic is or is not left unencrypted. A node reads this setting only when it starts.
     pub fn with_insecure(&self, insecure: bool) -> Self {
         Self { insecure, ..self.next() }
@@ -193,7 +200,7 @@ impl Volume {
         self.revoked.is_superset(&other.revoked) && other.server_credentials.iter().all(is_followed)
     }
 
-    /// A server's one credential, unless that server has been there since the volume was made.
+    /// A server's one credential, if one has been named since the volume was made.
     pub fn server_credential(&self, server: ServerId) -> Option<CredentialId> {
         self.server_credentials.get(&server).copied()
     }

@@ -78,15 +78,16 @@ fn revoke(admin_dir: &mut AdminDir, name: &str, consent: Consent) -> Result<()> 
     let server = if let Role::Server(server) = principal.role { Some(server) } else { None };
     let server = server.filter(|&server| volume.address(server).is_some());
     // The usual name stands for the server, which may have been given a credential that this folder lacks.
-    let appointed =
-        server.filter(|_| name == principal.role.to_string()).and_then(|it| volume.server_credential(it));
-    let credential = appointed.unwrap_or(principal.credential);
-    if volume.has_revoked(credential) {
+    let named = server.filter(|_| name == principal.role.to_string());
+    let credential = named.and_then(|it| volume.server_credential(it)).unwrap_or(principal.credential);
+    let next =
+        named.map_or_else(|| volume.with_revoked(credential), |it| volume.with_shut_out(it, credential));
+    if volume.keeps_revocations_of(&next) {
         say(format_args!("The credential {credential} was revoked already."));
     } else {
         let loss = server.map(|server| risk::of_losing(admin_dir, server)).transpose()?.flatten();
         consent.ask(risk::of_going_unheard(&held, &sets, server).into_iter().chain(loss))?;
-        admin_dir.adopt(volume.with_revoked(credential))?;
+        admin_dir.adopt(next)?;
     }
     admin_dir.publish(&sets)?;
     if let Some(server) = server {

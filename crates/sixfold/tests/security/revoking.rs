@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use rustix::process::Signal;
-use sixfold_cluster::{Access, Credential, Volume};
+use sixfold_cluster::{Access, Authority, Credential, Volume};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::{Instant, SET_SIZE, ServerId};
@@ -124,6 +124,19 @@ fn a_restored_folder_revokes_a_servers_credential_that_it_never_had() {
         eventually("it is shut out", || is_refused_by_all(&last, [0, 1, 2, 4, 5]));
     }
     cluster.tool("credential issue server-3 --role server-3").failed_with(&["volume replace"]);
+}
+
+/// Before there were signatures, a replacement's credential was named nowhere but in the administrator's folder.
+#[test]
+fn a_restored_folder_revokes_a_servers_credential_that_no_description_names() {
+    let cluster = Cluster::up("--sets 1 --mounts 0");
+    let volume = Volume::load(&cluster.volume_file()).unwrap();
+    let authority = Authority::load(volume.id(), &cluster.credential("authority")).unwrap();
+    let unnamed = Access::new(volume, authority.issue_in_memory(Role::Server(ServerId(3)))).unwrap();
+    assert!(unnamed.offer(ServerId(0)).is_ok());
+    cluster.tool("credential revoke server-3 --force").succeeded();
+    eventually("it is shut out", || is_refused_by_all(&unnamed, [0, 1, 2, 4, 5]));
+    assert!(cluster.tool("credential revoke server-3").succeeded().contains("revoked already"));
 }
 
 #[test]

@@ -13,3 +13,6 @@ replace the program: `sudo` in a user's checkout still works.
 **Cost.** `sudo sixfold dev down` no longer stops a user's cluster. That user has to.
 
 **Tests.** `tests/cluster/dev_folders.rs`.
+
+**Tried against it.** `dev up` still works for root in `/var/tmp`, and for an ordinary user with a umask of 002 in `/tmp` and in a home folder. `sixfold server --data` and `volume create` have no such check, and
+root's use of another user's folder there is still open. The check of `dev` would refuse sound data folders, such as the top of a tmpfs. `a_server_that_root_starts_by_hand_refuses_another_users_data_folder` is set aside for it.

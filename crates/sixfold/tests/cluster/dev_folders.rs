@@ -53,3 +53,18 @@ fn root_refuses_another_users_folder_or_link_anywhere_on_the_way() {
     assert_eq!(fs::read_to_string(path("secret")).unwrap(), "kept");
     assert_eq!(fs::read_dir(path("ours")).unwrap().count(), 0);
 }
+
+/// The owner of such a folder can swap the store for one whose files are links, and root would write through them.
+#[test]
+#[ignore = "known issue: root-trusts-a-named-folder"]
+fn a_server_that_root_starts_by_hand_refuses_another_users_data_folder() {
+    if !rustix::process::geteuid().is_root() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 0");
+    cluster.dev("down").succeeded();
+    let theirs = cluster.dir.join("theirs");
+    fs::create_dir(&theirs).and_then(|()| lchown(&theirs, NOBODY, NOBODY)).unwrap();
+    sixfold("server --id 0 --volume {} --data {}", &[&cluster.volume_file(), &theirs])
+        .failed_with(&["is another user's"]);
+}

@@ -212,3 +212,5 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-overloaded-disks-fail-a-read](bug-overloaded-disks-fail-a-read.md) | Overloaded disks starved a read of a busy file, and then failed it |
 | [bug-deaf-server-keeps-its-locks](bug-deaf-server-keeps-its-locks.md) | A server that could send but not hear kept its locks for 3.6 s |
 | [bug-zeroes-taken-for-stores](bug-zeroes-taken-for-stores.md) | A write-back could still commit a zero over an append, or drop a store of zero |
+| [bug-revoked-caller-at-a-starting-server](bug-revoked-caller-at-a-starting-server.md) | A server that had not yet met its peers served a revoked credential |
+| [bug-pages-of-a-huge-item](bug-pages-of-a-huge-item.md) | Reads of one huge item took gigabytes of a server's memory |

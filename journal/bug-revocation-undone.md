@@ -7,7 +7,7 @@ installed with. The thief reached it before its peers did, with a description of
 
 **Fix.** The authority signs each description, and nodes check the signature with the certificate that they already have. `supersedes` also refuses a
 description that drops a revocation. Waiting for three peers before believing anybody was the cheaper idea, but it would still have let a thief who moves first undo
-everything. What a thief can do at a server that has not heard yet was already small: that server takes no log entry until three peers have greeted it, and each sends its description first.
+everything. A server that has started takes no log entry until three peers have greeted it, and each sends its description first. It now [serves nobody else](bug-revoked-caller-at-a-starting-server.md) until then either.
 
 Those peers may all have started from the same old file, if the set is new. So a server that starts asks another set at once, and does not wait for gossip. A description that its disk has refused is now
 saved at a later try.

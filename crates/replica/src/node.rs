@@ -198,7 +198,8 @@ impl Node {
     }
 
     fn handle_query(&mut self, link: LinkId, serial: u64, query: Query) -> Result<()> {
-        if !self.reads.may_answer(self.sessions.credential(link)) {
+        let is_allowed = self.peering.knows_revocations() || queries::is_harmless(&query);
+        if !(is_allowed && self.reads.may_answer(self.sessions.credential(link))) {
             self.outbox.reply(link, Reply::Answer(serial, Answer::Unable));
             return Ok(());
         }
@@ -245,6 +246,10 @@ impl Node {
     pub(crate) fn run(&mut self, actions: &mut Vec<Action>) -> Result<Instant> {
         if self.now >= self.next_tick() {
             self.tick()?;
+        }
+        // A description is adopted only after the batch that brought it, so this cannot be done with the greeting.
+        if self.peering.knows_revocations() {
+            self.sessions.note_vetted();
         }
         self.room.announce_change(&self.store, &self.sessions, &mut self.outbox, self.now);
         self.acceptor.retry_starved(&mut context!(self), &mut self.locks)?;

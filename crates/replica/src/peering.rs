@@ -193,6 +193,12 @@ impl Peering {
         self.is_vouched_for
     }
 
+    /// Whether three peers have greeted this run of the server. Each first sends its description of the volume, and one
+    /// of any three has every revocation that this server may have missed or lost.
+    pub(crate) fn knows_revocations(&self) -> bool {
+        self.peers.iter().filter(|peer| peer.greeting.is_some()).count() >= WITNESSES_MIN
+    }
+
     pub(crate) fn votes(&self) -> bool {
         self.votes
     }

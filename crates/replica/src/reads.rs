@@ -25,6 +25,9 @@ use crate::{Limits, Result, invariants};
 
 /// Bounds the memory that answers take while the disk is stuck.
 const HELD_ANSWERS_MAX: usize = 512;
+/// A page's size is known only once it has been read, and one item that a hostile writer left may take megabytes. So only
+/// this many pages of an inode are read at a time.
+const PAGES_AT_ONCE: usize = 2;
 const LARGE_READ_FRAGMENTS: u64 = 64;
 
 #[derive(Default)]
@@ -36,7 +39,15 @@ pub(crate) struct Reads {
     answer_bytes: HashMap<CredentialPrefix, usize>,
     /// Reads that need the disk, and have not been handed out as jobs yet.
     queued: VecDeque<Queued>,
+    pages: HashMap<InodeId, Pages>,
     held: Vec<HeldAnswer>,
+}
+
+/// The reads of one inode's items that need the disk.
+#[derive(Default)]
+struct Pages {
+    under_way: usize,
+    waiting: VecDeque<Queued>,
 }
 
 pub(crate) struct Queued {
@@ -115,9 +126,9 @@ impl Reads {
 
     fn read(&mut self, cx: &mut Context, reader: Reader, want: Want) -> Result<()> {
         let (Reader { inode, at, .. }, credential) = (reader, reader.client.credential());
-        let mut queue = JobQueue::Other;
+        let (mut queue, is_page) = (JobQueue::Other, matches!(want, Want::Items(_)));
         let read = match want {
-            _ if !self.may_answer(credential) => None,
+            _ if !self.may_answer(credential) || !cx.peering.knows_revocations() => None,
             _ if cx.store.replica(inode)?.replica_state.partial => None,
             Want::Items(keys) if keys.start < keys.end => {
                 cx.store.items(inode, at, keys)?.map(|read| read.map(Data::Items))
@@ -142,11 +153,35 @@ impl Reads {
             Some(read) if read.needs_disk() => {
                 *on_disk += 1;
                 let queue = if reader.is_copy { JobQueue::Healing } else { queue };
-                self.queued.push_back(Queued { reader, read, queue, asked_at: cx.now });
+                let queued = Queued { reader, read, queue, asked_at: cx.now };
+                if is_page {
+                    self.pages.entry(inode).or_default().waiting.push_back(queued);
+                    self.start_pages(cx, inode);
+                } else {
+                    self.queued.push_back(queued);
+                }
             }
             read => self.send(cx, reader, read.map(Deferred::load).transpose()?),
         }
         Ok(())
+    }
+
+    /// Queues as many of an inode's waiting pages as may be read now, and forgets those whose sessions have ended.
+    fn start_pages(&mut self, cx: &Context, inode: InodeId) {
+        let pages = self.pages.entry(inode).or_default();
+        while pages.under_way < PAGES_AT_ONCE
+            && let Some(next) = pages.waiting.pop_front()
+        {
+            if cx.sessions.is_open(next.reader.link) {
+                pages.under_way += 1;
+                self.queued.push_back(next);
+            } else {
+                *self.on_disk.entry(next.reader.client.credential()).or_default() -= 1;
+            }
+        }
+        if pages.under_way == 0 {
+            self.pages.remove(&inode);
+        }
     }
 
     /// A read that needs the disk. Its data must come back through [`finish`](Self::finish).
@@ -158,6 +193,10 @@ impl Reads {
     pub(crate) fn finish(&mut self, cx: &mut Context, reader: Reader, data: Data) {
         let credential = reader.client.credential();
         *self.on_disk.entry(credential).or_default() -= 1;
+        if let (Data::Items(_), Some(pages)) = (&data, self.pages.get_mut(&reader.inode)) {
+            pages.under_way -= 1;
+            self.start_pages(cx, reader.inode);
+        }
         self.send(cx, reader, Some(data).filter(|_| self.may_answer(credential)));
     }
 

@@ -8,6 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -26,12 +27,20 @@ use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId};
 
 /// The client of each open session. The server's home reads this from its own thread.
 #[derive(Clone, Default)]
-pub struct OpenSessions(Arc<Mutex<HashMap<LinkId, ClientId>>>);
+pub struct OpenSessions {
+    clients: Arc<Mutex<HashMap<LinkId, ClientId>>>,
+    are_vetted: Arc<AtomicBool>,
+}
 
 impl OpenSessions {
     /// The client on a connection, if its session is open.
     pub fn client(&self, link: LinkId) -> Option<ClientId> {
-        self.0.lock().get(&link).copied()
+        self.clients.lock().get(&link).copied()
+    }
+
+    /// Whether the server has heard from enough peers, since it started, to know which credentials are revoked.
+    pub fn are_vetted(&self) -> bool {
+        self.are_vetted.load(Ordering::Acquire)
     }
 }
 
@@ -190,7 +199,7 @@ impl Sessions {
         let is_ready = |session: &&mut Session| has_waited || session.hello.host.is_some();
         let Some(session) = self.by_link.get_mut(&link).filter(is_ready) else { return false };
         session.state = State::Open;
-        self.open.0.lock().insert(link, session.hello.client);
+        self.open.clients.lock().insert(link, session.hello.client);
         true
     }
 
@@ -234,7 +243,7 @@ impl Sessions {
 
     /// Ends a session. Its lease and its open references run out by themselves.
     pub(crate) fn close(&mut self, link: LinkId) {
-        self.open.0.lock().remove(&link);
+        self.open.clients.lock().remove(&link);
         self.by_link.entry(link).and_modify(|session| session.state = State::Closed);
     }
 
@@ -308,6 +317,10 @@ impl Sessions {
 
     pub(crate) fn credential(&self, link: LinkId) -> CredentialPrefix {
         self.client(link).credential()
+    }
+
+    pub(crate) fn note_vetted(&self) {
+        self.open.are_vetted.store(true, Ordering::Release);
     }
 
     pub(crate) fn shared(&self) -> OpenSessions {

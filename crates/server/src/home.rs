@@ -88,7 +88,8 @@ impl Home {
         let used = self.forward_bytes.entry(credential).or_default();
         // Reads that are parked must leave room for the very write that they wait for.
         let limit = self.forward_bytes_max / if request.op.properties().may_park { 2 } else { 1 };
-        if *used + weight > limit {
+        // A request would wait here for the very peers that know its sender to be revoked, and then run in this server's name.
+        if *used + weight > limit || !self.sessions.are_vetted() {
             let late = InodeReply::Forwarded(forward.serial, Forwarded::Late { in_doubt: false });
             return self.refusals.push(Action::Reply(link, Reply::Inode(inode, late)));
         }

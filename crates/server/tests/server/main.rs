@@ -9,5 +9,6 @@ mod quarantine;
 mod queries;
 mod reads;
 mod repair;
+mod revocations;
 mod rig;
 mod stalls;

@@ -74,7 +74,7 @@ fn a_repair_waits_for_a_fifth_peer_that_may_have_the_fourth_copy() {
 
 #[test]
 fn a_repair_does_not_wait_for_a_peer_that_has_just_restarted() {
-    let mut rig = Rig::with_starting_peer(Some(ServerId(5)));
+    let mut rig = Rig::with_starting_peers([ServerId(5)]);
     // A log entry is on its way, so the other four do not agree.
     let ahead = ReplicaState { last: Version { seq: 2, ..MISSED }, ..at(MISSED) };
     prompt(&mut rig, &[(1, ahead), (2, at(MISSED)), (3, at(MISSED)), (4, at(MISSED))]);

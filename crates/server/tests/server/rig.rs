@@ -16,7 +16,7 @@ use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{
     BootId, ClientId, GrantId, InodeId, SET_SIZE, ServerId, TermId, Ticket, Version, VolumeId,
 };
-use sixfold_server::{Config, Limits, Server};
+use sixfold_server::{Config, Home, Limits, Server};
 use sixfold_store::{Identity, Options, Store};
 
 const SERVER: Identity = Identity { volume: VolumeId(1), server: ServerId(0) };
@@ -30,11 +30,12 @@ pub(crate) type Replies = Vec<(LinkId, Reply)>;
 
 pub(crate) struct Rig {
     pub(crate) server: Server,
+    pub(crate) home: Home,
     clock: Arc<ManualClock>,
     disk: MemoryDisk,
     rows_read_in_jobs: u64,
-    /// A peer that has just restarted, and so answers only pings.
-    starting: Option<ServerId>,
+    /// Peers that have just restarted, and so answer only pings.
+    starting: Vec<ServerId>,
     /// What the server has asked its peers, and they have yet to answer.
     pub(crate) asked: Vec<(ServerId, u64, Query)>,
     /// The inodes whose locks the server's own client has asked for.
@@ -43,10 +44,10 @@ pub(crate) struct Rig {
 
 impl Rig {
     pub(crate) fn new() -> Self {
-        Self::with_starting_peer(None)
+        Self::with_starting_peers([])
     }
 
-    pub(crate) fn with_starting_peer(starting: Option<ServerId>) -> Self {
+    pub(crate) fn with_starting_peers(starting: impl IntoIterator<Item = ServerId>) -> Self {
         Self::start(starting, Limits { parked_bytes: 0, ..Limits::default() }, Options::default())
     }
 
@@ -60,19 +61,20 @@ impl Rig {
         Self::start(None, limits, Options { cached_replicas: 0, ..Options::default() })
     }
 
-    fn start(starting: Option<ServerId>, limits: Limits, options: Options) -> Self {
+    fn start(starting: impl IntoIterator<Item = ServerId>, limits: Limits, options: Options) -> Self {
         let disk = MemoryDisk::default();
         let store = Store::open_or_format(disk.clone(), SERVER, options, sixfold_store::Format::New).unwrap();
         let mut client = sixfold_fs::Config::new(SERVER.volume, 1, ClientId(0));
         client.host = Some(SERVER.server);
         let clock = Arc::new(ManualClock::default());
-        let (server, _) = Server::new(Config { client, boot: BootId(1), limits }, store, clock.clone());
+        let (server, home) = Server::new(Config { client, boot: BootId(1), limits }, store, clock.clone());
         let mut rig = Self {
             server,
+            home,
             clock,
             disk,
             rows_read_in_jobs: 0,
-            starting,
+            starting: Vec::from_iter(starting),
             asked: Vec::new(),
             locks_asked: BTreeSet::new(),
         };
@@ -102,7 +104,7 @@ impl Rig {
 
     fn play_peer(&mut self, peer: ServerId, request: Request) {
         let reply = match request {
-            Request::Hello(_) if self.starting != Some(peer) => Reply::Welcome,
+            Request::Hello(_) if !self.starting.contains(&peer) => Reply::Welcome,
             Request::Ping(lease) => {
                 let (disk_time, sync_age) = Default::default();
                 Reply::Pong { lease, clock: lease.from, ticket: Ticket(0), disk_time, sync_age, batches: 0 }

@@ -4,13 +4,13 @@ use std::fs;
 use std::io::Write;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
 use sixfold_cluster::{Access, Connection, Options, Runtime};
 use sixfold_fs::inode::Kind;
 use sixfold_fs::item::Family;
-use sixfold_fs::ops::{self, ReadLink};
+use sixfold_fs::ops::{self, ReadLink, SetAttrs};
 use sixfold_fs::{Client, Config, Locking, NewInode};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
@@ -124,8 +124,8 @@ fn sessions_that_never_read_their_fragments_cost_only_their_credit() {
     fs::write(cluster.path(0, "after"), "").unwrap();
 }
 
-/// A writer that makes the target of each symlink 12 MiB long on its way to the servers.
-struct Inflater(Client);
+/// A writer that adds a target of 12 MiB to each change of a symlink, once it knows which inode that is.
+struct Inflater(Client, Arc<OnceLock<InodeId>>);
 
 impl Machine<Sixfold> for Inflater {
     fn handle(&mut self, event: Event) {
@@ -135,10 +135,11 @@ impl Machine<Sixfold> for Inflater {
     fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
         let due = self.0.run(actions);
         for action in actions {
-            if let Action::Send(_, Request::Inode(_, InodeRequest::Append { entry, .. })) = action {
-                for (_, target) in Arc::make_mut(entry).change.items.range_mut(Family::Target.keys()) {
-                    *target = Some(vec![b'x'; 12 * MIB].into());
-                }
+            if let Action::Send(_, Request::Inode(inode, InodeRequest::Append { entry, .. })) = action
+                && self.1.get() == Some(inode)
+            {
+                let target = Some(vec![b'x'; 12 * MIB].into());
+                Arc::make_mut(entry).change.items.insert(Family::Target.key(&[]), target);
             }
         }
         due
@@ -151,17 +152,21 @@ fn sessions_that_never_read_a_huge_link_are_dropped_one_by_one() {
     let access = cluster.access(Role::Client);
     let config = Config::new(access.volume().id(), 1, access.principal().client_id(1));
     let client = Client::new(Config { locking: Locking::Eager, ..config }, Arc::new(SystemClock));
-    let (writer, (made, link)) =
-        (Runtime::start(Inflater(client.clone()), &access).unwrap(), mpsc::channel());
+    let (inflated, (made, link)) = (Arc::<OnceLock<_>>::default(), mpsc::channel());
+    let writer = Runtime::start(Inflater(client.clone(), inflated.clone()), &access).unwrap();
     let new = NewInode { kind: Kind::Symlink, mode: 0o777, uid: 0, gid: 0, device: 0, target: "x".into() };
     client.clone().spawn(async move {
         let link = client.create(InodeId::ROOT, "link".into(), new).await.unwrap().0;
-        client.sleep(Duration::from_secs(1)).await;
-        client.leave();
-        made.send(link).unwrap();
+        // Anybody may finish the link's birth, with its true target. Only this writer can make the change that follows.
+        client.set_attrs(link, SetAttrs::default()).await.unwrap();
+        inflated.set(link).unwrap();
+        client.set_attrs(link, SetAttrs::default()).await.unwrap();
+        made.send((link, client.seen(link).unwrap())).unwrap();
     });
     writer.wake();
-    let inode = link.recv().unwrap();
+    let (inode, seq) = link.recv().unwrap();
+    eventually("the server has the target", || version(&cluster, inode).seq >= seq);
+    writer.with(|inflater| inflater.0.leave());
     assert!(fs::read_link(cluster.path(0, "link")).is_err(), "the target is not huge");
 
     let at = version(&cluster, inode);

@@ -1,0 +1,75 @@
+//! A server that has just started may lack a revocation, and so serves nobody until enough peers have told it theirs.
+
+use std::time::Duration;
+
+use sixfold_fs::ops::{self, SetAttrs};
+use sixfold_protocol::machine::{Event, LinkId, Machine};
+use sixfold_protocol::message::{BulkFetch, Forward, InodeReply, InodeRequest, Reply, Request, Want};
+use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::{ClientId, Instant, OpId, ServerId, Version};
+
+use crate::rig::{INODE, Rig, answers};
+
+/// Checks that a caller is refused while two peers have greeted the server, and served once a third has.
+#[track_caller]
+fn assert_needs_three_peers(is_served: impl Fn(&mut Rig) -> bool) {
+    let mut rig = Rig::with_starting_peers([3, 4, 5].map(ServerId));
+    rig.hello(1, 1);
+    assert!(!is_served(&mut rig), "two peers may both have missed the revocation");
+    rig.server.handle(Event::Reply(ServerId(3), Reply::Welcome));
+    (0..10).for_each(|_| drop(rig.pass(Duration::from_millis(100))));
+    assert!(is_served(&mut rig));
+}
+
+fn is_answered(rig: &mut Rig, query: Query) -> bool {
+    let mut replies = rig.send(1, Request::Query(0, query));
+    replies.extend((0..3).flat_map(|_| rig.sync()));
+    answers(replies).iter().any(|answer| *answer != Answer::Unable)
+}
+
+#[test]
+fn a_server_that_may_lack_a_revocation_hands_out_no_data() {
+    let (inode, serial, at) = (INODE, 0, Version::ZERO);
+    for request in [
+        Request::Inode(inode, InodeRequest::Fetch { serial, at, want: Want::Extents(0) }),
+        Request::BulkFetch(BulkFetch { client: ClientId(1), inode, serial, at, stripes: 0..1 }),
+    ] {
+        assert_needs_three_peers(|rig| {
+            let mut replies = [rig.send(1, request.clone()), rig.sync()].into_iter().flatten();
+            replies.any(|(_, reply)| matches!(reply, Reply::Inode(_, InodeReply::Fetched(_, Some(_)))))
+        });
+    }
+}
+
+#[test]
+fn a_server_that_may_lack_a_revocation_tells_its_health_but_shows_no_inode_and_evicts_nobody() {
+    for query in [
+        Query::Inspect(vec![INODE]),
+        Query::Copy(INODE, Version::ZERO, Want::Extents(0)),
+        Query::Evict(ClientId(2)),
+    ] {
+        assert_needs_three_peers(|rig| is_answered(rig, Query::Health) && is_answered(rig, query.clone()));
+    }
+}
+
+#[test]
+fn a_server_that_may_lack_a_revocation_keeps_no_forwarded_change_for_when_its_peers_are_back() {
+    let forward = Forward {
+        serial: 1,
+        id: OpId { client: ClientId(1), counter: 1 },
+        op: ops::Request::new(SetAttrs::default(), Default::default()).encode(),
+        in_doubt: false,
+        confirmed: 0,
+        is_clean: false,
+        seen: None,
+        start_by: Instant(u64::MAX),
+        lease_from: None,
+        reaches_five: true,
+        park_for: Duration::ZERO,
+    };
+    assert_needs_three_peers(|rig| {
+        let request = Request::Inode(INODE, InodeRequest::Forward(forward.clone().into()));
+        rig.home.handle(Event::Request(LinkId(1), request));
+        rig.home.unanswered_bytes() > 0
+    });
+}

@@ -55,6 +55,7 @@ combiner; [words](words.md) translates them.
 | [bulk-data](bulk-data.md) | Why frames are bound by syncs and wake-ups, and how streams keep out of the way |
 | [small-files](small-files.md) | Head starts for `rm -r` and `tar -x`, and how far that is from five times GlusterFS |
 | [cost-of-the-fault-fixes](cost-of-the-fault-fixes.md) | What correctness under faults cost: up to a quarter of the rate, wherever a path is walked |
+| [cost-of-the-bug-fixes](cost-of-the-bug-fixes.md) | What the fixes of the bugs below cost together: little on one machine, and over a third of large writes where the link is the limit |
 | [cost-of-the-layers](cost-of-the-layers.md) | What the new structure cost in speed, and why the code grew |
 | [trimming](trimming.md) | Thirteen special cases removed and timed: the eight that went, and the five that had to stay |
 | [memory](memory.md) | Why a server grew, and why a mount stayed large |

@@ -217,7 +217,7 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "known issue: the last WAL of format 7 can be forged"]
+    #[ignore = "known issue: forged-old-wal"]
     fn a_forged_batch_just_beyond_the_end_of_a_format_7_wal_is_no_sign_of_damage() {
         let folder = tempfile::tempdir().unwrap();
         let storage = Storage::open(Arc::new(FolderDisk::open(&folder).unwrap()), 7).unwrap();

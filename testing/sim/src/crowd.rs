@@ -297,7 +297,7 @@ fn an_overload_ends_no_healthy_lease() {
 }
 
 #[test]
-#[ignore = "known issue: known-B4"]
+#[ignore = "known issue: overload"]
 fn an_overload_ends_no_healthy_lease_wherever_the_directories_have_their_homes() {
     (0..SET_SIZE * SET_SIZE)
         .for_each(|pair| assert_overload_ends_no_lease([pair / SET_SIZE, pair % SET_SIZE]));

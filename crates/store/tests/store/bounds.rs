@@ -135,7 +135,7 @@ fn erase_in_part(store: &mut Store, disk: &MemoryDisk, now: &mut Instant, checkp
 }
 
 #[test]
-#[ignore = "known issue: a scan passes deleted rows until they are purged"]
+#[ignore = "known issue: deleted-rows"]
 fn listing_the_unsettled_inodes_passes_few_that_have_settled() {
     let (disk, mut now) = (MemoryDisk::new(), Instant(0));
     let mut store = open_with(disk.clone(), Options::default());

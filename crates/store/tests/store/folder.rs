@@ -264,7 +264,7 @@ fn a_disk_that_is_full_of_items_gets_the_room_of_deleted_ones_back() {
 }
 
 #[test]
-#[ignore = "known issue: writers do not wait for the room of deleted attributes"]
+#[ignore = "known issue: late-room"]
 fn a_full_disk_says_that_room_is_coming_as_soon_as_items_are_deleted() {
     let Some(disk) = LoopDisk::ext4(&["-m", "0"]) else { return };
     let (store, _) = full_of_items_with_some_deleted(&disk);

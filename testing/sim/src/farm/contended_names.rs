@@ -45,25 +45,25 @@ fn contend(replacers: (usize, Locking), exchangers: (usize, Locking)) {
 }
 
 #[test]
-#[ignore = "known issue: known-B8"]
+#[ignore = "known issue: contended-name"]
 fn twenty_exchangers_among_twenty_replacers_wait_under_a_second() {
     contend((20, Locking::Home), (20, Locking::Home));
 }
 
 #[test]
-#[ignore = "known issue: known-B8"]
+#[ignore = "known issue: contended-name"]
 fn twenty_eager_exchangers_among_twenty_replacers_wait_under_a_second() {
     contend((20, Locking::Home), (20, Locking::Eager));
 }
 
 #[test]
-#[ignore = "known issue: known-B8"]
+#[ignore = "known issue: contended-name"]
 fn twenty_exchangers_among_twenty_eager_replacers_wait_under_a_second() {
     contend((20, Locking::Eager), (20, Locking::Home));
 }
 
 #[test]
-#[ignore = "known issue: known-B8"]
+#[ignore = "known issue: contended-name"]
 fn forty_replacers_that_lock_for_each_operation_wait_under_a_second() {
     contend((39, Locking::PerOp), (1, Locking::PerOp));
 }

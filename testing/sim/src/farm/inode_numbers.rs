@@ -72,7 +72,7 @@ fn a_set_that_goes_back_gives_out_no_id_again_although_its_clocks_are_or_were_fa
 }
 
 #[test]
-#[ignore = "known issue: heal-7"]
+#[ignore = "known issue: restored-clocks"]
 fn a_set_that_goes_back_together_with_its_clocks_gives_out_no_id_again() {
     let mut farm = Farm::new(1);
     let backup = farm.back_up();

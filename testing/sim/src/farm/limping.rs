@@ -139,13 +139,13 @@ fn one_server_whose_disk_hangs_stalls_nothing() {
 }
 
 #[test]
-#[ignore = "known issue: known-B5"]
+#[ignore = "known issue: limping-server"]
 fn one_server_that_is_starved_of_processor_time_stalls_nothing() {
     stalls_nothing(|scene, is_on| scene.farm.world.slow_down(scene.victim, u32::from(is_on) * MILLISECOND));
 }
 
 #[test]
-#[ignore = "known issue: known-B5"]
+#[ignore = "known issue: limping-server"]
 fn one_server_that_can_send_but_not_hear_stalls_nothing() {
     stalls_nothing(|scene, is_on| {
         let others = (0..SET_SIZE).filter(|peer| *peer != scene.victim).chain(scene.mounts.clone());
@@ -170,7 +170,7 @@ fn a_home_that_can_send_but_not_hear_loses_its_lock_within_a_second() {
 
 /// The holder's release misses one of the five servers that the waiter reaches.
 #[test]
-#[ignore = "known issue: known-B5"]
+#[ignore = "known issue: limping-server"]
 fn a_lock_moves_within_a_second_between_mounts_that_miss_different_servers() {
     on_cases(10, |seed| {
         let mut farm = Farm::new(seed);

@@ -191,7 +191,7 @@ fn a_salvage_mends_or_removes_an_inode_whose_commit_too_few_servers_have() {
 }
 
 #[test]
-#[ignore = "known issue: known-B7"]
+#[ignore = "known issue: false-commit"]
 fn a_server_that_alone_was_told_of_a_false_commit_gets_in_sync_by_itself() {
     let mut farm = Farm::new(0);
     farm.plant(2, 5..SET_SIZE);
@@ -203,7 +203,7 @@ fn a_server_that_alone_was_told_of_a_false_commit_gets_in_sync_by_itself() {
 
 /// A salvage begins by restoring every copy that has been written off, and here five stores have one.
 #[test]
-#[ignore = "known issue: salvage-revives-written-off-inodes"]
+#[ignore = "known issue: revived-by-salvage"]
 fn a_salvage_soon_after_five_restores_brings_no_deleted_file_back() {
     let mut farm = Farm::new(0);
     let file = farm.make_file();

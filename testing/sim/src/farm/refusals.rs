@@ -122,7 +122,7 @@ fn a_call_that_is_refused_for_a_directory_that_is_not_empty_moves_no_time() {
 
 /// Another machine takes the new name between the mover's lookup and its votes.
 #[test]
-#[ignore = "known issue: names-9"]
+#[ignore = "known issue: moved-times"]
 fn a_rename_that_loses_a_race_moves_no_time() {
     let mut farm = Farm::new(0);
     let (from, to) = farm.make(async |client| {

@@ -155,7 +155,7 @@ fn a_writer_that_slept_through_the_restore_of_a_backup_and_a_restart_refuses() {
 }
 
 #[test]
-#[ignore = "known issue: heal-13"]
+#[ignore = "known issue: unwitnessed-rollback"]
 fn a_writer_that_slept_while_three_disks_went_back_together_and_restarted_refuses() {
     let mut writer = Writer::new(Locking::Home, |_| (), Duration::ZERO);
     let cuts = writer.cut_off_from(0..SET_SIZE);

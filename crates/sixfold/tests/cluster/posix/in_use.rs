@@ -181,7 +181,7 @@ fn a_name_is_removed_from_the_new_parent_of_an_open_directory() {
 
 /// `getcwd` sends no request, and a `rename` may hold the locks that the kernel needs to follow the move.
 #[test]
-#[ignore = "known issue: mount-17"]
+#[ignore = "known issue: moved-directory"]
 fn an_open_directory_shows_its_new_place_to_a_rename_and_in_proc() {
     let cluster = cluster("mkdir -p queue/job running; touch queue/job/result");
     let job = OwnedFd::from(File::open(cluster.path(0, "queue/job")).unwrap());

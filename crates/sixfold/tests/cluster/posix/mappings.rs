@@ -91,14 +91,14 @@ fn a_write_back_leaves_another_machines_truncation() {
 }
 
 #[test]
-#[ignore = "known issue: mount-4"]
+#[ignore = "known issue: unchanged-store"]
 fn a_store_of_the_value_that_an_old_page_shows_overwrites_another_machines_write() {
     let (cluster, here, there) = shared_file(b"a");
     let mut map = map(&here);
     there.write_all_at(b"B", 0).unwrap();
     map[0] = b'a';
     map.flush().unwrap();
-    assert_eq!(contents(&cluster), b"a");
+    assert_eq!(contents(&cluster), b"a", "the store was dropped");
 }
 
 /// The kernel pins the pages for the read. If they leave the page cache meanwhile, the bytes go with them.

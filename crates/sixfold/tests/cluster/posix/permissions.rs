@@ -74,7 +74,7 @@ fn a_chmod_binds_a_check_that_wakes_late() {
 }
 
 #[test]
-#[ignore = "known issue: mount-16"]
+#[ignore = "known issue: new-owner"]
 fn a_new_owner_may_change_the_mode_through_an_older_descriptor() {
     if !super::may_switch_user() {
         return;

@@ -101,7 +101,7 @@ fn an_asynchronous_write_from_a_bad_address_leaves_the_size_alone() {
 
 /// To a mount that cannot see its caller, these two requests are those of an `ftruncate`.
 #[test]
-#[ignore = "known issue: mount-1"]
+#[ignore = "known issue: unseen-truncation"]
 fn a_stray_question_about_capabilities_excuses_no_truncation() {
     in_every_way(|cluster, interface, mount| {
         let log = Log::grown(cluster, mount);
@@ -247,7 +247,7 @@ fn a_hidden_shell_may_redirect_to_a_file_that_another_machine_is_changing() {
 
 /// To refuse these would be to refuse the plain writes of a hidden shell, or of machines that each fill a part of a file.
 #[test]
-#[ignore = "known issue: mount-9"]
+#[ignore = "known issue: unseen-append"]
 fn an_append_whose_flag_is_unseen_neither_fills_nor_leaves_a_gap() {
     in_every_way(|cluster, interface, mount| {
         for size in [0, 100] {
@@ -261,7 +261,7 @@ fn an_append_whose_flag_is_unseen_neither_fills_nor_leaves_a_gap() {
 
 /// To refuse this would be to refuse a hidden shell's `echo >file`.
 #[test]
-#[ignore = "known issue: mount-9"]
+#[ignore = "known issue: unseen-append"]
 fn an_append_through_a_descriptor_that_emptied_its_file_overwrites_nothing() {
     in_every_way(|cluster, interface, mount| {
         let elsewhere = cluster.path(1, "log");
@@ -324,7 +324,7 @@ fn a_copy_or_an_asynchronous_reader_that_starts_inside_a_file_goes_on_to_its_tru
 
 /// The kernel ends such a read by its own size, and sends no request.
 #[test]
-#[ignore = "known issue: mount-16"]
+#[ignore = "known issue: kernel-size"]
 fn an_asynchronous_read_sees_what_another_machine_has_appended() {
     in_every_way(|cluster, interface, mount| {
         let read = interface.read(&Log::grown(cluster, mount).file, &mut [0; 4], 4);
@@ -333,7 +333,7 @@ fn an_asynchronous_read_sees_what_another_machine_has_appended() {
 }
 
 #[test]
-#[ignore = "known issue: mount-16"]
+#[ignore = "known issue: kernel-size"]
 fn a_copy_from_the_old_end_and_fionread_see_what_another_machine_has_appended() {
     let cluster = Cluster::up("--sets 1");
     let grown = || Log::grown(&cluster, cluster.path(0, "")).file;

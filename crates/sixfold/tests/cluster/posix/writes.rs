@@ -51,7 +51,7 @@ fn an_append_just_after_an_open_ends_at_the_true_position() {
 }
 
 #[test]
-#[ignore = "known issue: mount-19"]
+#[ignore = "known issue: torn-stripe"]
 fn a_large_write_from_an_unaligned_buffer_tears_no_stripe() {
     const LENGTH: usize = 1 << 20;
     let cluster = Cluster::up("--sets 1");

@@ -141,7 +141,7 @@ fn a_write_that_takes_longer_to_send_than_a_lease_lasts_succeeds_beside_a_reader
 }
 
 #[test]
-#[ignore = "known issue: a write that takes over 6 s to send fails if others use its file"]
+#[ignore = "known issue: slow-link"]
 fn a_write_that_takes_twenty_seconds_to_send_succeeds_beside_a_reader() {
     write_beside_a_reader(GIGABIT / 1000);
 }

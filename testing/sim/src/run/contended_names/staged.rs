@@ -138,7 +138,7 @@ fn no_exchange_fails_in_a_long_overload_of_two_names() {
 
 /// A link waits for the one before. The home hands back a call that has waited for a few, and it then joins the queue at its end.
 #[test]
-#[ignore = "known issue: links-in-an-overload"]
+#[ignore = "known issue: overload"]
 fn no_link_fails_in_a_long_overload_of_one_file() {
     let mut scene = Scene::with(1, |plan| Plan { disk_micros: 300_000, ..plan });
     let maker = scene.mount();

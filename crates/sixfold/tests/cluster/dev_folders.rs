@@ -56,7 +56,7 @@ fn root_refuses_another_users_folder_or_link_anywhere_on_the_way() {
 
 /// The owner of such a folder can swap the store for one whose files are links, and root would write through them.
 #[test]
-#[ignore = "known issue: root-trusts-a-named-folder"]
+#[ignore = "known issue: foreign-folder"]
 fn a_server_that_root_starts_by_hand_refuses_another_users_data_folder() {
     if !rustix::process::geteuid().is_root() {
         return;

@@ -20,7 +20,9 @@ Holding the truncation back until every such thread has woken would have been si
 
 **Cost.** One more read of the size for each write that extends a file, in the minute after a truncation and until the file has its old size again.
 
-**What is left.** A thread that waits for a processor for over a minute is not covered. Nor is this order, which we have not seen: a writer is answered and wakes late as well, and
-before it does, another machine truncates the file and a second `stat` lowers the copy.
+**That was not all.** With writers of low priority too, the same load then failed once in 62,000 calls. A write was answered, a `stat` was told of more, a second `stat` lowered the copy, and only then did the
+writer wake and set its end. Now a reply that lowers the copy first waits for such a writer to wake, as a raise does for a setter. After that, 154,000 calls showed nothing.
 
-**Tests.** `posix::late_stats`. They look at the kernel's copy itself, and so need no thread to be late.
+**What is left.** A caller of `stat` that waits for a processor for over a minute is not covered, nor a writer that `/proc` hides and that waits for 0.4 s.
+
+**Tests.** `posix::late_stats`. They look at the kernel's copy itself, and so need no `stat` to be late.

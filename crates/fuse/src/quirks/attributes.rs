@@ -238,6 +238,7 @@ impl KernelAttrs {
             drop(guard);
             guard = self.sizes.lock_exclusive(node).await;
             attrs = self.client.stat(inode).await?;
+            self.sizes.wait_for_writer(node, attrs.size).await;
         }
         if inode.is_directory() && attrs.links > 0 {
             self.ensure_parent(node, (!needs_only_permissions).then_some(attrs.parent), thread).await;
@@ -465,6 +466,7 @@ impl KernelAttrs {
         } else {
             self.sizes.extend(node, kernel_end).await;
         }
+        self.sizes.note_writer(node, thread, kernel_end);
     }
 
     async fn node_attr(&self, node: INodeNo, inode: InodeId, attrs: Attrs, began: Instant) -> FileAttr {
@@ -476,7 +478,9 @@ impl KernelAttrs {
         } else {
             return FileAttr { ino: node, ..self.note_reply(node, inode, &attrs, began) };
         };
-        let attr = self.note_reply(node, inode, &self.client.stat(inode).await.unwrap_or(attrs), began);
+        let attrs = self.client.stat(inode).await.unwrap_or(attrs);
+        self.sizes.wait_for_writer(node, attrs.size).await;
+        let attr = self.note_reply(node, inode, &attrs, began);
         if needs_raise(attr.size) {
             self.sizes.raise(node, attr.size).await;
         }

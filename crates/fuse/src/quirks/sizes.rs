@@ -13,6 +13,7 @@
 //! For the second rule each node has a read-write lock. A `stat` holds the lock shared, from before it reads the size
 //! until it replies. A reply that can lower the size holds the lock exclusively, and reads the size again if it must.
 
+use std::ops::RangeBounds;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
@@ -73,6 +74,8 @@ struct Told {
     ends: Ends,
     announcements: Announcements,
     setter: Option<Setter>,
+    /// The thread whose write was answered last. On waking, it takes the kernel's size up to `size`.
+    writer: Option<Setter>,
     /// The setter's reply may be below the size that the kernel had.
     setter_lowers: bool,
     /// A `SETATTR` has arrived, and has not been answered.
@@ -272,10 +275,16 @@ impl Sizes {
         });
     }
 
+    /// Must come just before a write that stops at `kernel_end` is answered.
+    pub(super) fn note_writer(&self, node: INodeNo, thread: u32, kernel_end: u64) {
+        let writer = Some(Setter { thread, size: kernel_end, answered_at: Instant::now() });
+        self.with(node, |told| told.writer = writer);
+    }
+
     /// Notes a program's write or an `lseek`. Those need the inode's lock, so the last setter has finished. A write-back
     /// needs no such lock, and proves nothing.
     pub(super) fn note_next_request(&self, node: INodeNo) {
-        self.with(node, |told| (told.setter, told.zeroer) = (None, None));
+        self.with(node, |told| (told.setter, told.zeroer, told.writer) = (None, None, None));
     }
 
     pub(super) fn forget(&self, node: INodeNo) {
@@ -371,15 +380,34 @@ impl Sizes {
         }
     }
 
+    /// Must come before a reply lowers the kernel's size to `size`. A writer that woke after that could break the third rule.
+    pub(super) async fn wait_for_writer(&self, node: INodeNo, size: u64) {
+        let harmful =
+            self.with(node, |told| size.saturating_add(1)..told.shown.max(told.undercut().unwrap_or(0)));
+        self.wait_for_thread(node, |told| &mut told.writer, harmful.unwrap_or_default()).await;
+    }
+
     async fn wait_for_setter(&self, node: INodeNo) {
-        while let Some(setter) = self.with(node, |told| told.setter).flatten() {
-            // Another setter may be answered meanwhile.
+        self.wait_for_thread(node, |told| &mut told.setter, ..).await;
+    }
+
+    /// Waits while `slot` has a thread that may yet give the kernel one of these `sizes`.
+    async fn wait_for_thread(
+        &self,
+        node: INodeNo,
+        slot: fn(&mut Told) -> &mut Option<Setter>,
+        sizes: impl RangeBounds<u64>,
+    ) {
+        while let Some(setter) =
+            self.with(node, |told| slot(told).filter(|it| sizes.contains(&it.size))).flatten()
+        {
+            // Another thread may be answered meanwhile.
             let is_it = |other: &mut Setter| other.answered_at == setter.answered_at;
             self.watch(setter, || {
-                self.with(node, |told| told.setter.as_mut().is_some_and(is_it)) == Some(true)
+                self.with(node, |told| slot(told).as_mut().is_some_and(is_it)) == Some(true)
             })
             .await;
-            self.with(node, |told| told.setter.take_if(is_it));
+            self.with(node, |told| slot(told).take_if(is_it));
         }
     }
 

@@ -4,10 +4,15 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
+use std::process::Command;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use rustix::fs::{AtFlags, FallocateFlags, StatxFlags, copy_file_range, fallocate, statx};
+use rustix::thread::{CpuSet, gettid, sched_getcpu, sched_setaffinity};
 
-use crate::support::Cluster;
+use super::open;
+use crate::support::{Cluster, eventually};
 
 const ANSWER: u64 = 100;
 const TRUNCATED: u64 = 40;
@@ -22,7 +27,11 @@ fn check(cluster: &Cluster, name: &str, elsewhere: u64, change: impl Fn(&File)) 
     here.set_len(TRUNCATED).unwrap();
     there.set_len(elsewhere).unwrap();
     change(&here);
-    let kept = statx(&here, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).unwrap();
+    assert_no_false_size(name, &here, &there);
+}
+
+fn assert_no_false_size(name: &str, here: &File, there: &File) {
+    let kept = statx(here, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).unwrap();
     let shown = kept.stx_size.min(ANSWER);
     assert!([ANSWER, there.metadata().unwrap().len()].contains(&shown), "{name}: {shown}");
 }
@@ -46,4 +55,34 @@ fn an_append_leaves_no_false_size_for_a_late_stat() {
             file.write_all(b"new").unwrap();
         });
     }
+}
+
+/// Has another thread take this one's processor for a while, from when this one next sleeps. That needs the right to a
+/// real-time priority. Without it, this thread is merely not late.
+fn wake_late() {
+    let mut processor = CpuSet::new();
+    processor.set(sched_getcpu());
+    sched_setaffinity(None, &processor).unwrap();
+    _ = Command::new("chrt").args(["--fifo", "--pid", "1", &gettid().as_raw_nonzero().to_string()]).output();
+    let began = Instant::now();
+    thread::spawn(move || while began.elapsed() < Duration::from_millis(300) {});
+}
+
+#[test]
+fn a_writer_that_wakes_late_leaves_no_false_size_for_a_late_stat() {
+    let cluster = Cluster::up("--sets 1");
+    let [here, there] = [0, 1].map(|mount| open(&cluster, mount));
+    here.set_len(TRUNCATED).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            wake_late();
+            here.write_all_at(b"new", TRUNCATED).unwrap();
+        });
+        eventually("the write lands", || there.metadata().unwrap().len() > TRUNCATED);
+        for size in [ANSWER, 10] {
+            there.set_len(size).unwrap();
+            assert_eq!(here.metadata().unwrap().len(), size);
+        }
+    });
+    assert_no_false_size("late writer", &here, &there);
 }

@@ -15,6 +15,7 @@ if the keeper is killed together with the mount (it has a process group of its o
 
 **Cost.** One idle thread.
 
-**Test.** `lifetime::a_mount_ends_even_while_it_waits_for_a_page_that_it_has_yet_to_read`.
+**Test.** `lifetime::a_mount_ends_even_while_it_waits_for_a_page_that_it_has_yet_to_read`. What is left shows in `lifetime::a_mount_ends_even_if_its_fd_keeper_is_killed_with_it`,
+which is expected to fail.
 
 **Tried against the fix.** The script that showed the bug passes, with `SIGKILL` and with `SIGTERM`. By reading, the hang remains possible if the keeper is killed together with the mount, as when a container's first process dies. `umount -f` ends it.

@@ -2,6 +2,7 @@
 
 use std::fs::{self, DirEntry, File};
 use std::io::{BufRead, BufReader, Write};
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::thread::{self, JoinHandle};
@@ -70,8 +71,35 @@ fn is_stuck(cluster: &Cluster) -> bool {
     })
 }
 
+fn signal_servers(cluster: &Cluster, signal: Signal) {
+    (0..SET_SIZE).for_each(|server| cluster.signal(Node::Server(server), signal));
+}
+
 /// A `stat` after a write has the mount notify the kernel, which waits if the file's last page is being read. With
 /// the servers paused, the mount can answer that `stat` for as long as it holds the file's lock, but cannot read the page.
+///
+/// Leaves the servers paused, and returns the threads that have called `stat`.
+fn catch_mount_waiting(cluster: &Cluster) -> Vec<JoinHandle<()>> {
+    let mut stats = Vec::new();
+    eventually("the mount is caught waiting", || {
+        signal_servers(cluster, Signal::CONT);
+        let name = stats.len().to_string();
+        fs::write(cluster.path(1, &name), noise(1, 1 << 20)).unwrap();
+        let mut file = File::options().read(true).append(true).open(cluster.path(0, &name)).unwrap();
+        file.write_all(b"line").unwrap();
+        signal_servers(cluster, Signal::STOP);
+        fadvise(&file, 15 << 16, None, Advice::WillNeed).unwrap();
+        stats.push(thread::spawn(move || drop(file.metadata())));
+        is_stuck(cluster)
+    });
+    stats
+}
+
+/// Whether all the threads of a process end within so many seconds.
+fn ends_within(process: &OwnedFd, seconds: i64) -> bool {
+    poll(&mut [PollFd::new(process, PollFlags::IN)], Some(&Timespec { tv_sec: seconds, tv_nsec: 0 })) == Ok(1)
+}
+
 #[test]
 fn a_mount_ends_even_while_it_waits_for_a_page_that_it_has_yet_to_read() {
     if !may_switch_user() {
@@ -79,25 +107,42 @@ fn a_mount_ends_even_while_it_waits_for_a_page_that_it_has_yet_to_read() {
     }
     for signal in [Signal::KILL, Signal::TERM] {
         let cluster = Cluster::up("--sets 1 --locking eager");
-        let signal_servers = |signal| (0..SET_SIZE).for_each(|it| cluster.signal(Node::Server(it), signal));
-        let mut stats = Vec::new();
-        eventually("the mount is caught waiting", || {
-            signal_servers(Signal::CONT);
-            let name = stats.len().to_string();
-            fs::write(cluster.path(1, &name), noise(1, 1 << 20)).unwrap();
-            let mut file = File::options().read(true).append(true).open(cluster.path(0, &name)).unwrap();
-            file.write_all(b"line").unwrap();
-            signal_servers(Signal::STOP);
-            fadvise(&file, 15 << 16, None, Advice::WillNeed).unwrap();
-            stats.push(thread::spawn(move || drop(file.metadata())));
-            is_stuck(&cluster)
-        });
+        let stats = catch_mount_waiting(&cluster);
         let process = pidfd_open(cluster.pid(Node::Client(0)).unwrap(), PidfdFlags::empty()).unwrap();
         cluster.signal(Node::Client(0), signal);
         eventually("the calls end", || stats.iter().all(JoinHandle::is_finished));
-        let has_ended =
-            || poll(&mut [PollFd::new(&process, PollFlags::IN)], Some(&Timespec::default())) == Ok(1);
-        eventually("all the mount's threads end", has_ended);
-        signal_servers(Signal::CONT);
+        eventually("all the mount's threads end", || ends_within(&process, 0));
+        signal_servers(&cluster, Signal::CONT);
     }
+}
+
+fn children(parent: Pid) -> Vec<Pid> {
+    let line = format!("\nPPid:\t{}\n", parent.as_raw_nonzero());
+    let child = |process: DirEntry| {
+        fs::read_to_string(process.path().join("status")).ok().filter(|status| status.contains(&line))?;
+        Pid::from_raw(process.file_name().to_str()?.parse().ok()?)
+    };
+    fs::read_dir("/proc").unwrap().flatten().filter_map(child).collect()
+}
+
+/// The kill of a control group, or the end of a container, spares no process.
+#[test]
+#[ignore = "known issue: killed-keeper"]
+fn a_mount_ends_even_if_its_fd_keeper_is_killed_with_it() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --locking eager");
+    let mount = cluster.pid(Node::Client(0)).unwrap();
+    let process = pidfd_open(mount, PidfdFlags::empty()).unwrap();
+    let [keeper] = children(mount)[..] else { panic!("the mount has no child but its fd keeper") };
+    catch_mount_waiting(&cluster);
+    _ = [keeper, mount].map(|it| kill_process(it, Signal::KILL));
+    let has_ended = ends_within(&process, 10);
+
+    // This aborts the connection, which frees the mount's last thread and its callers.
+    _ = unmount(cluster.path(0, ""), UnmountFlags::FORCE | UnmountFlags::DETACH);
+    signal_servers(&cluster, Signal::CONT);
+    eventually("`umount -f` ends the mount", || ends_within(&process, 0));
+    assert!(has_ended, "a mount that was killed together with its fd keeper hung until `umount -f`");
 }

@@ -11,6 +11,10 @@ such stores. It then waits for the third holder, and reads give `EIO` meanwhile.
 
 We did not have the salvage commit these entries, as it does when fewer than four stores are complete. That discards the ring, and so would destroy a write that can be read back.
 
-**The cost** is a field in `Promise`. **What is left:** the two stores forget their loss if they restart in the seconds before garbage collection has recovered the inode.
+The two stores at first forgot their loss when they restarted. An ordinary rebuild ends only once the entry is settled, but a salvage can end before garbage collection has recovered the inode,
+and a restart then, with the third holder down, dropped the write. So a store that has been rebuilt also reports a loss for as long as its superblock records no anti-entropy pass. A salvage records none.
 
-**The tests** are `a_write_that_two_lost_disks_leave_on_three_servers_reads_back`, in the simulator, and `an_entry_that_two_stores_may_have_lost_is_not_dropped_while_a_third_holder_is_silent`.
+**The cost** is a field in `Promise`. Format 7 records no pass either. So if two stores were ever rebuilt, and a third server is down when the volume is upgraded, a file that was being written may give `EIO` until it is back.
+
+**The tests** are `a_write_that_two_lost_disks_leave_on_three_servers_reads_back` and `a_write_that_two_lost_disks_leave_on_three_servers_outlasts_an_outage_of_one_and_restarts`,
+in the simulator, and `an_entry_that_two_stores_may_have_lost_is_not_dropped_while_a_third_holder_is_silent`.

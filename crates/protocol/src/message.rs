@@ -438,7 +438,8 @@ pub struct Grant {
 pub struct Promise {
     /// The run of the server that is speaking.
     pub boot: BootId,
-    /// Its store has been known to have lost data in that run, even if it has caught up since.
+    /// Its store has been known to have lost data in that run, even if it has caught up since. Or it has been rebuilt, and
+    /// has finished no ordinary anti-entropy pass since.
     pub has_had_loss: bool,
     /// The newest version that the server knows to be committed.
     pub committed: Version,

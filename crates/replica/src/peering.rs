@@ -184,8 +184,11 @@ impl Peering {
         self.superblock.loss.or(self.ending_loss)
     }
 
+    /// Whether the store may have lost an entry that is still unsettled. A salvage leaves such entries for later, so a loss
+    /// that it has ended counts across restarts, until an ordinary pass has waited for them.
     pub(crate) fn has_had_loss(&self) -> bool {
-        self.has_ended_loss || self.loss().is_some()
+        let is_newly_rebuilt = self.superblock.history.rebuilds() > 0 && self.superblock.last_pass.is_none();
+        self.has_ended_loss || self.loss().is_some() || is_newly_rebuilt
     }
 
     /// Whether three intact peers have seen this store's history, since the server started or was found to be old.

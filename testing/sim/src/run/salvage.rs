@@ -57,21 +57,52 @@ fn a_salvage_keeps_the_stripes_between_two_that_it_loses() {
 }
 
 /// A write misses one server, and two of the five that have it lose their disks before they hear that it is committed.
-fn lose_two_of_five_holders(run: &mut Run, stripes: u64) -> Verdict {
-    let (writer, servers) = (run.fill_file()?, run.some_servers(3));
+///
+/// Returns the one that missed it, those two, and one that still has it.
+fn lose_two_of_five_holders(run: &mut Run, stripes: u64) -> Result<Vec<NodeId>, String> {
+    let (writer, servers) = (run.fill_file()?, run.some_servers(4));
     run.world.stop(servers[0], Stop::PowerCut);
     run.pass(Duration::from_secs(1))?;
     run.write_stripes(writer, 1, 0, stripes)?;
     (0..run.world.nodes()).for_each(|node| run.world.stop(node, Stop::PowerCut));
-    run.swap(servers[1..].iter().map(|&server| (server, Snapshot::default())).collect());
+    run.swap(servers[1..3].iter().map(|&server| (server, Snapshot::default())).collect());
     (0..SET_SIZE).for_each(|server| run.world.start(server));
-    run.salvage_if_needed()?;
-    run.read_stripes(0, stripes)
+    Ok(servers)
 }
 
 #[test]
 fn a_write_that_two_lost_disks_leave_on_three_servers_reads_back() {
     for stripes in [1, STRIPES] {
-        check_calm_runs(6, |run| lose_two_of_five_holders(run, stripes));
+        check_calm_runs(6, |run| {
+            lose_two_of_five_holders(run, stripes)?;
+            run.salvage_if_needed()?;
+            run.read_stripes(0, stripes)
+        });
+    }
+}
+
+/// An ordinary rebuild waits until the write is recovered, but a salvage does not, and this one ends before garbage collection
+/// has begun. Then one of the three holders goes down for a while, and so many of the two rebuilt servers restart.
+fn lose_a_holder_after_the_salvage(run: &mut Run, restarts: usize) -> Verdict {
+    let servers = lose_two_of_five_holders(run, 1)?;
+    let (rebuilt, holder) = (&servers[1..3], servers[3]);
+    run.begin_salvage_in_haste()?;
+    let are_rebuilt = |run: &Run| rebuilt.iter().all(|&it| run.world.server(it).health().is_in_sync());
+    run.wait_until(run.world.now() + SETTLING, are_rebuilt)?;
+    run.world.stop(holder, Stop::Crash);
+    for &server in &rebuilt[..restarts] {
+        run.world.stop(server, Stop::Crash);
+        run.world.start(server);
+    }
+    run.pass(SETTLING)?;
+    run.world.start(holder);
+    run.pass(SETTLING)?;
+    run.read_stripes(0, 1)
+}
+
+#[test]
+fn a_write_that_two_lost_disks_leave_on_three_servers_outlasts_an_outage_of_one_and_restarts() {
+    for restarts in 0..=2 {
+        check_calm_runs(6, |run| lose_a_holder_after_the_salvage(run, restarts));
     }
 }

@@ -432,6 +432,30 @@ impl Run {
 
     /// Returns as soon as the servers have been told to take the last of so many steps.
     fn begin_salvage(&mut self, choose: impl Fn(&Greetings) -> Plan, steps: usize) -> Verdict {
+        let (admin, plan) = self.plan_salvage(choose)?;
+        for step in [Step::Prepare, Step::Settle, Step::Run].into_iter().take(steps) {
+            if step != Step::Prepare {
+                self.pass(SETTLING)?;
+            }
+            self.take_salvage_step(admin, step, plan)?;
+        }
+        Ok(())
+    }
+
+    /// Takes each step as soon as the servers are ready for it, as the command does with `--force`.
+    #[cfg(test)]
+    pub(super) fn begin_salvage_in_haste(&mut self) -> Verdict {
+        let (admin, plan) = self.plan_salvage(|servers| Plan::keeping(&sides(servers)[0], servers))?;
+        self.take_salvage_step(admin, Step::Prepare, plan)?;
+        self.take_salvage_step(admin, Step::Settle, plan)?;
+        let is_settled =
+            |run: &Self, server| run.world.server(server).health().salvage == Some(Step::Settled);
+        self.wait_until(self.world.now() + SETTLING, |run| (0..SET_SIZE).all(|it| is_settled(run, it)))?;
+        self.take_salvage_step(admin, Step::Run, plan)
+    }
+
+    /// Returns the operator's node too.
+    fn plan_salvage(&mut self, choose: impl Fn(&Greetings) -> Plan) -> Result<(NodeId, Plan), String> {
         self.world.tally.add("world.salvages", 1);
         let admin = self.world.add_node(None, Locking::PerOp);
         let mut greetings = Vec::new();
@@ -444,18 +468,16 @@ impl Run {
         let greetings = greetings.try_into().expect("a set has six servers");
         let plan = choose(&greetings);
         self.world.note(format_args!("salvaging by {plan:?}"));
-        for step in [Step::Prepare, Step::Settle, Step::Run].into_iter().take(steps) {
-            if step != Step::Prepare {
-                self.pass(SETTLING)?;
+        Ok((admin, plan))
+    }
+
+    fn take_salvage_step(&mut self, admin: NodeId, step: Step, plan: Plan) -> Verdict {
+        SetId(0).servers().try_for_each(|server| {
+            match self.ask(admin, server, Query::Salvage(step, plan))? {
+                Answer::Done => Ok(()),
+                other => Err(format!("server {server} answers {step:?} with {other:?}")),
             }
-            for server in SetId(0).servers() {
-                match self.ask(admin, server, Query::Salvage(step, plan))? {
-                    Answer::Done => {}
-                    other => return Err(format!("server {server} answers {step:?} with {other:?}")),
-                }
-            }
-        }
-        Ok(())
+        })
     }
 
     fn ask(&mut self, node: NodeId, server: ServerId, query: Query) -> Result<Answer, String> {

@@ -85,8 +85,9 @@ fn catch_mount_waiting(cluster: &Cluster) -> Vec<JoinHandle<()>> {
         signal_servers(cluster, Signal::CONT);
         let name = stats.len().to_string();
         fs::write(cluster.path(1, &name), noise(1, 1 << 20)).unwrap();
-        let mut file = File::options().read(true).append(true).open(cluster.path(0, &name)).unwrap();
-        file.write_all(b"line").unwrap();
+        // With a descriptor that could map the file for writing, the write itself would raise the kernel's size.
+        let file = File::open(cluster.path(0, &name)).unwrap();
+        File::options().append(true).open(cluster.path(0, &name)).unwrap().write_all(b"line").unwrap();
         signal_servers(cluster, Signal::STOP);
         fadvise(&file, 15 << 16, None, Advice::WillNeed).unwrap();
         stats.push(thread::spawn(move || drop(file.metadata())));

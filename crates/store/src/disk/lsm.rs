@@ -519,4 +519,15 @@ mod tests {
             }
         }
     }
+
+    /// A store keeps that room from its own writers, but not from another program, nor from an earlier release.
+    #[test]
+    #[ignore = "known issue: no-room-to-purge"]
+    fn deleted_rows_give_their_room_back_on_a_disk_that_has_none_for_a_copy_of_the_rest() {
+        let Some(ext4) = sixfold_disk::LoopDisk::ext4(&[]) else { return };
+        let index = LsmIndex::open(&ext4.top().join("index")).unwrap();
+        index.commit(numbered(0..4000, Some(&[7; 60_000]))).and_then(|()| index.compact()).unwrap();
+        index.commit(numbered(0..2000, None)).and_then(|()| index.compact()).unwrap();
+        assert!(index.tree.disk_space() < 3000 * 60_000, "the deleted rows still take their room");
+    }
 }

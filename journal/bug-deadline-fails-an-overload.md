@@ -3,13 +3,16 @@
 **How it showed.** In an attempt to break [the deadline of retries](bug-false-parent.md), sixty simulated mounts exchanged the same two names on disks whose syncs took up to 0.2 s.
 Of 247 calls, 76 gave `EIO` after 100 s. An overload must only make calls wait.
 
+It also slowed a contended name with no overload. Among twenty exchangers and twenty replacers, a replace may lose seventy races, and it rested before each one after the 32nd.
+The slowest call took 2.3 to 5.0 s in four runs. With the fix it takes 0.7 to 1.7 s in 24, against 0.8 to 1.6 s in twelve before there was a deadline. So [that mix is still too slow](holding-names.md#what-is-still-slow), in one run of three.
+
 **The cause.** The deadline counted every retry alike, although it is meant for a state that refuses every try. A listing likewise spent one retry on each intent that it had to read past.
 
 **The fix.** The count and the time begin anew when a try has shown progress: a name has changed, a transaction of a higher rank has gone, or another intent is in the way than before.
 
 **The cost.** A hostile writer that keeps staging races can hold a call up for 4,096 of them before the deadline runs.
 
-**The tests.** `no_exchange_fails_in_a_long_overload_of_two_names` and `a_directory_can_be_listed_past_many_intents_whose_decider_is_read_only`.
+**The tests.** `no_exchange_fails_in_a_long_overload_of_two_names`, `a_replace_that_loses_race_after_race_does_not_rest` and `a_directory_can_be_listed_past_many_intents_whose_decider_is_read_only`.
 
 **What is left.** The log has a deadline of its own, which begins anew only while a server's pings are slow. Links to one file wait for each other at its home, and one that is handed back as late
 goes to the end of the queue. With sixty mounts and syncs of up to 0.3 s, some give `EIO` after 100 s, and have changed nothing. The home would have to say that a late call was waiting behind

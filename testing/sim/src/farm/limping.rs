@@ -93,7 +93,7 @@ impl Scene {
     fn verdict(&self) -> Verdict {
         match self.programs.iter().flat_map(|program| program.0.try_iter()).find_map(Result::err) {
             Some(error) => Err(format!("a call failed: {error}")),
-            None => self.slowest.check(),
+            None => self.slowest.check(SECOND),
         }
     }
 }

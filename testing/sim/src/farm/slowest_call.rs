@@ -1,11 +1,10 @@
-//! Holding every call of a load to the promised second.
+//! Holding every call of a load to a limit of time.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use sixfold_fs::{Client, Result};
 
-use super::SECOND;
 use crate::Verdict;
 
 /// The slowest call so far, its name, and the number of calls.
@@ -28,10 +27,10 @@ impl Slowest {
         result
     }
 
-    pub(super) fn check(&self) -> Verdict {
+    pub(super) fn check(&self, limit: Duration) -> Verdict {
         let (took, name, calls) = *self.0.lock().unwrap();
         let figures = format!("the slowest of {calls} calls ({name}) took {took:.2?}");
         println!("{figures}");
-        if took < SECOND { Ok(()) } else { Err(figures) }
+        if took < limit { Ok(()) } else { Err(figures) }
     }
 }

@@ -251,6 +251,10 @@ impl Node {
         if self.peering.knows_revocations() {
             self.sessions.note_vetted();
         }
+        // A full disk gives its quarantine up at the next poll. A writer must wait for that, and not fail.
+        if self.store.stats().held.quarantined > 0 && self.peering.may_free_what_is_aside() {
+            self.room.expect(self.now);
+        }
         self.room.announce_change(&self.store, &self.sessions, &mut self.outbox, self.now);
         self.acceptor.retry_starved(&mut context!(self), &mut self.locks)?;
         // Acknowledgements go first, so that a holder hears of its last log entry before its successor gets a grant.

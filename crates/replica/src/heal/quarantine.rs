@@ -87,10 +87,6 @@ impl Healer {
             let (inodes, restores) = self.with_local(|local| {
                 let restores = local.peering().is_at(Step::Prepare);
                 let has_any = local.store().stats().held.quarantined > 0;
-                // A writer that fills the disk before the next poll must wait for that, and not fail.
-                if has_any && local.peering().may_free_what_is_aside() {
-                    local.expect_room();
-                }
                 let has_work = has_any && (restores || may_erase_quarantined(local));
                 let inodes = if has_work {
                     local.store().quarantined_in_index(from, INSPECT_MAX)?

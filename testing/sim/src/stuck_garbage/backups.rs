@@ -198,6 +198,14 @@ fn a_directory_stays_removed_while_all_six_disks_go_back_in_turn() {
 
 /// Server 0 has twelve files of this size in quarantine, and twelve that are alive. Server 5 is down, so the quarantine lasts.
 fn with_quarantine(bytes: usize) -> (Scene, NodeId) {
+    let (mut scene, node) = with_deletions_since_backup(bytes);
+    assert!(scene.restore(0));
+    scene.pass(SECOND);
+    scene.0.stop(5, Stop::Crash);
+    (scene, node)
+}
+
+fn with_deletions_since_backup(bytes: usize) -> (Scene, NodeId) {
     let mut scene = Scene::new(0);
     let (node, names) = (scene.mount(), Vec::from_iter((0..24).map(|count| Bytes::from(count.to_string()))));
     for name in names.clone() {
@@ -209,9 +217,6 @@ fn with_quarantine(bytes: usize) -> (Scene, NodeId) {
         scene.call(node, async |client| client.unlink(ROOT, name).await).unwrap();
     }
     scene.pass(30 * SECOND);
-    assert!(scene.restore(0));
-    scene.pass(SECOND);
-    scene.0.stop(5, Stop::Crash);
     (scene, node)
 }
 
@@ -230,6 +235,18 @@ fn a_full_disk_gives_its_quarantine_up_while_one_server_is_down() {
         scene.pass(SECOND / 5);
     }
     assert_eq!(scene.0.server(0).health().quarantined, 0);
+}
+
+#[test]
+fn a_disk_that_is_full_as_soon_as_it_has_healed_says_that_room_is_coming() {
+    let (mut scene, _) = with_deletions_since_backup(1_000_000);
+    assert!(scene.restore(0));
+    scene.0.drive(0).leave_only(0);
+    for _ in 0..100 {
+        scene.pass(SECOND / 100);
+        let space = scene.0.server(0).health().space;
+        assert!(space.free_bytes > 0 || space.reclaiming, "a writer would get ENOSPC");
+    }
 }
 
 #[test]

@@ -98,6 +98,7 @@ combiner; [words](words.md) translates them.
 | | |
 |---|---|
 | [bugs-found](bugs-found.md) | Every bug that they caught |
+| [promises-checked](promises-checked.md) | Each promise's verdict on real processes under faults, before and after the fixes of the bugs below |
 | [stalls](stalls.md) | Calls that took over a second, and answers that came before the sync |
 | [limping-servers](limping-servers.md) | Doing without a server that is slow but answers, and why that is not yet safe under overload |
 | [model-check](model-check.md) | Every state of small models |

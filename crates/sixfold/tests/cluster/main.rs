@@ -3,6 +3,7 @@
 mod appends;
 mod asynchronous_io;
 mod budgets;
+mod busy_link;
 mod changes;
 mod commands;
 mod credentials;

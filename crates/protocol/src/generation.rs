@@ -40,7 +40,7 @@ pub struct History {
 }
 
 impl History {
-    /// The most runs that are listed. The six histories of a superblock must fit in one block.
+    /// The most runs that are listed. The six histories of a superblock must fit in its slot on disk.
     pub const RUNS_MAX: usize = 16;
 
     /// The newest generation, unless the store has never changed.

@@ -82,7 +82,7 @@ impl Work {
             Self::Punch(punch) => Ok(punch.run(storage.disk())?),
             Self::Scrub(step) | Self::Repack(step) => step.run(storage),
             Self::Verify(step) => step.run(storage),
-            Self::Superblock(superblock) => superblock.write(storage),
+            Self::Superblock(superblock) => superblock.write(storage.disk(), storage.seed()),
             Self::Discard => Ok(storage.disk().discard_aside()?),
         }
     }

@@ -6,12 +6,13 @@ use sixfold_protocol::InodeId;
 
 use crate::Identity;
 use crate::checkpoint::span_rows;
-use crate::disk::{Batch, Disk};
+use crate::disk::{BLOCK, Batch, Disk};
 use crate::error::Result;
 use crate::format::{self, row};
 use crate::lock_keys;
 use crate::segments::SegmentChanges;
 use crate::storage::Storage;
+use crate::superblock::NumberedSuperblock;
 
 /// A migration commits about this many rows at a time.
 const BATCH_ROWS: usize = 100_000;
@@ -47,6 +48,15 @@ pub(crate) fn to_format_8(disk: &Arc<dyn Disk>, identity: Identity) -> Result<()
     }
     segments.write(&storage, &mut batch)?;
     if batch.is_empty() { Ok(()) } else { storage.commit(batch) }
+}
+
+/// Copies the superblock, whose slots were one block each, to the second of the larger slots. That lies beyond both old
+/// ones, so the folder is still sound in format 8 if this is cut short.
+pub(crate) fn to_format_9(disk: &Arc<dyn Disk>, identity: Identity) -> Result<()> {
+    let Some(newest) = NumberedSuperblock::read_newest(&**disk, identity.seed(), BLOCK)? else {
+        return Ok(());
+    };
+    NumberedSuperblock { number: newest.number | 1, ..newest }.write(&**disk, identity.seed())
 }
 
 /// Removes the rows that a migration has made before it was cut short. The folder was still of format 7 then, so the old

@@ -146,7 +146,7 @@ impl Store {
         Ok(store)
     }
 
-    /// A superblock shows that the index has had a checkpoint, so it is written after the first. Both of its blocks get
+    /// A superblock shows that the index has had a checkpoint, so it is written after the first. Both of its slots get
     /// their room now, so that a full disk cannot later keep the store from noting that it has lost data.
     ///
     /// A WAL with no superblock is damage, and so are notes with no WAL. So the WAL's files are made between the two.

@@ -1,18 +1,19 @@
-//! The [`Superblock`] on disk: two blocks that are written in turn, so that a torn write leaves the one before.
+//! The [`Superblock`] on disk: two slots that are written in turn, so that a torn write leaves the one before.
 
 use sixfold_format::Form;
 use sixfold_protocol::generation::{Loss, Superblock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::disk::{BLOCK, Blocks, FileName};
+use crate::disk::{BLOCK, Blocks, Disk, FileName};
 use crate::error::Result;
 use crate::format;
 use crate::storage::Storage;
 
-/// A block begins with a checksum of the rest: a length of two bytes, and a [`NumberedSuperblock`].
+const SLOT: u64 = 3 * BLOCK;
+/// A slot begins with a checksum of the rest: a length of two bytes, and a [`NumberedSuperblock`].
 const CHECKSUM: usize = size_of::<u64>();
 
-/// The superblock as it is on disk. One write is under way at a time, so a torn write can harm only one block.
+/// The superblock as it is on disk. One write is under way at a time, so a torn write can harm only one slot.
 pub(crate) struct SuperblockFile {
     synced: NumberedSuperblock,
     is_writing: bool,
@@ -36,16 +37,9 @@ pub(crate) struct Notes {
 }
 
 impl SuperblockFile {
-    /// Reads the newer of the blocks that pass their checksums. If neither does, starts from `fallback`.
+    /// Reads the newer of the slots that pass their checksums. If neither does, starts from `fallback`.
     pub(crate) fn read(storage: &Storage, fallback: Superblock) -> Result<Self> {
-        let blocks = Blocks::read(storage.disk(), FileName::Superblock, 2 * BLOCK)?;
-        let parse = |block: &[u8]| {
-            let (checksum, rest) = block.split_first_chunk::<CHECKSUM>()?;
-            (u64::from_le_bytes(*checksum) == xxh3_64_with_seed(rest, storage.seed())).then_some(())?;
-            let (length, rest) = rest.split_first_chunk()?;
-            format::NumberedSuperblock::parse(rest.get(..u16::from_le_bytes(*length).into())?).ok()
-        };
-        let newest = blocks.chunks_exact(BLOCK as usize).filter_map(parse).max_by_key(|found| found.number);
+        let newest = NumberedSuperblock::read_newest(storage.disk(), storage.seed(), SLOT)?;
         let synced = newest.unwrap_or(NumberedSuperblock { number: 0, superblock: fallback, notes: None });
         Ok(Self { synced, is_writing: false })
     }
@@ -87,7 +81,7 @@ impl SuperblockFile {
         storage: &Storage,
     ) -> Result<()> {
         self.synced = NumberedSuperblock { number: self.synced.number + 1, superblock, notes };
-        self.synced.write(storage)
+        self.synced.write(storage.disk(), storage.seed())
     }
 
     /// Notes at once that the store has lost data.
@@ -101,14 +95,26 @@ impl SuperblockFile {
 }
 
 impl NumberedSuperblock {
-    pub(crate) fn write(&self, storage: &Storage) -> Result<()> {
+    /// Reads a file whose slots have this size.
+    pub(crate) fn read_newest(disk: &dyn Disk, seed: u64, slot_bytes: u64) -> Result<Option<Self>> {
+        let slots = Blocks::read(disk, FileName::Superblock, 2 * slot_bytes)?;
+        let parse = |slot: &[u8]| {
+            let (checksum, rest) = slot.split_first_chunk::<CHECKSUM>()?;
+            (u64::from_le_bytes(*checksum) == xxh3_64_with_seed(rest, seed)).then_some(())?;
+            let (length, rest) = rest.split_first_chunk()?;
+            format::NumberedSuperblock::parse(rest.get(..u16::from_le_bytes(*length).into())?).ok()
+        };
+        Ok(slots.chunks_exact(slot_bytes as usize).filter_map(parse).max_by_key(|found| found.number))
+    }
+
+    pub(crate) fn write(&self, disk: &dyn Disk, seed: u64) -> Result<()> {
         let bytes = format::NumberedSuperblock::to_bytes(self);
         let body = [&(bytes.len() as u16).to_le_bytes()[..], &bytes].concat();
-        let mut block = Blocks::zeros(BLOCK);
-        let (checksum, rest) = block.split_at_mut(CHECKSUM);
+        let mut slot = Blocks::zeros(SLOT);
+        let (checksum, rest) = slot.split_at_mut(CHECKSUM);
         rest[..body.len()].copy_from_slice(&body);
-        checksum.copy_from_slice(&xxh3_64_with_seed(rest, storage.seed()).to_le_bytes());
-        Ok(storage.disk().write_and_sync(FileName::Superblock, self.number % 2 * BLOCK, &block)?)
+        checksum.copy_from_slice(&xxh3_64_with_seed(rest, seed).to_le_bytes());
+        Ok(disk.write_and_sync(FileName::Superblock, self.number % 2 * SLOT, &slot)?)
     }
 }
 
@@ -120,7 +126,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_largest_superblock_fits_its_block() {
+    fn the_largest_superblock_fits_its_slot() {
         let largest = Generation {
             rebuilds: u64::MAX,
             boot: BootId(u32::MAX),
@@ -133,6 +139,6 @@ mod tests {
         let superblock = Superblock { loss: Some(Loss::Old), history, peers, last_pass };
         let notes = Some(Notes { wal_synced_below: u64::MAX, is_unverified: true });
         let numbered = NumberedSuperblock { number: u64::MAX, superblock, notes };
-        assert!(CHECKSUM + size_of::<u16>() + format::NumberedSuperblock::size(&numbered) <= BLOCK as usize);
+        assert!(CHECKSUM + size_of::<u16>() + format::NumberedSuperblock::size(&numbered) <= SLOT as usize);
     }
 }

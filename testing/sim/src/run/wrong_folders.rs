@@ -163,7 +163,7 @@ impl Run {
         let mut right = Folders::new();
         for server in self.some_servers(SET_SIZE / 2) {
             self.world.stop(server, Stop::PowerCut);
-            let (disk, mut superblock) = (self.world.drive(server).disk.clone(), [0; 8192]);
+            let (disk, mut superblock) = (self.world.drive(server).disk.clone(), [0; 24 << 10]);
             right.push((server, disk.snapshot()));
             disk.read(FileName::Superblock, 0, &mut superblock, Cache::Bypass).expect("the disk is sound");
             disk.restore(&old[server]);

@@ -138,6 +138,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-sparse-file-written-twice](bug-sparse-file-written-twice.md) | Writing a sparse file twice stopped the whole set |
 | [bug-slow-disk-memory](bug-slow-disk-memory.md) | A server with a slow disk grew without bound |
 | [bug-readable-store](bug-readable-store.md) | Any local user could read a server's files |
+| [bug-late-room](bug-late-room.md) | `ENOSPC` just before the room came back |
 | [bug-deleted-rows](bug-deleted-rows.md) | Deleted rows slowed every scan, and kept their room |
 | [A file lock left old pages and an old size](bug-lock-leaves-old-pages.md) | SQLite with `mmap_size` lost commits |
 | [Writing a mapped page back undid a write or a truncation](bug-write-back-undoes-a-write.md) | Only the stored bytes are committed |

@@ -26,9 +26,9 @@ A page's size is known only once it is read, so the limit on answers now counts 
 
 ## What still reads under the mutex
 
-- A row or an inventory whose job was overtaken by a checkpoint, and a request beyond 64 MiB of waiting ones.
+- A row whose job was overtaken by a checkpoint, the rows of an inventory that a checkpoint has just written, and a request beyond 64 MiB of waiting ones.
 - The rows of the inodes that the server is repairing or collecting, and the row that lists an inspected inode's file locks.
-- The lists of unsettled inodes after a restart, and of quarantined ones. The versions of damaged fragments, just before they are replaced.
+- The versions of damaged fragments, just before they are replaced.
 
 ## The syncs
 

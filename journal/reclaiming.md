@@ -59,10 +59,8 @@ Repacking now also empties each 128 KiB region of the heap that has over 8 KiB d
 
 - Some dead space stays: up to 8 KiB in a region, the ends of spans that are larger than a region, and whatever is less than a
   128th of the disk in all. So heavy random overwriting can still meet `ENOSPC` with some percent of the disk dead.
-- The servers hear that an unlinked file has been closed with the client's next ping. On a full disk, a write in the 0.7 s
-  before that gets `ENOSPC`.
-- The room of attributes comes back some seconds after they, or empty files that have them, are deleted. A write meanwhile gets `ENOSPC`, since
-  a server does not know their size until it purges them. `a_full_disk_says_that_room_is_coming_as_soon_as_items_are_deleted` shows this, and is expected to fail.
+- The servers hear that an unlinked file has been closed with the client's next ping. On a full disk, another machine's write in the 0.7 s
+  before that gets `ENOSPC`. [The machine's own writes wait](bug-late-room.md).
 - A pass of repacking reads every span's row. We have not tried it on a large store, where it may outlast the 30 s of a write.
 - On a disk that is truly full, `ENOSPC` can come some seconds late if files have just been deleted.
 

@@ -15,18 +15,19 @@ use sixfold_protocol::access::Role;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::timing::{ROOM_POLL, ROOM_WAIT_MAX};
 use sixfold_protocol::validate::Sender;
-use sixfold_protocol::{Clock, InodeId, Instant, LogError};
+use sixfold_protocol::{Clock, InodeId, Instant, LogError, SetId};
 
 pub use self::file::{Capacity, Open};
 pub use self::lookup::Found;
 pub use self::names::NewInode;
 pub use self::rename::Rename;
 use crate::bookmarks::Bookmarks;
+use crate::closes::Closes;
 use crate::file_locks::FileLocks;
 use crate::identity::Identity;
 use crate::listings::Listings;
 use crate::numbers::InodeNumbers;
-use crate::ops::{Op, Operation, Output, Request};
+use crate::ops::{Op, Operation, Output, Request, Stat};
 use crate::retries::Retries;
 use crate::transaction::{self, Coordinator};
 use crate::{Conflict, Error, InodeState, Result, Stats};
@@ -50,6 +51,7 @@ struct Shared {
     file_locks: FileLocks,
     listings: Listings,
     bookmarks: Bookmarks,
+    closes: Closes,
     coordinator: Coordinator,
     stats: Mutex<Stats>,
 }
@@ -115,10 +117,12 @@ impl Client {
                     }
                     retries.next(self, inode).await?;
                 }
-                Err(Error::Log(LogError::Reclaiming(set))) if waited >= ROOM_WAIT_MAX => {
-                    return Err(LogError::Full(set).into());
-                }
-                Err(Error::Log(LogError::Reclaiming(_))) => {
+                Err(Error::Log(lack @ (LogError::Full(set) | LogError::Reclaiming(set)))) => {
+                    let is_coming =
+                        lack != LogError::Full(set) || Box::pin(self.has_closed_nameless(set)).await;
+                    if !is_coming || waited >= ROOM_WAIT_MAX {
+                        return Err(LogError::Full(set).into());
+                    }
                     self.count(|stats| stats.waits_for_room += u64::from(waited.is_zero()));
                     let pause = (waited / 4).clamp(ROOM_POLL.start, ROOM_POLL.end);
                     self.sleep(pause).await;
@@ -127,6 +131,16 @@ impl Client {
                 result => return result,
             }
         }
+    }
+
+    /// Whether this client has just closed a file of a set that has no name left.
+    async fn has_closed_nameless(&self, set: SetId) -> bool {
+        for inode in self.shared.closes.unheard(set, self.now()) {
+            if self.apply_once(inode, Stat).await.is_ok_and(|attrs| attrs.links == 0) {
+                return true;
+            }
+        }
+        false
     }
 
     /// A request is validated here too, because a server would end the session of a client that forwarded a bad one.

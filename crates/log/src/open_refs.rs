@@ -22,11 +22,13 @@ impl OpenRefs {
         *self.opens.entry(inode).or_default() += 1;
     }
 
-    pub(crate) fn close(&mut self, inode: InodeId) {
+    /// Returns whether the servers have yet to hear that the inode is not open any more.
+    pub(crate) fn close(&mut self, inode: InodeId) -> bool {
         self.opens.entry(inode).and_modify(|count| *count -= 1);
         if self.opens.get(&inode) == Some(&0) {
             self.opens.remove(&inode);
         }
+        !self.is_open(inode) && self.told.contains(&inode)
     }
 
     pub(crate) fn is_open(&self, inode: InodeId) -> bool {

@@ -1,5 +1,6 @@
 //! An object's items: a sorted map from keys to values, copied whole to all six servers.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -49,4 +50,10 @@ pub struct Page {
     pub items: Vec<(Key, Bytes)>,
     /// The page is complete up to this key, and not including it.
     pub end: Key,
+}
+
+/// Whether changes delete a name or an attribute, and so may make room. Replies and locks come and go all the time.
+pub fn deletes_users_item(changes: &BTreeMap<Key, Option<Bytes>>) -> bool {
+    let is_users = |key: &Key| !matches!(key.0.first(), Some(&(Key::REPLY_CACHE | Key::ADVISORY_LOCKS)));
+    changes.iter().any(|(key, value)| value.is_none() && is_users(key))
 }

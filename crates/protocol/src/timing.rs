@@ -263,6 +263,8 @@ pub const GREET_AGAIN_AFTER: Duration = millis(100);
 /// Long enough for an unlink to be resolved and its file collected as an orphan, or for the news that a log entry is
 /// committed to arrive. From then on the store itself knows that it has something to free.
 pub const FREED_WITHIN: Duration = secs(6);
+/// By then a ping has told the servers of a close, and their garbage collection has looked at the inode.
+pub const CLOSE_HEARD_WITHIN: Duration = PING_GAP_MAX.saturating_add(GC_ROUND).saturating_add(GC_ROUND);
 /// How often a server that is stopping checks whether its commits are all announced and synced.
 pub const DRAIN_POLL: Duration = millis(10);
 /// How often a server offers its description of the volume to another.

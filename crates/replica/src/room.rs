@@ -4,7 +4,8 @@
 //! one file to make room for the next must not be refused in between.
 
 use sixfold_protocol::Instant;
-use sixfold_protocol::entry::LogEntry;
+use sixfold_protocol::entry::{Change, LogEntry};
+use sixfold_protocol::item::deletes_users_item;
 use sixfold_protocol::message::{Reply, Space};
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::timing::FREED_WITHIN;
@@ -49,12 +50,12 @@ impl Room {
     }
 }
 
-/// Whether a log entry deletes data, or announces that its inode is about to be deleted.
+/// Whether a log entry deletes data, a name or an attribute, or announces that its inode is about to be deleted.
 pub(crate) fn frees_space(entry: &LogEntry) -> bool {
-    let metadata = &entry.change.metadata;
+    let Change { metadata, holes, items, .. } = &entry.change;
     match &metadata.life {
         Life::Gone => true,
-        Life::Alive => !entry.change.holes.is_empty() || metadata.stripes > 0 && metadata.is_dying,
+        Life::Alive => metadata.is_dying || !holes.is_empty() || deletes_users_item(items),
         Life::Unborn => false,
     }
 }

@@ -143,7 +143,7 @@ impl GarbageCollector {
 impl Collector for GarbageCollector {
     fn will_free_space(&self, inode: InodeId, inspection: &Inspected) -> bool {
         let is_orphan = || matches!(state(inode, inspection).life, Life::Alive(attrs) if attrs.links == 0);
-        inspection.metadata.stripes > 0 && !inspection.referenced && is_orphan()
+        !inspection.referenced && is_orphan()
     }
 
     fn is_abandoned(&self, inode: InodeId, then: &Inspected, now: &Inspected) -> bool {

@@ -19,17 +19,15 @@ pub(crate) struct Capacity {
     /// What a purge of the index needs beyond a quarter of the reserve. This too is kept from all that is new, or the room
     /// of deleted names and attributes could never come back to a full disk.
     purge_bytes: u64,
-    was_purging: bool,
 }
 
 impl Capacity {
     pub(crate) fn new(space: Space, reserve_bytes_max: u64) -> Self {
-        Self { space, reserve_bytes_max, purge_bytes: 0, was_purging: false }
+        Self { space, reserve_bytes_max, purge_bytes: 0 }
     }
 
     pub(crate) fn measure(&mut self, storage: &Storage) {
         let disk = storage.disk();
-        self.was_purging = storage.is_purging();
         self.purge_bytes = storage.purge_bytes().saturating_sub(self.reserve_bytes() / 4);
         match disk.space().and_then(|space| Ok((space, disk.free_files()?))) {
             Ok((space, RESERVED_FILES..)) => self.space = space,
@@ -64,11 +62,6 @@ impl Capacity {
     /// take the whole reserve.
     pub(crate) fn wal_bytes(self) -> u64 {
         self.free_bytes() / 4 + self.reserve_bytes() / 16
-    }
-
-    /// Whether a purge had yet to end at the last measurement, which therefore does not show what that purge frees.
-    pub(crate) fn was_purging(self) -> bool {
-        self.was_purging
     }
 
     pub(crate) fn is_above_floor(self) -> bool {

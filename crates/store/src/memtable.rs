@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use sixfold_protocol::entry::Change;
-use sixfold_protocol::item::Key;
+use sixfold_protocol::item::{Key, deletes_users_item};
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::{FRAGMENT, InodeId, Version};
 
@@ -39,7 +39,7 @@ pub(crate) struct Memtable {
     bulk_fragments: u64,
     /// About this many stripes have been deleted or cut off.
     deleted_stripes: u64,
-    /// Some change hides fragments, if the index has any there. Only the checkpoint finds out whether it has.
+    /// Some change hides fragments or items, if the index has any there. Only the checkpoint finds out whether it has.
     may_free: bool,
     /// The last checkpoint has left some deleting to the next.
     has_carried: bool,
@@ -51,6 +51,7 @@ pub(crate) struct Delta {
     older: Older,
     /// A frozen memtable is shared with its checkpoint, and whichever thread first reads the items sorts them.
     items: Mutex<Items>,
+    deletes_items: bool,
     spans: Spans,
 }
 
@@ -96,8 +97,10 @@ impl Memtables {
         active.deleted_stripes = active.deleted_stripes.saturating_add(change(delta, &mut active.dead));
         active.fragments_in_memory += delta.spans.fragments_in_memory();
         active.bulk_fragments += bulk_fragments;
-        active.may_free |=
-            delta.older == Older::Cleared || !delta.spans.is_empty() || !active.dead.is_empty();
+        active.may_free |= delta.older == Older::Cleared
+            || delta.deletes_items
+            || !delta.spans.is_empty()
+            || !active.dead.is_empty();
     }
 
     /// Puts a hole that the last checkpoint has not finished with below an inode's delta in the active memtable.
@@ -267,6 +270,7 @@ impl Delta {
         spans: impl Iterator<Item = Span>,
         dead: &mut Dead,
     ) {
+        self.deletes_items |= deletes_users_item(&items);
         let held = self.items.get_mut();
         held.unsorted.extend(items);
         if held.unsorted.len() >= UNSORTED_ITEMS_MAX {

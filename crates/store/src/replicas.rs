@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::replace;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use indexmap::IndexMap;
 use sixfold_protocol::InodeId;
@@ -44,6 +44,10 @@ pub(crate) struct Replicas {
     /// Checkpoints that have begun, and that have finished.
     begun: u64,
     finished: u64,
+    /// The checkpoint that will finish next.
+    unfinished: Arc<Written>,
+    /// The inodes that it writes, once it has begun.
+    being_written: Vec<InodeId>,
     /// For each bucket, the XOR of its inodes' digests.
     digests: Vec<u64>,
     /// For each bucket whose listing is under way, how far it has been checked against its digest.
@@ -116,16 +120,39 @@ pub(crate) struct Cached {
     used: bool,
 }
 
+/// The inodes that a checkpoint has written, and the checkpoint after it. It is empty until that checkpoint finishes, and lasts
+/// only as long as some inventory that was asked for before then.
+#[derive(Default)]
+struct Written(OnceLock<(Vec<InodeId>, Arc<Written>)>);
+
+impl Written {
+    /// The inodes that this checkpoint and all later ones have written.
+    fn inodes(&self) -> impl Iterator<Item = InodeId> {
+        let finished = std::iter::successors(self.0.get(), |(_, next)| next.0.get());
+        finished.flat_map(|(inodes, _)| inodes.iter().copied())
+    }
+}
+
+/// Without recursion, since the chain can be long.
+impl Drop for Written {
+    fn drop(&mut self) {
+        let mut rest = self.0.take();
+        while let Some(mut next) = rest.and_then(|(_, next)| Arc::into_inner(next)) {
+            rest = next.0.take();
+        }
+    }
+}
+
 /// What the index had for a page of an inventory, and one row more if there is one.
 pub struct InventoryRows {
     scope: Scope,
-    /// How many checkpoints had finished when the rows were asked for.
-    checkpoints: u64,
+    /// The first checkpoint that had not finished when the rows were asked for.
+    overtaking: Arc<Written>,
     rows: VecDeque<(InodeId, State)>,
 }
 
 impl InventoryRows {
-    fn read(storage: &Storage, scope: Scope, checkpoints: u64) -> Result<Self> {
+    fn read(storage: &Storage, scope: Scope, overtaking: Arc<Written>) -> Result<Self> {
         let (mut rows, mut from, mut room) = (VecDeque::new(), scope.from, PAGE_ROWS);
         'page: for &bucket in &scope.buckets {
             let mut keys = row::bucket(bucket);
@@ -144,7 +171,7 @@ impl InventoryRows {
                 }
             }
         }
-        Ok(Self { scope, checkpoints, rows })
+        Ok(Self { scope, overtaking, rows })
     }
 }
 
@@ -171,6 +198,8 @@ impl Replicas {
             hand: 0,
             begun: 0,
             finished: 0,
+            unfinished: Arc::default(),
+            being_written: Vec::new(),
             digests,
             audits: BTreeMap::new(),
             unsettled_changes: BTreeMap::new(),
@@ -268,24 +297,22 @@ impl Replicas {
     }
 
     pub(crate) fn inventory_rows(&self, scope: Scope) -> Deferred<InventoryRows> {
-        let (storage, checkpoints) = (self.storage.clone(), self.finished);
-        Deferred::new(true, move || InventoryRows::read(&storage, scope, checkpoints))
+        let (storage, overtaking) = (self.storage.clone(), self.unfinished.clone());
+        Deferred::new(true, move || InventoryRows::read(&storage, scope, overtaking))
     }
 
-    /// `changed` are the inodes that have been updated since the last finished checkpoint began. If that checkpoint
-    /// finished after the rows were asked for, some may be out of date and not among those, so all are read again.
+    /// `changed` are the inodes that have been updated since the last finished checkpoint began. Their rows are out of date,
+    /// and so may be those that checkpoints have written since the rows were asked for.
     pub(crate) fn inventory(
         &mut self,
-        mut read: InventoryRows,
+        read: InventoryRows,
         with_quarantined: bool,
         changed: impl Iterator<Item = InodeId>,
     ) -> Result<Page> {
-        if read.checkpoints != self.finished {
-            read = InventoryRows::read(&self.storage, read.scope, self.finished)?;
-        }
-        let InventoryRows { scope, mut rows, .. } = read;
+        let InventoryRows { scope, overtaking, mut rows } = read;
         let buckets = BTreeSet::from_iter(&scope.buckets);
         let changed: BTreeSet<_> = changed
+            .chain(overtaking.inodes())
             .map(|inode| (bucket_of(inode), inode))
             .filter(|(bucket, _)| buckets.contains(bucket))
             .collect();
@@ -306,10 +333,11 @@ impl Replicas {
                     break;
                 }
                 let stored = rows.pop_front_if(|row| row.0 == inode).map(|row| row.1);
-                room = room.saturating_sub(1 + stored.as_ref().map_or(0, State::weight) / ROW_BYTES);
-                let newest = cached.next_if(|key| key.1 == inode).map(|_| &*self.cache[&inode].state);
+                let newest = cached.next_if(|key| key.1 == inode).map(|_| self.peek(inode)).transpose()?;
+                let weight = stored.iter().chain(newest.as_deref()).map(State::weight).max();
+                room = room.saturating_sub(1 + weight.unwrap_or(0) / ROW_BYTES);
                 if let Some((state, digest)) =
-                    newest.or(stored.as_ref()).and_then(|state| summary(inode, state))
+                    newest.as_deref().or(stored.as_ref()).and_then(|state| summary(inode, state))
                 {
                     page.inodes.insert(inode, state);
                     digests.push((inode, digest));
@@ -357,6 +385,7 @@ impl Replicas {
     ) -> (Vec<Changed>, QueueChange) {
         self.begun += 1;
         let changed = inodes.map(|inode| {
+            self.being_written.push(inode);
             let bucket = bucket_of(inode);
             let cached = self.cache.get_mut(&inode).expect("a changed inode stays in memory");
             let old_rows = replace(&mut cached.rows, cached.state.rows());
@@ -373,6 +402,16 @@ impl Replicas {
         self.finished += 1;
         assert_eq!(self.finished, self.begun, "checkpoints never overlap");
         self.tombstones.finish_checkpoint();
+        let finished = std::mem::take(&mut self.unfinished);
+        finished.0.get_or_init(|| (std::mem::take(&mut self.being_written), self.unfinished.clone()));
+    }
+
+    /// An inode as it is now, which this does not bring into the cache.
+    fn peek(&self, inode: InodeId) -> Result<Arc<State>> {
+        match self.cache.get(&inode) {
+            Some(cached) => Ok(cached.state.clone()),
+            None => Ok(Cached::read(&self.storage, inode, self.counts.tombstones > 0)?.state),
+        }
     }
 
     fn load(&mut self, inode: InodeId) -> Result<&mut Cached> {

@@ -86,6 +86,10 @@ impl JobQueue {
         self.ready.pop_front()
     }
 
+    pub(crate) fn is_compacting(&self) -> bool {
+        self.is_compacting
+    }
+
     pub(crate) fn handle_compacted(&mut self) {
         self.is_compacting = false;
     }

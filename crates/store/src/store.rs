@@ -355,15 +355,20 @@ impl Store {
         self.replicas.counts().unsettled_bytes
     }
 
-    /// In order, the first inodes from `from` on that were unsettled at the last checkpoint. With
+    /// Prepares to read, in order, the first inodes from `from` on that were unsettled at the last checkpoint. With
     /// [`poll_unsettled`](Self::poll_unsettled), one pass through these after opening finds every unsettled inode.
-    pub fn unsettled_in_index(&self, from: InodeId, limit: usize) -> Result<Vec<InodeId>> {
-        self.storage.inodes(row::Kind::Unsettled, from).take(limit).collect()
+    pub fn unsettled_in_index(&self, from: InodeId, limit: usize) -> Deferred<Vec<InodeId>> {
+        self.inodes_in_index(row::Kind::Unsettled, from, limit)
     }
 
-    /// In order, the first inodes from `from` on that were in quarantine at the last checkpoint.
-    pub fn quarantined_in_index(&self, from: InodeId, limit: usize) -> Result<Vec<InodeId>> {
-        self.storage.inodes(row::Kind::Quarantined, from).take(limit).collect()
+    /// Likewise for the inodes that were in quarantine.
+    pub fn quarantined_in_index(&self, from: InodeId, limit: usize) -> Deferred<Vec<InodeId>> {
+        self.inodes_in_index(row::Kind::Quarantined, from, limit)
+    }
+
+    fn inodes_in_index(&self, kind: row::Kind, from: InodeId, limit: usize) -> Deferred<Vec<InodeId>> {
+        let storage = self.storage.clone();
+        Deferred::new(true, move || storage.inodes(kind, from).take(limit).collect())
     }
 
     /// About `count` of the tombstones that have waited longest. A tombstone joins the queue at a checkpoint.
@@ -486,7 +491,10 @@ impl Store {
                 self.count_extent_store_bytes(pack.bytes());
             }
             Work::Checkpoint(checkpoint) => self.finish_checkpoint(*checkpoint)?,
-            Work::Compact(_) => self.jobs.handle_compacted(),
+            Work::Compact(_) => {
+                self.jobs.handle_compacted();
+                self.capacity.measure(&self.storage);
+            }
             Work::Prefetch(prefetch) => {
                 self.prefetcher.handle_done(&prefetch);
                 self.replicas.finish_prefetch(prefetch);
@@ -588,7 +596,7 @@ impl Store {
     fn is_reclaiming(&self) -> bool {
         let may_free = self.memtables.may_free()
             || self.storage.is_purging()
-            || self.capacity.was_purging()
+            || self.jobs.is_compacting()
             || self.repacker.is_running()
             || self.wants_repacking();
         self.reclaimer.has_backlog() || may_free && !self.jobs.is_stalled()

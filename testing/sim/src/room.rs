@@ -50,15 +50,20 @@ fn make_names_until_full<F: Future<Output = Result<()>> + Send + 'static>(
     count
 }
 
-/// The first set has no room for data, because the file `large` has taken it.
 fn with_full_set(sets: usize) -> (Scene, NodeId, InodeId) {
     let mut scene = Scene::with(0, |plan| Plan { sets, ..plan });
     let mount = scene.mount();
+    let file = fill(&mut scene, mount);
+    (scene, mount, file)
+}
+
+/// Makes the file `large`, which takes all the room that the first set has for data.
+fn fill(scene: &mut Scene, mount: NodeId) -> InodeId {
     let file = scene.create(mount, ROOT, "large", new(Kind::File));
     (0..SET_SIZE).for_each(|server| scene.0.drive(server).leave_only(4 << 20));
     let append = async move |client: Client| client.append(file, vec![7; 64 << 10].into()).await;
     assert_eq!((0..1000).find_map(|_| scene.call(mount, append).err()), Some(FULL));
-    (scene, mount, file)
+    file
 }
 
 fn deleting_makes_room(mut scene: Scene, mount: NodeId, names: usize) {
@@ -99,4 +104,42 @@ fn the_directories_of_a_full_set_take_some_new_files_and_can_always_be_emptied()
     let names = make_names_until_full(&mut scene, mount, create);
     assert!(names > 10, "the second set has taken only {names} files");
     deleting_makes_room(scene, mount, names);
+}
+
+#[test]
+fn a_write_waits_for_the_room_of_a_nameless_file_that_its_machine_has_just_closed() {
+    for phase in 0..7 {
+        let mut scene = Scene::new(0);
+        let mount = scene.mount();
+        let next = scene.create(mount, ROOT, "next", new(Kind::File));
+        let large = fill(&mut scene, mount);
+        let open = scene.call(mount, async move |client| client.open(large));
+        scene.call(mount, async |client| client.unlink(ROOT, "large".into()).await).unwrap();
+        scene.pass(20 * SECOND + phase * SECOND / 10);
+        let append =
+            async move |client: Client| client.append(next, vec![7; 64 << 10].into()).await.map(drop);
+        assert_eq!(scene.call(mount, append), Err(FULL));
+        drop(open);
+        assert_eq!(scene.call(mount, append), Ok(()));
+    }
+}
+
+/// The simulator's index takes no room, so the disks are given some as a purge would.
+#[test]
+fn a_write_waits_for_the_room_of_an_attribute_that_has_just_been_removed() {
+    let mut scene = Scene::new(0);
+    let (mount, name) = (scene.mount(), Bytes::from("user.large"));
+    let set = name.clone();
+    scene
+        .call(mount, async move |client| client.set_xattr(ROOT, set, vec![7; 60_000].into(), None).await)
+        .unwrap();
+    let file = fill(&mut scene, mount);
+    scene.pass(20 * SECOND);
+    let append = scene.start(mount, async move |client| {
+        client.remove_xattr(ROOT, name).await?;
+        client.append(file, vec![7; 64 << 10].into()).await.map(drop)
+    });
+    scene.pass(3 * SECOND);
+    (0..SET_SIZE).for_each(|server| scene.0.drive(server).leave_only(4 << 20));
+    assert_eq!(scene.wait(append, 10 * SECOND), Some(Ok(())));
 }

@@ -84,17 +84,15 @@ impl Healer {
     async fn end_quarantines(&self) -> Result<()> {
         let mut from = InodeId(0);
         loop {
-            let (inodes, restores) = self.with_local(|local| {
-                let restores = local.peering().is_at(Step::Prepare);
+            let read = self.with_local(|local| {
                 let has_any = local.store().stats().held.quarantined > 0;
-                let has_work = has_any && (restores || may_erase_quarantined(local));
-                let inodes = if has_work {
-                    local.store().quarantined_in_index(from, INSPECT_MAX)?
-                } else {
-                    Vec::new()
-                };
-                Ok((inodes, restores))
+                let has_work =
+                    has_any && (local.peering().is_at(Step::Prepare) || may_erase_quarantined(local));
+                Ok(has_work.then(|| local.store().quarantined_in_index(from, INSPECT_MAX)))
             })?;
+            let Some(read) = read else { return Ok(()) };
+            let inodes = self.load(read).await?;
+            let restores = self.local().peering().is_at(Step::Prepare);
             if restores {
                 self.with_local(|local| inodes.iter().try_for_each(|&inode| restore(local, inode)))?;
             } else if !inodes.is_empty() {

@@ -41,7 +41,7 @@ const DUE_MAX: usize = 8 * INSPECT_MAX;
 
 /// The part of garbage collection that knows what an inode's metadata means.
 pub trait Collector: Send + Sync {
-    /// Whether an inode holds data that will be deleted unless somebody opens it first.
+    /// Whether an inode will be deleted unless somebody opens it first.
     fn will_free_space(&self, inode: InodeId, inspection: &Inspected) -> bool;
 
     /// Whether two inspections, a grace period apart, show the same unfinished work.
@@ -90,8 +90,16 @@ struct Queue {
     inspections: BTreeMap<InodeId, Watch>,
     /// Ordered by the start of the wait and not its end, because an overload lengthens the grace period meanwhile.
     order: BTreeSet<(Instant, InodeId)>,
-    /// How far the queue has read through the inodes that were unsettled before this server started.
-    unread_from: Option<InodeId>,
+    /// The next page of the inodes that were unsettled before this server started.
+    unread: Option<Page>,
+}
+
+type Page = oneshot::Receiver<Result<Vec<InodeId>>>;
+
+/// A job does the reading, since it may have to pass any number of deleted rows.
+fn read_page(local: &mut Local, from: InodeId) -> Page {
+    let read = local.store().unsettled_in_index(from, DUE_MAX);
+    local.start_read(read)
 }
 
 impl Queue {
@@ -101,9 +109,9 @@ impl Queue {
         while let Some((inode, is_unsettled)) = local.poll_unsettled() {
             if is_unsettled { self.watch(local, inode, now)? } else { drop(self.remove(inode)) }
         }
-        if let Some(from) = self.unread_from {
-            let inodes = local.store().unsettled_in_index(from, DUE_MAX)?;
-            self.unread_from = inodes.last().and_then(|last| last.0.checked_add(1)).map(InodeId);
+        if let Some(inodes) = self.unread.as_mut().and_then(|page| page.try_recv().ok()?).transpose()? {
+            let next = inodes.last().and_then(|last| last.0.checked_add(1));
+            self.unread = next.map(|next| read_page(local, InodeId(next)));
             inodes.into_iter().try_for_each(|inode| self.watch(local, inode, now))?;
         }
         // An inode leaves the queue only after two equal inspections, and any change since has put it back above. So an
@@ -189,7 +197,8 @@ impl Queue {
 impl Healer {
     pub(super) async fn watch_unsettled(self, collector: Arc<dyn Collector>) {
         let (inspections, order) = Default::default();
-        let mut queue = Queue { collector, inspections, order, unread_from: Some(InodeId(0)) };
+        let unread = Some(read_page(&mut self.local(), InodeId(0)));
+        let mut queue = Queue { collector, inspections, order, unread };
         loop {
             self.peers.sleep(GC_ROUND).await;
             let grace_period = self.peers.grace_period();

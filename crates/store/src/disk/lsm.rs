@@ -5,11 +5,13 @@
 //!
 //! A deleted row leaves a marker, which every scan has to pass, and keeps its room until a compaction brings the two
 //! together. Markers are too small to set one off. So once there are many, a **purge** rewrites the whole index.
+//! A disk that has no room for the copy gets it in slices.
 //!
 //! The library's errors do not say whether the files are at fault. A block that is too large to write and a block whose
 //! length has rotted give the same error, and so do a manifest that cannot be read and one that fails its checksum. So
 //! no error is reported as damage until the files have been read again, and found wrong.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
@@ -17,12 +19,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use lsm_tree::compaction::{CompactionAction, Leveled};
+use lsm_tree::compaction::{CompactionAction, CompactionResult, Leveled};
 use lsm_tree::config::{LocatorPolicy, ManifestRecoveryMode, PinningPolicy};
 use lsm_tree::fs::{Fs, FsOpenOptions, StdFs};
 use lsm_tree::io::ErrorKind;
 use lsm_tree::verify::{IntegrityError, verify_integrity};
-use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Guard, SeqNo, SequenceNumberCounter};
+use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Guard, SeqNo, SequenceNumberCounter, Table};
 use parking_lot::Mutex;
 
 use super::{Batch, Index, Scan, edit_log};
@@ -49,7 +51,7 @@ pub(super) struct LsmIndex {
     /// About this many bytes of rows have been deleted since the last purge.
     deleted_bytes: AtomicU64,
     is_purging: AtomicBool,
-    /// The free and the deleted bytes together when a purge began that then filled the disk, or 0.
+    /// The free and the deleted bytes together when a purge began that then found no room, or 0.
     too_little_room: AtomicU64,
 }
 
@@ -96,13 +98,15 @@ impl LsmIndex {
         Ok(Self { tree, sequence, compacting, deleted_bytes, is_purging, too_little_room })
     }
 
-    /// Drops the deletions of rows that the index does not have, and returns the bytes of those that it has.
+    /// Drops the deletions of rows that the index does not have, and returns the bytes by which the batch shrinks the others.
     fn drop_needless_deletions(&self, batch: &mut Batch) -> lsm_tree::Result<u64> {
         let (mut deleted_bytes, mut needless) = (0, Vec::new());
-        for (key, _) in batch.iter().filter(|(_, value)| value.is_none()) {
-            match self.tree.size_of(key, SeqNo::MAX)? {
-                Some(size) => deleted_bytes += key.len() as u64 + u64::from(size),
-                None => needless.push(key.clone()),
+        for (key, value) in batch.iter() {
+            match (self.tree.size_of(key, SeqNo::MAX)?.map(u64::from), value) {
+                (Some(size), None) => deleted_bytes += key.len() as u64 + size,
+                (Some(size), Some(value)) => deleted_bytes += size.saturating_sub(value.len() as u64),
+                (None, None) => needless.push(key.clone()),
+                (None, Some(_)) => {}
             }
         }
         needless.iter().for_each(|key| drop(batch.remove(key)));
@@ -112,16 +116,22 @@ impl LsmIndex {
     fn is_purge_due(&self) -> bool {
         let (markers, deleted_bytes) = (self.tree.tombstone_count(), self.deleted_bytes.load(Relaxed));
         let (rows, bytes) = (self.tree.approximate_len() as u64, self.tree.disk_space());
-        (markers >= PURGED_MARKERS_MIN.max(rows / PURGE_SHARE)
-            || markers > 0 && deleted_bytes >= PURGED_BYTES_MIN.max(bytes / PURGE_SHARE))
-            && self.has_room_to_purge(bytes, deleted_bytes)
+        let has_room = || self.has_room_to_purge(bytes, deleted_bytes);
+        // A purge in slices keeps the markers, so it is done only for the sake of room.
+        markers >= PURGED_MARKERS_MIN.max(rows / PURGE_SHARE) && has_room()
+            || deleted_bytes >= PURGED_BYTES_MIN.max(bytes / PURGE_SHARE)
+                && (has_room() || self.free_bytes() + deleted_bytes >= self.room_for_another_try(bytes))
+    }
+
+    fn room_for_another_try(&self, bytes: u64) -> u64 {
+        self.too_little_room.load(Relaxed) + bytes / (2 * PURGE_SHARE)
     }
 
     /// Whether a copy of the rows that stay would fit. `deleted_bytes` is an estimate, and one that has proved too high
     /// must not fill the disk again after every commit.
     fn has_room_to_purge(&self, bytes: u64, deleted_bytes: u64) -> bool {
         let free_bytes = self.free_bytes();
-        let needed = bytes.max(self.too_little_room.load(Relaxed)) + bytes / (2 * PURGE_SHARE);
+        let needed = (bytes + bytes / (2 * PURGE_SHARE)).max(self.room_for_another_try(bytes));
         free_bytes >= bytes || free_bytes + deleted_bytes >= needed
     }
 
@@ -132,16 +142,36 @@ impl LsmIndex {
     fn purge(&self) -> Result<()> {
         let _compacting = self.compacting.lock();
         let (free_bytes, deleted_bytes) = (self.free_bytes(), self.deleted_bytes.load(Relaxed));
-        match self.tree.major_compact(FILE_BYTES, self.sequence.get()).map_err(|error| self.diagnose(error)) {
-            Ok(_) => {
-                self.deleted_bytes.fetch_sub(deleted_bytes, Relaxed);
-                self.too_little_room.store(0, Relaxed);
-            }
+        let has_room = self.has_room_to_purge(self.tree.disk_space(), deleted_bytes);
+        if has_room && self.merge_all()? || self.merge_all_in_slices()? {
+            self.deleted_bytes.fetch_sub(deleted_bytes, Relaxed);
+            self.too_little_room.store(0, Relaxed);
+        } else {
             // Nobody waits for a purge, and a later commit asks for another.
-            Err(error) if error.is_full() => self.too_little_room.store(free_bytes + deleted_bytes, Relaxed),
-            Err(error) => return Err(error),
+            self.too_little_room.store(free_bytes + deleted_bytes, Relaxed);
         }
         Ok(())
+    }
+
+    /// Returns false if the disk had no room for that.
+    fn merge_all(&self) -> Result<bool> {
+        match self.merge(|| self.tree.major_compact(FILE_BYTES, self.sequence.get())) {
+            Err(error) if error.is_full() => Ok(false),
+            merged => merged,
+        }
+    }
+
+    /// The library merges as many keys as fit, commits them, and punches them out of the old files before it goes on.
+    fn merge_all_in_slices(&self) -> Result<bool> {
+        let AnyTree::Standard(tree) = &self.tree else { return Ok(false) };
+        let allow_slices = |are_allowed| {
+            tree.update_runtime_config(|config| {
+                (config.storage_admission_check, config.tight_space_compaction) = (are_allowed, are_allowed);
+            })
+        };
+        allow_slices(true).map_err(failure)?;
+        let merged = self.merge_all();
+        allow_slices(false).map_err(failure).and(merged)
     }
 
     /// The bytes of the files in the index's folder, including those that a compaction has not finished with.
@@ -154,8 +184,20 @@ impl LsmIndex {
     fn compact_once(&self) -> Result<bool> {
         let _compacting = self.compacting.lock();
         let strategy = Arc::new(Leveled::default().with_table_target_size(FILE_BYTES));
-        let compacted = self.tree.compact(strategy, self.sequence.get());
-        Ok(compacted.map_err(|error| self.diagnose(error))?.action != CompactionAction::Nothing)
+        self.merge(|| self.tree.compact(strategy, self.sequence.get()))
+    }
+
+    /// Runs a compaction, and returns whether it did anything. The library would keep a file of which it has taken a slice
+    /// open after deleting it, and so keep its room.
+    fn merge(&self, compaction: impl FnOnce() -> lsm_tree::Result<CompactionResult>) -> Result<bool> {
+        let tables = || -> BTreeSet<_> { self.tree.current_version().iter_tables().map(Table::id).collect() };
+        let (before, merged) = (tables(), compaction());
+        if let Some(open_files) = &self.tree.tree_config().descriptor_table {
+            before
+                .difference(&tables())
+                .for_each(|&gone| open_files.remove_for_table(&(self.tree.id(), gone).into()));
+        }
+        Ok(merged.map_err(|error| self.diagnose(error))?.action != CompactionAction::Nothing)
     }
 
     fn ingest(&self, batch: Batch) -> lsm_tree::Result<()> {
@@ -335,6 +377,17 @@ mod tests {
         }
     }
 
+    /// As when large attributes are set to nothing.
+    #[test]
+    fn the_room_of_rows_that_have_shrunk_comes_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let index = LsmIndex::open(folder.path()).unwrap();
+        for value in [&[7; 60_000][..], b""] {
+            index.commit(numbered(0..100, Some(value))).and_then(|()| index.compact()).unwrap();
+        }
+        assert!(index.tree.disk_space() < 100_000);
+    }
+
     /// An index that has just opened takes each marker to hide a row of average size, which here is far too much.
     #[test]
     fn a_purge_that_fills_the_disk_leaves_nothing_behind_and_waits_for_more_room() {
@@ -482,7 +535,7 @@ mod tests {
             }
             let files =
                 fs::read_dir(folder.path().join("tables")).unwrap().map(|entry| entry.unwrap().path());
-            let path = std::collections::BTreeSet::from_iter(files).into_iter().nth(3).unwrap();
+            let path = BTreeSet::from_iter(files).into_iter().nth(3).unwrap();
             let mut bytes = fs::read(&path).unwrap();
             let at = bytes.len() * tenths / 10;
             bytes[at] ^= 1;
@@ -522,12 +575,56 @@ mod tests {
 
     /// A store keeps that room from its own writers, but not from another program, nor from an earlier release.
     #[test]
-    #[ignore = "known issue: no-room-to-purge"]
     fn deleted_rows_give_their_room_back_on_a_disk_that_has_none_for_a_copy_of_the_rest() {
         let Some(ext4) = sixfold_disk::LoopDisk::ext4(&[]) else { return };
         let index = LsmIndex::open(&ext4.top().join("index")).unwrap();
         index.commit(numbered(0..4000, Some(&[7; 60_000]))).and_then(|()| index.compact()).unwrap();
         index.commit(numbered(0..2000, None)).and_then(|()| index.compact()).unwrap();
         assert!(index.tree.disk_space() < 3000 * 60_000, "the deleted rows still take their room");
+    }
+
+    /// Stops such a purge at each of its steps, with all before it written.
+    #[test]
+    fn no_power_cut_in_a_purge_in_slices_is_taken_for_damage_or_changes_a_row() {
+        let Some(ext4) = sixfold_disk::LoopDisk::ext4(&["-m", "0"]) else { return };
+        let folder = ext4.top().join("index");
+        let value = |number: u32| Bytes::from(number.to_be_bytes().repeat(15_000));
+        let batch = |step, value: &dyn Fn(u32) -> Option<Bytes>| -> Batch {
+            (0..300).step_by(step).map(|number: u32| (number.to_be_bytes().to_vec(), value(number))).collect()
+        };
+        let assert_intact = |index: &LsmIndex| {
+            let rows = index.scan(vec![0]..vec![1]).map(|row| row.unwrap().1);
+            assert!(rows.eq((0..300).filter(|number| number % 4 != 0).map(value)));
+            assert!(verify_integrity(&index.tree).errors.is_empty());
+        };
+        ext4.fill(&ext4.top().join("ballast"), 26 << 20);
+        for op in [FaultOp::SyncData, FaultOp::SyncAll, FaultOp::SyncDirectory, FaultOp::PunchHole] {
+            for skip in 0.. {
+                assert!(skip < 100, "the purge never finishes");
+                let fs = Arc::new(FaultFs::new(StdFs));
+                let index = LsmIndex::open_on(fs.clone(), &folder).unwrap();
+                index.commit(batch(1, &|number| Some(value(number)))).and_then(|()| index.compact()).unwrap();
+                index.commit(batch(4, &|_| None)).unwrap();
+                assert!(index.is_purging() && !index.has_room_to_purge(18_000_000, 4_500_000));
+                fs.injector()
+                    .arm(FaultRule::new(op, Fault::Error(ErrorKind::Other)).skip(skip).times(u64::MAX));
+                let has_finished = index.compact().is_ok() && index.tree.disk_space() < 14_000_000;
+                ext4.commit_journal();
+                ext4.cut_power();
+                drop(index);
+                ext4.reboot();
+                let index = LsmIndex::open(&folder).unwrap();
+                assert_intact(&index);
+                index.compact().unwrap();
+                assert_intact(&index);
+                assert!(index.free_bytes() > 11 << 20, "{op:?} {skip}: only {} are free", index.free_bytes());
+                drop(index);
+                fs::remove_dir_all(&folder).unwrap();
+                ext4.commit_journal();
+                if has_finished {
+                    break;
+                }
+            }
+        }
     }
 }

@@ -4,9 +4,11 @@ use std::ops::Range;
 
 use sixfold_disk::MemoryDisk;
 use sixfold_protocol::entry::Change;
+use sixfold_protocol::inventory::Scope;
 use sixfold_protocol::item::Key;
+use sixfold_protocol::query::BUCKETS;
 use sixfold_protocol::{InodeId, Instant};
-use sixfold_store::{BLOCK, Index, Job, Options, Store, WalRecord};
+use sixfold_store::{BLOCK, Deferred, Index, Job, Options, Store, WalRecord};
 
 use crate::support::*;
 
@@ -134,19 +136,25 @@ fn erase_in_part(store: &mut Store, disk: &MemoryDisk, now: &mut Instant, checkp
     assert!(rows - disk.scan(vec![0]..vec![u8::MAX]).count() < 110 * checkpoints as usize);
 }
 
+/// What a job loads does not hold the server up, and may pass any number.
 #[test]
-#[ignore = "known issue: deleted-rows"]
-fn listing_the_unsettled_inodes_passes_few_that_have_settled() {
+fn no_list_of_inodes_passes_a_deleted_row_outside_its_job() {
     let (disk, mut now) = (MemoryDisk::new(), Instant(0));
     let mut store = open_with(disk.clone(), Options::default());
     for record in [WalRecord::Promise(1), WalRecord::Erase] {
         (2..10_000).for_each(|number| store.log(InodeId(number << 12), record.clone()).unwrap());
         rest(&mut store, &mut now);
     }
+    let scope = Scope { buckets: (0..BUCKETS as u16).collect(), from: None };
+    let overtaken = store.inventory_rows(scope).load().unwrap();
+    sync(&mut store, FILE, WalRecord::Whole(version(1), alive()));
+    rest(&mut store, &mut now);
+
     let before = disk.deleted_rows_passed();
-    store.unsettled_in_index(InodeId(0), 100).unwrap();
-    let passed = disk.deleted_rows_passed() - before;
-    assert!(passed < 1000, "a step under the server's mutex has passed {passed} deleted rows");
+    assert!(store.inventory(overtaken).unwrap().inodes.keys().eq([&FILE]));
+    let lists = [store.unsettled_in_index(InodeId(0), 100), store.quarantined_in_index(InodeId(0), 100)];
+    assert!(lists.iter().all(Deferred::needs_disk));
+    assert_eq!(disk.deleted_rows_passed(), before);
 }
 
 /// Syncs a record, and runs no job in the background.

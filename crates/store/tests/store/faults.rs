@@ -493,6 +493,20 @@ fn an_inventory_whose_rows_were_read_before_a_checkpoint_shows_what_is_there_now
 }
 
 #[test]
+fn an_inventory_shows_what_several_checkpoints_have_made_and_erased_since_its_rows_were_read() {
+    let ((_, mut store, mut now), inodes) = (new(), one_bucket(300));
+    let mut log_all = |store: &mut Store, inodes: &[InodeId], record: WalRecord| {
+        inodes.iter().for_each(|inode| sync(store, *inode, record.clone()));
+        rest(store, &mut now);
+    };
+    log_all(&mut store, &inodes[..200], WalRecord::Whole(version(1), alive()));
+    let rows = store.inventory_rows(Scope::of_bucket(bucket_of(FILE))).load().unwrap();
+    log_all(&mut store, &inodes[..100], WalRecord::Erase);
+    log_all(&mut store, &inodes[200..], WalRecord::Whole(version(1), alive()));
+    assert!(store.inventory(rows).unwrap().inodes.keys().eq(&inodes[100..]));
+}
+
+#[test]
 fn a_row_that_has_gone_missing_from_a_crowded_bucket_stops_the_listing() {
     let ((disk, mut store, mut now), inodes) = (new(), one_bucket(5000));
     inodes.iter().for_each(|inode| sync(&mut store, *inode, WalRecord::Whole(version(1), alive())));

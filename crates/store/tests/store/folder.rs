@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use sixfold_disk::{LoopDisk, MemoryDisk};
 use sixfold_protocol::entry::{Change, LogEntry, Redundancy};
@@ -236,13 +237,13 @@ fn full_of_items_with_some_deleted(disk: &LoopDisk) -> (Store, u64) {
     disk.fill(&disk.top().join("ballast"), 64 << 20);
     let options = Options { reserve_bytes: 8 << 20, wal_bytes: 1 << 20, ..Options::default() };
     let mut store = open_with(FolderDisk::open(disk.top().join("data")).unwrap(), options);
-    let (key, mut count) = (|number: u64| Key(number.to_be_bytes().to_vec().into()), 0);
+    let (key, mut count) = (|number: u64| Key::new(1, &number.to_be_bytes()), 0);
     while store.space().free_bytes > 0 {
         count += 1;
         sync(&mut store, FILE, set_items(count, [(key(count), Some(vec![7; VALUE_BYTES].into()))]));
         store.tick(Instant(0));
     }
-    sync(&mut store, FILE, set_items(count + 1, (1..count).step_by(4).map(|number| (key(number), None))));
+    store.log(FILE, set_items(count + 1, (1..count).step_by(4).map(|number| (key(number), None)))).unwrap();
     (store, count / 4 * VALUE_BYTES as u64)
 }
 
@@ -250,23 +251,22 @@ fn full_of_items_with_some_deleted(disk: &LoopDisk) -> (Store, u64) {
 fn a_disk_that_is_full_of_items_gets_the_room_of_deleted_ones_back() {
     let Some(disk) = LoopDisk::ext4(&["-m", "0"]) else { return };
     let ((mut store, deleted_bytes), mut now) = (full_of_items_with_some_deleted(&disk), Instant(0));
-    while !store.space().reclaiming {
-        now = now + store.options().idle;
-        assert!(now - Instant(0) < store.options().age, "no purge has begun");
-        store.tick(now);
-        store.poll_job().into_iter().for_each(|job| store.handle_done(job.run()).unwrap());
-    }
-    store.tick(now);
     run_jobs(&mut store);
-    assert!(store.space().reclaiming, "the room that the purge has freed is not measured yet");
+    let space = store.space();
+    assert!(space.free_bytes > 0 || space.reclaiming, "the room that the purge has freed is not measured");
     rest(&mut store, &mut now);
     assert!(store.space().free_bytes > deleted_bytes);
 }
 
 #[test]
-#[ignore = "known issue: late-room"]
 fn a_full_disk_says_that_room_is_coming_as_soon_as_items_are_deleted() {
     let Some(disk) = LoopDisk::ext4(&["-m", "0"]) else { return };
-    let (store, _) = full_of_items_with_some_deleted(&disk);
-    assert!(store.space().reclaiming, "a write would get ENOSPC, seconds before the room comes back");
+    let ((mut store, _), mut now) = (full_of_items_with_some_deleted(&disk), Instant(0));
+    while store.space().free_bytes == 0 {
+        assert!(store.space().reclaiming, "a write would get ENOSPC, seconds before the room comes back");
+        assert!(now - Instant(0) < store.options().idle, "the room is slow to come");
+        now = now + Duration::from_millis(100);
+        store.tick(now);
+        store.poll_job().into_iter().for_each(|job| store.handle_done(job.run()).unwrap());
+    }
 }

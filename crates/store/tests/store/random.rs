@@ -278,7 +278,10 @@ impl Run {
                 .map(|(inode, _)| *inode)
                 .collect()
         };
-        assert_eq!(run.store.unsettled_in_index(InodeId(0), usize::MAX).unwrap(), those(Model::is_unsettled));
+        assert_eq!(
+            run.store.unsettled_in_index(InodeId(0), usize::MAX).load().unwrap(),
+            those(Model::is_unsettled)
+        );
         let tombstones = those(|model| model.replica().is_tombstone());
         let queued = run.store.oldest_tombstones(usize::MAX).load().unwrap().inodes;
         assert!(tombstones.iter().all(|inode| queued.contains(inode)));

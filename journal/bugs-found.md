@@ -293,7 +293,7 @@ different directories can still add up on one machine.
 
 ### With two servers down, one stat stalled a mount
 
-The [audit](../docs/AUDIT.md#the-bug) saw two failed reads among 45,000, and two mounts that said that no server answered.
+The [audit](../docs/AUDIT.md#earlier-code) saw two failed reads among 45,000, and two mounts that said that no server answered.
 We first guessed at a starved machine or a flood of messages. But both mounts had been moving the same pair of directories when the servers
 died. A look past an intent repeats until two rounds agree, and the supposed change took its `ctime` from the clock, so they
 never did. The rounds came from the cache, so the loop never went back to its sockets. The simulator takes this path, but

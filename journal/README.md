@@ -217,3 +217,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-zeroes-taken-for-stores](bug-zeroes-taken-for-stores.md) | A write-back could still commit a zero over an append, or drop a store of zero |
 | [bug-revoked-caller-at-a-starting-server](bug-revoked-caller-at-a-starting-server.md) | A server that had not yet met its peers served a revoked credential |
 | [bug-pages-of-a-huge-item](bug-pages-of-a-huge-item.md) | Reads of one huge item took gigabytes of a server's memory |
+| [bug-release-waits-for-answered-recalls](bug-release-waits-for-answered-recalls.md) | A lost reader held a lock up for as long as the live readers' leases lasted |

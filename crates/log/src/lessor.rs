@@ -54,10 +54,32 @@ struct Record {
     recalled_until: Option<Instant>,
 }
 
+/// The recalls that a release waits for.
+#[derive(Default)]
 struct Releasing {
-    /// The serial of the last recall sent to each client that has yet to answer.
-    awaited: BTreeMap<LinkId, u64>,
-    at: Instant,
+    /// The serial of the last recall sent to each client that has yet to answer, and when that recall runs out.
+    awaited: BTreeMap<LinkId, (u64, Instant)>,
+    /// The same clients, by that time. A lost client is waited for only until its own recall runs out, and not until those
+    /// do that others have answered.
+    ends: BTreeSet<(Instant, LinkId)>,
+}
+
+impl Releasing {
+    fn expect(&mut self, link: LinkId, serial: u64, until: Instant) {
+        self.awaited.insert(link, (serial, until));
+        self.ends.insert((until, link));
+    }
+
+    fn note_answer(&mut self, link: LinkId, serial: u64) {
+        for (_, (_, until)) in self.awaited.extract_if(link..=link, |_, (last, _)| *last == serial) {
+            self.ends.remove(&(until, link));
+        }
+    }
+
+    /// When the last of the unanswered recalls runs out.
+    fn end(&self) -> Option<Instant> {
+        self.ends.last().map(|(until, _)| *until)
+    }
 }
 
 /// A client's request for a lease or a renewal.
@@ -154,7 +176,7 @@ impl Lessor {
 
     /// Recalls every lease on an inode, and gives up the home's grants once those recalls are over (rules 5 and 7).
     pub(crate) fn release(&mut self, out: &mut Outlet, inode: InodeId, confirm: bool) {
-        let mut releasing = Releasing { awaited: BTreeMap::new(), at: out.now };
+        let mut releasing = Releasing::default();
         let records = self.inodes.remove(&inode).unwrap_or_default();
         self.record_bytes -= records.keys().map(|(part, _)| bytes_of(part)).sum::<usize>();
         // A lease on an item ends with the lease on the stable part, and needs no recall of its own.
@@ -163,14 +185,23 @@ impl Lessor {
             self.serial += 1;
             let until = lessee.recall(out, link, inode, part, self.serial);
             if out.now < until {
-                releasing.awaited.insert(link, self.serial);
-                releasing.at = releasing.at.max(until);
+                releasing.expect(link, self.serial, until);
             }
         }
-        if releasing.awaited.is_empty() {
-            return out.sessions.send_to_all(inode, InodeRequest::Release { confirm });
-        }
-        self.release_times.insert((releasing.at, inode));
+        self.release_after(out.sessions, inode, releasing, confirm);
+    }
+
+    fn release_after(
+        &mut self,
+        sessions: &mut Sessions,
+        inode: InodeId,
+        releasing: Releasing,
+        confirm: bool,
+    ) {
+        let Some(end) = releasing.end() else {
+            return sessions.send_to_all(inode, InodeRequest::Release { confirm });
+        };
+        self.release_times.insert((end, inode));
         self.releasing.insert(inode, releasing);
     }
 
@@ -193,29 +224,24 @@ impl Lessor {
             self.inodes.entry(inode).or_default().remove(&(part, link));
             self.tidy(inode);
         }
-        if let Some(releasing) = self.releasing.get_mut(&inode)
-            && releasing.awaited.get(&link) == Some(&serial)
-        {
-            releasing.awaited.remove(&link);
-            if releasing.awaited.is_empty() {
-                self.finish_release(sessions, inode);
-            }
+        if let Some(mut releasing) = self.take_releasing(inode) {
+            releasing.note_answer(link, serial);
+            self.release_after(sessions, inode, releasing, false);
         }
     }
 
     /// Gives up the grants of an inode whose last recall has run out, and returns that inode.
     pub(crate) fn poll_released(&mut self, out: &mut Outlet) -> Option<InodeId> {
         let &(_, inode) = self.release_times.first().filter(|(at, _)| out.now >= *at)?;
-        out.stats.recalls_run_out += self.releasing[&inode].awaited.len() as u64;
-        self.finish_release(out.sessions, inode);
+        out.stats.recalls_run_out += self.take_releasing(inode)?.awaited.len() as u64;
+        out.sessions.send_to_all(inode, InodeRequest::Release { confirm: false });
         Some(inode)
     }
 
-    fn finish_release(&mut self, sessions: &mut Sessions, inode: InodeId) {
-        if let Some(releasing) = self.releasing.remove(&inode) {
-            self.release_times.remove(&(releasing.at, inode));
-            sessions.send_to_all(inode, InodeRequest::Release { confirm: false });
-        }
+    fn take_releasing(&mut self, inode: InodeId) -> Option<Releasing> {
+        let releasing = self.releasing.remove(&inode)?;
+        self.release_times.remove(&(releasing.end()?, inode));
+        Some(releasing)
     }
 
     /// Drops the records of leases on items once no lease on the stable part is left for them to rest on.

@@ -273,6 +273,18 @@ fn a_lost_reader_does_not_delay_the_write_that_takes_the_lock() {
     }
 }
 
+/// The other readers have renewed their leases since, and answer the recall.
+#[test]
+fn a_lost_reader_holds_a_lock_up_only_until_its_own_leases_end() {
+    for seed in 0..5 {
+        let mut leased = Leased::new(seed, 10);
+        leased.farm.world.pause(leased.readers[0]);
+        leased.farm.pass(250 * MILLISECOND);
+        let took = leased.time(Change::LargeWrite);
+        assert!(took < 350 * MILLISECOND + PROMPT, "seed {seed}: the write took {took:?}");
+    }
+}
+
 #[test]
 fn a_busy_mount_renews_a_few_times_a_second_and_an_idle_one_never() {
     let Leased { mut farm, library, readers, programs, .. } = Leased::new(0, 20);

@@ -100,7 +100,7 @@ combiner; [words](words.md) translates them.
 | [bugs-found](bugs-found.md) | Every bug that they caught |
 | [promises-checked](promises-checked.md) | Each promise's verdict on real processes under faults, before and after the fixes of the bugs below |
 | [stalls](stalls.md) | Calls that took over a second, and answers that came before the sync |
-| [limping-servers](limping-servers.md) | Doing without a server that is slow but answers, and why that is not yet safe under overload |
+| [limping-servers](limping-servers.md) | Doing without a server that is slow but answers: the first design, which was not safe under overload |
 | [model-check](model-check.md) | Every state of small models |
 | [read-leases-model](read-leases-model.md) | Read leases, with time as only an order, and fifteen ways to a stale answer |
 | [simulator](simulator.md) | The real code in a world of faults, and bugs planted to test the test |
@@ -218,3 +218,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-revoked-caller-at-a-starting-server](bug-revoked-caller-at-a-starting-server.md) | A server that had not yet met its peers served a revoked credential |
 | [bug-pages-of-a-huge-item](bug-pages-of-a-huge-item.md) | Reads of one huge item took gigabytes of a server's memory |
 | [bug-release-waits-for-answered-recalls](bug-release-waits-for-answered-recalls.md) | A lost reader held a lock up for as long as the live readers' leases lasted |
+| [bug-limping-server](bug-limping-server.md) | A server that was far, starved or behind a bad link kept its work, and calls took up to 6 s |

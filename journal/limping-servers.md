@@ -1,8 +1,7 @@
 # A server that limps
 
-**This design is not in the program.** It cures the stalls below, but in an overloaded set it reports healthy servers and ends their leases, so `an_overload_ends_no_healthy_lease` fails. The commit
-"Try having a set do without the server that its peers find much slower" has the code, its tests and its rules, and the next commit takes them out. The figures before each arrow therefore still hold. Only the
-cure for [readers that yield together](#readers-that-yield-together) has stayed.
+This is the first design. It cured the stalls below, but in an overloaded set it reported healthy servers and ended their leases, so it was taken out. It is back
+[with another rule for overload](bug-limping-server.md). The figures here are the first design's.
 
 ## The problem
 
@@ -66,10 +65,10 @@ We had overlooked that a busy server is slow to hear of its own syncs. The overl
 The price is that in a set with queues, a fault at one of the two busiest servers must be large to be noticed, and in an overloaded one only the timeouts notice it.
 A home that one hot file swamps while its peers are idle is still reported. Its work then swamps the next, which is not reported, and comes back. That happens less and less often, down to once in two minutes.
 
-**This is not solved.** The long overload of `crowd.rs` fails on 4 seeds of 8, where it failed on 1 before. Servers still report each other there, perhaps in lulls. Remembering an overload for 30 s instead of 5
+**That did not solve it.** The long overload of `crowd.rs` failed on 4 seeds of 8, where it failed on 1 before. Servers still reported each other there, perhaps in lulls. Remembering an overload for 30 s instead of 5
 ended nearly all reports, and programs still starved on 3 seeds of 8, so the probes or the surrendered leases may play a part.
 
-The starved programs had [another cause](packets.md#what-we-changed), which is mended. The reports remain.
+The starved programs had [another cause](packets.md#what-we-changed), which is mended.
 
 ## On separate machines
 

@@ -4,9 +4,11 @@
 //! lease counts from when the client sent a ping, so it ends here before it ends at the server.
 
 mod credits;
+mod laggard;
 mod latency;
 mod liveness;
 mod rollbacks;
+mod surrender;
 mod window;
 mod write_credit;
 
@@ -32,9 +34,11 @@ use sixfold_protocol::{
 
 pub(crate) use self::credits::Class;
 use self::credits::{Credit, Turns};
+use self::laggard::Verdict;
 use self::latency::{Latency, SetLatency};
 use self::liveness::Liveness;
 use self::rollbacks::Rollbacks;
+use self::surrender::Releases;
 use self::window::Window;
 use self::write_credit::WriteCredit;
 pub(crate) use self::write_credit::{FREE_WRITE_BYTES, Spent};
@@ -65,6 +69,7 @@ pub(crate) struct Session {
     serial: u64,
     connected_at: Instant,
     lease_until: Instant,
+    releases: Releases,
     /// When the latest ping went out that has been answered. All that was sent before it has arrived.
     arrived_through: Instant,
     /// When the server last said that a large request was still arriving.
@@ -89,6 +94,8 @@ pub(crate) struct Session {
     disk_hangs: bool,
     /// What a sync at this server takes with its round trip, as the last pong showed.
     delay: Duration,
+    /// The peer that the server finds much slower than the rest.
+    lagging: Option<ServerId>,
     /// Why the server last turned this client away.
     rejected: Option<String>,
     space: Option<Space>,
@@ -165,6 +172,8 @@ pub(crate) struct Sessions {
     short_since: Vec<[Option<Instant>; 2]>,
     /// By set.
     rollbacks: Vec<Rollbacks>,
+    /// By set.
+    verdicts: Vec<Verdict>,
     /// From the first message since this client was last cut off, to the latest.
     in_touch: Range<Instant>,
     /// A server or a lease has come or gone since the last [`run`](Self::run).
@@ -190,6 +199,7 @@ impl Sessions {
             sessions: (0..config.sets * SET_SIZE).map(|_| Session::default()).collect(),
             short_since: vec![[None; 2]; config.sets],
             rollbacks: (0..config.sets).map(|_| Rollbacks::default()).collect(),
+            verdicts: vec![Verdict::default(); config.sets],
             config,
             in_touch: Range::default(),
             changed: false,
@@ -209,6 +219,7 @@ impl Sessions {
             self.sessions.resize_with(sets * SET_SIZE, Session::default);
             self.short_since.resize(sets, [None; 2]);
             self.rollbacks.resize_with(sets, Rollbacks::default);
+            self.verdicts.resize(sets, Verdict::default());
         }
     }
 
@@ -419,11 +430,28 @@ impl Sessions {
         self.answering(set).filter(|session| !session.disk_hangs).count()
     }
 
+    /// The set's laggard, and since when it has been that.
+    pub(crate) fn laggard(&self, set: SetId) -> Option<(ServerId, Instant)> {
+        self.verdicts.get(usize::from(set.0))?.laggard()
+    }
+
+    /// Whether a server is its set's laggard, and so is waited for only if the others will not do.
+    pub(crate) fn lags(&self, server: ServerId) -> bool {
+        self.laggard(server.set()).is_some_and(|(laggard, _)| laggard == server)
+    }
+
+    /// Whether a server's home should get no calls, although it may be answering.
+    pub(crate) fn passes_over(&self, server: ServerId, now: Instant) -> bool {
+        self.verdicts[usize::from(server.set().0)].passes_over(server, now)
+    }
+
     /// Whether a server is full, or far slower than all others of its set.
     pub(crate) fn is_limping(&self, server: ServerId) -> bool {
         let others = server.set().servers().filter(|&other| other != server);
         let slowest = others.map(|other| self[other].delay).max().unwrap_or_default();
-        !self[server].has_room(Growth::Data) || self[server].delay > LIMPS_FROM.under(slowest)
+        self.lags(server)
+            || !self[server].has_room(Growth::Data)
+            || self[server].delay > LIMPS_FROM.under(slowest)
     }
 
     /// How long a timeout lasts for work that may need a set's disks, by the worst latency `since` the work began.
@@ -593,7 +621,9 @@ impl Sessions {
             Reply::Pong { lease, clock, ticket, disk_time, sync_age, batches: _ } => {
                 let was_leased = session.is_leased(now);
                 session.arrived_through = lease.from.min(now);
-                session.lease_until = session.lease_until.max(lease.from.min(now) + lease.lasts);
+                if session.releases.note_pong(session.arrived_through) {
+                    session.lease_until = session.lease_until.max(session.arrived_through + lease.lasts);
+                }
                 (session.ticket_clock, session.disk_hangs) = (Some((ticket, now)), sync_age >= HANGS_AFTER);
                 session.delay = (now - lease.from).saturating_add(disk_time.max(sync_age));
                 if session.their_time(now) < Some(clock) {
@@ -604,11 +634,15 @@ impl Sessions {
                 if is_spike {
                     self.ping(server, now);
                 }
-                self.changed |= !was_leased;
+                self.changed |= !was_leased && self[server].is_leased(now);
             }
             Reply::Space(space) => session.space = Some(space),
             Reply::Participation(participation) => {
                 session.participation = participation;
+                self.note_change(server.set(), now);
+            }
+            Reply::Lagging(peer) => {
+                session.lagging = peer;
                 self.note_change(server.set(), now);
             }
             Reply::Rejected(reason) => self.handle_rejected(server, reason, now),
@@ -699,6 +733,7 @@ impl Sessions {
         self.wake_at = Instant(u64::MAX);
         let last_heard_at = self.last_heard_at();
         for server in self.servers() {
+            self.follow_release(server, now);
             self.check_connection_if_needed(server, now);
             let due = match (self[server].state, self[server].liveness.unanswered_since()) {
                 (State::Closed { retry_at }, _) => retry_at,
@@ -801,7 +836,7 @@ impl Sessions {
     }
 
     fn connect(&mut self, server: ServerId, now: Instant) {
-        let Session { serial, rejected, space, window, is_rolled_back, .. } =
+        let Session { serial, rejected, space, window, is_rolled_back, releases, .. } =
             std::mem::take(self.get(server));
         let serial = serial + 1;
         *self.get(server) = Session {
@@ -811,6 +846,7 @@ impl Sessions {
             rejected,
             space,
             is_rolled_back,
+            releases,
             window: window.for_next_session(),
             ..Session::default()
         };
@@ -823,6 +859,10 @@ impl Sessions {
 
     fn note_change(&mut self, set: SetId, now: Instant) {
         self.changed = true;
+        let reports = std::array::from_fn(|slot| {
+            Some(&self[set.server(slot)]).filter(|session| session.state == State::Open)?.lagging
+        });
+        self.verdicts[usize::from(set.0)].review(reports, now);
         let answering = SET_SIZE - self.down(set).len();
         for (since, quorum) in self.short_since[usize::from(set.0)].iter_mut().zip(QUORUMS) {
             *since = (answering < quorum).then(|| since.unwrap_or(now));
@@ -874,6 +914,24 @@ mod tests {
         let mut sessions = open_sessions();
         let times: Vec<_> = (0..2000).filter(|&at| !probe(&mut sessions, at, None).is_empty()).collect();
         assert_eq!(times, [100, 200, 400, 800, 1600]);
+    }
+
+    /// The server may have revoked the grants since it sent that pong.
+    #[test]
+    fn a_late_pong_does_not_revive_a_surrendered_lease() {
+        let pong = |from| {
+            let (lease, (clock, ticket, disk_time, sync_age, batches)) =
+                (Lease { from, lasts: LEASE_MAX }, Default::default());
+            Reply::Pong { lease, clock, ticket, disk_time, sync_age, batches }
+        };
+        let (mut sessions, later) = (open_sessions(), START + Duration::from_millis(400));
+        sessions.handle_reply(WAITED_FOR, pong(START), START);
+        sessions.note_release(WAITED_FOR.set(), START);
+        (0..400).for_each(|at| _ = probe(&mut sessions, at, Some(WAITED_FOR)));
+        for (from, is_leased) in [(START, false), (later, true)] {
+            sessions.handle_reply(WAITED_FOR, pong(from), later);
+            assert_eq!(sessions[WAITED_FOR].is_leased(later), is_leased);
+        }
     }
 
     #[test]

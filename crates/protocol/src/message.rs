@@ -50,6 +50,8 @@ pub enum Request {
     RenewReadLeases(Instant),
     /// A fetch that needs no session, and no order with any other message. So it may use a connection of its own.
     BulkFetch(BulkFetch),
+    /// Asks the server to tell a peer, which this client cannot reach, that the client has given up its lease there.
+    Surrender(ServerId, Surrender),
 }
 
 impl Request {
@@ -61,6 +63,15 @@ impl Request {
                 | Self::Inode(_, InodeRequest::Forward(_) | InodeRequest::ReturnLease(..))
         )
     }
+}
+
+/// A client's word that it no longer trusts a lease, so that a server need not wait for the lease to run out.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+pub struct Surrender {
+    /// The client.
+    pub client: ClientId,
+    /// It covers the leases that were asked for before this time, on the client's clock.
+    pub before: Instant,
 }
 
 /// Asks for a stream's fragments. The answer is [`InodeReply::Fetched`].
@@ -317,7 +328,7 @@ pub enum Reply {
     Evicted,
     /// Every grant of this session that has not been revoked still stands.
     Pong {
-        /// What the ping asked for.
+        /// What the ping asked for. A client inside a server that lags gets less, or none.
         lease: Lease,
         /// The server's own steady clock.
         clock: Instant,
@@ -344,6 +355,9 @@ pub enum Reply {
     Receiving,
     /// Where the store comes from. Sent before the welcome, and again when there is news.
     Lineage(Box<Lineage>),
+    /// The peer that this server finds much slower than the rest, if any. Sent when that changes, and to a new session if
+    /// there is one.
+    Lagging(Option<ServerId>),
 }
 
 /// Whether a server grants locks and accepts log entries. One that does not still answers queries.

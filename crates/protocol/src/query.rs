@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::activity::{Activity, Claim, Usage};
 use crate::entry::{LogEntry, ReplicaState};
 use crate::generation::{Greeting, Loss};
 use crate::inventory::{Page, Scope};
-use crate::message::{Data, Participation, Space, Want};
+use crate::message::{Data, Participation, Space, Surrender, Want};
 use crate::metadata::{AdvisoryLockId, Metadata};
 use crate::salvage::{Plan, Step};
 use crate::timing::OPEN_REPORTED_WITHIN;
@@ -73,6 +74,16 @@ pub enum Query {
     Claims(InodeId),
     /// Ends this client's session, and refuses it any other.
     Evict(ClientId),
+    /// Asks for an answer at once, to be timed. It carries [`probe_padding`].
+    Probe(Bytes),
+    /// Passes on what a client could not tell the server itself.
+    Surrender(Surrender),
+}
+
+/// What makes a probe and its answer too large for one packet of 1,500 bytes. A path whose MTU is set wrongly would
+/// otherwise pass every probe and no log entry.
+pub fn probe_padding() -> Bytes {
+    Bytes::from_static(&[0; 1500])
 }
 
 /// The answer to a [`Query`].
@@ -98,8 +109,19 @@ pub enum Answer {
     Activity(Box<Activity>),
     /// To [`Query::Claims`]: the holders, then the waiters in order.
     Claims(Vec<Claim>),
-    /// To [`Query::Report`], [`Query::Evict`] and [`Query::Salvage`].
+    /// To [`Query::Report`], [`Query::Evict`], [`Query::Salvage`] and [`Query::Surrender`].
     Done,
+    /// To [`Query::Probe`].
+    Probed {
+        /// The run of the server.
+        boot: BootId,
+        /// The longest that the server's disk has lately taken over a sync or a read.
+        disk_time: Duration,
+        /// How long the oldest sync that writers wait for has been under way.
+        sync_age: Duration,
+        /// See [`probe_padding`].
+        padding: Bytes,
+    },
     /// The server cannot answer that now.
     Unable,
 }

@@ -153,6 +153,31 @@ pub const PEAK_FADES_IN: Duration = secs(4);
 /// A connection that has been silent this long is closed.
 pub const SILENCE_MAX: Duration = secs(30);
 
+// Laggards.
+
+/// How often a server that has work probes its peers.
+pub const PROBE_EVERY: Duration = millis(50);
+/// The same for a server that has none.
+pub const PROBE_IDLE_EVERY: Duration = millis(500);
+/// In an overloaded set the pause doubles with each round, up to this, so that the probes do not add to the load.
+pub const PROBE_OVERLOADED_EVERY: Duration = secs(2);
+/// How long after a round of probes the peers are compared. While a peer's lag is changing, the next round follows at once.
+pub const PROBE_TICK: Duration = millis(20);
+/// A peer that is less than this behind the others is never late, however quick they are.
+pub const LAG_MIN: Duration = millis(10);
+/// A set counts as overloaded, and none of its servers as late, while probes queue this long at most of them.
+pub const STANDING_QUEUE_MIN: Duration = millis(1);
+/// A peer is reported once it has been late for this long.
+pub const LAG_MAX: Duration = millis(200);
+/// No peer is reported if another has lagged within this time.
+pub const LAG_ALONE_FOR: Duration = secs(1);
+/// How long a report outlasts the lag, at first and after several relapses.
+pub const REPORTED_FOR: Range<Duration> = secs(2)..secs(128);
+/// A peer has relapsed if it lags again this soon after a report has ended.
+pub const RELAPSE_WITHIN: Duration = secs(30);
+/// How long the home of a former laggard has to get its leases back, before clients return to it.
+pub const LAGGARD_RETURNS_AFTER: Duration = millis(400);
+
 // Forwarding.
 
 /// A client has an inode to itself once no other has asked the inode's home for anything for this long.
@@ -231,7 +256,7 @@ pub const PROMISES_GRACE: Duration = millis(300);
 pub const PARKED_MAX: Duration = secs(2);
 /// How often busy inodes look at the time. No healthy operation waits for a tick.
 pub const LEADER_TICK: Duration = millis(50);
-/// A client that has had no call for this long keeps only a part of its cache.
+/// A client that has had no call for this long keeps only a part of its cache, and a server probes its peers less often.
 pub const IDLE_AFTER: Duration = secs(5);
 /// A kept lock takes memory on six servers, so it must not outlast its use by much.
 pub const UNUSED_LOCK_MAX: Duration = secs(300);
@@ -415,6 +440,10 @@ const _: () = {
     assert!(ms(SLOW_HOLDER_MAX) < ms(DEAF_MAX));
     // Losing a server holds clients up for less than the promised second: they notice, and its home's lease ends.
     assert!(ms(PROBE_AFTER.least) + ms(SUSPECT_AFTER.least) + ms(outlasting(HOSTED_LEASE.least)) < 1000);
+    // A lease that is shortened by a home's lag still outlasts the home's next ping.
+    assert!(ms(HOSTED_LEASE.least) / (PINGS_PER_LEASE as u128) < ms(HOSTED_LEASE.least) - ms(LAG_MAX));
+    // A former laggard's peers notice its return, and its home pings them, before any client comes back.
+    assert!(ms(PROBE_EVERY) + ms(HOSTED_LEASE.least) / (PINGS_PER_LEASE as u128) < ms(LAGGARD_RETURNS_AFTER));
     // A client that does not answer the recall of its read lease holds a write up for less than that second too.
     assert!(ms(HOSTED_LEASE.least) + ms(LEADER_TICK) + ms(TURN_MAX.least) < 1000);
     // The same for a transaction, whose recalls at several homes must be over before anybody aborts it.

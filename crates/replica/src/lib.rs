@@ -3,7 +3,8 @@
 //! A server keeps one copy of each inode's log. It grants the inode's lock (`locks`) to clients that have a session
 //! (`sessions`), accepts log entries from the lock's holder (`acceptor`), has them synced (`jobs`), and reads them
 //! back (`reads`). It votes only once its peers have shown that its store has lost nothing (`peering`), and background
-//! tasks copy what it has missed (`heal`). One owner, in `node`, routes requests to those parts. Start reading there.
+//! tasks copy what it has missed (`heal`) and time its peers (`laggards`). One owner, in `node`, routes requests to those
+//! parts. Start reading there.
 //!
 //! Every request must have passed a [`Validator`](sixfold_protocol::validate::Validator) before it gets here.
 
@@ -12,6 +13,7 @@ mod context;
 mod heal;
 mod invariants;
 mod jobs;
+mod laggards;
 mod locks;
 mod node;
 mod operator;
@@ -23,6 +25,7 @@ mod reads;
 mod room;
 mod sessions;
 mod stalls;
+mod surrenders;
 mod sync_point;
 
 use std::sync::Arc;
@@ -39,6 +42,7 @@ use sixfold_store::{Store, StoreError};
 use crate::heal::Healer;
 pub use crate::heal::{Abandoned, Collector, Peers, View};
 pub use crate::jobs::{Done, Job, JobQueue};
+use crate::laggards::Prober;
 use crate::node::Node;
 pub use crate::quota::{Footprint, Limits};
 pub use crate::sessions::OpenSessions;
@@ -70,6 +74,8 @@ pub struct Stats {
     pub recalls: u64,
     /// Grants taken from holders whose leases had run out.
     pub revocations: u64,
+    /// Times that this server began to report a peer as much slower than the rest.
+    pub lag_reports: u64,
     /// Log entries accepted under a grant.
     pub entries_accepted: u64,
     /// Log entries taken without a grant, on hearing that they were committed.
@@ -121,6 +127,7 @@ impl ReplicaServer {
         collector: Arc<dyn Collector>,
     ) -> Self {
         let node = Arc::new(Mutex::new(Node::new(config, store, clock)));
+        Prober::start(config.id, node.clone(), peers.clone());
         Self { healer: Healer::start(config.id, node.clone(), peers, collector), node, failure: None }
     }
 

@@ -27,8 +27,8 @@ use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::generation::{Greeting, Lineage};
 use sixfold_protocol::inventory::Scope;
 use sixfold_protocol::machine::{Action, LinkId};
-use sixfold_protocol::message::{Hello, InodeReply, InodeRequest, Lease, Reply, Request};
-use sixfold_protocol::query::{Answer, Health, Query};
+use sixfold_protocol::message::{Hello, InodeReply, InodeRequest, Lease, Reply, Request, Surrender};
+use sixfold_protocol::query::{Answer, Health, Query, probe_padding};
 use sixfold_protocol::timing::{REPLICA_IDLE_TICK, REPLICA_TICK};
 use sixfold_protocol::{ClientId, Clock, InodeId, Instant, ServerId, Ticket, Version};
 use sixfold_store::{Store, StoreError};
@@ -38,6 +38,7 @@ use crate::acceptor::Acceptor;
 use crate::context::Outbox;
 use crate::heal::Backlog;
 use crate::jobs::{DiskJobs, Done, Job, Lister};
+use crate::laggards::Findings;
 use crate::locks::LockTable;
 use crate::parked::{Parked, Waiting};
 use crate::peering::Peering;
@@ -46,6 +47,7 @@ use crate::reads::Reads;
 use crate::room::Room;
 use crate::sessions::{OpenSessions, Sessions};
 use crate::stalls::Stalls;
+use crate::surrenders::Surrenders;
 use crate::{Config, Result, Stats, operator, queries};
 
 const NOT_OPEN: &str = "the session is not open";
@@ -69,6 +71,8 @@ pub(crate) struct Node {
     room: Room,
     backlog: Backlog,
     stalls: Stalls,
+    findings: Findings,
+    surrenders: Surrenders,
     stats: Stats,
     outbox: Outbox,
     /// An error of the store that a healing task has met.
@@ -103,6 +107,8 @@ impl Node {
             room: Room::default(),
             backlog: Backlog::new(limits.wanted_repairs, now),
             stalls: Stalls::default(),
+            findings: Findings::default(),
+            surrenders: Surrenders::default(),
             stats: Stats::default(),
             outbox: Outbox::default(),
             failure: None,
@@ -155,6 +161,7 @@ impl Node {
             Request::HeldAdvisoryLocks(held) => self.sessions.update_advisory_locks(link, held),
             Request::Inode(inode, request) => self.handle_inode_request(link, inode, request)?,
             Request::RenewReadLeases(_) => self.reject(link, NO_HOME.into()),
+            Request::Surrender(peer, surrender) => self.surrenders.add(peer, surrender),
             Request::Query(serial, query) => self.handle_query(link, serial, query)?,
         }
         Ok(())
@@ -230,6 +237,8 @@ impl Node {
                 answer
             }
             Query::Evict(client) => self.handle_evict(client),
+            Query::Probe(_) => self.handle_probe(link),
+            Query::Surrender(surrender) => self.handle_surrender(link, surrender),
         };
         self.reads.answer(&mut context!(self), link, serial, answer, shown);
         Ok(())
@@ -376,11 +385,17 @@ impl Node {
             self.outbox.reply(link, Reply::Space(self.room.space(&self.store, self.now)));
             self.outbox.reply(link, Reply::Participation(self.peering.participation()));
             self.outbox.reply(link, Reply::Lineage(Box::new(self.lineage.clone())));
+            if self.findings.reported.is_some() {
+                self.outbox.reply(link, Reply::Lagging(self.findings.reported));
+            }
             self.outbox.reply(link, Reply::Welcome);
         }
     }
 
-    fn handle_ping(&mut self, link: LinkId, lease: Lease) {
+    fn handle_ping(&mut self, link: LinkId, mut lease: Lease) {
+        if let Some(host) = self.sessions.host(link) {
+            lease.lasts = self.findings.lease_for(host, self.sessions.is_healer(link), lease.lasts);
+        }
         if !self.sessions.renew(link, lease, self.now) {
             return self.reject(link, NOT_OPEN.into());
         }
@@ -388,6 +403,36 @@ impl Node {
         let (disk_time, sync_age) = (self.jobs.disk_time(clock), self.jobs.sync_age(clock));
         let batches = self.store.synced_batches();
         self.outbox.reply(link, Reply::Pong { lease, clock, ticket, disk_time, sync_age, batches });
+    }
+
+    fn handle_probe(&mut self, link: LinkId) -> Answer {
+        self.sessions.note_healer(link);
+        let (disk_time, sync_age) = (self.jobs.disk_time(self.now), self.jobs.sync_age(self.now));
+        Answer::Probed { boot: self.peering.boot(), disk_time, sync_age, padding: probe_padding() }
+    }
+
+    fn handle_findings(&mut self, findings: Findings) {
+        let before = std::mem::replace(&mut self.findings, findings);
+        findings.log_change_from(before);
+        if findings.reported != before.reported {
+            self.stats.lag_reports += u64::from(findings.reported.is_some());
+            for link in self.sessions.open_links() {
+                self.outbox.reply(link, Reply::Lagging(findings.reported));
+            }
+        }
+    }
+
+    /// A false surrender would let a writer past a client that still reads from its cache, so only a peer is believed.
+    fn handle_surrender(&mut self, link: LinkId, surrender: Surrender) -> Answer {
+        if self.peer_on(link).is_none() {
+            return Answer::Unable;
+        }
+        self.sessions.surrender(surrender, self.now);
+        Answer::Done
+    }
+
+    fn peer_on(&self, link: LinkId) -> Option<ServerId> {
+        self.sessions.host(link).filter(|host| self.peering.is_peer(*host))
     }
 
     /// Ends the session instead, and returns false, if its credential would pass a limit.
@@ -437,7 +482,7 @@ impl Node {
     // `Peering` decides whether the server votes. The consequences for clients follow here.
 
     fn handle_greet(&mut self, link: LinkId, greeting: &Greeting) -> Answer {
-        let Some(peer) = self.sessions.host(link).filter(|host| self.peering.is_peer(*host)) else {
+        let Some(peer) = self.peer_on(link) else {
             return Answer::Unable;
         };
         self.handle_greeting(peer, greeting);

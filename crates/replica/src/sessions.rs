@@ -3,8 +3,8 @@
 //! The guarantee is that a lease ends here only after it has ended for its client, across a restart too.
 //!
 //! A broken connection therefore frees nothing: the client may not know of the break, and may still trust its cache.
-//! The session's grants go when its lease has run out, or when a client other than a home shows by a new session that
-//! it does know.
+//! The session's grants go when its lease has run out, or when a client other than a home shows that it does know: by a
+//! new session, or by surrendering the lease through another server.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::activity::{Caller, Usage};
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::machine::LinkId;
-use sixfold_protocol::message::{HeldAdvisoryLocks, Hello, Lease};
+use sixfold_protocol::message::{HeldAdvisoryLocks, Hello, Lease, Surrender};
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Answer;
 use sixfold_protocol::timing::{
@@ -68,6 +68,8 @@ pub(crate) struct Sessions {
 struct Session {
     hello: Hello,
     state: State,
+    /// The client is the one inside a server that heals and probes, and not that server's home.
+    is_healer: bool,
     /// When anything last came from the client. Its pings may be queued behind its own log entries.
     heard_at: Instant,
     /// Whether the client was present at the last tick.
@@ -173,6 +175,7 @@ impl Sessions {
         let session = Session {
             hello,
             state,
+            is_healer: false,
             heard_at,
             was_present: true,
             pinged_at: now,
@@ -229,6 +232,24 @@ impl Sessions {
         session.note_ping(lease.from, now);
         session.expires_at = session.expires_at.max(now + outlasting(lease.lasts));
         true
+    }
+
+    /// Ends the leases that a client no longer trusts, except in a session in which it has asked for another since.
+    pub(crate) fn surrender(&mut self, Surrender { client, before }: Surrender, now: Instant) {
+        let is_meant = |session: &&mut Session| {
+            session.hello.client == client
+                && session.hello.host.is_none()
+                && session.ping_stamp < Some(before)
+        };
+        self.by_link.values_mut().filter(is_meant).for_each(|session| session.expires_at = now);
+    }
+
+    pub(crate) fn note_healer(&mut self, link: LinkId) {
+        self.by_link.entry(link).and_modify(|session| session.is_healer = true);
+    }
+
+    pub(crate) fn is_healer(&self, link: LinkId) -> bool {
+        self.by_link.get(&link).is_some_and(|session| session.is_healer)
     }
 
     /// Whether the client can no longer trust any grant of this session.

@@ -318,6 +318,26 @@ fn assert_overload_ends_no_lease(homes: [usize; 2]) {
     assert_eq!(crowd.count("server.revocations"), 0, "healthy holders have lost grants");
 }
 
+/// The log's home has by far the longest queue, but its work would only swamp the next.
+#[test]
+fn an_overload_has_no_server_passed_over() {
+    let hot_log = [Routine::Append, Routine::Append, Routine::Follow].repeat(8);
+    let loads = [(60, &ROUTINES[..]), (60, &hot_log), (20, &ROUTINES.repeat(4)), (180, &hot_log[..3])];
+    let message_times = [MILLISECOND, MILLISECOND / 2, MILLISECOND / 5];
+    crate::farm::on_cases((loads.len() * message_times.len()) as u64, |case| {
+        let (clients, routines) = loads[case as usize % loads.len()];
+        let mut crowd = Crowd::new(clients, routines);
+        crowd.slow_down_servers(message_times[case as usize / loads.len()]);
+        crowd.work(8 * SECOND);
+        crowd.finish();
+        let reports = |server| crowd.world.server(server).stats().replica.lag_reports;
+        match (0..SET_SIZE).map(reports).sum::<u64>() {
+            0 => Ok(()),
+            reports => Err(format!("{reports} reports")),
+        }
+    });
+}
+
 #[test]
 fn slow_disks_abort_no_transaction() {
     let mut crowd = Crowd::new(60, &ROUTINES);

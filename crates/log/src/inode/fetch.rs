@@ -352,8 +352,9 @@ impl Fetch {
         }
         slots.sort_by_key(|&slot| {
             let session = cx.session(inode, slot);
-            let lags = source.grants.is_some_and(|grants| !grants.is_in_sync(slot));
-            (!session.is_answering(), lags, class.is_some_and(|class| !session.credit().has_room(class)))
+            let is_behind = source.grants.is_some_and(|grants| !grants.is_in_sync(slot));
+            let is_full = class.is_some_and(|class| !session.credit().has_room(class));
+            (!session.is_answering(), is_behind, is_full, cx.lags(inode, slot))
         });
         let servers = if class.is_none() { 1 } else { DATA_FRAGMENTS };
         slots[..servers].iter().for_each(|&slot| self.ask(cx, inode, slot));

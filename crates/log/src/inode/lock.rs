@@ -9,7 +9,7 @@
 use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::message::{self, Grant, InodeReply, Mode, Needed};
 use sixfold_protocol::metadata::{Life, Metadata};
-use sixfold_protocol::timing::{GRANTS_GRACE, TICKET_LEAD_MAX};
+use sixfold_protocol::timing::{GRANTS_GRACE, HOSTED_LEASE, TICKET_LEAD_MAX};
 use sixfold_protocol::{InodeId, Instant, READ_QUORUM, SET_SIZE, TermId, Ticket, Version, WRITE_QUORUM};
 
 use super::fetch::Offers;
@@ -268,6 +268,13 @@ impl Lock {
         (count(&members) >= WRITE_QUORUM).then_some(Quorum { term: grants.term(), members })
     }
 
+    /// Whether the next log entry would have five members besides the laggard.
+    pub(super) fn may_write_without_laggard(&self, cx: &Context) -> bool {
+        let members = self.writing().map(|grants| grants.members(cx)).unwrap_or_default();
+        (0..SET_SIZE).filter(|&slot| members[slot].is_some() && !cx.lags(self.inode, slot)).count()
+            >= WRITE_QUORUM
+    }
+
     pub(super) fn fix_cutoff<S: StateMachine>(&mut self, cx: &mut Context, queue: &Queue<S>) {
         self.term.iter_mut().for_each(|term| term.handoff.fix_cutoff(cx, term.grants.is_recalled(), queue));
     }
@@ -300,6 +307,7 @@ impl Lock {
 
     pub(super) fn release(&mut self, cx: &mut Context, confirm: bool) {
         if self.term.take().is_some() {
+            cx.sessions.note_release(self.inode.set(), cx.now);
             let (lessor, out) = &mut cx.lessor();
             lessor.release(out, self.inode, confirm);
         }
@@ -396,8 +404,11 @@ impl Asking {
         grants: &Grants,
         needs_recovery: bool,
     ) -> Option<Progress> {
-        let may_wait = !cx.is_overdue(GRANTS_GRACE, inode, *self.quorum_since.get_or_insert(cx.now));
-        if may_wait && grants.expects_sixth(cx) {
+        let since = *self.quorum_since.get_or_insert(cx.now);
+        // The grant that would replace the laggard's may have to wait for the lease of the laggard's home to end.
+        let has_laggard = grants.held().any(|(slot, _)| cx.lags(inode, slot));
+        let grace = if has_laggard { HOSTED_LEASE } else { GRANTS_GRACE };
+        if !cx.is_overdue(grace, inode, since) && grants.expects_sixth(cx) {
             return None;
         }
         let states: Vec<ReplicaState> = grants.leased(cx).map(|(_, held)| held.state).collect();
@@ -415,10 +426,15 @@ impl Asking {
             return Some(Progress::Agreed { version, metadata, offers, is_committed, servers_know });
         }
         // A server that this client has only just called counts as down, but is about to grant.
-        let down = cx.sessions.down(inode.set());
-        let all_in = grants.answering(cx).count() == SET_SIZE - down.len()
-            && !down.iter().any(|&server| cx.sessions.is_expected(server, cx.now));
-        (all_in || !may_wait).then_some(Progress::Disagreed(grants.mode()))
+        let is_awaited = |slot| {
+            let is_due =
+                cx.session(inode, slot).is_answering() && grants.held().all(|(other, _)| other != slot);
+            let server = inode.set().server(slot);
+            let is_coming = !cx.sessions[server].is_answering() && cx.sessions.is_expected(server, cx.now);
+            is_due && !cx.lags(inode, slot) || is_coming
+        };
+        let may_wait = (0..SET_SIZE).any(is_awaited) && !cx.is_overdue(GRANTS_GRACE, inode, since);
+        (!may_wait).then_some(Progress::Disagreed(grants.mode()))
     }
 
     /// Deletion is final, so one server that has seen it committed is proof enough.

@@ -177,17 +177,17 @@ impl<S: StateMachine> Queue<S> {
         failing.map_or(call.deadline, |deadline| deadline.min(call.deadline))
     }
 
-    /// Hands back the remote callers' calls whose time is up, or for which this home reaches too few servers.
+    /// Hands back the remote callers' calls whose time is up, or for which this home reaches too few servers or is too slow.
     /// Returns whether any was merely late, and so will be sent again.
     pub(super) fn decline_remote_callers(&mut self, cx: &mut Context) -> bool {
         let is_failing =
             self.recent_failures(cx.now).is_some_and(|run| run.end - run.start >= START_WITHIN / 2);
-        let mut any_late = false;
+        let (lags, mut any_late) = (cx.config.host.is_some_and(|host| cx.sessions.lags(host)), false);
         self.calls.retain(|call| {
             if call.is_own() {
                 return true;
             }
-            let reply = match (cx.has_quorum(self.inode, call.mode()), cx.now >= call.deadline) {
+            let reply = match (!lags && cx.has_quorum(self.inode, call.mode()), cx.now >= call.deadline) {
                 (true, false) => return true,
                 (true, true) if !is_failing => Forwarded::Late { in_doubt: call.in_doubt },
                 _ => Forwarded::Declined { in_doubt: call.in_doubt },

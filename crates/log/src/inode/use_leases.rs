@@ -58,6 +58,7 @@ impl<S: StateMachine> Leases<S> {
         let home = cx.session(self.inode, self.slot);
         home.serial() == self.session
             && home.is_answering()
+            && !cx.lags(self.inode, self.slot)
             && home.awaits_renewal()
             && !cx.is_overdue(HEDGE_AFTER, self.inode, began)
     }

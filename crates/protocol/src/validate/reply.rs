@@ -30,6 +30,7 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
         }
         Reply::Lineage(given) => histories(&given.superblock),
         Reply::Renewal(given) => lease(given),
+        Reply::Lagging(peer) => ensure(peer.is_none_or(|peer| peer.set() == set), "a peer is of another set"),
         Reply::Inode(inode, about) => in_set(set, *inode).and_then(|()| inode_reply::<P>(about)),
         Reply::Answer(_, given) => answer::<P>(set, given),
     }
@@ -111,6 +112,7 @@ fn data(data: &Data) -> Checked {
 fn answer<P: Payloads>(set: SetId, answer: &Answer) -> Checked {
     match answer {
         Answer::Health(_) | Answer::AntiEntropy(_) | Answer::Done | Answer::Unable => Ok(()),
+        Answer::Probed { boot: _, disk_time: _, sync_age: _, padding: _ } => Ok(()),
         Answer::Greeting(said) => greeting(said),
         Answer::Buckets(differing) => buckets(differing),
         Answer::Inventory(inventory::Page { inodes, next }) => {

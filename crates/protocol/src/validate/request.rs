@@ -60,6 +60,9 @@ impl Validator {
                 let verdict = in_set(self.set, *inode).and_then(|()| inode_request::<P>(sender, request));
                 return verdict.unwrap_or_else(Verdict::Refuse);
             }
+            Request::Surrender(server, surrender) => sender
+                .is("a surrendered lease", surrender.client)
+                .and_then(|()| ensure(server.set() == self.set, "a peer is of another set")),
             Request::Query(_, asked) => sender.needs(asked.role()).and_then(|()| query(self.set, asked)),
             Request::BulkFetch(BulkFetch { client, inode, serial: _, at: _, stripes: wanted }) => self
                 .own(*client)
@@ -174,7 +177,9 @@ fn query(set: SetId, query: &Query) -> Checked {
         | Query::AntiEntropy
         | Query::Activity
         | Query::Evict(_)
+        | Query::Probe(_)
         | Query::Superblock
+        | Query::Surrender(_)
         | Query::Salvage(..) => Ok(()),
         Query::Greet(said) => greeting(said),
         Query::Compare(digests) => {

@@ -28,11 +28,12 @@ forms! {
         3 OpenRef { 0 add: Vec<InodeId>, 1 remove: Vec<InodeId> },
         4 Inode(0 inode: InodeId, 1 request: InodeRequest), 5 Query(0 serial: u64, 1 query: Query),
         6 HeldAdvisoryLocks(0 held_advisory_locks: HeldAdvisoryLocks), 7 RenewReadLeases(0 from: Instant),
-        8 BulkFetch(0 fetch: BulkFetch),
+        8 BulkFetch(0 fetch: BulkFetch), 9 Surrender(0 server: ServerId, 1 surrender: Surrender),
     }
     struct BulkFetch for message::BulkFetch {
         0 client: ClientId, 1 inode: InodeId, 2 serial: u64, 3 at: Version, 4 stripes: Range<u64>,
     }
+    struct Surrender for message::Surrender { 0 client: ClientId, 1 before: Instant }
     struct HeldAdvisoryLocks for message::HeldAdvisoryLocks { 0 issued: u64, 1 serials: Set<u64> }
     struct Hello for message::Hello {
         0 volume: VolumeId, 1 server: ServerId, 2 client: ClientId, 3 serial: u64, 4 host: Option<ServerId>,
@@ -82,7 +83,7 @@ forms! {
         },
         4 Space(0 space: Space), 5 Participation(0 participation: Participation),
         6 Inode(0 inode: InodeId, 1 reply: InodeReply), 7 Answer(0 serial: u64, 1 answer: Answer),
-        8 Renewal(0 lease: Lease), 9 Receiving, 10 Lineage(0 lineage: Box<Lineage>),
+        8 Renewal(0 lease: Lease), 9 Receiving, 10 Lineage(0 lineage: Box<Lineage>), 11 Lagging(0 peer: Option<ServerId>),
     }
     enum Participation for message::Participation { 0 Voting, 1 Starting, 2 LostData }
     struct Space for message::Space { 0 total_bytes: u64, 1 free_bytes: u64, 2 reclaiming: bool, 3 spare_bytes: u64 }
@@ -111,7 +112,7 @@ forms! {
         4 Compare(0 digests: Vec<u64>), 5 Inventory(0 scope: Scope), 6 Inspect(0 inodes: Vec<InodeId>),
         7 Copy(0 inode: InodeId, 1 version: Version, 2 want: Want), 8 RecoveryEntry(0 inode: InodeId),
         9 Report(0 usage: Box<Usage>), 10 Activity, 11 Claims(0 inode: InodeId), 12 Evict(0 client: ClientId),
-        13 Superblock, 14 Holdings(0 scope: Scope),
+        13 Superblock, 14 Holdings(0 scope: Scope), 15 Probe(0 padding: Blob), 16 Surrender(0 surrender: Surrender),
     }
     struct Scope for inventory::Scope { 0 buckets: Vec<u16>, 1 from: Option<InodeId> }
     struct InventoryPage for inventory::Page { 0 inodes: Map<InodeId, ReplicaState>, 1 next: Option<InodeId> }
@@ -124,6 +125,7 @@ forms! {
         5 Inspected(0 inspected: Vec<Inspected>), 6 Copied(0 version: Version, 1 data: Data),
         7 RecoveryEntry(0 entry: Shared<LogEntry>), 8 Activity(0 activity: Box<Activity>),
         9 Claims(0 claims: Vec<Claim>), 10 Done, 11 Unable,
+        12 Probed { 0 boot: BootId, 1 disk_time: Duration, 2 sync_age: Duration, 3 padding: Blob },
     }
     struct Inspected for query::Inspected {
         0 replica_state: ReplicaState, 1 voter: Option<BootId>, 2 metadata: Metadata,

@@ -24,6 +24,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::inventory::{Page, Scope};
+use sixfold_protocol::message::Surrender;
 use sixfold_protocol::query::{Answer, Inspected, Query};
 use sixfold_protocol::timing::SYNC_POLL;
 use sixfold_protocol::{InodeId, Instant, ServerId};
@@ -50,6 +51,12 @@ pub trait Peers: Send + Sync {
 
     /// The servers of the set that do not answer.
     fn down(&self) -> Vec<ServerId>;
+
+    /// Whether a session with a server is open, even if the server has stopped answering.
+    fn has_session(&self, server: ServerId) -> bool;
+
+    /// The server that most of its peers report as much slower than the rest.
+    fn laggard(&self) -> Option<ServerId>;
 
     /// How long a live client may take to finish what it has begun, as busy as the set is now.
     fn grace_period(&self) -> Duration;
@@ -101,11 +108,14 @@ impl Healer {
         healer
     }
 
-    /// Starts a task for each peer that is due a greeting, and for as many of the wanted repairs as may run at once.
+    /// Starts a task for each peer that is due a greeting or a surrendered lease, and for as many of the wanted repairs as may run at once.
     pub(crate) fn start_tasks(&self) {
         let local = &mut self.local();
         while let Some(peer) = local.poll_greeting() {
             self.spawn(self.clone().greet(peer, local.peering().greeting()));
+        }
+        while let Some((peer, surrender)) = local.surrenders().poll() {
+            self.spawn(self.clone().pass_on(peer, surrender));
         }
         while local.peering().may_heal()
             && let Some(inode) = local.backlog().start_next()
@@ -119,6 +129,11 @@ impl Healer {
             Some(Answer::Greeting(theirs)) => self.local().note_greeted(peer, Some(&theirs)),
             _ => self.local().note_greeted(peer, None),
         }
+    }
+
+    async fn pass_on(self, peer: ServerId, surrender: Surrender) {
+        self.ask(peer, Query::Surrender(surrender)).await;
+        self.local().surrenders().note_passed_on(peer, surrender.client);
     }
 
     fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {

@@ -276,10 +276,17 @@ impl Healer {
             self.catch_up(inode, views);
         } else if abandoned.now.voter.is_none() || ours.committed != Version::ZERO && is_forgotten(views) {
             self.local().backlog().want(inode, false);
-        } else if views.len() + 1 >= WRITE_QUORUM {
+        } else if views.len() + 1 >= WRITE_QUORUM && !self.leaves_to_peers(abandoned, views) {
             let done = collector.finish(abandoned, views).await;
             self.local().stats().gc_tasks += done;
         }
+    }
+
+    /// A laggard would be slow to release the locks that it took, and a peer that has the same work will find it too.
+    fn leaves_to_peers(&self, Abandoned { now: ours, .. }: &Abandoned, views: &[View]) -> bool {
+        let has_same =
+            |(_, view): &View| (view.replica_state, &view.given_up) == (ours.replica_state, &ours.given_up);
+        self.peers.laggard() == Some(self.id) && views.iter().any(has_same)
     }
 
     fn catch_up(&self, inode: InodeId, views: &[View]) {

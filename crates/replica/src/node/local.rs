@@ -20,7 +20,9 @@ use sixfold_store::{Deferred, Extents, InventoryRows, Replica, Store, TombstoneB
 use super::Node;
 use crate::acceptor::Buffer;
 use crate::heal::Backlog;
+use crate::laggards::Findings;
 use crate::peering::Peering;
+use crate::surrenders::Surrenders;
 use crate::{Result, Stats, invariants, queries};
 
 /// The local server, locked for one step of a healing task. It cannot be held across an `await`.
@@ -177,6 +179,21 @@ impl<'a> Local<'a> {
 
     pub(crate) fn set_salvage(&mut self, salvage: Option<(Step, Plan)>) {
         self.0.peering.set_salvage(salvage);
+    }
+
+    // Getting round a peer that lags, or that a client cannot reach.
+
+    /// A count that goes up whenever a client takes a lock or writes.
+    pub(crate) fn count_work(&self) -> u64 {
+        self.0.stats.grants + self.0.stats.entries_accepted
+    }
+
+    pub(crate) fn note_findings(&mut self, findings: Findings) {
+        self.0.handle_findings(findings);
+    }
+
+    pub(crate) fn surrenders(&mut self) -> &mut Surrenders {
+        &mut self.0.surrenders
     }
 
     // Watching unsettled inodes.

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use sixfold_protocol::Ticket;
 use sixfold_protocol::machine::{Event, LinkId, Machine};
-use sixfold_protocol::message::{InodeReply, InodeRequest, Lease, Mode, Reply, Request};
-use sixfold_protocol::timing::{DEAF_MAX, LEASE_MAX, SHUN_FOR, WRITERS_FIRST_FOR};
+use sixfold_protocol::message::{InodeReply, InodeRequest, Lease, Mode, Reply, Request, Surrender};
+use sixfold_protocol::query::Query;
+use sixfold_protocol::timing::{DEAF_MAX, LEASE_MAX, REPLICA_TICK, SHUN_FOR, WRITERS_FIRST_FOR};
+use sixfold_protocol::{ClientId, Instant, Ticket};
 
 use crate::rig::{INODE, Replies, Rig, granted, lock};
 
@@ -133,6 +134,23 @@ fn readers_that_answer_every_recall_by_yielding_together_hold_no_writer_up() {
     let mut replies = rig.pass(Duration::ZERO);
     replies.retain(|(link, _)| *link == LinkId(WRITER));
     assert!(granted(&replies).is_some());
+}
+
+/// A surrender takes a detour through a peer, so the client may have asked for a new lease before it arrives.
+/// Nobody but a peer is believed.
+#[test]
+fn a_surrender_ends_only_the_leases_that_were_asked_for_before_it() {
+    let mut rig = Rig::new();
+    (1..=3).for_each(|client| drop(rig.hello(client, client)));
+    rig.send(1, Request::Ping(Lease { from: Instant(10), lasts: LEASE_MAX }));
+    assert!(granted(&rig.send(1, lock(1))).is_some());
+    rig.send(2, lock(2));
+    rig.hello_from_peer(4);
+    for (link, before, is_ended) in [(4, 10, false), (3, 11, false), (4, 11, true)] {
+        let surrender = Surrender { client: ClientId(1), before: Instant(before) };
+        rig.send(link, Request::Query(0, Query::Surrender(surrender)));
+        assert_eq!(granted(&rig.pass(REPLICA_TICK)).is_some(), is_ended);
+    }
 }
 
 #[test]

@@ -118,6 +118,10 @@ impl Rig {
                 };
                 Reply::Answer(serial, Answer::Greeting(greeting.into()))
             }
+            Request::Query(serial, Query::Probe(padding)) => {
+                let (disk_time, sync_age) = Default::default();
+                Reply::Answer(serial, Answer::Probed { boot: PEERS_BOOT, disk_time, sync_age, padding })
+            }
             Request::Query(serial, query) => return self.asked.push((peer, serial, query)),
             Request::Inode(inode, InodeRequest::Lock(_)) => {
                 self.locks_asked.insert(inode);
@@ -215,9 +219,18 @@ impl Rig {
     }
 
     pub(crate) fn hello_as(&mut self, link: u64, client: u64, read_only: bool) -> Replies {
+        self.open(link, client, None, read_only)
+    }
+
+    /// Opens the session of a client inside one of the server's peers.
+    pub(crate) fn hello_from_peer(&mut self, link: u64) {
+        self.open(link, link, Some(ServerId(1)), false);
+    }
+
+    fn open(&mut self, link: u64, client: u64, host: Option<ServerId>, read_only: bool) -> Replies {
         let (Identity { volume, server }, client, name) =
             (SERVER, ClientId(client), format!("mount {client}"));
-        let hello = Hello { volume, server, client, serial: link, host: None, name, read_only };
+        let hello = Hello { volume, server, client, serial: link, host, name, read_only };
         let replies = self.send(link, Request::Hello(hello));
         if replies.iter().any(|(_, reply)| *reply == Reply::Welcome) {
             self.send(link, Request::Ping(Lease { lasts: LEASE_MAX, ..Lease::default() }));

@@ -1,6 +1,9 @@
 //! One server that is neither dead nor well. The other five are enough, so no call may take a second.
 
+mod verdicts;
+
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
@@ -12,7 +15,7 @@ use super::slowest_call::Slowest;
 use super::{Farm, LINE, MILLISECOND, Program, SECOND, both_ways, create, home_of, on_cases};
 use crate::Verdict;
 use crate::dice::Dice;
-use crate::world::NodeId;
+use crate::world::{Flaw, NodeId, Stop};
 
 static MEGABYTE: [u8; 1_000_000] = [7; _];
 
@@ -90,6 +93,26 @@ impl Scene {
         if is_cut { self.farm.world.network.block(&pairs) } else { self.farm.world.network.unblock(&pairs) }
     }
 
+    fn deafen(&mut self, is_deaf: bool) {
+        let others = self.peers().chain(self.mounts.clone());
+        self.cut(others.map(|other| (other, self.victim)).collect(), is_deaf)
+    }
+
+    fn peers(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let victim = self.victim;
+        (0..SET_SIZE).filter(move |peer| *peer != victim)
+    }
+
+    /// Lets `time` pass, and returns the 99th percentile of the routines that have ended meanwhile. Every program must get on.
+    fn run(&mut self, time: Duration) -> Duration {
+        self.farm.pass(time);
+        let by_program = Vec::from_iter(self.programs.iter().map(|program| Vec::from_iter(program.times())));
+        assert!(by_program.iter().all(|times| !times.is_empty()), "a program hangs");
+        let mut times = by_program.concat();
+        times.sort_unstable();
+        times[times.len() * 99 / 100]
+    }
+
     fn verdict(&self) -> Verdict {
         match self.programs.iter().flat_map(|program| program.0.try_iter()).find_map(Result::err) {
             Some(error) => Err(format!("a call failed: {error}")),
@@ -107,6 +130,112 @@ fn stalls_nothing(fault: impl Fn(&mut Scene, bool) + Sync) {
         fault(&mut scene, false);
         scene.farm.pass(2 * SECOND);
         scene.verdict()
+    });
+}
+
+/// What may be wrong with a server that still answers.
+#[derive(Clone, Copy, Debug)]
+enum Limp {
+    Link(Flaw),
+    /// It takes this long over each message.
+    Processor(Duration),
+    /// It takes this long over each sync or read.
+    Disk(Duration),
+}
+
+impl Limp {
+    fn set(self, farm: &mut Farm, server: NodeId, is_on: bool) {
+        match self {
+            Self::Link(flaw) => farm.world.network.set_flaw(server, is_on.then_some(flaw)),
+            Self::Processor(time) => farm.world.slow_down(server, u32::from(is_on) * time),
+            Self::Disk(time) => farm.world.drive(server).slow_down(u32::from(is_on) * time),
+        }
+    }
+}
+
+/// Has a `fault` last 5 s. No call may take a second, and from the third second on the 99th percentile may at most double.
+fn slows_little(fault: impl Fn(&mut Scene, bool) + Sync) {
+    on_cases(4, |seed| {
+        let mut scene = Scene::new(seed);
+        let healthy = scene.run(SECOND);
+        fault(&mut scene, true);
+        scene.run(2 * SECOND);
+        let limping = scene.run(3 * SECOND);
+        fault(&mut scene, false);
+        scene.farm.pass(2 * SECOND);
+        scene.verdict()?;
+        if limping <= 2 * healthy {
+            Ok(())
+        } else {
+            Err(format!("the p99 rose from {healthy:?} to {limping:?}"))
+        }
+    });
+}
+
+fn limp_slows_little(limp: Limp) {
+    slows_little(|scene, is_on| limp.set(&mut scene.farm, scene.victim, is_on));
+}
+
+#[test]
+fn a_server_that_loses_all_large_packets_slows_little() {
+    limp_slows_little(Limp::Link(Flaw::NoLargePackets));
+}
+
+#[test]
+fn a_server_that_loses_a_fifth_of_its_packets_slows_little() {
+    limp_slows_little(Limp::Link(Flaw::Loss(5)));
+}
+
+#[test]
+fn a_server_whose_round_trips_take_20_ms_slows_little() {
+    limp_slows_little(Limp::Link(Flaw::Delay(10 * MILLISECOND)));
+}
+
+#[test]
+fn a_server_whose_round_trips_take_200_ms_slows_little() {
+    limp_slows_little(Limp::Link(Flaw::Delay(100 * MILLISECOND)));
+}
+
+#[test]
+fn a_server_that_is_short_of_processor_time_slows_little() {
+    limp_slows_little(Limp::Processor(MILLISECOND / 2));
+}
+
+#[test]
+fn a_server_whose_disk_is_slow_slows_little() {
+    limp_slows_little(Limp::Disk(50 * MILLISECOND));
+}
+
+#[test]
+fn a_server_whose_disk_hangs_slows_little() {
+    limp_slows_little(Limp::Disk(5 * SECOND));
+}
+
+#[test]
+fn a_server_that_loses_its_peers_but_not_its_clients_slows_little() {
+    slows_little(|scene, is_on| scene.cut(both_ways(scene.peers().map(|peer| (scene.victim, peer))), is_on));
+}
+
+/// The mounts disagree about every home, so the locks keep moving and the 99th percentile does rise.
+#[test]
+fn mounts_that_each_miss_a_different_server_stall_nothing() {
+    stalls_nothing(|scene, is_on| scene.cut(both_ways(scene.mounts.iter().copied().zip(0..)), is_on));
+}
+
+/// The file's home is also the first to collect its garbage.
+#[test]
+fn a_dead_machine_loses_its_file_lock_within_ten_seconds_while_the_home_limps() {
+    let flaws = [Flaw::NoLargePackets, Flaw::Loss(5), Flaw::Delay(100 * MILLISECOND)].map(Limp::Link);
+    let limps = [&flaws[..], &[Limp::Processor(5 * MILLISECOND), Limp::Disk(100 * SECOND)]].concat();
+    on_cases(4 * limps.len() as u64, |seed| {
+        let (mut farm, limp) = (Farm::new(seed), limps[seed as usize % limps.len()]);
+        let (file, mounts) = (farm.make_file(), farm.mounts(2));
+        assert!(farm.try_lock(mounts[0], file));
+        limp.set(&mut farm, home_of(file), true);
+        farm.pass_some_of(2 * SECOND);
+        farm.world.stop(mounts[0], Stop::PowerCut);
+        farm.pass(9900 * MILLISECOND);
+        if farm.try_lock(mounts[1], file) { Ok(()) } else { Err(format!("{limp:?}: it is still locked")) }
     });
 }
 
@@ -139,18 +268,18 @@ fn one_server_whose_disk_hangs_stalls_nothing() {
 }
 
 #[test]
-#[ignore = "known issue: limping-server"]
 fn one_server_that_is_starved_of_processor_time_stalls_nothing() {
     stalls_nothing(|scene, is_on| scene.farm.world.slow_down(scene.victim, u32::from(is_on) * MILLISECOND));
 }
 
 #[test]
-#[ignore = "known issue: limping-server"]
 fn one_server_that_can_send_but_not_hear_stalls_nothing() {
-    stalls_nothing(|scene, is_on| {
-        let others = (0..SET_SIZE).filter(|peer| *peer != scene.victim).chain(scene.mounts.clone());
-        scene.cut(others.map(|other| (other, scene.victim)).collect(), is_on)
-    });
+    stalls_nothing(Scene::deafen);
+}
+
+#[test]
+fn a_server_that_can_send_but_not_hear_slows_little() {
+    slows_little(Scene::deafen);
 }
 
 #[test]
@@ -170,7 +299,6 @@ fn a_home_that_can_send_but_not_hear_loses_its_lock_within_a_second() {
 
 /// The holder's release misses one of the five servers that the waiter reaches.
 #[test]
-#[ignore = "known issue: limping-server"]
 fn a_lock_moves_within_a_second_between_mounts_that_miss_different_servers() {
     on_cases(10, |seed| {
         let mut farm = Farm::new(seed);

@@ -56,7 +56,28 @@ struct Packet {
     due: Duration,
     is_bulk: bool,
     event: Event,
+    /// It does not fit one Ethernet frame. This is worked out only on a link that has a [`Flaw`].
+    is_large: bool,
 }
+
+/// What may be wrong with a node's link to the network, in both directions.
+#[derive(Clone, Copy, Debug, PartialEq)]
+#[cfg_attr(
+    not(test),
+    expect(dead_code, reason = "the seeds' faults would all change if these were among them")
+)]
+pub(crate) enum Flaw {
+    Delay(Duration),
+    /// One packet in this many is lost.
+    Loss(u32),
+    /// No packet over 1,500 bytes gets through, nor anything behind it on its connection.
+    NoLargePackets,
+}
+
+/// What one packet of 1,500 bytes carries.
+const SEGMENT_BYTES: usize = 1448;
+/// The transport's least retransmission timeout.
+const RETRANSMIT_AFTER: Duration = Duration::from_millis(50);
 
 /// How the end of a connection shows at the other end.
 #[derive(Clone, Copy, PartialEq)]
@@ -79,12 +100,13 @@ pub(crate) struct Network {
     downlinks: FxHashMap<NodeId, (u32, Duration)>,
     /// The nodes that send slowly: the bytes that each of their connections carries in a second.
     uplinks: FxHashMap<NodeId, u32>,
+    flaws: FxHashMap<NodeId, Flaw>,
     arrivals: Agenda<SocketId>,
 }
 
 impl Network {
     pub(super) fn new(time: TrueTime, rng: Rng, delay_micros: u64) -> Self {
-        let (calls, blocked, downlinks, uplinks) = Default::default();
+        let (calls, blocked, downlinks, uplinks, flaws) = Default::default();
         Self {
             time,
             rng,
@@ -94,6 +116,7 @@ impl Network {
             blocked,
             downlinks,
             uplinks,
+            flaws,
             arrivals: Agenda::new(),
         }
     }
@@ -180,10 +203,12 @@ impl Network {
     /// The next event that has arrived at `socket`, and who it is from.
     pub(super) fn receive(&mut self, socket: SocketId) -> Option<(NodeId, Event)> {
         let from = self.sockets[socket.peer().0].node;
+        let drops_large = self.flaw_between(socket, socket.peer()) == Some(Flaw::NoLargePackets);
         let Socket { node, inbound, .. } = &mut self.sockets[socket.0];
         let passes = |sent| self.blocked.get(&(from, *node)).is_none_or(|since| sent < *since);
-        let Packet { event, .. } =
-            inbound.pop_front_if(|packet| packet.due <= self.time.get() && passes(packet.sent))?;
+        let Packet { event, .. } = inbound.pop_front_if(|packet| {
+            packet.due <= self.time.get() && passes(packet.sent) && !(packet.is_large && drops_large)
+        })?;
         if matches!(event, Event::Lost(_) | Event::Closed(_)) {
             self.close(socket, Notice::Soon);
         }
@@ -243,6 +268,19 @@ impl Network {
             let wait = self.rng.micros(10..200_000);
             self.revisit(socket, wait);
         }
+    }
+
+    /// Gives a node's link a flaw, or mends it.
+    #[cfg(test)]
+    pub(crate) fn set_flaw(&mut self, node: NodeId, flaw: Option<Flaw>) {
+        self.flaws.remove(&node);
+        self.flaws.extend(flaw.map(|flaw| (node, flaw)));
+        self.unblock(&[]);
+    }
+
+    fn flaw_between(&self, one: SocketId, other: SocketId) -> Option<Flaw> {
+        let (one, other) = (self.sockets[one.0].node, self.sockets[other.0].node);
+        self.flaws.get(&one).or(self.flaws.get(&other)).copied().filter(|_| one != other)
     }
 
     /// Breaks one in `odds` of the connections.
@@ -335,7 +373,33 @@ impl Network {
         Some(start + takes)
     }
 
-    fn enqueue(&mut self, to: SocketId, delay: Duration, event: Event) {
+    /// How much later than usual a message of `bytes` arrives. Under steady loss TCP has only a few packets in flight,
+    /// so each few can wait for a timeout of their own, which doubles whenever the retransmission is lost too.
+    fn delay_by(&mut self, flaw: Flaw, bytes: usize) -> Duration {
+        let mut delay = Duration::ZERO;
+        match flaw {
+            Flaw::Delay(added) => delay = added,
+            Flaw::Loss(odds) => {
+                for _ in 0..bytes.div_ceil(4 * SEGMENT_BYTES) {
+                    let losses = (0..8).take_while(|_| self.rng.one_in(odds)).count();
+                    delay += RETRANSMIT_AFTER * ((1 << losses) - 1);
+                }
+            }
+            Flaw::NoLargePackets => {}
+        }
+        delay
+    }
+
+    fn enqueue(&mut self, to: SocketId, mut delay: Duration, event: Event) {
+        let mut is_large = false;
+        if let Some(flaw) = self.flaw_between(to, to.peer()) {
+            let bytes = match &event {
+                Event::Request(_, request) => wire::size(request),
+                Event::Reply(_, reply) => wire::size(reply),
+                _ => 0,
+            };
+            (is_large, delay) = (bytes > SEGMENT_BYTES, delay + self.delay_by(flaw, bytes));
+        }
         let is_bulk = match &event {
             Event::Request(_, Request::BulkFetch(fetch)) => {
                 self.sockets[to.0].bulk_fetches.insert(fetch.serial)
@@ -355,7 +419,7 @@ impl Network {
                 due = due.max(*free_at + delay);
             }
             let place = inbound.partition_point(|packet| packet.due <= due);
-            inbound.insert(place, Packet { sent, due, is_bulk, event });
+            inbound.insert(place, Packet { sent, due, is_bulk, event, is_large });
             self.arrivals.book(due, to);
         }
     }

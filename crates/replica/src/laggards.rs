@@ -1,0 +1,106 @@
+//! Finding the one peer that is much slower than the rest, so that the set can do without it.
+//!
+//! A server that limps still answers, so no timeout gets round it, and it is in no state to judge itself. So each server
+//! times a probe to its five peers, and compares them with each other. That covers a slow or lossy link, a starved
+//! process and a slow disk alike.
+//!
+//! A server **reports** at most one peer to its clients. A peer that three servers report is the set's **laggard**.
+//! Nothing here bears on safety.
+
+mod comparison;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sixfold_protocol::query::{Query, probe_padding};
+use sixfold_protocol::timing::{HOSTED_LEASE, PROBE_TICK};
+use sixfold_protocol::{Instant, ServerId};
+
+use self::comparison::Comparison;
+use crate::Peers;
+use crate::node::{Local, Node};
+
+/// What a server makes of its peers.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Findings {
+    /// The peer with the most lag, and that lag, if nothing is amiss with the others.
+    slowest: Option<(ServerId, Duration)>,
+    pub(crate) reported: Option<ServerId>,
+    /// The server that three of the set report.
+    laggard: Option<ServerId>,
+}
+
+impl Findings {
+    /// The lease for a client inside `host` that has `asked` for one.
+    ///
+    /// The laggard's home gets none, because its pings may get through long before its releases. On the way there its
+    /// leases shrink by its lag, so that the time taken to notice it does not add to the time for which it keeps its grants.
+    /// Its healer keeps a short lease, since only that client can settle what no other server has.
+    pub(crate) fn lease_for(&self, host: ServerId, is_healer: bool, asked: Duration) -> Duration {
+        let lease = if self.reported == Some(host) { asked.min(HOSTED_LEASE.least()) } else { asked };
+        match self.slowest {
+            _ if is_healer => lease,
+            _ if self.laggard == Some(host) => Duration::ZERO,
+            Some((slowest, lag)) if slowest == host => lease.saturating_sub(lag),
+            _ => lease,
+        }
+    }
+
+    pub(crate) fn log_change_from(&self, before: Self) {
+        match (before.laggard, self.laggard) {
+            (before, Some(server)) if before != self.laggard => {
+                tracing::warn!(%server, "a server is much slower than its peers, which take over its home's work")
+            }
+            (Some(server), None) => {
+                tracing::info!(%server, "a server keeps up again, and gets its work back")
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Probes the peers of one server, and tells that server the outcome.
+#[derive(Clone)]
+pub(crate) struct Prober {
+    node: Arc<Mutex<Node>>,
+    peers: Arc<dyn Peers>,
+    comparison: Arc<Mutex<Comparison>>,
+}
+
+impl Prober {
+    /// Starts the task that runs for as long as server `id` does.
+    pub(crate) fn start(id: ServerId, node: Arc<Mutex<Node>>, peers: Arc<dyn Peers>) {
+        let comparison = Arc::new(Mutex::new(Comparison::new(id)));
+        peers.spawn(Box::pin(Self { node, peers: peers.clone(), comparison }.run()));
+    }
+
+    async fn run(self) {
+        loop {
+            let now = self.local().now();
+            let due = self.comparison.lock().begin_probes(|peer| self.peers.has_session(peer), now);
+            due.into_iter().for_each(|peer| self.peers.spawn(Box::pin(self.clone().probe(peer, now))));
+            self.peers.sleep(PROBE_TICK).await;
+            self.peers.sleep(self.judge()).await;
+        }
+    }
+
+    async fn probe(self, peer: ServerId, asked_at: Instant) {
+        let answer = self.peers.ask(peer, Query::Probe(probe_padding())).await;
+        let (now, has_session) = (self.local().now(), self.peers.has_session(peer));
+        self.comparison.lock().end_probe(peer, answer, has_session, asked_at..now);
+    }
+
+    /// Returns the pause before the next probes.
+    fn judge(&self) -> Duration {
+        let (laggard, mut local, mut comparison) =
+            (self.peers.laggard(), self.local(), self.comparison.lock());
+        let slowest = comparison.judge(local.now());
+        local.note_findings(Findings { slowest, reported: comparison.reported(), laggard });
+        comparison.pause(local.count_work(), local.now())
+    }
+
+    fn local(&self) -> Local<'_> {
+        Local::lock(&self.node)
+    }
+}

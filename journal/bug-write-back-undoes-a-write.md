@@ -17,9 +17,6 @@ Twins take at most 256 MiB on a mount. Beyond that the kernel is made to drop th
 **What is left.** A store of the value that the page shows already leaves no trace. That matters only if another machine has changed that very byte since the page was read, with no file lock, `open` or `stat` here in between.
 The kernel says only that a page is dirty, so no comparison can find such a store. Writing the whole page, as before, loses other bytes in every case where this loses one.
 
-A `read` from the volume into a shared mapping pins its pages. If the kernel drops them meanwhile, for an `open`, a `stat`, an extension or a file lock, the bytes that were read are lost. This is older than the twins, except with a lock,
-and the kernel drops the pages at every `mmap` without asking the mount. `a_read_into_a_mapping_counts_while_its_file_is_opened_again` shows it.
-
 **Attacks.** A 320 MiB mapping with stores in it, written to by another machine while its twins were evicted, lost nothing. Thousands of locked stores, writes, holes and truncations on one file through three mounts agreed with a model.
 [Zeroes near the end of a file](bug-zeroes-taken-for-stores.md) did not hold.
 

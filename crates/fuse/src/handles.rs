@@ -95,6 +95,11 @@ impl Handles {
         self.table.lock().open.get(&id).is_none_or(|handle| !handle.outlived_a_lock)
     }
 
+    /// The same, for pages that may have been mapped through any handle of `inode`.
+    pub(crate) fn may_all_write_back(&self, inode: InodeId) -> bool {
+        !self.table.lock().open.values().any(|handle| handle.inode == inode && handle.outlived_a_lock)
+    }
+
     pub(crate) fn note_caught_up(&self, id: FileHandle) {
         self.table
             .lock()

@@ -6,6 +6,7 @@
 
 mod announcements;
 mod attributes;
+mod buffers;
 mod ends;
 mod history;
 mod link_count;
@@ -22,7 +23,7 @@ mod tree;
 mod twins;
 mod waking;
 
-pub(crate) use attributes::{KernelAttrs, Landing};
+pub(crate) use attributes::{KernelAttrs, Landing, MappedRead};
 pub(crate) use pages::{Pages, page_bytes};
 pub(crate) use syscall::{IS_PROC_OURS, is_opening_to_read};
 pub(crate) use tree::KernelTree;

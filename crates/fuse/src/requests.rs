@@ -221,7 +221,9 @@ impl Filesystem for Mount {
         let (files, from) = (self.files.clone(), |inode| Position { inode, node: ino, offset });
         // Only a read on behalf of one process names an owner.
         match owner {
-            Some(_) => self.serve.on_inode("read", request, ino, DirectRead(reply), |it| files.read(from(it), length)),
+            Some(_) => self.serve.on_inode("read", request, ino, DirectRead(reply), |inode| {
+                files.read(from(inode), length, request.pid())
+            }),
             None => self.serve.on_inode("read", request, ino, reply, |inode| {
                 files.read_pages(from(inode), length, (handle, request.pid()))
             }),

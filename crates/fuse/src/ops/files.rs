@@ -115,8 +115,17 @@ impl Files {
         }
     }
 
+    /// Reads into a thread's buffer.
+    pub(crate) async fn read(self: Arc<Self>, from: Position, length: u32, thread: u32) -> Result<Bytes> {
+        let data = self.read_directly(from, length).await?;
+        for mapped in self.attrs.mapped_reads(from, &data, thread).await {
+            self.write_backs.commit_read(mapped).await?;
+        }
+        Ok(data)
+    }
+
     /// Reads past the page cache.
-    pub(crate) async fn read(self: Arc<Self>, from: Position, length: u32) -> Result<Bytes> {
+    async fn read_directly(&self, from: Position, length: u32) -> Result<Bytes> {
         let data = self.fetch(from, length).await?;
         if data.len() == IO_BYTES_MAX.min(length as usize) {
             self.attrs.ensure_sequel(from.inode, from.node, from.offset + data.len() as u64).await;
@@ -151,7 +160,7 @@ impl Files {
         length: u64,
         caller: Caller,
     ) -> Result<u32> {
-        let data = self.clone().read(from, length.try_into().unwrap_or(u32::MAX)).await?;
+        let data = self.read_directly(from, length.try_into().unwrap_or(u32::MAX)).await?;
         let length = data.len() as u32;
         if length == 0 {
             return Ok(0);

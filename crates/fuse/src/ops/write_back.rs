@@ -8,14 +8,14 @@ use fuser::FileHandle;
 use parking_lot::Mutex;
 use sixfold_fs::ops::{PATCH_BYTES_MAX, Patch};
 use sixfold_fs::{Client, Error, LogError, Result};
-use sixfold_protocol::SetId;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::{WRITE_BACK_RETRY_AFTER, WRITE_BACK_RETRY_FOR};
+use sixfold_protocol::{InodeId, SetId};
 
 use super::Position;
 use crate::handles::Handles;
 use crate::meter::Meter;
-use crate::quirks::Pages;
+use crate::quirks::{MappedRead, Pages};
 
 pub(super) struct WriteBacks {
     client: Client,
@@ -43,20 +43,34 @@ impl WriteBacks {
         for (stored, start) in stored.chunks(PATCH_BYTES_MAX).zip((0..).step_by(PATCH_BYTES_MAX)) {
             let (offset, piece) = (to.offset + start as u64, data.slice(start..start + stored.len()));
             if let Some(patch) = Patch::new(offset, &piece, stored) {
-                self.persist(Position { offset, ..to }, handle, patch).await?;
+                self.persist(to.inode, patch, || self.handles.may_write_back(handle)).await?;
             }
             self.pages.note_committed(to.node, offset, &piece);
         }
         Ok(())
     }
 
+    /// Commits the bytes that a read is about to put into a mapping, whose pages may have left the page cache.
+    pub(super) async fn commit_read(&self, MappedRead { inode, offset, data }: MappedRead) -> Result<()> {
+        let bytes = offset..offset.saturating_add(data.len() as u64);
+        // Earlier stores to these bytes must be committed first.
+        self.pages.drop_bytes(inode, bytes.clone()).await;
+        for (piece, offset) in data.chunks(PATCH_BYTES_MAX).zip(bytes.clone().step_by(PATCH_BYTES_MAX)) {
+            if let Some(patch) = Patch::new(offset, &data.slice_ref(piece), &vec![true; piece.len()]) {
+                self.persist(inode, patch, || self.handles.may_all_write_back(inode)).await?;
+            }
+        }
+        self.pages.drop_bytes(inode, bytes).await;
+        Ok(())
+    }
+
     /// The kernel forgets the stores of a write-back that fails, and `munmap` cannot tell the program. So this waits for
     /// servers that are away.
-    async fn persist(&self, to: Position, handle: FileHandle, patch: Patch) -> Result<()> {
-        let set = to.inode.set();
+    async fn persist(&self, inode: InodeId, patch: Patch, is_allowed: impl Fn() -> bool) -> Result<()> {
+        let set = inode.set();
         // The pages may have been changed under a file lock that has since been lost.
-        while self.handles.may_write_back(handle) {
-            match self.client.patch(to.inode, patch.clone()).await {
+        while is_allowed() {
+            match self.client.patch(inode, patch.clone()).await {
                 Ok(()) => {
                     self.outages.lock().remove(&set);
                     self.meter.note(|usage| usage.written_bytes += patch.data.len() as u64);
@@ -68,7 +82,7 @@ impl WriteBacks {
                 Err(error) => return Err(error),
             }
         }
-        Err(Error::FileLockLost(to.inode))
+        Err(Error::FileLockLost(inode))
     }
 
     /// Notes a failure.

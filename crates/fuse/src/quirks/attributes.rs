@@ -6,6 +6,7 @@
 //! (`permissions`) and the link count (`link_count`) will not mislead that call.
 
 mod intentions;
+mod mapped_reads;
 mod moves;
 
 use std::os::fd::OwnedFd;
@@ -29,6 +30,7 @@ use sixfold_protocol::timing::{
 };
 
 pub(crate) use self::intentions::Landing;
+pub(crate) use self::mapped_reads::MappedRead;
 use super::notifications::Notifications;
 use super::permissions::{KernelPermissions, ReplyKind};
 use super::refresher::{Goal, Refresher};
@@ -365,7 +367,7 @@ impl KernelAttrs {
         read: impl Fn() -> F,
     ) -> Result<Bytes> {
         let Position { inode, node, offset } = from;
-        let page_read = self.pages.begin_read(node, offset..offset + u64::from(length), thread);
+        let page_read = self.pages.begin_read(inode, node, offset..offset + u64::from(length), thread);
         // A call that raises the size from here on finds these pages locked, and deals with them after the reply.
         let size_at_start = self.sizes.likely(node);
         let is_for_splice = self.is_for_splice(handle, thread).await;

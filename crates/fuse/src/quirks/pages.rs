@@ -34,6 +34,8 @@ const ALL: Range<u64> = 0..u64::MAX;
 pub(crate) struct Pages {
     client: Client,
     files: Mutex<HashMap<INodeNo, Cached>>,
+    /// The nodes that are open, and have been read through the page cache since they were opened.
+    in_use: Mutex<HashMap<INodeNo, InodeId>>,
     twins: Mutex<Twins>,
     notifications: OnceLock<Arc<Notifications>>,
     watchers: OnceLock<Arc<Watchers>>,
@@ -91,6 +93,7 @@ impl Pages {
         Self {
             client,
             files: Mutex::default(),
+            in_use: Mutex::default(),
             twins: Mutex::default(),
             notifications: OnceLock::new(),
             watchers: OnceLock::new(),
@@ -104,6 +107,7 @@ impl Pages {
 
     pub(super) fn forget(&self, node: INodeNo) {
         self.files.lock().remove(&node);
+        self.in_use.lock().remove(&node);
         self.twins.lock().remove(node, ALL, Instant::now());
     }
 
@@ -124,6 +128,19 @@ impl Pages {
         if !self.may_have_stores(node) {
             self.twins.lock().remove(node, ALL, Instant::now());
         }
+        if !self.may_be_read(node) {
+            self.in_use.lock().remove(&node);
+        }
+    }
+
+    /// The files whose cached pages a program could be using.
+    pub(crate) fn in_use(&self) -> Vec<(INodeNo, InodeId)> {
+        self.in_use.lock().iter().map(|(node, inode)| (*node, *inode)).collect()
+    }
+
+    /// Those into whose pages it could be storing.
+    pub(crate) fn writably_mapped(&self) -> Vec<(INodeNo, InodeId)> {
+        self.in_use().into_iter().filter(|(node, _)| self.may_have_stores(*node)).collect()
     }
 
     /// Whether a program could be reading the node.
@@ -147,7 +164,14 @@ impl Pages {
         self.with(node, |file| file.read_at.is_some()) == Some(true)
     }
 
-    pub(super) fn begin_read(&self, node: INodeNo, pages: Range<u64>, thread: u32) -> PageRead {
+    pub(super) fn begin_read(
+        &self,
+        inode: InodeId,
+        node: INodeNo,
+        pages: Range<u64>,
+        thread: u32,
+    ) -> PageRead {
+        self.in_use.lock().insert(node, inode);
         let (files, began) = (&mut *self.files.lock(), Instant::now());
         let file = files.entry(node).or_default();
         file.read_at = Some(began);
@@ -223,6 +247,13 @@ impl Pages {
             let began = Instant::now();
             self.drop_range(node, ALL).await;
             self.with(node, |file| file.dropped_at = file.dropped_at.max(Some(began)));
+        }
+    }
+
+    /// Drops the pages that have any of these bytes of an inode, under each of its nodes.
+    pub(crate) async fn drop_bytes(&self, inode: InodeId, bytes: Range<u64>) {
+        for (node, _) in self.in_use().into_iter().filter(|(_, it)| *it == inode) {
+            self.drop_range(node, bytes.clone()).await;
         }
     }
 

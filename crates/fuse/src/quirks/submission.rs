@@ -1,18 +1,27 @@
-//! Reads the flags of `libaio`'s writes from the memory of a thread that is in `io_submit`.
+//! Reads the flags of `libaio`'s writes, and the buffers of its reads, from the memory of a thread that is in `io_submit`.
 //!
-//! The kernel runs those writes one by one on that thread (`FUSE_ASYNC_DIO` is off), so the request that it is waiting for is
+//! The kernel runs those requests one by one on that thread (`FUSE_ASYNC_DIO` is off), so the request that it is waiting for is
 //! still in its list. Nothing says which one it is.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
+use super::buffers::ReadCall;
+
 /// A longer list is not read.
 const REQUESTS_MAX: u64 = 4096;
 /// `IOCB_CMD_PWRITE` and `IOCB_CMD_PWRITEV`.
 const WRITES: [u16; 2] = [1, 8];
-/// The offsets of `aio_rw_flags` and `aio_lio_opcode` in an `iocb`.
+/// `IOCB_CMD_PREAD` and `IOCB_CMD_PREADV`.
+const READ: u16 = 0;
+const VECTORED_READ: u16 = 7;
+/// The offsets of an `iocb`'s fields.
 const FLAGS_AT: u64 = if cfg!(target_endian = "little") { 12 } else { 8 };
 const OPCODE_AT: u64 = 16;
+const DESCRIPTOR_AT: u64 = 20;
+const ADDRESS_AT: u64 = 24;
+const COUNT_AT: u64 = 32;
+const OFFSET_AT: u64 = 40;
 
 /// The arguments of an `io_submit`.
 pub(super) struct Submission {
@@ -26,10 +35,9 @@ impl Submission {
     ///
     /// The memory may be a mapping of a file on this mount, so no task may call this.
     pub(super) fn write_flags(&self) -> Option<i32> {
-        let memory = File::open(format!("/proc/{}/mem", self.thread)).ok()?;
+        let (memory, requests) = self.requests()?;
         let mut agreed = None;
-        for index in 0..Some(self.count).filter(|&count| count <= REQUESTS_MAX)? {
-            let request_at = u64::from_ne_bytes(field(&memory, self.list_at, index * 8)?);
+        for request_at in requests {
             if WRITES.contains(&u16::from_ne_bytes(field(&memory, request_at, OPCODE_AT)?)) {
                 let flags = i32::from_ne_bytes(field(&memory, request_at, FLAGS_AT)?);
                 let flags = flags & (libc::RWF_APPEND | libc::RWF_NOAPPEND);
@@ -40,9 +48,35 @@ impl Submission {
         }
         agreed
     }
+
+    /// No task may call this either.
+    pub(super) fn reads(&self) -> Option<Vec<ReadCall>> {
+        let (memory, requests) = self.requests()?;
+        let read = |request_at| {
+            let word = |offset| field(&memory, request_at, offset).map(u64::from_ne_bytes);
+            let opcode = u16::from_ne_bytes(field(&memory, request_at, OPCODE_AT)?);
+            [READ, VECTORED_READ].contains(&opcode).then_some(ReadCall {
+                descriptor: u32::from_ne_bytes(field(&memory, request_at, DESCRIPTOR_AT)?),
+                offset: Some(word(OFFSET_AT)?),
+                address: word(ADDRESS_AT)?,
+                count: word(COUNT_AT)?,
+                is_vectored: opcode == VECTORED_READ,
+            })
+        };
+        Some(requests.into_iter().filter_map(read).collect())
+    }
+
+    /// The thread's memory, and the address of each `iocb` in it.
+    fn requests(&self) -> Option<(File, Vec<u64>)> {
+        let memory = File::open(format!("/proc/{}/mem", self.thread)).ok()?;
+        let indexes = 0..Some(self.count).filter(|&count| count <= REQUESTS_MAX)?;
+        let address = |index| field(&memory, self.list_at, index * 8).map(u64::from_ne_bytes);
+        let requests = indexes.map(address).collect::<Option<_>>()?;
+        Some((memory, requests))
+    }
 }
 
-fn field<const LENGTH: usize>(memory: &File, address: u64, offset: u64) -> Option<[u8; LENGTH]> {
+pub(super) fn field<const LENGTH: usize>(memory: &File, address: u64, offset: u64) -> Option<[u8; LENGTH]> {
     let mut bytes = [0; LENGTH];
     memory.read_exact_at(&mut bytes, address.checked_add(offset)?).ok().map(|()| bytes)
 }

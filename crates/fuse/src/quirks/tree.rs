@@ -38,6 +38,10 @@ impl KernelTree {
         _ = self.device.set(device);
     }
 
+    pub(super) fn device(&self) -> Option<Device> {
+        self.device.get().copied()
+    }
+
     pub(crate) fn inode(&self, node: INodeNo) -> InodeId {
         self.nodes.lock().inode(node)
     }

@@ -1,6 +1,7 @@
 //! Shared mappings: what they show under a file lock, and what their write-back commits.
 
 use std::fs::{self, File, Permissions};
+use std::io::{IoSliceMut, Read, Seek, SeekFrom};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::thread;
@@ -12,7 +13,7 @@ use rustix::process::Signal;
 
 use super::{open, together};
 use crate::asynchronous_io::Interface;
-use crate::support::{Cluster, Node, eventually};
+use crate::support::{Cluster, Node, eventually, noise};
 
 /// A cluster whose file holds `contents`, and that file on mounts 0 and 1.
 fn shared_file(contents: &[u8]) -> (Cluster, File, File) {
@@ -101,22 +102,72 @@ fn a_store_of_the_value_that_an_old_page_shows_overwrites_another_machines_write
     assert_eq!(contents(&cluster), b"a", "the store was dropped");
 }
 
-/// The kernel pins the pages for the read. If they leave the page cache meanwhile, the bytes go with them.
-#[test]
-#[ignore = "known issue: read-into-mapping"]
-fn a_read_into_a_mapping_counts_while_its_file_is_opened_again() {
-    const BYTES: usize = 1 << 20;
-    let (cluster, here, _) = shared_file(&vec![0; BYTES]);
-    let mut map = map(&here);
-    let read = || {
-        for byte in 1..100 {
-            fs::write(cluster.path(1, "source"), vec![byte; BYTES]).unwrap();
-            File::open(cluster.path(0, "source")).unwrap().read_exact_at(&mut map, 0).unwrap();
-            map.flush().unwrap();
-            assert!(contents(&cluster) == vec![byte; BYTES], "bytes that were read into a mapping are lost");
+/// Has `read` fill most of a mapping from another file, while the mapped file's pages keep leaving the page cache. The
+/// kernel has pinned them by then. The buffer takes two requests, and neither starts nor ends on a page.
+fn assert_reads_into_a_mapping_count(read: impl Fn(&mut File, &mut [u8]) -> usize + Sync) {
+    const BYTES: usize = (1 << 20) + 10_000;
+    let (cluster, here, _) = shared_file(&vec![0; BYTES + 10_000]);
+    // SAFETY: as in `map`.
+    let mut buffer = unsafe { MmapOptions::new().offset(5000).len(BYTES).map_mut(&here) }.unwrap();
+    let fill = || {
+        for seed in 0..10 {
+            let data = noise(seed, 100 + BYTES);
+            fs::write(cluster.path(1, "source"), &data).unwrap();
+            let mut source = File::open(cluster.path(0, "source")).unwrap();
+            source.seek(SeekFrom::Start(100)).unwrap();
+            buffer[0] = !data[100];
+            assert_eq!(read(&mut source, &mut buffer), BYTES);
+            let is_shown = buffer[..] == data[100..];
+            buffer.flush().unwrap();
+            let is_saved = contents(&cluster) == [&[0; 5000], &data[100..], &[0; 5000]].concat();
+            assert!(is_shown && is_saved, "bytes that were read into a mapping are lost");
         }
     };
-    beside(|| drop(open(&cluster, 0)), read);
+    beside(|| drop(map(&open(&cluster, 0))), fill);
+}
+
+#[test]
+fn a_read_into_a_mapping_counts_while_its_file_is_mapped_again() {
+    assert_reads_into_a_mapping_count(|source, buffer| source.read(buffer).unwrap());
+    assert_reads_into_a_mapping_count(|source, buffer| source.read_at(buffer, 100).unwrap());
+}
+
+#[test]
+fn a_scattered_read_into_a_mapping_counts_while_its_file_is_mapped_again() {
+    assert_reads_into_a_mapping_count(|source, buffer| {
+        let (first, rest) = buffer.split_at_mut(7000);
+        let (gap, last) = rest.split_at_mut(3000);
+        let mut heap = [0; 3000];
+        let length = source.read_vectored(&mut [first, &mut heap, last].map(IoSliceMut::new)).unwrap();
+        gap.copy_from_slice(&heap);
+        length
+    });
+}
+
+#[test]
+fn a_read_into_a_mapping_through_libaio_counts_while_its_file_is_mapped_again() {
+    assert_reads_into_a_mapping_count(|source, buffer| Interface::Native.read(source, buffer, 100).unwrap());
+}
+
+/// Nothing shows the mount where such a read's buffer is.
+#[test]
+#[ignore = "known issue: read-into-mapping"]
+fn a_read_into_a_mapping_through_io_uring_counts_while_its_file_is_mapped_again() {
+    if Interface::all().contains(&Interface::Ring) {
+        assert_reads_into_a_mapping_count(|source, buffer| {
+            Interface::Ring.read(source, buffer, 100).unwrap()
+        });
+    }
+}
+
+#[test]
+fn a_read_into_a_private_mapping_leaves_its_file_alone() {
+    let (cluster, here, _) = shared_file(b"kept");
+    fs::write(cluster.path(0, "source"), "lost").unwrap();
+    // SAFETY: as in `map`.
+    let mut copy = unsafe { MmapOptions::new().map_copy(&here) }.unwrap();
+    File::open(cluster.path(0, "source")).unwrap().read_exact(&mut copy).unwrap();
+    assert_eq!((&copy[..], &contents(&cluster)[..]), (&b"lost"[..], &b"kept"[..]));
 }
 
 #[test]

@@ -47,10 +47,10 @@ impl Log {
 }
 
 /// A further mount in a PID namespace of its own, from which `/proc` hides every caller.
-struct BlindMount(PathBuf);
+pub(super) struct BlindMount(pub(super) PathBuf);
 
 impl BlindMount {
-    fn new(cluster: &Cluster) -> Self {
+    pub(super) fn new(cluster: &Cluster) -> Self {
         let (at, mut command) = (cluster.dir.join("blind"), unshare("--pid --fork"));
         fs::create_dir(&at).unwrap();
         command.args([PROGRAM, "mount", "--volume"]).arg(cluster.volume_file()).arg(&at);

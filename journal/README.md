@@ -220,3 +220,5 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-release-waits-for-answered-recalls](bug-release-waits-for-answered-recalls.md) | A lost reader held a lock up for as long as the live readers' leases lasted |
 | [bug-limping-server](bug-limping-server.md) | A server that was far, starved or behind a bad link kept its work, and calls took up to 6 s |
 | [bug-read-into-mapping](bug-read-into-mapping.md) | Bytes that `read` put into a shared mapping were lost |
+| [bug-lock-on-another-file](bug-lock-on-another-file.md) | A lock on one file did not guard a mapping of another |
+| [bug-lmdb-across-machines](bug-lmdb-across-machines.md) | Two machines could use one LMDB database at once |

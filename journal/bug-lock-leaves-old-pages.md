@@ -5,7 +5,7 @@
 **Cause.** The mount emptied the page cache only at `open` and on a new size or mtime. SQLite read its change counter through a mapping, saw the old one, and built on old pages.
 
 **Fix.** Before a lock is reported as granted, the mount has the kernel drop the file's pages, and gives it the file's size. Before an unlock or a conversion, it has the kernel write back the stores
-in its mappings, which would otherwise reach the next holder only at `msync`. As on NFS, this covers the locked file and no other.
+in its mappings, which would otherwise reach the next holder only at `msync`. [A later fix](bug-lock-on-another-file.md) extends this to the other files on the mount.
 
 **Cost.** Each lock adds a `stat`, and a mapped file is read again after it. If that `stat` fails, the call fails, and the lock stays until it is unlocked or its file is closed.
 

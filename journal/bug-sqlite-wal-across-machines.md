@@ -8,7 +8,7 @@
 for the whole machine, and keeps it until those open files are closed. On any other machine the test then finds an exclusive lock, and the lock gives `ENOLCK`. SQLite tries for 10 s and reports "locking protocol", and the mount logs the reason.
 Copies and backups take no such lock, and are not affected.
 
-Refusing every shared mapping would have broken linkers, and SQLite on one machine. The kernel reports no `mmap`, so other programs that use a mapped file as shared memory are not recognised.
+Refusing every shared mapping would have broken linkers, and SQLite on one machine. The kernel reports no `mmap`, so each program that uses a mapped file as shared memory must be recognised by its locks, as [LMDB](bug-lmdb-across-machines.md) is too.
 
 An attack on this fix paused the first machine in the middle of a transaction, until a second had taken over and committed. The first then wrote its commit over the second's, since a lost lock stops changes only to the locked file, and SQLite
 never locks the log. The mount now claims the `-wal` file together with the index, so that commit fails. A takeover after a `close`, a killed process or a killed mount was right from the start.

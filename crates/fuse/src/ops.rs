@@ -5,6 +5,7 @@ mod file_locks;
 mod files;
 mod lock_shares;
 mod names;
+mod shared_memory;
 mod write_back;
 mod xattrs;
 

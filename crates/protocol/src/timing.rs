@@ -388,6 +388,10 @@ pub const SPLICED_PAGES_KEPT_FOR: Duration = millis(20);
 pub const WRITE_BACK_RETRY_FOR: Duration = secs(60);
 /// The pause between two tries to commit them.
 pub const WRITE_BACK_RETRY_AFTER: Duration = millis(200);
+/// How long a database waits for another machine's claim on its shared memory to end, before it is refused.
+pub const CLAIM_RETRY_FOR: Duration = secs(1);
+/// The pause between two tries to claim that memory.
+pub const CLAIM_RETRY_AFTER: Duration = millis(20);
 /// How long the mount stays awake for the next request. It covers the wake-up of a caller on another core.
 pub const BUSY_POLL_MAX: Duration = Duration::from_micros(100);
 /// How often the mount checks that the machine has a core to spare for that.

@@ -5,11 +5,12 @@
 //! whatever was locked through that open file. Whether an open file gets flushes is fixed before anybody has locked it,
 //! so all of them do.
 //!
-//! As on NFS, a lock is also where the kernel's copies of the file are made current, and an unlock is where stores to its
-//! mappings are committed.
+//! A lock is also where the kernel's cached pages are made current, and an unlock is where stores to mappings are committed.
+//! That goes for every file on the mount, since nothing says which files a lock guards.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use fuser::{Errno, FileHandle, INodeNo, LockOwner, LockType, RequestId};
 use futures::channel::oneshot;
@@ -19,23 +20,18 @@ use sixfold_fs::inode::{FileLock, FileLockOwner};
 use sixfold_fs::{Client, Error, Open, Unlocked};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::{HashMap, HashSet};
+use sixfold_protocol::timing::{CLAIM_RETRY_AFTER, CLAIM_RETRY_FOR, THREAD_POLL};
 
 use super::lock_shares::LockShares;
-use crate::failure::Result;
+use super::shared_memory;
+use crate::failure::{Failure, Result};
 use crate::handles::Handles;
 use crate::meter::Meter;
 use crate::quirks::KernelAttrs;
 
 pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
-/// SQLite's processes share the index of a write-ahead log by mapping a file with this ending, and change it with no lock
-/// that would say when. So only one machine at a time can use such a file.
-const SHARED_MEMORY_SUFFIX: &str = "-shm";
-/// The log itself has this ending instead. SQLite never locks it.
-const LOG_SUFFIX: &str = "-wal";
-/// Each of those processes tests and locks these bytes before it maps the file, and keeps the lock until it is done.
-const SHARED_MEMORY_BYTES: Range<u64> = 128..129;
-/// The owner of the exclusive `flock` by which a mount claims such a file for all its processes.
+/// The owner of the exclusive `flock` by which a mount claims [shared memory](super::shared_memory) for all its processes.
 const WHOLE_MOUNT: LockOwner = LockOwner(u64::MAX);
 
 pub(crate) struct FileLocks {
@@ -54,14 +50,22 @@ struct Local {
     /// Each request that may wait, until a signal interrupts it. Dropping the sender ends the wait.
     waits: HashMap<RequestId, oneshot::Sender<()>>,
     shares: LockShares,
-    /// The write-ahead log that was claimed together with each open file of shared memory.
-    logs: HashMap<FileHandle, (InodeId, Open)>,
+    /// The file for commits that was claimed together with each open file of shared memory.
+    commit_files: HashMap<FileHandle, (InodeId, Open)>,
+    /// The files whose release has been answered, and whose locks are kept until stores have been committed.
+    closing: HashMap<FileHandle, InodeId>,
 }
 
 impl Local {
     /// Returns whether this was on record already.
     fn note(&mut self, inode: InodeId, owner: FileLockOwner, handle: FileHandle) -> bool {
         !self.owners.entry(inode).or_default().entry(owner).or_default().insert(handle)
+    }
+
+    /// The owners that have asked for a lock through an open file.
+    fn owners_through(&self, inode: InodeId, handle: FileHandle) -> Vec<FileLockOwner> {
+        let owners = self.owners.get(&inode).into_iter().flatten();
+        owners.filter(|(_, handles)| handles.contains(&handle)).map(|(owner, _)| *owner).collect()
     }
 
     /// Removes the owners that `has_closed` picks, and returns them.
@@ -112,8 +116,9 @@ impl FileLocks {
         handle: FileHandle,
         lock: FileLock,
     ) -> Result<Option<FileLock>> {
+        self.wait_for_closes(inode).await;
         let is_local = |lock: &FileLock| lock.owner.client == self.client.id();
-        let is_shared_memory = self.is_shared_memory(inode, &lock.bytes);
+        let is_shared_memory = self.is_sqlite_index(inode, &lock.bytes);
         // SQLite takes an exclusive lock for "busy", and a shared one for a sign that it may trust what the file holds.
         if is_shared_memory && !self.claim(inode, handle).await? {
             return Ok(Some(FileLock { exclusive: true, ..lock }));
@@ -143,70 +148,140 @@ impl FileLocks {
     }
 
     pub(crate) async fn flush(self: Arc<Self>, inode: InodeId, process: FileLockOwner) -> Result<()> {
+        if self.may_guard_stores(inode, process) {
+            self.commit_stores().await;
+        }
         let owners = self.local.lock().extract(inode, |owner, _| *owner == process);
         self.free_all(inode, owners).await
     }
 
     /// Closes an open file or directory, and frees the locks that were taken through it.
+    ///
+    /// A release takes one of the kernel's few background requests, as a write-back does, so it must not wait for one.
     pub(crate) async fn release(self: Arc<Self>, inode: InodeId, handle: FileHandle) -> Result<()> {
+        let owners = self.local.lock().owners_through(inode, handle);
+        if !owners.into_iter().any(|owner| self.may_guard_stores(inode, owner))
+            || self.attrs.pages().writably_mapped().is_empty()
+        {
+            return self.close(inode, handle).await;
+        }
+        self.local.lock().closing.insert(handle, inode);
+        self.client.clone().spawn(async move {
+            self.commit_stores().await;
+            if let Some(cause) =
+                self.close(inode, handle).await.err().as_ref().and_then(Failure::cluster_error)
+            {
+                tracing::error!("close of {:?} failed: {cause}", self.handles.path(inode));
+            }
+            self.local.lock().closing.remove(&handle);
+        });
+        Ok(())
+    }
+
+    async fn close(&self, inode: InodeId, handle: FileHandle) -> Result<()> {
         let _open_until_unlocked = self.handles.take(handle);
-        let log = self.local.lock().logs.remove(&handle);
+        let commits = self.local.lock().commit_files.remove(&handle);
         // A release can come long after its `close`, when the process has locked again through another descriptor.
         let free = |inode| {
             let owners =
                 self.local.lock().extract(inode, |_, handles| handles.remove(&handle) && handles.is_empty());
             self.free_all(inode, owners)
         };
-        let Some((log, _log_open_until_unlocked)) = log else { return free(inode).await };
-        let (own, logs) = join(free(inode), free(log)).await;
-        own.and(logs)
+        let Some((commits, _commits_open_until_unlocked)) = commits else { return free(inode).await };
+        let (own, others) = join(free(inode), free(commits)).await;
+        own.and(others)
+    }
+
+    /// A program that has closed a file must find its locks free.
+    async fn wait_for_closes(&self, inode: InodeId) {
+        while self.local.lock().closing.values().any(|closing| *closing == inode) {
+            self.client.sleep(THREAD_POLL).await;
+        }
     }
 
     async fn change(&self, request: SetLock, interrupt: Option<oneshot::Receiver<()>>) -> Result<()> {
-        let SetLock { inode, node, handle, owner, user, .. } = request;
-        // No other machine uses a file that this one has claimed.
-        let is_shared = || !self.client.holds_file_lock(inode, self.owner(WHOLE_MOUNT, true));
+        let SetLock { inode, node, handle, owner, user, kind, .. } = request;
+        let bytes = request.bytes.clone();
+        self.wait_for_closes(inode).await;
         // A new lock can let others in too, by replacing a stronger one.
-        if is_shared()
-            && self.client.holds_file_lock(inode, owner)
-            && self.attrs.pages().may_have_stores(node)
-        {
-            self.attrs.pages().drop_all(node).await;
+        if self.may_guard_stores(inode, owner) {
+            self.commit_stores().await;
         }
-        if request.kind == LockType::Unlock {
-            return self.free(inode, owner, request.bytes).await;
+        if kind == LockType::Unlock {
+            return self.free(inode, owner, bytes).await;
         }
         let has_room = self.local.lock().shares.has_room_for((inode, owner), user);
-        if !has_room || self.is_shared_memory(inode, &request.bytes) && !self.claim(inode, handle).await? {
+        if !has_room || self.is_sqlite_index(inode, &bytes) && !self.claim(inode, handle).await? {
             return Err(Errno::ENOLCK.into());
         }
         self.take(request, interrupt).await?;
-        if is_shared() {
-            self.attrs.catch_up(inode, node).await?;
+        if !self.is_claimed(inode) {
+            self.catch_up(inode, node).await?;
             self.handles.note_caught_up(handle);
+        }
+        if kind == LockType::Read
+            && shared_memory::is_lmdb_table(&self.client, inode, &bytes).await?
+            && !self.claim_patiently(inode, handle).await?
+        {
+            self.free(inode, owner, bytes).await?;
+            return Err(Errno::ENOLCK.into());
         }
         Ok(())
     }
 
-    fn is_shared_memory(&self, inode: InodeId, locked: &Range<u64>) -> bool {
-        *locked == SHARED_MEMORY_BYTES && self.handles.path(inode).ends_with(SHARED_MEMORY_SUFFIX)
+    /// Whether another machine could be waiting for this owner's locks, to see what has been stored under them.
+    fn may_guard_stores(&self, inode: InodeId, owner: FileLockOwner) -> bool {
+        self.client.holds_file_lock(inode, owner) && !self.is_claimed(inode)
+    }
+
+    async fn commit_stores(&self) {
+        let pages = self.attrs.pages();
+        let files = pages.writably_mapped().into_iter().filter(|(_, inode)| !self.is_claimed(*inode));
+        join_all(files.map(|(node, _)| pages.drop_all(node))).await;
+    }
+
+    /// Lets a thread that has locked a file see all that the earlier holders wrote, to that file or any other.
+    async fn catch_up(&self, inode: InodeId, node: INodeNo) -> Result<()> {
+        let pages = self.attrs.pages();
+        let others = pages.in_use().into_iter().filter(|&(it, inode)| it != node && !self.is_claimed(inode));
+        let others = join_all(others.map(|(node, inode)| self.attrs.catch_up_if_changed(inode, node)));
+        Ok(join(self.attrs.catch_up(inode, node), others).await.0?)
+    }
+
+    /// Whether this machine keeps the others from using a file.
+    fn is_claimed(&self, inode: InodeId) -> bool {
+        self.client.holds_file_lock(inode, self.owner(WHOLE_MOUNT, true))
+    }
+
+    fn is_sqlite_index(&self, inode: InodeId, locked: &Range<u64>) -> bool {
+        shared_memory::is_sqlite_index(locked, || self.handles.path(inode))
     }
 
     /// Keeps other machines from using a file as shared memory until `handle` is closed, unless one of them does already.
     ///
-    /// The log is claimed too. A mount that was silent for too long has then lost a lock on it, and cannot finish a commit
-    /// over those that another machine has made since.
+    /// The file for commits is claimed too. A mount that was silent for too long has then lost a lock on it, and cannot
+    /// finish a commit over those that another machine has made since.
     async fn claim(&self, inode: InodeId, handle: FileHandle) -> Result<bool> {
         if !self.lock_for_mount(inode, handle).await? {
             return Ok(false);
         }
-        let path = self.handles.path(inode);
-        let log_path =
-            path.strip_suffix(SHARED_MEMORY_SUFFIX).map(|database| format!("{database}{LOG_SUFFIX}"));
-        let Some(log) = log_path.and_then(|path| self.handles.last_opened_at(&path)) else { return Ok(true) };
-        let open = self.client.open(log);
-        let log = self.local.lock().logs.entry(handle).or_insert((log, open)).0;
-        self.lock_for_mount(log, handle).await
+        let path = shared_memory::commit_file(&self.handles.path(inode));
+        let Some(commits) = path.and_then(|path| self.handles.last_opened_at(&path)) else { return Ok(true) };
+        let open = self.client.open(commits);
+        let commits = self.local.lock().commit_files.entry(handle).or_insert((commits, open)).0;
+        self.lock_for_mount(commits, handle).await
+    }
+
+    /// A claim outlasts its `close` by a moment, and LMDB gives up at the first refusal.
+    async fn claim_patiently(&self, inode: InodeId, handle: FileHandle) -> Result<bool> {
+        let began = Instant::now();
+        while !self.claim(inode, handle).await? {
+            if began.elapsed() >= CLAIM_RETRY_FOR {
+                return Ok(false);
+            }
+            self.client.sleep(CLAIM_RETRY_AFTER).await;
+        }
+        Ok(true)
     }
 
     async fn lock_for_mount(&self, inode: InodeId, handle: FileHandle) -> Result<bool> {
@@ -216,7 +291,7 @@ impl FileLocks {
         let is_claimed = self.client.try_file_lock(inode, lock).await?.is_none();
         if !is_claimed && !was_asked {
             let path = self.handles.path(inode);
-            tracing::warn!("refused {path:?} to SQLite: another machine has the database open in WAL mode");
+            tracing::warn!("refused {path:?}: another machine is using it as a database's shared memory");
         }
         Ok(is_claimed)
     }

@@ -319,6 +319,14 @@ impl KernelAttrs {
         self.give_size(inode, node, None).await
     }
 
+    /// The same for a file that the lock may guard. One that cannot be reached loses its pages, and fails when it is next read.
+    pub(crate) async fn catch_up_if_changed(&self, inode: InodeId, node: INodeNo) {
+        let Ok(attrs) = self.client.stat(inode).await else { return self.pages.drop_all(node).await };
+        if self.pages.follow(node, attrs.ctime).await {
+            _ = self.give_size(inode, node, None).await;
+        }
+    }
+
     /// `opener` is a thread whose last `GETATTR` belongs to the call that needs the size.
     async fn give_size(&self, inode: InodeId, node: INodeNo, opener: Option<u32>) -> sixfold_fs::Result<()> {
         let guard = self.sizes.lock_shared(node).await;

@@ -19,9 +19,9 @@ use fuser::{INodeNo, OpenAccMode, OpenFlags};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use sixfold_fs::Client;
-use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::{SPLICE_GRACE, SPLICED_PAGES_KEPT_FOR, THREAD_POLL, THREAD_WAIT_MAX};
+use sixfold_protocol::{InodeId, WallTime};
 
 use super::notifications::Notifications;
 use super::twins::Twins;
@@ -51,6 +51,8 @@ struct Cached {
     read_at: Option<Instant>,
     /// The kernel has no page whose read arrived before this.
     dropped_at: Option<Instant>,
+    /// Every page is at least as new as the file was when it had this ctime.
+    current_as_of: Option<WallTime>,
     /// By the offset at which their zeroes begin.
     tails: BTreeMap<u64, Tail>,
     /// The [`PageRead::rise`] of each read that is under way.
@@ -248,6 +250,17 @@ impl Pages {
             self.drop_range(node, ALL).await;
             self.with(node, |file| file.dropped_at = file.dropped_at.max(Some(began)));
         }
+    }
+
+    /// Empties the node's page cache if the file has changed since this last did. `ctime` must have just been read.
+    /// Returns whether it has changed.
+    pub(super) async fn follow(&self, node: INodeNo, ctime: WallTime) -> bool {
+        let has_changed = self.with(node, |file| file.current_as_of != Some(ctime)) == Some(true);
+        if has_changed {
+            self.drop_all(node).await;
+            self.with(node, |file| file.current_as_of = Some(ctime));
+        }
+        has_changed
     }
 
     /// Drops the pages that have any of these bytes of an inode, under each of its nodes.

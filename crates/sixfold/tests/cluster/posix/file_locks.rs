@@ -27,11 +27,11 @@ fn open_to_append(cluster: &Cluster, mount: usize) -> File {
     File::options().append(true).create(true).open(cluster.path(mount, "file")).unwrap()
 }
 
-fn range(kind: i32, start: i64, length: i64) -> libc::flock {
+pub(super) fn range(kind: i32, start: i64, length: i64) -> libc::flock {
     libc::flock { l_type: kind as i16, l_whence: 0, l_start: start, l_len: length, l_pid: 0 }
 }
 
-fn try_range(file: &File, kind: i32, start: i64, length: i64) -> bool {
+pub(super) fn try_range(file: &File, kind: i32, start: i64, length: i64) -> bool {
     let result = fcntl(file, FcntlArg::F_SETLK(&range(kind, start, length)));
     assert!(matches!(result, Ok(_) | Err(nix::Error::EAGAIN)), "{result:?}");
     result.is_ok()

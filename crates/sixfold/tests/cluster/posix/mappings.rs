@@ -16,7 +16,7 @@ use crate::asynchronous_io::Interface;
 use crate::support::{Cluster, Node, eventually, noise};
 
 /// A cluster whose file holds `contents`, and that file on mounts 0 and 1.
-fn shared_file(contents: &[u8]) -> (Cluster, File, File) {
+pub(super) fn shared_file(contents: &[u8]) -> (Cluster, File, File) {
     let cluster = Cluster::up("--sets 1");
     let [here, there] = [0, 1].map(|mount| open(&cluster, mount));
     here.write_all_at(contents, 0).unwrap();
@@ -24,14 +24,14 @@ fn shared_file(contents: &[u8]) -> (Cluster, File, File) {
 }
 
 /// Maps the whole file, and has the kernel read its first page.
-fn map(file: &File) -> MmapMut {
+pub(super) fn map(file: &File) -> MmapMut {
     // SAFETY: any bytes will do, and no test touches a page that has been cut off.
     let map = unsafe { MmapMut::map_mut(file) }.unwrap();
     std::hint::black_box(map[0]);
     map
 }
 
-fn contents(cluster: &Cluster) -> Vec<u8> {
+pub(super) fn contents(cluster: &Cluster) -> Vec<u8> {
     fs::read(cluster.path(1, "file")).unwrap()
 }
 

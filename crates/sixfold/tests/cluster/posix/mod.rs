@@ -5,6 +5,7 @@ mod callers;
 mod contents;
 mod directories;
 mod file_locks;
+mod guarded_mappings;
 mod hot;
 mod in_use;
 mod late_stats;
@@ -40,12 +41,16 @@ fn shell(dir: &Path, script: &str) -> String {
 
 /// Opens `file` to read and write, creating it if need be.
 fn open(cluster: &Cluster, mount: usize) -> File {
+    open_named(cluster, mount, "file")
+}
+
+fn open_named(cluster: &Cluster, mount: usize, name: &str) -> File {
     File::options()
         .read(true)
         .write(true)
         .create(true)
         .truncate(false)
-        .open(cluster.path(mount, "file"))
+        .open(cluster.path(mount, name))
         .unwrap()
 }
 

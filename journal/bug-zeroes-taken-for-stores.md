@@ -19,9 +19,14 @@ The trace and the kernel's source showed more ways for the note to be wrong.
 | A lookup could repeat a size that a write had overtaken, or bring a larger one with no raise | For such a file it reads the size, and raises it |
 | A reply that lowered the size spared the twins that were newer than its request, and a commit could erase the note | It marks every twin, and the mark stays until the page is dropped |
 
-**What is left.** A truncation still has the kernel zero a page at a moment of its own, and other machines can have written there by then. If `/proc` hides the caller, the mount assumes that it has finished after 0.4 s.
+**Truncations.** A truncation still has the kernel zero pages at a moment of its own, and other machines can have written there by then. If `/proc` hid the caller, the mount assumed after 0.4 s that it had finished, though it
+was waiting for the very page that was being read. A test that starves that caller then found three acknowledged bytes zeroed. By reading, a visible caller could pass for finished while it freed a large cache, and an extension can zero the new last page too.
+
+The caller holds the inode's lock until it has finished, so the mount now tries for that lock, with a `chown` that changes nothing. If it does not come within 0.4 s, zeroes from the lesser size on are no stores, in any page of that read.
+The caller drops those pages before it returns. A mount that is not run by root cannot reach the inode without a lookup, which would wait for the page, and goes by `/proc` alone.
 
 **Cost.** A write that extends a file which is open for reading and writing on this machine costs two notifications, and so does every other raise, where it cost one. A lookup of such a file costs a `stat` even while the file keeps changing.
 
 **Tests.** In `posix/mappings.rs`: `a_store_of_zero_counts_while_another_thread_reads_the_page_of_a_growing_file`, and the four `stores_and_*_at_once_leave_another_machines_appends`. Without the fix, the first and the one with a rare form of `chmod` fail on a busy machine.
 In `twins.rs`: `a_cut_outlasts_the_commit_of_an_earlier_write_back`.
+For truncations: `a_hidden_callers_extension_beside_a_store_leaves_another_machines_later_write`.

@@ -382,7 +382,8 @@ impl KernelAttrs {
         let mut tries = 0..LOWERING_TRIES_MAX;
         loop {
             let data = read().await?;
-            let zeroed_from = self.sizes.zeroed_from(node, offset, &data, thread).await;
+            let zeroed_from =
+                self.sizes.zeroed_from(from, &data, thread, || self.is_locked(inode, node)).await;
             let end = (data.len() < length as usize).then_some(offset + data.len() as u64);
             if let Some(end) = end {
                 self.sizes.note_end(node, end);
@@ -400,14 +401,8 @@ impl KernelAttrs {
             if is_for_splice {
                 self.pages.drop_after_use(inode, &page_read);
             }
-            let size = self
-                .sizes
-                .likely_after_read(node, end)
-                .into_iter()
-                .chain(size_at_start)
-                .chain(zeroed_from)
-                .min();
-            self.pages.end_read(page_read, &data, size);
+            let size = self.sizes.likely_after_read(node, end).into_iter().chain(size_at_start).min();
+            self.pages.end_read(page_read, &data, size, zeroed_from);
             return Ok(data);
         }
     }
@@ -424,6 +419,11 @@ impl KernelAttrs {
         let is_splice = call.is_some_and(|call| call.splices());
         self.handles.note_page_read(handle, is_splice);
         is_splice
+    }
+
+    /// Whether a thread is seen to keep the kernel's lock on the inode.
+    async fn is_locked(&self, inode: InodeId, node: INodeNo) -> bool {
+        self.refresh_within(THREAD_WAIT_MAX, inode, node, Goal::Unlocked).await.is_none()
     }
 
     /// Whether the kernel is seen to have a size above `end`.

@@ -187,8 +187,15 @@ impl Pages {
     /// Must come just before the read is answered with `data`.
     ///
     /// `data` can reach beyond the kernel's `size`. The kernel zeroes those bytes in place when it writes the page back, and
-    /// when a call extends the file. So that page counts as a tail too.
-    pub(super) fn end_read(self: &Arc<Self>, read: PageRead, data: &[u8], size: Option<u64>) {
+    /// when a call extends the file. So that page counts as a tail too. A truncation that is under way may zero anything from
+    /// `zeroed_from` on, and then drops these pages.
+    pub(super) fn end_read(
+        self: &Arc<Self>,
+        read: PageRead,
+        data: &[u8],
+        size: Option<u64>,
+        zeroed_from: Option<u64>,
+    ) {
         let PageRead { node, pages, thread, began, .. } = read;
         let end = pages.start + data.len() as u64;
         if end < pages.end {
@@ -196,6 +203,9 @@ impl Pages {
         }
         if self.may_have_stores(node) {
             self.twins.lock().insert(node, pages.clone(), data, began);
+            if let Some(from) = zeroed_from {
+                self.twins.lock().cut_all(node, from.max(pages.start)..end);
+            }
             self.evict();
         }
         if let Some(size) = size.filter(|size| (pages.start..end).contains(size)) {

@@ -40,6 +40,8 @@ pub(super) enum Goal {
     SizeWhileLocked,
     /// Nothing new. The refresh only looks at the kernel's size, and fails unless that is above this one.
     SizeAbove(u64),
+    /// Nothing new. The refresh only waits for the inode's lock, and asks for nothing that would make it wait for a page.
+    Unlocked,
     /// The node of the directory at this relative path. A program gets two tries at the locks for that, and the refresher
     /// goes on trying for as long as it is waited for.
     Child(Name),
@@ -124,17 +126,20 @@ impl Shared {
     }
 
     fn run(&self, job: &Job) -> io::Result<Permissions> {
-        let file = open_node(&self.mount_point, job.node).or_else(|_| {
-            // Only root may open a file by its handle.
+        let file = open_node(&self.mount_point, job.node).or_else(|error| {
+            // Only root may open a file by its handle. A lookup can make the kernel drop the file's pages.
+            if job.goal == Goal::Unlocked {
+                return Err(error);
+            }
             let path = self.mount_point.join(job.path.trim_start_matches('/'));
-            openat(CWD, path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())
+            Ok(openat(CWD, path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?)
         })?;
         let look = |how| {
             let seen = statx(&file, "", AtFlags::EMPTY_PATH | how, StatxFlags::BASIC_STATS)?;
             let (mode, uid, gid) = (seen.stx_mode & 0o7777, seen.stx_uid, seen.stx_gid);
             Ok::<_, io::Error>((Permissions { inode: job.inode, mode, uid, gid }, seen))
         };
-        let only_looks = matches!(job.goal, Goal::SizeAbove(_));
+        let only_looks = matches!(job.goal, Goal::SizeAbove(_) | Goal::Unlocked);
         let (present, seen) =
             look(if only_looks { AtFlags::STATX_DONT_SYNC } else { AtFlags::STATX_FORCE_SYNC })?;
         if device(&seen) != self.device || seen.stx_ino != job.inode.0 {
@@ -143,7 +148,7 @@ impl Shared {
         let force = || chownat(&file, "", None, None, AtFlags::EMPTY_PATH);
         match &job.goal {
             Goal::Permissions if look(AtFlags::STATX_DONT_SYNC)?.0 == present => {}
-            Goal::Permissions | Goal::Links => force()?,
+            Goal::Permissions | Goal::Links | Goal::Unlocked => force()?,
             Goal::Size if force().is_ok() => {}
             Goal::Size | Goal::SizeWhileLocked => {
                 // Once the copy matches a reply, the kernel discards every older reply that is still on its way.

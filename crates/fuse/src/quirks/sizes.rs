@@ -32,6 +32,7 @@ use super::ends::Ends;
 use super::notifications::Notifications;
 use super::syscall::Syscall;
 use super::waking::{Progress, Waking, Watchers};
+use crate::ops::Position;
 
 pub(super) struct Sizes {
     client: Client,
@@ -172,25 +173,35 @@ impl Sizes {
     }
 
     /// The offset from which a `SETATTR` that has been answered may yet zero `data`, which is being read into the page cache
-    /// at `offset`. Linux 7.3 zeroes a page beyond both the old size and the new, as soon as it can lock that page.
-    pub(super) async fn zeroed_from(
+    /// at `offset`. Linux 7.3 zeroes the pages from the lesser of the old size and the new on, as it comes to lock them.
+    ///
+    /// The setter has the inode's lock until it has finished. `is_locked` tries for that lock, since `/proc` may hide the
+    /// setter, and cannot tell one that has gone on from one that is still freeing pages.
+    pub(super) async fn zeroed_from<F: Future<Output = bool>>(
         &self,
-        node: INodeNo,
-        offset: u64,
+        Position { node, offset, .. }: Position,
         data: &[u8],
         reader: u32,
+        is_locked: impl Fn() -> F,
     ) -> Option<u64> {
-        let zeroer = self.with(node, |told| told.zeroer.clone())??;
-        let Zeroer { setter, from, call } = &*zeroer;
-        data.get(from.checked_sub(offset)? as usize..)?.iter().find(|&&byte| byte != 0)?;
-        if (reader == 0 || reader != setter.thread)
+        loop {
+            let zeroer = self.with(node, |told| told.zeroer.clone())??;
+            let is_it = |other: &mut Arc<Zeroer>| Arc::ptr_eq(other, &zeroer);
+            data.get(zeroer.from.saturating_sub(offset) as usize..)?.iter().find(|&&byte| byte != 0)?;
+            let may_be_at_work = (reader == 0 || reader != zeroer.setter.thread)
+                && (self.is_seen_waiting(&zeroer).await
+                    || self.pages.may_have_stores(node) && is_locked().await);
+            if may_be_at_work && self.with(node, |told| told.zeroer.as_mut().is_some_and(is_it))? {
+                return Some(zeroer.from);
+            }
+            self.with(node, |told| told.zeroer.take_if(is_it));
+        }
+    }
+
+    async fn is_seen_waiting(&self, Zeroer { setter, call, .. }: &Zeroer) -> bool {
+        setter.thread != 0
             && self.watch(*setter, || true).await == Progress::Blocked
             && (call.is_none() || Syscall::of(setter.thread, &self.client).await == *call)
-        {
-            return Some(*from);
-        }
-        self.with(node, |told| told.zeroer.take_if(|it| Arc::ptr_eq(it, &zeroer)));
-        None
     }
 
     pub(super) fn likely(&self, node: INodeNo) -> Option<u64> {
@@ -260,8 +271,9 @@ impl Sizes {
         self.with(node, |told| told.latest)
     }
 
+    /// The request has the inode's lock, so the last setter has finished.
     pub(super) fn begin_setattr(&self, node: INodeNo) -> Setattr<'_> {
-        self.with(node, |told| (told.is_being_set, told.setter) = (true, None));
+        self.with(node, |told| (told.is_being_set, told.setter, told.zeroer) = (true, None, None));
         Setattr(self, node)
     }
 

@@ -80,6 +80,14 @@ impl Twins {
             .is_some()
     }
 
+    /// Notes that the kernel may zero these bytes, and the rest of the last page that has any.
+    pub(super) fn cut_all(&mut self, node: INodeNo, bytes: Range<u64>) {
+        let first = bytes.start - bytes.start % PAGE as u64;
+        for (&(_, page), twin) in self.by_page.range_mut((node, first)..(node, bytes.end.max(first))) {
+            twin.cut = twin.cut.min(bytes.start.saturating_sub(page) as usize);
+        }
+    }
+
     /// Forgets the pages that start within `bytes` and were read before `time`.
     pub(super) fn remove(&mut self, node: INodeNo, bytes: Range<u64>, time: Instant) {
         let twins = self.by_page.range((node, bytes.start)..(node, bytes.end));
@@ -159,6 +167,16 @@ mod tests {
         let mut twins = served(b"abcde");
         twins.cut(NODE, 2, Instant::now());
         assert_eq!(twins.stored(NODE, 0, b"a\0\0dX"), [false, true, false, false, true]);
+    }
+
+    /// An extension zeroes from the old size to the new, which may lie in another page.
+    #[test]
+    fn zeroes_that_a_truncation_may_have_put_in_later_pages_are_no_stores() {
+        let mut twins = Twins::default();
+        twins.insert(NODE, 0..2 * PAGE_BYTES, &[1; 2 * PAGE], Instant::now());
+        twins.cut_all(NODE, 1..2 * PAGE_BYTES);
+        assert_eq!(twins.stored(NODE, 0, &[0, 0]), [true, false]);
+        assert_eq!(twins.stored(NODE, PAGE_BYTES, &[0, 2]), [false, true]);
     }
 
     /// The kernel's truncation waits for a write-back that is under way.

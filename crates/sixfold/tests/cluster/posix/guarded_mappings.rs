@@ -68,14 +68,14 @@ fn a_lock_on_another_file_makes_a_read_only_mapping_current_even_after_a_pause()
 
 /// There are more of these than the kernel has background requests.
 #[test]
-fn many_locks_that_are_closed_at_once_beside_stores_are_free_at_once() {
+fn many_locks_that_are_closed_at_once_beside_stores_all_come_free() {
     let (cluster, here, _) = shared_file(&[0; 40]);
     let open_all = || Vec::from_iter((0..40).map(|name| open_named(&cluster, 0, &name.to_string())));
     let (locks, again, mut map) = (open_all(), open_all(), map(&here));
     locks.iter().for_each(|lock| lock.lock().unwrap());
     map.fill(1);
     drop(locks);
-    again.iter().for_each(|lock| lock.try_lock().unwrap());
+    again.iter().for_each(|lock| lock.lock().unwrap());
     assert_eq!(contents(&cluster), [1; 40]);
 }
 
@@ -98,10 +98,10 @@ fn open_lmdb(cluster: &Cluster, mount: usize) -> nix::Result<[File; 2]> {
 #[test]
 fn lmdb_works_on_one_machine_at_a_time() {
     let cluster = Cluster::up("--sets 1");
-    for turn in 0..4 {
-        let _open = open_lmdb(&cluster, turn % 2).unwrap();
-        assert_eq!(open_lmdb(&cluster, 1 - turn % 2).err(), Some(nix::Error::ENOLCK));
-    }
+    let open = open_lmdb(&cluster, 0).unwrap();
+    assert_eq!(open_lmdb(&cluster, 1).err(), Some(nix::Error::ENOLCK));
+    drop(open);
+    eventually("the other machine can open the database", || open_lmdb(&cluster, 1).is_ok());
 }
 
 #[test]

@@ -10,8 +10,10 @@ use std::time::Duration;
 use memmap2::{MmapMut, MmapOptions};
 use rustix::fs::{FallocateFlags, copy_file_range, fallocate};
 use rustix::process::Signal;
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
-use super::{open, together};
+use super::stale_ends::BlindMount;
+use super::{may_switch_user, open, together};
 use crate::asynchronous_io::Interface;
 use crate::support::{Cluster, Node, eventually, noise};
 
@@ -248,6 +250,46 @@ fn stores_and_extensions_at_once_leave_another_machines_appends() {
         there.write_all_at(b"x", offset).unwrap();
         here.set_len(offset + 1).unwrap();
     });
+}
+
+/// Runs `call` on a thread that is slow to wake, because it only gets what another thread leaves of a core.
+fn starved(call: impl FnOnce() + Send) {
+    let mut core = CpuSet::new();
+    core.set(sched_getcpu());
+    sched_setaffinity(None, &core).unwrap();
+    beside(std::hint::spin_loop, || {
+        // SAFETY: the parameters outlive the call.
+        unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &libc::sched_param { sched_priority: 0 }) };
+        call();
+    });
+}
+
+/// The last page is read, with the other machine's new byte, before the caller of `ftruncate` has woken to zero it.
+#[test]
+fn a_hidden_callers_extension_beside_a_store_leaves_another_machines_later_write() {
+    if !may_switch_user() {
+        return;
+    }
+    let (cluster, _, there) = shared_file(b".");
+    let blind = BlindMount::new(&cluster);
+    let here = File::options().read(true).write(true).open(blind.0.join("file")).unwrap();
+    let wait_for = |bytes: &[u8]| while contents(&cluster) != bytes {};
+    for _ in 0..20 {
+        here.set_len(1).unwrap();
+        // SAFETY: as in `map`. This leaves the page unread.
+        let mut header = unsafe { MmapOptions::new().len(1).map_mut(&here) }.unwrap();
+        thread::scope(|scope| {
+            let truncation = scope.spawn(|| starved(|| here.set_len(4).unwrap()));
+            wait_for(b".\0\0\0");
+            scope.spawn(|| there.write_all_at(b"xxx", 1).unwrap());
+            wait_for(b".xxx");
+            while !truncation.is_finished() {
+                *std::hint::black_box(&mut header[0]) = b'.';
+            }
+        });
+        header.flush().unwrap();
+        assert_eq!(contents(&cluster), b".xxx");
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod attributes;
 mod callers;
 mod contents;
 mod directories;
+mod exerciser;
 mod file_locks;
 mod guarded_mappings;
 mod hot;

@@ -1,6 +1,6 @@
 # Two machines could use one LMDB database at once
 
-**How it showed.** Two machines could both open an LMDB database, and neither kept the other's transactions out.
+**How it showed.** Two machines each set out to add 100 to a counter in one LMDB database, a transaction at a time. Only one finished, with the counter 106 higher.
 
 **Cause.** LMDB keeps its writers' mutex and its table of readers in a mapped lock file, and changes them with no call that the mount would see. Each machine had a copy of its own.
 

@@ -72,5 +72,6 @@ A hidden mount is one in a PID namespace of its own, which sees none of its call
 |---|---|
 | pjdfstest, whole, on an ordinary mount and on a hidden one | 8,798 checks pass on each |
 | xfstests' fsx, 6,000 operations each with plain calls, `libaio` and `io_uring`, on three ordinary mounts and a hidden one at once | clean |
+| xfstests' fsx, changed to make each operation on one file through any of three mounts, after an `fstat`; 4,000 operations each with plain calls, `libaio` and `io_uring` | clean. `posix/exerciser.rs` does the like in `./check` |
 | fsstress, six processes in one tree through three mounts, one of them hidden, 1,000 operations each | ends, with no hang |
 | `>`, `>>`, `cp`, `cp -al`, `mv`, `fallocate`, `truncate`, rsync, git, SQLite and fio, on files that a second mount was changing | [found a bug](bug-plain-writes-refused.md), and pass with its fix |

@@ -222,3 +222,11 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-read-into-mapping](bug-read-into-mapping.md) | Bytes that `read` put into a shared mapping were lost |
 | [bug-lock-on-another-file](bug-lock-on-another-file.md) | A lock on one file did not guard a mapping of another |
 | [bug-lmdb-across-machines](bug-lmdb-across-machines.md) | Two machines could use one LMDB database at once |
+| [bug-root-trusts-a-named-folder](bug-root-trusts-a-named-folder.md) | Root's commands obeyed folders and links that another user controlled |
+| [bug-revoked-caller-at-a-cut-off-server](bug-revoked-caller-at-a-cut-off-server.md) | A server that was cut off from its peers, or had only unsigned news, served a revoked credential |
+| [bug-writer-tampers-with-the-counter](bug-writer-tampers-with-the-counter.md) | A writer could delete or set a set's counter of inode numbers |
+| [bug-limits-beyond-the-memory](bug-limits-beyond-the-memory.md) | One credential could take 20 GB of a server that had less |
+| [bug-memory-outside-the-quotas](bug-memory-outside-the-quotas.md) | Three tables of a server's could grow far beyond its limits |
+| [bug-one-servers-word](bug-one-servers-word.md) | Open: a stolen server's credential can stop its set |
+| [bug-ruins-wait-in-turn](bug-ruins-wait-in-turn.md) | Entries that never settle made a rebuild take hours |
+| [bug-storm-of-refused-tickets](bug-storm-of-refused-tickets.md) | A client whose tickets were refused asked again without a pause |

@@ -21,7 +21,7 @@ gets blocks of 16, so that the count stays less than a server's start ahead. Whe
 made since, over 2<sup>32</sup>. Leaps stop at seven eighths of the range, so no clock can use the numbers up.
 
 **What is left.** If the clocks are set back along with the disks, to a time after the backup, the set is exactly as it was then, and only chance could make it give out other numbers. A leap at every change of leader would do that, but would put the count ahead of the clock for good, and
-so trade the certainty of an ordinary restore for odds. That case has a test that is expected to fail. A hostile writer can still delete a counter.
+so trade the certainty of an ordinary restore for odds. That case has a test that is expected to fail. A hostile writer [cannot touch a counter](bug-writer-tampers-with-the-counter.md).
 
 **The tests** are in the simulator's `farm::inode_numbers`. `a_false_count_of_inode_numbers_does_not_stop_creates` replaces a test that expected `ENOSPC`. Two other tests keep their limits: the count of bytes for a small write now picks a file with the order of fragments that it
 used to get by chance, and the count of calls that go to a home leaves out the requests for numbers.

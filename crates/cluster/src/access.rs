@@ -86,18 +86,25 @@ impl Access {
     }
 
     /// What to go by after a peer has shown a description, if that is a later one and is to be [believed](crate::hearsay).
-    pub(crate) fn hear(&self, peer: Role, volume: Volume) -> Option<Self> {
+    ///
+    /// A server counts on its peers to tell it of revocations. So it does not go on with one whose revocations it cannot
+    /// confirm yet, or that peer's greeting would pass for proof that there are none.
+    pub(crate) fn hear(&self, peer: Role, volume: Volume) -> Result<Option<Self>, Fault> {
         if !volume.supersedes(&self.volume) {
-            return None;
+            return Ok(None);
         }
         let volume = self.credential.strip_false_signature(volume);
         let is_believed = match peer {
             Role::Server(server) if self.volume.signature().is_none() => {
-                self.hearsay.lock().ok()?.confirms(server, &volume)
+                let is_confirmed = self.hearsay.lock().is_ok_and(|mut it| it.confirms(server, &volume));
+                if !is_confirmed && self.own_id().is_some() && !self.volume.keeps_revocations_of(&volume) {
+                    return Err(Fault::Unconfirmed);
+                }
+                is_confirmed
             }
             _ => volume.signature().is_some(),
         };
-        is_believed.then(|| self.with_volume(volume))
+        Ok(is_believed.then(|| self.with_volume(volume)))
     }
 
     /// Whether the description shuts this very credential out.

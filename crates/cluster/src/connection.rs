@@ -126,6 +126,7 @@ pub fn client_config(access: &Access, name: &str) -> Config {
         access.principal().client_id(random()),
     );
     config.read_only = access.principal().role == Role::ReadOnly;
+    config.is_admin = access.principal().role >= Role::Admin;
     let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
     config.name = format!("{host}:{} {name}", std::process::id()).trim_end().into();
     config

@@ -5,8 +5,9 @@ use std::path::Path;
 
 use sixfold_cluster::{Access, Authority, Credential, Volume};
 use sixfold_protocol::access::Role;
+use sixfold_protocol::message::Reply;
 use sixfold_protocol::{CredentialId, ServerId, VolumeId};
-use sixfold_transport::{Incoming, Outgoing, Policy};
+use sixfold_transport::{Fault, Incoming, Outgoing, Policy};
 
 const ID: VolumeId = VolumeId(1);
 
@@ -14,11 +15,15 @@ fn first_version() -> Volume {
     Volume::new(ID, &Vec::from_iter((1..=6).map(|port| format!("host:{port}")))).unwrap()
 }
 
-/// Whether `node` goes by a description that `server` has shown it.
-fn believes(node: &Access, server: u16, volume: &Volume) -> bool {
+fn show(node: &Access, server: u16, volume: &Volume) -> Result<Incoming<Reply, Access>, Fault> {
     let mut frame = Vec::new();
     node.with_volume(volume.clone()).encode(Outgoing::Membership, &mut frame);
-    matches!(node.decode_reply(ServerId(server), &frame), Ok(Incoming::Membership(new)) if new.supersedes(node))
+    node.decode_reply(ServerId(server), &frame)
+}
+
+/// Whether `node` goes by a description that `server` has shown it.
+fn believes(node: &Access, server: u16, volume: &Volume) -> bool {
+    matches!(show(node, server, volume), Ok(Incoming::Membership(new)) if new.supersedes(node))
 }
 
 /// Passes text through a file, as an operator would.
@@ -70,6 +75,17 @@ fn a_volume_from_before_signatures_takes_the_word_of_three_servers() {
         [false, false, false, false, true]
     );
     assert!(believes(&node, 0, &authority.sign(first_version())));
+}
+
+/// Two such peers and one that has missed the revocation would otherwise be the three that a new disk waits for.
+#[test]
+fn a_server_counts_on_no_peer_whose_unsigned_revocations_it_cannot_confirm() {
+    let credential = Authority::generate(ID).issue_in_memory(Role::Server(ServerId(5)));
+    let node = Access::new(first_version(), credential).unwrap();
+    let next = first_version().with_revoked(CredentialId(7));
+    assert!(show(&node, 4, &first_version().with_sets_open()).is_ok());
+    assert!([0, 1].into_iter().all(|server| show(&node, server, &next).is_err()));
+    assert!(believes(&node, 2, &next));
 }
 
 #[test]

@@ -138,7 +138,8 @@ fn a_client_that_starts_and_stops_streaming_loses_no_message_either_way() {
     let request = |serial| Request::Inode(InodeId(serial << 12), InodeRequest::Committed(Version::ZERO));
     // Two quiet seconds send it back to its first I/O thread, so each round moves it there and back.
     for _ in 0..2 {
-        let (began, mut first) = (SystemClock.now(), 0);
+        // Inode 0 is a counter, about which a client may say no such thing.
+        let (began, mut first) = (SystemClock.now(), 1);
         while SystemClock.now() - began < Duration::from_millis(2500) {
             let length = |serial| if serial == 30 { 1 << 20 } else { serial as usize % 100 };
             for serial in first..first + 20 {

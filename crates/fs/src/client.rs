@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sixfold_log::{Config, Leader};
-use sixfold_protocol::access::Role;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::timing::{ROOM_POLL, ROOM_WAIT_MAX};
 use sixfold_protocol::validate::Sender;
@@ -145,8 +144,7 @@ impl Client {
 
     /// A request is validated here too, because a server would end the session of a client that forwarded a bad one.
     pub(crate) async fn send_once(&self, inode: InodeId, request: Request) -> Result<Output> {
-        let role = if self.is_read_only() { Role::ReadOnly } else { Role::Admin };
-        request.validate(Sender::new(role, self.id()))?;
+        request.validate(inode, Sender::new(self.role(), self.id()))?;
         self.leader.call(inode, request).await
     }
 

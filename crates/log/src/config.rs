@@ -3,7 +3,8 @@
 use std::fmt;
 use std::str::FromStr;
 
-use sixfold_protocol::{ClientId, ServerId, VolumeId};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::{ClientId, InodeId, ServerId, VolumeId};
 
 /// How a client uses locks. All three keep every promise, and the clients of one volume may differ.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -55,6 +56,8 @@ pub struct Config {
     pub host: Option<ServerId>,
     /// The servers refuse writes from this client, so it could not run a recovery, and uses homes whatever its `locking`.
     pub read_only: bool,
+    /// The client has an administrator's credential, or a server's.
+    pub is_admin: bool,
     /// The most memory for cached stripes and items, and for kept locks and leases.
     pub cache_bytes: usize,
 }
@@ -71,7 +74,21 @@ impl Config {
             locking: Locking::default(),
             host: None,
             read_only: false,
+            is_admin: false,
             cache_bytes: 64 << 20,
         }
+    }
+
+    pub(crate) fn role(&self) -> Role {
+        match self {
+            Self { read_only: true, .. } => Role::ReadOnly,
+            Self { is_admin: false, host: None, .. } => Role::Client,
+            _ => Role::Admin,
+        }
+    }
+
+    /// Whether the servers let this client lock an object. They keep the counters of inode numbers from ordinary clients.
+    pub(crate) fn may_lead(&self, id: InodeId) -> bool {
+        !id.is_counter() || self.role() >= Role::Admin
     }
 }

@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use sixfold_format::{Blob, forms};
 use sixfold_protocol::item::Key;
+use sixfold_protocol::validate::ITEM_BYTES_MAX;
 use sixfold_protocol::{ClientId, LogError, wire};
 
 use crate::call::Call;
@@ -20,6 +21,8 @@ use crate::{Answer, Object, StateMachine, Stop};
 
 /// A client that confirms nothing loses its oldest answers. No mount has so many writes to one object under way.
 const ANSWERS_MAX: usize = 16_384;
+/// The most that an answer's counter and length take in an item, and also the rest of the item.
+const FRAMING_BYTES_MAX: usize = 32;
 
 /// What is known of the client behind a call.
 #[derive(Clone, Copy)]
@@ -59,6 +62,21 @@ forms! {
     struct RepliesForm for Replies { 0 written: u64, 1 confirmed: u64, 2 answers: Vec<(u64, Blob)> }
 }
 sixfold_protocol::encoded!(Replies => RepliesForm);
+
+impl Replies {
+    /// Drops the oldest answers, as far as the item would be too large.
+    fn trim(&mut self) {
+        let mut bytes = FRAMING_BYTES_MAX;
+        let fitting = self.answers.iter().rev().take(ANSWERS_MAX).take_while(|(_, answer)| {
+            bytes += FRAMING_BYTES_MAX + answer.len();
+            bytes <= ITEM_BYTES_MAX
+        });
+        let excess = self.answers.len() - fitting.count();
+        for (counter, _) in self.answers.drain(..excess) {
+            self.confirmed = self.confirmed.max(counter.saturating_add(1));
+        }
+    }
+}
 
 fn key_of(client: ClientId) -> Key {
     Key::new(Key::REPLY_CACHE, &client.0.to_be_bytes())
@@ -147,9 +165,7 @@ fn remember<S: StateMachine>(
     replies.confirmed = replies.confirmed.max(caller.confirmed);
     replies.answers.retain(|(counter, _)| *counter >= replies.confirmed);
     replies.answers.push((call.id.counter, S::encode_answer(answer)));
-    if replies.answers.len() > ANSWERS_MAX {
-        replies.confirmed = replies.answers.remove(0).0.saturating_add(1);
-    }
+    replies.trim();
     object.store_item(key_of(call.id.client), Some(wire::encode(&replies).into()));
 }
 
@@ -195,6 +211,16 @@ impl ExpiredReplies {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_item_loses_its_oldest_answers_before_a_server_would_refuse_it() {
+        let answer = Bytes::from(vec![0; 1000]);
+        let answers = (0..3000).map(|counter| (u64::MAX / 2 + counter, answer.clone())).collect();
+        let mut replies = Replies { answers, ..Replies::default() };
+        replies.trim();
+        assert!((ITEM_BYTES_MAX * 9 / 10..=ITEM_BYTES_MAX).contains(&wire::size(&replies)));
+        assert_eq!(replies.confirmed, replies.answers[0].0);
+    }
 
     #[test]
     fn no_stored_encoding_changes_without_a_new_version_of_the_format() {

@@ -283,6 +283,8 @@ pub const REPLICA_IDLE_TICK: Duration = millis(100);
 pub const ADVANCE_EVERY: Duration = millis(250);
 /// How often a server greets each peer.
 pub const GREET_EVERY: Duration = secs(2);
+/// A server that has heard too few peers for this long may have missed a revocation, and serves nobody.
+pub const REVOCATIONS_KNOWN_FOR: Duration = secs(20);
 /// The pause after a greeting that failed.
 pub const GREET_AGAIN_AFTER: Duration = millis(100);
 /// Long enough for an unlink to be resolved and its file collected as an orphan, or for the news that a log entry is
@@ -305,6 +307,8 @@ pub const ANTI_ENTROPY_POLL: Duration = millis(100);
 pub const SYNC_POLL: Duration = millis(1);
 /// How often quarantined copies are checked.
 pub const QUARANTINE_POLL: Duration = secs(1);
+/// How long a pass waits for prepared entries to be committed or dropped. That outlasts a dead holder.
+pub const SETTLE_WITHIN: Duration = secs(10);
 /// An inode counts as ruined once its repair has failed for this many of garbage collection's grace periods, although no
 /// server is missing or impaired. That is 20 s in an idle set.
 pub const RUINED_AFTER_GRACE_PERIODS: u32 = 8;

@@ -31,6 +31,8 @@ use crate::{ClientId, FILE_BYTES_MAX, InodeId, STRIPE, SetId, wire};
 
 /// The most bytes in an item's key, or in either bound of a range of keys.
 pub const KEY_BYTES_MAX: usize = 512;
+/// The longest value of an item. Servers read hundreds of items at once, and learn their sizes only then.
+pub const ITEM_BYTES_MAX: usize = 2 << 20;
 /// The most bytes in a client's name, or in the reason for a refusal.
 pub const TEXT_BYTES_MAX: usize = 1024;
 /// The most inodes that one [`OpenRef`](crate::message::Request::OpenRef) adds, and the most that it removes.
@@ -80,7 +82,7 @@ pub trait Payloads {
     fn check_state(metadata: &Metadata) -> Result<u64, Invalid>;
 
     /// Checks a forwarded operation, and that its sender may ask for it.
-    fn check_op(op: &[u8], sender: Sender) -> Checked;
+    fn check_op(inode: InodeId, op: &[u8], sender: Sender) -> Checked;
 }
 
 /// Who sent a request.

@@ -25,6 +25,9 @@ use crate::Result;
 use crate::context::{Context, Outbox};
 use crate::stalls::{Stalls, Wait};
 
+/// A session that has let go of its locks keeps room for no more than this.
+const SPARE_LOCKS_MAX: usize = 256;
+
 pub(crate) struct LockTable {
     queues: HashMap<InodeId, Queue>,
     /// By session, the inodes whose locks it holds or waits for.
@@ -105,7 +108,12 @@ impl LockTable {
     }
 
     fn unlist(&mut self, link: LinkId, inode: InodeId) {
-        self.by_session.get_mut(&link).map(|inodes| inodes.remove(&inode));
+        let Some(inodes) = self.by_session.get_mut(&link) else { return };
+        inodes.remove(&inode);
+        // The quota counts only the locks that a session has now.
+        if inodes.capacity() > SPARE_LOCKS_MAX + 8 * inodes.len() {
+            inodes.shrink_to(2 * inodes.len());
+        }
     }
 
     /// The session that holds the lock exclusively under this very grant. A grant is thus a fencing token: once it has
@@ -230,5 +238,18 @@ impl LockTable {
     pub(crate) fn waits(&self, now: Instant) -> Vec<Duration> {
         let claims = self.contended.iter().flat_map(|&inode| self.claims(inode, now));
         claims.filter(|claim| !claim.held).map(|claim| claim.time).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn locks_that_have_been_released_take_no_memory() {
+        let (mut table, link, inodes) = (LockTable::new(Instant(0)), LinkId(1), (0..100_000).map(InodeId));
+        table.by_session.insert(link, inodes.clone().collect());
+        inodes.for_each(|inode| table.release(link, inode, &mut Outbox::default()));
+        assert!(table.by_session[&link].capacity() <= SPARE_LOCKS_MAX);
     }
 }

@@ -119,7 +119,19 @@ impl Node {
     pub(crate) fn wake(&mut self) -> Result<()> {
         self.now = self.clock.now();
         self.sessions.note_running(self.now);
+        if !self.peering.is_cut_off() && self.peering.hears_too_few(self.now) {
+            tracing::warn!(
+                "this server hears too few peers to know which credentials are revoked, and serves nobody"
+            );
+            self.set_cut_off(true);
+        }
         self.failure.take().map_or(Ok(()), Err)
+    }
+
+    fn set_cut_off(&mut self, is_cut_off: bool) {
+        self.peering.set_cut_off(is_cut_off);
+        self.sessions.set_vetted(self.peering.knows_revocations());
+        self.review_voting();
     }
 
     /// Neither end may take the other for dead while the client's pings wait behind its data.
@@ -158,7 +170,12 @@ impl Node {
                     self.sessions.update_open_refs(link, add, remove);
                 }
             }
-            Request::HeldAdvisoryLocks(held) => self.sessions.update_advisory_locks(link, held),
+            Request::HeldAdvisoryLocks(held) => {
+                let added = held.serials.len().saturating_sub(self.sessions.count_advisory_locks(link));
+                if self.charge(link, self.sessions.credential(link), Resource::OpenRefs, added) {
+                    self.sessions.update_advisory_locks(link, held);
+                }
+            }
             Request::Inode(inode, request) => self.handle_inode_request(link, inode, request)?,
             Request::RenewReadLeases(_) => self.reject(link, NO_HOME.into()),
             Request::Surrender(peer, surrender) => self.surrenders.add(peer, surrender),
@@ -184,7 +201,8 @@ impl Node {
             }
             // Until three intact peers have seen this store's superblock, this server ignores log entries. The other five
             // may be running on old disks, and entries committed on those must not overwrite this store's newer data.
-            InodeRequest::Append { .. } | InodeRequest::Committed(_) if !self.peering.is_vouched_for() => {}
+            InodeRequest::Append { .. } | InodeRequest::Committed(_)
+                if !self.peering.is_vouched_for() || self.peering.is_cut_off() => {}
             InodeRequest::Append { entry, committed } => {
                 self.acceptor.append(&mut context!(self), &mut self.locks, link, inode, entry, committed)?;
                 self.trim_buffers_if_grown();
@@ -257,9 +275,10 @@ impl Node {
             self.tick()?;
         }
         // A description is adopted only after the batch that brought it, so this cannot be done with the greeting.
-        if self.peering.knows_revocations() {
-            self.sessions.note_vetted();
+        if self.peering.is_cut_off() && !self.peering.hears_too_few(self.now) {
+            self.set_cut_off(false);
         }
+        self.sessions.set_vetted(self.peering.knows_revocations());
         // A full disk gives its quarantine up at the next poll. A writer must wait for that, and not fail.
         if self.store.stats().held.quarantined > 0 && self.peering.may_free_what_is_aside() {
             self.room.expect(self.now);
@@ -490,6 +509,7 @@ impl Node {
     }
 
     fn handle_greeting(&mut self, peer: ServerId, greeting: &Greeting) {
+        self.peering.note_heard(peer, self.now);
         let is_found_old = self.peering.handle_greeting(peer, greeting);
         if is_found_old && self.peering.votes() {
             self.void_grants();
@@ -543,6 +563,7 @@ impl Node {
 
     pub(crate) fn handle_ticket(&mut self, server: ServerId, ticket: Ticket) {
         self.now = self.clock.now();
+        self.peering.note_heard(server, self.now);
         if server.set() == self.peering.id().set() {
             self.locks.follow_ticket_clock(ticket, self.now);
         }

@@ -18,13 +18,16 @@ use std::collections::BTreeSet;
 use sixfold_protocol::generation::{Company, Generation, Greeting, History, Loss, Pass, Superblock, Synced};
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::salvage::{Plan, Role, Step};
-use sixfold_protocol::timing::{ADVANCE_EVERY, GREET_AGAIN_AFTER, GREET_EVERY};
+use sixfold_protocol::timing::{ADVANCE_EVERY, GREET_AGAIN_AFTER, GREET_EVERY, REVOCATIONS_KNOWN_FOR};
 use sixfold_protocol::{BootId, FORGETFUL_MAX, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId};
 use sixfold_store::Store;
 
 /// Any quorum that this server was part of has three other members, and so shares one with this many peers.
 pub(crate) const WITNESSES_MIN: usize = 3;
 const _: () = assert!(WITNESSES_MIN + (READ_QUORUM - 1) > SET_SIZE - 1);
+
+/// A revocation reaches four servers, so at most one peer has missed it together with this server.
+const COMPANIONS_MIN: usize = SET_SIZE - READ_QUORUM;
 
 /// Beyond this many, confirmations that no lock depends on are forgotten.
 const CONFIRMED_MAX: usize = 1 << 16;
@@ -61,6 +64,8 @@ pub(crate) struct Peering {
     resumed_from: Option<Synced>,
     company: Company,
     is_vouched_for: bool,
+    /// The server has heard too few peers for so long that it may have missed a revocation.
+    is_cut_off: bool,
     votes: bool,
     confirmed: BTreeSet<InodeId>,
     peers: [Peer; SET_SIZE],
@@ -75,6 +80,8 @@ struct Peer {
     /// The peer's history includes every generation that this server, or any peer in reach, remembers of it.
     is_current: bool,
     is_reachable: bool,
+    /// Until then, the peer's last answer counts as news of which credentials are revoked.
+    heard_until: Instant,
     /// The last anti-entropy pass relied on the peer, which has been intact and on the same folder ever since.
     is_witness: bool,
     is_being_greeted: bool,
@@ -110,6 +117,7 @@ impl Peering {
             resumed_from: None,
             company: Company::default(),
             is_vouched_for: false,
+            is_cut_off: false,
             votes: false,
             confirmed: BTreeSet::new(),
             peers: Default::default(),
@@ -196,10 +204,37 @@ impl Peering {
         self.is_vouched_for
     }
 
-    /// Whether three peers have greeted this run of the server. Each first sends its description of the volume, and one
-    /// of any three has every revocation that this server may have missed or lost.
+    /// Whether three peers have greeted this run of the server, and it has not been cut off since. Each first sends its
+    /// description of the volume, and one of any three has every revocation that this server may have missed or lost.
     pub(crate) fn knows_revocations(&self) -> bool {
+        self.has_met_witnesses() && !self.is_cut_off
+    }
+
+    fn has_met_witnesses(&self) -> bool {
         self.peers.iter().filter(|peer| peer.greeting.is_some()).count() >= WITNESSES_MIN
+    }
+
+    /// A peer passes a new description on before it says anything else.
+    pub(crate) fn note_heard(&mut self, peer: ServerId, now: Instant) {
+        if self.is_peer(peer) {
+            self.peers[peer.slot()].heard_until = now + REVOCATIONS_KNOWN_FOR;
+        }
+    }
+
+    pub(crate) fn is_cut_off(&self) -> bool {
+        self.is_cut_off
+    }
+
+    /// Whether so few peers have been heard lately that all of them may lack a revocation. One that does not vote may have
+    /// lost it with its disk, so it then takes three.
+    pub(crate) fn hears_too_few(&self, now: Instant) -> bool {
+        let heard = || self.peers.iter().filter(|peer| now < peer.heard_until);
+        let voters = || heard().filter(|peer| peer.greeting.as_ref().is_some_and(|it| it.votes));
+        heard().count() < WITNESSES_MIN && voters().count() < COMPANIONS_MIN && self.has_met_witnesses()
+    }
+
+    pub(crate) fn set_cut_off(&mut self, is_cut_off: bool) {
+        self.is_cut_off = is_cut_off;
     }
 
     pub(crate) fn votes(&self) -> bool {
@@ -374,7 +409,9 @@ impl Peering {
         if self.may_catch_up() && is_repaired {
             self.note_caught_up();
         }
-        let votes = self.is_vouched_for && (self.loss().is_none() || self.losses() <= FORGETFUL_MAX);
+        let votes = self.is_vouched_for
+            && !self.is_cut_off
+            && (self.loss().is_none() || self.losses() <= FORGETFUL_MAX);
         if votes != std::mem::replace(&mut self.votes, votes) {
             self.confirmed.clear();
             self.greet_all();

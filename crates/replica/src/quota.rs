@@ -16,7 +16,7 @@ pub struct Limits {
     pub sessions: usize,
     /// Locks that are held or waited for. The session that asks for one more is ended.
     pub locks: usize,
-    /// Open references. The session that adds one more is ended.
+    /// Open references, and the advisory locks that sessions say they hold. The session that adds one more is ended.
     pub open_refs: usize,
     /// Promises on inodes that have no log entry, each of which takes a row until it is collected.
     pub bare_promises: usize,
@@ -67,6 +67,18 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// The default limits, with `scale` applied to those that let a credential take gigabytes.
+    pub fn scaled(scale: impl Fn(usize) -> usize) -> Self {
+        let full = Self::default();
+        Self {
+            locks: scale(full.locks),
+            open_refs: scale(full.open_refs),
+            forward_bytes: scale(full.forward_bytes),
+            unsettled_bytes: scale(full.unsettled_bytes),
+            ..full
+        }
+    }
+
     /// Limits that a few honest clients keep to, and that a short flood meets.
     pub fn tiny() -> Self {
         Self {
@@ -135,7 +147,7 @@ impl Quotas {
         let (what, limit) = match resource {
             Resource::Sessions => ("sessions", self.limits.sessions),
             Resource::Locks => ("locks", self.limits.locks),
-            Resource::OpenRefs => ("open files", self.limits.open_refs),
+            Resource::OpenRefs => ("open files and file locks", self.limits.open_refs),
         };
         if *self.used(credential, resource) + count > limit {
             self.recount(sessions, locks);

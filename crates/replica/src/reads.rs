@@ -23,9 +23,9 @@ use crate::jobs::JobQueue;
 use crate::sync_point::SyncPoint;
 use crate::{Limits, Result, invariants};
 
-/// Bounds the memory that answers take while the disk is stuck.
+/// Bounds the work for answers that wait while the disk is stuck. [`Limits::answer_bytes`] bounds their memory.
 const HELD_ANSWERS_MAX: usize = 512;
-/// A page's size is known only once it has been read, and one item that a hostile writer left may take megabytes. So only
+/// A page's size is known only once it has been read, and one item may take megabytes. So only
 /// this many pages of an inode are read at a time.
 const PAGES_AT_ONCE: usize = 2;
 const LARGE_READ_FRAGMENTS: u64 = 64;
@@ -41,6 +41,7 @@ pub(crate) struct Reads {
     queued: VecDeque<Queued>,
     pages: HashMap<InodeId, Pages>,
     held: Vec<HeldAnswer>,
+    held_bytes: usize,
 }
 
 /// The reads of one inode's items that need the disk.
@@ -80,6 +81,7 @@ impl Reader {
 struct HeldAnswer {
     link: LinkId,
     reply: Reply,
+    bytes: usize,
     shown: SyncPoint,
 }
 
@@ -250,16 +252,20 @@ impl Reads {
     ) {
         if shown.is_synced(cx.store) {
             cx.outbox.reply(link, Reply::Answer(serial, answer));
-        } else if self.held.len() < HELD_ANSWERS_MAX {
-            self.held.push(HeldAnswer { link, reply: Reply::Answer(serial, answer), shown });
+        } else if self.held.len() < HELD_ANSWERS_MAX && self.held_bytes < self.limits.answer_bytes {
+            let bytes = wire::size(&answer);
+            self.held_bytes += bytes;
+            self.held.push(HeldAnswer { link, reply: Reply::Answer(serial, answer), bytes, shown });
         } else {
             cx.outbox.reply(link, Reply::Answer(serial, Answer::Unable));
         }
     }
 
     pub(crate) fn send_synced_answers(&mut self, cx: &mut Context) {
-        for HeldAnswer { link, reply, .. } in self.held.extract_if(.., |held| held.shown.is_synced(cx.store))
+        for HeldAnswer { link, reply, bytes, .. } in
+            self.held.extract_if(.., |held| held.shown.is_synced(cx.store))
         {
+            self.held_bytes -= bytes;
             cx.outbox.reply(link, reply);
         }
     }

@@ -38,7 +38,7 @@ impl OpenSessions {
         self.clients.lock().get(&link).copied()
     }
 
-    /// Whether the server has heard from enough peers, since it started, to know which credentials are revoked.
+    /// Whether the server has heard from enough peers, and lately enough, to know which credentials are revoked.
     pub fn are_vetted(&self) -> bool {
         self.are_vetted.load(Ordering::Acquire)
     }
@@ -340,8 +340,8 @@ impl Sessions {
         self.client(link).credential()
     }
 
-    pub(crate) fn note_vetted(&self) {
-        self.open.are_vetted.store(true, Ordering::Release);
+    pub(crate) fn set_vetted(&self, are_vetted: bool) {
+        self.open.are_vetted.store(are_vetted, Ordering::Release);
     }
 
     pub(crate) fn shared(&self) -> OpenSessions {
@@ -378,6 +378,10 @@ impl Sessions {
             session.awaited_locks.remove(&inode);
             self.open_refs.remove(&(inode, link));
         }
+    }
+
+    pub(crate) fn count_advisory_locks(&self, link: LinkId) -> usize {
+        self.by_link.get(&link).map_or(0, |session| session.advisory_locks.serials.len())
     }
 
     pub(crate) fn update_advisory_locks(&mut self, link: LinkId, held: HeldAdvisoryLocks) {
@@ -449,9 +453,10 @@ impl Sessions {
         self.open_refs.len()
     }
 
-    /// Each session, with its credential and its number of open references.
+    /// Each session, with its credential and its number of open references and advisory locks.
     pub(crate) fn accounts(&self) -> impl Iterator<Item = (LinkId, CredentialPrefix, usize)> {
-        self.by_link.iter().map(|(link, it)| (*link, it.hello.client.credential(), it.referenced.len()))
+        let count = |session: &Session| session.referenced.len() + session.advisory_locks.serials.len();
+        self.by_link.iter().map(move |(link, it)| (*link, it.hello.client.credential(), count(it)))
     }
 
     // What operators are shown.

@@ -1,10 +1,12 @@
 //! The options by which a command finds a volume, and proves who runs it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use sixfold_cluster::{Access, Credential, Volume, credential_path};
 use sixfold_protocol::access::Role;
+
+use crate::trust;
 
 const USUAL_PORT: u16 = 7400;
 
@@ -44,14 +46,24 @@ impl Args {
 
     /// Unless a credential has been named, it is the one that is kept for the role `usual`.
     pub(crate) fn load(&self, usual: Role) -> Result<Access> {
-        let volume = self.volume.as_deref().map(Volume::load).transpose()?;
+        let volume = self.volume.as_deref().map(load_volume).transpose()?;
         let kept = self.volume.as_ref().map(|file| credential_path(file, usual));
-        let credential = Credential::load(&self.credential.clone().or(kept).context("name a credential")?)?;
+        let credential = load_credential(&self.credential.clone().or(kept).context("name a credential")?)?;
         Ok(match volume {
             Some(volume) => Access::new(volume, credential)?,
             None => Access::fetch(&self.server, credential)?,
         })
     }
+}
+
+pub(crate) fn load_volume(file: &Path) -> Result<Volume> {
+    trust::check_file(file)?;
+    Ok(Volume::load(file)?)
+}
+
+pub(crate) fn load_credential(file: &Path) -> Result<Credential> {
+    trust::check_file(file)?;
+    Ok(Credential::load(file)?)
 }
 
 /// Reads a server's address from the command line, where the port may be left out.

@@ -10,9 +10,9 @@ use sixfold_cluster::{Connection, Options};
 use sixfold_fs::Locking;
 use sixfold_protocol::access::Role;
 
-use crate::allocator;
 use crate::metrics::{self, Page};
 use crate::process::{MOUNT_NICENESS, ask_for_priority, on_termination, say};
+use crate::{allocator, trust};
 
 /// How long to wait for the FUSE session to end after an unmount. It ends that soon unless files are still open.
 const TIDY_WITHIN: Duration = Duration::from_millis(100);
@@ -59,6 +59,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         !(args.allow_suid || args.allow_dev) || rustix::process::geteuid().is_root(),
         "only root can mount with --allow-suid or --allow-dev"
     );
+    trust::check_mount_point(&args.at)?;
     ask_for_priority(args.nice);
     let (access, at) = (args.access.load(Role::Client)?, args.at.display());
     let metrics = args.metrics.listen()?;

@@ -6,14 +6,16 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use sixfold_cluster::{Access, Credential, Volume, credential_path};
+use sixfold_cluster::{Access, credential_path};
 use sixfold_protocol::ServerId;
 use sixfold_protocol::access::Role;
 use sixfold_server::{Probe, ServeError, with_kept_volume};
-use sixfold_store::{Format, StoreError};
+use sixfold_store::{FolderDisk, Format, StoreError};
 
+use crate::access::{load_credential, load_volume};
 use crate::metrics::{self, Page};
 use crate::process::{SERVER_NICENESS, ask_for_priority, on_termination, say};
+use crate::trust;
 
 /// How long a server that is told to stop may wait for its disk, and for the pings with which leaders announce commits.
 const DRAIN_MAX: Duration = Duration::from_secs(1);
@@ -58,10 +60,9 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     // On a shared machine, each reply wakes a client that would otherwise take the processor from the server.
     ask_for_priority(SERVER_NICENESS);
     let kept = credential_path(&args.volume, Role::Server(ServerId(args.id.unwrap_or_default())));
-    let access = Access::new(
-        Volume::load(&args.volume)?,
-        Credential::load(args.credential.as_ref().unwrap_or(&kept))?,
-    )?;
+    let access =
+        Access::new(load_volume(&args.volume)?, load_credential(args.credential.as_ref().unwrap_or(&kept))?)?;
+    check_data_folder(args)?;
     let access = with_kept_volume(&access, &args.data);
     let (volume, role) = (access.volume(), access.principal().role);
     let Role::Server(server) = role else { bail!("a server needs a server's credential, not a {role} one") };
@@ -91,6 +92,12 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         error => error.into(),
     };
     Err(error.context(format!("server {server} cannot run on {}", args.data.display())))
+}
+
+/// A folder that is missing is made only for a new store, since it may be on a disk that is not mounted.
+fn check_data_folder(Args { data, format, .. }: &Args) -> Result<()> {
+    trust::close_new_file_system(data, FolderDisk::is_expected)?;
+    if format.is_some() { trust::make_folder(data, 0o755) } else { trust::check_folder(data) }
 }
 
 /// Ends the process. Every acknowledged log entry is synced already, but the mark that it is committed may not be.

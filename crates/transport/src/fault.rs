@@ -28,6 +28,8 @@ pub enum Fault {
     Oversized { length: u32, limit: usize },
     #[error("{0}")]
     Malformed(String),
+    #[error("the peer has revocations that nobody has signed; `sixfold volume show` hands out signed ones")]
+    Unconfirmed,
     #[error("the peer has left too many bytes unread")]
     Backlog,
     #[error("the peer connected and then said nothing")]

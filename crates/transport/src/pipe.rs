@@ -216,7 +216,7 @@ mod tests {
     #[test]
     fn replies_count_against_their_credential_before_any_flush() {
         const ROOM: usize = 8 << 20;
-        let mut quotas = Quotas::new(usize::MAX);
+        let mut quotas = Quotas::new(usize::MAX, crate::Memory(u64::MAX));
         let mut pipes = [(); 9].map(|()| Pipe { share: quotas.admit(1, false).ok(), ..Pipe::default() });
         pipes[0].set_promised(BUFFERED_BYTES_MAX - ROOM).unwrap();
         for pipe in &mut pipes[1..] {

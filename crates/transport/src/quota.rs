@@ -8,14 +8,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use sixfold_machine::hash::HashMap;
 
-use crate::Fault;
+use crate::{Fault, Memory};
 
 /// Thousands of mounts may share a credential. Each has one connection to a server, and two while it reads a stream.
 const CONNECTIONS_MAX: usize = 8192;
 /// Hundreds of mounts that all stream at once have a few MiB under way each.
 pub(crate) const BUFFERED_BYTES_MAX: usize = 4 << 30;
-/// A connection that buffers no more than this is never dropped for the sake of the others.
-const FAIR_BYTES: usize = BUFFERED_BYTES_MAX / CONNECTIONS_MAX;
 /// Another server may have this many connections however full this one is. It needs about four.
 const SERVER_CONNECTIONS: usize = 16;
 
@@ -30,11 +28,13 @@ pub(crate) struct Quotas {
     /// Every connection holds a reference.
     connections: Arc<()>,
     file_limit: usize,
+    buffered_bytes_max: usize,
 }
 
 impl Quotas {
-    pub(crate) fn new(file_limit: usize) -> Self {
-        Self { accounts: HashMap::default(), connections: Arc::default(), file_limit }
+    pub(crate) fn new(file_limit: usize, memory: Memory) -> Self {
+        let buffered_bytes_max = memory.scale(BUFFERED_BYTES_MAX);
+        Self { accounts: HashMap::default(), connections: Arc::default(), file_limit, buffered_bytes_max }
     }
 
     /// The share of one more connection, unless the account or the server has too many.
@@ -48,13 +48,20 @@ impl Quotas {
         if is_full && !(is_server && own <= SERVER_CONNECTIONS) {
             return Err(Fault::Refused("this server is near its limit on open files".into()));
         }
-        Ok(Share { total: total.clone(), _counted: self.connections.clone(), received: 0, unsent: 0 })
+        Ok(Share {
+            total: total.clone(),
+            total_max: self.buffered_bytes_max,
+            _counted: self.connections.clone(),
+            received: 0,
+            unsent: 0,
+        })
     }
 }
 
 /// What one connection has in its buffers. The replies that it has spent credit on count as unsent already.
 pub(crate) struct Share {
     total: Arc<AtomicUsize>,
+    total_max: usize,
     _counted: Arc<()>,
     received: usize,
     unsent: usize,
@@ -77,7 +84,8 @@ impl Share {
             self.total.fetch_sub(before - now, Ordering::Relaxed);
         } else if now > before {
             let total = self.total.fetch_add(now - before, Ordering::Relaxed) + now - before;
-            if total > BUFFERED_BYTES_MAX && self.received + self.unsent > FAIR_BYTES {
+            // A connection that buffers only its fair share is never dropped for the sake of the others.
+            if total > self.total_max && self.received + self.unsent > self.total_max / CONNECTIONS_MAX {
                 return Err(Fault::Refused(
                     "its credential has too many bytes in this server's buffers".into(),
                 ));
@@ -99,7 +107,7 @@ mod tests {
 
     #[test]
     fn one_credential_has_only_so_many_connections_and_keeps_no_other_out() {
-        let mut quotas = Quotas::new(usize::MAX);
+        let mut quotas = Quotas::new(usize::MAX, Memory(u64::MAX));
         let mut shares: Vec<Share> = std::iter::from_fn(|| quotas.admit(1, false).ok()).collect();
         assert_eq!(shares.len(), CONNECTIONS_MAX);
         assert!(quotas.admit(2, false).is_ok());
@@ -109,7 +117,7 @@ mod tests {
 
     #[test]
     fn clients_leave_descriptors_for_the_store_and_for_other_servers() {
-        let mut quotas = Quotas::new(1024);
+        let mut quotas = Quotas::new(1024, Memory(u64::MAX));
         let mut fill =
             |account, is_server| Vec::from_iter(std::iter::from_fn(|| quotas.admit(account, is_server).ok()));
         let shares = [fill(1, false), fill(2, false), fill(3, false), fill(4, true)];
@@ -117,8 +125,15 @@ mod tests {
     }
 
     #[test]
+    fn a_small_server_has_small_buffers() {
+        let mut share = Quotas::new(usize::MAX, Memory(6 << 30)).admit(1, false).unwrap();
+        assert!(share.set_received(512 << 20).is_ok() && share.set_received(513 << 20).is_err());
+    }
+
+    #[test]
     fn full_buffers_cost_only_a_credentials_large_connections() {
-        let mut quotas = Quotas::new(usize::MAX);
+        const FAIR_BYTES: usize = BUFFERED_BYTES_MAX / CONNECTIONS_MAX;
+        let mut quotas = Quotas::new(usize::MAX, Memory(u64::MAX));
         let [mut hog, mut small, mut large] = [(); 3].map(|()| quotas.admit(1, false).unwrap());
         hog.set_received(BUFFERED_BYTES_MAX).unwrap();
         assert!(small.set_unsent(FAIR_BYTES).is_ok() && large.set_unsent(FAIR_BYTES + 1).is_err());

@@ -17,7 +17,7 @@ pub fn wire(bytes: &[u8]) {
         Validator::new(principal, SetId(0)).judge::<InodeState>(&request);
     }
     // The state machine's parts of a message, which random bytes would seldom reach inside one.
-    _ = InodeState::check_op(bytes, Sender::new(Role::Admin, ClientId(0)));
+    _ = InodeState::check_op(sixfold_protocol::InodeId::ROOT, bytes, Sender::new(Role::Admin, ClientId(0)));
     _ = InodeState::check_state(&Metadata { state: bytes.to_vec().into(), ..Metadata::default() });
     _ = InodeState::decode_answer(bytes);
     if let Ok(reply) = decode::<Reply>(bytes) {

@@ -72,10 +72,13 @@ impl Request {
         Ok(wire::decode_bounded(bytes)?)
     }
 
-    pub(crate) fn validate(&self, sender: Sender) -> Checked {
+    pub(crate) fn validate(&self, inode: InodeId, sender: Sender) -> Checked {
         let Self { op, identity, lock_tokens, verdicts, may_pause: _, earlier: _, extra_waits: _ } = self;
         if op.properties().is_write {
             sender.needs(Role::Client)?;
+        }
+        if inode.is_counter() && !matches!(op, Op::ReserveNumbers(_)) {
+            sender.needs(Role::Admin)?;
         }
         ensure(verdicts.is_empty() || self.may_pass_intents(), "a change rests on supposed verdicts")?;
         count("the number of supposed transactions", verdicts.len(), NAMED_MAX)?;

@@ -28,6 +28,8 @@ pub(super) struct Lock {
     term: Option<Box<Term>>,
     /// This client's place in the lock's queue. A term that ends before it has served leaves it to the next.
     ticket: Option<Ticket>,
+    /// That place was given in exchange for one that a server refused.
+    was_refused: bool,
     /// No log entry may be sent until a recovery has run.
     needs_recovery: bool,
 }
@@ -92,7 +94,7 @@ pub(super) struct Failed;
 
 impl Lock {
     pub(super) fn new(inode: InodeId) -> Self {
-        Self { inode, term: None, ticket: None, needs_recovery: false }
+        Self { inode, term: None, ticket: None, was_refused: false, needs_recovery: false }
     }
 
     /// Begins a term. Its request replaces any older one at each server, so an upgrade needs no release.
@@ -145,7 +147,9 @@ impl Lock {
                 if is_asking {
                     // All six are asked again, so that their queues keep one order.
                     self.ticket = Some(ticket);
-                    return Some(Ending::Release);
+                    // Asking at once after every refusal would only add to the queues that make the requests late.
+                    let is_repeat = std::mem::replace(&mut self.was_refused, true);
+                    return Some(if is_repeat { Ending::BackOff } else { Ending::Release });
                 }
                 // A holder yields to nobody, so its place at one more server cannot split a vote.
                 grants.ask_again(slot, ticket);
@@ -213,7 +217,7 @@ impl Lock {
             term.phase = Phase::Serving;
             term.grants.note_serving();
             term.handoff.note_serving();
-            (self.ticket, self.needs_recovery) = (None, false);
+            (self.ticket, self.was_refused, self.needs_recovery) = (None, false, false);
         }
         progress
     }
@@ -315,7 +319,7 @@ impl Lock {
 
     /// Gives up this client's place in the queue, once no call is left that waited for the lock.
     pub(super) fn forget_ticket(&mut self) {
-        self.ticket = None;
+        (self.ticket, self.was_refused) = (None, false);
     }
 
     pub(super) fn require_recovery(&mut self) {

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use super::{
-    Checked, Invalid, KEY_BYTES_MAX, METADATA_BYTES_MAX, Payloads, STEP_MAX, STRIPES_END, count, ensure,
-    range,
+    Checked, ITEM_BYTES_MAX, Invalid, KEY_BYTES_MAX, METADATA_BYTES_MAX, Payloads, STEP_MAX, STRIPES_END,
+    count, ensure, range,
 };
 use crate::entry::{Change, Extent, FragmentRange, LogEntry, Redundancy};
 use crate::item::Key;
@@ -42,7 +42,8 @@ pub(super) fn is_within_bounds(entry: &LogEntry) -> bool {
         Redundancy::Whole(stripes) => stripes.count() == change.runs.count(),
         Redundancy::None | Redundancy::Neighbour(_) | Redundancy::First(_) => true,
     };
-    follows && parts <= PARTS_MAX && fits && has_its_fragments
+    let do_items_fit = change.items.values().flatten().all(|value| value.len() <= ITEM_BYTES_MAX);
+    follows && parts <= PARTS_MAX && fits && do_items_fit && has_its_fragments
 }
 
 /// Checks a log entry, and returns whether its metadata names no `seq` ahead of the entry. Such a `seq` would make

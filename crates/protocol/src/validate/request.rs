@@ -14,7 +14,7 @@ use crate::message::{
 use crate::query::{BUCKETS, INSPECT_MAX, Query, bucket_of};
 use crate::read_lease::Part;
 use crate::timing::LEASE_MAX;
-use crate::{ClientId, SetId};
+use crate::{ClientId, InodeId, SetId};
 
 /// What to do with a request.
 #[derive(Debug, PartialEq, Eq)]
@@ -57,7 +57,8 @@ impl Validator {
                 .needs(Role::Client)
                 .and_then(|()| count("the number of file locks held", serials.len(), HeldAdvisoryLocks::MAX)),
             Request::Inode(inode, request) => {
-                let verdict = in_set(self.set, *inode).and_then(|()| inode_request::<P>(sender, request));
+                let verdict =
+                    in_set(self.set, *inode).and_then(|()| inode_request::<P>(sender, *inode, request));
                 return verdict.unwrap_or_else(Verdict::Refuse);
             }
             Request::Surrender(server, surrender) => sender
@@ -98,7 +99,15 @@ pub(super) fn lease(Lease { from: _, lasts }: &Lease) -> Checked {
 }
 
 /// Grants, versions and epochs mean something only beside the server's own, so the server compares those.
-fn inode_request<P: Payloads>(sender: Sender, request: &InodeRequest) -> Result<Verdict, Invalid> {
+fn inode_request<P: Payloads>(
+    sender: Sender,
+    inode: InodeId,
+    request: &InodeRequest,
+) -> Result<Verdict, Invalid> {
+    // Every create on a set depends on its counter, so clients only ask the counter's home for numbers.
+    if inode.is_counter() && !matches!(request, InodeRequest::Forward(_) | InodeRequest::ReturnLease(..)) {
+        sender.needs(Role::Admin)?;
+    }
     match request {
         InodeRequest::Lock(asked) => lock(sender, asked)?,
         InodeRequest::Yield(_) | InodeRequest::Release { confirm: _ } => {}
@@ -115,7 +124,7 @@ fn inode_request<P: Payloads>(sender: Sender, request: &InodeRequest) -> Result<
         }
         InodeRequest::Committed(_) | InodeRequest::CatchUp => {}
         InodeRequest::ReturnLease(returned, _) => part(returned)?,
-        InodeRequest::Forward(forwarded) => forward::<P>(sender, forwarded)?,
+        InodeRequest::Forward(forwarded) => forward::<P>(sender, inode, forwarded)?,
         InodeRequest::Fetch { serial: _, at: _, want: wanted } => want(wanted)?,
     }
     Ok(Verdict::Allow)
@@ -136,7 +145,7 @@ fn lock(sender: Sender, Lock { term: _, ticket: _, mode, fragments }: &Lock) -> 
 }
 
 /// The home shortens a deadline that is too far off, and `confirmed` bears only on the sender's cached reply.
-fn forward<P: Payloads>(sender: Sender, forward: &Forward) -> Checked {
+fn forward<P: Payloads>(sender: Sender, inode: InodeId, forward: &Forward) -> Checked {
     let Forward {
         serial: _,
         id,
@@ -151,7 +160,7 @@ fn forward<P: Payloads>(sender: Sender, forward: &Forward) -> Checked {
         park_for: _,
     } = forward;
     sender.is("a forwarded operation", id.client)?;
-    P::check_op(forwarded, sender)
+    P::check_op(inode, forwarded, sender)
 }
 
 pub(super) fn part(part: &Part) -> Checked {

@@ -14,7 +14,7 @@ use sixfold_protocol::generation::Loss;
 use sixfold_protocol::inventory::{Cursor, Page, Scope};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::salvage::Step;
-use sixfold_protocol::timing::{ANTI_ENTROPY_EVERY, ANTI_ENTROPY_POLL, rest_after};
+use sixfold_protocol::timing::{ANTI_ENTROPY_EVERY, ANTI_ENTROPY_POLL, SETTLE_WITHIN, rest_after};
 use sixfold_protocol::{InodeId, SET_SIZE, ServerId, Version};
 
 use super::backlog::REPAIRS_MAX;
@@ -23,11 +23,23 @@ use super::{Healer, Result, RetryReason};
 use crate::peering::{Peering, WITNESSES_MIN};
 use crate::sync_point::SyncPoint;
 
-/// How many polls a prepared entry may take to be committed or dropped. That outlasts a dead holder.
-const SETTLE_POLLS: usize = 100;
-
 /// By peer, the buckets in which it differs from this server.
 type Differing = BTreeMap<ServerId, BTreeSet<u16>>;
+
+/// By inode, the newest version that may be committed. `None` means that no peer is ahead.
+type Targets = BTreeMap<InodeId, Option<Version>>;
+
+/// What a pass's repairs have come to so far.
+#[derive(Default)]
+struct Tally {
+    repaired_before: u64,
+    buckets_left: usize,
+    /// The inodes that wait for a prepared entry to be committed or dropped.
+    unsettled: Targets,
+    disputed: Vec<InodeId>,
+    /// The first failure of any other kind.
+    failure: Option<RetryReason>,
+}
 
 /// How things stood when a pass began. A pass during which they change counts for nothing.
 #[derive(Clone, Copy, PartialEq)]
@@ -113,30 +125,39 @@ impl Healer {
 
     async fn repair_buckets(&self, differing: &Differing, occasion: Occasion) -> Result<()> {
         let mut cursor = Cursor::new(BTreeSet::from_iter(differing.values().flatten().copied()));
-        let (mut result, mut disputed) = (Ok(()), Vec::new());
-        let repaired_before = self.local().stats().repaired_inodes;
+        let mut tally = Tally { repaired_before: self.local().stats().repaired_inodes, ..Tally::default() };
         while let Some(scope) = cursor.scope() {
             let (mut ours, mut theirs) = self.pages(scope, differing, occasion).await?;
             cursor.advance(theirs.iter_mut().chain([&mut ours]));
-            let mut repairs = stream::iter(targets(&ours, &theirs, occasion))
-                .map(|(inode, target)| self.mend(inode, target, occasion).map(move |repair| (inode, repair)))
-                .buffer_unordered(REPAIRS_MAX);
-            while let Some((inode, repair)) = repairs.next().await {
-                // One inode that cannot be repaired must not keep the rest from being repaired.
-                match repair {
-                    Err(RetryReason::Disputed) => disputed.push(inode),
-                    repair => result = result.and(repair),
-                }
-                let has_repaired = self.local().stats().repaired_inodes > repaired_before;
-                self.local().backlog().note_buckets_left(if has_repaired {
-                    cursor.buckets_left()
-                } else {
-                    0
-                });
-            }
+            tally.buckets_left = cursor.buckets_left();
+            self.mend_all(targets(&ours, &theirs, occasion), occasion, true, &mut tally).await;
         }
-        self.local().backlog().note_disputed(disputed);
-        result
+        // A hostile writer can leave any number of entries that never settle, so they all share one wait.
+        let deadline = self.now() + SETTLE_WITHIN;
+        while !tally.unsettled.is_empty() {
+            self.peers.sleep(ANTI_ENTROPY_POLL).await;
+            self.mend_all(std::mem::take(&mut tally.unsettled), occasion, self.now() < deadline, &mut tally)
+                .await;
+        }
+        self.local().backlog().note_disputed(tally.disputed);
+        tally.failure.map_or(Ok(()), Err)
+    }
+
+    /// One inode that cannot be repaired must not keep the rest from being repaired.
+    async fn mend_all(&self, targets: Targets, occasion: Occasion, may_wait: bool, tally: &mut Tally) {
+        let mend =
+            |(inode, target)| self.mend(inode, target, occasion, may_wait).map(move |it| (inode, target, it));
+        let mut repairs = stream::iter(targets).map(mend).buffer_unordered(REPAIRS_MAX);
+        while let Some((inode, target, repair)) = repairs.next().await {
+            match repair {
+                Ok(()) => {}
+                Err(RetryReason::Disputed) => tally.disputed.push(inode),
+                Err(RetryReason::Unsettled) if may_wait => _ = tally.unsettled.insert(inode, target),
+                Err(reason) => _ = tally.failure.get_or_insert(reason),
+            }
+            let has_repaired = self.local().stats().repaired_inodes > tally.repaired_before;
+            self.local().backlog().note_buckets_left(if has_repaired { tally.buckets_left } else { 0 });
+        }
     }
 
     async fn compare(&self, peers: Vec<ServerId>, occasion: Occasion) -> Result<Differing> {
@@ -170,13 +191,21 @@ impl Healer {
         Ok((ours, theirs.into_values().collect()))
     }
 
-    /// Does all that a pass owes to one inode.
-    async fn mend(&self, inode: InodeId, target: Option<Version>, occasion: Occasion) -> Result<()> {
+    /// Does all that a pass owes to one inode. If it `may_wait`, an unsettled inode is not yet suspected of being ruined.
+    async fn mend(
+        &self,
+        inode: InodeId,
+        target: Option<Version>,
+        occasion: Occasion,
+        may_wait: bool,
+    ) -> Result<()> {
         // With too few voters no recovery can settle a prepared entry, so a salvage leaves those for later.
         if occasion.is_salvage {
             return self.reach(inode, None).await;
         }
+        let may_wait = may_wait && !self.local().backlog().ruins().has(inode);
         match self.reach(inode, target).await {
+            Err(RetryReason::Unsettled) if may_wait => Err(RetryReason::Unsettled),
             Err(reason @ (RetryReason::TooFewSources | RetryReason::Moved | RetryReason::Unsettled)) => {
                 self.pass_over_if_ruined(inode, reason).await
             }
@@ -184,7 +213,7 @@ impl Healer {
         }
     }
 
-    /// Repairs an inode until it has `target`, or something committed that supersedes it.
+    /// Repairs an inode, and succeeds if it then has `target`, or something committed that supersedes it.
     async fn reach(&self, inode: InodeId, target: Option<Version>) -> Result<()> {
         let reached = || {
             self.with_local(|local| {
@@ -197,19 +226,12 @@ impl Healer {
         if target.is_some() && !self.local().is_unconfirmed(inode) && reached()? {
             return Ok(());
         }
-        let polls = if self.local().backlog().ruins().has(inode) { 1 } else { SETTLE_POLLS };
-        for _ in 0..polls {
-            while !self.local().backlog().claim(inode) {
-                self.peers.sleep(ANTI_ENTROPY_POLL).await;
-            }
-            let found = self.repair(inode).await;
-            self.local().backlog().unclaim(inode);
-            if found? == Found::Deleted || reached()? {
-                return Ok(());
-            }
+        while !self.local().backlog().claim(inode) {
             self.peers.sleep(ANTI_ENTROPY_POLL).await;
         }
-        Err(RetryReason::Unsettled)
+        let found = self.repair(inode).await;
+        self.local().backlog().unclaim(inode);
+        (found? == Found::Deleted || reached()?).then_some(()).ok_or(RetryReason::Unsettled)
     }
 }
 
@@ -219,9 +241,8 @@ fn may_catch_up_in_dispute(peering: &Peering) -> bool {
     peering.are_all_peers_intact() && peering.loss().is_some_and(|loss| loss != Loss::Diverged)
 }
 
-/// The inodes of these pages that may need repair, each with the newest version that may be committed. `None` means that
-/// no peer is ahead.
-fn targets(ours: &Page, theirs: &[Page], occasion: Occasion) -> BTreeMap<InodeId, Option<Version>> {
+/// The inodes of these pages that may need repair.
+fn targets(ours: &Page, theirs: &[Page], occasion: Occasion) -> Targets {
     let inodes =
         BTreeSet::from_iter(theirs.iter().chain([ours]).flat_map(|page| page.inodes.keys().copied()));
     let replica_state = |page: &Page, inode| page.inodes.get(&inode).copied().unwrap_or_default();

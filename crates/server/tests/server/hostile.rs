@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use sixfold_protocol::entry::{LogEntry, Redundancy, ReplicaState};
-use sixfold_protocol::message::{Data, InodeReply, InodeRequest, Reply, Request, Want};
+use sixfold_protocol::item::Key;
+use sixfold_protocol::message::{Data, HeldAdvisoryLocks, InodeReply, InodeRequest, Reply, Request, Want};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::validate::{OPEN_REFS_MAX, STEP_MAX};
 use sixfold_protocol::{FRAGMENT, GrantId, InodeId, STRIPE, SetId, TermId, Version};
@@ -242,4 +243,27 @@ fn a_server_has_the_fragments_of_a_superseded_recovery_entry_that_turns_out_to_b
     };
     assert_eq!(range.version(0), Some(at.stripe_version()));
     assert_eq!(range.fragments.get(0), Some(&[7; FRAGMENT][..]));
+}
+
+#[test]
+fn lists_of_file_locks_count_against_their_credential() {
+    let (mut rig, most) = (rig(), Limits::tiny().open_refs as u64);
+    let list = Request::HeldAdvisoryLocks(HeldAdvisoryLocks { issued: most, serials: (0..most).collect() });
+    (0..3).for_each(|_| assert_eq!(refusal(&rig.send(HOSTILE, list.clone())), None));
+    rig.hello(HOSTILE + 1, HOSTILE + 1);
+    assert!(refusal(&rig.send(HOSTILE + 1, list.clone())).is_some_and(|it| it.contains("file locks")));
+    assert_eq!(refusal(&rig.send(HONEST, list)), None);
+}
+
+#[test]
+fn answers_that_wait_for_a_stuck_disk_take_limited_memory() {
+    let (mut rig, mut unsynced) = (rig(), recovery_entry(None));
+    unsynced.members.fill(granted(&rig.send(HOSTILE, lock(HOSTILE))));
+    unsynced.change.items.insert(Key::new(1, b""), Some(vec![0; Limits::tiny().answer_bytes / 4].into()));
+    rig.send(HOSTILE, append(unsynced, Version::ZERO));
+    let ask = |_| {
+        rig.pass(Duration::from_millis(100));
+        answers(rig.send(HOSTILE, Request::Query(0, Query::RecoveryEntry(INODE))))
+    };
+    assert_eq!((0..10).flat_map(ask).collect::<Vec<_>>(), vec![Answer::Unable; 6]);
 }

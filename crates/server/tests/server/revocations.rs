@@ -1,4 +1,4 @@
-//! A server that has just started may lack a revocation, and so serves nobody until enough peers have told it theirs.
+//! A server that has just started, or has been cut off, may lack a revocation, and so serves nobody until enough peers have told it theirs.
 
 use std::time::Duration;
 
@@ -6,9 +6,10 @@ use sixfold_fs::ops::{self, SetAttrs};
 use sixfold_protocol::machine::{Event, LinkId, Machine};
 use sixfold_protocol::message::{BulkFetch, Forward, InodeReply, InodeRequest, Reply, Request, Want};
 use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::timing::REVOCATIONS_KNOWN_FOR;
 use sixfold_protocol::{ClientId, Instant, OpId, ServerId, Version};
 
-use crate::rig::{INODE, Rig, answers};
+use crate::rig::{INODE, Rig, answers, entry, granted, lock};
 
 /// Checks that a caller is refused while two peers have greeted the server, and served once a third has.
 #[track_caller]
@@ -19,6 +20,25 @@ fn assert_needs_three_peers(is_served: impl Fn(&mut Rig) -> bool) {
     rig.server.handle(Event::Reply(ServerId(3), Reply::Welcome));
     (0..10).for_each(|_| drop(rig.pass(Duration::from_millis(100))));
     assert!(is_served(&mut rig));
+}
+
+/// Checks that a running server serves a caller while it hears two peers, and not while it hears one.
+#[track_caller]
+fn assert_needs_two_peers_in_touch(is_served: impl Fn(&mut Rig) -> bool) {
+    for (silent, is_expected) in [(3..6, true), (2..6, false)] {
+        let mut rig = Rig::new();
+        rig.silent.extend(silent.clone().map(ServerId));
+        (0..10 * REVOCATIONS_KNOWN_FOR.as_secs() + 10)
+            .for_each(|_| drop(rig.pass(Duration::from_millis(100))));
+        rig.hello(1, 1);
+        assert_eq!(is_served(&mut rig), is_expected, "servers {silent:?} are silent");
+    }
+}
+
+#[track_caller]
+fn assert_needs_peers(is_served: impl Fn(&mut Rig) -> bool) {
+    assert_needs_three_peers(&is_served);
+    assert_needs_two_peers_in_touch(is_served);
 }
 
 fn is_answered(rig: &mut Rig, query: Query) -> bool {
@@ -34,7 +54,7 @@ fn a_server_that_may_lack_a_revocation_hands_out_no_data() {
         Request::Inode(inode, InodeRequest::Fetch { serial, at, want: Want::Extents(0) }),
         Request::BulkFetch(BulkFetch { client: ClientId(1), inode, serial, at, stripes: 0..1 }),
     ] {
-        assert_needs_three_peers(|rig| {
+        assert_needs_peers(|rig| {
             let mut replies = [rig.send(1, request.clone()), rig.sync()].into_iter().flatten();
             replies.any(|(_, reply)| matches!(reply, Reply::Inode(_, InodeReply::Fetched(_, Some(_)))))
         });
@@ -48,7 +68,7 @@ fn a_server_that_may_lack_a_revocation_tells_its_health_but_shows_no_inode_and_e
         Query::Copy(INODE, Version::ZERO, Want::Extents(0)),
         Query::Evict(ClientId(2)),
     ] {
-        assert_needs_three_peers(|rig| is_answered(rig, Query::Health) && is_answered(rig, query.clone()));
+        assert_needs_peers(|rig| is_answered(rig, Query::Health) && is_answered(rig, query.clone()));
     }
 }
 
@@ -67,9 +87,33 @@ fn a_server_that_may_lack_a_revocation_keeps_no_forwarded_change_for_when_its_pe
         reaches_five: true,
         park_for: Duration::ZERO,
     };
-    assert_needs_three_peers(|rig| {
+    assert_needs_peers(|rig| {
         let request = Request::Inode(INODE, InodeRequest::Forward(forward.clone().into()));
         rig.home.handle(Event::Request(LinkId(1), request));
         rig.home.unanswered_bytes() > 0
     });
+}
+
+#[test]
+fn a_server_that_is_cut_off_grants_no_lock_and_takes_no_log_entry() {
+    assert_needs_two_peers_in_touch(|rig| granted(&rig.send(1, lock(1))).is_some());
+    assert_needs_two_peers_in_touch(|rig| {
+        let (entry, before) = (entry(Version::ZERO, None), rig.server.stats().replica.store.records);
+        rig.send(
+            1,
+            Request::Inode(INODE, InodeRequest::Append { committed: entry.version, entry: entry.into() }),
+        );
+        rig.server.stats().replica.store.records > before
+    });
+}
+
+#[test]
+fn a_server_that_was_cut_off_serves_again_when_its_peers_are_back() {
+    let mut rig = Rig::new();
+    for silent in [1..6, 0..0] {
+        rig.silent = silent.map(ServerId).collect();
+        (0..3 * REVOCATIONS_KNOWN_FOR.as_secs()).for_each(|_| drop(rig.pass(Duration::from_millis(500))));
+    }
+    rig.hello(1, 1);
+    assert!(granted(&rig.send(1, lock(1))).is_some());
 }

@@ -36,6 +36,8 @@ pub(crate) struct Rig {
     rows_read_in_jobs: u64,
     /// Peers that have just restarted, and so answer only pings.
     starting: Vec<ServerId>,
+    /// Peers that answer nothing.
+    pub(crate) silent: Vec<ServerId>,
     /// What the server has asked its peers, and they have yet to answer.
     pub(crate) asked: Vec<(ServerId, u64, Query)>,
     /// The inodes whose locks the server's own client has asked for.
@@ -75,6 +77,7 @@ impl Rig {
             disk,
             rows_read_in_jobs: 0,
             starting: Vec::from_iter(starting),
+            silent: Vec::new(),
             asked: Vec::new(),
             locks_asked: BTreeSet::new(),
         };
@@ -104,6 +107,7 @@ impl Rig {
 
     fn play_peer(&mut self, peer: ServerId, request: Request) {
         let reply = match request {
+            _ if self.silent.contains(&peer) => return,
             Request::Hello(_) if !self.starting.contains(&peer) => Reply::Welcome,
             Request::Ping(lease) => {
                 let (disk_time, sync_age) = Default::default();

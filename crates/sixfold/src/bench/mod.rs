@@ -3,6 +3,7 @@
 mod nodes;
 mod own_cluster;
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::{fs, thread};
@@ -13,6 +14,7 @@ use sixfold_bench::{Costs, Floor, Report, Stage, Workload};
 use self::nodes::Nodes;
 use self::own_cluster::OwnCluster;
 use crate::process::{on_termination, say};
+use crate::trust;
 
 /// More mounts than this would set up no sooner, and take longer to start.
 const SET_UP_MOUNTS_MAX: usize = 32;
@@ -40,6 +42,7 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> Result<()> {
     let Args { load, cluster, nodes, save, floor } = args;
     let read = |path: PathBuf| {
+        trust::check_file(&path)?;
         let floor = fs::read(&path).map_err(Into::into).and_then(|json| Floor::from_json(&json));
         floor.with_context(|| format!("cannot read the floor from {}", path.display()))
     };
@@ -50,7 +53,9 @@ pub(crate) fn run(args: Args) -> Result<()> {
         report.floor = report.floor.or(floor.clone());
         say(if json { report.to_json() } else { report.to_string() });
         save.as_ref().map_or(Ok(()), |path| {
-            fs::write(path, report.to_json()).with_context(|| format!("cannot write {}", path.display()))
+            let written = trust::create_file(path)
+                .and_then(|mut file| Ok(file.write_all(report.to_json().as_bytes())?));
+            written.with_context(|| format!("cannot write {}", path.display()))
         })
     };
     if !load.mounts.is_empty() || load.mounts_needed() == 0 {

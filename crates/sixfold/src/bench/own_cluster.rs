@@ -2,8 +2,7 @@
 //! that it can be another build's.
 
 use std::ffi::OsStr;
-use std::fs::{self, DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Mutex;
@@ -11,6 +10,8 @@ use std::sync::Mutex;
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{Advice, fadvise};
 use sixfold_transport::random;
+
+use crate::trust;
 
 /// The ports avoid the default ones, on which a real server may be listening at every address.
 const BASE_PORT: u16 = 17400;
@@ -48,11 +49,11 @@ pub(super) struct OwnCluster {
 
 impl OwnCluster {
     pub(super) fn create(args: Args) -> Result<Self> {
+        args.program.as_deref().map(trust::check_file).transpose()?;
         let program = args.program.map_or_else(std::env::current_exe, fs::canonicalize);
         let program = program.context("cannot find the program")?;
         let dir = args.dir.join(format!("sixfold-bench-{:08x}", random() as u32));
-        let made = DirBuilder::new().recursive(true).mode(0o755).create(&dir);
-        made.with_context(|| format!("cannot make the folder {}", dir.display()))?;
+        trust::make_folder(&dir, 0o755)?;
         // With a loopback address of its own, the cluster cannot collide with another one.
         let [second, third, ..] = random().to_le_bytes();
         let mut shape = vec![

@@ -30,9 +30,9 @@ use sixfold_protocol::{InodeId, SET_SIZE, ServerId, VolumeId};
 use sixfold_transport::random;
 
 use super::node::{self, Node};
-use super::trust;
 use crate::setup::AdminDir;
 use crate::survey::Survey;
+use crate::trust;
 
 const FIRST_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7400);
 const START_PATIENCE: Duration = Duration::from_secs(60);
@@ -286,7 +286,8 @@ impl Shape {
 }
 
 fn check_folder(folder: &Path) -> Result<()> {
-    trust::check(folder).context("the cluster needs a folder that only you control; name one with --dir")
+    trust::check_own_folder(folder)
+        .context("the cluster needs a folder that only you control; name one with --dir")
 }
 
 fn first_address(volume: Option<&Volume>) -> SocketAddr {

@@ -2,7 +2,6 @@
 
 mod cluster;
 mod node;
-mod trust;
 
 use std::path::PathBuf;
 

@@ -10,8 +10,7 @@
 //!
 //! The folder may have been restored from a backup, so a command that changes the volume first learns what the servers have.
 
-use std::fs::{self, DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -19,7 +18,9 @@ use sixfold_cluster::{Access, Authority, Credential, Volume, credential_path, cr
 use sixfold_protocol::access::Role;
 use sixfold_protocol::{CredentialId, READ_QUORUM, ServerId, SetId};
 
+use crate::access::{load_credential, load_volume};
 use crate::process::say;
+use crate::trust;
 
 const AUTHORITY: &str = "authority";
 /// The volume file while the volume is being made. As long as it exists, nobody can have used the credentials
@@ -48,8 +49,7 @@ impl AdminDir {
         let check_file = || if file.exists() { Err(refuse(file)) } else { Ok(()) };
         let (folder, authority) = (folder(file), Authority::generate(volume.id()));
         check_file()?;
-        let made = DirBuilder::new().recursive(true).mode(0o700).create(&folder);
-        made.with_context(|| format!("cannot make the folder {}", folder.display()))?;
+        trust::make_folder(&folder, 0o700)?;
         let admin_dir =
             Self { file: file.into(), volume: authority.sign(volume), authority, _lock: lock(file)? };
         // Another command may have made a volume while this one waited for the lock.
@@ -71,7 +71,9 @@ impl AdminDir {
     }
 
     pub(crate) fn open(file: &Path) -> Result<Self> {
-        let (_lock, volume) = (lock(file)?, Volume::load(file)?);
+        trust::check_folder(&folder(file))?;
+        trust::check_file(&credential_path(file, AUTHORITY))?;
+        let (_lock, volume) = (lock(file)?, load_volume(file)?);
         let authority = Authority::load(volume.id(), &credential_path(file, AUTHORITY))?;
         Ok(Self { file: file.into(), volume, authority, _lock })
     }
@@ -107,7 +109,7 @@ impl AdminDir {
             "a name is made of letters, digits, and the marks - _ ."
         );
         let path = credential_path(&self.file, name);
-        match Credential::load(&path) {
+        match load_credential(&path) {
             Ok(old) if old.is_revoked(&self.volume) => Ok(false),
             Ok(old) if old.principal().role == role => Ok(true),
             _ if path.exists() => {
@@ -140,7 +142,7 @@ impl AdminDir {
     }
 
     pub(crate) fn credential(&self, name: &str) -> Result<Credential> {
-        Ok(Credential::load(&credential_path(&self.file, name))?)
+        load_credential(&credential_path(&self.file, name))
     }
 
     /// The names of the credentials, in order.

@@ -1,4 +1,4 @@
-//! `sixfold dev` obeys no folder that another user could have prepared.
+//! `sixfold dev`, and any command that root runs, obeys no folder that another user could have prepared.
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, lchown, symlink};
@@ -56,7 +56,6 @@ fn root_refuses_another_users_folder_or_link_anywhere_on_the_way() {
 
 /// The owner of such a folder can swap the store for one whose files are links, and root would write through them.
 #[test]
-#[ignore = "known issue: foreign-folder"]
 fn a_server_that_root_starts_by_hand_refuses_another_users_data_folder() {
     if !rustix::process::geteuid().is_root() {
         return;
@@ -67,4 +66,56 @@ fn a_server_that_root_starts_by_hand_refuses_another_users_data_folder() {
     fs::create_dir(&theirs).and_then(|()| lchown(&theirs, NOBODY, NOBODY)).unwrap();
     sixfold("server --id 0 --volume {} --data {}", &[&cluster.volume_file(), &theirs])
         .failed_with(&["is another user's"]);
+}
+
+/// Each command gets a sound path but for one thing, and must name that thing.
+#[test]
+fn no_command_of_roots_goes_by_a_path_that_another_user_controls() {
+    if !rustix::process::geteuid().is_root() {
+        return;
+    }
+    let place = Cluster::planned();
+    let path = |name: &str| place.dir.join(name);
+    let create = format!(
+        "volume create {} --volume {{}}",
+        (1..=6).map(|port| format!("{}:{port} ", place.host)).collect::<String>()
+    );
+    for folder in ["ours", "theirs/inner", "open", "planted"] {
+        sixfold(&create, &[&path(folder).join("volume.toml")]).succeeded();
+    }
+    for folder in ["secret", "store/sixfold"] {
+        fs::create_dir_all(path(folder)).unwrap();
+    }
+    for (link, target) in [("their-link", "secret"), ("our-link", "theirs/inner"), ("store/sixfold/wal", "/")]
+    {
+        symlink(target, path(link)).unwrap();
+    }
+    for theirs in ["theirs", "their-link", "store/sixfold/wal", "planted/credentials/client.pem"] {
+        lchown(path(theirs), NOBODY, NOBODY).unwrap();
+    }
+    fs::set_permissions(path("open"), Permissions::from_mode(0o775)).unwrap();
+
+    let ours = format!("--volume {}", path("ours/volume.toml").display());
+    let (server, mount) =
+        (format!("server --id 0 --format {ours} --data {{}}"), format!("mount {ours} {{}}"));
+    for (line, given, culprit) in [
+        (&*create, "theirs/new/volume.toml", "theirs is"),
+        (&create, "their-link/volume.toml", "their-link is"),
+        (&create, "missing/../theirs/volume.toml", "theirs is"),
+        ("volume show --volume {}", "our-link/volume.toml", "theirs is"),
+        ("credential issue more --volume {}", "open/volume.toml", "may write to"),
+        ("credential revoke client --volume {}", "planted/volume.toml", "client.pem is"),
+        ("status --volume {}", "theirs/inner/volume.toml", "theirs is"),
+        ("status --server localhost --credential {}", "open/credentials/admin.pem", "may write to"),
+        (&server, "their-link/data", "their-link is"),
+        (&server, "open/data", "may write to"),
+        (&server, "store", "wal is"),
+        (&mount, "theirs/inner", "theirs is"),
+        (&mount, "our-link", "theirs is"),
+        (&mount, "their-link/.", "their-link is"),
+    ] {
+        sixfold(line, &[&path(given)]).failed_with(&["only if no other user controls it", culprit]);
+    }
+    assert_eq!(fs::read_dir(path("secret")).unwrap().count(), 0);
+    assert!(!path("theirs/new").exists() && !path("open/data").exists());
 }

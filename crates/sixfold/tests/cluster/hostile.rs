@@ -160,12 +160,12 @@ fn requests_before_the_hello_do_not_flood_the_log() {
     drop(flood);
 }
 
-/// Runs `work` on a client that may write.
-fn as_writer<F>(cluster: &Cluster, work: impl FnOnce(Client) -> F)
+/// Runs `work` on a client that has this role.
+fn act_as<F>(role: Role, cluster: &Cluster, work: impl FnOnce(Client) -> F)
 where
     F: Future<Output = sixfold_fs::Result<()>> + Send + 'static,
 {
-    let connection = Connection::open(&cluster.access(Role::Client), Options::default()).unwrap();
+    let connection = Connection::open(&cluster.access(role), Options::default()).unwrap();
     connection.block_on(work(connection.client().clone())).unwrap();
     connection.close();
 }
@@ -174,10 +174,13 @@ where
 fn a_false_count_of_inode_numbers_does_not_stop_creates() {
     let cluster = Cluster::up("--sets 1 --mounts 2");
     fs::write(cluster.path(0, "file"), "before").unwrap();
-    as_writer(&cluster, async |client| {
-        let size = SetAttrs { size: Some(1 << 60), ..SetAttrs::default() };
-        client.set_attrs(InodeId::VOLUME, size).await.map(drop)
-    });
+    for (role, expected) in [(Role::Client, Err(sixfold_fs::Error::NotPermitted)), (Role::Admin, Ok(()))] {
+        act_as(role, &cluster, async move |client| {
+            let size = SetAttrs { size: Some(1 << 60), ..SetAttrs::default() };
+            assert_eq!(client.set_attrs(InodeId::VOLUME, size).await.map(drop), expected);
+            Ok(())
+        });
+    }
     fs::write(cluster.path(1, "new"), "after").unwrap();
     assert_eq!(fs::read_to_string(cluster.path(1, "file")).unwrap(), "before");
 }
@@ -198,7 +201,7 @@ async fn add_name(client: &Client, name: String, inode: InodeId, kind: Kind) -> 
 #[test]
 fn a_mount_outlives_inodes_whose_attributes_are_absurd() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
-    as_writer(&cluster, async |client| {
+    act_as(Role::Client, &cluster, async |client| {
         let kinds = [Kind::File, Kind::Directory, Kind::Symlink, Kind::CharDevice];
         let extremes = [(1, 0, i128::MIN), (u32::MAX, FILE_BYTES_MAX, i128::MAX)];
         // Every kind of inode appears under the id of a file, and under that of a directory.
@@ -223,7 +226,7 @@ fn a_mount_outlives_inodes_whose_attributes_are_absurd() {
 fn a_name_that_leads_to_no_possible_inode_gives_an_io_error() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     let ids = [InodeId::VOLUME, InodeId::ROOT, InodeId::END];
-    as_writer(&cluster, async move |client| {
+    act_as(Role::Client, &cluster, async move |client| {
         for inode in ids {
             add_name(&client, inode.to_string(), inode, Kind::File).await?;
         }

@@ -16,7 +16,7 @@ use sixfold_protocol::access::Role;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::message::{Forward, Hello, InodeRequest, Lease, Request, Want};
 use sixfold_protocol::query::{Answer, Query};
-use sixfold_protocol::validate::OPEN_REFS_MAX;
+use sixfold_protocol::validate::{ITEM_BYTES_MAX, OPEN_REFS_MAX};
 use sixfold_protocol::{ClientId, InodeId, Instant, OpId, ServerId, SetId, Version};
 use sixfold_transport::{Channel, Outgoing, Policy, SystemClock};
 
@@ -138,7 +138,7 @@ impl Machine<Sixfold> for Inflater {
             if let Action::Send(_, Request::Inode(inode, InodeRequest::Append { entry, .. })) = action
                 && self.1.get() == Some(inode)
             {
-                let target = Some(vec![b'x'; 12 * MIB].into());
+                let target = Some(vec![b'x'; ITEM_BYTES_MAX].into());
                 Arc::make_mut(entry).change.items.insert(Family::Target.key(&[]), target);
             }
         }
@@ -192,7 +192,7 @@ fn sessions_that_never_read_a_huge_link_are_dropped_one_by_one() {
     });
     println!("16 sessions took {grown} MiB");
     // Each may leave 64 MiB unread, and one reply more.
-    assert!(grown < 16 * (64 + 12));
+    assert!(grown < 16 * (64 + ITEM_BYTES_MAX / MIB));
     fs::write(cluster.path(0, "after"), "").unwrap();
 }
 

@@ -1,9 +1,10 @@
 //! No two inodes get the same id, whatever becomes of the count of those that are taken.
 
 use sixfold_disk::Snapshot;
-use sixfold_fs::Client;
-use sixfold_fs::inode::Kind;
+use sixfold_fs::inode::{InodeState, Kind, Life};
 use sixfold_fs::ops::{ReserveNumbers, SetAttrs};
+use sixfold_fs::{Client, Locking};
+use sixfold_protocol::access::Role;
 use sixfold_protocol::timing::OUTAGE_GRACE;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
@@ -96,9 +97,23 @@ fn a_false_count_neither_stops_creates_nor_has_an_id_used_again() {
     let mut last = farm.make_named("first");
     for (name, size) in [("after a low count", 0), ("after a high count", 1 << 60)] {
         let count = SetAttrs { size: Some(size), ..SetAttrs::default() };
-        farm.make(async move |client| client.set_attrs(InodeId::VOLUME, count).await);
+        let admin = farm.admin();
+        farm.call(admin, async move |client| client.set_attrs(InodeId::VOLUME, count).await);
         let next = farm.make_named(name);
         assert!(next.number() > std::mem::replace(&mut last, next).number(), "{name}");
+    }
+}
+
+#[test]
+fn a_writer_can_neither_delete_nor_ruin_the_counter() {
+    let gone = InodeState { life: Life::Gone, ..InodeState::default() };
+    for (slots, locking) in [(0..6, Locking::Home), (0..6, Locking::Eager), (0..3, Locking::PerOp)] {
+        let mut farm = Farm::new(1);
+        let mount = farm.world.add_node(None, locking);
+        farm.world.attack_with(Role::Client, |attacker, _| attacker.plant(InodeId::VOLUME, 1, slots, &gone));
+        farm.pass(SECOND);
+        let make = async |client: Client| create(&client, InodeId::ROOT, "file", Kind::File).await;
+        farm.attempt(mount, make).expect("a create has failed");
     }
 }
 

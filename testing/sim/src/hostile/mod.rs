@@ -100,7 +100,7 @@ impl Attacker {
             Event::Reply(server, Reply::Inode(inode, InodeReply::Granted(_, grant)))
                 if grant.waiter.is_none() =>
             {
-                let own = Self::inodes().contains(&inode).then(|| self.grants.entry(inode).or_default());
+                let own = Self::owns(inode).then(|| self.grants.entry(inode).or_default());
                 own.into_iter()
                     .for_each(|grants| grants[server.slot()] = Some((grant.id, grant.replica_state)));
             }
@@ -170,6 +170,20 @@ impl Attacker {
         self.send_as_is(ServerId(forge.below(SET_SIZE) as u16), greeting);
     }
 
+    /// Tells every server that it remembers a run of that server which never was.
+    #[cfg(test)]
+    pub(crate) fn call_all_stores_old(&mut self) {
+        use sixfold_protocol::BootId;
+        use sixfold_protocol::generation::{Greeting, Superblock};
+
+        let mut superblock = Superblock::default();
+        superblock.peers.iter_mut().for_each(|history| history.advance(BootId(1), 1));
+        let greeting = Greeting { boot: BootId(1), votes: true, resumed_from: None, superblock };
+        for server in SetId(0).servers() {
+            self.send_as_is(server, Request::Query(0, Query::Greet(greeting.clone().into())));
+        }
+    }
+
     /// Forwards an operation on an inode that nobody has used, to a server that may take as long as it likes.
     #[cfg(test)]
     pub(crate) fn forward_to_new_inode(&mut self, server: ServerId, op: Op) {
@@ -223,6 +237,36 @@ impl Attacker {
         let entry = Arc::new(LogEntry { version, prev, members, change, redundancy });
         let append = Request::Inode(inode, InodeRequest::Append { entry, committed: version });
         slots.for_each(|slot| self.send(SetId(0).server(slot), append.clone()));
+    }
+
+    /// Asks all of the first set for an inode's exclusive lock.
+    #[cfg(test)]
+    pub(crate) fn lock(&mut self, inode: InodeId) {
+        let lock = Lock {
+            term: TermId(1),
+            ticket: sixfold_protocol::Ticket(0),
+            mode: Mode::Exclusive,
+            fragments: None,
+        };
+        SetId(0)
+            .servers()
+            .for_each(|server| self.send(server, Request::Inode(inode, InodeRequest::Lock(lock.clone()))));
+    }
+
+    /// Under that lock, gives each server a different stripe as the inode's first log entry, and leaves that prepared.
+    #[cfg(test)]
+    pub(crate) fn prepare_nonsense(&mut self, inode: InodeId, state: &InodeState) {
+        let members = self.grants.remove(&inode).unwrap_or_default().map(|held| Some(held?.0));
+        let (prev, version) = (Version::ZERO, Version { epoch: 0, seq: 1, term: TermId(1) });
+        for slot in 0..SET_SIZE {
+            let mut change = Change { metadata: state.encode(), ..Change::default() };
+            change.runs.insert(slot as u64, vec![0; sixfold_protocol::FRAGMENT].into());
+            let entry = Arc::new(LogEntry { version, prev, members, change, redundancy: Redundancy::None });
+            self.send(
+                SetId(0).server(slot),
+                Request::Inode(inode, InodeRequest::Append { entry, committed: prev }),
+            );
+        }
     }
 
     /// Ends its sessions.

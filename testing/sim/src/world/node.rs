@@ -125,7 +125,7 @@ pub(super) struct Node {
 impl Node {
     pub(super) fn new(config: Config, role: Role, clock: MachineClock, drive: Drive) -> Self {
         Self {
-            config,
+            config: Config { is_admin: role >= Role::Admin, ..config },
             role,
             limits: Limits::default(),
             clock: Arc::new(clock),

@@ -18,7 +18,9 @@ use sixfold_protocol::message::{Hello, InodeReply, InodeRequest, Mode, Reply, Re
 use sixfold_protocol::query::Query;
 use sixfold_protocol::time::ManualClock;
 use sixfold_protocol::timing::LEASE_MAX;
-use sixfold_protocol::{BootId, ClientId, InodeId, SET_SIZE, STRIPE, ServerId, SetId, VolumeId, wire};
+use sixfold_protocol::{
+    BootId, ClientId, InodeId, SET_SIZE, STRIPE, ServerId, SetId, Ticket, VolumeId, wire,
+};
 use sixfold_server::{Home, Limits, Server};
 use sixfold_store::{Identity, Options, Store};
 
@@ -79,7 +81,8 @@ impl Lockstep {
     pub(crate) fn with_limits(locking: Locking, limits: Limits) -> Self {
         let time = Arc::new(ManualClock::default());
         time.pass(Duration::from_secs(1000));
-        let config = |id| Config { locking, ..Config::new(VOLUME, 1, ClientId(id)) };
+        // Some tests have a client play the part of garbage collection.
+        let config = |id| Config { locking, is_admin: true, ..Config::new(VOLUME, 1, ClientId(id)) };
         let server = |server: ServerId| {
             let identity = Identity { volume: VOLUME, server };
             let store = Store::open_or_format(
@@ -126,7 +129,7 @@ impl Lockstep {
         world
     }
 
-    /// Has each server greeted by its peers, without which it would not vote. They never speak again.
+    /// Has each server greeted by its peers, without which it would not vote. After that, it only hears their ticket clocks.
     fn introduce_servers(&mut self) {
         for (server, machine) in SetId(0).servers().zip(&mut self.servers) {
             for peer in SetId(0).servers().filter(|peer| *peer != server) {
@@ -194,6 +197,9 @@ impl Lockstep {
 
     pub(crate) fn round(&mut self) -> Round {
         self.time.pass(self.round_takes);
+        for server in &mut self.servers {
+            SetId(0).servers().for_each(|peer| server.handle_ticket(peer, Ticket(0)));
+        }
         let mut round = Round::new();
         for client in 0..CLIENTS {
             for mut action in run(&mut self.clients[client]) {

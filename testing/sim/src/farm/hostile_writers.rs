@@ -1,0 +1,92 @@
+//! What a hostile writer leaves in many inodes, or keeps asking for, costs the servers little.
+
+use sixfold_fs::Locking;
+use sixfold_fs::inode::{Attrs, InodeState, Kind, Life};
+use sixfold_fs::item::Family;
+use sixfold_protocol::access::Role;
+use sixfold_protocol::entry::Change;
+use sixfold_protocol::validate::ITEM_BYTES_MAX;
+use sixfold_protocol::{InodeId, SET_SIZE, SetId, Ticket, WallTime};
+
+use super::{Farm, LINE, MILLISECOND, SECOND, slowest};
+use crate::world::Stop;
+
+fn planted(index: u64) -> InodeId {
+    InodeId::new((1 << 41) + index, SetId(0), false)
+}
+
+fn live_file() -> InodeState {
+    let attrs = Attrs { links: 1, ..Attrs::new(Kind::File, 0o777, WallTime(0)) };
+    InodeState { life: Life::Alive(attrs), ..InodeState::default() }
+}
+
+#[test]
+fn no_server_takes_an_item_that_is_over_the_limit() {
+    let mut farm = Farm::new(0);
+    let reader = farm.mount();
+    for excess in [0, 1] {
+        let (inode, value) = (planted(excess as u64), vec![0; ITEM_BYTES_MAX + excess]);
+        let items = [(Family::Target.key(&[]), Some(value.into()))].into();
+        let change = Change { metadata: live_file().encode(), items, ..Change::default() };
+        farm.world
+            .attack_with(Role::Client, |attacker, _| attacker.plant_change(inode, 1, 0..SET_SIZE, change));
+        farm.pass(SECOND);
+        let stat = farm.attempt(reader, async move |client| client.stat(inode).await);
+        assert_eq!(stat.is_ok(), excess == 0, "{stat:?}");
+    }
+}
+
+/// One server takes another entry for committed, so no recovery can settle the one that four have prepared.
+#[test]
+fn a_rebuild_beside_hundreds_of_entries_that_never_settle_takes_no_longer_than_beside_one() {
+    const RUINS: u64 = 200;
+    let mut farm = Farm::new(0);
+    farm.make_file();
+    farm.world.stop(5, Stop::PowerCut);
+    farm.world.drive(5).disk.restore(&Default::default());
+    farm.world.attack_with(Role::Client, |attacker, _| (0..RUINS).for_each(|it| attacker.lock(planted(it))));
+    farm.pass(SECOND / 2);
+    farm.world.attack_with(Role::Client, |attacker, _| {
+        for inode in (0..RUINS).map(planted) {
+            attacker.plant(inode, 2, 4..5, &live_file());
+            attacker.prepare_nonsense(inode, &live_file());
+        }
+    });
+    farm.pass(SECOND);
+    farm.world.start(5);
+    farm.pass(120 * SECOND);
+    let health = farm.world.server(5).health();
+    assert!(health.loss.is_none() && health.ruined == RUINS, "{health:?}");
+}
+
+/// Three mounts date all their requests back, and so are refused whenever an honest one has waited a moment.
+#[test]
+fn refused_tickets_raise_no_storm_at_slow_servers() {
+    let mut farm = Farm::new(0);
+    let file = farm.make_file();
+    let mounts = [(); 12].map(|()| farm.world.add_node(None, Locking::Eager));
+    mounts[..3].iter().for_each(|&mount| farm.world.forge_tickets(mount, Ticket(0)));
+    for server in 0..SET_SIZE {
+        farm.world.drive(server).slow_down_syncs(30 * MILLISECOND);
+        farm.world.slow_down(server, MILLISECOND / 20);
+    }
+    let programs = mounts.map(|mount| farm.keep_appending(mount, MILLISECOND, file));
+    farm.pass(10 * SECOND);
+    let (refused, slowest) = (farm.world.server(0).stats().replica.tickets_refused, slowest(&programs[3..]));
+    println!("{refused} refusals, and the slowest honest call took {slowest:?}");
+    assert!((1..=3 * 10 * 50).contains(&refused) && slowest < SECOND);
+}
+
+#[test]
+#[ignore = "known issue: lying-server"]
+fn a_set_goes_on_once_a_server_that_has_called_all_stores_old_is_gone() {
+    let mut farm = Farm::new(0);
+    let (file, writer) = (farm.make_file(), farm.mount());
+    farm.world.stop(0, Stop::Crash);
+    farm.world.attack_with(Role::Server(SetId(0).server(0)), |attacker, _| attacker.call_all_stores_old());
+    farm.pass(SECOND);
+    farm.world.end_attack();
+    farm.pass(60 * SECOND);
+    let appended = farm.attempt(writer, async move |client| client.append(file, LINE).await);
+    assert!(appended.is_ok(), "one server's word has stopped its set: {appended:?}");
+}

@@ -16,7 +16,7 @@ use sixfold_protocol::timing::{ROOM_POLL, ROOM_WAIT_MAX};
 use sixfold_protocol::validate::Sender;
 use sixfold_protocol::{Clock, InodeId, Instant, LogError, SetId};
 
-pub use self::file::{Capacity, Open};
+pub use self::file::{Capacity, Open, Watch};
 pub use self::lookup::Found;
 pub use self::names::NewInode;
 pub use self::rename::Rename;

@@ -11,6 +11,7 @@ use sixfold_protocol::hash::HashMap;
 
 use crate::ops::Place;
 use crate::paths::Paths;
+use crate::quirks::Following;
 
 pub(crate) struct Handles {
     client: Client,
@@ -35,6 +36,7 @@ pub(crate) struct Handle {
     splices: Option<bool>,
     start: Start,
     _open: Open,
+    _following: Following,
 }
 
 /// Whether a handle was opened with `O_TRUNC`. The kernel tells that only to a `CREATE`. After an `OPEN` it sends a truncation
@@ -64,7 +66,7 @@ impl Handles {
         Self { client, table: Mutex::new(Table { open: HashMap::default(), opened: 0, paths: Paths::new() }) }
     }
 
-    pub(crate) fn open(&self, inode: InodeId, flags: OpenFlags) -> FileHandle {
+    pub(crate) fn open(&self, inode: InodeId, flags: OpenFlags, _following: Following) -> FileHandle {
         let (_open, table) = (self.client.open(inode), &mut *self.table.lock());
         table.opened += 1;
         let handle = Handle {
@@ -75,6 +77,7 @@ impl Handles {
             splices: None,
             start: Start::of(flags),
             _open,
+            _following,
         };
         table.open.insert(FileHandle(table.opened), handle);
         FileHandle(table.opened)

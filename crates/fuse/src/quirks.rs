@@ -23,7 +23,7 @@ mod tree;
 mod twins;
 mod waking;
 
-pub(crate) use attributes::{KernelAttrs, Landing, MappedRead};
+pub(crate) use attributes::{Following, KernelAttrs, Landing, MappedRead, uses_size};
 pub(crate) use pages::{Pages, page_bytes};
 pub(crate) use syscall::{IS_PROC_OURS, is_opening_to_read};
 pub(crate) use tree::KernelTree;

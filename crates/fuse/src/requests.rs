@@ -44,6 +44,7 @@ impl Mount {
         let (tree, handles) = (Arc::new(KernelTree::new(client())), Arc::new(Handles::new(client())));
         let attrs = Arc::new(KernelAttrs::new(client(), tree.clone(), handles.clone()));
         connection.spawn(meter.clone().report_for_ever(client(), handles.clone()));
+        connection.spawn(attrs.clone().follow_changes_for_ever());
         Self {
             names: Names::new(client(), tree.clone(), attrs.clone(), handles.clone()).into(),
             files: Files::new(client(), tree.clone(), attrs.clone(), handles.clone(), meter.clone()).into(),

@@ -24,6 +24,7 @@ mod ids;
 mod inode;
 mod inodes;
 mod lessor;
+mod notices;
 mod object;
 mod open_refs;
 mod outgoing;
@@ -36,6 +37,7 @@ mod slow;
 mod state_machine;
 mod stats;
 mod tasks;
+mod watches;
 
 pub use client::Leader;
 pub use config::{Config, Locking};

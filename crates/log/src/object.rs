@@ -363,6 +363,11 @@ impl<'a, S: StateMachine> Snapshot<'a, S> {
         }
     }
 
+    /// Like [`state`](Self::state), but never one from before log entries that are in flight.
+    pub fn settled_state(&self) -> Option<&S> {
+        matches!(self.state, KnownState::Latest).then_some(self.latest)
+    }
+
     /// Like [`state`](Self::state), but all except the [stable part](sixfold_protocol::read_lease::Part) may be old.
     pub fn stable_part(&self) -> Option<Cow<'_, S>> {
         if let KnownState::StablePart = self.state { Some(Cow::Borrowed(self.latest)) } else { self.state() }

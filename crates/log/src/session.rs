@@ -152,6 +152,10 @@ impl Session {
         self.rejected.clone()
     }
 
+    pub(crate) fn read_leases_until(&self) -> Instant {
+        self.read_leases_until
+    }
+
     pub(crate) fn awaits_renewal(&self) -> bool {
         self.renew_at.is_none()
     }
@@ -612,7 +616,7 @@ impl Sessions {
                 return Some(reply);
             }
             Reply::Renewal(renewal) => self.handle_renewal(server, renewal, now),
-            Reply::Inode(..) | Reply::Answer(..) => return Some(reply),
+            Reply::Inode(..) | Reply::Answer(..) | Reply::WatchesEnded => return Some(reply),
             Reply::Welcome => {
                 (session.state, session.rejected) = (State::Open, None);
                 self.note_change(server.set(), now);

@@ -64,6 +64,8 @@ counts! {
     renewals,
     /// Reads that were answered under a read lease.
     leased_reads,
+    /// Writes whose answers waited for the inode's watchers.
+    notices_sent,
     /// Log entries sent.
     entries,
     /// Log entries that did not reach five servers, so that their operations were tried again.

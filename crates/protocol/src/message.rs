@@ -17,6 +17,7 @@ use crate::item::{Key, Page};
 use crate::metadata::Metadata;
 use crate::query::{Answer, Query};
 use crate::read_lease::{Part, ReadLease};
+use crate::watch::{Interest, Watcher};
 use crate::{
     BootId, ClientId, FRAGMENT, GrantId, InodeId, Instant, OpId, ServerId, TermId, Ticket, Version, VolumeId,
 };
@@ -184,6 +185,25 @@ pub enum InodeRequest {
         /// The part of the inode to read.
         want: Want,
     },
+    /// Begins a [watch](crate::watch), or changes its interest. The answer is [`InodeReply::Watching`] with this number.
+    Watch(u64, Interest),
+    /// Ends the watch.
+    Unwatch,
+    /// Has the other watchers told of a change that has been committed. The answer is [`InodeReply::Notified`].
+    Notify(Notify),
+    /// Answers [`InodeReply::Changed`].
+    Heeded(OpId),
+}
+
+/// A writer's word that it has changed an inode.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+pub struct Notify {
+    /// Higher than that of every notice that the writer has sent before.
+    pub serial: u64,
+    /// The least interest that includes the change.
+    pub interest: Interest,
+    /// How long to wait for a watcher. The server keeps it within its own bounds.
+    pub patience: Duration,
 }
 
 /// A request for an inode's lock.
@@ -251,6 +271,8 @@ pub enum Forwarded {
         result: Bytes,
         /// The client keeps changing the inode alone, and would do better with the lock itself.
         take_lock: bool,
+        /// Another client may be watching, so the client must [notify](InodeRequest::Notify) it.
+        is_watched: bool,
         /// The `seq` of a committed entry, for the client's next [`Forward::seen`].
         seen: Option<u64>,
         /// By slot, how far the home knows each server to have come. The answer rests on nothing later.
@@ -358,6 +380,8 @@ pub enum Reply {
     /// The peer that this server finds much slower than the rest, if any. Sent when that changes, and to a new session if
     /// there is one.
     Lagging(Option<ServerId>),
+    /// The client has let a notice run out, and the server has forgotten all its watches.
+    WatchesEnded,
 }
 
 /// Whether a server grants locks and accepts log entries. One that does not still answers queries.
@@ -421,6 +445,14 @@ pub enum InodeReply {
     Accepted(Version, u64),
     /// Answers the fetch with this number; `None` if the server does not have that version.
     Fetched(u64, Option<Data>),
+    /// The server has recorded the watch with this number.
+    Watching(u64),
+    /// Goes ahead of [`Accepted`](Self::Accepted) if others watch the inode, and names those with the most interest.
+    Watched(Vec<Watcher>),
+    /// A watched inode has changed. The id has the writer, and the serial of its notice.
+    Changed(OpId),
+    /// The server's watchers have heeded the notice with this serial, or have let it run out.
+    Notified(u64),
 }
 
 /// How the oldest ticket that waits for a grant compares with the holder's own.

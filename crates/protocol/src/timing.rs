@@ -100,6 +100,25 @@ pub const OPEN_REPORTED_WITHIN: Duration = outlasting(OPEN_WITHIN.least.saturati
 /// The longest that a client whose pings lag can hold that up.
 pub const REPORT_LAG_MAX: Duration = secs(60);
 
+// Watches.
+
+/// How long a writer waits for a watcher to heed a change. It is as long as a read lease can hold a writer up.
+pub const NOTICE_PATIENCE: Timeout = HOSTED_LEASE;
+/// What a write has taken beyond this comes off that patience, because it may have waited for the same client's read lease.
+pub const SLOW_WRITE: Duration = millis(300);
+/// The least that is left of it.
+pub const NOTICE_PATIENCE_MIN: Duration = millis(250);
+/// A watcher that has been silent for this much longer than the whole patience has missed a ping.
+pub const PING_LATE_AFTER: Duration = millis(200);
+/// A watcher that answers within this time is not slow.
+pub const PROMPT_WATCHER: Duration = millis(50);
+/// Nobody waits for the watchers of a read-only credential that needs this long to make up for its slow answers.
+pub const SLOW_WATCHERS_DEBT_MAX: Duration = secs(5);
+/// A watch that began under a lock or a read lease is told to the servers once it has lasted this long.
+pub const WATCH_AFTER: Duration = millis(100);
+/// How long a watch is kept after its last use, unless the inode changes.
+pub const UNUSED_WATCH_MAX: Duration = secs(2);
+
 // Sessions and the failure detector.
 
 /// How long a client that is leaving waits for the kernel to take its goodbye messages.
@@ -374,6 +393,8 @@ pub const ESTALE_REPEAT_MAX: Duration = secs(5);
 /// How long we wait for a thread that should need only microseconds: a caller of `SETATTR` that `/proc` does not show,
 /// or a raise that such a caller may be holding up.
 pub const THREAD_WAIT_MAX: Duration = millis(400);
+/// How long a mount that heeds a change waits for the kernel's lock on the file, while the change's author waits too.
+pub const WRITERS_PASS_MAX: Duration = millis(300);
 /// For how long after its answer a caller of `stat` is taken to be waiting for a processor. A higher value only makes more
 /// writes read the size.
 pub const CALLER_DELAY_MAX: Duration = secs(60);
@@ -454,6 +475,11 @@ const _: () = {
     assert!(ms(PROBE_EVERY) + ms(HOSTED_LEASE.least) / (PINGS_PER_LEASE as u128) < ms(LAGGARD_RETURNS_AFTER));
     // A client that does not answer the recall of its read lease holds a write up for less than that second too.
     assert!(ms(HOSTED_LEASE.least) + ms(LEADER_TICK) + ms(TURN_MAX.least) < 1000);
+    // Nor does one that leaves a notice unanswered as well, and a watcher that pings on time never counts as silent.
+    assert!(ms(NOTICE_PATIENCE.least) + ms(PING_LATE_AFTER) + ms(HELD_UP) + ms(REPLICA_TICK) < 1000);
+    assert!(ms(SLOW_WRITE) + ms(NOTICE_PATIENCE.least) + ms(REPLICA_TICK) < 1000);
+    assert!(ms(HOSTED_LEASE.least) + ms(LEADER_TICK) + ms(NOTICE_PATIENCE_MIN) + ms(REPLICA_TICK) < 1000);
+    assert!(ms(PING_GAP_MAX) + ms(HELD_UP) < ms(NOTICE_PATIENCE.least) + ms(PING_LATE_AFTER));
     // The same for a transaction, whose recalls at several homes must be over before anybody aborts it.
     assert!(
         ms(RECALL_AHEAD_AFTER.least) + ms(HOSTED_LEASE.least) + ms(LEADER_TICK) < ms(INTENT_PATIENCE.least)

@@ -24,6 +24,7 @@ use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{InodeReply, Promise};
 use sixfold_protocol::timing::{BUFFERED_MAX, LOG_GAP_MAX};
 use sixfold_protocol::validate::STEP_MAX;
+use sixfold_protocol::watch::{Interest, WATCHERS_NAMED_MAX};
 use sixfold_protocol::{GrantId, InodeId, Instant, Version};
 use sixfold_store::{Position, Replica, Store, WalRecord};
 
@@ -309,6 +310,7 @@ impl Acceptor {
                 let Some((link, mut reply)) = synced.reply else { continue };
                 if let InodeReply::Accepted(_, batches) = &mut reply {
                     *batches = cx.store.synced_batches();
+                    name_watchers(cx, link, inode);
                 }
                 cx.outbox.reply_about(link, inode, reply);
             }
@@ -466,6 +468,15 @@ impl Acceptor {
             }
         }
         Ok(())
+    }
+}
+
+/// Tells an inode's leader whether the authors of its log entries have anybody to notify.
+fn name_watchers(cx: &mut Context, leader: LinkId, inode: InodeId) {
+    let others = cx.sessions.watchers(inode, Interest::Attributes).filter(|(link, _)| *link != leader);
+    let named = Vec::from_iter(others.map(|(_, watcher)| watcher).take(WATCHERS_NAMED_MAX));
+    if !named.is_empty() {
+        cx.outbox.reply_about(leader, inode, InodeReply::Watched(named));
     }
 }
 

@@ -16,6 +16,7 @@ mod jobs;
 mod laggards;
 mod locks;
 mod node;
+mod notices;
 mod operator;
 mod parked;
 mod peering;

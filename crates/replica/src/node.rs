@@ -40,6 +40,7 @@ use crate::heal::Backlog;
 use crate::jobs::{DiskJobs, Done, Job, Lister};
 use crate::laggards::Findings;
 use crate::locks::LockTable;
+use crate::notices::Notices;
 use crate::parked::{Parked, Waiting};
 use crate::peering::Peering;
 use crate::quota::{Footprint, Quotas, Resource};
@@ -65,6 +66,7 @@ pub(crate) struct Node {
     quotas: Quotas,
     locks: LockTable,
     acceptor: Acceptor,
+    notices: Notices,
     parked: Parked,
     reads: Reads,
     jobs: DiskJobs,
@@ -101,6 +103,7 @@ impl Node {
             quotas: Quotas::new(limits),
             locks: LockTable::new(now),
             acceptor: Acceptor::new(limits),
+            notices: Notices::default(),
             parked: Parked::new(limits.parked_bytes),
             reads: Reads::new(limits),
             jobs: DiskJobs::default(),
@@ -216,6 +219,15 @@ impl Node {
             InodeRequest::Fetch { serial, at, want } => {
                 self.reads.fetch(&mut context!(self), link, serial, inode, at, want)?;
             }
+            InodeRequest::Watch(serial, interest) => {
+                if self.charge(link, self.sessions.credential(link), Resource::OpenRefs, 1) {
+                    self.sessions.set_watch(link, inode, Some(interest));
+                    self.outbox.reply_about(link, inode, InodeReply::Watching(serial));
+                }
+            }
+            InodeRequest::Unwatch => self.sessions.set_watch(link, inode, None),
+            InodeRequest::Notify(notify) => self.notices.send(&mut context!(self), link, inode, notify),
+            InodeRequest::Heeded(id) => self.notices.handle_heeded(&mut context!(self), link, id),
             InodeRequest::CatchUp => self.backlog.want_if_room(inode, true),
             InodeRequest::Forward(_) | InodeRequest::ReturnLease(..) => self.reject(link, NO_HOME.into()),
         }
@@ -342,6 +354,11 @@ impl Node {
         for link in self.sessions.tick(self.now) {
             self.forget(link);
         }
+        for link in self.notices.take_overdue(&context!(self)) {
+            tracing::warn!("{} has not heeded a change of a file that it has open", self.sessions.name(link));
+            self.end_watches(link);
+            self.outbox.reply(link, Reply::WatchesEnded);
+        }
         self.acceptor.report_stalls(&mut context!(self), &self.locks, &mut self.stalls)?;
         self.acceptor.trim_buffers(&context!(self), &self.locks, &mut self.backlog);
         self.locks.tick(&context!(self), &mut self.stalls, |inode| self.acceptor.is_synced(inode));
@@ -349,7 +366,8 @@ impl Node {
     }
 
     fn next_tick(&self) -> Instant {
-        let is_busy = self.locks.has_waiters() || self.acceptor.buffered_inodes() > 0;
+        let is_busy =
+            self.locks.has_waiters() || self.acceptor.buffered_inodes() > 0 || !self.notices.is_empty();
         self.ticked_at + if is_busy { REPLICA_TICK } else { REPLICA_IDLE_TICK }
     }
 
@@ -489,6 +507,12 @@ impl Node {
     pub(crate) fn handle_closed(&mut self, link: LinkId) {
         self.sessions.close(link);
         self.locks.stop_waiting_for_all(link);
+        self.end_watches(link);
+    }
+
+    fn end_watches(&mut self, link: LinkId) {
+        self.sessions.end_watches(link);
+        self.notices.forget_watcher(&mut self.outbox, link);
     }
 
     /// Drops all that is left of a session whose client has said goodbye, or has been silent for several leases.

@@ -23,6 +23,7 @@ use sixfold_protocol::timing::{
     ACTIVITY_REPORT_EVERY, LEASE_MAX, OPEN_REF_LEASE, PING_GAP_MAX, REPORT_LAG_MAX, SERVER_PAUSE_MIN,
     SILENCE_MAX, SLOW_HOLDER_MAX, outlasting,
 };
+use sixfold_protocol::watch::{Interest, Watcher};
 use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId};
 
 /// The client of each open session. The server's home reads this from its own thread.
@@ -57,6 +58,7 @@ pub(crate) struct Sessions {
     by_link: BTreeMap<LinkId, Session>,
     open: OpenSessions,
     open_refs: BTreeSet<(InodeId, LinkId)>,
+    watches: BTreeSet<(InodeId, Interest, LinkId)>,
     /// Inodes whose close [`Sessions::await_close`] was waiting for.
     closed: VecDeque<InodeId>,
     /// See [`Sessions::take_lapsed`].
@@ -82,6 +84,7 @@ struct Session {
     expires_at: Instant,
     /// The inodes that the client has open. A hash table would keep its largest size after they were closed.
     referenced: BTreeSet<InodeId>,
+    watched: BTreeMap<InodeId, Interest>,
     /// Those open inodes whose close garbage collection waits for.
     awaited: BTreeSet<InodeId>,
     /// For the awaited inodes on which the client holds advisory locks, those locks' serials.
@@ -131,6 +134,7 @@ impl Sessions {
             by_link,
             open,
             open_refs,
+            watches: BTreeSet::new(),
             closed,
             lapsed,
             evicted,
@@ -182,6 +186,7 @@ impl Sessions {
             ping_stamp: None,
             expires_at,
             referenced,
+            watched: BTreeMap::new(),
             awaited,
             awaited_locks,
             advisory_locks,
@@ -257,9 +262,13 @@ impl Sessions {
         self.by_link.get(&link).is_none_or(|session| now >= session.expires_at)
     }
 
+    pub(crate) fn silence(&self, link: LinkId, now: Instant) -> Duration {
+        self.by_link.get(&link).map_or(Duration::MAX, |session| now - session.heard_at)
+    }
+
     /// Whether anything has lately come from the client. On a slow link its lease may have run out all the same.
     pub(crate) fn is_heard(&self, link: LinkId, now: Instant) -> bool {
-        self.by_link.get(&link).is_some_and(|session| now - session.heard_at < outlasting(LEASE_MAX))
+        self.silence(link, now) < outlasting(LEASE_MAX)
     }
 
     /// Ends a session. Its lease and its open references run out by themselves.
@@ -364,6 +373,38 @@ impl Sessions {
         self.by_link.iter().filter(|(_, session)| chosen(session)).map(|(link, _)| *link).collect()
     }
 
+    // Watches.
+
+    /// Replaces a session's interest in an inode.
+    pub(crate) fn set_watch(&mut self, link: LinkId, inode: InodeId, interest: Option<Interest>) {
+        let Some(session) = self.by_link.get_mut(&link) else { return };
+        if let Some(old) = session.watched.remove(&inode) {
+            self.watches.remove(&(inode, old, link));
+        }
+        if let Some(interest) = interest {
+            session.watched.insert(inode, interest);
+            self.watches.insert((inode, interest, link));
+        }
+    }
+
+    pub(crate) fn end_watches(&mut self, link: LinkId) {
+        let watched = self.by_link.get_mut(&link).map(|session| std::mem::take(&mut session.watched));
+        for (inode, interest) in watched.unwrap_or_default() {
+            self.watches.remove(&(inode, interest, link));
+        }
+    }
+
+    /// The watchers of an inode that have at least this interest, those with the most first.
+    pub(crate) fn watchers(
+        &self,
+        inode: InodeId,
+        least: Interest,
+    ) -> impl Iterator<Item = (LinkId, Watcher)> {
+        let watches =
+            self.watches.range((inode, least, LinkId(0))..=(inode, Interest::Contents, LinkId(u64::MAX)));
+        watches.rev().map(|&(_, interest, link)| (link, Watcher { client: self.client(link), interest }))
+    }
+
     // Open references and advisory locks, which garbage collection must respect.
 
     pub(crate) fn update_open_refs(&mut self, link: LinkId, add: Vec<InodeId>, remove: Vec<InodeId>) {
@@ -453,9 +494,9 @@ impl Sessions {
         self.open_refs.len()
     }
 
-    /// Each session, with its credential and its number of open references and advisory locks.
+    /// Each session, with its credential and its number of open references, watches and advisory locks.
     pub(crate) fn accounts(&self) -> impl Iterator<Item = (LinkId, CredentialPrefix, usize)> {
-        let count = |session: &Session| session.referenced.len() + session.advisory_locks.serials.len();
+        let count = |it: &Session| it.referenced.len() + it.watched.len() + it.advisory_locks.serials.len();
         self.by_link.iter().map(move |(link, it)| (*link, it.hello.client.credential(), count(it)))
     }
 

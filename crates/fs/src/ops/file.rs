@@ -11,6 +11,7 @@ use sixfold_log::{COPY_BYTES, Data, Growth, Properties, Reads, Snapshot, ragged_
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::runs::stripes_of;
 use sixfold_protocol::validate::{Checked, Sender, count, ensure, range};
+use sixfold_protocol::watch::Interest;
 use sixfold_protocol::{FILE_BYTES_MAX, IO_BYTES_MAX, STRIPE, WallTime};
 
 use super::directory::entries_if_few;
@@ -22,6 +23,7 @@ use crate::item::{Family, TARGET_BYTES_MAX};
 use crate::{Conflict, Error};
 
 const STRIPE_BYTES: u64 = STRIPE as u64;
+const CHANGES_CONTENTS: Properties = Properties { notifies: Some(Interest::Contents), ..Properties::WRITE };
 
 /// Gives the attributes.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -62,6 +64,25 @@ impl Operation for StatToRead {
 
     fn read_at_once(&self, snapshot: &Snapshot<InodeState>, _: &Identity) -> Option<Attrs> {
         snapshot.state()?.attrs().map(Attrs::shown)
+    }
+}
+
+/// Like [`Stat`], for a watcher. It overtakes no write that is in flight, since the servers may have accepted that write before
+/// they knew of the watch. As with [`StatToRead`], the link count and the ctime may be old.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct StatWatched;
+
+impl Operation for StatWatched {
+    type Output = Attrs;
+    const PROPERTIES: Properties = Properties::READ;
+    no_limits!();
+
+    fn apply(&self, inode: &mut View) -> Step<Attrs> {
+        StatToRead.apply(inode)
+    }
+
+    fn read_at_once(&self, snapshot: &Snapshot<InodeState>, _: &Identity) -> Option<Attrs> {
+        snapshot.settled_state()?.attrs().map(Attrs::shown)
     }
 }
 
@@ -136,7 +157,7 @@ pub struct Write {
 
 impl Operation for Write {
     type Output = u64;
-    const PROPERTIES: Properties = Properties::WRITE;
+    const PROPERTIES: Properties = CHANGES_CONTENTS;
 
     fn properties(&self) -> Properties {
         let bytes = self.data.len();
@@ -248,7 +269,7 @@ impl Patch {
 
 impl Operation for Patch {
     type Output = ();
-    const PROPERTIES: Properties = Properties::WRITE;
+    const PROPERTIES: Properties = Properties { is_write_back: true, ..CHANGES_CONTENTS };
 
     fn properties(&self) -> Properties {
         Properties {
@@ -301,7 +322,7 @@ pub enum SetTime {
 
 impl Operation for SetAttrs {
     type Output = Attrs;
-    const PROPERTIES: Properties = Properties::WRITE;
+    const PROPERTIES: Properties = Properties { notifies: Some(Interest::Attributes), ..Properties::WRITE };
     // The leader masks the mode, and the mount clamps a time to what the kernel can hold.
     no_limits!(mode, uid, gid, size, atime, mtime, drop_set_id, is_through_open_file);
 
@@ -369,7 +390,7 @@ pub struct Allocate {
 
 impl Operation for Allocate {
     type Output = ();
-    const PROPERTIES: Properties = Properties::WRITE;
+    const PROPERTIES: Properties = CHANGES_CONTENTS;
 
     fn validate(&self, _: Sender) -> Checked {
         let Self { bytes, zero: _, keep_size: _ } = self;

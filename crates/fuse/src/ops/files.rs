@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::{Errno, FallocateFlags, FileAttr, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags};
+use fuser::{Errno, FallocateFlags, FileAttr, FileHandle, FopenFlags, INodeNo, OpenFlags};
 use sixfold_fs::ops::{Allocate, SetAttrs};
 use sixfold_fs::{Capacity, Client, Error, Rights, Write};
 use sixfold_protocol::{IO_BYTES_MAX, InodeId};
@@ -14,7 +14,7 @@ use crate::failure::{Failure, Result};
 use crate::handles::Handles;
 use crate::kernel;
 use crate::meter::Meter;
-use crate::quirks::{KernelAttrs, KernelTree, Landing, page_bytes};
+use crate::quirks::{KernelAttrs, KernelTree, Landing, page_bytes, uses_size};
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of a program that is to be run.
 const OPEN_TO_RUN: i32 = 0x20;
@@ -117,18 +117,9 @@ impl Files {
 
     /// Reads into a thread's buffer.
     pub(crate) async fn read(self: Arc<Self>, from: Position, length: u32, thread: u32) -> Result<Bytes> {
-        let data = self.read_directly(from, length).await?;
+        let data = self.fetch(from, length).await?;
         for mapped in self.attrs.mapped_reads(from, &data, thread).await {
             self.write_backs.commit_read(mapped).await?;
-        }
-        Ok(data)
-    }
-
-    /// Reads past the page cache.
-    async fn read_directly(&self, from: Position, length: u32) -> Result<Bytes> {
-        let data = self.fetch(from, length).await?;
-        if data.len() == IO_BYTES_MAX.min(length as usize) {
-            self.attrs.ensure_sequel(from.inode, from.node, from.offset + data.len() as u64).await;
         }
         Ok(data)
     }
@@ -160,7 +151,7 @@ impl Files {
         length: u64,
         caller: Caller,
     ) -> Result<u32> {
-        let data = self.read_directly(from, length.try_into().unwrap_or(u32::MAX)).await?;
+        let data = self.fetch(from, length.try_into().unwrap_or(u32::MAX)).await?;
         let length = data.len() as u32;
         if length == 0 {
             return Ok(0);
@@ -259,6 +250,7 @@ impl Files {
         caller: Caller,
     ) -> Result<(FileHandle, FopenFlags)> {
         if inode.is_directory() {
+            let following = self.attrs.follow_open(inode, node, flags).await;
             match self.prepare_open(inode, node, flags, caller).await {
                 // The directory has been replaced since the lookup, and has nothing left to protect. `ESTALE` would use
                 // up the kernel's one retry.
@@ -266,15 +258,16 @@ impl Files {
                 Err(error) => return Err(error.into()),
             }
             self.tree.open_directory(node, caller.thread)?;
-            return Ok((self.handles.open(inode, flags), FopenFlags::empty()));
+            return Ok((self.handles.open(inode, flags, following), FopenFlags::empty()));
         }
         // This keeps the file while the checks take their time. After `ESTALE`, the kernel looks the name up again.
         let _open = self.client.open_found(inode, self.tree.age_of_lookup(caller.thread, node)).await?;
+        let following = self.attrs.follow_open(inode, node, flags).await;
         // From here on, an append keeps the kernel's size right for the new reader.
         self.attrs.pages().note_open(node, flags);
         let prepared = self.prepare_open(inode, node, flags, caller).await;
         prepared.inspect_err(|_| self.attrs.pages().note_release(node, flags))?;
-        Ok((self.handles.open(inode, flags), kernel::OPEN_FLAGS))
+        Ok((self.handles.open(inode, flags, following), kernel::OPEN_FLAGS))
     }
 
     /// Checks that the caller may open the inode. Later reads and writes rest on this check.
@@ -289,9 +282,8 @@ impl Files {
         self.callers
             .act(caller, async |client| client.check_access(inode, &attrs, rights_to_open(flags)))
             .await?;
-        let only_appends = flags.acc_mode() == OpenAccMode::O_WRONLY && flags.0 & libc::O_APPEND != 0;
-        if !inode.is_directory() && !only_appends {
-            self.attrs.open_to_read(inode, node, caller.thread).await?;
+        if uses_size(inode, flags) {
+            self.attrs.give_size(inode, node).await?;
         }
         Ok(())
     }

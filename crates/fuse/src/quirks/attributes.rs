@@ -5,6 +5,7 @@
 //! before it replies, the mount makes sure that the kernel's copy of the size (`sizes`), the permissions
 //! (`permissions`) and the link count (`link_count`) will not mislead that call.
 
+mod changes;
 mod intentions;
 mod mapped_reads;
 mod moves;
@@ -21,7 +22,7 @@ use parking_lot::Mutex;
 use sixfold_cluster::Connection;
 use sixfold_fs::identity::Permissions;
 use sixfold_fs::inode::Attrs;
-use sixfold_fs::ops::StatToRead;
+use sixfold_fs::ops::{StatToRead, StatWatched};
 use sixfold_fs::{Client, Error, Found};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
@@ -29,6 +30,8 @@ use sixfold_protocol::timing::{
     FOLLOW_MAX, FOLLOW_OPEN_MAX, PERMISSION_REFRESH_MAX, SIZE_REFRESH_MAX, THREAD_POLL, THREAD_WAIT_MAX,
 };
 
+use self::changes::OpenNodes;
+pub(crate) use self::changes::{Following, uses_size};
 pub(crate) use self::intentions::Landing;
 pub(crate) use self::mapped_reads::MappedRead;
 use super::notifications::Notifications;
@@ -55,6 +58,7 @@ pub(crate) struct KernelAttrs {
     handles: Arc<Handles>,
     pages: Arc<Pages>,
     sizes: Sizes,
+    open_nodes: OpenNodes,
     permissions: KernelPermissions,
     refresher: OnceLock<Refresher>,
     /// A caller can keep these waiting for good, so they are not the ones that watch setters.
@@ -73,6 +77,7 @@ impl KernelAttrs {
             handles,
             pages,
             sizes,
+            open_nodes: OpenNodes::default(),
             permissions,
             refresher: OnceLock::new(),
             memory_readers: OnceLock::new(),
@@ -246,7 +251,7 @@ impl KernelAttrs {
             self.ensure_parent(node, (!needs_only_permissions).then_some(attrs.parent), thread).await;
         }
         let attr = self.note_reply(node, inode, &attrs, began);
-        self.sizes.note_reader(node, thread);
+        self.sizes.note_shown(node);
         let must_lower = is_for_open_file && size_max > attrs.size;
         // A raise makes the kernel discard the reply, and a permission check would then use an older one.
         let is_worth_a_raise = || self.pages.need_raises(node) || !must_lower && !is_permission_check();
@@ -299,67 +304,47 @@ impl KernelAttrs {
         Ok(attr)
     }
 
-    /// Gives the kernel the size of a file that a thread is opening for reading.
-    ///
-    /// `sendfile`, mappings, `copy_file_range` and asynchronous reads all end at the kernel's size, and ask nothing
-    /// first. The kernel may have discarded the size in the `GETATTR` with which it has just checked this call.
-    pub(crate) async fn open_to_read(
-        &self,
-        inode: InodeId,
-        node: INodeNo,
-        thread: u32,
-    ) -> sixfold_fs::Result<()> {
-        self.give_size(inode, node, Some(thread)).await
-    }
-
     /// Makes the kernel's size and pages current, so that a thread which has taken a file lock sees all that the earlier
     /// holders wrote.
     pub(crate) async fn catch_up(&self, inode: InodeId, node: INodeNo) -> sixfold_fs::Result<()> {
         self.pages.drop_all(node).await;
-        self.give_size(inode, node, None).await
+        self.give_size(inode, node).await
     }
 
     /// The same for a file that the lock may guard. One that cannot be reached loses its pages, and fails when it is next read.
     pub(crate) async fn catch_up_if_changed(&self, inode: InodeId, node: INodeNo) {
         let Ok(attrs) = self.client.stat(inode).await else { return self.pages.drop_all(node).await };
         if self.pages.follow(node, attrs.ctime).await {
-            _ = self.give_size(inode, node, None).await;
+            _ = self.give_size(inode, node).await;
         }
     }
 
-    /// `opener` is a thread whose last `GETATTR` belongs to the call that needs the size.
-    async fn give_size(&self, inode: InodeId, node: INodeNo, opener: Option<u32>) -> sixfold_fs::Result<()> {
-        let guard = self.sizes.lock_shared(node).await;
-        let size = match opener.and_then(|thread| self.sizes.take_if_read_by(node, thread)) {
-            Some(size) => size,
-            None => self.client.stat(inode).await?.size,
-        };
-        // This comes after the `stat`, which may have waited for an append that has left the kernel's size too large.
-        let size_max = self.sizes.max(node);
-        if self.sizes.may_be_below(node, size) {
-            self.sizes.note_growth(node, size);
-            self.sizes.raise(node, size).await;
-        }
-        drop(guard);
-        if size_max > size {
+    /// Gives the kernel the size of a file that is being opened or locked.
+    ///
+    /// `sendfile`, mappings, `copy_file_range` and asynchronous reads all end at the kernel's size, and ask nothing
+    /// first. The kernel may have discarded the size in the `GETATTR` with which it has just checked an `open`.
+    pub(crate) async fn give_size(&self, inode: InodeId, node: INodeNo) -> sixfold_fs::Result<()> {
+        if self.read_and_raise_size(inode, node).await? {
             self.refresh(inode, node, Goal::Size).await;
         }
         Ok(())
     }
 
-    /// Must come before the reply to a copy or a direct read that has got all it asked for, up to `end`. If the kernel takes the
-    /// file to stop there, it would tell the next copy or asynchronous read so, without asking.
-    pub(crate) async fn ensure_sequel(&self, inode: InodeId, node: INodeNo, end: u64) {
-        if self.sizes.is_surely_inside(node, end) || !self.sizes.may_be_below(node, end.saturating_add(1)) {
-            return;
-        }
+    /// Returns whether the kernel may have more than the file's size.
+    async fn read_and_raise_size(&self, inode: InodeId, node: INodeNo) -> sixfold_fs::Result<bool> {
         let _guard = self.sizes.lock_shared(node).await;
-        if let Ok(Attrs { size, .. }) = self.client.stat(inode).await
-            && size > end
-        {
+        Ok(self.raise_size(node, self.client.apply(inode, StatWatched).await?.size).await)
+    }
+
+    /// Gives the kernel at least a size that was read under the shared lock, and returns whether it may have more.
+    async fn raise_size(&self, node: INodeNo, size: u64) -> bool {
+        // The read may have waited for an append that has left the kernel's size too large.
+        let is_too_large = self.sizes.max(node) > size;
+        if self.sizes.may_be_below(node, size) {
             self.sizes.note_growth(node, size);
             self.sizes.raise(node, size).await;
         }
+        is_too_large
     }
 
     /// Answers a read for the page cache with what `read` gives.

@@ -29,6 +29,10 @@ impl Ends {
         self.all.iter().any(|end| end.sizes.contains(&size) && end.outgrown_at.is_none_or(|at| at > since))
     }
 
+    pub(super) fn has_other_than(&self, size: u64) -> bool {
+        self.all.iter().any(|end| end.sizes != (size..=size))
+    }
+
     /// Notes a size that the kernel may take or discard.
     pub(super) fn note_told(&mut self, size: u64) {
         if size < self.last_written {

@@ -60,8 +60,6 @@ struct Told {
     risen_at: Option<Instant>,
     /// The last setter that has changed the kernel's size, until it has surely finished.
     zeroer: Option<Arc<Zeroer>>,
-    /// The thread whose `GETATTR` found `latest`, unless anything has been noted since.
-    reader: Option<u32>,
     /// The most that a `GETATTR` has found since the kernel was last told of less.
     shown: u64,
     /// The most that an earlier `GETATTR` has found, and when the kernel was last told of less.
@@ -248,9 +246,9 @@ impl Sizes {
         self.with(node, |told| told.announcements.take(thread, Instant::now())) == Some(true)
     }
 
-    /// Notes that the size last told came from a thread's `GETATTR`.
-    pub(super) fn note_reader(&self, node: INodeNo, thread: u32) {
-        self.with(node, |told| (told.reader, told.shown) = (Some(thread), told.shown.max(told.latest)));
+    /// Notes that the size last told came from a `GETATTR`.
+    pub(super) fn note_shown(&self, node: INodeNo) {
+        self.with(node, |told| told.shown = told.shown.max(told.latest));
     }
 
     /// If a write that stops at `kernel_end` may set the kernel's size, and a caller of `stat` that may not have woken yet
@@ -260,11 +258,6 @@ impl Sizes {
             let may_grow = told.least.max(told.least_written) < kernel_end;
             told.undercut().filter(|&shown| may_grow && kernel_end < shown)
         })?
-    }
-
-    /// The size from a thread's last `GETATTR`, if this machine has learned nothing newer. It is given only once.
-    pub(super) fn take_if_read_by(&self, node: INodeNo, thread: u32) -> Option<u64> {
-        self.with(node, |told| told.reader.take_if(|reader| *reader == thread).map(|_| told.latest))?
     }
 
     pub(super) fn latest(&self, node: INodeNo) -> Option<u64> {
@@ -451,7 +444,7 @@ impl Told {
     }
 
     fn grow(&mut self, end: u64) {
-        (self.most, self.latest, self.reader) = (self.most.max(end), self.latest.max(end), None);
+        (self.most, self.latest) = (self.most.max(end), self.latest.max(end));
     }
 
     fn note(&mut self, size: u64) {
@@ -460,7 +453,6 @@ impl Told {
     }
 
     fn lower_bounds(&mut self, size: u64) {
-        self.reader = None;
         self.ends.note_told(size);
         self.least_written = self.least_written.min(size);
         if size < self.shown {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::message::InodeRequest;
 use sixfold_protocol::read_lease::{Covered, Part, ReadLease};
-use sixfold_protocol::timing::{HEDGE_AFTER, PART_LEASE_USED_FOR};
+use sixfold_protocol::timing::{HEDGE_AFTER, PART_LEASE_USED_FOR, WATCH_AFTER};
 use sixfold_protocol::{InodeId, Instant};
 
 use super::Inode;
@@ -81,8 +81,12 @@ impl<S: StateMachine> Leases<S> {
         }
     }
 
+    /// A lease that a watch rests on is left for the home to recall.
     fn give_back(&mut self, cx: &mut Context, part: Part) {
-        if self.end(&part) && cx.session(self.inode, self.slot).serial() == self.session {
+        if self.end(&part)
+            && !(part == Part::Whole && cx.watches.uncover(cx.sessions, self.inode))
+            && cx.session(self.inode, self.slot).serial() == self.session
+        {
             cx.sessions.send_about(self.inode, self.slot, InodeRequest::ReturnLease(part, self.serial));
         }
     }
@@ -248,6 +252,15 @@ impl<S: StateMachine> Inode<S> {
     /// Whether a read of the state would cost no request, if the leases are renewed.
     pub(crate) fn is_cached(&self) -> bool {
         self.is_ours() || self.is_leased_whole()
+    }
+
+    /// Whether no other client can write unnoticed in the time that a new watch may take to reach the servers.
+    pub(crate) fn covers_watch(&mut self, cx: &Context) -> bool {
+        let lasts = |leases: &Leases<S>| {
+            let home = cx.session(self.id, leases.slot);
+            home.serial() == leases.session && cx.now + 2 * WATCH_AFTER < home.read_leases_until()
+        };
+        self.lock.is_undisturbed(cx) || self.leases.as_ref().is_some_and(|it| it.is_whole && lasts(it))
     }
 
     pub(crate) fn is_leased_whole(&self) -> bool {

@@ -15,6 +15,7 @@ use crate::message::{Data, Forwarded, Grant, InodeReply, Needed, Promise, Reply,
 use crate::query::{Answer, INSPECT_MAX, Inspected};
 
 use crate::read_lease::{Covered, ReadLease};
+use crate::watch::WATCHERS_NAMED_MAX;
 
 /// Checks a reply from a server of `set`.
 pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
@@ -22,6 +23,7 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
         Reply::Welcome
         | Reply::Evicted
         | Reply::Receiving
+        | Reply::WatchesEnded
         | Reply::Participation(_)
         | Reply::Space(Space { total_bytes: _, free_bytes: _, spare_bytes: _, reclaiming: _ }) => Ok(()),
         Reply::Rejected(reason) => text(reason),
@@ -50,6 +52,8 @@ fn inode_reply<P: Payloads>(reply: &InodeReply) -> Checked {
         | InodeReply::Released
         | InodeReply::CannotPromise(_)
         | InodeReply::Accepted(_, _) => Ok(()),
+        InodeReply::Watching(_) | InodeReply::Changed(_) | InodeReply::Notified(_) => Ok(()),
+        InodeReply::Watched(named) => count("the number of watchers", named.len(), WATCHERS_NAMED_MAX),
         InodeReply::Forwarded(_, given) => forwarded(given),
         InodeReply::Promised(_, given) => promise::<P>(given),
         InodeReply::Fetched(_, given) => given.iter().try_for_each(data),
@@ -75,7 +79,8 @@ fn promise<P: Payloads>(
 /// The leader checks an answer as it decodes it.
 fn forwarded(forwarded: &Forwarded) -> Checked {
     match forwarded {
-        Forwarded::Done { result: _, take_lock: _, seen: _, synced: _ } | Forwarded::Leased(_) => Ok(()),
+        Forwarded::Done { result: _, take_lock: _, is_watched: _, seen: _, synced: _ }
+        | Forwarded::Leased(_) => Ok(()),
         Forwarded::BelowLowWaterMark(_)
         | Forwarded::Late { in_doubt: _ }
         | Forwarded::Declined { in_doubt: _ } => Ok(()),

@@ -9,7 +9,8 @@ use crate::activity::{FileLockWait, FileUsage, Usage};
 use crate::generation::{Greeting, History, Superblock};
 use crate::inventory::{SCOPE_BUCKETS_MAX, Scope};
 use crate::message::{
-    BulkFetch, Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Request, Want,
+    BulkFetch, Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Notify, Request,
+    Want,
 };
 use crate::query::{BUCKETS, INSPECT_MAX, Query, bucket_of};
 use crate::read_lease::Part;
@@ -123,6 +124,8 @@ fn inode_request<P: Payloads>(
             return Ok(Verdict::Ignore);
         }
         InodeRequest::Committed(_) | InodeRequest::CatchUp => {}
+        InodeRequest::Watch(_, _) | InodeRequest::Unwatch | InodeRequest::Heeded(_) => {}
+        InodeRequest::Notify(Notify { serial: _, interest: _, patience: _ }) => sender.needs(Role::Client)?,
         InodeRequest::ReturnLease(returned, _) => part(returned)?,
         InodeRequest::Forward(forwarded) => forward::<P>(sender, inode, forwarded)?,
         InodeRequest::Fetch { serial: _, at: _, want: wanted } => want(wanted)?,

@@ -11,7 +11,7 @@ use sixfold_format::{Blob, Flaw, Form, Map, Reader, Set, Shared, Sink, Wide, for
 
 use crate::{
     FRAGMENT, STRIPE, activity, entry, error, generation, histogram, id, inventory, item, message, metadata,
-    query, read_lease, runs, salvage, time,
+    query, read_lease, runs, salvage, time, watch,
 };
 
 crate::encoded! {
@@ -46,7 +46,11 @@ forms! {
         4 Append { 0 entry: Shared<LogEntry>, 1 committed: Version }, 5 Committed(0 version: Version), 6 CatchUp,
         7 Forward(0 forward: Box<Forward>), 8 Fetch { 0 serial: u64, 1 at: Version, 2 want: Want },
         9 ReturnLease(0 part: Part, 1 serial: u64),
+        15 Watch(0 serial: u64, 1 interest: Interest), 16 Unwatch, 17 Notify(0 notify: Notify), 18 Heeded(0 id: OpId),
     }
+    enum Interest for watch::Interest { 0 Attributes, 1 Contents }
+    struct Watcher for watch::Watcher { 0 client: ClientId, 1 interest: Interest }
+    struct Notify for message::Notify { 0 serial: u64, 1 interest: Interest, 2 patience: Duration }
     struct Lock for message::Lock {
         0 term: TermId, 1 ticket: Ticket, 2 mode: Mode, 3 fragments: Option<Needed>,
     }
@@ -56,7 +60,9 @@ forms! {
         6 start_by: Instant, 7 lease_from: Option<Instant>, 8 reaches_five: bool, 9 is_clean: bool, 10 park_for: Duration,
     }
     enum Forwarded for message::Forwarded {
-        0 Done { 0 result: Blob, 1 take_lock: bool, 2 seen: Option<u64>, 3 synced: Box<[Option<Synced>; 6]> },
+        0 Done {
+            0 result: Blob, 1 take_lock: bool, 2 seen: Option<u64>, 3 synced: Box<[Option<Synced>; 6]>, 4 is_watched: bool,
+        },
         1 BelowLowWaterMark(0 mark: u64),
         2 Late { 0 in_doubt: bool }, 3 Declined { 0 in_doubt: bool }, 4 Leased(0 version: Version),
     }
@@ -84,6 +90,7 @@ forms! {
         4 Space(0 space: Space), 5 Participation(0 participation: Participation),
         6 Inode(0 inode: InodeId, 1 reply: InodeReply), 7 Answer(0 serial: u64, 1 answer: Answer),
         8 Renewal(0 lease: Lease), 9 Receiving, 10 Lineage(0 lineage: Box<Lineage>), 11 Lagging(0 peer: Option<ServerId>),
+        15 WatchesEnded,
     }
     enum Participation for message::Participation { 0 Voting, 1 Starting, 2 LostData }
     struct Space for message::Space { 0 total_bytes: u64, 1 free_bytes: u64, 2 reclaiming: bool, 3 spare_bytes: u64 }
@@ -96,6 +103,7 @@ forms! {
         10 Fetched(0 serial: u64, 1 data: Option<Data>), 11 RecallLease(0 part: Part, 1 serial: u64),
         12 WritersFirst(0 term: TermId),
         13 CannotPromise(0 grant: GrantId),
+        17 Watching(0 serial: u64), 18 Watched(0 watchers: Vec<Watcher>), 19 Changed(0 id: OpId), 20 Notified(0 serial: u64),
     }
     enum Waiter for message::Waiter { 0 Older, 1 Younger }
     struct Grant for message::Grant {

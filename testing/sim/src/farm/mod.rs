@@ -17,6 +17,7 @@ mod repairs;
 mod rollbacks;
 mod slowest_call;
 mod streams;
+mod watches;
 
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;

@@ -100,6 +100,7 @@ mod tests {
                 Forwarded::Done {
                     result: Default::default(),
                     take_lock: false,
+                    is_watched: false,
                     seen: None,
                     synced: Default::default()
                 }

@@ -104,6 +104,7 @@ mod tests {
             synced: Default::default(),
             result: InodeState::encode_answer(&answer),
             take_lock: false,
+            is_watched: false,
             seen: None,
         };
         assert!(

@@ -4,6 +4,7 @@ mod budgets;
 mod fetches;
 mod file_locks;
 mod hostile_lessee;
+mod hostile_watcher;
 mod lockstep;
 mod name_budgets;
 mod read_leases;

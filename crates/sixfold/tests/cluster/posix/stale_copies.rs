@@ -216,7 +216,6 @@ fn sendfile_through_a_kept_descriptor_sees_another_machines_write() {
 }
 
 #[test]
-#[ignore = "known issue: kernel-size"]
 fn sendfile_through_a_kept_descriptor_follows_a_file_that_another_machine_keeps_growing() {
     let cluster = Cluster::up("--sets 1");
     let [mut here, there] = [0, 1].map(|mount| open(&cluster, mount));

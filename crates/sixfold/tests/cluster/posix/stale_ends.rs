@@ -1,15 +1,17 @@
 //! Calls in which the kernel uses its own size for a file destroy nothing that another machine has appended since.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, IoSlice, Write};
+use std::io::{BufRead, BufReader, IoSlice, Seek, Write};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
+use std::thread::sleep;
 
 use rustix::fs::{FallocateFlags, copy_file_range, fallocate, fgetxattr};
 use rustix::io::{Errno, ReadWriteFlags, ioctl_fionread, pwritev2, retry_on_intr};
 use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::Signal;
+use sixfold_protocol::timing::UNUSED_WATCH_MAX;
 
 use super::{may_switch_user, together};
 use crate::asynchronous_io::{Interface, truncate_through_ring};
@@ -324,7 +326,6 @@ fn a_copy_or_an_asynchronous_reader_that_starts_inside_a_file_goes_on_to_its_tru
 
 /// The kernel ends such a read by its own size, and sends no request.
 #[test]
-#[ignore = "known issue: kernel-size"]
 fn an_asynchronous_read_sees_what_another_machine_has_appended() {
     in_every_way(|cluster, interface, mount| {
         let read = interface.read(&Log::grown(cluster, mount).file, &mut [0; 4], 4);
@@ -333,11 +334,69 @@ fn an_asynchronous_read_sees_what_another_machine_has_appended() {
 }
 
 #[test]
-#[ignore = "known issue: kernel-size"]
 fn a_copy_from_the_old_end_and_fionread_see_what_another_machine_has_appended() {
     let cluster = Cluster::up("--sets 1");
     let grown = || Log::grown(&cluster, cluster.path(0, "")).file;
     let copy = File::create(cluster.path(0, "copy")).unwrap();
     let copied = copy_file_range(grown(), Some(&mut 4), copy, None, 4).unwrap();
     assert_eq!((copied, ioctl_fionread(grown()).unwrap()), (4, 8), "the kernel went by its old size");
+}
+
+/// The kernel checks the limit against its own size, and sends no request.
+#[test]
+fn an_append_to_a_log_that_another_machine_has_emptied_is_within_a_small_file_size_limit() {
+    let cluster = Cluster::up("--sets 1");
+    fs::write(cluster.path(0, "log"), [0; 10_000]).unwrap();
+    let mut shell = Command::new("bash");
+    shell.args(["-ec", r#"exec 3>>"$1"; : >"$2"; ulimit -f 1; echo line >&3"#, "bash"]);
+    assert!(shell.args([0, 1].map(|mount| cluster.path(mount, "log"))).status().unwrap().success());
+    assert_eq!(fs::read_to_string(cluster.path(1, "log")).unwrap(), "line\n");
+}
+
+/// Where an append leaves the file position, after another machine's append.
+fn position_after_append(may_read: bool) -> u64 {
+    let cluster = Cluster::up("--sets 1");
+    let log = Log::new(&cluster, cluster.path(0, ""));
+    let name = log.elsewhere.file_name().unwrap().to_str().unwrap();
+    let log = Log {
+        file: File::options().read(may_read).append(true).open(cluster.path(0, name)).unwrap(),
+        elsewhere: log.elsewhere,
+    };
+    sleep(2 * UNUSED_WATCH_MAX);
+    log.append_elsewhere();
+    (&log.file).write_all(b"me").and_then(|()| (&log.file).stream_position()).unwrap()
+}
+
+#[test]
+fn an_append_through_a_readable_descriptor_leaves_its_position_at_the_end() {
+    assert_eq!(position_after_append(true), 10);
+}
+
+#[test]
+#[ignore = "known issue: kernel-size"]
+fn an_append_through_a_write_only_descriptor_leaves_its_position_at_the_end() {
+    assert_eq!(position_after_append(false), 10, "the kernel went by its old size");
+}
+
+/// What `FIONREAD` gives while a mount is paused, after another machine's append, and then the file again.
+fn size_in_a_pause(cluster: &Cluster) -> (u64, File) {
+    let log = Log::new(cluster, cluster.path(0, ""));
+    cluster.pause(Node::Client(0));
+    log.append_elsewhere();
+    let size = ioctl_fionread(&log.file).unwrap();
+    cluster.signal(Node::Client(0), Signal::CONT);
+    (size, log.file)
+}
+
+#[test]
+fn a_mount_that_was_paused_gives_the_kernel_what_it_has_missed() {
+    let cluster = Cluster::up("--sets 1");
+    let file = size_in_a_pause(&cluster).1;
+    eventually("the kernel has the true size", || ioctl_fionread(&file) == Ok(8));
+}
+
+#[test]
+#[ignore = "known issue: kernel-size"]
+fn fionread_on_a_paused_mount_sees_what_another_machine_has_appended() {
+    assert_eq!(size_in_a_pause(&Cluster::up("--sets 1")).0, 8, "the kernel went by its old size");
 }

@@ -1,0 +1,125 @@
+//! Gives the kernel another machine's change of an open file, before that machine's call returns.
+//!
+//! Through an open file the kernel answers many calls from its own copy of the attributes, and sends no request. So the mount
+//! watches each inode for as long as it is open.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+
+use fuser::{INodeNo, OpenAccMode, OpenFlags};
+use futures::StreamExt;
+use futures::future::{join_all, select};
+use parking_lot::Mutex;
+use sixfold_fs::Watch;
+use sixfold_fs::ops::StatWatched;
+use sixfold_protocol::InodeId;
+use sixfold_protocol::timing::{THREAD_POLL, WRITERS_PASS_MAX};
+use sixfold_protocol::watch::Interest;
+
+use super::{Goal, KernelAttrs};
+
+/// The nodes that are open. An inode can have several.
+#[derive(Clone, Default)]
+pub(super) struct OpenNodes(Arc<Mutex<BTreeMap<(InodeId, INodeNo), Opens>>>);
+
+#[derive(Clone, Copy, Default)]
+struct Opens {
+    all: usize,
+    /// Those through which a write may be either a plain one or an append.
+    writers: usize,
+}
+
+/// While this lives, the kernel's copy of a node follows other machines' changes.
+pub(crate) struct Following {
+    nodes: OpenNodes,
+    key: (InodeId, INodeNo),
+    is_writer: bool,
+    _watch: Watch,
+}
+
+impl Drop for Following {
+    fn drop(&mut self) {
+        let nodes = &mut *self.nodes.0.lock();
+        let opens = nodes.entry(self.key).or_default();
+        (opens.all, opens.writers) = (opens.all - 1, opens.writers - usize::from(self.is_writer));
+        if opens.all == 0 {
+            nodes.remove(&self.key);
+        }
+    }
+}
+
+/// Whether an open file can show or use the size. One that can only append does not, and so costs other appenders nothing.
+pub(crate) fn uses_size(inode: InodeId, flags: OpenFlags) -> bool {
+    let only_appends = flags.acc_mode() == OpenAccMode::O_WRONLY && flags.0 & libc::O_APPEND != 0;
+    !inode.is_directory() && !only_appends
+}
+
+impl KernelAttrs {
+    /// Must come before an `open` is answered, and before the size is read for it.
+    pub(crate) async fn follow_open(&self, inode: InodeId, node: INodeNo, flags: OpenFlags) -> Following {
+        let interest = if uses_size(inode, flags) { Interest::Contents } else { Interest::Attributes };
+        let (_watch, stands) = self.client.watch_inode(inode, interest);
+        let is_writer = flags.acc_mode() != OpenAccMode::O_RDONLY && flags.0 & libc::O_APPEND == 0;
+        {
+            let nodes = &mut *self.open_nodes.0.lock();
+            let opens = nodes.entry((inode, node)).or_default();
+            (opens.all, opens.writers) = (opens.all + 1, opens.writers + usize::from(is_writer));
+        }
+        let following = Following { nodes: self.open_nodes.clone(), key: (inode, node), is_writer, _watch };
+        // A busy log or directory is opened all the time. What its watch misses meanwhile comes up as a change.
+        if interest == Interest::Contents {
+            stands.await;
+        }
+        following
+    }
+
+    pub(crate) async fn follow_changes_for_ever(self: Arc<Self>) {
+        let mut changes = self.client.changes();
+        while let Some(inode) = changes.next().await {
+            self.client.spawn(self.clone().heed(inode));
+        }
+    }
+
+    async fn heed(self: Arc<Self>, inode: InodeId) {
+        let all_nodes = (inode, INodeNo(0))..=(inode, INodeNo(u64::MAX));
+        let nodes = Vec::from_iter(self.open_nodes.0.lock().range(all_nodes).map(|(key, it)| (key.1, *it)));
+        join_all(nodes.into_iter().map(|(node, opens)| self.follow_change(inode, node, opens))).await;
+        self.client.heeded(inode);
+    }
+
+    /// This must not depend on the kernel's lock on the inode. A writer here may hold that while it waits for the very
+    /// machine that waits for this.
+    async fn follow_change(self: &Arc<Self>, inode: InodeId, node: INodeNo, opens: Opens) {
+        // A `stat` that is under way may yet give the kernel an older size, which must be noted first.
+        drop(self.sizes.lock_exclusive(node).await);
+        let guard = self.sizes.lock_shared(node).await;
+        let Ok(attrs) = self.client.apply(inode, StatWatched).await else { return };
+        if inode.is_directory() {
+            return;
+        }
+        let is_too_large = self.raise_size(node, attrs.size).await;
+        drop(guard);
+        if is_too_large {
+            self.refresh(inode, node, Goal::SizeWhileLocked).await;
+        }
+        if opens.writers > 0
+            && self.sizes.with_ends(node, |ends| ends.has_other_than(attrs.size)) == Some(true)
+        {
+            self.let_writers_pass(inode, node).await;
+        } else if is_too_large {
+            self.refresh_later(inode, node, Goal::Size);
+        }
+    }
+
+    /// Has the refresher take the inode's lock. No call can be using an old size after that, so a write or a truncation at
+    /// such a size is no longer [in doubt](super::intentions).
+    async fn let_writers_pass(&self, inode: InodeId, node: INodeNo) {
+        let is_held_up = async {
+            while !self.client.is_notifying(inode) {
+                self.client.sleep(THREAD_POLL).await;
+            }
+        };
+        select(pin!(is_held_up), pin!(self.refresh_within(WRITERS_PASS_MAX, inode, node, Goal::Size))).await;
+    }
+}

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use fuser::{FileHandle, OpenAccMode, OpenFlags};
+use fuser::FileHandle;
 use parking_lot::Mutex;
 use sixfold_fs::{Client, Open};
 use sixfold_protocol::InodeId;
@@ -34,31 +34,8 @@ pub(crate) struct Handle {
     caught_up_at: Instant,
     /// Whether `sendfile` or `splice` has read through this handle, once it has had a read for the page cache.
     splices: Option<bool>,
-    start: Start,
     _open: Open,
     _following: Following,
-}
-
-/// Whether a handle was opened with `O_TRUNC`. The kernel tells that only to a `CREATE`. After an `OPEN` it sends a truncation
-/// that names no handle.
-#[derive(Clone, Copy, PartialEq)]
-enum Start {
-    /// It may have been, and has not written yet.
-    Undecided,
-    Emptied,
-    Kept,
-}
-
-impl Start {
-    fn of(flags: OpenFlags) -> Self {
-        if flags.acc_mode() == OpenAccMode::O_RDONLY || flags.0 & libc::O_APPEND != 0 {
-            Self::Kept
-        } else if flags.0 & libc::O_TRUNC != 0 {
-            Self::Emptied
-        } else {
-            Self::Undecided
-        }
-    }
 }
 
 impl Handles {
@@ -66,7 +43,7 @@ impl Handles {
         Self { client, table: Mutex::new(Table { open: HashMap::default(), opened: 0, paths: Paths::new() }) }
     }
 
-    pub(crate) fn open(&self, inode: InodeId, flags: OpenFlags, _following: Following) -> FileHandle {
+    pub(crate) fn open(&self, inode: InodeId, _following: Following) -> FileHandle {
         let (_open, table) = (self.client.open(inode), &mut *self.table.lock());
         table.opened += 1;
         let handle = Handle {
@@ -75,7 +52,6 @@ impl Handles {
             outlived_a_lock: false,
             caught_up_at: Instant::now(),
             splices: None,
-            start: Start::of(flags),
             _open,
             _following,
         };
@@ -114,25 +90,6 @@ impl Handles {
 
     pub(crate) fn caught_up_at(&self, id: FileHandle) -> Option<Instant> {
         self.table.lock().open.get(&id).map(|handle| handle.caught_up_at)
-    }
-
-    /// Puts a truncation to nothing down to the newest handle whose `open` may have asked for it.
-    pub(crate) fn note_emptying(&self, inode: InodeId) {
-        let open = &mut self.table.lock().open;
-        let undecided = open.iter_mut().filter(|(_, it)| it.inode == inode && it.start == Start::Undecided);
-        if let Some((_, handle)) = undecided.max_by_key(|(id, _)| id.0) {
-            handle.start = Start::Emptied;
-        }
-    }
-
-    /// Notes a write through a handle, and returns whether that handle's `open` emptied the file.
-    pub(crate) fn begin_write(&self, id: FileHandle) -> bool {
-        self.table.lock().open.get_mut(&id).is_some_and(|handle| {
-            if handle.start == Start::Undecided {
-                handle.start = Start::Kept;
-            }
-            handle.start == Start::Emptied
-        })
     }
 
     pub(crate) fn splices(&self, id: FileHandle) -> Option<bool> {

@@ -4,7 +4,6 @@
 //! some calls from those without asking the mount. On a local disk that is right, but here another machine may have
 //! changed the file. [`KernelTree`] guards the tree, [`KernelAttrs`] the attributes, and [`Pages`] the page cache.
 
-mod announcements;
 mod attributes;
 mod buffers;
 mod ends;
@@ -23,7 +22,7 @@ mod tree;
 mod twins;
 mod waking;
 
-pub(crate) use attributes::{Following, KernelAttrs, Landing, MappedRead, uses_size};
+pub(crate) use attributes::{Following, KernelAttrs, Landing, MappedRead, Truncation, uses_size};
 pub(crate) use pages::{Pages, page_bytes};
 pub(crate) use syscall::{IS_PROC_OURS, is_opening_to_read};
 pub(crate) use tree::KernelTree;

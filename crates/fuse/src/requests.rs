@@ -180,7 +180,6 @@ impl Filesystem for Mount {
     }
 
     fn getxattr(&self, request: &Request, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
-        self.attrs.note_getxattr(ino, name.as_encoded_bytes(), room, request.pid());
         self.serve.on_inode("getxattr", request, ino, reply, |inode| {
             self.xattrs.clone().get(Caller::of(request), inode, bytes(name), room)
         });
@@ -253,7 +252,6 @@ impl Filesystem for Mount {
         offset: u64, length: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
     ) {
         let from = Position { inode: self.tree.inode(from), node: from, offset: from_offset };
-        self.attrs.take_announcement(to, request.pid());
         self.serve.on_inode("copy", request, to, reply, |inode| {
             self.files.clone().copy(from, Position { inode, node: to, offset }, length, Caller::of(request))
         });
@@ -263,7 +261,6 @@ impl Filesystem for Mount {
         &self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u64, mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        self.attrs.take_announcement(ino, request.pid());
         self.serve.on_inode("fallocate", request, ino, reply, |inode| {
             self.files.clone().allocate(Position { inode, node: ino, offset }, length, mode, Caller::of(request))
         });

@@ -398,8 +398,6 @@ pub const WRITERS_PASS_MAX: Duration = millis(300);
 /// For how long after its answer a caller of `stat` is taken to be waiting for a processor. A higher value only makes more
 /// writes read the size.
 pub const CALLER_DELAY_MAX: Duration = secs(60);
-/// How long the kernel's question about a file's capabilities counts as a sign that a program is about to truncate the file.
-pub const ANNOUNCEMENT_LIFE: Duration = secs(10);
 /// How long a mount waits to read a caller's memory, which may be a mapping of a file that is slow to read.
 pub const CALLER_MEMORY_WAIT_MAX: Duration = secs(5);
 /// How often to check on a thread that is only waiting for a processor.

@@ -2,7 +2,6 @@
 //!
 //! Offsets and sizes pass validation with any value, because whether a file grows too large depends on the file.
 
-use std::cmp::Ordering;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -189,56 +188,43 @@ impl Operation for Write {
     }
 }
 
-/// Like [`Write`], for bytes that may have been meant as an append. If the file does not end at their offset, this fails
-/// with [`Error::NotAtEnd`], unless `leeway` allows the write.
+/// Like [`Write`], for bytes that may have been meant as an append. This fails with [`Error::NotAtEnd`], unless the file ends at
+/// their offset or has a gap there.
+///
+/// Machines that each write a part of one file fill such gaps. An append that does so has only come before the write that left
+/// the gap, and replaces nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct WriteAtEnd {
-    pub write: Write,
-    pub leeway: Leeway,
-}
-
-/// Where a [`WriteAtEnd`] may land, other than at the end. It never replaces a byte that is not zero.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-pub enum Leeway {
-    /// Nowhere.
-    None,
-    /// In a part of the file that holds nothing yet.
-    FillGap,
-    /// There, or beyond the end.
-    FillOrLeaveGap,
-}
+pub struct WriteAtEnd(pub Write);
 
 impl Operation for WriteAtEnd {
     type Output = u64;
     const PROPERTIES: Properties = Write::PROPERTIES;
 
     fn properties(&self) -> Properties {
-        self.write.properties()
+        self.0.properties()
     }
 
     fn validate(&self, sender: Sender) -> Checked {
-        let Self { write, leeway: _ } = self;
-        write.validate(sender)
+        self.0.validate(sender)
     }
 
     fn apply(&self, inode: &mut View) -> Step<u64> {
         let size = inode.file()?.size;
-        let start = self.write.offset.unwrap_or(size);
-        let end = start.saturating_add(self.write.data.len() as u64);
-        let may_land = match start.cmp(&size) {
-            Ordering::Less => self.leeway != Leeway::None && is_gap(inode, start..end.min(size))?,
-            Ordering::Equal => true,
-            Ordering::Greater => self.leeway == Leeway::FillOrLeaveGap,
-        };
-        if may_land { self.write.apply(inode) } else { Err(Error::NotAtEnd.into()) }
+        let start = self.0.offset.unwrap_or(size);
+        let end = start.saturating_add(self.0.data.len() as u64);
+        let may_land = start == size || start < size && is_gap(inode, start..end.min(size), size)?;
+        if may_land { self.0.apply(inode) } else { Err(Error::NotAtEnd.into()) }
     }
 }
 
-/// Whether these bytes of a file show no sign of having been written: all are zero, and the whole stripes are holes.
-fn is_gap(inode: &mut View, bytes: Range<u64>) -> Step<bool> {
+/// Whether nothing has been written to these bytes of a file: all are zero, and the whole stripes are holes. Only a hole tells a
+/// gap from zeroes that were appended, so the first stripe from their start on must be one in any case.
+fn is_gap(inode: &mut View, bytes: Range<u64>, size: u64) -> Step<bool> {
     let first_whole = bytes.start.div_ceil(STRIPE_BYTES);
-    let whole = first_whole..first_whole.max(bytes.end / STRIPE_BYTES);
-    Ok(inode.count_allocated(whole)? == 0 && inode.read(bytes)?.iter().all(|&byte| byte == 0))
+    let whole = first_whole..(first_whole + 1).max(bytes.end / STRIPE_BYTES);
+    Ok(first_whole < stripes_of(0..size).end
+        && inode.count_allocated(whole)? == 0
+        && inode.read(bytes)?.iter().all(|&byte| byte == 0))
 }
 
 /// The most bytes that a [`Patch`] spans. With its mask it is then smaller than a [`Write`] may be.

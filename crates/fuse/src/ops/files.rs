@@ -4,17 +4,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileAttr, FileHandle, FopenFlags, INodeNo, OpenFlags};
+use sixfold_fs::inode::Attrs;
 use sixfold_fs::ops::{Allocate, SetAttrs};
 use sixfold_fs::{Capacity, Client, Error, Rights, Write};
 use sixfold_protocol::{IO_BYTES_MAX, InodeId};
 
 use super::write_back::WriteBacks;
 use crate::caller::{Caller, Callers};
-use crate::failure::{Failure, Result};
+use crate::failure::Result;
 use crate::handles::Handles;
 use crate::kernel;
 use crate::meter::Meter;
-use crate::quirks::{KernelAttrs, KernelTree, Landing, page_bytes, uses_size};
+use crate::quirks::{KernelAttrs, KernelTree, Landing, Truncation, page_bytes, uses_size};
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of a program that is to be run.
 const OPEN_TO_RUN: i32 = 0x20;
@@ -72,11 +73,12 @@ impl Files {
                 let landing = self.attrs.landing(to, handle, has_o_append, caller.thread).await;
                 let start = match self.commit(landing, to.inode, write, caller).await {
                     Ok(start) => start,
-                    Err(error) => return Err(self.refuse_write(to, error, caller).await),
+                    Err(Error::NotAtEnd) => return Err(self.attrs.correct_end(to.inode, to.node).await),
+                    Err(error) => return Err(error.into()),
                 };
                 let [end, kernel_end] = [start, to.offset].map(|at| at.saturating_add(length.into()));
                 self.attrs.note_written(to, end, kernel_end, caller.thread).await;
-                if matches!(landing, Landing::Unknown(_)) {
+                if landing == Landing::Unknown {
                     self.attrs.note_possible_append(to.node, end);
                 }
                 Ok(length)
@@ -99,20 +101,11 @@ impl Files {
         let commit = async |client: Client| match landing {
             Landing::AtOffset => client.write_with(inode, write.clone()).await,
             Landing::AtEnd => client.write_with(inode, Write { offset: None, ..write.clone() }).await,
-            Landing::Unknown(leeway) => client.write_at_end(inode, write.clone(), leeway).await,
+            Landing::Unknown => client.write_at_end(inode, write.clone()).await,
         };
         let start = self.callers.act(caller, &commit).await?;
         self.meter.note(|usage| usage.written_bytes += write.data.len() as u64);
         Ok(start)
-    }
-
-    async fn refuse_write(&self, to: Position, error: Error, caller: Caller) -> Failure {
-        // A rollback may follow, and must not pass for a truncation that was announced and never made.
-        while self.attrs.take_announcement(to.node, caller.thread) {}
-        match error {
-            Error::NotAtEnd => self.attrs.correct_end(to.inode, to.node).await,
-            error => error.into(),
-        }
     }
 
     /// Reads into a thread's buffer.
@@ -204,33 +197,37 @@ impl Files {
         handle: Option<FileHandle>,
         caller: Caller,
     ) -> Result<FileAttr> {
-        let was_announced = self.attrs.take_announcement(node, caller.thread);
-        if changes.size == Some(0) && handle.is_none() {
-            self.attrs.note_emptying(inode, caller.thread);
-        }
         let change = async {
-            if let Some((size, handle)) = changes.size.zip(handle)
-                && self
-                    .attrs
-                    .may_be_rollback(
-                        Position { inode, node, offset: size },
-                        handle,
-                        was_announced,
-                        caller.thread,
-                    )
-                    .await
-            {
-                // The kernel ignores the answer to its rollback. A program is refused only if its truncation would matter.
-                return Some(self.client.stat(inode).await?)
-                    .filter(|attrs| attrs.size == size)
-                    .map(|attrs| (attrs, false))
-                    .ok_or(Errno::ESTALE.into());
+            if let Some((size, handle)) = changes.size.zip(handle) {
+                let truncation = self.attrs.truncation(node, handle, size, caller.thread).await;
+                if truncation != Truncation::Programs {
+                    let at = Position { inode, node, offset: size };
+                    return Ok((self.keep_size(at, truncation, caller).await?, false));
+                }
             }
             let attrs =
                 self.callers.act(caller, async |client| client.set_attrs(inode, changes).await).await?;
             Ok((attrs, changes.size.is_some()))
         };
         self.attrs.set_attrs(inode, node, caller.thread, change).await
+    }
+
+    /// Answers a truncation that may be the kernel's own, and so must not resize the file.
+    async fn keep_size(&self, at: Position, truncation: Truncation, caller: Caller) -> Result<Attrs> {
+        let attrs = self.client.stat(at.inode).await?;
+        match (truncation, attrs.size == at.offset) {
+            (Truncation::Unknown, true) => {
+                // A truncation moves the times even if the size stays. On a local disk, so may a write that fails.
+                let nothing = Allocate { bytes: 0..0, zero: true, keep_size: true };
+                self.callers
+                    .act(caller, async |client| client.allocate(at.inode, nothing.clone()).await)
+                    .await?;
+                Ok(self.client.stat(at.inode).await?)
+            }
+            (Truncation::Unknown, false) => Err(self.attrs.correct_end(at.inode, at.node).await),
+            (_, true) => Ok(attrs),
+            (_, false) => Err(Errno::ESTALE.into()),
+        }
     }
 
     pub(crate) async fn read_link(self: Arc<Self>, inode: InodeId) -> Result<Bytes> {
@@ -258,7 +255,7 @@ impl Files {
                 Err(error) => return Err(error.into()),
             }
             self.tree.open_directory(node, caller.thread)?;
-            return Ok((self.handles.open(inode, flags, following), FopenFlags::empty()));
+            return Ok((self.handles.open(inode, following), FopenFlags::empty()));
         }
         // This keeps the file while the checks take their time. After `ESTALE`, the kernel looks the name up again.
         let _open = self.client.open_found(inode, self.tree.age_of_lookup(caller.thread, node)).await?;
@@ -267,7 +264,7 @@ impl Files {
         self.attrs.pages().note_open(node, flags);
         let prepared = self.prepare_open(inode, node, flags, caller).await;
         prepared.inspect_err(|_| self.attrs.pages().note_release(node, flags))?;
-        Ok((self.handles.open(inode, flags, following), kernel::OPEN_FLAGS))
+        Ok((self.handles.open(inode, following), kernel::OPEN_FLAGS))
     }
 
     /// Checks that the caller may open the inode. Later reads and writes rest on this check.

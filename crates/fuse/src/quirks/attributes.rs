@@ -32,7 +32,7 @@ use sixfold_protocol::timing::{
 
 use self::changes::OpenNodes;
 pub(crate) use self::changes::{Following, uses_size};
-pub(crate) use self::intentions::Landing;
+pub(crate) use self::intentions::{Landing, Truncation};
 pub(crate) use self::mapped_reads::MappedRead;
 use super::notifications::Notifications;
 use super::permissions::{KernelPermissions, ReplyKind};

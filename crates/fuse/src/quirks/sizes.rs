@@ -27,7 +27,6 @@ use sixfold_protocol::timing::{CALLER_DELAY_MAX, THREAD_POLL, THREAD_WAIT_MAX};
 use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 
 use super::Pages;
-use super::announcements::Announcements;
 use super::ends::Ends;
 use super::notifications::Notifications;
 use super::syscall::Syscall;
@@ -71,7 +70,6 @@ struct Told {
     /// The most that any raise is trying for.
     goal: u64,
     ends: Ends,
-    announcements: Announcements,
     setter: Option<Setter>,
     /// The thread whose write was answered last. On waking, it takes the kernel's size up to `size`.
     writer: Option<Setter>,
@@ -236,14 +234,6 @@ impl Sizes {
 
     pub(super) fn with_ends<R>(&self, node: INodeNo, work: impl FnOnce(&mut Ends) -> R) -> Option<R> {
         self.with(node, |told| work(&mut told.ends))
-    }
-
-    pub(super) fn note_announcement(&self, node: INodeNo, thread: u32) {
-        self.with(node, |told| told.announcements.note(thread, Instant::now()));
-    }
-
-    pub(super) fn take_announcement(&self, node: INodeNo, thread: u32) -> bool {
-        self.with(node, |told| told.announcements.take(thread, Instant::now())) == Some(true)
     }
 
     /// Notes that the size last told came from a `GETATTR`.

@@ -5,17 +5,16 @@
 //! meanwhile, either would destroy those bytes.
 //!
 //! A request that names no size which the kernel [may have had](super::super::ends) is neither. Any other is obeyed only
-//! on evidence of what the program asked for, or if the wrong reading destroys nothing. Otherwise it is refused.
+//! on evidence of what the program asked for, or if the wrong reading destroys nothing. Otherwise it is refused. The
+//! kernel [follows](super::changes) other machines' changes, so that happens only to a call that races with one.
 
 use fuser::{Errno, FileHandle, INodeNo};
-use sixfold_fs::ops::Leeway;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::CALLER_MEMORY_WAIT_MAX;
 
 use super::{Goal, KernelAttrs, Syscall};
 use crate::failure::{Failure, Result};
 use crate::ops::Position;
-use crate::quirks::syscall::Unseen;
 
 /// Where a write must land.
 #[derive(Clone, Copy, PartialEq)]
@@ -24,21 +23,16 @@ pub(crate) enum Landing {
     /// At the end of the file as its leader knows it.
     AtEnd,
     /// It may be meant for either place.
-    Unknown(Leeway),
+    Unknown,
 }
 
-impl Landing {
-    /// Nearly every write in doubt is a plain one, and many programs give up at `EINTR`. So what ordinary programs do is let
-    /// through. Machines that each write a part of one file fill gaps. A program whose log has been emptied elsewhere leaves
-    /// one. And one that has emptied the file as it opened it means to replace what others write.
-    fn in_doubt(thread: u32, has_emptied: bool) -> Self {
-        match Syscall::read_soon(thread) {
-            Err(Unseen::Hidden) if has_emptied => Self::AtOffset,
-            Err(Unseen::Hidden) => Self::Unknown(Leeway::FillOrLeaveGap),
-            Err(Unseen::RingWorker) => Self::Unknown(Leeway::FillGap),
-            Ok(_) | Err(Unseen::Running) => Self::Unknown(Leeway::None),
-        }
-    }
+/// Who has asked for a truncation.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Truncation {
+    Programs,
+    /// The kernel, after an asynchronous write has failed. It ignores the answer.
+    Rollback,
+    Unknown,
 }
 
 impl KernelAttrs {
@@ -51,7 +45,6 @@ impl KernelAttrs {
         has_o_append: bool,
         thread: u32,
     ) -> Landing {
-        let has_emptied = self.handles.begin_write(handle);
         if self.sizes.is_surely_inside(node, offset) {
             return Landing::AtOffset;
         }
@@ -59,7 +52,7 @@ impl KernelAttrs {
             Some(flags) if flags & libc::RWF_NOAPPEND != 0 => Landing::AtOffset,
             Some(flags) if flags & libc::RWF_APPEND != 0 => Landing::AtEnd,
             _ if has_o_append => Landing::AtEnd,
-            None if self.may_be_kernels_end(node, handle, offset) => Landing::in_doubt(thread, has_emptied),
+            None if self.may_be_kernels_end(node, handle, offset) => Landing::Unknown,
             _ => Landing::AtOffset,
         }
     }
@@ -70,24 +63,17 @@ impl KernelAttrs {
         self.memory_readers.get()?.look(CALLER_MEMORY_WAIT_MAX, move || submission.write_flags()).await?
     }
 
-    /// Notes a truncation to nothing that names no open file, as that of an `open` with `O_TRUNC` does.
-    pub(crate) fn note_emptying(&self, inode: InodeId, thread: u32) {
-        if Syscall::at_once(thread).is_none() {
-            self.handles.note_emptying(inode);
-        }
-    }
-
     /// Notes where a write whose landing was unknown has stopped. The next piece of the same call starts there.
     pub(crate) fn note_possible_append(&self, node: INodeNo, end: u64) {
         self.sizes.with_ends(node, |ends| ends.note_told(end));
     }
 
-    /// Gives the kernel the true size, for a writer that has been refused, and returns the error to give it.
+    /// Gives the kernel the true size, for a caller that has been refused, and returns the error to give it.
     ///
-    /// When the call is repeated, an append comes with the new size, and a plain write is no longer in doubt. `EINTR` makes
-    /// most programs repeat it by themselves.
+    /// When the call is repeated, an append comes with the new size, and a plain write or a truncation is no longer in doubt.
+    /// `EINTR` makes most programs repeat it by themselves.
     pub(crate) async fn correct_end(&self, inode: InodeId, node: INodeNo) -> Failure {
-        // The writer holds the inode's lock, so no other call can be using these.
+        // The caller holds the inode's lock, so no other call can be using these.
         let earlier = self.sizes.with_ends(node, std::mem::take).unwrap_or_default();
         let Err(failure) = self.correct_size_while_locked(inode, node).await else {
             return Errno::EINTR.into();
@@ -110,29 +96,22 @@ impl KernelAttrs {
         Ok(())
     }
 
-    /// Notes a `GETXATTR`. Before a program's truncation, `chown`, `fallocate` or copy, the kernel asks whether the file has
-    /// capabilities that it must lose (`dentry_needs_remove_privs`). Before a truncation of its own, it does not.
-    pub(crate) fn note_getxattr(&self, node: INodeNo, name: &[u8], room: u32, thread: u32) {
-        if name == b"security.capability" && room == 0 {
-            self.sizes.note_announcement(node, thread);
-        }
-    }
-
-    /// Whether such a question has come ahead of the thread's present request. Each is reported only once.
-    pub(crate) fn take_announcement(&self, node: INodeNo, thread: u32) -> bool {
-        self.sizes.take_announcement(node, thread)
-    }
-
-    /// Whether a truncation through an open file may be the kernel's own.
-    pub(crate) async fn may_be_rollback(
+    /// A rollback is the same request as an `ftruncate` to the kernel's size.
+    pub(crate) async fn truncation(
         &self,
-        Position { node, offset: size, .. }: Position,
+        node: INodeNo,
         handle: FileHandle,
-        was_announced: bool,
+        size: u64,
         thread: u32,
-    ) -> bool {
-        self.may_be_kernels_end(node, handle, size)
-            && !Syscall::of(thread, &self.client).await.map_or(was_announced, |call| call.is_ftruncate())
+    ) -> Truncation {
+        if !self.may_be_kernels_end(node, handle, size) {
+            return Truncation::Programs;
+        }
+        match Syscall::of(thread, &self.client).await {
+            Some(call) if call.is_ftruncate() => Truncation::Programs,
+            Some(_) => Truncation::Rollback,
+            None => Truncation::Unknown,
+        }
     }
 
     fn may_be_kernels_end(&self, node: INodeNo, handle: FileHandle, size: u64) -> bool {

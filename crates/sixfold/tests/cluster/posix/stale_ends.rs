@@ -88,7 +88,6 @@ fn an_asynchronous_write_from_a_bad_address_leaves_the_size_alone() {
         assert_eq!(interface.append_from_nowhere(&log.file), Err(Errno::FAULT));
         assert_eq!(log.text(), "old.new.");
 
-        // The kernel announces an allocation as it does a truncation.
         let log = Log::grown(cluster, mount.clone());
         fallocate(&log.file, FallocateFlags::empty(), 0, 1).unwrap();
         assert_eq!(interface.append_from_nowhere(&log.file), Err(Errno::FAULT));
@@ -103,7 +102,6 @@ fn an_asynchronous_write_from_a_bad_address_leaves_the_size_alone() {
 
 /// To a mount that cannot see its caller, these two requests are those of an `ftruncate`.
 #[test]
-#[ignore = "known issue: unseen-truncation"]
 fn a_stray_question_about_capabilities_excuses_no_truncation() {
     in_every_way(|cluster, interface, mount| {
         let log = Log::grown(cluster, mount);
@@ -137,7 +135,6 @@ fn a_program_may_truncate_to_the_size_that_its_kernel_has() {
         }
         assert_eq!(log.text(), "old.");
 
-        // After an allocation the kernel announces no truncation.
         let log = Log::new(cluster, mount);
         fallocate(&log.file, FallocateFlags::empty(), 0, 100).unwrap();
         log.file.set_len(4).unwrap();
@@ -159,10 +156,6 @@ fn an_asynchronous_write_at_an_old_end_lands_where_it_was_meant_to() {
         assert_eq!(write(&Log::grown(cluster, mount.clone()), 0, libc::RWF_APPEND), "old.new.me");
         assert_eq!(write(&Log::grown(cluster, mount.clone()), 4, 0), "old.mew.");
         for (flags, expected) in [(libc::RWF_APPEND, "me"), (0, "\0\0\0\0me")] {
-            // A hidden caller's append leaves a gap, which has a test of its own. Only root is sure to see its callers.
-            if flags != 0 && !(may_switch_user() && mount == cluster.path(0, "")) {
-                continue;
-            }
             let log = Log::new(cluster, mount.clone());
             fs::write(&log.elsewhere, "").unwrap();
             assert_eq!(write(&log, 4, flags), expected);
@@ -247,9 +240,7 @@ fn a_hidden_shell_may_redirect_to_a_file_that_another_machine_is_changing() {
     assert_eq!(run(r#"exec 3<>"$1"; echo first >&3; : >"$2"; echo next >&3"#), "\0\0\0\0\0\0next\n");
 }
 
-/// To refuse these would be to refuse the plain writes of a hidden shell, or of machines that each fill a part of a file.
 #[test]
-#[ignore = "known issue: unseen-append"]
 fn an_append_whose_flag_is_unseen_neither_fills_nor_leaves_a_gap() {
     in_every_way(|cluster, interface, mount| {
         for size in [0, 100] {
@@ -261,9 +252,7 @@ fn an_append_whose_flag_is_unseen_neither_fills_nor_leaves_a_gap() {
     });
 }
 
-/// To refuse this would be to refuse a hidden shell's `echo >file`.
 #[test]
-#[ignore = "known issue: unseen-append"]
 fn an_append_through_a_descriptor_that_emptied_its_file_overwrites_nothing() {
     in_every_way(|cluster, interface, mount| {
         let elsewhere = cluster.path(1, "log");
@@ -307,6 +296,30 @@ fn asynchronous_appends_all_survive_a_race_with_another_machine_and_with_stat() 
             }
         });
         assert_eq!(["new.", "own."].map(|line| log.text().matches(line).count()), [APPENDS; 2]);
+    });
+}
+
+/// The kernel cannot have followed a change that races with the call.
+#[test]
+fn racing_appends_survive_whatever_their_descriptors_have_asked_before() {
+    const APPENDS: usize = 60;
+    in_every_way(|cluster, interface, mount| {
+        let name = fastrand::u64(..).to_string();
+        let log = Log { file: File::create(mount.join(&name)).unwrap(), elsewhere: cluster.path(1, &name) };
+        let other = File::options().append(true).open(&log.elsewhere).unwrap();
+        together(2, |role| {
+            for _ in 0..APPENDS {
+                if role == 0 {
+                    (&other).write_all(b"new.").and_then(|()| (&other).write_all(&[0; 4])).unwrap();
+                } else {
+                    fgetxattr(&log.file, "security.capability", &mut [0_u8; 0]).unwrap_err();
+                    assert_eq!(interface.append_from_nowhere(&log.file), Err(Errno::FAULT));
+                    retry_on_intr(|| interface.write(&log.file, b"own.", 0, libc::RWF_APPEND)).unwrap();
+                }
+            }
+        });
+        let counts = ["new.", "own.", "\0\0\0\0"].map(|line| log.text().matches(line).count());
+        assert_eq!(counts, [APPENDS; 3]);
     });
 }
 

@@ -10,14 +10,14 @@ applies only if the file does end there, so that both readings are right. If not
 an append has a new offset, and a plain write is no longer in doubt. Most runtimes repeat it by themselves. An `open` for writing now gives the kernel the size, as one for reading did, and so does a file lock.
 
 **What else was weighed.**
-- *Pushing each new size to the other machines.* The kernel reads its size before it sends anything, so the mount cannot renew a lease first. Every append would have to wait for
-  every machine that has the file open, until each had seen its inode's lock free. A machine that was paused would still wake with an old size, so the refusal is needed either way.
+- *Only pushing each new size to the other machines.* That [has been built since](bug-kernels-size-and-owner.md), and leaves just the writes that race with a change in doubt. But the kernel reads its size before it sends anything,
+  and a paused machine wakes with an old size, so the refusal is still needed.
 - *Reading `io_uring`'s flags from the caller's memory.* The program may have used the entry again.
 - *Having the kernel repeat the call.* It rejects `ERESTARTSYS` from a mount, and an `io_uring` worker hands `EAGAIN` and short writes to the program.
 
 That refused too much: see [bug-plain-writes-refused](bug-plain-writes-refused.md), which narrows it, and reads `libaio`'s flags after all.
 
-**Cost.** A plain `io_uring` or hidden write at this machine's old end of a file, over bytes that another machine has written since, gets `EINTR` once. `RWF_APPEND` to a hot log may need many tries. One more operation on the wire, and one more error.
+**Cost.** A plain `io_uring` or hidden write at this machine's old end of a file, which races with another machine's resizing of it, gets `EINTR` once. `RWF_APPEND` to a hot log may need many tries. One more operation on the wire, and one more error.
 
 **What is left.** With `O_APPEND` and an unseen `RWF_NOAPPEND`, a write is appended unless it is surely below the kernel's size. That overwrites nothing.
 

@@ -7,22 +7,16 @@
 bit for bit, as an `ftruncate`'s. After `EFAULT` or a kill, the mount has not even seen the write.
 
 **Fix.** `quirks/ends.rs` keeps the sizes that the kernel may have read for a call that is still under way. A truncation to any other size is a program's.
-One to such a size needs evidence (`quirks/attributes/intentions.rs`):
+One to such a size is obeyed only if `/proc` shows its caller in `ftruncate` (`quirks/attributes/intentions.rs`). Otherwise it resizes nothing: it succeeds if the size is right already, and is refused if not.
 
-- If `/proc` shows the caller, it must be in `ftruncate`.
-- Otherwise the truncation must have been announced. Before a program's truncation the kernel asks for `security.capability`, and before its own it does not.
-  That covers `io_uring`'s workers and callers in other PID namespaces, with no help from `/proc`.
-
-Without evidence the mount changes nothing. It answers with the attributes if the size is right already, and with `ESTALE` if not. The kernel ignores either.
+A hidden program's `ftruncate` is hardly ever refused so, because the kernel [follows](bug-kernels-size-and-owner.md) other machines' changes. After each, the refresher takes the inode's lock, and the old sizes no longer count.
 
 Lower and upper bounds on the size would not have done. A `stat` can raise the kernel's size between its read of that size and its request.
 
-**Cost.** A read of `/proc` for an `ftruncate` to the present size. And one false `ESTALE`, which SEMANTICS.md states: after `fallocate` or a copy, the kernel
-announces nothing until it next takes attributes.
+**Cost.** A read of `/proc` for an `ftruncate` to the present size. And `EINTR` or `ESTALE` for a hidden one to the size that the file has just had, while another machine is resizing it.
 
-**Tried against the fix.** Each of 19 calls was followed by another machine's append, and then by a failing write or an `ftruncate`: as root and as a user, seen and hidden. Two of them fooled a mount that cannot tell its
-callers apart. A `getxattr` for the length of `security.capability`, and a refused `chown`, look like an announcement, which then lasted for as long as the kernel kept the file. It now lasts for 10 s. Within that time
-a hidden caller's rollback is still obeyed, since both requests are the same as an `ftruncate`'s. `a_stray_question_about_capabilities_excuses_no_truncation` shows that, and is expected to fail.
+**A first fix guessed.** Before a program's truncation the kernel asks for `security.capability`, and before its own it does not, so that question counted as evidence. But a `getxattr` and a refused `chown` ask the same, and hidden
+callers cannot be told apart. A rollback within 10 s of either was obeyed. That rule is gone.
 
-**Tests.** `announcements::tests`. `posix::stale_ends`, with both interfaces, and with a mount from which `/proc` hides every caller. In the random histories, a third of the processes
+**Tests.** `posix::stale_ends`, with both interfaces, and with a mount from which `/proc` hides every caller. In the random histories, a third of the processes
 now read and write through `io_submit`, and some of their writes fail with `EFAULT`.

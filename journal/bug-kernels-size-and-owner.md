@@ -7,15 +7,21 @@ After a `chown` elsewhere, the new owner's `fchmod` got `EPERM`.
 
 **Cause.** The kernel answers these from its own copy of the attributes, and sends no request (`fuse_direct_IO`, `generic_copy_file_checks`, `setattr_prepare`).
 
-**Fix.** When a copy or a direct read gets all it asked for, and may have reached the kernel's size, the mount raises that size before it answers. So a program that reads or copies until it is told the end, and starts
-inside the file, gets everything. A file lock now refreshes the size too.
+**Fix.** A push. A mount [watches](../docs/PROTOCOL.md#watches) each open inode. After a write has committed, its client has the servers notify the watchers, and returns only when each has read the size and given it
+to its kernel (`quirks/attributes/changes.rs`). That also ends the false `EFBIG` under `RLIMIT_FSIZE` after a truncation elsewhere. An earlier, partial fix raised the size after each read that reached it, and is gone.
 
-**Cost.** One `stat` for such a read. It is a request only if the file has no lease.
+The watch is kept by all six servers, and not by the home like a read lease. A home's promise ends with its lock, so every large write, and every loss of a home, would have left the watchers uninformed.
 
-**Still open:** a call that starts at the old end, `FIONREAD`, `RLIMIT_FSIZE` and `fchmod`. There is no request to refuse, so only a push could help, and that has not been built.
-Delaying the recall of a lease, as for `sendfile`'s pages, does not do it. Pages can be dropped before a change, but these calls need the new value, and the kernel has no way to mark a size or an owner as unknown to them.
-So the leader would have to tell every machine that has the file open after the commit, and hold back the writer's answer until each kernel had the value. That is a new message, and a lease that is renewed for as long as a file is
-open. A machine that was paused would still give the old answer on waking. The random histories therefore still allow the new owner's `EPERM`.
+**Cost.**
+- A write to a file that another machine has open, other than for appending only, takes three more round trips and 24 small messages, and each further watcher adds 14. The watcher's `stat` takes the lock from a writer that held it.
+- Opening a file that is changing takes a round trip to the six servers and one more `stat`. Any file that stays open for 0.1 s, or is changed through its home while open, costs 18 small messages once.
+- A lost machine that has the file open holds up one write for 0.6 s, or for 0.95 s at most together with its read lease. That now includes a hot file.
+- Ten new messages on the wire, and one operation.
+
+**What is left.**
+- A mount that is paused or cut off cannot reach its kernel, which goes on answering. A writer may not wait for it for more than a second, and the kernel has no timeout for its copy. So nothing can close this.
+- A descriptor that can only append hears only of truncations and attributes, or every append to a shared log would wait for all its other writers. Its file position after an append is therefore too low, as is any append's that races
+  with another. The kernel computes the position before it sends the request, and the answer holds only a length.
 
 **The pushes that were tried.** A script took a running mount's device, and sent the kernel each notification by hand, around another machine's growth of an open file from 3 bytes to 5, and its `chown`.
 
@@ -26,6 +32,7 @@ open. A machine that was paused would still give the old answer on waking. The r
 | The same, and then an `fstat` before the change | false end | old | old | `EPERM` |
 | The new size after the change | right | right | right | `EPERM` |
 
-So a recall cannot do it: the huge size trades two wrong answers for three, and any `stat` undoes it. The last row would work for sizes, and needs the new message. No notification carries an owner, so that needs a `stat` by the refresher as well.
+So a recall cannot do it: the huge size trades two wrong answers for three, and any `stat` undoes it. The last row is what was built. No notification carries an owner, so that needs a `stat` by the refresher as well.
 
-**Tests.** `posix::stale_ends::a_copy_or_an_asynchronous_reader_that_starts_inside_a_file_goes_on_to_its_true_end`. `an_asynchronous_read_sees_what_another_machine_has_appended` is expected to fail.
+**Tests.** In the simulator, `farm::watches` and `hostile_watcher`. On mounts, `posix::stale_ends`, and `sendfile_through_a_kept_descriptor_follows_a_file_that_another_machine_keeps_growing`.
+Two tests in `stale_ends` show what is left, and are expected to fail.

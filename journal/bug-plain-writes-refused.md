@@ -7,14 +7,17 @@ With the mounts in PID namespaces of their own, as in containers, so did plain `
 
 **Fix.**
 - The flags of `io_submit` are read from the caller's memory, on a thread that may wait. Such a write is then neither refused nor misplaced.
-- A write from `io_uring` or a hidden caller goes ahead if it replaces only a gap. The leader judges that within the write. A hidden caller's also goes ahead beyond the end of the file.
-- A hidden caller that opened the file with `O_TRUNC` is taken at its offsets.
+- The kernel [follows](bug-kernels-size-and-owner.md) other machines' changes, so a write is in doubt only while one is under way.
+- Such a write goes ahead if it only fills a hole. The leader judges that within the write.
 
 **Why no rule is right for both.** A hidden `pwrite` at the kernel's size and a hidden `pwritev2` with `RWF_APPEND` take the same lock and send the same request. Whatever the mount does is done to both.
 An error is one that a local disk would not give the first, and success misplaces the second. A short write is no way out: its bytes must land somewhere, and `git`, `cp` and SQLite take a write of nothing for a full disk.
-So the refusal is kept where an append would destroy data, except after `O_TRUNC`, which is how shells and compilers open their output, and hardly how a program opens a shared log.
+So the refusal is kept where an append would be misplaced.
 
-**Cost.** A read of the caller's memory for a `libaio` write that may be at the end. `WriteAtEnd` has one more field. In the three cases above, an unseen `RWF_APPEND` lands at the old end, as it always did before.
+**A first fix let too much through.** Before the kernel followed changes, a hidden caller's write also went ahead beyond the end of the file, and anywhere through a descriptor that was opened with `O_TRUNC`. An unseen `RWF_APPEND` could then
+overwrite another machine's append. Lost data is the greater harm, so both exceptions are gone.
+
+**Cost.** A read of the caller's memory for a `libaio` write that may be at the end. And where `/proc` hides them, shells on two machines that write one file at the same moment can again get `EINTR` from `echo >file`. `>>` never does.
 
 **Tests.** In `posix::stale_ends`: `machines_that_each_fill_a_part_of_a_file_are_never_refused`, `a_write_through_io_submit_that_proc_shows_is_never_refused` and `a_hidden_shell_may_redirect_to_a_file_that_another_machine_is_changing`.
-Two tests there show what is left, and are expected to fail.
+Also `an_append_whose_flag_is_unseen_neither_fills_nor_leaves_a_gap`, `an_append_through_a_descriptor_that_emptied_its_file_overwrites_nothing` and `racing_appends_survive_whatever_their_descriptors_have_asked_before`.

@@ -72,7 +72,7 @@ is under way, which could be waiting for it. And a lookup now looks again if any
 
 | | Why |
 |---|---|
-| `copy_file_range` and asynchronous reads end at the size as of the last `open` or `stat` | `generic_copy_file_checks` cuts the length to the copy, and `fuse_direct_IO` returns 0 at or beyond it. Neither sends a request, so the mount never learns of the call. Only a push could help: each append would have to wait until every machine with the file open had raised its copy. A copy kept too large on purpose would break `lseek` and `sendfile`. |
+| `copy_file_range` and asynchronous reads end at the size as of the last `open` or `stat` | `generic_copy_file_checks` cuts the length to the copy, and `fuse_direct_IO` returns 0 at or beyond it. Neither sends a request, so the mount never learns of the call. Only a push helps, and [there is one now](bug-kernels-size-and-owner.md): each append waits until every machine with the file open has raised its copy. A copy kept too large on purpose would break `lseek` and `sendfile`. |
 | `sendfile` and mappings are close-to-open | `fuse_splice_read` uses the page cache even for direct I/O, and a page that is there causes no request. A patch that changes this for `sendfile` has been posted. |
 | The position after an append is too low | The kernel sets it from its copy before it sends the write, and the answer holds only a length. |
 | `getcwd` and `..` lag behind a move | `getcwd` reads the kernel's own tree and sends nothing. No notification moves a node; only a lookup of the new name does, and [now it does](nodes.md#a-directory-in-two-places). |

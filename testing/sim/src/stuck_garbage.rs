@@ -201,7 +201,7 @@ fn recoveries_that_fail_for_want_of_room_pile_nothing_up_and_leave_the_file_usab
         // The servers notice that they are full, and the writer does not hear of it.
         let pairs: Vec<_> = (0..full).map(|server| (server, MORTAL)).collect();
         scene.0.network.block(&pairs);
-        (0..full).for_each(|server| scene.0.drive(server).leave_only(100 << 10));
+        (0..full).for_each(|server| scene.0.drive(server).overfill());
         scene.pass(Duration::from_millis(120));
         let client = scene.0.client(MORTAL).unwrap();
         client.clone().spawn(async move { _ = write(2)(client).await });

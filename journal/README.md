@@ -190,7 +190,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-statfs-in-an-outage](bug-statfs-in-an-outage.md) | `statfs` succeeded with zeroes in an outage |
 | [bug-false-enotempty](bug-false-enotempty.md) | `rmdir` gave `ENOTEMPTY` for a name that always led to an empty directory |
 | [bug-no-longer-sticky](bug-no-longer-sticky.md) | A directory that was no longer sticky gave `EPERM` |
-| [bug-refusal-moves-times](bug-refusal-moves-times.md) | A refused `rmdir` moved its parent's times |
+| [bug-refusal-moves-times](bug-refusal-moves-times.md) | A refused `rmdir`, or a rename that lost a race, moved times |
 | [bug-links-use-the-reserve](bug-links-use-the-reserve.md) | Links used up a full volume's reserve, and then nothing could be deleted |
 | [bug-creates-use-the-reserve](bug-creates-use-the-reserve.md) | Creates in a full set's directories used up its reserve |
 | [bug-deadline-fails-an-overload](bug-deadline-fails-an-overload.md) | The deadline of retries failed calls that only lost races in an overload |

@@ -1,15 +1,20 @@
-# A refused `rmdir` moved its parent's times
+# A refused call moved times
 
-**How it showed.** `rmdir` of a directory that was not empty gave `ENOTEMPTY`, and the parent had a new mtime. A rename onto such a directory also moved the ctime of what it would have renamed.
+**How it showed.** `rmdir` of a directory that was not empty gave `ENOTEMPTY`, and the parent had a new mtime. A rename that lost a race for its new name gave `EEXIST`, and had moved its source
+directory's times and the file's ctime.
 
-**The cause.** The parent votes at the same time as the victim, and a directory's times move when it votes.
+**The cause.** Two shortcuts. A directory's times moved when it voted, so that a `stat` need not wait for intents. And a file that was merely renamed got its ctime beside the votes, whatever came of them.
 
-**The fix.** A call whose refusal can be foreseen begins with a [rehearsal](bug-false-enotempty.md), which moves no time. That is one whose victim is a directory with entries, or a rename into a
-full set. In a full set, a create asks the new inode first. The kernel itself refuses what the permissions forbid.
+**The fix.** A first attempt foresaw the likely refusals, and could not foresee a race. Now both shortcuts are gone, and times are part of the edits.
 
-**What is left.** A call that loses a race may still have moved times. To set them only when the intent is resolved would cure that, but every `stat` of a directory would then depend on every
-change of a name in it. It would wait a second for a dead client, and fail while the set of a rename's other directory is down. We judged that the greater harm, and did not build it.
+- A directory's times move when the transaction is carried out there, and a `stat` waits for the intents that were there before it.
+- They move to the time of the vote. The resolve may come a second after the call has returned, and `find -newer` would notice that. An intent that a later change overtakes is dated to that change, so times do not go back.
+- Whatever is renamed votes. To send its ctime after the commit would take as long, and a mount that died in between would leave half a rename.
 
-**The cost.** Removing or replacing a directory takes one more read, which is a request unless the mount has the directory cached.
+**What is left.** If a decider's set is down, nobody can know whether the transaction has committed. A `stat` that failed for that would fail every path through a directory of a healthy set. So after the usual 5 s
+it shows the times as moved. The caller of that change has died or has had `EIO`, since a live caller that is refused drops its intents.
 
-**The test.** `a_call_that_is_refused_for_a_directory_that_is_not_empty_moves_no_time`. `a_rename_that_loses_a_race_moves_no_time` shows what is left, and is expected to fail.
+**The cost.** Every rename takes two syncs in series, where most took one, and up to one more log entry. It needs the set of what it renames to be writable. A `stat` waits for the changes of names that are under way,
+and so for a second if one's machine has died. `utimes` of a directory pauses it more often. An `rmdir` saves a read.
+
+**The tests.** Those in `farm::refusals` that end in `moves_no_time`, `a_late_resolve_moves_a_directorys_times_to_the_call_and_never_back`, and `a_directory_has_a_stat_although_an_intent_in_it_waits_for_a_set_that_is_down`.

@@ -101,6 +101,11 @@ impl InodeState {
         now
     }
 
+    /// Dates the `count` oldest intents to a later change, so that they do not take the times back when they are carried out.
+    pub(crate) fn postdate_intents(&mut self, count: usize, time: WallTime) {
+        self.intents.iter_mut().take(count).for_each(|intent| intent.time = time);
+    }
+
     /// Keeps new changes of the link count back until those that are under way have been resolved.
     pub(crate) fn note_starving_stat(&mut self) {
         let awaited = self.intents.iter().filter(|intent| intent.edits.iter().any(Edit::changes_links));
@@ -216,8 +221,8 @@ pub struct Intent {
     pub deciders: Vec<Decider>,
     /// What is to happen here.
     pub edits: Vec<Edit>,
-    /// When the inode was asked. A read that finds the transaction committed, but cannot resolve the intent, shows this as
-    /// the ctime.
+    /// When the inode voted, or has changed since. A directory's times move to this if the transaction commits. A read that finds
+    /// the transaction committed, but cannot resolve the intent, shows this as any inode's ctime.
     pub time: WallTime,
 }
 

@@ -23,7 +23,7 @@ use self::hints::Hints;
 use self::holds::Holds;
 pub(crate) use self::pause::Pause;
 use crate::item::{DirEntry, Name};
-use crate::ops::{AwaitResolved, Edit, HasEntries, InheritedGroup, SetName};
+use crate::ops::{AwaitResolved, Edit, InheritedGroup, SetName};
 use crate::retries::Retries;
 use crate::{Client, Conflict, Error, Result};
 
@@ -69,19 +69,6 @@ impl Transaction {
     /// The same, with a second name.
     pub(crate) fn and(self, place: &Place, from: Option<DirEntry>, to: Option<DirEntry>) -> Self {
         Self { source: Some(Self::new(place, from, to).target), ..self }
-    }
-
-    /// Whether one inode will probably refuse, while a directory would vote and so move its times.
-    async fn is_likely_refused(&self, client: &Client) -> Result<bool> {
-        let (dir, SetName { from, to, .. }) = &self.target;
-        let is_kept = from == to || self.source.as_ref().is_some_and(|(_, source)| source.to == *from);
-        match from.filter(|victim| victim.inode.is_directory() && !is_kept) {
-            Some(victim) => match client.apply(victim.inode, HasEntries).await {
-                Err(error @ Error::Log(_)) => Err(error),
-                answer => Ok(answer == Ok(true)),
-            },
-            None => Ok(self.source.is_some() && client.is_full(dir.set())),
-        }
     }
 }
 
@@ -129,13 +116,12 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
     let tie_break = xxhash_rust::xxh3::xxh3_64_with_seed(&counter.to_le_bytes(), seed.0) as u32;
     let mut lessons = Lessons { tie_break, ..Lessons::default() };
     let (mut retries, mut dir) = (Retries::default(), names.first().map_or(InodeId::ROOT, |(dir, _)| *dir));
-    let (mut is_first, mut must_rehearse) = (true, false);
+    let mut must_rehearse = false;
     loop {
-        let (mut is_planned, mut is_rehearsal) = (false, std::mem::take(&mut must_rehearse));
+        let (mut is_planned, is_rehearsal) = (false, std::mem::take(&mut must_rehearse));
         let attempt = async {
             let transaction = plan(entries.clone()).await?;
             (is_planned, dir) = (true, transaction.target.0);
-            is_rehearsal |= std::mem::take(&mut is_first) && transaction.is_likely_refused(client).await?;
             let attempt = Attempt::new(client, transaction, &lessons);
             let outcome = if is_rehearsal { Err(attempt.rehearse().await) } else { attempt.run().await };
             outcome.map_err(Error::not_found_if_gone)

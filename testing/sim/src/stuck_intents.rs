@@ -108,6 +108,46 @@ fn a_client_finishes_its_own_attempt_as_soon_as_the_outage_is_over() {
     assert_eq!(scene.wait(lookup, SECOND / 10), Some(Ok(())));
 }
 
+/// The first mount dies before it has resolved its intent, so the other's later change is carried out first.
+#[test]
+fn a_late_resolve_moves_a_directorys_times_to_the_call_and_never_back() {
+    for has_later_change in [false, true] {
+        let mut scene = Scene::new(0);
+        let (mount, other) = (scene.mount(), scene.mount());
+        scene.create(other, ROOT, "first", new(Kind::File));
+        let stat = async |client: Client| client.stat(ROOT).await.unwrap();
+        let before = scene.call(other, stat);
+        let pairs = Vec::from_iter((0..SET_SIZE).map(|server| (mount, server)));
+        let (_, born) = scene
+            .call(mount, async |client| client.create(ROOT, "second".into(), new(Kind::File)).await)
+            .unwrap();
+        scene.0.network.block(&pairs);
+        scene.0.stop(mount, Stop::PowerCut);
+        scene.pass(SECOND / 2);
+        if has_later_change {
+            scene.create(other, ROOT, "third", new(Kind::File));
+        }
+        let after = scene.call(other, stat);
+        let is_late = after.mtime.0 - born.mtime.0 > (SECOND / 4).as_nanos() as i128;
+        assert!(after.mtime > before.mtime && after.ctime == after.mtime && is_late == has_later_change);
+    }
+}
+
+#[test]
+fn a_directory_has_a_stat_although_an_intent_in_it_waits_for_a_set_that_is_down() {
+    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
+    let mount = scene.mount();
+    let decider = directory_in(&mut scene, mount, SetId(1));
+    scene.pass(SECOND);
+    (SET_SIZE..2 * SET_SIZE).for_each(|server| scene.0.stop(server, Stop::Crash));
+    leave_intent(&mut scene, mount, "stuck", decider);
+    // Only the first waits for the set to come back.
+    for patience in [7 * SECOND, SECOND / 10] {
+        let stat = scene.start(mount, async |client| client.stat(ROOT).await.map(drop));
+        assert_eq!(scene.wait(stat, patience), Some(Ok(())));
+    }
+}
+
 /// By its number, a mount looks a popular name up, lists its directory, or replaces it from there or from elsewhere.
 async fn use_popular_name(client: &Client, mount: NodeId, dir: InodeId, draft: Bytes) {
     let from = match mount % 4 {

@@ -92,6 +92,10 @@ impl Edit {
         self.rules().added_links() != 0
     }
 
+    pub(crate) fn changes_name(&self) -> bool {
+        matches!(self, Self::SetName(edit) if edit.from != edit.to)
+    }
+
     /// The name that the edit sets, if any.
     pub(crate) fn name(&self) -> Option<&Name> {
         if let Self::SetName(edit) = self { Some(&edit.name) } else { None }
@@ -125,9 +129,8 @@ impl Rules for SetName {
         true
     }
 
-    /// The directory's times move when it votes, so only its link count is left to change.
     fn changes_stat(&self) -> bool {
-        self.added_links() != 0
+        self.from != self.to
     }
 
     fn added_links(&self) -> i64 {

@@ -147,18 +147,14 @@ impl Operation for Vote {
         }
         self.check(inode, edits)?;
 
-        // A directory's times move now, so that a stat need not wait for every change of a name.
-        let changes_name = |edit: &Edit| matches!(edit, Edit::SetName(it) if it.from != it.to);
-        if !deciders.is_empty() && edits.iter().any(changes_name) {
-            let (attrs, mtime) = (inode.attrs()?, inode.wall());
-            inode.store_attrs(Attrs { mtime, ..attrs });
-        }
+        let intent = Intent { time: inode.wall(), ..self.intent.clone() };
         if decides_alone {
             inode.state_mut().intents.retain(|place| place.tx != *tx);
-            edits.iter().for_each(|edit| edit.rules().make(inode));
+            let laid_before = inode.state().intents.len();
+            carry_out(inode, &intent, laid_before);
             remember(inode, *slot, TxRecord { tx: *tx, others: self.decides.clone().unwrap_or_default() });
         } else {
-            inode.state_mut().intents.push(self.intent.clone());
+            inode.state_mut().intents.push(intent);
         }
         Ok(Ballot::Voted)
     }
@@ -268,6 +264,18 @@ pub(super) fn wait_by_rank(inode: &View, waits_below: u64, in_the_way: impl Fn(&
     }
 }
 
+/// Makes the edits of a transaction that has committed, whose intent came after `laid_before` of those that remain.
+///
+/// A directory's times move only now, since a call that fails must change nothing. They move to the time of the vote, which lies
+/// within the call, however late this is.
+fn carry_out(inode: &mut View, intent: &Intent, laid_before: usize) {
+    intent.edits.iter().for_each(|edit| edit.rules().make(inode));
+    if let Some(attrs) = inode.state().attrs().filter(|_| intent.edits.iter().any(Edit::changes_name)) {
+        inode.state_mut().life = Life::Alive(Attrs { mtime: intent.time, ctime: intent.time, ..attrs });
+        inode.state_mut().postdate_intents(laid_before, intent.time);
+    }
+}
+
 /// Keeps a decider's record of a transaction that has committed, unless nobody can need one (rules 5 and 6).
 fn remember(inode: &mut View, slot: u32, record: TxRecord) {
     if !record.others.is_empty() {
@@ -315,22 +323,6 @@ impl Operation for RecallLeases {
 /// A name's leases are recalled before the vote, because the transaction may commit at any moment after that.
 fn edited_names(edits: &[Edit]) -> Vec<Part> {
     edits.iter().filter_map(Edit::name).map(|name| Part::Item(entry_key(name))).collect()
-}
-
-/// Moves the ctime of an inode that is being renamed and does not vote.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct Touch;
-
-impl Operation for Touch {
-    type Output = ();
-    const PROPERTIES: Properties = Properties { is_step: true, ..Properties::IDEMPOTENT_WRITE };
-    no_limits!();
-
-    fn apply(&self, inode: &mut View) -> Step<()> {
-        let attrs = inode.attrs()?;
-        inode.store_attrs(attrs);
-        Ok(())
-    }
 }
 
 /// Waits until a transaction has no intent here. It counts as a write, so that an abandoned intent is cleared away and
@@ -390,7 +382,7 @@ impl Operation for Resolve {
             let is_behind = |later: &mut Intent| later.place().is_some_and(|it| it.name == dropped.name);
             intents.extract_if(index.., is_behind).for_each(drop);
         } else if self.committed {
-            intent.edits.iter().for_each(|edit| edit.rules().make(inode));
+            carry_out(inode, &intent, index);
             let (own, others): (Vec<&Decider>, _) =
                 intent.deciders.iter().partition(|it| it.inode == inode.id());
             if own.iter().any(|own| !is_implied(inode, own.role)) {

@@ -84,6 +84,7 @@ impl<'a, 'b> View<'a, 'b> {
     pub(super) fn store_attrs(&mut self, attrs: Attrs) -> Attrs {
         let attrs = Attrs { ctime: self.wall(), ..attrs };
         self.state_mut().life = Life::Alive(attrs);
+        self.state_mut().postdate_intents(usize::MAX, attrs.ctime);
         attrs
     }
 

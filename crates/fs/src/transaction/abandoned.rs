@@ -7,7 +7,7 @@ use sixfold_protocol::timing::{INTENT_PATIENCE, OWN_ATTEMPT_POLL, RECONNECT_AFTE
 use sixfold_protocol::{InodeId, OpId};
 
 use crate::inode::{Intent, TxRecord};
-use crate::ops::{Decide, Forget, HasVoted, Operation, Output, Request, Resolve, ResolveNow};
+use crate::ops::{Decide, Edit, Forget, HasVoted, Op, Operation, Output, Request, Resolve, ResolveNow, Stat};
 use crate::retries::Retries;
 use crate::{Client, Conflict, Error, Result};
 
@@ -101,7 +101,12 @@ async fn read_past(
     let mut retries = Retries::default();
     loop {
         let ask = async |intent: &Intent| {
-            Ok::<_, Error>((intent.tx, verdict(client, inode, intent, |question| question).await?))
+            let is_assumed = || is_assumed_committed(client, inode, intent, request);
+            let committed = is_assumed()
+                || verdict(client, inode, intent, |question| question)
+                    .await
+                    .or_else(|error| if is_assumed() { Ok(true) } else { Err(error) })?;
+            Ok::<_, Error>((intent.tx, committed))
         };
         let verdicts = try_join_all(intents.iter().map(ask)).await?;
         let mut supposing = request.clone();
@@ -120,6 +125,19 @@ async fn read_past(
         }
         retries.next(client, inode).await?;
     }
+}
+
+/// Whether a `stat` is to show the times of a transaction whose outcome nobody can learn, because a decider's set is out of
+/// reach. Every path through a directory needs its `stat`, and would otherwise be lost with the other set.
+fn is_assumed_committed(client: &Client, inode: InodeId, intent: &Intent, request: &Request) -> bool {
+    let moves_only_times = |edit: &Edit| match edit {
+        Edit::SetName(_) => !edit.changes_links(),
+        Edit::Move(_) => !inode.is_directory(),
+        _ => false,
+    };
+    request.op == Op::Stat(Stat)
+        && intent.edits.iter().all(moves_only_times)
+        && intent.deciders.iter().any(|decider| client.is_out_of_reach(decider.inode.set()))
 }
 
 /// Whether every decider of an intent on `asker` says yes. An intent that has no deciders never commits.

@@ -13,7 +13,7 @@ use crate::inode::{Decider, Intent, Role};
 use crate::item::DirEntry;
 use crate::ops::{
     Ballot, Conditions, Decide, Edit, HasIntent, HasVoted, LockTerm, Move, Outcome, RecallLeases, Resolve,
-    SetName, Touch, Turn, Unlink, Vote,
+    SetName, Turn, Unlink, Vote,
 };
 use crate::{Client, Conflict, Error, Locking, LogError, Result};
 
@@ -55,16 +55,12 @@ impl<'a> Attempt<'a> {
 
     /// Gives the transaction back if it has committed.
     pub(super) async fn run(mut self) -> Result<Transaction> {
-        let (client, renamed) = (self.client, self.find_parts());
-        let vote = async {
-            let outcome = self.collect_votes().await;
-            client.coordinator().under_way.lock().remove(&self.tx);
-            let is_in_doubt = outcome.as_ref().is_err_and(Error::is_unknown);
-            self.resolve_later((!is_in_doubt).then_some(outcome.is_ok()));
-            outcome
-        };
-        let ctimes = join_all(renamed.into_iter().map(|inode| client.apply(inode, Touch)));
-        join(vote, ctimes).await.0.map(|()| self.transaction)
+        self.find_parts();
+        let outcome = self.collect_votes().await;
+        self.client.coordinator().under_way.lock().remove(&self.tx);
+        let is_in_doubt = outcome.as_ref().is_err_and(Error::is_unknown);
+        self.resolve_later((!is_in_doubt).then_some(outcome.is_ok()));
+        outcome.map(|()| self.transaction)
     }
 
     /// Asks for every vote, in an attempt that has no deciders and so changes nothing (rule 13). Gives a refusal that was made
@@ -97,31 +93,21 @@ impl<'a> Attempt<'a> {
         outcome
     }
 
-    /// Works out each inode's edits. Returns the inodes that are renamed but cannot refuse, and so do not vote.
-    fn find_parts(&mut self) -> Vec<InodeId> {
+    /// Works out each inode's edits. One that is merely renamed votes too, so that its ctime moves exactly if its name does.
+    fn find_parts(&mut self) {
         let Transaction { target, source, arrival, .. } = &self.transaction;
-        let (mut edits, mut renamed) = (Vec::<(InodeId, Edit)>::new(), Vec::new());
+        let mut edits = Vec::<(InodeId, Edit)>::new();
         let names = || source.iter().chain([target]);
-        for (dir, SetName { from, to, .. }) in names() {
+        for (_, SetName { from, to, .. }) in names() {
             let Some(DirEntry { inode, .. }) = from.filter(|_| from != to) else { continue };
-            match names().find(|(_, other)| other.to == *from) {
-                None => edits.push((inode, Unlink.into())),
-                Some((new_dir, _)) if inode.is_directory() && new_dir != dir || self.may_refuse(inode) => {
-                    edits.push((inode, Move(*new_dir).into()))
-                }
-                Some(_) => renamed.push(inode),
-            }
+            let new_place = names().find(|(_, other)| other.to == *from);
+            edits.push((inode, new_place.map_or(Unlink.into(), |(dir, _)| Move(*dir).into())));
         }
         edits.extend(target.1.to.map(|entry| entry.inode).zip(arrival.clone()));
         // The target's edit must be its directory's last, because that is the one which takes turns.
         edits.extend(names().map(|(dir, edit)| (*dir, edit.clone().into())));
         self.parts.clear();
         edits.into_iter().for_each(|(inode, edit)| self.parts.entry(inode).or_default().push(edit));
-        renamed
-    }
-
-    fn may_refuse(&self, inode: InodeId) -> bool {
-        self.must_be_owned(inode) || self.client.has_file_locks(inode)
     }
 
     /// Whether an inode loses a name in a sticky directory.
@@ -148,6 +134,9 @@ impl<'a> Attempt<'a> {
 
     /// Rule 11.
     async fn check_moves(&self) -> Result<()> {
+        if self.transaction.source.as_ref().is_none_or(|(dir, _)| *dir == self.directory()) {
+            return Ok(());
+        }
         for (&moved, edits) in self.parts.iter().filter(|(inode, _)| inode.is_directory()) {
             for edit in edits {
                 if let Edit::Move(Move(parent)) = edit {
@@ -168,9 +157,8 @@ impl<'a> Attempt<'a> {
         let second = match Vec::from_iter(self.parts.iter().filter(|(inode, _)| **inode != dir))[..] {
             [(&inode, edits)] if self.parts[&dir].iter().all(|edit| edit.name().is_some()) => match edits[..]
             {
-                [Edit::SetName(_)] => Some((inode, Role::Directory)),
                 // A leader that is short of memory may end every lock term before the birth comes.
-                // And a birth that is refused for want of room must not have moved the directory's times.
+                // And a birth that is going to be refused for want of room should not cost the directory log entries.
                 [Edit::Birth(_)] if self.lessons.seniority == 0 && !client.is_full(inode.set()) => {
                     Some((inode, Role::NewInode))
                 }
@@ -183,17 +171,12 @@ impl<'a> Attempt<'a> {
         let can_write = |inode: InodeId| client.is_writable(inode.set());
         let mut second = second
             .filter(|(inode, _)| client.locking() != Locking::PerOp && can_write(dir) && can_write(*inode));
-        match second {
-            Some((new, Role::NewInode)) => {
-                self.term = match client.is_ours(new) {
-                    true => client.term(new),
-                    false => client.apply(new, LockTerm).await?,
-                };
-                second = second.filter(|_| self.term.is_some());
-            }
-            // The source could not be kept waiting while the transaction queued.
-            Some((_, Role::Directory)) => self.turn = Turn::Pass,
-            _ => {}
+        if let Some((new, Role::NewInode)) = second {
+            self.term = match client.is_ours(new) {
+                true => client.term(new),
+                false => client.apply(new, LockTerm).await?,
+            };
+            second = second.filter(|_| self.term.is_some());
         }
         let decider = |(inode, role)| {
             let seen = client.seen(inode).max(self.lessons.abort_watermarks.get(&inode).copied());

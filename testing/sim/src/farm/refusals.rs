@@ -122,16 +122,15 @@ fn a_call_that_is_refused_for_a_directory_that_is_not_empty_moves_no_time() {
 
 /// Another machine takes the new name between the mover's lookup and its votes.
 #[test]
-#[ignore = "known issue: moved-times"]
 fn a_rename_that_loses_a_race_moves_no_time() {
     let mut farm = Farm::new(0);
-    let (from, to) = farm.make(async |client| {
+    let (from, file, to) = farm.make(async |client| {
         let from = create(&client, InodeId::ROOT, "from", Kind::Directory).await?;
-        create(&client, from, "file", Kind::File).await?;
-        Ok((from, create(&client, InodeId::ROOT, "to", Kind::Directory).await?))
+        let file = create(&client, from, "file", Kind::File).await?;
+        Ok((from, file, create(&client, InodeId::ROOT, "to", Kind::Directory).await?))
     });
     let [mover, other] = farm.mounts(2)[..] else { unreachable!() };
-    let stat = async move |client: Client| client.stat(from).await;
+    let stat = async move |client: Client| try_join_all([from, file].map(|inode| client.stat(inode))).await;
     let before = farm.call(other, stat).0;
     farm.call(mover, async move |client| {
         client.lookup(from, "file".into()).await?;
@@ -143,9 +142,25 @@ fn a_rename_that_loses_a_race_moves_no_time() {
         assert_eq!(renamed, Err(Error::Exists));
         Ok(())
     });
-    assert_eq!(
-        farm.call(other, stat).0,
-        before,
-        "a rename that failed has moved its source directory's times"
-    );
+    assert_eq!(farm.call(other, stat).0, before, "a rename that failed has moved times");
+}
+
+/// Another machine makes a file in the victim, at each point of the `rmdir` in turn.
+#[test]
+fn an_rmdir_that_loses_a_race_moves_no_time() {
+    on_cases(4, |request| {
+        let mut farm = Farm::new(0);
+        let dir = farm.make(async |client| create(&client, InodeId::ROOT, "dir", Kind::Directory).await);
+        let [remover, other] = farm.mounts(2)[..] else { unreachable!() };
+        let stat = async |client: Client| client.stat(InodeId::ROOT).await;
+        let before = farm.call(other, stat).0;
+        farm.call(remover, async |client| client.lookup(InodeId::ROOT, "dir".into()).await);
+        let rmdir = async |client: Client| client.rmdir(InodeId::ROOT, "dir".into()).await;
+        let Some(rmdir) = stop_in(&mut farm, remover, request, rmdir) else { return Ok(()) };
+        _ = farm.attempt(other, async move |client| create(&client, dir, "file", Kind::File).await);
+        farm.world.resume(remover);
+        let is_refused = outcome(&mut farm, rmdir).is_err();
+        let has_moved = farm.call(other, stat).0 != before;
+        if is_refused == has_moved { Err(format!("refused and moved are both {has_moved}")) } else { Ok(()) }
+    });
 }

@@ -350,14 +350,18 @@ fn move_between_directories(world: &mut Lockstep) -> ([InodeId; 2], Vec<Round>) 
 }
 
 #[test]
-fn under_kept_locks_a_move_between_directories_is_one_round_trip() {
+fn under_kept_locks_a_move_between_directories_is_two_round_trips() {
     for locking in [Locking::Eager, Locking::Home] {
         let (_, rounds) = move_between_directories(&mut Lockstep::new(locking));
-        assert_eq!(rounds, [to_all(&["append"; 3])], "a vote for each directory, and the file's ctime");
+        assert_eq!(
+            rounds,
+            [to_all(&["append"; 2]), to_all(&["append"])],
+            "the source and the file vote first"
+        );
     }
 }
 
-/// Moves a file, and lets the mover die before it has resolved either vote.
+/// Moves a file, and lets the mover die before it has resolved any intent.
 fn abandon_a_move(world: &mut Lockstep) -> [InodeId; 2] {
     let (directories, _) = move_between_directories(world);
     world.clients[0] = Client::new(Config::new(VOLUME, 1, ClientId(3)), world.time.clone());
@@ -373,13 +377,12 @@ fn a_prune_clears_only_old_vote_slots_and_keeps_their_votes() {
     let [from, to] = abandon_a_move(&mut world);
     let prune_and_count_commits = |keep| {
         async move |client: Client, _| {
-            assert_eq!(client.entry(from, &NAME).await, Ok(None));
-            client.apply(from, Prune { before: u64::MAX, keep }).await.unwrap();
+            client.apply(to, Prune { before: u64::MAX, keep }).await.unwrap();
             client.sleep(LEASE_MAX).await;
-            match client.ask(ServerId(0), Query::Inspect(vec![from])).await {
+            match client.ask(ServerId(0), Query::Inspect(vec![to])).await {
                 Ok(Answer::Inspected(inspected)) => {
-                    let state = sixfold_fs::InodeState::decode(from, &inspected[0].metadata).unwrap();
-                    state.tx_records.iter().filter(|record| record.others == [to]).count()
+                    let state = sixfold_fs::InodeState::decode(to, &inspected[0].metadata).unwrap();
+                    state.tx_records.iter().filter(|record| record.others.contains(&from)).count()
                 }
                 answer => panic!("{answer:?}"),
             }
@@ -392,8 +395,7 @@ fn a_prune_clears_only_old_vote_slots_and_keeps_their_votes() {
     );
     assert_eq!(world.call(1, prune_and_count_commits(0)).0, 1, "and then moves to the metadata");
     assert_eq!(world.call(1, prune_and_count_commits(0)).0, 1, "and has left its slot");
-    let (found, _) = world.call(1, async move |client, _| client.lookup(to, NAME).await);
-    assert_eq!(found.map(|(inode, _)| inode), Ok(world.file));
+    assert_eq!(world.call(1, async move |client, _| client.entry(from, &NAME).await).0, Ok(None));
 }
 
 #[test]
@@ -401,14 +403,14 @@ fn a_deleted_directory_remembers_its_vote_for_as_long_as_the_other_has_its_inten
     let mut world = Lockstep::new(Locking::Eager);
     let [from, to] = abandon_a_move(&mut world);
     let delete = async move |client: Client, _| {
-        assert_eq!(client.entry(from, &NAME).await, Ok(None));
-        client.rmdir(InodeId::ROOT, "from".into()).await.unwrap();
+        client.unlink(to, NAME).await.unwrap();
+        client.rmdir(InodeId::ROOT, "to".into()).await.unwrap();
         // Until it is forgotten, the removal's own commit would keep the directory.
         client.sleep(LEASE_MAX).await;
-        client.apply(from, CollectOrphan { was_born: true }).await.unwrap();
-        client.lookup(to, NAME).await.map(|(inode, _)| inode)
+        client.apply(to, CollectOrphan { was_born: true }).await.unwrap();
+        client.entry(from, &NAME).await
     };
-    assert_eq!(world.call(1, delete).0, Ok(world.file));
+    assert_eq!(world.call(1, delete).0, Ok(None));
 }
 
 fn owner(client: u64) -> FileLockOwner {
@@ -549,15 +551,12 @@ fn a_write_whose_cached_reply_does_not_decode_is_not_run_again() {
 #[test]
 fn a_vote_that_does_not_decode_is_not_taken_for_a_refusal() {
     let mut world = Lockstep::new(Locking::Eager);
-    let [from, to] = abandon_a_move(&mut world);
     world.spoiled = Some(Family::VoteSlot as u8);
-    assert_eq!(world.call(1, async move |client, _| client.entry(from, &NAME).await).0, Ok(None));
-    let config = Config { locking: Locking::Eager, ..Config::new(VOLUME, 1, ClientId(4)) };
-    world.clients[1] = Client::new(config, world.time.clone());
-    // To abort the other half now would leave the file with no name at all.
+    let [from, to] = abandon_a_move(&mut world);
+    // To abort the other half now would leave the file with two names and one link.
     assert_eq!(
-        world.call(1, async move |client, _| client.entry(to, &NAME).await).0,
-        Err(Error::Log(LogError::Damaged(from)))
+        world.call(1, async move |client, _| client.entry(from, &NAME).await).0,
+        Err(Error::Log(LogError::Damaged(to)))
     );
 }
 

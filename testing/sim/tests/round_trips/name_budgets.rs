@@ -37,10 +37,10 @@ const BUDGETS: [(Change, Counts, Counts); 10] = [
     (Change::Link, [2, 3, 4, 3], [2, 2, 12, 3]),
     (Change::Unlink, [1, 1, 2, 4], [1, 1, 12, 4]),
     (Change::Rmdir, [1, 1, 2, 4], [1, 1, 12, 4]),
-    (Change::RenameWithin, [1, 1, 2, 2], [1, 1, 12, 2]),
-    (Change::ReplaceWithin, [1, 1, 3, 5], [1, 1, 18, 5]),
-    (Change::RenameBetween, [1, 1, 3, 5], [1, 1, 18, 5]),
-    (Change::ReplaceBetween, [2, 2, 4, 6], [2, 2, 24, 6]),
+    (Change::RenameWithin, [2, 2, 2, 3], [2, 2, 12, 3]),
+    (Change::ReplaceWithin, [2, 2, 3, 5], [2, 2, 18, 5]),
+    (Change::RenameBetween, [2, 2, 3, 5], [2, 2, 18, 5]),
+    (Change::ReplaceBetween, [2, 2, 4, 7], [2, 2, 24, 7]),
     (Change::MoveDirectory, [2, 2, 3, 5], [2, 2, 18, 5]),
 ];
 
@@ -126,11 +126,10 @@ fn each_change_of_a_name_costs_what_the_table_says() {
 }
 
 #[test]
-fn a_change_within_a_directory_is_one_sync_deep_and_a_rename_between_two_at_most_two() {
-    use Change::{Link, MoveDirectory, RenameBetween, ReplaceBetween};
+fn making_or_removing_a_file_is_one_sync_deep_and_a_link_or_a_rename_two() {
+    use Change::{Create, Mkdir, Rmdir, Unlink};
     for (change, ..) in BUDGETS {
-        let syncs_max =
-            if matches!(change, Link | MoveDirectory | RenameBetween | ReplaceBetween) { 2 } else { 1 };
+        let syncs_max = if matches!(change, Create | Mkdir | Unlink | Rmdir) { 1 } else { 2 };
         for locking in [Locking::Home, Locking::Eager] {
             let [syncs, ..] = count(change, locking);
             assert!(syncs <= syncs_max, "{change:?} with {locking:?} took {syncs} syncs in series");

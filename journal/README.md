@@ -195,6 +195,8 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-creates-use-the-reserve](bug-creates-use-the-reserve.md) | Creates in a full set's directories used up its reserve |
 | [bug-deadline-fails-an-overload](bug-deadline-fails-an-overload.md) | The deadline of retries failed calls that only lost races in an overload |
 | [bug-undecided-histories](bug-undecided-histories.md) | The simulator's checker left some histories undecided, and overflowed its stack on long ones |
+| [bug-contended-name](bug-contended-name.md) | Calls that lost a race for a popular name kept losing to younger ones |
+| [bug-lookup-waits-for-its-page](bug-lookup-waits-for-its-page.md) | A lookup after a listing waited 5 s for the set of another entry |
 | [bug-busy-directory](bug-busy-directory.md) | `rmdir`, `utimes` and `stat` of a busy directory starved |
 | [bug-listing-beside-read-only-set](bug-listing-beside-read-only-set.md) | A busy directory could not be listed while another set was read-only |
 | [bug-patience-for-each-intent](bug-patience-for-each-intent.md) | After an outage, each abandoned intent cost a second |

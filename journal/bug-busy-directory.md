@@ -12,6 +12,6 @@ a `stat` that has waited five times without finding a link count that was surely
 
 **Tried against the fix.** Mixes of up to fifty mounts that make, move and remove directories while others touch, `stat` and remove the directory, also when it is nearly empty. No call took half a second.
 But a read-only mount cannot lay a pause, and its `stat` waited for as long as the load lasted. For such a `stat` the leader now notes, in memory, the intents that change the link count, and has
-new votes of that kind wait for them. That costs the writers one turn. It needs the `stat` and the votes to run at one leader, as they do unless the writers use `--locking eager` or `per-op`.
+new votes of that kind wait for them. That costs the writers one turn. It needs the `stat` and the votes to run at one leader, so writers that use `--locking eager` or `per-op` now [turn to the home](bug-contended-name.md) of a busy directory.
 
-**The tests.** Those with `busy_directory` in their names.
+**The tests.** Those with `busy_directory` in their names, and `a_read_only_mount_can_stat_a_directory_in_which_others_that_lock_for_themselves_make_directories`.

@@ -12,7 +12,7 @@ The slowest call took 2.3 to 5.0 s in four runs. With the fix it takes 0.7 to 1.
 
 **The cost.** A hostile writer that keeps staging races can hold a call up for 4,096 of them before the deadline runs.
 
-**The tests.** `no_exchange_fails_in_a_long_overload_of_two_names`, `a_replace_that_loses_race_after_race_does_not_rest` and `a_directory_can_be_listed_past_many_intents_whose_decider_is_read_only`.
+**The tests.** `no_exchange_fails_in_a_long_overload_of_two_names`, `twenty_exchangers_among_twenty_replacers_wait_under_a_second` and `a_directory_can_be_listed_past_many_intents_whose_decider_is_read_only`.
 
 **What is left.** The log has a deadline of its own, which begins anew only while a server's pings are slow. Links to one file wait for each other at its home, and one that is handed back as late
 goes to the end of the queue. With sixty mounts and syncs of up to 0.3 s, some give `EIO` after 100 s, and have changed nothing. The home would have to say that a late call was waiting behind

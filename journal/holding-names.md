@@ -36,7 +36,9 @@ With six movers at once, the most was 89. Before, 10 of those 18 runs were stopp
 
 We first expected replacers at the home to be the worst case. They commit in batches, and a mover at the home mostly gets in between two of those.
 
-## What is still slow
+## What was still slow
+
+[All of this has since been fixed.](bug-contended-name.md)
 
 Where clients pass the directory's lock around, each step of a call waits for a whole round of the others, and a call that needs a hold has about seven steps. These still had calls of over 1 s, as they did before:
 

@@ -76,7 +76,7 @@ Both runs shared 32 cores with builds and other tests, at load averages of 50 to
 ## What broke
 
 - C1, C3, C7 and A5 at 4a7cdd4 are one call: [a `stat` that showed a size which the file never had](bug-late-stat-sees-a-false-size.md).
-- At 93ebbee, W2 broke with `--locking eager` (1.7 s), W4 beside a power cut and a rolling restart (1.5 s), and W5 and W6 beside limping servers (3.3 s). These are the README's `contended-name` and `limping-server`.
+- At 93ebbee, W2 broke with `--locking eager` (1.7 s), W4 beside a power cut and a rolling restart (1.5 s), and W5 and W6 beside limping servers (3.3 s). The first is [a contended name](bug-contended-name.md), and the others the README's `limping-server`.
   W2 held in the first run. Side by side at a load of 55, the two builds' slowest replaces took 0.4 to 0.5 s and 0.5 to 0.6 s.
 - A run between the two (dffcc73, seed 654382, at loads of up to 490) broke every row W but W3, W7 and W8. It also broke A10 and H1, when the kernel found one server's ext4 corrupt after the forced shutdowns. That server stopped and said why, and nothing was lost.
   Its scenario of full disks could not be judged. Both scenarios held in later runs.

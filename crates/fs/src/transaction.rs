@@ -27,10 +27,10 @@ use crate::ops::{AwaitResolved, Edit, InheritedGroup, SetName};
 use crate::retries::Retries;
 use crate::{Client, Conflict, Error, Result};
 
-/// Ranks must stop rising, or three calls in a ring could each overtake the next for ever.
-const SENIORITY_MAX: u32 = 8;
-/// A call holds its names once so many attempts have been outdated. One says little, since it may have gone by a hint.
-const HOLD_AFTER: u32 = 2;
+/// A call holds its names once a directory has found it outdated, or once so many attempts have failed in other ways.
+const HOLD_AFTER: u32 = 3;
+/// The low bits of a rank are random. They order the calls that began within the same millisecond.
+const TIE_BREAK_BITS: u32 = 18;
 
 /// A name, with its directory.
 pub(crate) type Place = (InodeId, Name);
@@ -70,17 +70,20 @@ impl Transaction {
     pub(crate) fn and(self, place: &Place, from: Option<DirEntry>, to: Option<DirEntry>) -> Self {
         Self { source: Some(Self::new(place, from, to).target), ..self }
     }
+
+    /// Its names, of which the target is the last.
+    fn places(&self) -> Vec<Place> {
+        self.source.iter().chain([&self.target]).map(|(dir, edit)| (*dir, edit.name.clone())).collect()
+    }
 }
 
 /// What a call has learnt from its attempts so far.
 #[derive(Default)]
 struct Lessons {
-    /// How many attempts have failed, up to [`SENIORITY_MAX`].
-    seniority: u32,
-    /// How many attempts have had the wrong idea of a name.
-    outdated: u32,
-    /// Orders the calls that have the same seniority.
-    tie_break: u32,
+    /// How many attempts have failed.
+    losses: u32,
+    /// The older the call, the higher (rule 8).
+    rank: u64,
     /// The directories that need to know who owns their files. They cannot see that themselves.
     sticky: BTreeSet<InodeId>,
     /// The abort watermarks that it has met. By the next attempt, the leader may have forgotten the inode.
@@ -112,16 +115,14 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
     let hints = client.coordinator().hints.take(client, names);
     let mut are_hints = hints.is_some() && !names.is_empty();
     let mut entries = if let Some(hints) = hints { hints } else { look_up().await? };
-    let OpId { client: seed, counter } = client.new_id();
-    let tie_break = xxhash_rust::xxh3::xxh3_64_with_seed(&counter.to_le_bytes(), seed.0) as u32;
-    let mut lessons = Lessons { tie_break, ..Lessons::default() };
-    let (mut retries, mut dir) = (Retries::default(), names.first().map_or(InodeId::ROOT, |(dir, _)| *dir));
-    let mut must_rehearse = false;
+    let mut lessons = Lessons { rank: rank_of_new_call(client), ..Lessons::default() };
+    let (mut retries, mut places) = (Retries::default(), names.to_vec());
+    let (mut must_rehearse, mut may_queue) = (false, false);
     loop {
         let (mut is_planned, is_rehearsal) = (false, std::mem::take(&mut must_rehearse));
         let attempt = async {
             let transaction = plan(entries.clone()).await?;
-            (is_planned, dir) = (true, transaction.target.0);
+            (is_planned, places, may_queue) = (true, transaction.places(), transaction.takes_any_victim);
             let attempt = Attempt::new(client, transaction, &lessons);
             let outcome = if is_rehearsal { Err(attempt.rehearse().await) } else { attempt.run().await };
             outcome.map_err(Error::not_found_if_gone)
@@ -138,12 +139,14 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
             }
             Err(error) => return Err(error),
         };
-        retries.next(client, dir).await?;
-        let was_outdated = conflict == Conflict::Outdated;
+        retries.next(client, places.last().map_or(InodeId::ROOT, |(dir, _)| *dir)).await?;
+        let was_outdated = conflict == Conflict::Outdated && refusal.is_none();
         let was_outranked = matches!(conflict, Conflict::Outranked { .. });
         lessons.learn(client, conflict).await?;
-        if was_outdated && lessons.outdated >= HOLD_AFTER {
-            holds.lay(client, names, lessons.rank()).await?;
+        // A call that goes on losing lays its holds anew, since somebody may have taken them for abandoned. But those that merely
+        // wait to join a queue must not hold each other up, or they would never commit together again.
+        if was_outdated || lessons.losses.is_multiple_of(HOLD_AFTER) && !(was_outranked && may_queue) {
+            holds.lay(client, &places, lessons.rank).await?;
         }
         let before = std::mem::replace(&mut entries, look_up().await?);
         if was_outranked || before != entries {
@@ -159,21 +162,25 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
     }
 }
 
-impl Lessons {
-    /// The rank of the next attempt. It is above that of a link.
-    fn rank(&self) -> u64 {
-        u64::from(self.seniority + 1) << 32 | u64::from(self.tie_break)
-    }
+/// The rank of a call that begins now. It lies between that of a link and that of a pause.
+fn rank_of_new_call(client: &Client) -> u64 {
+    let OpId { client: seed, counter } = client.new_id();
+    let random = xxhash_rust::xxh3::xxh3_64_with_seed(&counter.to_le_bytes(), seed.0);
+    let age = (u64::MAX - client.ticket().0) >> (TIE_BREAK_BITS + 2);
+    (1 << 62) | (age << TIE_BREAK_BITS) | (random >> (u64::BITS - TIE_BREAK_BITS))
+}
 
+impl Lessons {
     /// The attempt's own intents are on their way out by now, so it may wait for anything. The call's holds stay, but only
     /// lower ranks wait for those.
     async fn learn(&mut self, client: &Client, conflict: Conflict) -> Result<()> {
-        self.seniority = SENIORITY_MAX.min(self.seniority + 1);
+        self.losses += 1;
+        // The ticket clock starts again if its whole set does, and every later call would then pass for older.
+        self.rank = self.rank.max(rank_of_new_call(client));
         match conflict {
             Conflict::Outranked { inode, tx } => {
                 client.apply(inode, AwaitResolved(tx)).await.map_err(Error::nothing_changed)?
             }
-            Conflict::Outdated => self.outdated += 1,
             Conflict::Sticky(dir) if self.sticky.contains(&dir) => _ = self.sticky.remove(&dir),
             Conflict::Sticky(dir) => _ = self.sticky.insert(dir),
             Conflict::BelowAbortWatermark { inode, mark } => _ = self.abort_watermarks.insert(inode, mark),

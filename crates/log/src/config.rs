@@ -6,7 +6,8 @@ use std::str::FromStr;
 use sixfold_protocol::access::Role;
 use sixfold_protocol::{ClientId, InodeId, ServerId, VolumeId};
 
-/// How a client uses locks. All three keep every promise, and the clients of one volume may differ.
+/// How a client uses locks. All three keep every promise, and the clients of one volume may differ. With any of them, a client uses the
+/// home of a directory that several others want too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Locking {
     /// Lock, mark, write, update and unlock for every operation. It exists only to be compared with.

@@ -211,6 +211,8 @@ pub const STRAGGLERS_WITHIN: Duration = millis(5);
 pub const FREQUENT_WRITE_GAP: Duration = millis(50);
 /// A client that has been advised to take a lock does so if it writes again within this time.
 pub const ADVICE_LASTS: Duration = secs(2);
+/// A client that has turned to an inode's home to avoid a crowd stays there until it has had no call for this long.
+pub const CROWDED_FOR: Duration = secs(1);
 /// How long a client that has just connected to a set waits for an inode's usual home, before it turns to the next.
 pub const FIRST_PONG_WITHIN: Timeout = Timeout::new(100, 3);
 /// How long a home may take to start a call.
@@ -370,6 +372,8 @@ pub const OWN_ATTEMPT_POLL: Duration = millis(10);
 /// A transaction whose intent has taken this long may be waiting for a lost reader. It has the leases on its later inodes
 /// recalled meanwhile.
 pub const RECALL_AHEAD_AFTER: Timeout = Timeout::new(100, 3);
+/// How long a lookup waits for the attributes of the entries that were listed with its name.
+pub const PAGE_WITHIN: Timeout = Timeout::new(200, 3);
 /// What a lookup has found is taken for the name's entry in a change that begins within this time.
 pub const HINT_USED_FOR: Duration = secs(1);
 

@@ -144,8 +144,7 @@ fn every_rule_about_the_queue_is_needed() {
     let between = hinted(Rename(b(Q), b(P)), Some(I), Some(H));
     let exchange = Exchange(b(P), b(Q)).into();
     for (flaw, programs, promise) in [
-        (QueuedWaitsByRank, [between, exchange, within], NO_DEADLOCK),
-        (RefusedBeforeItsTurn, [within, exchange, between], NO_LIVELOCK),
+        (QueuedWaitsByRank, [between, Exchange(a(P), b(Q)).into(), within], NO_DEADLOCK),
         (QueuedVictimNeverWaits, [within, between, Link(F, b(Q)).into()], NO_LIVELOCK),
         (LinkHasARank, [within, between, Link(G, b(Q)).into()], NO_DEADLOCK),
         (DropsOnePlace, [Rename(c(P), b(P)).into(), within, exchange], NO_LIVELOCK),

@@ -86,6 +86,8 @@ impl Operation for Vote {
         let sets_names = edits.iter().any(|edit| edit.name().is_some());
         Properties {
             creates: edits.iter().any(|edit| matches!(edit, Edit::Birth(_))),
+            // All who want a popular name ask the same victim.
+            prefers_home: matches!(edits[..], [Edit::Unlink(_) | Edit::Move(_)]),
             // The client is still waiting and so has not committed. If the intent was laid, it has been aborted.
             is_void_if_deleted: !decides,
             needs_no_credit: decides,
@@ -129,7 +131,7 @@ impl Operation for Vote {
             return refuse(Conflict::Aborted);
         }
         self.wait_for_turn(inode)?;
-        self.give_way_to_holds(inode)?;
+        self.give_way_to_older_calls(inode)?;
         // A directory in which others keep making names would never be without intents.
         if matches!(edits[..], [Edit::Unlink(_)]) && has_entries(inode.state()) {
             return Err(Error::NotEmpty.into());
@@ -201,8 +203,7 @@ impl Vote {
         Ok(())
     }
 
-    /// Holds a vote that has a place up until that place is the first. This comes before any refusal, or a call that passes
-    /// the queue and a call in the queue could refuse each other for ever.
+    /// Holds a vote that has a place up until that place is the first.
     fn wait_for_turn(&self, inode: &View) -> Step<()> {
         let Some(target) = self.target().filter(|_| self.turn == Turn::Take) else { return Ok(()) };
         let places = || queue(&inode.state().intents, &target.name).map(|(intent, _)| intent);
@@ -212,14 +213,21 @@ impl Vote {
         wait_for(places().next().filter(|first| first.tx != self.intent.tx))
     }
 
-    /// Rule 12. A vote that waited here would not rise in rank, so one hold after another could keep it out for ever.
-    fn give_way_to_holds(&self, inode: &View) -> Step<()> {
+    /// Rule 12. The refusal names the youngest of the older calls, so each call waits for the one before it, as in a queue.
+    fn give_way_to_older_calls(&self, inode: &View) -> Step<()> {
+        // A transaction that has a place came before the holds, and all behind it rely on it.
+        if self.turn == Turn::Take {
+            return Ok(());
+        }
         let is_set = |name: &Name| self.intent.edits.iter().any(|edit| edit.name() == Some(name));
-        let is_in_the_way = |hold: &&Intent| {
-            hold.rank > self.intent.rank && hold.edits.iter().filter_map(Edit::held_name).any(is_set)
+        let joins = |name: &Name| self.turn == Turn::Join && self.target().is_some_and(|it| it.name == *name);
+        let is_in_the_way = |other: &&Intent| {
+            let passed = other.place().map(|place| &place.name).filter(|name| !joins(name));
+            other.rank > self.intent.rank
+                && other.edits.iter().filter_map(Edit::held_name).chain(passed).any(is_set)
         };
-        let hold = inode.state().intents.iter().find(is_in_the_way);
-        hold.map_or(Ok(()), |hold| refuse(Conflict::Outranked { inode: inode.id(), tx: hold.tx }))
+        let older = inode.state().intents.iter().filter(is_in_the_way).min_by_key(|other| other.rank);
+        older.map_or(Ok(()), |older| refuse(Conflict::Outranked { inode: inode.id(), tx: older.tx }))
     }
 
     /// Gives the transaction a place in the queue if it needs one, and then returns its future victim.
@@ -363,7 +371,8 @@ pub struct Resolve {
 
 impl Operation for Resolve {
     type Output = bool;
-    const PROPERTIES: Properties = Properties { jumps_queue: true, may_defer: true, ..ENDING };
+    const PROPERTIES: Properties =
+        Properties { jumps_queue: true, may_defer: true, prefers_home: true, ..ENDING };
     no_limits!(tx, committed);
 
     fn reads(&self, state: &InodeState) -> Reads {

@@ -43,8 +43,7 @@ pub(super) struct Attempt<'a> {
 impl<'a> Attempt<'a> {
     pub(super) fn new(client: &'a Client, transaction: Transaction, lessons: &'a Lessons) -> Self {
         let tx = client.new_id();
-        let rank =
-            if matches!(transaction.arrival, Some(Edit::Link(_))) { LINK_RANK } else { lessons.rank() };
+        let rank = if matches!(transaction.arrival, Some(Edit::Link(_))) { LINK_RANK } else { lessons.rank };
         client.coordinator().under_way.lock().insert(tx);
         let turn = if transaction.takes_any_victim { Turn::Join } else { Turn::Pass };
         let vote_slots = &mut *client.coordinator().vote_slots.lock();
@@ -159,7 +158,7 @@ impl<'a> Attempt<'a> {
             {
                 // A leader that is short of memory may end every lock term before the birth comes.
                 // And a birth that is going to be refused for want of room should not cost the directory log entries.
-                [Edit::Birth(_)] if self.lessons.seniority == 0 && !client.is_full(inode.set()) => {
+                [Edit::Birth(_)] if self.lessons.losses == 0 && !client.is_full(inode.set()) => {
                     Some((inode, Role::NewInode))
                 }
                 [Edit::Unlink(_)] => Some((inode, Role::Victim)),
@@ -270,8 +269,10 @@ impl<'a> Attempt<'a> {
         let (is_victim, is_new) =
             (matches!(edits[..], [Edit::Unlink(_)]), matches!(edits[..], [Edit::Birth(_)]));
         let others = self.laid.iter().copied().filter(|other| is_directory && *other != inode);
+        // Even a link has its call's rank at the directory, where it leaves no intent and must pass its own hold.
+        let rank = if is_directory { self.lessons.rank } else { self.rank };
         let vote = Vote {
-            intent: self.intent(edits),
+            intent: Intent { rank, ..self.intent(edits) },
             waits_below: self.waits_below(inode),
             decides: self.deciders.iter().any(|decider| decider.inode == inode).then(|| others.collect()),
             conditions: Conditions {

@@ -9,8 +9,6 @@ use super::{Flaw, LINEARIZABLE, Names};
 use crate::search::Next;
 use crate::set::Set;
 
-/// A rank counts no more attempts than this.
-const ATTEMPTS_COUNTED: u8 = 2;
 /// Where ranks rise for ever, the most by which one may lead the lowest, so that the states are finite.
 const LEAD_MAX: u8 = 4;
 
@@ -95,7 +93,7 @@ impl Names {
     fn count_attempt(&self, state: &mut State, client: usize) {
         let attempts = state.clients[client].attempts + 1;
         if !self.has(Flaw::RanksRiseForEver) {
-            state.clients[client].attempts = attempts.min(ATTEMPTS_COUNTED);
+            state.clients[client].attempts = 1;
             return;
         }
         // Only the differences matter.
@@ -403,7 +401,7 @@ impl Names {
         if self.programs[client].holds && refusal != Refusal::Conflict {
             let this = &mut state.clients[client];
             this.awaits_hold = None;
-            let attempts = ATTEMPTS_COUNTED.min(this.attempts + 1);
+            let attempts = this.attempts;
             state.set_hold(client, Some(attempts));
         }
         match (refusal, state.clients[client].looked_up) {

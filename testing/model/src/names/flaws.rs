@@ -39,7 +39,7 @@ pub enum Flaw {
     NeverWaits,
     /// Rule 8: a refused client does not wait for the other's intent to go.
     RetriesAtOnce,
-    /// Rule 8: a rank counts every attempt, without limit.
+    /// Rule 8: a rank rises with every attempt.
     RanksRiseForEver,
     /// Rule 8: a directory's lost link is taken to hold nothing, like a file's.
     RemovalHoldsNothing,
@@ -49,8 +49,6 @@ pub enum Flaw {
     QueuedWaitsByRank,
     /// Rule 9: a queued transaction does not even wait for a link on its victim.
     QueuedVictimNeverWaits,
-    /// Rule 9: a queued transaction is refused for an intent that it meets before its turn has come.
-    RefusedBeforeItsTurn,
     /// Rule 9: a link ranks like any transaction, and not below all. So a wrong guess's vote can be waiting for a link
     /// that waits itself.
     LinkHasARank,

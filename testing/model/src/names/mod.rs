@@ -43,7 +43,7 @@ pub const LEASE_IS_CURRENT: Promise = "nothing changes under a read lease";
 /// A scenario, all of whose histories are searched.
 #[derive(Clone, Debug)]
 pub struct Names {
-    /// One for each client, up to three. Of two clients that have made as many attempts, the later ranks higher.
+    /// One for each client, up to three. Of two clients, the later ranks higher.
     pub programs: Vec<Program>,
     /// A read that runs beside them.
     pub read: Option<Read>,

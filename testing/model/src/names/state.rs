@@ -216,6 +216,7 @@ pub(super) enum Stage {
 pub(super) struct Client {
     pub(super) stage: Stage,
     pub(super) attempt: Attempt,
+    /// It stays at one, unless a flaw has ranks rise.
     pub(super) attempts: u8,
     /// What the attempt takes its names to lead to, unless those are only hints.
     pub(super) looked_up: Option<[Option<Id>; 2]>,

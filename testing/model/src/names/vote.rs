@@ -50,15 +50,15 @@ impl Names {
         let in_the_way = |laid| part.edits().any(|edit| self.conflicts(edit, laid, part.inode));
         let is_clear = self.wait_by_rank(state, client, part.inode, part.waits, in_the_way);
         if turn == Turn::Take && index == DIRECTORY {
-            if self.has(Flaw::RefusedBeforeItsTurn) {
-                is_clear?;
-            }
             part.open_intent().ok_or(Stop::Refused(Refusal::Conflict))?;
             if queue(state, part).min().is_some_and(|(_, first)| first != at) {
                 return Err(Stop::Waits);
             }
         }
-        self.give_way_to_holds(state, client, part)?;
+        if turn != Turn::Take {
+            self.give_way_to_holds(state, client, part)?;
+            self.give_way_to_places(state, at)?;
+        }
         is_clear?;
         if state.is_held(part.inode, Edit::is_birth) {
             return Err(Stop::Waits);
@@ -120,7 +120,7 @@ impl Names {
         let is_in_the_way = |&other: &usize| {
             let outranks = |hold| match self.has(Flaw::HoldRefusesAnyRank) {
                 true => other != client,
-                false => (hold, other) > self.rank(state, client),
+                false => (hold, other) > rank_of_call(state, client),
             };
             state.clients[other].hold.is_some_and(outranks)
                 && self.call(other).names().into_iter().flatten().any(is_set)
@@ -131,12 +131,24 @@ impl Names {
         }
     }
 
-    /// The client's number stands for its random one.
+    /// Rule 12, for a vote that would pass a queue.
+    fn give_way_to_places(&self, state: &State, (client, index): At) -> Result<(), Stop> {
+        let (part, turn) = (state.part((client, index)), state.clients[client].attempt.turn);
+        let joined = (turn == Turn::Join && index == DIRECTORY).then(|| target(part).0);
+        let passes = |name| Some(name) != joined && part.edits().any(|edit| edit.name() == Some(name));
+        let is_in_the_way = |&((other, _), place): &(At, &Part)| {
+            place.open_intent().is_some_and(|intent| intent.place.is_some())
+                && passes(target(place).0)
+                && rank_of_call(state, other) > rank_of_call(state, client)
+        };
+        state.intents_on(part.inode).find(is_in_the_way).map_or(Ok(()), |(at, _)| Err(Stop::Outranked(at)))
+    }
+
     fn rank(&self, state: &State, client: usize) -> (u8, usize) {
         match self.call(client) {
             Call::Link(..) if !self.has(Flaw::LinkHasARank) => (0, 0),
             Call::Chmod(_) if !self.has(Flaw::PauseHasARank) => (u8::MAX, 0),
-            _ => (state.clients[client].attempts, client),
+            _ => rank_of_call(state, client),
         }
     }
 
@@ -219,6 +231,11 @@ impl Names {
             state.require(state.leases[id as usize].iter().all(is_current), LEASE_IS_CURRENT);
         }
     }
+}
+
+/// The client's number stands for its call's age.
+fn rank_of_call(state: &State, client: usize) -> (u8, usize) {
+    (state.clients[client].attempts, client)
 }
 
 /// The open places in the queue for a directory part's name, each with its position.

@@ -1,7 +1,5 @@
 //! Forty mounts that all rename over one name. There is no fault, so no call may take a second.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use sixfold_fs::inode::Kind;
 use sixfold_fs::{Locking, Rename};
@@ -11,7 +9,7 @@ use super::slowest_call::Slowest;
 use super::{Farm, MILLISECOND, SECOND, create, on_cases};
 
 /// `replacers` mounts keep renaming new files over one name, and `exchangers` keep exchanging it with names of their own.
-fn contend(cases: u64, limit: Duration, replacers: (usize, Locking), exchangers: (usize, Locking)) {
+fn contend(cases: u64, replacers: (usize, Locking), exchangers: (usize, Locking)) {
     on_cases(cases, |seed| {
         let mut farm = Farm::new(seed);
         let dir = farm.make(async move |client| {
@@ -42,37 +40,26 @@ fn contend(cases: u64, limit: Duration, replacers: (usize, Locking), exchangers:
         // This ends the programs. The calls that are under way still count.
         assert!(programs.into_iter().all(|program| program.times().count() > 0), "a program has starved");
         farm.pass(20 * SECOND);
-        slowest.check(limit)
+        slowest.check_all(SECOND)
     });
 }
 
-/// A replace may lose seventy races in a row here. If it rested between them, it would take up to five seconds.
 #[test]
-fn a_replace_that_loses_race_after_race_does_not_rest() {
-    contend(2, 2 * SECOND, (20, Locking::Home), (20, Locking::Home));
-}
-
-#[test]
-#[ignore = "known issue: contended-name"]
 fn twenty_exchangers_among_twenty_replacers_wait_under_a_second() {
-    // About one case in three has such a call.
-    contend(12, SECOND, (20, Locking::Home), (20, Locking::Home));
+    contend(12, (20, Locking::Home), (20, Locking::Home));
 }
 
 #[test]
-#[ignore = "known issue: contended-name"]
 fn twenty_eager_exchangers_among_twenty_replacers_wait_under_a_second() {
-    contend(4, SECOND, (20, Locking::Home), (20, Locking::Eager));
+    contend(4, (20, Locking::Home), (20, Locking::Eager));
 }
 
 #[test]
-#[ignore = "known issue: contended-name"]
 fn twenty_exchangers_among_twenty_eager_replacers_wait_under_a_second() {
-    contend(4, SECOND, (20, Locking::Eager), (20, Locking::Home));
+    contend(4, (20, Locking::Eager), (20, Locking::Home));
 }
 
 #[test]
-#[ignore = "known issue: contended-name"]
 fn forty_replacers_that_lock_for_each_operation_wait_under_a_second() {
-    contend(4, SECOND, (39, Locking::PerOp), (1, Locking::PerOp));
+    contend(4, (39, Locking::PerOp), (1, Locking::PerOp));
 }

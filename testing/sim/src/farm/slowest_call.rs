@@ -7,9 +7,9 @@ use sixfold_fs::{Client, Result};
 
 use crate::Verdict;
 
-/// The slowest call so far, its name, and the number of calls.
+/// The slowest call so far, its name, and the numbers of calls that have ended and begun.
 #[derive(Clone, Default)]
-pub(super) struct Slowest(Arc<Mutex<(Duration, &'static str, usize)>>);
+pub(super) struct Slowest(Arc<Mutex<(Duration, &'static str, usize, usize)>>);
 
 impl Slowest {
     pub(super) async fn of<T>(
@@ -18,6 +18,7 @@ impl Slowest {
         client: &Client,
         call: impl Future<Output = Result<T>>,
     ) -> Result<T> {
+        self.0.lock().unwrap().3 += 1;
         let (began, result) = (client.now(), call.await);
         let (took, mut slowest) = (client.now() - began, self.0.lock().unwrap());
         slowest.2 += 1;
@@ -27,8 +28,14 @@ impl Slowest {
         result
     }
 
+    /// Like [`check`](Self::check), once every call should have ended.
+    pub(super) fn check_all(&self, limit: Duration) -> Verdict {
+        let (.., ended, begun) = *self.0.lock().unwrap();
+        if ended < begun { Err(format!("{} calls hang", begun - ended)) } else { self.check(limit) }
+    }
+
     pub(super) fn check(&self, limit: Duration) -> Verdict {
-        let (took, name, calls) = *self.0.lock().unwrap();
+        let (took, name, calls, _) = *self.0.lock().unwrap();
         let figures = format!("the slowest of {calls} calls ({name}) took {took:.2?}");
         println!("{figures}");
         if took < limit { Ok(()) } else { Err(figures) }

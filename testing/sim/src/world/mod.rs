@@ -107,8 +107,18 @@ impl World {
     }
 
     pub(crate) fn add_node(&mut self, host: Option<ServerId>, locking: Locking) -> NodeId {
+        self.add_node_with(host, locking, false)
+    }
+
+    #[cfg(test)]
+    pub(crate) fn add_read_only_node(&mut self) -> NodeId {
+        self.add_node_with(None, Locking::Home, true)
+    }
+
+    fn add_node_with(&mut self, host: Option<ServerId>, locking: Locking, read_only: bool) -> NodeId {
         let Plan { sets, cache_bytes, disk_micros, .. } = self.plan;
-        let config = Config { host, locking, cache_bytes, ..Config::new(VolumeId(1), sets, ClientId(0)) };
+        let config =
+            Config { host, locking, read_only, cache_bytes, ..Config::new(VolumeId(1), sets, ClientId(0)) };
         let clock = MachineClock::new(self.time.clone(), self.plan.clocks_drift, &mut self.rng);
         let lies =
             self.plan.scenario.has(Fault::Ambush) || self.plan.scenario.has(Fault::Forget(Damage::LostSyncs));

@@ -221,12 +221,13 @@ fn an_exchange_that_two_other_moves_have_overtaken_ends() {
         };
     let [inner, outer, aside, source] = ["inner", "outer", "aside", "source"]
         .map(|name| world.create_kind(ROOT, name.into(), Kind::Directory));
-    world.create_kind(source, "other".into(), Kind::Directory);
+    let other = world.create_kind(source, "other".into(), Kind::Directory);
     rename(&mut world, 0, (ROOT, "inner"), (outer, "inner"), Rename::Replace).unwrap();
     world.pass(LEASE_MAX);
 
     // The exchange looks both names up, and is then held up before its first intent. It asks `outer` last, so its walk
     // meets its own intent on `inner` before it hears that the name has changed.
+    [inner, other].into_iter().for_each(|moved| world.clients[1].advise_lock(moved));
     world.delayed = Some(Vec::new());
     let (client, (answer, answered)) = (world.clients[1].clone(), mpsc::channel());
     world.clients[1].spawn(async move {

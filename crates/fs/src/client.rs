@@ -156,6 +156,10 @@ impl Client {
         &self.shared.file_locks
     }
 
+    pub(crate) fn listings(&self) -> &Listings {
+        &self.shared.listings
+    }
+
     pub(crate) fn numbers(&self) -> &InodeNumbers {
         &self.shared.numbers
     }

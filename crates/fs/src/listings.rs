@@ -5,11 +5,14 @@
 //! And once a program has begun to read a second file of the page, the small files after it are read ahead.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::pin::pin;
 
-use futures::future::join_all;
+use futures::channel::oneshot;
+use futures::future::{join_all, select};
 use parking_lot::Mutex;
 use sixfold_log::COPY_BYTES;
 use sixfold_protocol::InodeId;
+use sixfold_protocol::timing::PAGE_WITHIN;
 
 use crate::Client;
 use crate::inode::{Attrs, Kind};
@@ -51,9 +54,18 @@ impl Listings {
     }
 
     /// Caches the attributes of the entries that were listed with `name`, unless that has been tried. Errors are left for
-    /// the calls that need those attributes to meet.
+    /// the calls that need those attributes to meet, and so are long waits: other entries may be on a set that is down.
     pub(crate) async fn fetch_page(&self, client: &Client, dir: InodeId, name: &[u8]) {
         let Some(after) = self.take_page(dir, position_of(name)) else { return };
+        let (fetcher, (end, ended)) = (client.clone(), oneshot::channel());
+        client.spawn(async move {
+            fetcher.listings().fetch_attrs(&fetcher, dir, after).await;
+            _ = end.send(());
+        });
+        select(ended, pin!(client.sleep(client.allow(PAGE_WITHIN, dir.set())))).await;
+    }
+
+    async fn fetch_attrs(&self, client: &Client, dir: InodeId, after: u64) {
         let listed = client.apply(dir, List::AfterPosition(after)).await.unwrap_or_default();
         let uncached = Vec::from_iter(
             listed.iter().map(|line| line.entry.inode).filter(|inode| !client.is_cached(*inode)),

@@ -148,6 +148,19 @@ fn a_directory_has_a_stat_although_an_intent_in_it_waits_for_a_set_that_is_down(
     }
 }
 
+#[test]
+fn a_lookup_after_a_listing_does_not_wait_for_the_set_of_another_entry() {
+    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
+    let (maker, lister) = (scene.mount(), scene.mount());
+    directory_in(&mut scene, maker, SetId(1));
+    let file = scene.create(maker, ROOT, "file", new(Kind::File));
+    scene.pass(SECOND / 2);
+    (SET_SIZE..2 * SET_SIZE).for_each(|server| scene.0.stop(server, Stop::Crash));
+    scene.call(lister, async |client| client.list(ROOT, 0).await).unwrap();
+    let lookup = scene.start(lister, async |client| client.lookup(ROOT, "file".into()).await.unwrap().0);
+    assert_eq!(scene.wait(lookup, SECOND / 2), Some(file));
+}
+
 /// By its number, a mount looks a popular name up, lists its directory, or replaces it from there or from elsewhere.
 async fn use_popular_name(client: &Client, mount: NodeId, dir: InodeId, draft: Bytes) {
     let from = match mount % 4 {

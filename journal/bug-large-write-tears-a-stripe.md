@@ -1,17 +1,27 @@
-# A large write from an unaligned buffer tears a stripe
+# A large write tore a stripe
 
-**Open.** Nothing below was run; it follows from the kernel's source and `fuser`'s.
+**Fixed for callers that `/proc` shows.**
 
-**How it shows.** A program writes 1 MiB from a buffer that starts 16 bytes into a page. Another machine reads a stripe with 4,080 bytes of that write and 16 of the one before.
+**How it showed.** A program wrote 1 MiB from a buffer that starts 16 bytes into a page. Another machine read a stripe with 4,080 bytes of that write and 16 of the one before.
+An aligned buffer did the same at an unaligned offset, and so did a `writev` of over 256 buffers.
 
-**Cause.** A request holds 256 pages of the caller's memory, so the kernel cuts the call 16 bytes short of a stripe's end. Each piece is atomic by itself.
+**Cause.** A request holds 256 pages of the caller's memory (`fuse_get_user_pages`), so the kernel cuts a call wherever those end. Each piece was committed by itself.
 
-**What was weighed.**
-- *A `max_write` of 1020 KiB* would put the cuts on stripes, if the call's offset is on one and a request still held 256 pages. But `fuser` derives the pages from `max_write`. With 255, the cut is as ragged
-  as before, and a buffer of 1020 KiB is no longer whole. It takes a change to that library, and makes every aligned write of 1 MiB two commits.
-- *Answering the first piece short,* at the stripe's edge. The kernel then ends the whole call as a short write, which many programs take for a full disk.
-- *Keeping the ragged bytes for the next piece.* Nothing says that one will come. If it does not, those bytes have been acknowledged and not committed.
+**Fix.** `quirks/attributes/long_writes.rs` makes its own cuts. When a piece fills its request, the mount finds the call's buffers in `/proc`, reads on in the caller's memory, and commits up to
+the end of the call or to the last stripe's edge within 1 MiB. It skips those bytes when the kernel sends them. So a call of up to 1 MiB is one change, whatever its buffers.
 
-For a call whose offset is not on a stripe, only the last of these would help.
+The mount must not commit what the kernel will never send. It stops at `RLIMIT_FSIZE` and at memory that the caller cannot read, and it first checks that the piece is the start of those buffers.
+If a later commit fails, the call ends short, with exactly the bytes that were committed. A caller that is killed may have written more than the kernel had counted, and is told nothing.
+A `copy_file_range` that is too long for one commit now stops at a stripe's edge too.
 
-**Test.** `posix::writes::a_large_write_from_an_unaligned_buffer_tears_no_stripe` is expected to fail.
+**Cost.** A write of 256 bytes or more reads `/proc/TID/syscall`, which only those at the end of a file did before. A call of several pieces has up to 1 MiB of each copied a second time, on another thread.
+
+**What is left,** and why. For asynchronous writes and hidden callers the mount has only the request, and that does not say whether another piece follows (`fuse_write_in`). It has three answers to a piece that ends inside a stripe:
+- *Commit it all.* The stripe is torn until the next piece. This is what it does.
+- *Answer short,* at the stripe's edge. `fuse_direct_io` then ends the whole call. A program that does not check the count of a write to a regular file would lose the rest, which is worse.
+- *Keep the last bytes for the next piece.* If none comes, they have been acknowledged and not committed.
+
+A `max_write` of 1020 KiB would help such callers only at aligned offsets, and would take the atomic aligned mebibyte from them. It also needs a change to `fuser`, which derives the pages of a request from `max_write`.
+
+**Tests.** In `posix::writes`: `a_large_write_from_an_unaligned_buffer_tears_no_stripe`, `a_large_write_has_each_of_its_bytes_once_and_in_place` and `a_large_write_that_ends_early_has_written_exactly_what_it_reports`.
+`a_hidden_callers_large_write_tears_no_stripe` is expected to fail.

@@ -15,6 +15,7 @@ mod pages;
 mod permissions;
 mod refresher;
 mod sizes;
+mod source;
 mod submission;
 mod submounts;
 mod syscall;

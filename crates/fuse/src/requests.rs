@@ -289,6 +289,7 @@ impl Filesystem for Mount {
         reply: ReplyEmpty,
     ) {
         self.attrs.pages().note_release(ino, flags);
+        self.attrs.forget_writes(handle);
         self.serve.on_inode("close", request, ino, reply, |inode| self.locks.clone().release(inode, handle));
     }
 

@@ -7,7 +7,7 @@ use fuser::{Errno, FallocateFlags, FileAttr, FileHandle, FopenFlags, INodeNo, Op
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::ops::{Allocate, SetAttrs};
 use sixfold_fs::{Capacity, Client, Error, Rights, Write};
-use sixfold_protocol::{IO_BYTES_MAX, InodeId};
+use sixfold_protocol::{IO_BYTES_MAX, InodeId, STRIPE};
 
 use super::write_back::WriteBacks;
 use crate::caller::{Caller, Callers};
@@ -70,24 +70,44 @@ impl Files {
         let length = write.data.len() as u32;
         match mode {
             WriteMode::Direct { handle, has_o_append } => {
-                let landing = self.attrs.landing(to, handle, has_o_append, caller.thread).await;
-                let start = match self.commit(landing, to.inode, write, caller).await {
-                    Ok(start) => start,
-                    Err(Error::NotAtEnd) => return Err(self.attrs.correct_end(to.inode, to.node).await),
-                    Err(error) => return Err(error.into()),
-                };
-                let [end, kernel_end] = [start, to.offset].map(|at| at.saturating_add(length.into()));
-                self.attrs.note_written(to, end, kernel_end, caller.thread).await;
-                if landing == Landing::Unknown {
-                    self.attrs.note_possible_append(to.node, end);
-                }
-                Ok(length)
+                self.write_piece(to, (handle, has_o_append), write, caller).await
             }
             WriteMode::WriteBack(handle) => {
                 self.write_backs.commit(to, handle, write.data).await?;
                 Ok(length)
             }
         }
+    }
+
+    /// Commits one request's part of a program's write. Returns how many of its bytes are written.
+    async fn write_piece(
+        &self,
+        to: Position,
+        through: (FileHandle, bool),
+        piece: Write,
+        caller: Caller,
+    ) -> Result<u32> {
+        let mut call = self.attrs.begin_piece(to, &piece.data, through, caller.thread).await;
+        while let Some(data) = self.attrs.next_part(&call, to.offset, &piece.data).await {
+            let (length, offset) = (data.len() as u64, Some(call.committed));
+            match self.commit(call.landing, to.inode, Write { offset, data, ..piece }, caller).await {
+                Ok(start) => call.advance(start, length),
+                // The call ends short, and counts exactly the bytes that are committed.
+                Err(_) if call.committed > to.offset => break,
+                Err(Error::NotAtEnd) => return Err(self.attrs.correct_end(to.inode, to.node).await),
+Err(error) => return Err(error.into()),
+            }
+        }
+        let piece_end = to.offset + piece.data.len() as u64;
+        let kernel_end = piece_end.min(call.committed);
+        self.attrs.note_written(to, call.landed_end, kernel_end, caller.thread).await;
+        if call.landing == Landing::Unknown {
+            self.attrs.note_possible_append(to.node, call.landed_end);
+        }
+        if kernel_end == piece_end {
+            self.attrs.end_piece(call, piece_end, through.0, caller.thread);
+        }
+        Ok((kernel_end - to.offset) as u32)
     }
 
     /// Returns the offset at which the bytes start.
@@ -144,7 +164,10 @@ impl Files {
         length: u64,
         caller: Caller,
     ) -> Result<u32> {
-        let data = self.fetch(from, length.try_into().unwrap_or(u32::MAX)).await?;
+        // The caller goes on with another copy, so this one must not stop inside a stripe for lack of room.
+        let room = IO_BYTES_MAX as u64;
+        let length = if length > room { room - to.offset % STRIPE as u64 } else { length };
+        let data = self.fetch(from, length as u32).await?;
         let length = data.len() as u32;
         if length == 0 {
             return Ok(0);

@@ -8,6 +8,7 @@
 mod changes;
 mod intentions;
 mod mapped_reads;
+mod long_writes;
 mod moves;
 
 use std::os::fd::OwnedFd;
@@ -34,6 +35,7 @@ use self::changes::OpenNodes;
 pub(crate) use self::changes::{Following, uses_size};
 pub(crate) use self::intentions::{Landing, Truncation};
 pub(crate) use self::mapped_reads::MappedRead;
+use self::long_writes::LongWrites;
 use super::notifications::Notifications;
 use super::permissions::{KernelPermissions, ReplyKind};
 use super::refresher::{Goal, Refresher};
@@ -65,6 +67,7 @@ pub(crate) struct KernelAttrs {
     memory_readers: OnceLock<Watchers>,
     /// By thread, the file that its `CREATE` has made, until the `GETATTR` that follows in the same `open`.
     created: Mutex<HashMap<u32, FileAttr>>,
+    long_writes: LongWrites,
 }
 
 impl KernelAttrs {
@@ -82,6 +85,7 @@ impl KernelAttrs {
             refresher: OnceLock::new(),
             memory_readers: OnceLock::new(),
             created: Mutex::default(),
+            long_writes: LongWrites::default(),
         }
     }
 

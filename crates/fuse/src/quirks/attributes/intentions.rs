@@ -10,7 +10,6 @@
 
 use fuser::{Errno, FileHandle, INodeNo};
 use sixfold_protocol::InodeId;
-use sixfold_protocol::timing::CALLER_MEMORY_WAIT_MAX;
 
 use super::{Goal, KernelAttrs, Syscall};
 use crate::failure::{Failure, Result};
@@ -60,7 +59,7 @@ impl KernelAttrs {
     async fn write_flags(&self, thread: u32) -> Option<i32> {
         let call = Syscall::of(thread, &self.client).await?;
         let Some(submission) = call.submission(thread) else { return call.write_flags() };
-        self.memory_readers.get()?.look(CALLER_MEMORY_WAIT_MAX, move || submission.write_flags()).await?
+        self.read_memory(move || submission.write_flags()).await?
     }
 
     /// Notes where a write whose landing was unknown has stopped. The next piece of the same call starts there.

@@ -1,14 +1,19 @@
 //! Where a write lands, and the space that it takes.
 
 use std::fs::{self, File};
-use std::io::{IoSlice, Seek, Write};
+use std::io::{IoSlice, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use memmap2::MmapMut;
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
+use sixfold_protocol::STRIPE;
 
-use super::{open, together};
-use crate::support::Cluster;
+use super::stale_ends::BlindMount;
+use super::{may_switch_user, open, shell, together};
+use crate::support::{Cluster, noise};
+
+const MEBIBYTE: usize = 1 << 20;
 
 #[test]
 fn the_flags_of_a_write_decide_whether_it_appends() {
@@ -50,25 +55,90 @@ fn an_append_just_after_an_open_ends_at_the_true_position() {
     }
 }
 
-#[test]
-#[ignore = "known issue: torn-stripe"]
-fn a_large_write_from_an_unaligned_buffer_tears_no_stripe() {
-    const LENGTH: usize = 1 << 20;
-    let cluster = Cluster::up("--sets 1");
-    let files = [open(&cluster, 0), open(&cluster, 1)];
-    files[0].set_len(LENGTH as u64).unwrap();
+/// Has `write` fill a file again and again from memory that holds one value, while another machine reads the stripes at
+/// which the kernel cuts such calls.
+fn overwrite_beside_a_reader(writer: &File, reader: &File, write: impl Fn(&File, &[u8]) + Sync) {
+    let is_writing = AtomicBool::new(true);
+    writer.set_len(3 * MEBIBYTE as u64).unwrap();
     together(2, |role| {
-        let (mut buffer, mut stripe) = (MmapMut::map_anon(2 * LENGTH).unwrap(), [0; 4096]);
-        for round in 0..[500, 5000][role] {
-            if role == 0 {
-                buffer.fill(round as u8);
-                files[0].write_all_at(&buffer[16..][..LENGTH], 0).unwrap();
-            } else {
-                files[1].read_exact_at(&mut stripe, (LENGTH - 4096) as u64).unwrap();
-                assert!(stripe.iter().all(|&byte| byte == stripe[0]), "a stripe is torn");
-            }
+        let (mut memory, mut stripes) = (MmapMut::map_anon(4 * MEBIBYTE).unwrap(), [0; 2 * STRIPE]);
+        for round in (1..=40).filter(|_| role == 0) {
+            memory.fill(round);
+            write(writer, &memory);
+        }
+        is_writing.fetch_and(role == 1, Ordering::Relaxed);
+        for cut in [MEBIBYTE, 2 * MEBIBYTE].iter().cycle().take_while(|_| is_writing.load(Ordering::Relaxed))
+        {
+            reader.read_exact_at(&mut stripes, (cut - STRIPE) as u64).unwrap();
+            let is_whole = |stripe: &[u8]| stripe.iter().all(|&byte| byte == stripe[0]);
+            assert!(stripes.chunks(STRIPE).all(is_whole), "a stripe is torn");
         }
     });
+}
+
+#[test]
+fn a_large_write_from_an_unaligned_buffer_tears_no_stripe() {
+    let cluster = Cluster::up("--sets 1");
+    let [writer, reader] = [0, 1].map(|mount| open(&cluster, mount));
+    for (address, length, offset) in [(16, MEBIBYTE, 0), (16, 3 * MEBIBYTE, 0), (0, 3 * MEBIBYTE - 100, 100)]
+    {
+        let write =
+            |file: &File, memory: &[u8]| file.write_all_at(&memory[address..][..length], offset).unwrap();
+        overwrite_beside_a_reader(&writer, &reader, write);
+    }
+    overwrite_beside_a_reader(&writer, &reader, |file, memory| {
+        let buffers = Vec::from_iter(memory[..3 * MEBIBYTE].chunks(4090).map(IoSlice::new));
+        assert_eq!(pwritev2(file, &buffers, 0, ReadWriteFlags::empty()), Ok(3 * MEBIBYTE));
+    });
+}
+
+#[test]
+#[ignore = "known issue: torn-stripe"]
+fn a_hidden_callers_large_write_tears_no_stripe() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let blind = BlindMount::new(&cluster);
+    let writer = File::create(blind.0.join("file")).unwrap();
+    let write = |file: &File, memory: &[u8]| file.write_all_at(&memory[16..][..3 * MEBIBYTE], 0).unwrap();
+    overwrite_beside_a_reader(&writer, &open(&cluster, 1), write);
+}
+
+#[test]
+fn a_large_write_has_each_of_its_bytes_once_and_in_place() {
+    let cluster = Cluster::up("--sets 1");
+    let (memory, mut rng) = (noise(1, 4 * MEBIBYTE), fastrand::Rng::with_seed(1));
+    let (mut plain, mut expected) = (open(&cluster, 0), Vec::new());
+    let mut appending = [0, 1].map(|it| File::options().append(true).open(cluster.path(it, "file")).unwrap());
+    for round in 0..12 {
+        let bytes = &memory[rng.usize(..5000)..][..rng.usize(MEBIBYTE - 5000..3 * MEBIBYTE)];
+        let buffers = Vec::from_iter(bytes.chunks([bytes.len(), 3100][round / 6]).map(IoSlice::new));
+        let (file, offset) = match round % 3 {
+            2 => (&mut plain, rng.usize(..expected.len())),
+            mount => (&mut appending[mount], expected.len()),
+        };
+        file.seek(SeekFrom::Start(offset as u64)).unwrap();
+        assert_eq!(file.write_vectored(&buffers).unwrap(), bytes.len());
+        expected.resize(expected.len().max(offset + bytes.len()), 0);
+        expected[offset..][..bytes.len()].copy_from_slice(bytes);
+    }
+    assert!(fs::read(cluster.path(1, "file")).unwrap() == expected);
+}
+
+#[test]
+fn a_large_write_that_ends_early_has_written_exactly_what_it_reports() {
+    let cluster = Cluster::up("--sets 1");
+    let (file, memory) = (open(&cluster, 0), MmapMut::map_anon(3 * MEBIBYTE).unwrap());
+    let unreadable = memory[MEBIBYTE + 2 * STRIPE..].as_ptr().cast_mut().cast();
+    // SAFETY: only the kernel reads these pages, and it checks.
+    assert_eq!(unsafe { libc::mprotect(unreadable, MEBIBYTE, libc::PROT_NONE) }, 0);
+    let length = file.write_at(&memory[16..], 100).unwrap();
+    assert_eq!(open(&cluster, 1).metadata().unwrap().len(), 100 + length as u64);
+
+    let limited = "trap '' XFSZ; ulimit -f 1030; dd if=/dev/zero of=limited bs=3M count=1 seek=100 oflag=seek_bytes || true";
+    shell(&cluster.path(0, ""), limited);
+    assert_eq!(cluster.path(1, "limited").metadata().unwrap().len(), 1030 << 10);
 }
 
 #[test]

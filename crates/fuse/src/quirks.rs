@@ -21,6 +21,7 @@ mod submounts;
 mod syscall;
 mod tree;
 mod twins;
+mod waiters;
 mod waking;
 
 pub(crate) use attributes::{Following, KernelAttrs, Landing, MappedRead, Truncation, uses_size};

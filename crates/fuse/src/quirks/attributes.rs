@@ -17,7 +17,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use fuser::{FileAttr, FileHandle, INodeNo, Notifier};
+use fuser::{FileAttr, FileHandle, INodeNo};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use sixfold_cluster::Connection;
@@ -94,14 +94,13 @@ impl KernelAttrs {
         &self,
         mount_point: &MountPoint,
         device: OwnedFd,
-        notifier: Notifier,
         connection: Connection,
     ) {
         self.tree.attach(mount_point.device);
         _ = self.refresher.set(Refresher::new(mount_point, connection.clone()));
         _ = self.memory_readers.set(Watchers::new(connection.clone()));
         let watchers = Arc::new(Watchers::new(connection.clone()));
-        let notifications = Arc::new(Notifications::new(device.into(), notifier, connection));
+        let notifications = Arc::new(Notifications::new(device, connection));
         self.pages.attach(notifications.clone(), watchers.clone());
         self.sizes.attach(notifications, watchers);
     }

@@ -24,6 +24,7 @@ use sixfold_protocol::hash::HashSet;
 use sixfold_protocol::timing::THREAD_POLL;
 use sixfold_transport::Pool;
 
+use super::waiters::give_up_descriptors;
 use crate::mount_point::{Device, MountPoint};
 
 const THREADS_MAX: usize = 64;
@@ -114,10 +115,7 @@ impl Shared {
     /// A thread that waits for a request which the mount has read cannot be killed. If that thread shared the mount's
     /// descriptors, a mount that was killed would keep `/dev/fuse` open, and so wait for itself for ever.
     fn run_apart(&self, job: &Job) -> io::Result<Permissions> {
-        // SAFETY: the descriptors are closed for this thread alone, which uses only those that it opens itself.
-        if unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } != 0 {
-            return Err(io::Error::last_os_error());
-        }
+        give_up_descriptors(None)?;
         let thread = rustix::thread::gettid().as_raw_nonzero().get() as u32;
         self.threads.lock().insert(thread);
         let taken = self.run(job);

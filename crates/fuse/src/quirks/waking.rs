@@ -7,14 +7,12 @@ use std::fs;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::channel::oneshot;
 use futures::future::{Either, select};
-use parking_lot::Mutex;
 use sixfold_cluster::Connection;
 use sixfold_protocol::timing::THREAD_WAIT_MAX;
-use sixfold_transport::Pool;
 
 use super::syscall::MAY_READ_PROC;
+use super::waiters::Waiters;
 
 const THREADS_MAX: usize = 16;
 /// A thread needs microseconds to finish with an answer. One tick may be charged to it for less than that.
@@ -23,10 +21,8 @@ const TICKS_MIN: u64 = 2;
 /// The threads that read `/proc`.
 pub(super) struct Watchers {
     connection: Connection,
-    pool: Mutex<Pool<Look>>,
+    waiters: Waiters,
 }
-
-type Look = Box<dyn FnOnce() + Send>;
 
 /// What has been seen of one thread.
 #[derive(Default)]
@@ -49,7 +45,7 @@ pub(super) enum Progress {
 
 impl Watchers {
     pub(super) fn new(connection: Connection) -> Self {
-        Self { connection, pool: Mutex::new(Pool::new("watcher", THREADS_MAX, |look: Look| look())) }
+        Self { waiters: Waiters::new("watcher", THREADS_MAX, None, connection.clone()), connection }
     }
 
     /// Runs `read`, which may wait for the mount. Gives nothing if it takes longer than `limit`.
@@ -58,17 +54,9 @@ impl Watchers {
         limit: Duration,
         read: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
-        let (connection, (report, reported)) = (self.connection.clone(), oneshot::channel());
-        self.pool.lock().submit(Box::new(move || {
-            if !report.is_canceled() {
-                let seen = read();
-                // A task that is woken from outside the client would not be run.
-                connection.spawn(async move { _ = report.send(seen) });
-            }
-        }));
         let timer = pin!(self.connection.client().sleep(limit));
-        let Either::Left((seen, _)) = select(reported, timer).await else { return None };
-        seen.ok()
+        let Either::Left((seen, _)) = select(pin!(self.waiters.run(read)), timer).await else { return None };
+        seen
     }
 
     pub(super) async fn progress(&self, thread: u32, waking: &mut Waking) -> Progress {

@@ -2,6 +2,7 @@
 
 use std::fs::{self, DirEntry, File};
 use std::io::{BufRead, BufReader, Write};
+use std::num::NonZero;
 use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -78,19 +79,24 @@ fn signal_servers(cluster: &Cluster, signal: Signal) {
 /// A `stat` after a write has the mount notify the kernel, which waits if the file's last page is being read. With
 /// the servers paused, the mount can answer that `stat` for as long as it holds the file's lock, but cannot read the page.
 ///
-/// Leaves the servers paused, and returns the threads that have called `stat`.
-fn catch_mount_waiting(cluster: &Cluster) -> Vec<JoinHandle<()>> {
+/// That read comes after `reads_ahead` others. Leaves the servers paused, and returns the threads that have called `stat`.
+fn catch_mount_waiting(cluster: &Cluster, reads_ahead: u64) -> Vec<JoinHandle<()>> {
     let mut stats = Vec::new();
     eventually("the mount is caught waiting", || {
         signal_servers(cluster, Signal::CONT);
         let name = stats.len().to_string();
         fs::write(cluster.path(1, &name), noise(1, 1 << 20)).unwrap();
+        fs::write(cluster.path(1, "other"), noise(2, 1 << 20)).unwrap();
+        let other = File::open(cluster.path(0, "other")).unwrap();
         // With a descriptor that could map the file for writing, the write itself would raise the kernel's size.
         let file = File::open(cluster.path(0, &name)).unwrap();
         File::options().append(true).open(cluster.path(0, &name)).unwrap().write_all(b"line").unwrap();
         signal_servers(cluster, Signal::STOP);
+        for read in 0..reads_ahead {
+            fadvise(&other, read << 13, NonZero::new(1), Advice::WillNeed).unwrap();
+        }
         fadvise(&file, 15 << 16, None, Advice::WillNeed).unwrap();
-        stats.push(thread::spawn(move || drop(file.metadata())));
+        stats.push(thread::spawn(move || drop((file.metadata(), other))));
         is_stuck(cluster)
     });
     stats
@@ -108,7 +114,7 @@ fn a_mount_ends_even_while_it_waits_for_a_page_that_it_has_yet_to_read() {
     }
     for signal in [Signal::KILL, Signal::TERM] {
         let cluster = Cluster::up("--sets 1 --locking eager");
-        let stats = catch_mount_waiting(&cluster);
+        let stats = catch_mount_waiting(&cluster, 0);
         let process = pidfd_open(cluster.pid(Node::Client(0)).unwrap(), PidfdFlags::empty()).unwrap();
         cluster.signal(Node::Client(0), signal);
         eventually("the calls end", || stats.iter().all(JoinHandle::is_finished));
@@ -127,9 +133,7 @@ fn children(parent: Pid) -> Vec<Pid> {
 }
 
 /// The kill of a control group, or the end of a container, spares no process.
-#[test]
-#[ignore = "known issue: killed-keeper"]
-fn a_mount_ends_even_if_its_fd_keeper_is_killed_with_it() {
+fn kill_with_fd_keeper(reads_ahead: u64) {
     if !may_switch_user() {
         return;
     }
@@ -137,7 +141,7 @@ fn a_mount_ends_even_if_its_fd_keeper_is_killed_with_it() {
     let mount = cluster.pid(Node::Client(0)).unwrap();
     let process = pidfd_open(mount, PidfdFlags::empty()).unwrap();
     let [keeper] = children(mount)[..] else { panic!("the mount has no child but its fd keeper") };
-    catch_mount_waiting(&cluster);
+    catch_mount_waiting(&cluster, reads_ahead);
     _ = [keeper, mount].map(|it| kill_process(it, Signal::KILL));
     let has_ended = ends_within(&process, 10);
 
@@ -146,4 +150,16 @@ fn a_mount_ends_even_if_its_fd_keeper_is_killed_with_it() {
     signal_servers(&cluster, Signal::CONT);
     eventually("`umount -f` ends the mount", || ends_within(&process, 0));
     assert!(has_ended, "a mount that was killed together with its fd keeper hung until `umount -f`");
+}
+
+#[test]
+fn a_mount_ends_even_if_its_fd_keeper_is_killed_with_it() {
+    kill_with_fd_keeper(0);
+}
+
+/// The kernel holds a read back while 16 others are under way, so the mount has not seen this one when it dies.
+#[test]
+#[ignore = "known issue: killed-keeper"]
+fn a_mount_that_is_killed_with_its_fd_keeper_waits_for_no_read_that_it_never_saw() {
+    kill_with_fd_keeper(16);
 }

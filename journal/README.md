@@ -232,3 +232,6 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-one-servers-word](bug-one-servers-word.md) | Open: a stolen server's credential can stop its set |
 | [bug-ruins-wait-in-turn](bug-ruins-wait-in-turn.md) | Entries that never settle made a rebuild take hours |
 | [bug-storm-of-refused-tickets](bug-storm-of-refused-tickets.md) | A client whose tickets were refused asked again without a pause |
+| [bug-working-directory-marked-dead](bug-working-directory-marked-dead.md) | A racing `rmdir` had the kernel take a live working directory for removed |
+| [bug-racing-renames-wrong-errors](bug-racing-renames-wrong-errors.md) | A rename that raced with another machine got `EEXIST` or `EINVAL` wrongly |
+| [bug-local-locks](bug-local-locks.md) | A lock on a directory or special file binds only one machine (open) |

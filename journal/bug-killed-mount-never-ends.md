@@ -10,12 +10,24 @@ The waiting thread kept `/dev/fuse` open, so the kernel never failed the read. I
 outside. The fd keeper now gets a parent-death signal, from a thread that does nothing but wait for it. After its three seconds it writes to the connection's
 `abort` file, which the mount opened at its start. This frees any thread, whatever it waits for.
 
-Root gets that file from a detached instance of `fusectl` if need be. Other users need `/sys/fs/fuse/connections`, and the mount warns if it is missing. There, or
-if the keeper is killed together with the mount (it has a process group of its own, but the same cgroup), the hang is still possible, and `umount -f` ends it.
+Root gets that file from a detached instance of `fusectl` if need be. Other users need `/sys/fs/fuse/connections`, and the mount warns if it is missing.
 
-**Cost.** One idle thread.
+**With the keeper killed too,** as when a whole control group is, the hang remained. Notifications now go through a clone of the device, from threads that have no other descriptor (`quirks/waiters.rs`), and the threads that read a caller's
+memory have none. So the descriptor from which requests are read closes, the kernel fails every request that the mount had read, and the notification ends.
 
-**Test.** `lifetime::a_mount_ends_even_while_it_waits_for_a_page_that_it_has_yet_to_read`. What is left shows in `lifetime::a_mount_ends_even_if_its_fd_keeper_is_killed_with_it`,
-which is expected to fail.
+**Cost.** Four idle threads, and one more switch between threads for each notification.
 
-**Tried against the fix.** The script that showed the bug passes, with `SIGKILL` and with `SIGTERM`. By reading, the hang remains possible if the keeper is killed together with the mount, as when a container's first process dies. `umount -f` ends it.
+**What is left.** The clone keeps the connection alive while a notification lasts. If that waits for a read which the mount has not yet seen, nothing ends it. Callers can then be killed, which frees the mount if the read was one of theirs, and so does `umount -f`.
+We killed 20 mounts with their keepers, beside programs that mapped and `stat`ed a growing file. Before, two hung beyond any kill. Now one hung until those programs were killed.
+
+Only an abort fails requests that nobody has read (`fuse_abort_conn`), both notifications wait for pages uninterruptibly, and no process is left to abort. These would not do:
+
+| | |
+|---|---|
+| A write to the `abort` file, linked in an `io_uring` behind a request that is cancelled when its thread dies | Tried. Linux 7.3 cancels the whole chain, hard links included |
+| `FUSE_REQUEST_TIMEOUT` | It aborts a healthy mount too, for one long wait for a file lock, or a pause |
+| Raising sizes and dropping pages as a program would, without the device | The kernel may discard any reply that takes no lock, and callers hold that lock |
+| A keeper that leaves the control group | It takes root on the host, dies with a container anyway, and evades its supervisor |
+
+**Tests.** In `lifetime`: `a_mount_ends_even_while_it_waits_for_a_page_that_it_has_yet_to_read` and `a_mount_ends_even_if_its_fd_keeper_is_killed_with_it`.
+`a_mount_that_is_killed_with_its_fd_keeper_waits_for_no_read_that_it_never_saw` is expected to fail.

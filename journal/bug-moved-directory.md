@@ -9,18 +9,34 @@ tried the old path, `getcwd` gave `ENOENT`, and a tmpfs beneath the directory wa
 
 - The kernel checks a directory's permissions before it resolves `..`. If the thread has not just come by the directory's name, the mount compares the parent with the kernel's.
   A lease on permissions does not cover the parent, so for a busy directory the mount checks the name instead.
-- A lookup finds that a name no longer leads to the directory that the kernel has there, that directory is alive, and something is mounted on the volume. After the move the
-  lookup gets `ESTALE`. Any other answer would have the kernel drop the node that it has just moved. It walks the path again, and gets the true answer.
+  This goes for a `rename` too, which takes its locks only after it has walked both paths.
+- A lookup finds that a name no longer leads to the directory that the kernel has there, and that directory is alive. If `mountinfo` shows a mount beneath it, the move comes before the answer.
+  If `/proc` shows a program in it, the move comes after the answer, in the same call, and gives the directory a path again.
+
+A call that changes the old name holds the lock that the move needs, and any true answer would detach the mount. It gets `EINTR`, and its thread's next request makes the move.
+
+We had believed that Linux 7.3 keeps a name after `ESTALE`. A bare FUSE server showed otherwise. With a mount beneath a name, it answered a lookup of that name with each error:
+
+| Error | The mount, on Linux 7.3 | In the source of 6.12 |
+|---|---|---|
+| `ENOENT`, `ESTALE` | detached, but in a plain walk only after a second lookup of the same name | detached |
+| `EIO`, `EAGAIN` | kept | detached |
+| `EINTR`, `ENOMEM` | kept | kept |
+
+So no error both keeps the name and makes the kernel repeat the call. For older kernels, which were not run, the mount gives `EINTR` after any such move, and `ENOMEM` for an outage.
 
 **Cost.** The first such call after a move waits for a `stat` of each ancestor and for the walk. If the directory was renamed too, its new parent is listed. Each of those steps is given 750 ms, once for each move.
+A call that holds the lock waits that long before its `EINTR`. The first look at the old path reads an entry of `/proc` for each process.
 
 **What is left.**
-- `getcwd` sends no request, so it lags until one of these happens. With nothing mounted on the volume, a look at the old path still makes it fail.
-- A `rename` may hold the very locks that the move needs, so nothing is tried for it. The same goes for any call that changes names and looks the old name up.
-- Linux 6.12 drops a name after any error from its lookup, by its source. Only 7.3 was run.
+- `getcwd` sends no request (`fs/d_path.c`), so it can be neither answered nor refused. It lags until one of these happens. Telling every mount of a move before it returns would narrow that, and has not been built.
+  It could not close it: the kernel moves a node only if it gets two locks at the first try (`__d_unalias`), and a program may hold one of them while it waits for the very machine that is moving.
+- A mount on a file is detached when another machine moves that file. The kernel moves only directories (`d_splice_alias`), so the old name must either go or give a false answer.
 
 **Tried against the fix.** A working directory was moved to and fro 60 times. `open` and `stat` through `..` were always right. But `mkdir` and `unlink` acted on the old parent, because every call that
 changes names was left out. Those lock only the directory that they change, so they now wait for the move too.
 
 **Tests.** `posix::in_use::the_parent_of_a_working_directory_is_its_new_one_at_once`, `a_name_is_removed_from_the_new_parent_of_an_open_directory` and `a_look_at_the_old_path_of_a_moved_directory_detaches_no_mount_beneath_it`.
-`an_open_directory_shows_its_new_place_to_a_rename_and_in_proc` is expected to fail.
+Also `a_rename_through_dot_dot_goes_by_the_new_parent_also_straight_after_a_walk`, `a_look_at_the_old_path_of_a_moved_directory_leaves_its_programs_a_path`,
+`a_change_of_names_at_the_old_path_of_a_moved_directory_detaches_no_mount_beneath_it` and `a_lookup_that_fails_in_an_outage_detaches_no_mount`, which Linux 7.3 passed before.
+`a_working_directory_shows_its_new_place_before_it_is_used` is expected to fail.

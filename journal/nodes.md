@@ -79,7 +79,7 @@ The mount now keeps a record for each node that the kernel remembers, files too.
 ## What is left
 
 - A rename's flags are in no lookup. Where `/proc` does not show them, the loser of a `RENAME_NOREPLACE` can still get `EEXIST`.
-- A working directory is invisible to the mount. If it is swapped away during both tries of an `rmdir` of its old name, the kernel marks it dead.
+- A working directory that is swapped away during both tries of an `rmdir` of its old name was marked dead. It is [now spared](bug-working-directory-marked-dead.md) if `/proc` shows it.
 - A thread that wakes very late can move a node back to where an old answer had it. We then expect no move to be needed, and a call during a rename could get `ESTALE`. We have not seen it.
 - A create that twice loses to a symbolic link or a FIFO gets `ESTALE`, because `fuse_create_open` accepts only a regular file.
 - All this leans on `default_permissions`. Whoever drops that, or raises the timeouts, takes the `GETATTR` away, and must find another sign of an ordinary lookup.

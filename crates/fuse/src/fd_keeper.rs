@@ -4,7 +4,7 @@
 //! machine could read the file, miss the change, and see the change appear later. The kernel fails a mount's calls
 //! only when the last descriptor of its device is closed. So a small process, the fd keeper, holds one too.
 //!
-//! The mount's own descriptors may never close. A thread that notifies the kernel waits for any page that is being
+//! One of the mount's own descriptors may never close. A thread that notifies the kernel waits for any page that is being
 //! read, and cannot be killed meanwhile. Once the mount is dead nobody answers that read. So the keeper is told of the
 //! death by a signal, which does not wait for every thread, and ends by aborting the connection.
 

@@ -1,6 +1,7 @@
 //! What the kernel may cache, and what it is asked to do differently from its defaults.
 
 use std::io;
+use std::sync::LazyLock;
 
 use fuser::{FopenFlags, InitFlags, KernelConfig};
 use sixfold_protocol::IO_BYTES_MAX;
@@ -23,6 +24,10 @@ const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     // A symlink's target never changes, and its id is never used again.
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
     .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+
+/// Whether the kernel spares the mounts beneath a name after a lookup has failed with `EIO`, and those of a directory that
+/// has been moved during the lookup. Older kernels do so only after `EINTR` or `ENOMEM` (`fuse_dentry_revalidate`).
+pub(crate) static SPARES_MOUNTS: LazyLock<bool> = LazyLock::new(|| is_at_least([7, 3]));
 
 /// Agrees terms with the kernel.
 pub(crate) fn negotiate(config: &mut KernelConfig) -> io::Result<()> {

@@ -23,6 +23,7 @@ mod tree;
 mod twins;
 mod waiters;
 mod waking;
+mod working_directories;
 
 pub(crate) use attributes::{Following, KernelAttrs, Landing, MappedRead, Truncation, uses_size};
 pub(crate) use pages::{Pages, page_bytes};

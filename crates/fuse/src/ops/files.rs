@@ -95,7 +95,7 @@ impl Files {
                 // The call ends short, and counts exactly the bytes that are committed.
                 Err(_) if call.committed > to.offset => break,
                 Err(Error::NotAtEnd) => return Err(self.attrs.correct_end(to.inode, to.node).await),
-Err(error) => return Err(error.into()),
+                Err(error) => return Err(error.into()),
             }
         }
         let piece_end = to.offset + piece.data.len() as u64;

@@ -7,8 +7,8 @@
 
 mod changes;
 mod intentions;
-mod mapped_reads;
 mod long_writes;
+mod mapped_reads;
 mod moves;
 
 use std::os::fd::OwnedFd;
@@ -34,8 +34,8 @@ use sixfold_protocol::timing::{
 use self::changes::OpenNodes;
 pub(crate) use self::changes::{Following, uses_size};
 pub(crate) use self::intentions::{Landing, Truncation};
-pub(crate) use self::mapped_reads::MappedRead;
 use self::long_writes::LongWrites;
+pub(crate) use self::mapped_reads::MappedRead;
 use super::notifications::Notifications;
 use super::permissions::{KernelPermissions, ReplyKind};
 use super::refresher::{Goal, Refresher};
@@ -90,12 +90,7 @@ impl KernelAttrs {
     }
 
     /// Supplies what exists only once the volume is mounted. This must come before the first request is read.
-    pub(crate) fn attach(
-        &self,
-        mount_point: &MountPoint,
-        device: OwnedFd,
-        connection: Connection,
-    ) {
+    pub(crate) fn attach(&self, mount_point: &MountPoint, device: OwnedFd, connection: Connection) {
         self.tree.attach(mount_point.device);
         _ = self.refresher.set(Refresher::new(mount_point, connection.clone()));
         _ = self.memory_readers.set(Watchers::new(connection.clone()));
@@ -150,6 +145,7 @@ impl KernelAttrs {
         if self.is_refresher(thread) {
             return self.tree.allow_moves(thread);
         }
+        self.follow_if_due(thread).await;
         if let Some((place, is_open)) = self.tree.take_doubtful_move(thread, looking_up) {
             let limit = if is_open { FOLLOW_OPEN_MAX } else { FOLLOW_MAX };
             self.refresh_within(limit, place.dir, place.node, Goal::Child(place.name)).await;

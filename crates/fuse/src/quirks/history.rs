@@ -82,6 +82,10 @@ struct ThreadHistory {
     /// The last that the thread found of anything but a directory. In a `link`, that is the file to be linked.
     file: Option<Lookup>,
     risk: Option<Risk>,
+    /// The thread's last lookup was for a rename's target, and that rename has not been sent.
+    is_past_target: bool,
+    /// A directory's node, and its old place, that the kernel must move before the thread's next request is answered.
+    to_follow: Option<(INodeNo, Place)>,
 }
 
 impl RequestHistory {
@@ -99,6 +103,7 @@ impl RequestHistory {
         let source = history.lookups.front().filter(|_| history.lookups_since_getattr > 0);
         let other_dir =
             source.map(|lookup| lookup.place.node).or(history.checked).filter(|dir| *dir != place.node);
+        history.is_past_target = source.is_some();
         Context { source: source.cloned(), other_dir, is_hidden: false }
     }
 
@@ -127,7 +132,20 @@ impl RequestHistory {
     /// Notes that the thread's call will look nothing more up.
     pub(super) fn end_call(&mut self, thread: u32) {
         let history = self.of(thread);
-        (history.file, history.risk) = (None, None);
+        (history.file, history.risk, history.is_past_target) = (None, None, false);
+    }
+
+    /// Whether the thread, if it is in a rename, may have taken that call's locks.
+    pub(super) fn is_past_target(&self, thread: u32) -> bool {
+        self.by_thread.get(&thread).is_some_and(|history| history.is_past_target)
+    }
+
+    pub(super) fn follow_next(&mut self, thread: u32, node: INodeNo, from: &Place) {
+        self.of(thread).to_follow = Some((node, from.clone()));
+    }
+
+    pub(super) fn take_to_follow(&mut self, thread: u32) -> Option<(INodeNo, Place)> {
+        self.by_thread.get_mut(&thread)?.to_follow.take()
     }
 
     pub(super) fn last_file(&self, thread: u32) -> Option<Lookup> {

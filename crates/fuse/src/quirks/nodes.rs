@@ -173,11 +173,8 @@ impl Nodes {
         first.directory().filter(|dir| first.number == number && !dir.is_stranded).map(|dir| &dir.place)
     }
 
-    pub(super) fn note_tried(&mut self, number: INodeNo, from: &Place) -> bool {
-        self.directory_mut(number).is_some_and(|dir| {
-            dir.is_stranded |= dir.place == *from;
-            dir.place != *from
-        })
+    pub(super) fn note_tried(&mut self, number: INodeNo, from: &Place) {
+        self.directory_mut(number).into_iter().for_each(|dir| dir.is_stranded |= dir.place == *from);
     }
 
     fn choose(
@@ -328,6 +325,16 @@ impl Nodes {
         let step = |node| Some((node, &self.get(node)?.directory()?.place));
         // The limit ends a loop, which a move that was never confirmed can leave here.
         std::iter::successors(step(from), move |(_, below)| step(below.node)).take(self.by_inode.len())
+    }
+
+    /// A name's path from the top of the volume as the kernel has it, unless a move has left that in doubt.
+    pub(super) fn path_to(&self, place: &Place) -> Option<Vec<u8>> {
+        let (mut path, mut top) = ([b"/", &place.name[..]].concat(), place.node);
+        for (node, above) in self.path_up(place.node) {
+            self.get(node)?.directory().filter(|dir| !dir.may_have_moved)?;
+            (path, top) = ([b"/", &above.name[..], &path].concat(), above.node);
+        }
+        (top == INodeNo::ROOT).then_some(path)
     }
 
     /// Gives nothing for a directory.

@@ -4,22 +4,69 @@
 
 use std::collections::HashSet;
 use std::fs;
+use std::path::Path;
 
 use crate::mount_point::Device;
 
-pub(super) fn exist_on((major, minor): Device) -> bool {
+/// Whether there is a mount at or beneath this absolute path within the volume.
+pub(super) fn exist_at((major, minor): Device, path: &[u8]) -> bool {
     let (device, mut namespaces) = (format!("{major}:{minor}"), HashSet::new());
+    let escape = |path: String, letter: char| path.replace(letter, &format!("\\{:03o}", letter as u8));
+    let path = "\\ \t\n".chars().fold(String::from_utf8_lossy(path).into_owned(), escape);
     let processes = fs::read_dir("/proc").into_iter().flatten().flatten().map(|entry| entry.path());
     // Only root is shown the namespaces of other users' processes, but anybody may read their mounts.
     processes
         .filter(|process| fs::read_link(process.join("ns/mnt")).map_or(true, |it| namespaces.insert(it)))
         .filter_map(|process| fs::read(process.join("mountinfo")).ok())
-        .any(|table| has_mount_on(&String::from_utf8_lossy(&table), &device))
+        .any(|table| has_mount_at(&String::from_utf8_lossy(&table), &device, &path))
 }
 
-/// Each line of `table` begins with a mount's id, its parent's id and its device.
-fn has_mount_on(table: &str, device: &str) -> bool {
-    let column = |line, index| str::split(line, ' ').nth(index);
-    let ours: Vec<_> = table.lines().filter(|line| column(line, 2) == Some(device)).collect();
-    table.lines().any(|line| ours.iter().any(|parent| column(parent, 0) == column(line, 1)))
+/// The start of a line of `mountinfo`.
+struct Mount<'a> {
+    id: &'a str,
+    parent: &'a str,
+    device: &'a str,
+    /// The directory of its file system that the mount shows.
+    root: &'a Path,
+    at: &'a Path,
+}
+
+impl<'a> Mount<'a> {
+    fn parse(line: &'a str) -> Option<Self> {
+        let mut words = line.split(' ');
+        let mut next = || words.next();
+        Some(Self {
+            id: next()?,
+            parent: next()?,
+            device: next()?,
+            root: next()?.as_ref(),
+            at: next()?.as_ref(),
+        })
+    }
+
+    fn has_child_at(&self, child: &Self, path: &str) -> bool {
+        child.parent == self.id
+            && child.at.strip_prefix(self.at).ok().is_none_or(|below| self.root.join(below).starts_with(path))
+    }
+}
+
+fn has_mount_at(table: &str, device: &str, path: &str) -> bool {
+    let mounts = Vec::from_iter(table.lines().filter_map(Mount::parse));
+    let mut ours = mounts.iter().filter(|mount| mount.device == device);
+    ours.any(|parent| mounts.iter().any(|child| parent.has_child_at(child, path)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mount_inside_a_container_is_found_by_its_path_within_the_volume() {
+        let table = "7 1 0:42 /jobs/one /work rw\n8 7 0:50 / /work/scratch rw\n9 1 0:51 / /jobs/two rw\n";
+        let paths = ["/", "/jobs", "/jobs/one/scratch", "/jobs/on", "/jobs/two", "/work"];
+        assert_eq!(
+            paths.map(|path| has_mount_at(table, "0:42", path)),
+            [true, true, true, false, false, false]
+        );
+    }
 }

@@ -14,9 +14,10 @@ use sixfold_protocol::timing::THREAD_POLL;
 use super::history::{Context, Lookup, RequestHistory, Risk};
 use super::link_count::LinkCount;
 use super::nodes::{Found, Nodes};
-use super::submounts;
 use super::syscall::Syscall;
-use crate::failure::Result;
+use super::{submounts, working_directories};
+use crate::failure::{Failure, Result};
+use crate::kernel::SPARES_MOUNTS;
 use crate::mount_point::Device;
 use crate::ops::Place;
 
@@ -67,7 +68,7 @@ impl KernelTree {
             // The kernel would skip a rename between equal nodes, and takes a replaced node for deleted.
             found.is_private = source.inode == inode;
         }
-        found.false_ancestor = self.false_ancestor(inode, context.other_dir).await?;
+        found.false_ancestor = self.false_ancestor(inode, context.other_dir, thread).await?;
         // A rename between two directories holds the lock that a move needs.
         found.may_move = !is_repeat && !context.is_hidden && context.other_dir.is_none();
         let mut call = None;
@@ -115,15 +116,47 @@ impl KernelTree {
         Some((lookup.place, self.nodes.lock().is_open_directory(lookup.node)))
     }
 
-    /// Where the kernel has a directory that the thread has come to by some other way than its name, if it could still follow a move.
-    pub(super) fn place_to_check(&self, node: INodeNo, thread: u32) -> Option<Place> {
-        let has_walked_there = self.history.lock().has_walked_there(thread);
-        (!has_walked_there).then(|| self.nodes.lock().place_to_follow_from(node).cloned())?
+    /// Where the kernel has a directory, if it could still follow a move.
+    pub(super) fn place_to_follow_from(&self, node: INodeNo) -> Option<Place> {
+        self.nodes.lock().place_to_follow_from(node).cloned()
     }
 
-    /// Notes that the refresher has tried to move a directory's node away from this place, and says whether the node has left.
-    pub(super) fn note_tried(&self, node: INodeNo, from: &Place) -> bool {
-        self.nodes.lock().note_tried(node, from)
+    /// Whether the thread's last `GETATTR` is of a node that it had just found by name.
+    pub(super) fn has_walked_there(&self, thread: u32) -> bool {
+        self.history.lock().has_walked_there(thread)
+    }
+
+    /// Whether the thread, if it is in a rename, may have taken that call's locks.
+    pub(super) fn is_past_target(&self, thread: u32) -> bool {
+        self.history.lock().is_past_target(thread)
+    }
+
+    /// Notes that the thread's next request must have the kernel follow this directory.
+    pub(super) fn follow_next(&self, thread: u32, node: INodeNo, from: &Place) {
+        self.history.lock().follow_next(thread, node, from);
+    }
+
+    pub(super) fn take_to_follow(&self, thread: u32) -> Option<(INodeNo, Place)> {
+        self.history.lock().take_to_follow(thread)
+    }
+
+    /// The error for a lookup, such that an outage detaches no mount.
+    pub(crate) fn keep_mounts(&self, place: &Place, failure: Failure) -> Failure {
+        match failure.cluster_error() {
+            Some(cause)
+                if !*SPARES_MOUNTS && self.directory_at(place).is_some() && self.has_mount_at(place) =>
+            {
+                tracing::error!("a lookup has failed, and gets ENOMEM to spare a mount beneath it: {cause}");
+                // A program may repeat its call for ever after `EINTR`.
+                Errno::ENOMEM.into()
+            }
+            _ => failure,
+        }
+    }
+
+    /// Notes that the refresher has tried to move a directory's node away from this place.
+    pub(super) fn note_tried(&self, node: INodeNo, from: &Place) {
+        self.nodes.lock().note_tried(node, from);
     }
 
     /// The directory's node that the kernel may have under this name.
@@ -242,7 +275,7 @@ impl KernelTree {
     /// - After `ENOENT` the kernel drops both of a rename's `names`, although only one may be gone, and detaches the
     ///   mounts beneath them (`fuse_rename_common`).
     ///
-    /// The program would see a second `ESTALE`. So a repeat gets one only to spare an open directory or a mount.
+    /// The program would see a second `ESTALE`. So a repeat gets one only to spare a directory in use or a mount.
     async fn change_names<F: Future<Output = sixfold_fs::Result<()>>>(
         &self,
         victim: Option<&Lookup>,
@@ -254,8 +287,9 @@ impl KernelTree {
         self.history.lock().end_call(thread);
         let expected = victim.filter(|Lookup { node, inode, .. }| {
             self.with_link_count(*node, LinkCount::begin_unlink);
-            let nodes = self.nodes.lock();
-            nodes.is_open_directory(*node) || inode.is_directory() && nodes.is_shared(*node) && !is_repeat
+            let is_shared = self.nodes.lock().is_shared(*node);
+            let is_open = self.nodes.lock().is_open_directory(*node);
+            is_open || inode.is_directory() && is_shared && (!is_repeat || self.is_worked_in(*node))
         });
         match change(expected.map(|victim| victim.inode)).await {
             Err(Error::NotFound) if self.is_any_live(names).await && (!is_repeat || self.has_submounts()) => {
@@ -263,22 +297,9 @@ impl KernelTree {
             Err(Error::Gone(_)) => {}
             result => return Ok(result?),
         }
-        self.note_estale(thread).await;
-        Err(Errno::ESTALE.into())
-    }
-
-    async fn note_estale(&self, thread: u32) {
         let call = Syscall::of(thread, &self.client).await;
         self.history.lock().set_risk(thread, Some(Risk { call, at: Instant::now(), pending_move: None }));
-    }
-
-    /// Whether the kernel would still repeat the thread's call after `ESTALE`. If so, the call must now be given that error.
-    pub(super) async fn take_repeat(&self, thread: u32) -> bool {
-        let is_left = !self.is_repeat(thread).await;
-        if is_left {
-            self.note_estale(thread).await;
-        }
-        is_left
+        Err(Errno::ESTALE.into())
     }
 
     async fn is_any_live(&self, names: &[Option<Lookup>]) -> bool {
@@ -323,8 +344,8 @@ impl KernelTree {
     /// names at one moment. The kernel would refuse by itself for `RENAME_NOREPLACE`, and if just one of the two is a
     /// directory, although the target may have come only after the source went.
     ///
-    /// A name that the kernel has is never hidden, because the kernel would detach the mounts beneath it. Such a
-    /// target was there before the source was looked up, so the refusal is wrong only if the target left and came back.
+    /// The kernel would drop a name that it has, so one that is in use is never hidden. Such a target was there before the source
+    /// was looked up, so the refusal is wrong only if the target left and came back.
     async fn may_hide_target(
         &self,
         source: &Lookup,
@@ -332,28 +353,44 @@ impl KernelTree {
         target: InodeId,
         thread: u32,
     ) -> Result<bool> {
-        if source.inode != target && self.nodes.lock().may_have_at(target, place) {
-            return Ok(false);
-        }
         let would_refuse = match Syscall::of(thread, &self.client).await.and_then(|call| call.rename_flags())
         {
             Some(0) => source.inode.is_directory() != target.is_directory(),
             flags => flags == Some(libc::RENAME_NOREPLACE),
         };
-        Ok(would_refuse && (source.inode == target || !self.leads_to(&source.place, source.inode).await?))
+        if !would_refuse || source.inode == target {
+            return Ok(would_refuse);
+        }
+        Ok(!self.leads_to(&source.place, source.inode).await? && !self.is_in_use(target, place))
+    }
+
+    /// Whether it would do harm if the kernel dropped this name of an inode.
+    fn is_in_use(&self, inode: InodeId, place: &Place) -> bool {
+        let is_used = |node| self.nodes.lock().is_open_directory(node) || self.is_worked_in(node);
+        let is_known = self.nodes.lock().may_have_at(inode, place);
+        is_known && (self.directory_at(place).is_some_and(is_used) || self.has_mount_at(place))
     }
 
     /// The node of `inode` that the kernel has above `dir`, if another machine has moved `dir` out from under it.
     /// The kernel would refuse a rename between the two, as one that makes a loop. An alias avoids that error, but
-    /// would detach any mount beneath the node.
-    async fn false_ancestor(&self, inode: InodeId, dir: Option<INodeNo>) -> Result<Option<INodeNo>> {
+    /// would detach any mount beneath the node. So if there is one, the call is refused, and works when it is repeated.
+    async fn false_ancestor(
+        &self,
+        inode: InodeId,
+        dir: Option<INodeNo>,
+        thread: u32,
+    ) -> Result<Option<INodeNo>> {
         let Some(dir) = dir.filter(|_| inode.is_directory()) else { return Ok(None) };
         let path: Vec<_> =
             self.nodes.lock().path_up(dir).map(|(node, place)| (node, place.clone())).collect();
         let Some(top) = path.iter().position(|(node, _)| self.inode(*node) == inode) else { return Ok(None) };
         for (node, place) in &path[..top] {
             if !self.leads_to(place, self.inode(*node)).await? {
-                return Ok((!self.has_submounts()).then_some(path[top].0));
+                if !self.has_mount_at(&path[top].1) {
+                    return Ok(Some(path[top].0));
+                }
+                self.follow_next(thread, *node, place);
+                return Err(Errno::EINTR.into());
             }
         }
         Ok(None)
@@ -366,7 +403,19 @@ impl KernelTree {
         }
     }
 
-    pub(super) fn has_submounts(&self) -> bool {
-        self.device.get().is_some_and(|device| submounts::exist_on(*device))
+    /// Whether a program is seen to have this directory for its working directory.
+    pub(super) fn is_worked_in(&self, node: INodeNo) -> bool {
+        let dirs = self.device.get().map(|device| working_directories::on(*device)).unwrap_or_default();
+        dirs.into_iter().any(|dir| self.inode(dir) == self.inode(node))
+    }
+
+    /// Whether something may be mounted at or beneath this name.
+    pub(super) fn has_mount_at(&self, place: &Place) -> bool {
+        let Some(path) = self.nodes.lock().path_to(place) else { return self.has_submounts() };
+        self.device.get().is_some_and(|device| submounts::exist_at(*device, &path))
+    }
+
+    fn has_submounts(&self) -> bool {
+        self.device.get().is_some_and(|device| submounts::exist_at(*device, b"/"))
     }
 }

@@ -29,13 +29,21 @@ pub(super) struct Waiters {
 
 impl Waiters {
     /// Of the process's descriptors, the threads have only `kept` and the standard ones.
-    pub(super) fn new(name: &'static str, threads_max: usize, kept: Option<RawFd>, connection: Connection) -> Self {
+    pub(super) fn new(
+        name: &'static str,
+        threads_max: usize,
+        kept: Option<RawFd>,
+        connection: Connection,
+    ) -> Self {
         let pool = |name, threads_max| Mutex::new(Pool::new(name, threads_max, |job: Job| job()));
         Self { pool: pool(name, threads_max), waker: pool("waker", 1).into(), connection, kept }
     }
 
     /// Runs `work`, unless the future is dropped before its turn.
-    pub(super) async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+    pub(super) async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
         let (report, reported) = oneshot::channel();
         let (waker, connection, kept) = (self.waker.clone(), self.connection.clone(), self.kept);
         self.pool.lock().submit(Box::new(move || {

@@ -79,7 +79,7 @@ fn signal_servers(cluster: &Cluster, signal: Signal) {
 /// A `stat` after a write has the mount notify the kernel, which waits if the file's last page is being read. With
 /// the servers paused, the mount can answer that `stat` for as long as it holds the file's lock, but cannot read the page.
 ///
-/// That read comes after `reads_ahead` others. Leaves the servers paused, and returns the threads that have called `stat`.
+/// That read comes after `reads_ahead` others. Leaves the servers paused, and returns the threads that are in those calls.
 fn catch_mount_waiting(cluster: &Cluster, reads_ahead: u64) -> Vec<JoinHandle<()>> {
     let mut stats = Vec::new();
     eventually("the mount is caught waiting", || {
@@ -95,7 +95,9 @@ fn catch_mount_waiting(cluster: &Cluster, reads_ahead: u64) -> Vec<JoinHandle<()
         for read in 0..reads_ahead {
             fadvise(&other, read << 13, NonZero::new(1), Advice::WillNeed).unwrap();
         }
-        fadvise(&file, 15 << 16, None, Advice::WillNeed).unwrap();
+        let last = file.try_clone().unwrap();
+        stats.push(thread::spawn(move || _ = fadvise(last, 15 << 16, None, Advice::WillNeed)));
+        thread::sleep(Duration::from_millis(20));
         stats.push(thread::spawn(move || drop((file.metadata(), other))));
         is_stuck(cluster)
     });

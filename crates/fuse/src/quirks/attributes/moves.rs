@@ -2,9 +2,10 @@
 //!
 //! The kernel resolves `..` from its own tree, but checks the directory's permissions first, which is a `GETATTR`. And it
 //! detaches the mounts beneath a directory when a lookup shows that the name has gone. In both cases the mount finds the new
-//! path, and has the refresher walk it.
+//! path, and has the refresher walk it. A call that holds a lock which the move needs must first let go of it.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use fuser::{Errno, INodeNo};
 use futures::future::{Either, select};
@@ -12,31 +13,46 @@ use sixfold_fs::item::Name;
 use sixfold_fs::ops::List;
 use sixfold_fs::{Error, Result};
 use sixfold_protocol::InodeId;
-use sixfold_protocol::timing::FOLLOW_OPEN_MAX;
+use sixfold_protocol::timing::{FOLLOW_MAX, FOLLOW_OPEN_MAX};
 
-use super::{Goal, KernelAttrs, Syscall};
+use super::{Goal, KernelAttrs};
 use crate::failure;
+use crate::kernel::SPARES_MOUNTS;
 use crate::ops::Place;
 
 impl KernelAttrs {
     /// Must come before the reply to a directory's `GETATTR`. `parent` is its present parent, if that has been read.
     pub(super) async fn ensure_parent(&self, node: INodeNo, parent: Option<InodeId>, thread: u32) {
-        let Some(place) = self.tree.place_to_check(node, thread) else { return };
+        let Some(place) = self.tree.place_to_follow_from(node) else { return };
         if parent == Some(place.dir) || self.is_refresher(thread) {
             return;
         }
         let dir = self.tree.inode(node);
-        if parent.is_none() && self.in_time(self.tree.leads_to(&place, dir)).await != Some(false) {
+        if parent.is_none()
+            && (self.tree.has_walked_there(thread)
+                || self.in_time(self.tree.leads_to(&place, dir)).await != Some(false))
+        {
             return;
         }
-        // Any other call has locked at most this directory, and a move needs only the lock of its old parent.
-        if Syscall::of(thread, &self.client).await.is_none_or(|call| call.rename_flags().is_none()) {
+        // A rename takes the locks that a move needs only after its walks. Any other call has locked at most this directory.
+        if self.tree.is_past_target(thread) {
+            self.walk_to(dir, FOLLOW_MAX).await;
+        } else {
             self.follow(node, &place).await;
         }
     }
 
-    /// Must come before a lookup is answered with `found`. If the kernel has another directory there, which has only moved, this
-    /// gives `ESTALE`. The kernel then walks the path again, and no longer has that directory in its way.
+    /// Makes a move that had to wait for the reply to the thread's last request.
+    pub(super) async fn follow_if_due(&self, thread: u32) {
+        if let Some((node, from)) = self.tree.take_to_follow(thread) {
+            self.follow(node, &from).await;
+        }
+    }
+
+    /// Must come before a lookup is answered with `found`. If the kernel has another directory there, it drops that one. So a directory
+    /// that has only moved is followed: beforehand if it has mounts, and otherwise afterwards, which gives its programs a path again.
+    ///
+    /// A call that changes the name holds the lock that the move needs. It gets `EINTR`, and works when it is repeated.
     pub(crate) async fn spare_mounts(
         &self,
         place: &Place,
@@ -47,34 +63,36 @@ impl KernelAttrs {
         else {
             return Ok(());
         };
-        if self.is_refresher(thread) || self.may_hold_directory_locks(thread).await {
+        if self.is_refresher(thread) {
             return Ok(());
         }
-        let is_alive =
-            self.in_time(self.client.stat(self.tree.inode(node))).await.is_some_and(|it| it.links > 0);
-        if is_alive
-            && self.tree.has_submounts()
-            && self.follow(node, place).await
-            && self.tree.take_repeat(thread).await
-        {
-            return Err(Errno::ESTALE.into());
+        let dir = self.tree.inode(node);
+        let is_alive = self.in_time(self.client.stat(dir)).await.is_some_and(|it| it.links > 0);
+        if is_alive && self.tree.has_mount_at(place) {
+            self.walk_to(dir, FOLLOW_OPEN_MAX).await;
+            let has_left = self.tree.directory_at(place) != Some(node);
+            if !has_left {
+                self.tree.follow_next(thread, node, place);
+            }
+            return if has_left && *SPARES_MOUNTS { Ok(()) } else { Err(Errno::EINTR.into()) };
+        }
+        if is_alive && self.tree.is_worked_in(node) {
+            self.tree.follow_next(thread, node, place);
         }
         self.tree.note_dropped(place);
         Ok(())
     }
 
-    /// Such a thread would keep the kernel from making the move.
-    async fn may_hold_directory_locks(&self, thread: u32) -> bool {
-        Syscall::of(thread, &self.client).await.is_some_and(|call| call.changes_names())
+    /// Each move gets one try, so that a directory which cannot be followed does not hold up call after call.
+    async fn follow(&self, node: INodeNo, from: &Place) {
+        self.walk_to(self.tree.inode(node), FOLLOW_OPEN_MAX).await;
+        self.tree.note_tried(node, from);
     }
 
-    /// Each move gets one try, so that a directory which cannot be followed does not hold up call after call.
-    /// Returns whether the node has left its place.
-    async fn follow(&self, node: INodeNo, from: &Place) -> bool {
-        if let Some(path) = self.in_time(self.path_of(self.tree.inode(node))).await {
-            self.refresh_within(FOLLOW_OPEN_MAX, InodeId::ROOT, INodeNo::ROOT, Goal::Child(path)).await;
+    async fn walk_to(&self, dir: InodeId, limit: Duration) {
+        if let Some(path) = self.in_time(self.path_of(dir)).await {
+            self.refresh_within(limit, InodeId::ROOT, INodeNo::ROOT, Goal::Child(path)).await;
         }
-        self.tree.note_tried(node, from)
     }
 
     /// A directory's present path from the top of the volume.

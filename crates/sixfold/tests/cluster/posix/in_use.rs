@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,8 +13,12 @@ use std::time::Duration;
 use rustix::fs::{
     AtFlags, CWD, Mode, OFlags, RenameFlags, mkdir, openat, rename, renameat, renameat_with, rmdir, unlinkat,
 };
-use rustix::io::Errno;
+use rustix::io::{Errno, retry_on_intr};
 use rustix::process::Signal;
+use sixfold_cluster::{Connection, Options};
+use sixfold_fs::Rename;
+use sixfold_protocol::access::Role;
+use sixfold_protocol::{InodeId, SetId};
 
 use super::{may_switch_user, shell};
 use crate::support::{Cluster, Node, eventually};
@@ -74,6 +79,25 @@ fn shown_path(held: &OwnedFd) -> PathBuf {
     fs::read_link(format!("/proc/self/fd/{}", held.as_raw_fd())).unwrap()
 }
 
+/// A program that has a directory for its working directory, and does not have it open.
+struct Worker(Child);
+
+impl Worker {
+    fn start(dir: &Path) -> Self {
+        Self(Command::new("sleep").arg("600").current_dir(dir).spawn().unwrap())
+    }
+
+    fn dir(&self) -> PathBuf {
+        format!("/proc/{}/cwd", self.0.id()).into()
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
 /// Has mount 0 `attempt` a rename between `job` and `done`, while mount 1 keeps making and removing `job`.
 fn lose_renames(scratch: &str, attempt: fn(&Path, &Path)) {
     if !may_switch_user() {
@@ -126,16 +150,12 @@ fn a_rename_that_looks_like_a_loop_detaches_no_mount() {
     if !may_switch_user() {
         return;
     }
-    let cluster = cluster("mkdir -p outer/inner outer/scratch");
+    let cluster = cluster("mkdir -p outer/inner/deep outer/scratch");
     let container = Container::start(&cluster.path(0, "outer/scratch"));
-    let inner = hold(&cluster.path(0, "outer/inner"));
+    let inner = hold(&cluster.path(0, "outer/inner/deep"));
     shell(&cluster.path(1, ""), "mv outer/inner .");
     let move_in = || renameat(CWD, cluster.path(0, "outer"), &inner, "outer");
-    let first = move_in();
-    assert!(container.has_its_mount(&cluster));
-    assert_eq!(first, Err(Errno::INVAL));
-    fs::metadata(cluster.path(0, "inner")).unwrap();
-    assert_eq!(move_in(), Ok(()));
+    assert_eq!(retry_on_intr(move_in), Ok(()));
     assert!(container.has_its_mount(&cluster));
 }
 
@@ -179,17 +199,149 @@ fn a_name_is_removed_from_the_new_parent_of_an_open_directory() {
     assert_eq!(shell(&cluster.path(1, ""), "echo */claim"), "queue/claim\n");
 }
 
-/// `getcwd` sends no request, and a `rename` may hold the locks that the kernel needs to follow the move.
+#[test]
+fn a_rename_through_dot_dot_goes_by_the_new_parent_also_straight_after_a_walk() {
+    let cluster = cluster("mkdir -p queue/job running; touch queue/job/result");
+    let there = cluster.path(1, "");
+    let job = hold(&cluster.path(0, "queue/job"));
+    shell(&there, "mv queue/job running");
+    renameat(&job, "result", &job, "../result").unwrap();
+    assert_eq!(shell(&there, "echo */result"), "running/result\n");
+}
+
+/// `getcwd` sends no request.
 #[test]
 #[ignore = "known issue: moved-directory"]
-fn an_open_directory_shows_its_new_place_to_a_rename_and_in_proc() {
-    let cluster = cluster("mkdir -p queue/job running; touch queue/job/result");
-    let job = OwnedFd::from(File::open(cluster.path(0, "queue/job")).unwrap());
+fn a_working_directory_shows_its_new_place_before_it_is_used() {
+    let cluster = cluster("mkdir -p queue/job running");
+    let worker = Worker::start(&cluster.path(0, "queue/job"));
     rename(cluster.path(1, "queue/job"), cluster.path(1, "running/job")).unwrap();
-    let is_shown_moved = shown_path(&job).ends_with("running/job");
-    renameat(&job, "result", &job, "../result").unwrap();
-    let is_in_new_parent = cluster.path(1, "running/result").exists();
-    assert_eq!([is_shown_moved, is_in_new_parent], [true; 2], "the kernel went by the directory's old place");
+    let shown = fs::read_link(worker.dir()).unwrap();
+    assert!(shown.ends_with("running/job"), "the kernel went by the directory's old place");
+}
+
+#[test]
+fn a_look_at_the_old_path_of_a_moved_directory_leaves_its_programs_a_path() {
+    let cluster = cluster("mkdir -p queue/job running");
+    let worker = Worker::start(&cluster.path(0, "queue/job"));
+    rename(cluster.path(1, "queue/job"), cluster.path(1, "running/job")).unwrap();
+    assert!(!cluster.path(0, "queue/job").try_exists().unwrap());
+    let shown = fs::read_link(worker.dir()).unwrap();
+    assert!(shown.ends_with("running/job"), "{shown:?}");
+}
+
+#[test]
+fn a_change_of_names_at_the_old_path_of_a_moved_directory_detaches_no_mount_beneath_it() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = cluster("mkdir -p 0/job/scratch 1 2 3 4 5 6; touch note");
+    let container = Container::start(&cluster.path(0, "0/job/scratch"));
+    let (note, missing) = (cluster.path(0, "note"), Err(Errno::NOENT));
+    type Change<'a> = &'a dyn Fn(&Path) -> Result<(), Errno>;
+    let changes: [(Change, _); 6] = [
+        (&|old| mkdir(old, Mode::RWXU), Ok(())),
+        (&|old| mkdir(old.join("tiles"), Mode::RWXU), missing),
+        (&|old| rmdir(old), missing),
+        (&|old| rename(old, &note), missing),
+        (&|old| rename(&note, old), Ok(())),
+        (&|old| rustix::fs::open(old, OFlags::CREATE | OFlags::EXCL, Mode::RWXU).map(drop), Ok(())),
+    ];
+    let path = |mount, step| cluster.path(mount, &format!("{step}/job"));
+    for (step, (change, result)) in changes.into_iter().enumerate() {
+        rename(path(1, step), path(1, step + 1)).unwrap();
+        assert_eq!(retry_on_intr(|| change(&path(0, step))), result, "step {step}");
+        assert!(container.has_its_mount(&cluster), "step {step}");
+    }
+}
+
+/// Makes directories until one is in that set.
+fn directory_in(cluster: &Cluster, mount: usize, set: SetId) -> PathBuf {
+    let is_in_set = |dir: &PathBuf| {
+        fs::create_dir(dir).unwrap();
+        InodeId(dir.metadata().unwrap().ino()).set() == set
+    };
+    (0..).map(|count: u32| cluster.path(mount, &format!("{}-{count}", set.0))).find(is_in_set).unwrap()
+}
+
+#[test]
+fn a_lookup_that_fails_in_an_outage_detaches_no_mount() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 2 --mounts 1");
+    let dir = directory_in(&cluster, 0, SetId(1));
+    let container = Container::start(&dir);
+    cluster.kill((6..12).map(Node::Server));
+    eventually("the mount's leases end", || dir.metadata().is_err());
+    assert!(container.has_its_mount(&cluster));
+}
+
+/// The kernel looks the source up first, and refuses by itself if it then finds the target. Here the first of those lookups
+/// waits for the source's attributes, whose servers are paused.
+fn race_with_a_target_that_comes_back<T>(keep: impl FnOnce(&Path) -> T) {
+    let cluster = Cluster::up("--sets 2");
+    let [source, target] = ["source", "target"].map(|name| cluster.path(0, name));
+    shell(&directory_in(&cluster, 1, SetId(1)), "touch source; mv source ..");
+    rename(directory_in(&cluster, 1, SetId(0)), cluster.path(1, "target")).unwrap();
+    let _known = keep(&target);
+    let other = Connection::open(&cluster.access(Role::Client), Options::default()).unwrap();
+    let top = InodeId::ROOT;
+    let await_removal = |name: &'static str| {
+        eventually("the name goes", || {
+            let client = other.client().clone();
+            other.block_on(async move { client.entry(top, &name.into()).await == Ok(None) })
+        });
+    };
+    let rename_elsewhere = |from, to| rename(cluster.path(1, from), cluster.path(1, to)).unwrap();
+    rename_elsewhere("target", "target-away");
+    (6..12).for_each(|server| cluster.pause(Node::Server(server)));
+    let call = thread::spawn(move || renameat_with(CWD, source, CWD, target, RenameFlags::NOREPLACE));
+    thread::sleep(Duration::from_millis(300));
+    // The name goes before the file's own servers have answered.
+    let client = other.client().clone();
+    other.spawn(async move { _ = client.unlink(top, "source".into()).await });
+    await_removal("source");
+    rename_elsewhere("target-away", "target");
+    (6..12).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+    let result = call.join().unwrap();
+    assert_eq!(result, Err(Errno::NOENT), "the two names never existed together");
+}
+
+#[test]
+fn a_rename_is_not_refused_for_a_target_that_came_back_after_its_source_had_gone() {
+    race_with_a_target_that_comes_back(hold);
+}
+
+#[test]
+#[ignore = "known issue: returning-target"]
+fn a_rename_is_not_refused_for_a_working_directory_that_came_back_after_its_source_had_gone() {
+    race_with_a_target_that_comes_back(Worker::start);
+}
+
+/// The kernel takes the directory that it found for the one that was removed.
+#[test]
+fn a_working_directory_outlives_the_removal_of_another_that_took_its_name() {
+    let cluster = cluster("mkdir name; touch name/file");
+    let worker = Worker::start(&cluster.path(0, "name"));
+    let [name, aside] = ["name", "aside"].map(|name| cluster.path(1, name));
+    let swap_out_and_back = |_| {
+        mkdir(&aside, Mode::RWXU).unwrap();
+        renameat_with(CWD, &aside, CWD, &name, RenameFlags::EXCHANGE).unwrap();
+        rename(&aside, &name).unwrap();
+    };
+    beside(|| _ = rmdir(cluster.path(0, "name")), || (0..300).for_each(swap_out_and_back));
+    assert_eq!(fs::read_dir(worker.dir()).unwrap().count(), 1);
+}
+
+/// The kernel sends no request for a lock on anything but a regular file.
+#[test]
+#[ignore = "known issue: local-locks"]
+fn a_lock_on_a_directory_keeps_other_machines_out() {
+    let cluster = cluster("mkdir job");
+    let [one, other] = [0, 1].map(|mount| File::open(cluster.path(mount, "job")).unwrap());
+    one.try_lock().unwrap();
+    assert!(other.try_lock().is_err(), "two machines hold one exclusive lock");
 }
 
 #[test]

@@ -32,7 +32,7 @@ The watch is kept by all six servers, and not by the home like a read lease. A h
 | The same, and then an `fstat` before the change | false end | old | old | `EPERM` |
 | The new size after the change | right | right | right | `EPERM` |
 
-So a recall cannot do it: the huge size trades two wrong answers for three, and any `stat` undoes it. The last row is what was built. No notification carries an owner, so that needs a `stat` by the refresher as well.
+So a recall cannot do it: the huge size trades two wrong answers for three, and any `stat` undoes it. The last row is what was built. No notification carries an owner, so that needs [a `stat` by the refresher](bug-new-owner-refused.md) as well.
 
 **Tests.** In the simulator, `farm::watches` and `hostile_watcher`. On mounts, `posix::stale_ends`, and `sendfile_through_a_kept_descriptor_follows_a_file_that_another_machine_keeps_growing`.
 Two tests in `stale_ends` show what is left, and are expected to fail.

@@ -90,7 +90,7 @@ A file's *new* owner gets `EPERM` from `fchmod`, `fchown` or `futimens` on a des
 In `fs/fuse/dir.c`, `fuse_do_setattr` begins with `setattr_prepare` and returns its error, long before it builds a request. That function, in `fs/attr.c`, compares the
 caller with `inode->i_uid` and `inode->i_gid`, and does not ask for attributes even if they have been invalidated. Only the lack of `default_permissions` skips
 it, by setting `ATTR_FORCE`. So the mount would have to hear of the `chown` and refresh the copy before the `chown` returns, which takes a recallable lease on every open file. For the same reason
-such an `fchmod` can lose its set-group-id bit after a `chgrp` elsewhere. Both err on the safe side.
+such an `fchmod` can lose its set-group-id bit after a `chgrp` elsewhere. Both err on the safe side. [That has since been built](bug-new-owner-refused.md).
 
 ## The set-group-id bit
 

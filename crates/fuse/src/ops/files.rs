@@ -270,7 +270,7 @@ impl Files {
         caller: Caller,
     ) -> Result<(FileHandle, FopenFlags)> {
         if inode.is_directory() {
-            let following = self.attrs.follow_open(inode, node, flags).await;
+            let following = self.attrs.follow_open(inode, node, flags, caller).await;
             match self.prepare_open(inode, node, flags, caller).await {
                 // The directory has been replaced since the lookup, and has nothing left to protect. `ESTALE` would use
                 // up the kernel's one retry.
@@ -282,7 +282,7 @@ impl Files {
         }
         // This keeps the file while the checks take their time. After `ESTALE`, the kernel looks the name up again.
         let _open = self.client.open_found(inode, self.tree.age_of_lookup(caller.thread, node)).await?;
-        let following = self.attrs.follow_open(inode, node, flags).await;
+        let following = self.attrs.follow_open(inode, node, flags, caller).await;
         // From here on, an append keeps the kernel's size right for the new reader.
         self.attrs.pages().note_open(node, flags);
         let prepared = self.prepare_open(inode, node, flags, caller).await;
@@ -302,6 +302,7 @@ impl Files {
         self.callers
             .act(caller, async |client| client.check_access(inode, &attrs, rights_to_open(flags)))
             .await?;
+        self.attrs.give_permissions(inode, node, &attrs, caller.thread).await;
         if uses_size(inode, flags) {
             self.attrs.give_size(inode, node).await?;
         }

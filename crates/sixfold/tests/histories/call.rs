@@ -154,6 +154,8 @@ pub(crate) enum Call {
     Fork,
     /// Ends that child.
     Reap,
+    /// Not a system call: the mount has been paused for so long that others may have stopped waiting for it.
+    FallBehind,
     /// Not a system call: the mount has been paused for so long that its leases may have ended.
     LoseLeases,
     /// Not a system call: the mount has been paused for so long that its file locks may have been freed.
@@ -175,7 +177,7 @@ impl Call {
             Sendfile(slot) | Lock(slot, _) | LockWait(slot, _) | GetLock(slot, _) => vec![*slot],
             Truncate(slot, _) | AwaitUnlocked(slot) | PreadByte(slot, _) => vec![*slot],
             SetXattr(slot, _) | GetXattr(slot) | Store(slot, ..) | CopyRange(slot, _) => vec![*slot],
-            Fork | Reap | LoseLeases | LoseLocks => Vec::new(),
+            Fork | Reap | FallBehind | LoseLeases | LoseLocks => Vec::new(),
         }
     }
 }
@@ -341,7 +343,7 @@ impl fmt::Display for Record {
             Lock(at, request) | LockWait(at, request) | GetLock(at, request) => {
                 format!("{}, {:?} {:?} {:?}", slot(at), request.api, request.mode, request.bytes)
             }
-            Fork | Reap | LoseLeases | LoseLocks => String::new(),
+            Fork | Reap | FallBehind | LoseLeases | LoseLocks => String::new(),
         };
         let name: String = format!("{:?}", self.call).chars().take_while(char::is_ascii_alphabetic).collect();
         write!(f, "{start:9.3} to {end:9.3} ms  mount {mount} process {process:<2} uid {:<4}  ", user.uid)?;

@@ -184,7 +184,7 @@ fn a_read_of_one_byte_sees_the_last_write_and_the_end_of_the_file() {
 #[test]
 fn permissions_bind_as_soon_as_they_change() {
     let given = History::new().then(THERE, Call::Chown(path("a"), USER.user.uid), Done);
-    given.next_gives(USER, Call::Chmod(path("a"), 0o777), Done, Failed(EPERM));
+    given.next_gives(USER, Call::Chmod(Path::of(FD), 0o777), Done, Failed(EPERM));
     let taken = given.then(THERE, Call::Chown(path("a"), 0), Done);
     taken.next_gives(USER, Call::Chmod(Path::of(FD), 0o777), Failed(EPERM), Done);
     taken.next_gives(USER, open("a"), Opened(FILE), Failed(EACCES));
@@ -197,9 +197,13 @@ fn permissions_bind_as_soon_as_they_change() {
 }
 
 #[test]
-fn a_new_owner_may_be_refused_through_a_descriptor_only_until_its_mount_has_looked() {
+fn a_new_owner_may_be_refused_through_a_descriptor_only_until_its_paused_mount_has_looked() {
     let fchmod = Call::Chmod(Path::of(FD), 0o777);
-    let given = History::new().then(THERE, Call::Chown(path("a"), USER.user.uid), Done);
+    let given = History::new().then(HERE, Call::FallBehind, Done).then(
+        THERE,
+        Call::Chown(path("a"), USER.user.uid),
+        Done,
+    );
     given.clone().then(USER, fchmod.clone(), Failed(EPERM)).is_accepted();
     given.then(NEIGHBOUR, open("a"), Opened(FILE)).next_gives(USER, fchmod, Done, Failed(EPERM));
 }

@@ -15,15 +15,18 @@ use rustix::process::{Pid, Signal, kill_process};
 use sixfold_protocol::InodeId;
 
 use crate::call::*;
-use crate::model::Tree;
+use crate::model::{BEHIND_AFTER, Tree};
 use crate::plan::{MOUNTS, Pause, Round, Trial, tester};
 use crate::witness;
 use crate::worker::{Channel, Identity, Phrase, Race, Script, now, pin_to, sleep_until};
 
-/// After this much silence a mount may have lost its leases, and after this much its file locks. The second is
+/// After this much silence a mount may have fallen behind, lost its leases, and lost its file locks. The last is
 /// the documented 6 s, less the time for which the mount may already have been quiet when it was paused.
-const SILENCES: [(Time, Call); 2] =
-    [(2000 * MILLISECOND, Call::LoseLeases), (5000 * MILLISECOND, Call::LoseLocks)];
+const SILENCES: [(Time, Call); 3] = [
+    (BEHIND_AFTER, Call::FallBehind),
+    (2000 * MILLISECOND, Call::LoseLeases),
+    (5000 * MILLISECOND, Call::LoseLocks),
+];
 /// How many threads keep the core of the niced processes busy.
 const BUSY_THREADS: usize = 6;
 /// This only turns a hang into a failure.

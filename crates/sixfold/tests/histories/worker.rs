@@ -369,7 +369,9 @@ impl Worker {
                 rustix::process::kill_process(child, Signal::KILL)?;
                 rustix::process::waitpid(Some(child), WaitOptions::empty())?;
             }
-            Call::LoseLeases | Call::LoseLocks => unreachable!("only the test itself records a pause"),
+            Call::FallBehind | Call::LoseLeases | Call::LoseLocks => {
+                unreachable!("only the test itself records a pause")
+            }
         }
         Ok(Outcome::Done)
     }

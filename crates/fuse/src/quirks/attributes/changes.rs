@@ -12,12 +12,17 @@ use futures::StreamExt;
 use futures::future::{join_all, select};
 use parking_lot::Mutex;
 use sixfold_fs::Watch;
+use sixfold_fs::inode::Attrs;
 use sixfold_fs::ops::StatWatched;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::{THREAD_POLL, WRITERS_PASS_MAX};
 use sixfold_protocol::watch::Interest;
 
-use super::{Goal, KernelAttrs};
+use super::{Goal, KernelAttrs, ReplyKind, file_attr};
+use crate::caller::Caller;
+
+/// No request is behind a notice.
+const NO_THREAD: u32 = 0;
 
 /// The nodes that are open. An inode can have several.
 #[derive(Clone, Default)]
@@ -57,7 +62,13 @@ pub(crate) fn uses_size(inode: InodeId, flags: OpenFlags) -> bool {
 
 impl KernelAttrs {
     /// Must come before an `open` is answered, and before the size is read for it.
-    pub(crate) async fn follow_open(&self, inode: InodeId, node: INodeNo, flags: OpenFlags) -> Following {
+    pub(crate) async fn follow_open(
+        &self,
+        inode: InodeId,
+        node: INodeNo,
+        flags: OpenFlags,
+        opener: Caller,
+    ) -> Following {
         let interest = if uses_size(inode, flags) { Interest::Contents } else { Interest::Attributes };
         let (_watch, stands) = self.client.watch_inode(inode, interest);
         let is_writer = flags.acc_mode() != OpenAccMode::O_RDONLY && flags.0 & libc::O_APPEND == 0;
@@ -67,8 +78,9 @@ impl KernelAttrs {
             (opens.all, opens.writers) = (opens.all + 1, opens.writers + usize::from(is_writer));
         }
         let following = Following { nodes: self.open_nodes.clone(), key: (inode, node), is_writer, _watch };
-        // A busy log or directory is opened all the time. What its watch misses meanwhile comes up as a change.
-        if interest == Interest::Contents {
+        // A busy log or directory is opened all the time. What its watch misses meanwhile comes up as a change,
+        // which is soon enough for root, whom no owner refuses.
+        if interest == Interest::Contents || opener.uid != 0 {
             stands.await;
         }
         following
@@ -95,11 +107,12 @@ impl KernelAttrs {
         drop(self.sizes.lock_exclusive(node).await);
         let guard = self.sizes.lock_shared(node).await;
         let Ok(attrs) = self.client.apply(inode, StatWatched).await else { return };
+        let is_too_large = !inode.is_directory() && self.raise_size(node, attrs.size).await;
+        drop(guard);
+        self.give_permissions(inode, node, &attrs, NO_THREAD).await;
         if inode.is_directory() {
             return;
         }
-        let is_too_large = self.raise_size(node, attrs.size).await;
-        drop(guard);
         if is_too_large {
             self.refresh(inode, node, Goal::SizeWhileLocked).await;
         }
@@ -110,6 +123,13 @@ impl KernelAttrs {
         } else if is_too_large {
             self.refresh_later(inode, node, Goal::Size);
         }
+    }
+
+    /// The kernel refuses an `fchmod`, or strips its set-group-id bit, by its own copy of the owner and group (`setattr_prepare`).
+    ///
+    /// This needs the inode's lock only if writes here keep ending, and so keep letting go of it.
+    pub(crate) async fn give_permissions(&self, inode: InodeId, node: INodeNo, attrs: &Attrs, thread: u32) {
+        self.ensure_permissions(node, inode, &file_attr(inode, attrs), ReplyKind::Getattr, thread).await;
     }
 
     /// Has the refresher take the inode's lock. No call can be using an old size after that, so a write or a truncation at

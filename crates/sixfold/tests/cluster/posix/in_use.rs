@@ -15,9 +15,6 @@ use rustix::fs::{
 };
 use rustix::io::{Errno, retry_on_intr};
 use rustix::process::Signal;
-use sixfold_cluster::{Connection, Options};
-use sixfold_fs::Rename;
-use sixfold_protocol::access::Role;
 use sixfold_protocol::{InodeId, SetId};
 
 use super::{may_switch_user, shell};
@@ -278,32 +275,21 @@ fn a_lookup_that_fails_in_an_outage_detaches_no_mount() {
 }
 
 /// The kernel looks the source up first, and refuses by itself if it then finds the target. Here the first of those lookups
-/// waits for the source's attributes, whose servers are paused.
+/// waits for the source's attributes, whose servers are paused, until the mount is paused in their place.
 fn race_with_a_target_that_comes_back<T>(keep: impl FnOnce(&Path) -> T) {
     let cluster = Cluster::up("--sets 2");
     let [source, target] = ["source", "target"].map(|name| cluster.path(0, name));
     shell(&directory_in(&cluster, 1, SetId(1)), "touch source; mv source ..");
     rename(directory_in(&cluster, 1, SetId(0)), cluster.path(1, "target")).unwrap();
     let _known = keep(&target);
-    let other = Connection::open(&cluster.access(Role::Client), Options::default()).unwrap();
-    let top = InodeId::ROOT;
-    let await_removal = |name: &'static str| {
-        eventually("the name goes", || {
-            let client = other.client().clone();
-            other.block_on(async move { client.entry(top, &name.into()).await == Ok(None) })
-        });
-    };
-    let rename_elsewhere = |from, to| rename(cluster.path(1, from), cluster.path(1, to)).unwrap();
-    rename_elsewhere("target", "target-away");
+    shell(&cluster.path(1, ""), "mv target target-away");
     (6..12).for_each(|server| cluster.pause(Node::Server(server)));
     let call = thread::spawn(move || renameat_with(CWD, source, CWD, target, RenameFlags::NOREPLACE));
     thread::sleep(Duration::from_millis(300));
-    // The name goes before the file's own servers have answered.
-    let client = other.client().clone();
-    other.spawn(async move { _ = client.unlink(top, "source".into()).await });
-    await_removal("source");
-    rename_elsewhere("target-away", "target");
+    cluster.pause(Node::Client(0));
     (6..12).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+    shell(&cluster.path(1, ""), "mv source source-away; mv target-away target");
+    cluster.signal(Node::Client(0), Signal::CONT);
     let result = call.join().unwrap();
     assert_eq!(result, Err(Errno::NOENT), "the two names never existed together");
 }

@@ -1,23 +1,24 @@
 //! The kernel drops an answer that is overtaken before its caller wakes, and checks by what it had before.
 
 use std::fs::File;
-use std::os::unix::fs::fchown;
+use std::os::unix::fs::{MetadataExt, chown, fchown};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 use std::{hint, thread};
 
 use rustix::fs::{AtFlags, Mode, OFlags, fchmod, flistxattr, mkdirat, openat, statat};
 use rustix::io::Errno;
-use rustix::process::{Uid, geteuid};
+use rustix::process::{Signal, Uid, geteuid};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity, set_thread_uid};
 
-use crate::support::Cluster;
+use super::{may_switch_user, open, shell};
+use crate::support::{Cluster, Node};
 
 const ROUNDS: u64 = 300;
+const NOBODY: u32 = 65534;
 
 /// Root passes every check, so it gives the directory away, and this thread becomes its owner.
 fn become_ordinary_owner(dir: &File) {
-    const NOBODY: u32 = 65534;
     if geteuid().is_root() {
         fchown(dir, Some(NOBODY), None).unwrap();
         set_thread_uid(Uid::from_raw(NOBODY)).unwrap();
@@ -73,18 +74,59 @@ fn a_chmod_binds_a_check_that_wakes_late() {
     assert_eq!(thread::spawn(count_let_in).join().unwrap(), 0, "of {ROUNDS} checks, this many passed");
 }
 
+/// Has `give` change the owner or group of an inode, and then an ordinary user in group 0 change its mode through `held`.
+fn change_mode_after(give: impl FnOnce() + Send, held: &File, mode: Mode) -> Result<(), Errno> {
+    let change = || {
+        give();
+        set_thread_uid(Uid::from_raw(NOBODY)).unwrap();
+        fchmod(held, mode)
+    };
+    thread::scope(|scope| scope.spawn(change).join().unwrap())
+}
+
 #[test]
-#[ignore = "known issue: new-owner"]
 fn a_new_owner_may_change_the_mode_through_an_older_descriptor() {
-    if !super::may_switch_user() {
+    if !may_switch_user() {
         return;
     }
     let cluster = Cluster::up("--sets 1");
-    let (here, elsewhere) = (super::open(&cluster, 0), super::open(&cluster, 1));
-    let change_mode = || {
-        become_ordinary_owner(&elsewhere);
-        fchmod(&here, Mode::RUSR)
-    };
-    let changed = thread::scope(|scope| scope.spawn(change_mode).join().unwrap());
+    shell(&cluster.path(1, ""), "touch file log; mkdir dir");
+    for (name, flags) in
+        [("file", OFlags::RDWR), ("log", OFlags::WRONLY | OFlags::APPEND), ("dir", OFlags::RDONLY)]
+    {
+        let held = File::from(rustix::fs::open(cluster.path(0, name), flags, Mode::empty()).unwrap());
+        let give = || chown(cluster.path(1, name), Some(NOBODY), None).unwrap();
+        assert_eq!(change_mode_after(give, &held, Mode::RUSR), Ok(()), "{name}");
+    }
+}
+
+#[test]
+fn a_member_of_a_files_new_group_may_set_its_group_id_bit_through_an_older_descriptor() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let held = open(&cluster, 0);
+    fchown(&held, Some(NOBODY), Some(NOBODY)).unwrap();
+    let give = || chown(cluster.path(1, "file"), None, Some(0)).unwrap();
+    assert_eq!(change_mode_after(give, &held, Mode::SGID | Mode::RWXG), Ok(()));
+    assert_eq!(cluster.path(1, "file").metadata().unwrap().mode() & 0o7777, 0o2070);
+}
+
+#[test]
+#[ignore = "known issue: new-owner"]
+fn a_new_owner_on_a_paused_mount_is_not_refused() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let held = open(&cluster, 0);
+    cluster.pause(Node::Client(0));
+    chown(cluster.path(1, "file"), Some(NOBODY), None).unwrap();
+    let changed = thread::scope(|scope| {
+        scope
+            .spawn(|| (thread::sleep(Duration::from_secs(1)), cluster.signal(Node::Client(0), Signal::CONT)));
+        change_mode_after(|| (), &held, Mode::RUSR)
+    });
     assert_eq!(changed, Ok(()), "the kernel went by the old owner");
 }

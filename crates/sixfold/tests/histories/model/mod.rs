@@ -17,7 +17,7 @@ use libc::{EIO, ESTALE};
 
 use self::locks::Lock;
 use self::walk::Walk;
-use crate::call::{Attributes, Call, Contents, Kind, NAMES, Name, Outcome, Record, Time, User};
+use crate::call::{Attributes, Call, Contents, Kind, MILLISECOND, NAMES, Name, Outcome, Record, Time, User};
 use crate::plan::MOUNTS;
 
 /// The model's name for an inode: the index of the call that made it, plus one.
@@ -195,13 +195,21 @@ pub(crate) struct Entry<'a> {
     pub(crate) is_cut_short: bool,
 }
 
+/// A change waits a little longer than this for a mount that has its file open.
+pub(crate) const BEHIND_AFTER: Time = 500 * MILLISECOND;
+
 /// The earliest time at which a call can take a step. That is its start, with one exception.
 ///
 /// The kernel refuses `fchmod` and `fchown` by its own copy of the owner and group, and then sends FUSE no request.
-/// So their `EPERM` may rest on any moment since the same mount last fetched that inode's attributes.
+/// So if a mount may have fallen behind, their `EPERM` may rest on any moment since it last fetched that inode's attributes.
 pub(crate) fn earliest_step(record: &Record, history: &[&Record]) -> Time {
     let is_on_descriptor = |record: &Record| matches!(&record.call, Call::Chmod(path, _) | Call::Chown(path, _) | Call::Chgrp(path, _) if path.names.is_empty());
-    if !is_on_descriptor(record) || record.outcome != Outcome::Failed(libc::EPERM) {
+    let shows_lag = |other: &&Record| match other.call {
+        Call::FallBehind => other.caller.mount == record.caller.mount,
+        _ => other.end - other.start >= BEHIND_AFTER,
+    };
+    let may_be_behind = || history.iter().filter(|other| other.start < record.start).any(shows_lag);
+    if !is_on_descriptor(record) || record.outcome != Outcome::Failed(libc::EPERM) || !may_be_behind() {
         return record.start;
     }
     let number = record.used[0].number;
@@ -315,7 +323,7 @@ impl Step<'_> {
             LockWait(_, request) => self.lock(request, &[libc::EINTR, libc::EDEADLK]),
             GetLock(_, request) => self.get_lock(request),
             Close(_) | Reap => self.close(),
-            Fork | AwaitUnlocked(_) => self.succeed(),
+            Fork | AwaitUnlocked(_) | FallBehind => self.succeed(),
             LoseLocks => self.lose_locks(),
             LoseLeases => {
                 self.tree.lapsed |= self.mount_bit();

@@ -41,6 +41,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     let Args { load, cluster, nodes, save, floor } = args;
+    load.mounts.iter().try_for_each(|mount| trust::check_mount_point(mount))?;
     let read = |path: PathBuf| {
         trust::check_file(&path)?;
         let floor = fs::read(&path).map_err(Into::into).and_then(|json| Floor::from_json(&json));

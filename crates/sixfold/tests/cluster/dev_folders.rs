@@ -111,6 +111,7 @@ fn no_command_of_roots_goes_by_a_path_that_another_user_controls() {
         (&server, "open/data", "may write to"),
         (&server, "store", "wal is"),
         (&mount, "theirs/inner", "theirs is"),
+        ("bench floor {}", "our-link", "theirs is"),
         (&mount, "our-link", "theirs is"),
         (&mount, "their-link/.", "their-link is"),
     ] {

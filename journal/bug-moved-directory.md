@@ -15,6 +15,9 @@ tried the old path, `getcwd` gave `ENOENT`, and a tmpfs beneath the directory wa
 
 A call that changes the old name holds the lock that the move needs, and any true answer would detach the mount. It gets `EINTR`, and its thread's next request makes the move.
 
+`getcwd` sends no request (`fs/d_path.c`), so for it the move is pushed. A mount [watches](../docs/PROTOCOL.md#watches) the directories that are open, and those through which `/proc` has shown a `chdir` pass (`entered.rs`).
+A mount that has moved a directory then sets its attributes, which tells the watchers, and the `rename` waits while they follow.
+
 We had believed that Linux 7.3 keeps a name after `ESTALE`. A bare FUSE server showed otherwise. With a mount beneath a name, it answered a lookup of that name with each error:
 
 | Error | The mount, on Linux 7.3 | In the source of 6.12 |
@@ -26,11 +29,12 @@ We had believed that Linux 7.3 keeps a name after `ESTALE`. A bare FUSE server s
 So no error both keeps the name and makes the kernel repeat the call. For older kernels, which were not run, the mount gives `EINTR` after any such move, and `ENOMEM` for an outage.
 
 **Cost.** The first such call after a move waits for a `stat` of each ancestor and for the walk. If the directory was renamed too, its new parent is listed. Each of those steps is given 750 ms, once for each move.
+A mount's rename of a directory takes one more commit, and up to 0.4 s if another machine watches it. Each permission check of a directory reads `/proc/TID/syscall`, which we have not measured.
 A call that holds the lock waits that long before its `EINTR`. The first look at the old path reads an entry of `/proc` for each process.
 
 **What is left.**
-- `getcwd` sends no request (`fs/d_path.c`), so it can be neither answered nor refused. It lags until one of these happens. Telling every mount of a move before it returns would narrow that, and has not been built.
-  It could not close it: the kernel moves a node only if it gets two locks at the first try (`__d_unalias`), and a program may hold one of them while it waits for the very machine that is moving.
+- `getcwd` can be neither held back nor refused, so it lags on a mount that is paused, or does not watch the directory. Nor can the wait be made certain: the kernel moves a node only if it gets two locks
+  at the first try (`__d_unalias`), and a program may hold one of them while it waits for the very machine that is moving.
 - A mount on a file is detached when another machine moves that file. The kernel moves only directories (`d_splice_alias`), so the old name must either go or give a false answer.
 
 **Tried against the fix.** A working directory was moved to and fro 60 times. `open` and `stat` through `..` were always right. But `mkdir` and `unlink` acted on the old parent, because every call that
@@ -39,4 +43,4 @@ changes names was left out. Those lock only the directory that they change, so t
 **Tests.** `posix::in_use::the_parent_of_a_working_directory_is_its_new_one_at_once`, `a_name_is_removed_from_the_new_parent_of_an_open_directory` and `a_look_at_the_old_path_of_a_moved_directory_detaches_no_mount_beneath_it`.
 Also `a_rename_through_dot_dot_goes_by_the_new_parent_also_straight_after_a_walk`, `a_look_at_the_old_path_of_a_moved_directory_leaves_its_programs_a_path`,
 `a_change_of_names_at_the_old_path_of_a_moved_directory_detaches_no_mount_beneath_it` and `a_lookup_that_fails_in_an_outage_detaches_no_mount`, which Linux 7.3 passed before.
-`a_working_directory_shows_its_new_place_before_it_is_used` is expected to fail.
+`working_and_open_directories_show_their_new_places_before_they_are_used` shows the push. `a_working_directory_on_a_paused_mount_shows_its_new_place` is expected to fail.

@@ -161,7 +161,7 @@ impl Filesystem for Mount {
     fn getattr(&self, request: &Request, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         self.tree.note_getattr(request.pid(), ino);
         self.serve.on_inode("stat", request, ino, reply, |inode| {
-            self.attrs.clone().stat(inode, ino, request.pid(), handle.is_some())
+            self.attrs.clone().stat(inode, ino, Caller::of(request), handle.is_some())
         });
     }
 

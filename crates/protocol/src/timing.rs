@@ -391,6 +391,8 @@ pub const SIZE_REFRESH_MAX: Duration = secs(10);
 pub const FOLLOW_MAX: Duration = millis(20);
 /// The same wait if the directory is open, since an alias could then not be opened.
 pub const FOLLOW_OPEN_MAX: Duration = millis(750);
+/// The same wait for the machine that has moved a watched directory. It leaves room within [`NOTICE_PATIENCE`].
+pub const FOLLOW_NOTICE_MAX: Duration = millis(400);
 /// The kernel repeats a call only once after `ESTALE`, so the repeat must not risk a second `ESTALE`. Nothing tells
 /// the repeat from a later call with the same arguments, so it is assumed to last at most this long.
 pub const ESTALE_REPEAT_MAX: Duration = secs(5);

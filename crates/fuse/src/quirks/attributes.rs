@@ -6,6 +6,7 @@
 //! (`permissions`) and the link count (`link_count`) will not mislead that call.
 
 mod changes;
+mod entered;
 mod intentions;
 mod long_writes;
 mod mapped_reads;
@@ -33,6 +34,7 @@ use sixfold_protocol::timing::{
 
 use self::changes::OpenNodes;
 pub(crate) use self::changes::{Following, uses_size};
+use self::entered::Entered;
 pub(crate) use self::intentions::{Landing, Truncation};
 use self::long_writes::LongWrites;
 pub(crate) use self::mapped_reads::MappedRead;
@@ -44,6 +46,7 @@ use super::syscall::Syscall;
 use super::waking::Watchers;
 use super::{KernelTree, Pages};
 use crate::attrs::file_attr;
+use crate::caller::Caller;
 use crate::failure::{Failure, Result};
 use crate::handles::Handles;
 use crate::mount_point::MountPoint;
@@ -68,6 +71,7 @@ pub(crate) struct KernelAttrs {
     /// By thread, the file that its `CREATE` has made, until the `GETATTR` that follows in the same `open`.
     created: Mutex<HashMap<u32, FileAttr>>,
     long_writes: LongWrites,
+    entered: Entered,
 }
 
 impl KernelAttrs {
@@ -86,6 +90,7 @@ impl KernelAttrs {
             memory_readers: OnceLock::new(),
             created: Mutex::default(),
             long_writes: LongWrites::default(),
+            entered: Entered::default(),
         }
     }
 
@@ -106,7 +111,9 @@ impl KernelAttrs {
 
     pub(crate) fn forget(&self, node: INodeNo, lookups: u64) {
         self.permissions.forget(self.tree.inode(node), node, lookups);
+        let mut _watch_until_unlocked = None;
         self.tree.forget(node, lookups, || {
+            _watch_until_unlocked = self.entered.take(node);
             self.sizes.forget(node);
             self.pages.forget(node);
         });
@@ -200,10 +207,12 @@ impl KernelAttrs {
         self: Arc<Self>,
         inode: InodeId,
         node: INodeNo,
-        thread: u32,
+        caller: Caller,
         is_for_open_file: bool,
     ) -> Result<FileAttr> {
+        let thread = caller.thread;
         self.ensure_move(thread, None).await;
+        self.watch_if_entered(inode, node, caller).await;
         let created = self.created.lock().remove(&thread).filter(|attr| attr.ino == node);
         match (self.read_attrs(inode, node, thread, is_for_open_file).await, created) {
             (Err(Failure::Volume(Error::Gone(_))), Some(attr)) => {

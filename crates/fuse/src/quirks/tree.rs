@@ -242,17 +242,19 @@ impl KernelTree {
         Ok(())
     }
 
-    /// Runs a rename. `rename` is given the directory that it must find at `to`, if any.
+    /// Runs a rename. `rename` is given the directory that it must find at `to`, if any. Returns the directories that the kernel has moved.
     pub(crate) async fn rename<F: Future<Output = sixfold_fs::Result<()>>>(
         &self,
         [from, to]: [&Place; 2],
         how: Rename,
         thread: u32,
         rename: impl FnOnce(Option<InodeId>) -> F,
-    ) -> Result<()> {
+    ) -> Result<Vec<InodeId>> {
         let names = [from, to].map(|place| self.in_hand(thread, place));
         self.change_names(names[1].as_ref().filter(|_| how == Rename::Replace), &names, thread, rename)
             .await?;
+        let moved = names[..if how == Rename::Exchange { 2 } else { 1 }].iter().flatten();
+        let moved = moved.map(|name| name.inode).filter(|inode| inode.is_directory()).collect();
         let ([source, target], mut nodes) = (names.map(|name| Some(name?.node)), self.nodes.lock());
         source.into_iter().for_each(|node| nodes.note_rename(node, from, to));
         match target {
@@ -260,7 +262,7 @@ impl KernelTree {
             Some(node) => nodes.note_removal(node, to),
             None => {}
         }
-        Ok(())
+        Ok(moved)
     }
 
     fn in_hand(&self, thread: u32, place: &Place) -> Option<Lookup> {

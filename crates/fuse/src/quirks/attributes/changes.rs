@@ -111,7 +111,7 @@ impl KernelAttrs {
         drop(guard);
         self.give_permissions(inode, node, &attrs, NO_THREAD).await;
         if inode.is_directory() {
-            return;
+            return self.follow_if_moved(inode, node).await;
         }
         if is_too_large {
             self.refresh(inode, node, Goal::SizeWhileLocked).await;

@@ -13,7 +13,7 @@ use sixfold_fs::item::Name;
 use sixfold_fs::ops::List;
 use sixfold_fs::{Error, Result};
 use sixfold_protocol::InodeId;
-use sixfold_protocol::timing::{FOLLOW_MAX, FOLLOW_OPEN_MAX};
+use sixfold_protocol::timing::{FOLLOW_MAX, FOLLOW_NOTICE_MAX, FOLLOW_OPEN_MAX};
 
 use super::{Goal, KernelAttrs};
 use crate::failure;
@@ -40,6 +40,17 @@ impl KernelAttrs {
         } else {
             self.follow(node, &place).await;
         }
+    }
+
+    /// Follows a directory that another machine has changed, and perhaps moved. That machine is waiting, with its kernel's rename lock held.
+    pub(super) async fn follow_if_moved(&self, dir: InodeId, node: INodeNo) {
+        let Some(place) = self.tree.place_to_follow_from(node) else { return };
+        let follow = async {
+            if self.tree.leads_to(&place, dir).await == Ok(false) {
+                self.walk_to(dir, FOLLOW_NOTICE_MAX).await;
+            }
+        };
+        select(pin!(follow), pin!(self.client.sleep(FOLLOW_NOTICE_MAX))).await;
     }
 
     /// Makes a move that had to wait for the reply to the thread's last request.

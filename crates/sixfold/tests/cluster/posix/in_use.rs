@@ -206,14 +206,31 @@ fn a_rename_through_dot_dot_goes_by_the_new_parent_also_straight_after_a_walk() 
     assert_eq!(shell(&there, "echo */result"), "running/result\n");
 }
 
-/// `getcwd` sends no request.
+/// The kernel shows these paths without a request. The move waits for it only briefly, so on a busy machine it may come later.
+#[test]
+fn working_and_open_directories_show_their_new_places_before_they_are_used() {
+    let cluster = cluster("mkdir -p queue/job/tiles queue/opened running");
+    let opened = OwnedFd::from(File::open(cluster.path(0, "queue/opened")).unwrap());
+    let job = cluster.path(0, "queue/job/tiles");
+    let worker = Worker::start(&job);
+    // The mount misses a `chdir` if its caller is slow to fall asleep.
+    (0..20).for_each(|_| drop(Worker::start(&job)));
+    shell(&cluster.path(1, ""), "mv queue/job running/renamed; mv queue/opened queue/seen");
+    eventually("the kernel follows", || {
+        fs::read_link(worker.dir()).unwrap().ends_with("running/renamed/tiles")
+            && shown_path(&opened).ends_with("queue/seen")
+    });
+}
+
 #[test]
 #[ignore = "known issue: moved-directory"]
-fn a_working_directory_shows_its_new_place_before_it_is_used() {
+fn a_working_directory_on_a_paused_mount_shows_its_new_place() {
     let cluster = cluster("mkdir -p queue/job running");
     let worker = Worker::start(&cluster.path(0, "queue/job"));
+    cluster.pause(Node::Client(0));
     rename(cluster.path(1, "queue/job"), cluster.path(1, "running/job")).unwrap();
     let shown = fs::read_link(worker.dir()).unwrap();
+    cluster.signal(Node::Client(0), Signal::CONT);
     assert!(shown.ends_with("running/job"), "the kernel went by the directory's old place");
 }
 

@@ -16,10 +16,12 @@ A `copy_file_range` that is too long for one commit now stops at a stripe's edge
 
 **Cost.** A write of 256 bytes or more reads `/proc/TID/syscall`, which only those at the end of a file did before. A call of several pieces has up to 1 MiB of each copied a second time, on another thread.
 
-**What is left,** and why. For asynchronous writes and hidden callers the mount has only the request, and that does not say whether another piece follows (`fuse_write_in`). It has three answers to a piece that ends inside a stripe:
+**What is left,** and why. For `io_uring` and hidden callers the mount has only the request, and that does not say whether another piece follows (`fuse_write_in`). It has three answers to a piece that ends inside a stripe:
 - *Commit it all.* The stripe is torn until the next piece. This is what it does.
 - *Answer short,* at the stripe's edge. `fuse_direct_io` then ends the whole call. A program that does not check the count of a write to a regular file would lose the rest, which is worse.
 - *Keep the last bytes for the next piece.* If none comes, they have been acknowledged and not committed.
+
+A list of buffers through `libaio` could be read as well, and is not if its first piece is under 1020 KiB.
 
 A `max_write` of 1020 KiB would help such callers only at aligned offsets, and would take the atomic aligned mebibyte from them. It also needs a change to `fuser`, which derives the pages of a request from `max_write`.
 

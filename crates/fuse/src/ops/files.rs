@@ -88,7 +88,7 @@ impl Files {
         caller: Caller,
     ) -> Result<u32> {
         let mut call = self.attrs.begin_piece(to, &piece.data, through, caller.thread).await;
-        while let Some(data) = self.attrs.next_part(&call, to.offset, &piece.data).await {
+        while let Some(data) = self.attrs.next_part(&mut call, to.offset, &piece.data).await {
             let (length, offset) = (data.len() as u64, Some(call.committed));
             match self.commit(call.landing, to.inode, Write { offset, data, ..piece }, caller).await {
                 Ok(start) => call.advance(start, length),

@@ -8,6 +8,7 @@ use std::ops::Range;
 use sixfold_protocol::IO_BYTES_MAX;
 
 use super::page_bytes;
+use super::submission::Submission;
 
 /// Linux writes at most this in one call, rounded down to a page (`MAX_RW_COUNT`).
 const CALL_BYTES_MAX: u64 = i32::MAX as u64;
@@ -17,6 +18,7 @@ const CALL_BYTES_MAX: u64 = i32::MAX as u64;
 pub(super) enum Buffers {
     One { address: u64, length: u64 },
     Listed { list_at: u64, count: u64 },
+    Submitted { list_at: u64, count: u64 },
 }
 
 /// The buffers of one call.
@@ -34,6 +36,8 @@ impl Buffers {
     /// Whether a call whose first request has so many bytes may have more. This needs no look at the caller's memory.
     pub(super) fn may_exceed(self, request_bytes: u64) -> bool {
         match self {
+            // To look at every small write would take a pass over all the others in its list.
+            Self::Submitted { .. } => request_bytes > IO_BYTES_MAX as u64 - page_bytes(),
             Self::One { length, .. } => length > request_bytes,
             Self::Listed { count, .. } => {
                 request_bytes / page_bytes() + count.saturating_mul(2) >= request_pages()
@@ -43,9 +47,13 @@ impl Buffers {
 }
 
 impl Source {
-    pub(super) fn new(thread: u32, buffers: Buffers) -> Option<Self> {
+    /// `offset` is where the call starts in its file.
+    pub(super) fn new(thread: u32, buffers: Buffers, offset: u64) -> Option<Self> {
         let one = |address: u64, length| Some(address..address.checked_add(length)?);
         let addresses = match buffers {
+            Buffers::Submitted { list_at, count } => {
+                return Self::new(thread, Submission { thread, list_at, count }.write_at(offset)?, offset);
+            }
             Buffers::One { address, length } => vec![one(address, length)?],
             Buffers::Listed { list_at, count } => {
                 let length = count.min(libc::UIO_MAXIOV as u64) * size_of::<libc::iovec>() as u64;

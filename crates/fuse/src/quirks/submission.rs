@@ -7,11 +7,13 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 
 use super::buffers::ReadCall;
+use super::source::Buffers;
 
 /// A longer list is not read.
 const REQUESTS_MAX: u64 = 4096;
 /// `IOCB_CMD_PWRITE` and `IOCB_CMD_PWRITEV`.
-const WRITES: [u16; 2] = [1, 8];
+const WRITES: [u16; 2] = [1, VECTORED_WRITE];
+const VECTORED_WRITE: u16 = 8;
 /// `IOCB_CMD_PREAD` and `IOCB_CMD_PREADV`.
 const READ: u16 = 0;
 const VECTORED_READ: u16 = 7;
@@ -64,6 +66,24 @@ impl Submission {
             })
         };
         Some(requests.into_iter().filter_map(read).collect())
+    }
+
+    /// The buffers of the only write, or else of the only one that starts at `offset`. No task may call this.
+    pub(super) fn write_at(&self, offset: u64) -> Option<Buffers> {
+        let (memory, requests) = self.requests()?;
+        let opcode = |request_at| field(&memory, request_at, OPCODE_AT).map(u16::from_ne_bytes);
+        let word = |request_at, at| field(&memory, request_at, at).map(u64::from_ne_bytes);
+        let mut writes = requests;
+        writes.retain(|&it| opcode(it).is_some_and(|opcode| WRITES.contains(&opcode)));
+        if writes.len() > 1 {
+            writes.retain(|&it| word(it, OFFSET_AT) == Some(offset));
+        }
+        let [write] = writes[..] else { return None };
+        let (address, count) = (word(write, ADDRESS_AT)?, word(write, COUNT_AT)?);
+        Some(match opcode(write)? {
+            VECTORED_WRITE => Buffers::Listed { list_at: address, count },
+            _ => Buffers::One { address, length: count },
+        })
     }
 
     /// The thread's memory, and the address of each `iocb` in it.

@@ -99,9 +99,10 @@ impl KernelAttrs {
         (thread, buffers): (u32, Buffers),
         piece: Bytes,
     ) -> Option<()> {
-        let source = Arc::new(self.read_memory(move || Source::new(thread, buffers)).await??);
+        let offset = call.bytes.start;
+        let source = Arc::new(self.read_memory(move || Source::new(thread, buffers, offset)).await??);
         call.may_be_inside = source.fills_a_request(piece.len() as u64);
-        let (own, offset) = (call.may_be_inside.then(|| source.clone())?, call.bytes.start);
+        let own = call.may_be_inside.then(|| source.clone())?;
         // A thread in `write` may also be writing other bytes, for a stacked file system or to dump core.
         let measure = move || own.length_from(offset).filter(|_| own.read(0..piece.len() as u64) == piece);
         call.bytes.end = call.bytes.end.max(offset + self.read_memory(measure).await??);
@@ -110,7 +111,7 @@ impl KernelAttrs {
     }
 
     /// The bytes to commit next, unless the piece that starts at `offset` has been committed in full.
-    pub(crate) async fn next_part(&self, call: &WriteCall, offset: u64, piece: &Bytes) -> Option<Bytes> {
+    pub(crate) async fn next_part(&self, call: &mut WriteCall, offset: u64, piece: &Bytes) -> Option<Bytes> {
         let (start, piece_end) = (call.committed, offset + piece.len() as u64);
         if start >= piece_end {
             return None;
@@ -124,7 +125,11 @@ impl KernelAttrs {
             return Some(sent.slice(..(end - start) as usize));
         }
         let unsent = piece_end - call.bytes.start..end - call.bytes.start;
-        let ahead = self.read_memory(move || source.read(unsent)).await.unwrap_or_default();
+        let Some(ahead) = self.read_memory(move || source.read(unsent)).await else { return Some(sent) };
+        if piece_end + (ahead.len() as u64) < end {
+            // The kernel stops at the same bad address.
+            call.bytes.end = piece_end + ahead.len() as u64;
+        }
         Some([&sent[..], &ahead].concat().into())
     }
 

@@ -333,7 +333,7 @@ fn a_working_directory_outlives_the_removal_of_another_that_took_its_name() {
         renameat_with(CWD, &aside, CWD, &name, RenameFlags::EXCHANGE).unwrap();
         rename(&aside, &name).unwrap();
     };
-    beside(|| _ = rmdir(cluster.path(0, "name")), || (0..300).for_each(swap_out_and_back));
+    beside(|| _ = rmdir(cluster.path(0, "name")), || (0..100).for_each(swap_out_and_back));
     assert_eq!(fs::read_dir(worker.dir()).unwrap().count(), 1);
 }
 

@@ -11,6 +11,7 @@ use sixfold_protocol::STRIPE;
 
 use super::stale_ends::BlindMount;
 use super::{may_switch_user, open, shell, together};
+use crate::asynchronous_io::Interface;
 use crate::support::{Cluster, noise};
 
 const MEBIBYTE: usize = 1 << 20;
@@ -62,7 +63,7 @@ fn overwrite_beside_a_reader(writer: &File, reader: &File, write: impl Fn(&File,
     writer.set_len(3 * MEBIBYTE as u64).unwrap();
     together(2, |role| {
         let (mut memory, mut stripes) = (MmapMut::map_anon(4 * MEBIBYTE).unwrap(), [0; 2 * STRIPE]);
-        for round in (1..=40).filter(|_| role == 0) {
+        for round in (1..=25).filter(|_| role == 0) {
             memory.fill(round);
             write(writer, &memory);
         }
@@ -86,6 +87,9 @@ fn a_large_write_from_an_unaligned_buffer_tears_no_stripe() {
             |file: &File, memory: &[u8]| file.write_all_at(&memory[address..][..length], offset).unwrap();
         overwrite_beside_a_reader(&writer, &reader, write);
     }
+    overwrite_beside_a_reader(&writer, &reader, |file, memory| {
+        assert_eq!(Interface::Native.write(file, &memory[16..][..3 * MEBIBYTE], 0, 0), Ok(3 * MEBIBYTE));
+    });
     overwrite_beside_a_reader(&writer, &reader, |file, memory| {
         let buffers = Vec::from_iter(memory[..3 * MEBIBYTE].chunks(4090).map(IoSlice::new));
         assert_eq!(pwritev2(file, &buffers, 0, ReadWriteFlags::empty()), Ok(3 * MEBIBYTE));

@@ -25,12 +25,29 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 use std::{env, fs};
 
+use crate::call::{Call, Outcome, Record};
 use crate::plan::{MOUNTS, Round};
 use crate::support::Cluster;
 use crate::trial::{Subject, Verdict};
 
 /// Set in the environment of a worker process.
 const WORKER: &str = "HISTORIES_WORKER";
+
+type Filter = fn(&Record) -> bool;
+
+/// Only some trials make these calls, and those can fail, so a run says how many have done their work.
+const TALLIED: [(&str, Filter); 4] = [
+    ("mapped stores", |it| matches!((&it.call, &it.outcome), (Call::Store(..), Outcome::Done))),
+    ("copies", |it| matches!((&it.call, &it.outcome), (Call::CopyRange(..), Outcome::Done))),
+    ("asynchronous reads", |it| {
+        it.caller.is_asynchronous()
+            && matches!((&it.call, &it.outcome), (Call::Pread(_), Outcome::Contents(_)))
+    }),
+    ("asynchronous writes", |it| {
+        it.caller.is_asynchronous()
+            && matches!((&it.call, &it.outcome), (Call::Pwrite(..) | Call::Append(_), Outcome::Done))
+    }),
+];
 
 #[test]
 fn every_history_on_several_mounts_is_one_that_a_local_disk_could_give() {
@@ -41,6 +58,18 @@ fn every_history_on_several_mounts_is_one_that_a_local_disk_could_give() {
             run_races(&Subject::Cluster(cluster.dir.clone()), 30);
         }
     }
+}
+
+#[test]
+fn so_is_every_history_of_mapped_stores_copies_and_asynchronous_calls() {
+    let cluster = Cluster::up(&format!("--sets 1 --mounts {MOUNTS}"));
+    let subject = Subject::Cluster(cluster.dir.clone());
+    let tallies = run_rounds("bytes", 0, 10, |seed| {
+        let round = Round::draw_for_bytes(seed);
+        let verdicts = trial::run(&subject, &round, |_| ());
+        (round, verdicts)
+    });
+    assert!(!tallies.contains(&0), "a kind of call was never made");
 }
 
 /// The model demands that inode numbers are not used again, which holds for tmpfs and not for ext4.
@@ -81,15 +110,25 @@ fn run_races(subject: &Subject, seconds: u64) {
 }
 
 /// Runs rounds until it has had both `seconds` and `rounds`, printing a witness for each trial that fails.
-fn run_rounds(name: &str, seconds: u64, rounds: usize, mut run: impl FnMut(u64) -> (Round, Vec<Verdict>)) {
+/// Returns the count of each kind of call in `TALLIED`.
+fn run_rounds(
+    name: &str,
+    seconds: u64,
+    rounds: usize,
+    mut run: impl FnMut(u64) -> (Round, Vec<Verdict>),
+) -> [usize; TALLIED.len()] {
     let (seconds, started) = (setting("HISTORIES_SECONDS").unwrap_or(seconds), Instant::now());
     let (first, step) = (setting("HISTORIES_SEED").unwrap_or(0), setting("HISTORIES_STEP").unwrap_or(1));
     let (mut trials, mut calls, mut failures) = (0, 0, Vec::new());
+    let mut tallies = [0; TALLIED.len()];
     for index in (0..).take_while(|&index| index < rounds || started.elapsed().as_secs() < seconds) {
         let seed = first + step * index as u64;
         let (round, verdicts) = run(seed);
         for (index, Verdict { history, witness }) in verdicts.into_iter().enumerate() {
             (trials, calls) = (trials + 1, calls + history.len());
+            for (tally, (_, is_it)) in tallies.iter_mut().zip(TALLIED) {
+                *tally += history.iter().filter(|record| is_it(record)).count();
+            }
             let Some(witness) = witness else { continue };
             let file = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("{name}-{seed}-{index}.txt"));
             let lines: String = history.iter().map(|record| format!("{record}\n")).collect();
@@ -100,5 +139,7 @@ fn run_rounds(name: &str, seconds: u64, rounds: usize, mut run: impl FnMut(u64) 
         }
     }
     println!("{trials} trials made {calls} calls, and {} failed.", failures.len());
+    TALLIED.iter().zip(tallies).for_each(|((what, _), tally)| println!("{tally} were {what}."));
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+    tallies
 }

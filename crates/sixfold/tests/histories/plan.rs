@@ -88,6 +88,18 @@ impl Round {
         let trials = (0..count).map(|_| Swarm::draw(rng.fork(), &spans, victim).trial()).collect();
         Self { trials, spans, mount_pause: pause_end.map(|to| Pause { victim, from, to }), home: None }
     }
+
+    /// A round in which every trial has stores and copies. Few trials of the others have either, on a file that is long enough.
+    pub(crate) fn draw_for_bytes(seed: u64) -> Self {
+        use Verb::{Append, CopyRange, Pread, Pwrite, Sendfile, Store, Truncate};
+        let (mut rng, spans) = (Rng::with_seed(seed), vec![(0, 400 * MILLISECOND)]);
+        let trial = |_| {
+            let writing = [vec![Append], few(&mut rng, &[Pwrite, Truncate], 2)].concat();
+            let verbs = vec![vec![Store], vec![CopyRange], writing, vec![Pread, Sendfile]];
+            Swarm { verbs, ..Swarm::draw(rng.fork(), &spans, 0) }.trial()
+        };
+        Self { trials: (0..12).map(trial).collect(), spans, mount_pause: None, home: None }
+    }
 }
 
 /// A kind of phrase.

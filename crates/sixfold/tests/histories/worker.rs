@@ -11,6 +11,7 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram, UnixStream};
 use std::path::PathBuf;
+use std::sync::LazyLock;
 use std::time::Duration;
 use std::{io, ptr, thread};
 
@@ -441,8 +442,17 @@ impl Worker {
         if self.records.len().is_multiple_of(3) {
             Interface::Native.append_from_nowhere(file).unwrap_err();
         }
-        let flags = if offset.is_none() { libc::RWF_APPEND } else { 0 };
-        retry_on_intr(|| Interface::Native.write(file, bytes, offset.unwrap_or(0), flags))
+        retry_on_intr(|| match offset {
+            Some(offset) => self.interface().write(file, bytes, offset, 0),
+            // The mount cannot see this flag in a ring.
+            None => Interface::Native.write(file, bytes, 0, libc::RWF_APPEND),
+        })
+    }
+
+    /// Asynchronous callers use the kernel's interfaces in turn.
+    fn interface(&self) -> Interface {
+        static INTERFACES: LazyLock<Vec<Interface>> = LazyLock::new(Interface::all);
+        INTERFACES[self.records.len() % INTERFACES.len()]
     }
 
     /// Reads `count` of the model's bytes in one call.
@@ -452,7 +462,7 @@ impl Worker {
         let size = if self.caller.is_asynchronous() {
             // Such a read is only promised what was there at the last `stat`.
             fs::fstat(file)?;
-            Interface::Native.read(file, &mut bytes, offset)?
+            self.interface().read(file, &mut bytes, offset)?
         } else {
             rustix::io::pread(file, &mut bytes, offset)?
         };

@@ -14,8 +14,7 @@ that writes under a mask and never changes the size. The kernel also changes pag
 
 Twins take at most 256 MiB on a mount. Beyond that the kernel is made to drop the oldest pages.
 
-**What is left.** A store of the value that the page shows already leaves no trace. That matters only if another machine has changed that very byte since the page was read, with no file lock, `open` or `stat` here in between.
-The kernel says only that a page is dirty, so no comparison can find such a store. Writing the whole page, as before, loses other bytes in every case where this loses one.
+A store of the value that the page shows already leaves no trace, so [the page must not be old](bug-unchanged-store.md).
 
 **Attacks.** A 320 MiB mapping with stores in it, written to by another machine while its twins were evicted, lost nothing. Thousands of locked stores, writes, holes and truncations on one file through three mounts agreed with a model.
 [Zeroes near the end of a file](bug-zeroes-taken-for-stores.md) did not hold.

@@ -130,3 +130,8 @@ that a server's own recovery of an unsettled inode ran on four. A leader that re
 - The call that a witness names is the first return that cannot be explained. The wrong answer may be an earlier one in the same witness.
 - A lock or unlock that a long pause cuts short is modelled as whole or absent. A mount may stay fenced after it even so, which is safe, and which the model would
   report. Several `EIO`s at 44b5a01 looked like that, and none has since.
+
+## Stores and copies were too rare
+
+A count of the calls that had done their work found 13 to 30 mapped stores in a run of 30 s on a busy machine, and no copy at all: few trials drew one, and their files were too short. Runs now print those counts.
+A second test has both in every trial, and made 278 stores and 229 copies. Asynchronous callers use `io_uring` as well as `io_submit`. Neither addition has found a bug.

@@ -266,10 +266,9 @@ impl Filesystem for Mount {
         });
     }
 
-    /// Every write is committed before it is answered, so there is nothing to sync. After
-    /// `ENOSYS` the kernel reports success without asking.
-    fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        reply.error(Errno::ENOSYS);
+    /// Every write is committed before it is answered, and the kernel has written its pages back by now.
+    fn fsync(&self, request: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.serve.on_inode("fsync", request, ino, reply, |inode| self.attrs.clone().wait_for_watchers(inode));
     }
 
     fn ioctl(

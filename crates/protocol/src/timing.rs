@@ -401,6 +401,9 @@ pub const ESTALE_REPEAT_MAX: Duration = secs(5);
 pub const THREAD_WAIT_MAX: Duration = millis(400);
 /// How long a mount that heeds a change waits for the kernel's lock on the file, while the change's author waits too.
 pub const WRITERS_PASS_MAX: Duration = millis(300);
+/// How long a truncation waits for a drop of its file's pages, here or on a machine that is truncating the file too. The
+/// kernel writes no page back during a truncation, so the drop may be waiting for it in turn.
+pub const TRUNCATION_HOLD_UP_MAX: Duration = millis(50);
 /// For how long after its answer a caller of `stat` is taken to be waiting for a processor. A higher value only makes more
 /// writes read the size.
 pub const CALLER_DELAY_MAX: Duration = secs(60);

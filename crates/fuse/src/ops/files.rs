@@ -91,7 +91,11 @@ impl Files {
         while let Some(data) = self.attrs.next_part(&mut call, to.offset, &piece.data).await {
             let (length, offset) = (data.len() as u64, Some(call.committed));
             match self.commit(call.landing, to.inode, Write { offset, data, ..piece }, caller).await {
-                Ok(start) => call.advance(start, length),
+                Ok(start) => {
+                    call.advance(start, length);
+                    // The kernel drops these pages only under the writer's node, and older kernels only before the write.
+                    self.attrs.pages().drop_mapped(to.inode, start..start + length).await;
+                }
                 // The call ends short, and counts exactly the bytes that are committed.
                 Err(_) if call.committed > to.offset => break,
                 Err(Error::NotAtEnd) => return Err(self.attrs.correct_end(to.inode, to.node).await),
@@ -131,6 +135,7 @@ impl Files {
     /// Reads into a thread's buffer.
     pub(crate) async fn read(self: Arc<Self>, from: Position, length: u32, thread: u32) -> Result<Bytes> {
         let data = self.fetch(from, length).await?;
+        self.attrs.pages().drop_if_unlike(from.inode, from.offset, &data).await;
         for mapped in self.attrs.mapped_reads(from, &data, thread).await {
             self.write_backs.commit_read(mapped).await?;
         }
@@ -232,7 +237,10 @@ impl Files {
                 self.callers.act(caller, async |client| client.set_attrs(inode, changes).await).await?;
             Ok((attrs, changes.size.is_some()))
         };
-        self.attrs.set_attrs(inode, node, caller.thread, change).await
+        self.attrs.pages().note_truncating(node, changes.size.is_some());
+        let reply = self.attrs.set_attrs(inode, node, caller.thread, change).await;
+        self.attrs.pages().note_truncating(node, false);
+        reply
     }
 
     /// Answers a truncation that may be the kernel's own, and so must not resize the file.

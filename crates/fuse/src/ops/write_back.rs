@@ -54,13 +54,13 @@ impl WriteBacks {
     pub(super) async fn commit_read(&self, MappedRead { inode, offset, data }: MappedRead) -> Result<()> {
         let bytes = offset..offset.saturating_add(data.len() as u64);
         // Earlier stores to these bytes must be committed first.
-        self.pages.drop_bytes(inode, bytes.clone()).await;
+        self.pages.drop_mapped(inode, bytes.clone()).await;
         for (piece, offset) in data.chunks(PATCH_BYTES_MAX).zip(bytes.clone().step_by(PATCH_BYTES_MAX)) {
             if let Some(patch) = Patch::new(offset, &data.slice_ref(piece), &vec![true; piece.len()]) {
                 self.persist(inode, patch, || self.handles.may_all_write_back(inode)).await?;
             }
         }
-        self.pages.drop_bytes(inode, bytes).await;
+        self.pages.drop_mapped(inode, bytes).await;
         Ok(())
     }
 

@@ -47,6 +47,8 @@ struct Cached {
     readers: u32,
     /// Those through which it could make a shared mapping and store into it.
     mappers: u32,
+    /// A truncation has arrived, and has not been answered.
+    is_being_truncated: bool,
     /// When the last read for the page cache arrived.
     read_at: Option<Instant>,
     /// The kernel has no page whose read arrived before this.
@@ -140,7 +142,7 @@ impl Pages {
         self.in_use.lock().iter().map(|(node, inode)| (*node, *inode)).collect()
     }
 
-    /// Those into whose pages it could be storing.
+    /// The files into whose cached pages a program could be storing.
     pub(crate) fn writably_mapped(&self) -> Vec<(INodeNo, InodeId)> {
         self.in_use().into_iter().filter(|(node, _)| self.may_have_stores(*node)).collect()
     }
@@ -153,6 +155,16 @@ impl Pages {
     /// Whether a program could be storing into the node's pages.
     pub(crate) fn may_have_stores(&self, node: INodeNo) -> bool {
         self.with(node, |file| file.mappers > 0) == Some(true)
+    }
+
+    pub(crate) fn note_truncating(&self, node: INodeNo, is_under_way: bool) {
+        self.with(node, |file| file.is_being_truncated = is_under_way);
+    }
+
+    /// Whether the kernel may have stores that it will not write back until the mount has answered a truncation.
+    pub(super) fn are_write_backs_held(&self, node: INodeNo) -> bool {
+        self.with(node, |file| file.is_being_truncated && file.mappers > 0 && file.read_at.is_some())
+            == Some(true)
     }
 
     /// Whether the kernel must get a larger size by a raise. From a reply it would zero the rest of that page in place, and
@@ -273,11 +285,23 @@ impl Pages {
         has_changed
     }
 
-    /// Drops the pages that have any of these bytes of an inode, under each of its nodes.
-    pub(crate) async fn drop_bytes(&self, inode: InodeId, bytes: Range<u64>) {
-        for (node, _) in self.in_use().into_iter().filter(|(_, it)| *it == inode) {
+    /// Drops the pages that have any of these bytes of an inode, under each of its nodes that programs may store into.
+    pub(crate) async fn drop_mapped(&self, inode: InodeId, bytes: Range<u64>) {
+        for node in self.mapped_nodes(inode) {
             self.drop_range(node, bytes.clone()).await;
         }
+    }
+
+    /// The same, if those pages do not show the `data` that a program is about to read. That program knows of another
+    /// machine's write, whose notice may still be on its way, and its next store must come after that write.
+    pub(crate) async fn drop_if_unlike(&self, inode: InodeId, offset: u64, data: &[u8]) {
+        if self.mapped_nodes(inode).into_iter().any(|node| self.twins.lock().are_unlike(node, offset, data)) {
+            self.drop_mapped(inode, offset..offset + data.len() as u64).await;
+        }
+    }
+
+    fn mapped_nodes(&self, inode: InodeId) -> Vec<INodeNo> {
+        self.writably_mapped().into_iter().filter(|(_, it)| *it == inode).map(|(node, _)| node).collect()
     }
 
     /// Drops the pages that `bytes` cover in part, if programs may store into them. After a change to those bytes the

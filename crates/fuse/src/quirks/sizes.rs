@@ -23,7 +23,7 @@ use futures::future::{Either, select};
 use parking_lot::Mutex;
 use sixfold_fs::Client;
 use sixfold_protocol::hash::HashMap;
-use sixfold_protocol::timing::{CALLER_DELAY_MAX, THREAD_POLL, THREAD_WAIT_MAX};
+use sixfold_protocol::timing::{CALLER_DELAY_MAX, THREAD_POLL, THREAD_WAIT_MAX, TRUNCATION_HOLD_UP_MAX};
 use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 
 use super::Pages;
@@ -355,9 +355,13 @@ impl Sizes {
             // This comes last, because a page whose read began any earlier has a twin that allows for the old size.
             notifications.drop_pages(node, drop_from..u64::MAX).await;
         });
-        while let Either::Right(_) = select(&mut raising, pin!(self.client.sleep(THREAD_WAIT_MAX))).await {
+        let began = Instant::now();
+        while let Either::Right(_) =
+            select(&mut raising, pin!(self.client.sleep(TRUNCATION_HOLD_UP_MAX))).await
+        {
             // The raise may be waiting for a page, the page for a setter, and the setter for our lock.
-            if self.with(node, |told| told.is_being_set) != Some(false) {
+            let is_overdue = began.elapsed() >= THREAD_WAIT_MAX || self.pages.are_write_backs_held(node);
+            if is_overdue && self.with(node, |told| told.is_being_set) != Some(false) {
                 // The kernel has taken the size ahead of that wait, and so will see no reason to drop its pages.
                 return self.pages.drop_later(node, drop_from..u64::MAX);
             }

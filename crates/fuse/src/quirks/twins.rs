@@ -60,6 +60,15 @@ impl Twins {
         stored
     }
 
+    /// Whether any page was served with bytes other than the `data` that the file has at `offset`.
+    pub(super) fn are_unlike(&self, node: INodeNo, offset: u64, data: &[u8]) -> bool {
+        let end = offset + data.len() as u64;
+        self.by_page.range((node, offset - offset % PAGE as u64)..(node, end)).any(|(&(_, page), twin)| {
+            let mut shared = page.max(offset)..end.min(page + PAGE as u64);
+            shared.any(|at| twin.byte((at - page) as usize) != data[(at - offset) as usize])
+        })
+    }
+
     /// Notes that the stores in these pages have been committed.
     pub(super) fn note_committed(&mut self, node: INodeNo, offset: u64, data: &[u8]) {
         for (page, offset) in data.chunks(PAGE).zip((offset..).step_by(PAGE)) {
@@ -135,7 +144,11 @@ impl Twin {
     }
 
     fn differs(&self, at: usize, byte: u8) -> bool {
-        byte != *self.bytes.get(at).unwrap_or(&0) && (at < self.cut || byte != 0)
+        byte != self.byte(at) && (at < self.cut || byte != 0)
+    }
+
+    fn byte(&self, at: usize) -> u8 {
+        *self.bytes.get(at).unwrap_or(&0)
     }
 }
 
@@ -177,6 +190,17 @@ mod tests {
         twins.cut_all(NODE, 1..2 * PAGE_BYTES);
         assert_eq!(twins.stored(NODE, 0, &[0, 0]), [true, false]);
         assert_eq!(twins.stored(NODE, PAGE_BYTES, &[0, 2]), [false, true]);
+    }
+
+    #[test]
+    fn a_page_is_unlike_a_read_only_where_both_have_bytes() {
+        let mut twins = Twins::default();
+        twins.insert(NODE, PAGE_BYTES..2 * PAGE_BYTES, b"abc", Instant::now());
+        assert!(
+            !twins.are_unlike(NODE, PAGE_BYTES - 1, b"Xab")
+                && !twins.are_unlike(NODE, PAGE_BYTES + 2, b"c\0")
+        );
+        assert!(twins.are_unlike(NODE, PAGE_BYTES + 1, b"bX"));
     }
 
     /// The kernel's truncation waits for a write-back that is under way.

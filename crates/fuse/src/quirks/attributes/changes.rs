@@ -6,20 +6,23 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Instant;
 
 use fuser::{INodeNo, OpenAccMode, OpenFlags};
 use futures::StreamExt;
-use futures::future::{join_all, select};
+use futures::channel::oneshot;
+use futures::future::{Either, join, join_all, select};
 use parking_lot::Mutex;
 use sixfold_fs::Watch;
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::ops::StatWatched;
 use sixfold_protocol::InodeId;
-use sixfold_protocol::timing::{THREAD_POLL, WRITERS_PASS_MAX};
+use sixfold_protocol::timing::{NOTICE_PATIENCE, THREAD_POLL, TRUNCATION_HOLD_UP_MAX, WRITERS_PASS_MAX};
 use sixfold_protocol::watch::Interest;
 
 use super::{Goal, KernelAttrs, ReplyKind, file_attr};
 use crate::caller::Caller;
+use crate::failure::Result;
 
 /// No request is behind a notice.
 const NO_THREAD: u32 = 0;
@@ -96,8 +99,22 @@ impl KernelAttrs {
     async fn heed(self: Arc<Self>, inode: InodeId) {
         let all_nodes = (inode, INodeNo(0))..=(inode, INodeNo(u64::MAX));
         let nodes = Vec::from_iter(self.open_nodes.0.lock().range(all_nodes).map(|(key, it)| (key.1, *it)));
-        join_all(nodes.into_iter().map(|(node, opens)| self.follow_change(inode, node, opens))).await;
+        join_all(nodes.into_iter().map(|(node, opens)| self.heed_node(inode, node, opens))).await;
         self.client.heeded(inode);
+    }
+
+    /// The kernel writes no page back during a truncation, and so can drop none that has stores. If that truncation is waiting
+    /// for another machine, which may be in the same position, the work is left to finish by itself.
+    async fn heed_node(self: &Arc<Self>, inode: InodeId, node: INodeNo, opens: Opens) {
+        let (this, (finish, mut finished)) = (self.clone(), oneshot::channel::<()>());
+        self.client.spawn(async move {
+            join(this.follow_change(inode, node, opens), this.drop_mapped_pages(node)).await;
+            drop(finish);
+        });
+        while let Either::Right(_) =
+            select(&mut finished, pin!(self.client.sleep(TRUNCATION_HOLD_UP_MAX))).await
+            && !(self.pages.are_write_backs_held(node) && self.client.is_notifying(inode))
+        {}
     }
 
     /// This must not depend on the kernel's lock on the inode. A writer here may hold that while it waits for the very
@@ -130,6 +147,22 @@ impl KernelAttrs {
     /// This needs the inode's lock only if writes here keep ending, and so keep letting go of it.
     pub(crate) async fn give_permissions(&self, inode: InodeId, node: INodeNo, attrs: &Attrs, thread: u32) {
         self.ensure_permissions(node, inode, &file_attr(inode, attrs), ReplyKind::Getattr, thread).await;
+    }
+
+    /// A store of the value that a page shows leaves no trace, so no page that takes stores may outlast another's write.
+    async fn drop_mapped_pages(&self, node: INodeNo) {
+        if self.pages.may_have_stores(node) {
+            self.pages.drop_all(node).await;
+        }
+    }
+
+    /// Must come before the reply to an `fsync`, since a write-back does not always wait for other machines to drop their pages.
+    pub(crate) async fn wait_for_watchers(self: Arc<Self>, inode: InodeId) -> Result<()> {
+        let began = Instant::now();
+        while self.client.is_notifying(inode) && began.elapsed() < NOTICE_PATIENCE.least() {
+            self.client.sleep(THREAD_POLL).await;
+        }
+        Ok(())
     }
 
     /// Has the refresher take the inode's lock. No call can be using an old size after that, so a write or a truncation at

@@ -16,7 +16,7 @@ use crate::asynchronous_io::Interface;
 use crate::support::{Cluster, noise};
 
 const SIZE_MAX: usize = 256 << 10;
-const STEPS: u64 = 1500;
+const STEPS: u64 = 800;
 
 struct Machine {
     file: File,

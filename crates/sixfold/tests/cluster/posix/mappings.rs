@@ -94,12 +94,80 @@ fn a_write_back_leaves_another_machines_truncation() {
 }
 
 #[test]
-#[ignore = "known issue: unchanged-store"]
 fn a_store_of_the_value_that_an_old_page_shows_overwrites_another_machines_write() {
     let (cluster, here, there) = shared_file(b"a");
     let mut map = map(&here);
     there.write_all_at(b"B", 0).unwrap();
     map[0] = b'a';
+    map.flush().unwrap();
+    assert_eq!(contents(&cluster), b"a", "the store was dropped");
+}
+
+#[test]
+fn a_store_of_the_old_value_counts_after_another_machines_store_hole_or_truncation() {
+    let (cluster, here, there) = shared_file(b"a");
+    let [mut ours, mut theirs] = [&here, &there].map(map);
+    for change in 0..3 {
+        std::hint::black_box(ours[0]);
+        match change {
+            0 => {
+                theirs[0] = b'B';
+                theirs.flush().unwrap();
+            }
+            1 => fallocate(&there, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, 1).unwrap(),
+            _ => there.set_len(0).and_then(|()| there.set_len(1)).unwrap(),
+        }
+        ours[0] = b'a';
+        ours.flush().unwrap();
+        assert_eq!(contents(&cluster), b"a", "the store was dropped after change {change}");
+    }
+}
+
+/// The read can find the write before its notice has come.
+#[test]
+fn a_store_of_the_old_value_counts_once_a_read_has_seen_another_machines_write() {
+    let (cluster, here, there) = shared_file(b"a");
+    let (mut map, mut seen) = (map(&here), [0]);
+    for _ in 0..50 {
+        std::hint::black_box(map[0]);
+        thread::scope(|scope| {
+            scope.spawn(|| there.write_all_at(b"B", 0).unwrap());
+            while here.read_at(&mut seen, 0).map(|_| seen).unwrap() != *b"B" {}
+            map[0] = b'a';
+        });
+        map.flush().unwrap();
+        assert_eq!(contents(&cluster), b"a", "the store was dropped");
+    }
+}
+
+/// A hidden caller gets a page cache for each of a file's names.
+#[test]
+fn a_store_of_the_old_value_counts_after_a_write_through_a_hard_link() {
+    if !may_switch_user() {
+        return;
+    }
+    let (cluster, ..) = shared_file(b"a");
+    fs::hard_link(cluster.path(0, "file"), cluster.path(0, "link")).unwrap();
+    let blind = BlindMount::new(&cluster);
+    let [file, link] =
+        ["file", "link"].map(|name| File::options().read(true).write(true).open(blind.0.join(name)).unwrap());
+    let mut map = map(&file);
+    link.write_all_at(b"B", 0).unwrap();
+    map[0] = b'a';
+    map.flush().unwrap();
+    assert_eq!(contents(&cluster), b"a", "the store was dropped");
+}
+
+/// The store needs nothing from the mount, and the writer does not wait for a mount that is paused.
+#[test]
+#[ignore = "known issue: unchanged-store"]
+fn a_store_of_the_old_value_counts_while_its_mount_is_paused() {
+    let (cluster, here, there) = shared_file(b"a");
+    let mut map = map(&here);
+    cluster.pause(Node::Client(0));
+    there.write_all_at(b"B", 0).unwrap();
+    map[0] = b'a';
+    cluster.signal(Node::Client(0), Signal::CONT);
     map.flush().unwrap();
     assert_eq!(contents(&cluster), b"a", "the store was dropped");
 }

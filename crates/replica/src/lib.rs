@@ -75,6 +75,8 @@ pub struct Stats {
     pub recalls: u64,
     /// Grants taken from holders whose leases had run out.
     pub revocations: u64,
+    /// Leases that clients have surrendered through other servers.
+    pub surrenders: u64,
     /// Times that this server began to report a peer as much slower than the rest.
     pub lag_reports: u64,
     /// Log entries accepted under a grant.

@@ -464,6 +464,7 @@ impl Node {
         if self.peer_on(link).is_none() {
             return Answer::Unable;
         }
+        self.stats.surrenders += 1;
         self.sessions.surrender(surrender, self.now);
         Answer::Done
     }

@@ -7,7 +7,7 @@ use sixfold_protocol::SET_SIZE;
 use sixfold_protocol::timing::LEASE_MAX;
 
 use crate::dice::Dice;
-use crate::world::{Damage, NodeId, Stop, World};
+use crate::world::{Damage, Flaw, NodeId, Stop, World};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Fault {
@@ -42,6 +42,10 @@ pub(crate) enum Fault {
     UnseenRestart,
     /// A node dies, and the last that it sent arrives only when its leases are over.
     LastWords,
+    /// A server's link is slow, or loses packets.
+    BadLink,
+    /// Each client loses a server, and no two of six lose the same.
+    MissedServers,
 }
 
 /// What ends a fault.
@@ -51,6 +55,7 @@ pub(crate) enum Remedy {
     Resume(NodeId),
     Unblock(Vec<(NodeId, NodeId)>),
     FixDisk(NodeId),
+    FixLink(NodeId),
 }
 
 impl Fault {
@@ -88,6 +93,7 @@ impl Fault {
     pub(crate) fn silences_clients(self) -> bool {
         let network = matches!(self, Self::Partition | Self::OneWayPartition | Self::PatchyNetwork);
         network
+            || matches!(self, Self::BadLink | Self::MissedServers)
             || matches!(
                 self,
                 Self::Pause | Self::Isolate | Self::StallConnections | Self::Ambush | Self::UnseenRestart
@@ -138,6 +144,17 @@ impl Fault {
             Self::PatchyNetwork => {
                 return block(world, |from, _| rng.one_in(if from == node { 2 } else { 8 }));
             }
+            Self::BadLink => {
+                let flaws =
+                    [Flaw::Delay(rng.millis(5..400)), Flaw::Loss(rng.u32(3..10)), Flaw::NoLargePackets];
+                world.network.set_flaw(server, Some(rng.pick(&flaws)));
+                return vec![Remedy::FixLink(server)];
+            }
+            Self::MissedServers => {
+                let (servers, both_ways) = (world.servers(), rng.bool());
+                let misses = |client, missed| client >= servers && missed == (client + server) % SET_SIZE;
+                return block(world, |from, to| misses(from, to) || both_ways && misses(to, from));
+            }
             Self::BreakConnections => world.network.break_some(rng.pick(&[1, 3, 10])),
             Self::StallConnections => world.network.stall_some(rng.pick(&[2, 5])),
             Self::DeadConnection => world.network.kill_one(&some_of_set(server, SET_SIZE, rng)[1..]),
@@ -165,6 +182,7 @@ impl Remedy {
             Self::Resume(node) => world.resume(node),
             Self::Unblock(pairs) => world.network.unblock(&pairs),
             Self::FixDisk(node) => world.drive(node).fix(),
+            Self::FixLink(node) => world.network.set_flaw(node, None),
         }
     }
 }

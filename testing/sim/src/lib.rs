@@ -89,6 +89,8 @@ pub enum Runs {
     Names,
     /// Only the two in which programs wait for file locks, which one seed in eight draws.
     Waits,
+    /// Only one in which servers limp, which no seed draws.
+    Limps,
 }
 
 /// What came of many seeds.
@@ -109,6 +111,7 @@ pub fn simulate(seed: u64, runs: Runs, detail: Detail) -> Report {
         Runs::Leases => run::run_leases,
         Runs::Names => run::run_names,
         Runs::Waits => run::run_lock_waits,
+        Runs::Limps => run::run_limps,
     };
     catch_unwind(|| run(seed, detail)).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());

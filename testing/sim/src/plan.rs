@@ -188,6 +188,15 @@ impl Plan {
         }
     }
 
+    /// The plan of a run in which servers limp or are missed by some clients, and something else may go wrong too.
+    pub(crate) fn for_limps(rng: &mut Rng) -> Self {
+        let limps = [Fault::BadLink, Fault::MissedServers, Fault::SlowDisk];
+        let mut faults = Vec::from_iter((0..3).map(|_| rng.pick(&limps)));
+        faults.extend(rng.bool().then(|| rng.pick(Fault::ALL)));
+        let (scenario, peeks_per_second, clocks_drift) = (Scenario::Storm(faults), 15, rng.bool());
+        Self { scenario, peeks_per_second, clocks_drift, ..Self::draw_plain(rng) }
+    }
+
     pub(crate) fn has_popular_names(&self) -> bool {
         matches!(self.moves[..], [Move::Contend(_), ..])
     }

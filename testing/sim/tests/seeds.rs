@@ -1,6 +1,6 @@
 //! The seeds that every change must pass.
 
-use sixfold_sim::{Detail, Runs, simulate, simulate_all};
+use sixfold_sim::{Detail, Runs, Summary, simulate, simulate_all};
 
 /// `journal/bugs-found.md` says what went wrong with each.
 const REGRESSIONS: &[&[u64]] = &[
@@ -79,12 +79,23 @@ const RARE_PATHS: &[&str] = &[
 fn promises_hold_on_a_fixed_batch_that_reaches_the_rare_paths() {
     let summary = simulate_all(0..1000, Runs::Drawn, 10);
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
-    for path in RARE_PATHS {
+    assert_reached(&summary, RARE_PATHS);
+}
+
+fn assert_reached(summary: &Summary, paths: &[&str]) {
+    for path in paths {
         assert!(
             summary.times.counts().any(|(name, times)| name == *path && times > 0),
             "{path} was not reached"
         );
     }
+}
+
+#[test]
+fn promises_hold_while_servers_limp() {
+    let summary = simulate_all(0..100, Runs::Limps, 10);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    assert_reached(&summary, &["server.lag_reports", "server.surrenders"]);
 }
 
 #[test]

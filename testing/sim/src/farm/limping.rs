@@ -9,10 +9,11 @@ use bytes::Bytes;
 use fastrand::Rng;
 use sixfold_fs::inode::Kind;
 use sixfold_fs::{Client, Rename, Result};
+use sixfold_protocol::timing::IDLE_AFTER;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
 use super::slowest_call::Slowest;
-use super::{Farm, LINE, MILLISECOND, Program, SECOND, both_ways, create, home_of, on_cases};
+use super::{Farm, LINE, MILLISECOND, PROMPT, Program, SECOND, both_ways, create, home_of, on_cases};
 use crate::Verdict;
 use crate::dice::Dice;
 use crate::world::{Flaw, NodeId, Stop};
@@ -222,20 +223,84 @@ fn mounts_that_each_miss_a_different_server_stall_nothing() {
     stalls_nothing(|scene, is_on| scene.cut(both_ways(scene.mounts.iter().copied().zip(0..)), is_on));
 }
 
+const LIMPS: [Limp; 7] = [
+    Limp::Link(Flaw::NoLargePackets),
+    Limp::Link(Flaw::Loss(5)),
+    Limp::Link(Flaw::Delay(Duration::from_millis(100))),
+    Limp::Link(Flaw::Delay(Duration::from_millis(400))),
+    Limp::Processor(Duration::from_millis(5)),
+    Limp::Disk(Duration::from_millis(500)),
+    Limp::Disk(Duration::from_secs(100)),
+];
+
+/// Runs each of the [`LIMPS`] under so many seeds.
+fn on_limps(seeds: u64, run: impl Fn(Farm, Limp) -> Verdict + Sync) {
+    on_cases(seeds * LIMPS.len() as u64, |case| {
+        let limp = LIMPS[case as usize % LIMPS.len()];
+        run(Farm::new(case), limp).map_err(|failure| format!("{limp:?}: {failure}"))
+    });
+}
+
 /// The file's home is also the first to collect its garbage.
 #[test]
 fn a_dead_machine_loses_its_file_lock_within_ten_seconds_while_the_home_limps() {
-    let flaws = [Flaw::NoLargePackets, Flaw::Loss(5), Flaw::Delay(100 * MILLISECOND)].map(Limp::Link);
-    let limps = [&flaws[..], &[Limp::Processor(5 * MILLISECOND), Limp::Disk(100 * SECOND)]].concat();
-    on_cases(4 * limps.len() as u64, |seed| {
-        let (mut farm, limp) = (Farm::new(seed), limps[seed as usize % limps.len()]);
+    on_limps(4, |mut farm, limp| {
         let (file, mounts) = (farm.make_file(), farm.mounts(2));
         assert!(farm.try_lock(mounts[0], file));
         limp.set(&mut farm, home_of(file), true);
         farm.pass_some_of(2 * SECOND);
         farm.world.stop(mounts[0], Stop::PowerCut);
         farm.pass(9900 * MILLISECOND);
-        if farm.try_lock(mounts[1], file) { Ok(()) } else { Err(format!("{limp:?}: it is still locked")) }
+        if farm.try_lock(mounts[1], file) { Ok(()) } else { Err("it is still locked".into()) }
+    });
+}
+
+/// The set has no other work, so its servers have been probing each other seldom.
+#[test]
+fn the_first_writers_of_an_idle_set_wait_under_a_second_for_a_home_that_limps() {
+    on_limps(4, |mut farm, limp| {
+        let (file, mounts) = (farm.make_file(), farm.mounts(4));
+        farm.call(mounts[0], async move |client| client.append(file, LINE).await);
+        farm.pass(IDLE_AFTER + SECOND);
+        farm.pass_some_of(SECOND);
+        limp.set(&mut farm, home_of(file), true);
+        let writers = mounts.into_iter().zip([100, 100, 20_000, 300_000]).map(|(node, bytes)| {
+            let data = Bytes::from_static(&MEGABYTE[..bytes]);
+            farm.repeat(node, PROMPT, move |client| {
+                let data = data.clone();
+                async move { client.write(file, 0, data).await }
+            })
+        });
+        let writers = Vec::from_iter(writers);
+        farm.pass(4 * SECOND);
+        let took = super::slowest(&writers);
+        if took < SECOND { Ok(()) } else { Err(format!("a write took {took:.2?}")) }
+    });
+}
+
+#[test]
+fn one_server_whose_disk_is_full_stalls_nothing() {
+    stalls_nothing(|scene, is_on| match is_on {
+        true => scene.farm.world.drive(scene.victim).fill(),
+        false => scene.farm.world.drive(scene.victim).fix(),
+    });
+}
+
+/// It stalls for up to 1.5 s at a time, and wakes for just long enough to seem well.
+#[test]
+fn one_server_that_keeps_stalling_stalls_nothing() {
+    on_cases(3, |seed| {
+        let mut scene = Scene::new(seed);
+        for _ in 0..10 {
+            let (stall, wake) =
+                (scene.farm.rng.pick(&[50, 200, 500, 1500]), scene.farm.rng.pick(&[10, 50, 300]));
+            scene.farm.world.pause(scene.victim);
+            scene.farm.pass(stall * MILLISECOND);
+            scene.farm.world.resume(scene.victim);
+            scene.farm.pass(wake * MILLISECOND);
+        }
+        scene.farm.pass(SECOND);
+        scene.verdict()
     });
 }
 

@@ -123,6 +123,12 @@ pub(crate) fn run_lock_waits(seed: u64, detail: Detail) -> Report {
         .followed_by(|| Run::new(Plan::draw(&mut dice).with_lock_waits(&mut dice), dice, detail).finish())
 }
 
+/// Runs the run in which servers limp.
+pub(crate) fn run_limps(seed: u64, detail: Detail) -> Report {
+    let mut rng = Rng::with_seed(seed.rotate_left(40)).fork();
+    Run::new(Plan::for_limps(&mut rng), rng, detail).finish()
+}
+
 /// Runs the two short runs about read leases.
 pub(crate) fn run_leases(seed: u64, detail: Detail) -> Report {
     let mut dice = Rng::with_seed(seed.rotate_left(16)).fork();

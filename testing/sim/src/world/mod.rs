@@ -29,7 +29,6 @@ pub(crate) use self::drive::Damage;
 use self::drive::Drive;
 use self::forwards::Forwards;
 use self::leases::Leases;
-#[cfg(test)]
 pub(crate) use self::network::Flaw;
 use self::network::{Network, Notice};
 use self::node::{Node, Process, node_of};

@@ -62,10 +62,6 @@ struct Packet {
 
 /// What may be wrong with a node's link to the network, in both directions.
 #[derive(Clone, Copy, Debug, PartialEq)]
-#[cfg_attr(
-    not(test),
-    expect(dead_code, reason = "the seeds' faults would all change if these were among them")
-)]
 pub(crate) enum Flaw {
     Delay(Duration),
     /// One packet in this many is lost.
@@ -271,7 +267,6 @@ impl Network {
     }
 
     /// Gives a node's link a flaw, or mends it.
-    #[cfg(test)]
     pub(crate) fn set_flaw(&mut self, node: NodeId, flaw: Option<Flaw>) {
         self.flaws.remove(&node);
         self.flaws.extend(flaw.map(|flaw| (node, flaw)));

@@ -5,19 +5,20 @@ each missed another server.
 
 **Cause.** A home was the first server that answered at all, and no timeout gets round one that answers slowly. And a release that missed a server left a grant there until the mount's lease of 2 s ran out.
 
-**Fix.** The servers time each other, and a set [does without the one](../docs/PROTOCOL.md#a-server-that-lags) that three find much slower than the rest. A mount [surrenders its lease](../docs/PROTOCOL.md#leases) at a server that its release has not reached.
+**Fix.** The servers time each other, and a set [does without the one](../docs/PROTOCOL.md#a-server-that-lags) that two find much slower than the rest. A mount [surrenders its lease](../docs/PROTOCOL.md#leases) at a server that its release has not reached.
 [An earlier entry](limping-servers.md) has the options. That design had been taken out because it passed healthy servers over in an overload, and it differs now in these ways:
 
 | Then | Now | Why |
 |---|---|---|
 | A busy peer was allowed sixteen times the median's round trip, until that reached 0.1 s | Nobody is judged while probes queue for 1 ms at most peers | No ratio tells a swamped home from a starved one. The state of the others does. At 2 ms, a hot home was still reported on servers that take 0.2 ms over a message |
+| Three peers had to report a server | Two do | A home that has bad links to two peers is slow at every write |
 | A mount surrendered its lease at every suspect server | It does so only if a release may have been lost | In an overload, the surrenders went to the very server that was swamped |
 | No client inside the laggard got a lease | Its healer does, and collects only what no peer has | A server may be far away for good, and must still settle its own stray entries |
 | A report could outlast its cause by two minutes, and kept out any other | A server that begins to lag takes the place of one that has recovered | Otherwise a second fault would go uncured |
 
-**Cost.** Four new messages. A busy server sends each peer twenty probes of 1.5 KB a second, and an idle one two. A server that stalls for 0.2 s while its peers are quick loses its home's work for 2 s or more, which ends that home's read leases.
+**Cost.** Four new messages. A busy server sends each peer twenty probes of 1.5 KB a second, and an idle one five. A server that stalls for 0.2 s while its peers are quick loses its home's work for 2 s or more, which ends that home's read leases.
 
 **What is left.** A set whose servers mostly have standing queues counts as overloaded, and a server that begins to limp then keeps its work until the queues have gone. Nor is any work moved while another server is down.
 
-**Tests.** `farm::limping` has the faults, and `farm::limping::verdicts` the return of the work. `crowd::an_overload_has_no_server_passed_over` has twelve overloads. A surrender's races are in
+**Tests.** `farm::limping` has the faults, and `farm::limping::verdicts` the return of the work. `crowd::an_overload_has_no_server_passed_over` has twelve overloads. `--runs limps` checks the answers under such faults. A surrender's races are in
 `a_surrender_ends_only_the_leases_that_were_asked_for_before_it` and `a_late_pong_does_not_revive_a_surrendered_lease`.

@@ -177,7 +177,7 @@ pub const SILENCE_MAX: Duration = secs(30);
 /// How often a server that has work probes its peers.
 pub const PROBE_EVERY: Duration = millis(50);
 /// The same for a server that has none.
-pub const PROBE_IDLE_EVERY: Duration = millis(500);
+pub const PROBE_IDLE_EVERY: Duration = millis(200);
 /// In an overloaded set the pause doubles with each round, up to this, so that the probes do not add to the load.
 pub const PROBE_OVERLOADED_EVERY: Duration = secs(2);
 /// How long after a round of probes the peers are compared. While a peer's lag is changing, the next round follows at once.

@@ -4,7 +4,7 @@
 //! times a probe to its five peers, and compares them with each other. That covers a slow or lossy link, a starved
 //! process and a slow disk alike.
 //!
-//! A server **reports** at most one peer to its clients. A peer that three servers report is the set's **laggard**.
+//! A server **reports** at most one peer to its clients. A peer that two servers report is the set's **laggard**.
 //! Nothing here bears on safety.
 
 mod comparison;
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sixfold_protocol::query::{Query, probe_padding};
-use sixfold_protocol::timing::{HOSTED_LEASE, PROBE_TICK};
+use sixfold_protocol::timing::PROBE_TICK;
 use sixfold_protocol::{Instant, ServerId};
 
 use self::comparison::Comparison;
@@ -27,7 +27,7 @@ pub(crate) struct Findings {
     /// The peer with the most lag, and that lag, if nothing is amiss with the others.
     slowest: Option<(ServerId, Duration)>,
     pub(crate) reported: Option<ServerId>,
-    /// The server that three of the set report.
+    /// The server that two of the set report.
     laggard: Option<ServerId>,
 }
 
@@ -36,14 +36,13 @@ impl Findings {
     ///
     /// The laggard's home gets none, because its pings may get through long before its releases. On the way there its
     /// leases shrink by its lag, so that the time taken to notice it does not add to the time for which it keeps its grants.
-    /// Its healer keeps a short lease, since only that client can settle what no other server has.
+    /// Its healer keeps its leases, since only that client can settle what no other server has.
     pub(crate) fn lease_for(&self, host: ServerId, is_healer: bool, asked: Duration) -> Duration {
-        let lease = if self.reported == Some(host) { asked.min(HOSTED_LEASE.least()) } else { asked };
-        match self.slowest {
-            _ if is_healer => lease,
+        match self.slowest.filter(|(slowest, _)| *slowest == host) {
+            _ if is_healer => asked,
             _ if self.laggard == Some(host) => Duration::ZERO,
-            Some((slowest, lag)) if slowest == host => lease.saturating_sub(lag),
-            _ => lease,
+            Some((_, lag)) => asked.saturating_sub(lag),
+            None => asked,
         }
     }
 

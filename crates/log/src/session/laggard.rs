@@ -1,13 +1,13 @@
-//! Which server of a set is its **laggard**: so much slower than the rest that three of them report it.
+//! Which server of a set is its **laggard**: so much slower than the rest that two of them report it.
 //!
 //! Every client hears the same reports at the same moment, so all turn to the same next homes. If each judged by its own
 //! pings, two homes would fight over the locks for as long as the clients disagreed.
 
 use sixfold_protocol::timing::LAGGARD_RETURNS_AFTER;
-use sixfold_protocol::{Instant, SET_SIZE, ServerId};
+use sixfold_protocol::{Instant, SET_SIZE, ServerId, WRITE_QUORUM};
 
-/// A majority of a server's five peers.
-const REPORTS_MIN: usize = SET_SIZE / 2;
+/// A home's writes can do without one slow link, but not without two. One report alone may be the reporter's own fault.
+const REPORTS_MIN: usize = SET_SIZE - WRITE_QUORUM + 1;
 
 /// The verdict on one set.
 #[derive(Clone, Copy, Default)]

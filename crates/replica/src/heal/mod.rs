@@ -55,7 +55,7 @@ pub trait Peers: Send + Sync {
     /// Whether a session with a server is open, even if the server has stopped answering.
     fn has_session(&self, server: ServerId) -> bool;
 
-    /// The server that most of its peers report as much slower than the rest.
+    /// The server that its peers report as much slower than the rest.
     fn laggard(&self) -> Option<ServerId>;
 
     /// How long a live client may take to finish what it has begun, as busy as the set is now.
@@ -108,7 +108,7 @@ impl Healer {
         healer
     }
 
-    /// Starts a task for each peer that is due a greeting or a surrendered lease, and for as many of the wanted repairs as may run at once.
+    /// Starts a task for each greeting that is due, each surrendered lease, and as many wanted repairs as may run at once.
     pub(crate) fn start_tasks(&self) {
         let local = &mut self.local();
         while let Some(peer) = local.poll_greeting() {

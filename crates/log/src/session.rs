@@ -434,6 +434,14 @@ impl Sessions {
         self.answering(set).filter(|session| !session.disk_hangs).count()
     }
 
+    /// Which of its peers each server of a set finds much slower than the rest.
+    pub(crate) fn reports(&self, set: SetId) -> [Option<ServerId>; SET_SIZE] {
+        std::array::from_fn(|slot| {
+            let session = self.sessions.get(usize::from(set.server(slot).0))?;
+            session.lagging.filter(|_| session.state == State::Open)
+        })
+    }
+
     /// The set's laggard, and since when it has been that.
     pub(crate) fn laggard(&self, set: SetId) -> Option<(ServerId, Instant)> {
         self.verdicts.get(usize::from(set.0))?.laggard()
@@ -863,9 +871,7 @@ impl Sessions {
 
     fn note_change(&mut self, set: SetId, now: Instant) {
         self.changed = true;
-        let reports = std::array::from_fn(|slot| {
-            Some(&self[set.server(slot)]).filter(|session| session.state == State::Open)?.lagging
-        });
+        let reports = self.reports(set);
         self.verdicts[usize::from(set.0)].review(reports, now);
         let answering = SET_SIZE - self.down(set).len();
         for (since, quorum) in self.short_since[usize::from(set.0)].iter_mut().zip(QUORUMS) {

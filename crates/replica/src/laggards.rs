@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sixfold_protocol::query::{Query, probe_padding};
-use sixfold_protocol::timing::PROBE_TICK;
+use sixfold_protocol::timing::{LAG_MAX, PROBE_TICK};
 use sixfold_protocol::{Instant, ServerId};
 
 use self::comparison::Comparison;
@@ -27,6 +27,8 @@ pub(crate) struct Findings {
     /// The peer with the most lag, and that lag, if nothing is amiss with the others.
     slowest: Option<(ServerId, Duration)>,
     pub(crate) reported: Option<ServerId>,
+    /// A server that any of the set reports.
+    accused: Option<ServerId>,
     /// The server that two of the set report.
     laggard: Option<ServerId>,
 }
@@ -36,11 +38,13 @@ impl Findings {
     ///
     /// The laggard's home gets none, because its pings may get through long before its releases. On the way there its
     /// leases shrink by its lag, so that the time taken to notice it does not add to the time for which it keeps its grants.
+    /// A peer's word will do for that, since this server's own probes may have missed the packets that are lost.
     /// Its healer keeps its leases, since only that client can settle what no other server has.
     pub(crate) fn lease_for(&self, host: ServerId, is_healer: bool, asked: Duration) -> Duration {
         match self.slowest.filter(|(slowest, _)| *slowest == host) {
             _ if is_healer => asked,
             _ if self.laggard == Some(host) => Duration::ZERO,
+            _ if self.accused == Some(host) => asked.saturating_sub(LAG_MAX),
             Some((_, lag)) => asked.saturating_sub(lag),
             None => asked,
         }
@@ -92,10 +96,10 @@ impl Prober {
 
     /// Returns the pause before the next probes.
     fn judge(&self) -> Duration {
-        let (laggard, mut local, mut comparison) =
-            (self.peers.laggard(), self.local(), self.comparison.lock());
+        let (accused, laggard) = (self.peers.accused(), self.peers.laggard());
+        let (mut local, mut comparison) = (self.local(), self.comparison.lock());
         let slowest = comparison.judge(local.now());
-        local.note_findings(Findings { slowest, reported: comparison.reported(), laggard });
+        local.note_findings(Findings { slowest, reported: comparison.reported(), accused, laggard });
         comparison.pause(local.count_work(), local.now())
     }
 

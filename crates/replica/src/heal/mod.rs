@@ -58,6 +58,9 @@ pub trait Peers: Send + Sync {
     /// The server that its peers report as much slower than the rest.
     fn laggard(&self) -> Option<ServerId>;
 
+    /// A server that at least one of its peers reports so.
+    fn accused(&self) -> Option<ServerId>;
+
     /// How long a live client may take to finish what it has begun, as busy as the set is now.
     fn grace_period(&self) -> Duration;
 }

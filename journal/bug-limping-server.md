@@ -18,7 +18,9 @@ each missed another server.
 
 **Cost.** Four new messages. A busy server sends each peer twenty probes of 1.5 KB a second, and an idle one five. A server that stalls for 0.2 s while its peers are quick loses its home's work for 2 s or more, which ends that home's read leases.
 
-**What is left.** A set whose servers mostly have standing queues counts as overloaded, and a server that begins to limp then keeps its work until the queues have gone. Nor is any work moved while another server is down.
+**What is left** is `limping-in-a-busy-set`. A set whose servers mostly have standing queues counts as overloaded, although it may keep up well. A server that begins to limp then keeps its work until the queues have gone. On simulated servers that take 0.05 ms over a
+message, the tests' load stays under 0.8 s beside each fault. At 0.1 ms it reaches 1.3 s, and at 0.2 ms 4 s. A higher threshold had hot homes passed over instead. A server could tell its peers how long its own queue is, which would set a bad link apart
+from a swamped home, though not from a starved one. That has not been tried. Nor is any work moved while another server is down.
 
 **Tests.** `farm::limping` has the faults, and `farm::limping::verdicts` the return of the work. `crowd::an_overload_has_no_server_passed_over` has twelve overloads. `--runs limps` checks the answers under such faults. A surrender's races are in
 `a_surrender_ends_only_the_leases_that_were_asked_for_before_it` and `a_late_pong_does_not_revive_a_surrendered_lease`.

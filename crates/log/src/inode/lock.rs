@@ -272,11 +272,16 @@ impl Lock {
         (count(&members) >= WRITE_QUORUM).then_some(Quorum { term: grants.term(), members })
     }
 
-    /// Whether the next log entry would have five members besides the laggard.
+    /// Whether the next log entry would have five members besides the laggard. Until a term serves, any sound server is
+    /// expected to be one.
     pub(super) fn may_write_without_laggard(&self, cx: &Context) -> bool {
-        let members = self.writing().map(|grants| grants.members(cx)).unwrap_or_default();
-        (0..SET_SIZE).filter(|&slot| members[slot].is_some() && !cx.lags(self.inode, slot)).count()
-            >= WRITE_QUORUM
+        let members = self.writing().map(|grants| grants.members(cx));
+        let is_sound = |server| cx.sessions[server].is_answering() && !cx.sessions.is_limping(server);
+        let is_member = |&slot: &usize| match members {
+            Some(members) => members[slot].is_some() && !cx.lags(self.inode, slot),
+            None => is_sound(self.inode.set().server(slot)),
+        };
+        (0..SET_SIZE).filter(is_member).count() >= WRITE_QUORUM
     }
 
     pub(super) fn fix_cutoff<S: StateMachine>(&mut self, cx: &mut Context, queue: &Queue<S>) {

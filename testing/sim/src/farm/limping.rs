@@ -278,6 +278,19 @@ fn the_first_writers_of_an_idle_set_wait_under_a_second_for_a_home_that_limps() 
     });
 }
 
+/// All six servers have short queues, and keep up. That is taken for an overload, so the far one keeps its work.
+#[test]
+#[ignore = "known issue: limping-in-a-busy-set"]
+fn one_far_server_of_a_busy_set_stalls_nothing() {
+    stalls_nothing(|scene, is_on| {
+        scene
+            .peers()
+            .for_each(|peer| Limp::Processor(MILLISECOND * 3 / 20).set(&mut scene.farm, peer, is_on));
+        scene.farm.pass(SECOND);
+        Limp::Link(Flaw::Delay(400 * MILLISECOND)).set(&mut scene.farm, scene.victim, is_on);
+    });
+}
+
 #[test]
 fn one_server_whose_disk_is_full_stalls_nothing() {
     stalls_nothing(|scene, is_on| match is_on {

@@ -197,6 +197,8 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-undecided-histories](bug-undecided-histories.md) | The simulator's checker left some histories undecided, and overflowed its stack on long ones |
 | [bug-contended-name](bug-contended-name.md) | Calls that lost a race for a popular name kept losing to younger ones |
 | [bug-lookup-waits-for-its-page](bug-lookup-waits-for-its-page.md) | A lookup after a listing waited 5 s for the set of another entry |
+| [bug-answer-deleted-with-its-inode](bug-answer-deleted-with-its-inode.md) | Why a short outage no longer gives `EIO` for an inode that is removed meanwhile |
+| [bug-each-refusal-waits](bug-each-refusal-waits.md) | With two servers down, each refused change blocked its directory for 5 s |
 | [bug-busy-directory](bug-busy-directory.md) | `rmdir`, `utimes` and `stat` of a busy directory starved |
 | [bug-listing-beside-read-only-set](bug-listing-beside-read-only-set.md) | A busy directory could not be listed while another set was read-only |
 | [bug-patience-for-each-intent](bug-patience-for-each-intent.md) | After an outage, each abandoned intent cost a second |

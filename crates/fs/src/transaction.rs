@@ -8,6 +8,7 @@ mod ancestry;
 mod attempt;
 mod hints;
 mod holds;
+mod outage;
 mod pause;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,7 @@ pub use self::abandoned::{conclude, resolve_abandoned};
 use self::attempt::Attempt;
 use self::hints::Hints;
 use self::holds::Holds;
+use self::outage::LastRefusal;
 pub(crate) use self::pause::Pause;
 use crate::item::{DirEntry, Name};
 use crate::ops::{AwaitResolved, Edit, InheritedGroup, SetName};
@@ -43,6 +45,7 @@ pub(crate) struct Coordinator {
     vote_slots: Mutex<BTreeSet<u32>>,
     /// The attempts that are still collecting votes.
     under_way: Mutex<BTreeSet<OpId>>,
+    last_refusal: LastRefusal,
 }
 
 /// A change of one or two names. The edits of the inodes that lose or change a name follow from these.
@@ -90,23 +93,30 @@ struct Lessons {
     abort_watermarks: BTreeMap<InodeId, u64>,
 }
 
-/// Makes the change that `plan` gives, and returns it. `plan` is told what the `names` lead to, and is asked again
+/// Makes the change that `plan` gives, whose target is in `dir`, and returns it. `plan` is told what the `names` lead to, and is asked again
 /// before each attempt.
 ///
 /// A change that has no `names` fails with [`Conflict::Outdated`] if a name is not as it expects.
 pub(crate) async fn run<F: Future<Output = Result<Transaction>>>(
     client: &Client,
+    dir: InodeId,
     names: &[Place],
     plan: impl Fn(Vec<Option<DirEntry>>) -> F,
 ) -> Result<Transaction> {
     let mut holds = Holds::default();
-    let outcome = attempt_until_done(client, names, plan, &mut holds).await;
+    let last_refusal = &client.coordinator().last_refusal;
+    let outcome = match last_refusal.repeat(client, dir.set()).await {
+        Ok(()) => attempt_until_done(client, dir, names, plan, &mut holds).await,
+        Err(error) => Err(error),
+    };
+    last_refusal.note(&outcome, client.now());
     holds.end(client);
     outcome
 }
 
 async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
     client: &Client,
+    dir: InodeId,
     names: &[Place],
     plan: impl Fn(Vec<Option<DirEntry>>) -> F,
     holds: &mut Holds,
@@ -139,7 +149,7 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
             }
             Err(error) => return Err(error),
         };
-        retries.next(client, places.last().map_or(InodeId::ROOT, |(dir, _)| *dir)).await?;
+        retries.next(client, dir).await?;
         let was_outdated = conflict == Conflict::Outdated && refusal.is_none();
         let was_outranked = matches!(conflict, Conflict::Outranked { .. });
         lessons.learn(client, conflict).await?;

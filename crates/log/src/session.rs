@@ -68,6 +68,8 @@ pub(crate) struct Session {
     /// Counts connections. Whatever was granted under an earlier number is void.
     serial: u64,
     connected_at: Instant,
+    /// When the latest connection that was lost before it could open had been made.
+    failed_call: Option<Instant>,
     lease_until: Instant,
     releases: Releases,
     /// When the latest ping went out that has been answered. All that was sent before it has arrived.
@@ -418,6 +420,12 @@ impl Sessions {
         })
     }
 
+    /// If just four of a set's servers answer, the latest time since which a call to each of the others has failed.
+    pub(crate) fn found_read_only_at(&self, set: SetId) -> Option<Instant> {
+        let down = Some(self.down(set)).filter(|down| SET_SIZE - down.len() == READ_QUORUM)?;
+        down.into_iter().map(|server| self[server].failed_call).min().flatten()
+    }
+
     /// Whether the client has only just called a server for the first time, and has yet to hear its first pong.
     pub(crate) fn is_expected(&self, server: ServerId, now: Instant) -> bool {
         let Session { state, serial, clocks, connected_at, .. } = self[server];
@@ -727,6 +735,9 @@ impl Sessions {
             tracing::warn!(%server, "lost the session with a server");
         }
         let session = self.get(server);
+        if session.state == State::Opening {
+            session.failed_call = Some(session.connected_at);
+        }
         // The time for which an open connection was being checked counts towards the pause.
         let checked_since = session.liveness.note_closed().filter(|_| session.state == State::Open);
         session.state = State::Closed { retry_at: checked_since.unwrap_or(now) + RECONNECT_AFTER };
@@ -848,13 +859,14 @@ impl Sessions {
     }
 
     fn connect(&mut self, server: ServerId, now: Instant) {
-        let Session { serial, rejected, space, window, is_rolled_back, releases, .. } =
+        let Session { serial, failed_call, rejected, space, window, is_rolled_back, releases, .. } =
             std::mem::take(self.get(server));
         let serial = serial + 1;
         *self.get(server) = Session {
             state: State::Opening,
             serial,
             connected_at: now,
+            failed_call,
             rejected,
             space,
             is_rolled_back,

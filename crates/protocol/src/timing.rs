@@ -137,6 +137,8 @@ pub const RECONNECT_AFTER: Duration = millis(200);
 pub const REAPPLY_AFTER: Duration = secs(5);
 /// Each call waits this long for a set that is short of servers, which rides out a restart.
 pub const OUTAGE_GRACE: Duration = secs(5);
+/// A change of names that begins this soon after one has waited in vain has probably been waiting behind it, in the kernel.
+pub const REFUSAL_REPEATED_FOR: Duration = millis(100);
 /// Higher latencies stretch no timeout further, so that a recalled holder releases before the servers revoke its
 /// grants.
 pub const LATENCY_MAX: Duration = millis(1500);

@@ -284,3 +284,23 @@ fn a_call_in_the_middle_of_a_long_outage_fails_after_its_own_wait() {
     assert!(matches!(refused, Err(Error::Log(LogError::ReadOnly { .. }))), "{refused:?}");
     assert!((outage.world.now() - began).abs_diff(OUTAGE_GRACE) < SECOND / 2);
 }
+
+/// The kernel lets one change at a time into a directory, and its readers queue behind them all.
+#[test]
+fn changes_of_names_in_a_row_wait_once_for_stopped_servers_and_go_on_when_those_are_back() {
+    let mut outage = Outage::with_tombstones(0);
+    let node = outage.world.add_node(None, Locking::Home);
+    outage.call(node, async |client| create_and_open(&client, &"file".into()).await);
+    outage.world.stop(0, Stop::Crash);
+    outage.pass(SECOND);
+    let (began, unlink) =
+        (outage.world.now(), async |client: Client| client.unlink(InodeId::ROOT, "file".into()).await);
+    for _ in 0..10 {
+        let refused = outage.call(node, unlink);
+        assert!(matches!(refused, Err(Error::Log(LogError::ReadOnly { .. }))), "{refused:?}");
+    }
+    let took = outage.world.now() - began;
+    assert!(OUTAGE_GRACE <= took && took < 2 * OUTAGE_GRACE, "ten refusals took {took:?}");
+    outage.world.start(0);
+    assert_eq!(outage.call(node, unlink), Ok(()));
+}

@@ -154,7 +154,8 @@ fn a_lookup_after_a_listing_does_not_wait_for_the_set_of_another_entry() {
     let (maker, lister) = (scene.mount(), scene.mount());
     directory_in(&mut scene, maker, SetId(1));
     let file = scene.create(maker, ROOT, "file", new(Kind::File));
-    scene.pass(SECOND / 2);
+    // The listing then leases the whole directory, so no lookup goes to the home and brings the file's attributes.
+    scene.pass(3 * SECOND);
     (SET_SIZE..2 * SET_SIZE).for_each(|server| scene.0.stop(server, Stop::Crash));
     scene.call(lister, async |client| client.list(ROOT, 0).await).unwrap();
     let lookup = scene.start(lister, async |client| client.lookup(ROOT, "file".into()).await.unwrap().0);

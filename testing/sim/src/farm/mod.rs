@@ -14,6 +14,7 @@ mod rebuilds;
 mod recalls;
 mod recoveries;
 mod refusals;
+mod removals;
 mod repairs;
 mod rollbacks;
 mod slowest_call;

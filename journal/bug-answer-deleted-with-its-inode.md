@@ -1,0 +1,13 @@
+# A change gave `EIO` because its inode was deleted meanwhile
+
+**How it showed.** It was a stated exception. A change is made, and its answer is lost. Another machine removes the file or the directory, and garbage collection deletes it, with its reply cache.
+The mount's retry then cannot learn what happened, and gives `EIO`, although the outage was shorter than the 5 s that a call rides out.
+
+**Why it no longer happens.** Garbage collection now [waits](bug-pause-deletes-open-file.md) until every mount has sent each server a ping 1.5 s after the last name went, or has been silent for 6 s. It also leaves a nameless inode alone for 2.5 s.
+A mount that hears its servers retries long before that, or turns to the next home. One that does not hear a server closes that connection within 3 s, and its silence then holds the deletion up.
+We also tried an open reference for the length of each change. No staging failed without it, so it was taken out again, and no code has changed for this.
+
+**What is left.** After 6 s of silence a mount counts as gone. And an inode that had no name when the call began, such as a removed working directory, may be deleted at any moment. A retry cannot tell whether its first try
+came before that, and others may have seen its effect, so `EIO` is the true answer. To know more, the servers would have to keep the replies of every deleted inode for as long as any mount might come back.
+
+**The test.** `a_change_does_not_fail_when_its_inode_is_removed_before_its_answer_comes` cuts a mount off from one, two or six servers, makes it deaf to them, or pauses it while they restart. With a pause of 9 s in place of 4.5 s, it shows the `EIO`.

@@ -1,0 +1,86 @@
+//! A change whose answer is held up, while another machine removes the file and its directory.
+//!
+//! The record of the change is deleted with its inode. So garbage collection must wait for as long as the call does.
+
+use sixfold_fs::Rename;
+use sixfold_fs::inode::Kind;
+use sixfold_fs::ops::SetAttrs;
+use sixfold_protocol::timing::OPEN_REF_LEASE;
+use sixfold_protocol::{InodeId, SET_SIZE};
+
+use super::{Farm, PROMPT, SECOND, both_ways, create, home_of, on_cases, outcome};
+use crate::Verdict;
+use crate::world::Stop;
+
+/// What keeps a mount from its answer. Each has a number of servers, of which the inode's home is the first.
+#[derive(Clone, Copy, Debug)]
+enum Hiccup {
+    CutOffFrom(usize),
+    DeafTo(usize),
+    PausedDuringRestartOf(usize),
+}
+
+fn change_during(hiccup: Hiccup, is_link: bool) -> Verdict {
+    let mut farm = Farm::new(0);
+    let (dir, file, linked) = farm.make(async |client| {
+        let linked = create(&client, InodeId::ROOT, "linked", Kind::File).await?;
+        for name in 0.. {
+            let dir = create(&client, InodeId::ROOT, name.to_string(), Kind::Directory).await?;
+            if home_of(dir) != home_of(linked) {
+                client
+                    .rename(
+                        InodeId::ROOT,
+                        name.to_string().into(),
+                        InodeId::ROOT,
+                        "dir".into(),
+                        Rename::Replace,
+                    )
+                    .await?;
+                return Ok((dir, create(&client, dir, "file", Kind::File).await?, linked));
+            }
+        }
+        unreachable!("directories are spread over all homes")
+    });
+    // Until the maker counts as gone, its silence holds every deletion up.
+    farm.pass(OPEN_REF_LEASE);
+    let [changer, remover] = farm.mounts(2)[..] else { unreachable!() };
+    // A lookup would bring a lease on the name, and the removal would have to wait for that to run out.
+    let changed = if is_link { dir } else { file };
+    farm.call(changer, async move |client| client.set_attrs(changed, SetAttrs::default()).await);
+    let first = |count| dir.group().homes().into_iter().take(count);
+    let answers_of = |count| first(count).map(|server| (server, changer));
+    farm.world.network.block(&Vec::from_iter(answers_of(1)));
+    let change = farm.begin(changer, async move |client| match is_link {
+        true => client.link(linked, dir, "link".into()).await,
+        false => client.set_attrs(file, SetAttrs { mode: Some(0), ..SetAttrs::default() }).await,
+    });
+    farm.pass(PROMPT);
+    match hiccup {
+        Hiccup::CutOffFrom(count) => farm.world.network.block(&both_ways(answers_of(count))),
+        Hiccup::DeafTo(count) => farm.world.network.block(&Vec::from_iter(answers_of(count))),
+        Hiccup::PausedDuringRestartOf(_) => farm.world.pause(changer),
+    }
+    farm.call(remover, async move |client| {
+        match is_link {
+            true => client.unlink(dir, "link".into()).await?,
+            false => assert_eq!(client.stat(file).await?.mode, 0, "the change has been made"),
+        }
+        client.unlink(dir, "file".into()).await?;
+        client.rmdir(InodeId::ROOT, "dir".into()).await
+    });
+    if let Hiccup::PausedDuringRestartOf(count) = hiccup {
+        first(count).for_each(|server| farm.world.stop(server, Stop::Crash));
+        first(count).for_each(|server| farm.world.start(server));
+    }
+    farm.pass(9 * SECOND / 2);
+    farm.world.network.unblock(&both_ways(answers_of(SET_SIZE)));
+    farm.world.resume(changer);
+    outcome(&mut farm, change).map_err(|error| format!("{hiccup:?}, link {is_link}: {error}"))
+}
+
+#[test]
+fn a_change_does_not_fail_when_its_inode_is_removed_before_its_answer_comes() {
+    let kinds = [Hiccup::CutOffFrom, Hiccup::DeafTo, Hiccup::PausedDuringRestartOf];
+    let hiccups = kinds.map(|kind| [1, 2, SET_SIZE].map(kind)).concat();
+    on_cases(2 * hiccups.len() as u64, |case| change_during(hiccups[case as usize / 2], case % 2 == 0));
+}

@@ -10,6 +10,8 @@ After a `chown` elsewhere, the new owner's `fchmod` got `EPERM`.
 **Fix.** A push. A mount [watches](../docs/PROTOCOL.md#watches) each open inode. After a write has committed, its client has the servers notify the watchers, and returns only when each has read the size and given it
 to its kernel (`quirks/attributes/changes.rs`). That also ends the false `EFBIG` under `RLIMIT_FSIZE` after a truncation elsewhere. An earlier, partial fix raised the size after each read that reached it, and is gone.
 
+A write here that was committed before a truncation elsewhere, and answered after its notice, would give the kernel its end for the size. Such a write reads the size again.
+
 The watch is kept by all six servers, and not by the home like a read lease. A home's promise ends with its lock, so every large write, and every loss of a home, would have left the watchers uninformed.
 
 **Cost.**

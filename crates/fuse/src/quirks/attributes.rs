@@ -300,6 +300,10 @@ impl KernelAttrs {
         }
         // During a truncation the kernel sends no write-back, for which the drop of a page with stores would wait.
         if !self.pages.may_have_stores(node) {
+            // A larger size in the reply would have the kernel zero, in a cached page, what another machine has appended.
+            if self.pages.are_used(node) && self.sizes.likely(node).is_some_and(|size| size < attrs.size) {
+                self.raise_size(node, attrs.size).await;
+            }
             self.pages.drop_tail(node, attrs.size).await;
         } else if !has_set_size {
             // No program sees this size. A larger one would have the kernel zero a mapped page, at a moment of its own.
@@ -442,12 +446,12 @@ impl KernelAttrs {
     pub(crate) async fn note_written(self: &Arc<Self>, to: Position, end: u64, kernel_end: u64, thread: u32) {
         let Position { inode, node, .. } = to;
         let shown = self.sizes.shown_above(node, kernel_end);
-        let (_guard, end) = match shown {
-            Some(_) => (
+        let (_guard, end) = match self.sizes.may_be_cut_off(node, kernel_end) || shown.is_some() {
+            true => (
                 self.sizes.lock_shared(node).await,
                 self.client.stat(inode).await.map_or(end, |attrs| attrs.size),
             ),
-            None => (None, end),
+            false => (None, end),
         };
         self.sizes.note_written(node, end, kernel_end);
         if end < kernel_end {

@@ -77,6 +77,9 @@ struct Told {
     setter_lowers: bool,
     /// A `SETATTR` has arrived, and has not been answered.
     is_being_set: bool,
+    raises_under_way: usize,
+    /// The size after another machine's change, if one has been followed since the last write arrived.
+    followed: Option<u64>,
     lock: Arc<RwLock<()>>,
     times_shared: u64,
 }
@@ -250,6 +253,15 @@ impl Sizes {
         })?
     }
 
+    pub(super) fn note_followed(&self, node: INodeNo, size: u64) {
+        self.with(node, |told| told.followed = Some(size));
+    }
+
+    /// Whether another machine may have cut off a write that stops at `kernel_end`, and that has yet to be answered.
+    pub(super) fn may_be_cut_off(&self, node: INodeNo, kernel_end: u64) -> bool {
+        self.with(node, |told| told.followed.take()).flatten().is_some_and(|size| size < kernel_end)
+    }
+
     pub(super) fn latest(&self, node: INodeNo) -> Option<u64> {
         self.with(node, |told| told.latest)
     }
@@ -279,7 +291,9 @@ impl Sizes {
     /// Notes a program's write or an `lseek`. Those need the inode's lock, so the last setter has finished. A write-back
     /// needs no such lock, and proves nothing.
     pub(super) fn note_next_request(&self, node: INodeNo) {
-        self.with(node, |told| (told.setter, told.zeroer, told.writer) = (None, None, None));
+        self.with(node, |told| {
+            (told.setter, told.zeroer, told.writer, told.followed) = (None, None, None, None)
+        });
     }
 
     pub(super) fn forget(&self, node: INodeNo) {
@@ -348,6 +362,21 @@ impl Sizes {
             self.wait_for_setter(node).await;
         }
         let Some(lowered_at) = self.with(node, |told| told.begin_raise(size)) else { return };
+        self.with(node, |told| told.raises_under_way += 1);
+        let has_finished = self.notify_raise(notifications, node, size, drop_from).await;
+        self.with(node, |told| told.raises_under_way = told.raises_under_way.saturating_sub(1));
+        if has_finished {
+            self.with(node, |told| told.end_raise(size, lowered_at));
+        }
+    }
+
+    async fn notify_raise(
+        &self,
+        notifications: &Notifications,
+        node: INodeNo,
+        size: u64,
+        drop_from: u64,
+    ) -> bool {
         self.pages.drop_tail(node, size).await;
         let mut raising = pin!(async {
             notifications.raise(node, size).await;
@@ -363,15 +392,17 @@ impl Sizes {
             let is_overdue = began.elapsed() >= THREAD_WAIT_MAX || self.pages.are_write_backs_held(node);
             if is_overdue && self.with(node, |told| told.is_being_set) != Some(false) {
                 // The kernel has taken the size ahead of that wait, and so will see no reason to drop its pages.
-                return self.pages.drop_later(node, drop_from..u64::MAX);
+                self.pages.drop_later(node, drop_from..u64::MAX);
+                return false;
             }
         }
-        self.with(node, |told| told.end_raise(size, lowered_at));
+        true
     }
 
-    /// Waits until the kernel has taken the size from a truncation on this machine, if one is under way.
+    /// Waits until the kernel has taken the size from a truncation on this machine, if one is under way. A raise ends the
+    /// wait, because the truncation waits for the raise, and the raise for the caller's page.
     pub(super) async fn wait_for_truncation(&self, node: INodeNo) {
-        while self.with(node, |told| told.is_being_set) == Some(true) {
+        while self.with(node, |told| told.is_being_set && told.raises_under_way == 0) == Some(true) {
             self.client.sleep(THREAD_POLL).await;
         }
         if self.with(node, |told| told.setter_lowers) == Some(true) {

@@ -124,6 +124,7 @@ impl KernelAttrs {
         drop(self.sizes.lock_exclusive(node).await);
         let guard = self.sizes.lock_shared(node).await;
         let Ok(attrs) = self.client.apply(inode, StatWatched).await else { return };
+        self.sizes.note_followed(node, attrs.size);
         let is_too_large = !inode.is_directory() && self.raise_size(node, attrs.size).await;
         drop(guard);
         self.give_permissions(inode, node, &attrs, NO_THREAD).await;

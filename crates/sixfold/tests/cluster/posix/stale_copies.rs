@@ -8,15 +8,18 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
+use std::time::{Duration, Instant, SystemTime};
 
 use memmap2::MmapOptions;
 use rustix::fs::{
     AtFlags, MemfdFlags, Mode, OFlags, StatxFlags, copy_file_range, memfd_create, sendfile, statx,
 };
-use sixfold_protocol::timing::LEASE_AFTER;
+use rustix::process::Signal;
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+use sixfold_protocol::timing::{LEASE_AFTER, THREAD_POLL, WATCH_AFTER};
 
-use super::{open, together};
-use crate::support::{Cluster, eventually};
+use super::{may_switch_user, open, together};
+use crate::support::{Cluster, Node, eventually};
 
 const ROUNDS: u64 = 200;
 
@@ -124,6 +127,97 @@ fn the_last_page_of_a_growing_file_shows_no_zeroes_below_the_kernels_size() {
     assert_eq!(zeroes.into_inner(), 0);
 }
 
+/// The reply to a `SETATTR` has the size too, and Linux 7.3 zeroes in place what that adds to a cached page.
+#[test]
+fn a_change_of_attributes_here_zeroes_nothing_that_another_machine_has_just_appended() {
+    let cluster = Cluster::up("--sets 1");
+    let there = open(&cluster, 1);
+    write(&there);
+    let here = File::open(cluster.path(0, "file")).unwrap();
+    // SAFETY: any bytes will do, and the file never shrinks.
+    let page = unsafe { MmapOptions::new().len(4096).map(&here) }.unwrap();
+    let (size_written, zeroes) = (AtomicU64::new(1), AtomicU64::new(0));
+    together(4, |role| {
+        while let size @ ..60 = size_written.load(Ordering::Relaxed) {
+            match role {
+                0 => here.set_modified(SystemTime::UNIX_EPOCH).unwrap(),
+                1 => {
+                    there.write_all_at(b"x", size).unwrap();
+                    size_written.store(size + 1, Ordering::Relaxed);
+                }
+                _ => {
+                    let last = kernel_size(&here) as usize - 1;
+                    zeroes.fetch_add((black_box(&page)[last] == 0).into(), Ordering::Relaxed);
+                }
+            }
+        }
+    });
+    assert_eq!(zeroes.into_inner(), 0);
+}
+
+/// A thread of high priority takes the sender's processor at any moment, and keeps it while the file grows. Only a kernel
+/// with full preemption lets that happen in the middle of a call.
+#[test]
+#[ignore = "known issue: preempted-sendfile"]
+fn sendfile_sends_no_zeroes_wherever_it_loses_its_processor() {
+    const TRY_FOR: Duration = Duration::from_secs(5);
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let [here, there] = [0, 1].map(|mount| open(&cluster, mount));
+    write(&there);
+    let mut processor = CpuSet::new();
+    processor.set(sched_getcpu());
+    let (size_written, has_zeroes, hog_runs) =
+        (AtomicU64::new(1), AtomicBool::new(false), AtomicBool::new(false));
+    let sink = File::from(memfd_create("sink", MemfdFlags::CLOEXEC).unwrap());
+    let start = Instant::now();
+    together(3, |role| {
+        if role > 0 {
+            sched_setaffinity(None, &processor).unwrap();
+        }
+        if role == 2 {
+            // SAFETY: the parameters outlive the call.
+            unsafe {
+                libc::sched_setscheduler(0, libc::SCHED_FIFO, &libc::sched_param { sched_priority: 1 })
+            };
+        }
+        while let size @ ..4096 = size_written.load(Ordering::Relaxed) {
+            match role {
+                _ if start.elapsed() >= TRY_FOR => return,
+                0 if hog_runs.swap(false, Ordering::Relaxed) => {
+                    there.write_all_at(b"x", size).unwrap();
+                    size_written.store(size + 1, Ordering::Relaxed);
+                }
+                0 => thread::sleep(THREAD_POLL / 10),
+                1 => {
+                    // Another thread has the page read, so the mount knows nothing of this one.
+                    let (length, mut last) = (
+                        (&sink)
+                            .rewind()
+                            .map(|()| sendfile(&sink, &here, Some(&mut 0), 4096))
+                            .unwrap()
+                            .unwrap(),
+                        [0],
+                    );
+                    sink.read_exact_at(&mut last, length as u64 - 1).unwrap();
+                    has_zeroes.fetch_or(last == [0], Ordering::Relaxed);
+                }
+                _ => {
+                    sendfile(File::create("/dev/null").unwrap(), &here, Some(&mut 0), 1).unwrap();
+                    thread::sleep(THREAD_POLL / 4);
+                    hog_runs.store(true, Ordering::Relaxed);
+                    let began = Instant::now();
+                    while size_written.load(Ordering::Relaxed) == size && began.elapsed() < 50 * THREAD_POLL {
+                    }
+                }
+            }
+        }
+    });
+    assert!(!has_zeroes.into_inner(), "sendfile has sent zeroes");
+}
+
 /// The reply to a lookup of a file that keeps changing repeats the last size that the mount has given the kernel.
 #[test]
 fn a_read_beyond_the_end_does_not_lengthen_what_sendfile_sends() {
@@ -168,6 +262,27 @@ fn the_kernel_gets_the_true_size_after_an_append_to_a_file_that_was_truncated_el
     there.set_len(9).unwrap();
     here.write_all(b"+").unwrap();
     eventually("the kernel has the true size", || kernel_size(&here) == 10);
+}
+
+/// The kernel takes a write's end for the size when the write returns, and by then it may have been told of the truncation.
+#[test]
+fn the_kernel_gets_the_true_size_after_a_write_that_races_with_a_truncation_elsewhere() {
+    let cluster = Cluster::up("--sets 1 --mounts 3");
+    let [here, there] = [0, 1].map(|mount| open(&cluster, mount));
+    // The write is not answered while a third machine, which has the file open, is paused.
+    let third = 2;
+    let _open = open(&cluster, third);
+    thread::sleep(2 * WATCH_AFTER);
+    cluster.pause(Node::Client(third));
+    together(2, |role| match role {
+        0 => write(&here),
+        _ => {
+            while there.metadata().unwrap().len() == 0 {}
+            there.set_len(0).unwrap();
+        }
+    });
+    cluster.signal(Node::Client(third), Signal::CONT);
+    eventually("the kernel has the true size", || kernel_size(&here) == 0);
 }
 
 #[test]

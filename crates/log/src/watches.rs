@@ -82,7 +82,6 @@ impl Watches {
         {
             self.covered.push_back((now + WATCH_AFTER, inode));
             watch.covered_until.get_or_insert(now + WATCH_AFTER);
-            watch.may_have_missed = true;
             return None;
         }
         self.tell(sessions, inode);
@@ -156,6 +155,7 @@ impl Watches {
         server: ServerId,
         inode: InodeId,
         serial: u64,
+        now: Instant,
     ) {
         let is_latest = |watch: &&mut Watch| watch.told.is_some_and(|(told, _)| told == serial);
         let Some(watch) = self.all.get_mut(&inode).filter(is_latest) else { return };
@@ -163,7 +163,9 @@ impl Watches {
         if !watch.stands(sessions, inode) {
             return;
         }
-        if watch.covered_until.take().is_some() {
+        if let Some(told_by) = watch.covered_until.take() {
+            // The cover was sure to last only so long.
+            watch.may_have_missed |= now >= told_by + WATCH_AFTER;
             self.delayed_recalls.end(sessions, inode);
         }
         // A waiter that has given up has read the inode too early.

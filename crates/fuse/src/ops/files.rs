@@ -312,7 +312,7 @@ impl Files {
             .await?;
         self.attrs.give_permissions(inode, node, &attrs, caller.thread).await;
         if uses_size(inode, flags) {
-            self.attrs.give_size(inode, node).await?;
+            self.attrs.size_open(inode, node, caller.thread).await?;
         }
         Ok(())
     }

@@ -259,7 +259,7 @@ impl KernelAttrs {
             self.ensure_parent(node, (!needs_only_permissions).then_some(attrs.parent), thread).await;
         }
         let attr = self.note_reply(node, inode, &attrs, began);
-        self.sizes.note_shown(node);
+        self.sizes.note_reader(node, thread);
         let must_lower = is_for_open_file && size_max > attrs.size;
         // A raise makes the kernel discard the reply, and a permission check would then use an older one.
         let is_worth_a_raise = || self.pages.need_raises(node) || !must_lower && !is_permission_check();
@@ -320,14 +320,14 @@ impl KernelAttrs {
     /// holders wrote.
     pub(crate) async fn catch_up(&self, inode: InodeId, node: INodeNo) -> sixfold_fs::Result<()> {
         self.pages.drop_all(node).await;
-        self.give_size(inode, node).await
+        self.give_size(inode, node, None).await
     }
 
     /// The same for a file that the lock may guard. One that cannot be reached loses its pages, and fails when it is next read.
     pub(crate) async fn catch_up_if_changed(&self, inode: InodeId, node: INodeNo) {
         let Ok(attrs) = self.client.stat(inode).await else { return self.pages.drop_all(node).await };
         if self.pages.follow(node, attrs.ctime).await {
-            _ = self.give_size(inode, node).await;
+            _ = self.give_size(inode, node, None).await;
         }
     }
 
@@ -335,17 +335,19 @@ impl KernelAttrs {
     ///
     /// `sendfile`, mappings, `copy_file_range` and asynchronous reads all end at the kernel's size, and ask nothing
     /// first. The kernel may have discarded the size in the `GETATTR` with which it has just checked an `open`.
-    pub(crate) async fn give_size(&self, inode: InodeId, node: INodeNo) -> sixfold_fs::Result<()> {
-        if self.read_and_raise_size(inode, node).await? {
+    /// `opener` is a thread whose `GETATTR` is recent enough all the same.
+    async fn give_size(&self, inode: InodeId, node: INodeNo, opener: Option<u32>) -> sixfold_fs::Result<()> {
+        let guard = self.sizes.lock_shared(node).await;
+        let size = match opener.and_then(|thread| self.sizes.take_if_read_by(node, thread)) {
+            Some(size) => size,
+            None => self.client.apply(inode, StatWatched).await?.size,
+        };
+        let is_too_large = self.raise_size(node, size).await;
+        drop(guard);
+        if is_too_large {
             self.refresh(inode, node, Goal::Size).await;
         }
         Ok(())
-    }
-
-    /// Returns whether the kernel may have more than the file's size.
-    async fn read_and_raise_size(&self, inode: InodeId, node: INodeNo) -> sixfold_fs::Result<bool> {
-        let _guard = self.sizes.lock_shared(node).await;
-        Ok(self.raise_size(node, self.client.apply(inode, StatWatched).await?.size).await)
     }
 
     /// Gives the kernel at least a size that was read under the shared lock, and returns whether it may have more.

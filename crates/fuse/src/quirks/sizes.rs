@@ -59,6 +59,8 @@ struct Told {
     risen_at: Option<Instant>,
     /// The last setter that has changed the kernel's size, until it has surely finished.
     zeroer: Option<Arc<Zeroer>>,
+    /// The thread whose `GETATTR` found `latest`, unless anything has been noted since.
+    reader: Option<u32>,
     /// The most that a `GETATTR` has found since the kernel was last told of less.
     shown: u64,
     /// The most that an earlier `GETATTR` has found, and when the kernel was last told of less.
@@ -239,9 +241,9 @@ impl Sizes {
         self.with(node, |told| work(&mut told.ends))
     }
 
-    /// Notes that the size last told came from a `GETATTR`.
-    pub(super) fn note_shown(&self, node: INodeNo) {
-        self.with(node, |told| told.shown = told.shown.max(told.latest));
+    /// Notes that the size last told came from a thread's `GETATTR`.
+    pub(super) fn note_reader(&self, node: INodeNo, thread: u32) {
+        self.with(node, |told| (told.reader, told.shown) = (Some(thread), told.shown.max(told.latest)));
     }
 
     /// If a write that stops at `kernel_end` may set the kernel's size, and a caller of `stat` that may not have woken yet
@@ -253,8 +255,13 @@ impl Sizes {
         })?
     }
 
+    /// The size from a thread's last `GETATTR`, if this machine has learned nothing newer. It is given only once.
+    pub(super) fn take_if_read_by(&self, node: INodeNo, thread: u32) -> Option<u64> {
+        self.with(node, |told| told.reader.take_if(|reader| *reader == thread).map(|_| told.latest))?
+    }
+
     pub(super) fn note_followed(&self, node: INodeNo, size: u64) {
-        self.with(node, |told| told.followed = Some(size));
+        self.with(node, |told| (told.followed, told.reader) = (Some(size), None));
     }
 
     /// Whether another machine may have cut off a write that stops at `kernel_end`, and that has yet to be answered.
@@ -469,7 +476,7 @@ impl Told {
     }
 
     fn grow(&mut self, end: u64) {
-        (self.most, self.latest) = (self.most.max(end), self.latest.max(end));
+        (self.most, self.latest, self.reader) = (self.most.max(end), self.latest.max(end), None);
     }
 
     fn note(&mut self, size: u64) {
@@ -478,6 +485,7 @@ impl Told {
     }
 
     fn lower_bounds(&mut self, size: u64) {
+        self.reader = None;
         self.ends.note_told(size);
         self.least_written = self.least_written.min(size);
         if size < self.shown {

@@ -181,6 +181,18 @@ fn a_lost_watcher_delays_writes_for_under_a_second_in_all_and_catches_up() {
 }
 
 #[test]
+fn a_watcher_that_is_paused_before_it_has_told_the_servers_catches_up() {
+    let mut farm = Farm::new(0);
+    let (file, [node, writer]) = (farm.make_file(), farm.mounts(2).try_into().unwrap());
+    let follower = Follower::prompt(&mut farm, node, file);
+    farm.world.pause(node);
+    append(&mut farm, writer, file, 1);
+    farm.world.resume(node);
+    farm.pass(PROMPT);
+    assert_eq!((follower.size(), notices(&mut farm, &[writer])), (1, 0));
+}
+
+#[test]
 fn only_a_change_that_another_client_watches_for_sends_a_notice() {
     let mut farm = Farm::new(0);
     let (file, mounts) = (farm.make_file(), farm.mounts(10));

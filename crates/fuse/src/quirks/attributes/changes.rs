@@ -36,6 +36,10 @@ struct Opens {
     all: usize,
     /// Those through which a write may be either a plain one or an append.
     writers: usize,
+    /// Those that [use the size](uses_size).
+    sized: usize,
+    /// The size has been read since the first of those began its watch.
+    has_size: bool,
 }
 
 /// While this lives, the kernel's copy of a node follows other machines' changes.
@@ -43,6 +47,7 @@ pub(crate) struct Following {
     nodes: OpenNodes,
     key: (InodeId, INodeNo),
     is_writer: bool,
+    is_sized: bool,
     _watch: Watch,
 }
 
@@ -51,6 +56,8 @@ impl Drop for Following {
         let nodes = &mut *self.nodes.0.lock();
         let opens = nodes.entry(self.key).or_default();
         (opens.all, opens.writers) = (opens.all - 1, opens.writers - usize::from(self.is_writer));
+        opens.sized -= usize::from(self.is_sized);
+        opens.has_size &= opens.sized > 0;
         if opens.all == 0 {
             nodes.remove(&self.key);
         }
@@ -72,21 +79,37 @@ impl KernelAttrs {
         flags: OpenFlags,
         opener: Caller,
     ) -> Following {
-        let interest = if uses_size(inode, flags) { Interest::Contents } else { Interest::Attributes };
+        let is_sized = uses_size(inode, flags);
+        let interest = if is_sized { Interest::Contents } else { Interest::Attributes };
         let (_watch, stands) = self.client.watch_inode(inode, interest);
         let is_writer = flags.acc_mode() != OpenAccMode::O_RDONLY && flags.0 & libc::O_APPEND == 0;
         {
             let nodes = &mut *self.open_nodes.0.lock();
             let opens = nodes.entry((inode, node)).or_default();
             (opens.all, opens.writers) = (opens.all + 1, opens.writers + usize::from(is_writer));
+            opens.sized += usize::from(is_sized);
         }
-        let following = Following { nodes: self.open_nodes.clone(), key: (inode, node), is_writer, _watch };
+        let following =
+            Following { nodes: self.open_nodes.clone(), key: (inode, node), is_writer, is_sized, _watch };
         // A busy log or directory is opened all the time. What its watch misses meanwhile comes up as a change,
         // which is soon enough for root, whom no owner refuses.
-        if interest == Interest::Contents || opener.uid != 0 {
+        if is_sized || opener.uid != 0 {
             stands.await;
         }
         following
+    }
+
+    /// Gives the kernel the size for a thread's `open`. Its `GETATTR` will do only if that came under a watch.
+    pub(crate) async fn size_open(
+        &self,
+        inode: InodeId,
+        node: INodeNo,
+        thread: u32,
+    ) -> sixfold_fs::Result<()> {
+        let has_size = self.open_nodes.0.lock().get(&(inode, node)).is_some_and(|opens| opens.has_size);
+        self.give_size(inode, node, has_size.then_some(thread)).await?;
+        self.open_nodes.0.lock().entry((inode, node)).and_modify(|opens| opens.has_size = true);
+        Ok(())
     }
 
     pub(crate) async fn follow_changes_for_ever(self: Arc<Self>) {

@@ -4,7 +4,7 @@
 Of 247 calls, 76 gave `EIO` after 100 s. An overload must only make calls wait.
 
 It also slowed a contended name with no overload. Among twenty exchangers and twenty replacers, a replace may lose seventy races, and it rested before each one after the 32nd.
-The slowest call took 2.3 to 5.0 s in four runs. With the fix it takes 0.7 to 1.7 s in 24, against 0.8 to 1.6 s in twelve before there was a deadline. So [that mix is still too slow](holding-names.md#what-is-still-slow), in one run of three.
+The slowest call took 2.3 to 5.0 s in four runs. With the fix it takes 0.7 to 1.7 s in 24, against 0.8 to 1.6 s in twelve before there was a deadline. So [that mix is still too slow](holding-names.md), in one run of three.
 
 **The cause.** The deadline counted every retry alike, although it is meant for a state that refuses every try. A listing likewise spent one retry on each intent that it had to read past.
 

@@ -127,6 +127,6 @@ What the run at 5cfefa9 reached:
 | Looks past an intent | 18,619 | 5,236 |
 | Calls that failed as unknown, or died with their client | 14,049 and 142,287 | 8,892 and 32,965 |
 
-**With the one transaction protocol,** seeds 0 to 99,999 ran at 4b8e2bb, and 99,992 passed. Seed 94038 has [a call of just over 1 s](holding-names.md#what-is-still-slow) among 38 clients that lock for each operation.
+**With the one transaction protocol,** seeds 0 to 99,999 ran at 4b8e2bb, and 99,992 passed. Seed 94038 has [a call of just over 1 s](holding-names.md) among 38 clients that lock for each operation.
 Seven runs ended, but the search for an order of their calls did not within 280 s, so they are neither passed nor failed: 39818, 44390, 75294, 88010, 90574, 90798 and 96706. All seven are storms of faults
 among many clients. The checker has [since been mended](bug-undecided-histories.md), and passes all seven.

@@ -5,9 +5,9 @@
 **Cause.** After a copy by the mount, the kernel discards every page that the copy has touched, dirty or not.
 
 **Fix.** If a copy covers part of a page, and the target is open for reading and writing on this machine, the mount answers `EOPNOTSUPP`. The kernel then makes the copy itself with a plain write, which keeps the stores.
-The source's pages are dropped first, so that it copies fresh bytes. Programs see no error. If the target is opened that way during a copy, its stores are written back just before the reply.
-Only one that is made between that and the caller's waking can still be lost.
+The source's pages are dropped first, so that it copies fresh bytes. Programs see no error. An `open` for reading and writing that comes during such a copy waits until the copier has woken.
+An earlier version only wrote the stores back before the reply, and lost one in 300 on a busy machine. A copier that `/proc` hides is not waited for after its reply.
 
 **Cost.** Such copies go through the page cache, in writes of 64 KiB.
 
-**Test.** `a_copy_into_a_page_leaves_the_stores_to_its_other_bytes`.
+**Tests.** The two `a_copy_into_a_page_leaves_the_stores_*`.

@@ -179,16 +179,21 @@ impl Files {
         }
         let end = to.offset.saturating_add(length.into());
         let pages = self.attrs.pages();
-        if !(to.offset | end).is_multiple_of(page_bytes()) && pages.may_have_stores(to.node) {
+        let is_partial = !(to.offset | end).is_multiple_of(page_bytes());
+        if is_partial && pages.may_have_stores(to.node) {
             pages.drop_all(from.node).await;
             return Err(Errno::EOPNOTSUPP.into());
         }
+        let note_copier =
+            |is_answered| is_partial.then(|| pages.note_copier(to.node, caller.thread, is_answered));
+        note_copier(false);
         let write = Write { offset: Some(to.offset), data, drop_set_id: true };
-        self.commit(Landing::AtOffset, to.inode, write, caller).await?;
-        self.attrs.note_written(to, end, end, caller.thread).await;
-        // A program may have opened and mapped the file meanwhile.
-        pages.drop_edges(to.node, to.offset..end).await;
-        Ok(length)
+        let committed = self.commit(Landing::AtOffset, to.inode, write, caller).await;
+        if committed.is_ok() {
+            self.attrs.note_written(to, end, end, caller.thread).await;
+        }
+        note_copier(true);
+        Ok(committed.map(|_| length)?)
     }
 
     pub(crate) async fn allocate(
@@ -293,6 +298,7 @@ impl Files {
         let following = self.attrs.follow_open(inode, node, flags, caller).await;
         // From here on, an append keeps the kernel's size right for the new reader.
         self.attrs.pages().note_open(node, flags);
+        self.attrs.pages().wait_for_copier(node).await;
         let prepared = self.prepare_open(inode, node, flags, caller).await;
         prepared.inspect_err(|_| self.attrs.pages().note_release(node, flags))?;
         Ok((self.handles.open(inode, following), kernel::OPEN_FLAGS))

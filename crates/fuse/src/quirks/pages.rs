@@ -49,6 +49,8 @@ struct Cached {
     mappers: u32,
     /// A truncation has arrived, and has not been answered.
     is_being_truncated: bool,
+    /// The thread that has last copied into a part of a page, and whether it has been answered.
+    copier: Option<(u32, bool)>,
     /// When the last read for the page cache arrived.
     read_at: Option<Instant>,
     /// The kernel has no page whose read arrived before this.
@@ -155,6 +157,26 @@ impl Pages {
     /// Whether a program could be storing into the node's pages.
     pub(crate) fn may_have_stores(&self, node: INodeNo) -> bool {
         self.with(node, |file| file.mappers > 0) == Some(true)
+    }
+
+    /// Notes a copy into a part of a page, which the kernel discards when the copier wakes.
+    pub(crate) fn note_copier(&self, node: INodeNo, thread: u32, is_answered: bool) {
+        self.with(node, |file| file.copier = Some((thread, is_answered)));
+    }
+
+    /// Must come before an `open` lets a program store into that page. No further such copy begins after
+    /// [`note_open`](Self::note_open).
+    pub(crate) async fn wait_for_copier(&self, node: INodeNo) {
+        let (Some(watchers), mut waking) = (self.watchers.get(), Waking::default()) else { return };
+        while self.may_have_stores(node)
+            && let Some((thread, is_answered)) = self.with(node, |file| file.copier).flatten()
+        {
+            if is_answered && watchers.progress(thread, &mut waking).await != Progress::Runnable {
+                self.with(node, |file| file.copier.take_if(|copier| *copier == (thread, true)));
+            } else {
+                self.client.sleep(THREAD_POLL).await;
+            }
+        }
     }
 
     pub(crate) fn note_truncating(&self, node: INodeNo, is_under_way: bool) {

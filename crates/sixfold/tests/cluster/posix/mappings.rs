@@ -13,7 +13,7 @@ use rustix::process::Signal;
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
 use super::stale_ends::BlindMount;
-use super::{may_switch_user, open, together};
+use super::{may_switch_user, open, open_named, together};
 use crate::asynchronous_io::Interface;
 use crate::support::{Cluster, Node, eventually, noise};
 
@@ -438,6 +438,29 @@ fn a_copy_into_a_page_leaves_the_stores_to_its_other_bytes() {
         map.flush().unwrap();
     });
     assert_eq!(contents(&cluster), [&[b'x'; 194][..], b"record"].concat());
+}
+
+/// The file is opened, mapped and stored into before the copier has woken to discard the page.
+#[test]
+fn a_copy_into_a_page_leaves_the_stores_of_a_program_that_opens_the_file_meanwhile() {
+    let cluster = Cluster::up("--sets 1");
+    fs::write(cluster.path(0, "record"), "record").unwrap();
+    let record = File::open(cluster.path(0, "record")).unwrap();
+    for round in 0..20 {
+        let [here, there] = [0, 1].map(|mount| cluster.path(mount, &round.to_string()));
+        fs::write(&here, ".......").unwrap();
+        let target = File::options().write(true).open(&here).unwrap();
+        let copy = || assert_eq!(copy_file_range(&record, Some(&mut 0), &target, Some(&mut 1), 6), Ok(6));
+        let map = thread::scope(|scope| {
+            scope.spawn(|| starved(copy));
+            while fs::read(&there).unwrap() != b".record" {}
+            let mut map = map(&open_named(&cluster, 0, &round.to_string()));
+            map[0] = b'x';
+            map
+        });
+        map.flush().unwrap();
+        assert_eq!(fs::read(&there).unwrap(), b"xrecord");
+    }
 }
 
 #[test]

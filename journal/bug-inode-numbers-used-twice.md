@@ -9,21 +9,23 @@
 
 **The cause.** One count on set 0 was the only record of the numbers in use. It went back with that set, and every first create needed it, under a mutex.
 
-**The fix.** Each set has a counter of its own, and the count [keeps up with the wall clock](../docs/PROTOCOL.md#inode-numbers). Nothing on the restored disks can know what was given out after the backup, so the
-knowledge has to come from a clock or from chance. Random blocks would collide without any fault: an id has room for 48 bits of number. With the clock, a restore is safe unless the clock is wrong as well, and a wrong clock alone is harmless.
-A count that has reached the end starts again from the clock. Callers that have waited behind a failed reservation try side by side.
+**The fix.** Each set has a counter of its own, which [leaps at random](../docs/PROTOCOL.md#inode-numbers) after every restart of one of its servers. Nothing on the restored disks can know what was given out after the backup, so the
+difference has to come from a clock or from chance. Random blocks would collide without any fault, since an id has room for only 48 bits of number. Random leaps of one count never do.
+The count is kept apart from the counter's size, so no operation lowers it, and a hostile writer [cannot touch a counter](bug-writer-tampers-with-the-counter.md). A count that has reached the end starts again. Callers that have waited behind a failed reservation try side by side.
 
-**The cost.** Blocks have 1,024 numbers instead of a million, or a few new mounts would put the count hours ahead of the clock. So one create in 1,024 takes another round trip, and the first in each set does. Inode numbers are now about 2<sup>61</sup>.
-Older volumes need no migration: their numbers lie below the clock's.
+**Our first fix went by the wall clock.** The count kept up with it, which made a restore certain to be safe if the clocks were right, and nearly certain to reuse numbers on a busy set if they had gone back too. The two cannot be combined: to be past
+all lost numbers two seconds after a crash, the count must stay within two seconds of the clock, and that leaves chance no room. Nor can other sets be asked what they have seen, because a create must not need them.
 
-**What broke the first fix.** The clock was no help while the count was ahead of it: for 10 s after 300 mounts had made their first files, for ever after one leader's clock had been years ahead, and always with clocks that were never set. A crowd now
-gets blocks of 16, so that the count stays less than a server's start ahead. Where the clock is of no use, each new leader of the counter leaps ahead at random. A restore then reuses a number with odds of about the numbers lost and
-made since, over 2<sup>32</sup>. Leaps stop at seven eighths of the range, so no clock can use the numbers up.
+| The lost time had | By the clock | By leaps |
+|---|---|---|
+| no restart before its last create | safe, unless the clocks went back | safe |
+| a restart | the same | about one in 270,000 for each million files made since the leaps |
 
-**What is left.** If the clocks are set back along with the disks, to a time after the backup, the set is exactly as it was then, and only chance could make it give out other numbers. A leap at every change of leader would do that, but would put the count ahead of the clock for good, and
-so trade the certainty of an ordinary restore for odds. That case has a test that is expected to fail. A hostile writer [cannot touch a counter](bug-writer-tampers-with-the-counter.md).
+**What no rule can remove** are those odds. Two restores of one backup, with the same clocks, differ only in their random numbers. Virtual machines that are all reverted with their memory, and whose clocks are then left wrong, do not even restart, and so do not leap.
 
-**The tests** are in the simulator's `farm::inode_numbers`. `a_false_count_of_inode_numbers_does_not_stop_creates` replaces a test that expected `ENOSPC`. Two other tests keep their limits: the count of bytes for a small write now picks a file with the order of fragments that it
+**The cost.** Blocks have 1,024 numbers, so one create in 1,024 takes another round trip, and the first in each set does. Inode numbers are about 2<sup>61</sup>. The counter's state has a new field in format 9, and needs no migration.
+
+**The tests** are in the simulator's `farm::inode_numbers`, and beside the code. `a_false_count_of_inode_numbers_does_not_stop_creates` replaces a test that expected `ENOSPC`. Two other tests keep their limits: the count of bytes for a small write now picks a file with the order of fragments that it
 used to get by chance, and the count of calls that go to a home leaves out the requests for numbers.
 
 New ids also moved two tests off their luck. `an_overload_ends_no_healthy_lease` now names the homes that its directories used to get. With some others it fails, as it does at 4a7cdd4. That is a fault of its own, and has a test that is expected to fail. The test of a recovery

@@ -11,6 +11,7 @@ use sixfold_protocol::metadata::{self, AdvisoryLockId, Metadata};
 use sixfold_protocol::wire::{self, Malformed};
 use sixfold_protocol::{ClientId, InodeId, Instant, OpId, STRIPE, WallTime};
 
+pub use crate::numbers::Numbering;
 use crate::ops::{DecodedLocks, Edit, Queued};
 
 /// The most ranges that may be locked or waited for on one file. Each lock and unlock looks at them all.
@@ -29,6 +30,8 @@ pub struct InodeState {
     pub tx_records: Vec<TxRecord>,
     /// How many of the inode's items are [`LockRecord`]s.
     pub file_locks: u32,
+    /// Only a set's counter of inode numbers has this.
+    pub numbering: Option<Box<Numbering>>,
     /// The `seq` after which this leader last changed the mode, owner or group. It is not stored.
     #[serde(skip)]
     pub permissions_changed_after: Option<u64>,

@@ -14,7 +14,7 @@ use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::stripes_of;
 use sixfold_protocol::timing::Timeout;
 use sixfold_protocol::{
-    ClientId, InodeId, Instant, LogError, STRIPE, SetId, TermId, Version, WallTime, wire,
+    BootId, InodeId, Instant, LogError, SET_SIZE, STRIPE, SetId, TermId, Version, WallTime, wire,
 };
 
 use crate::cache::Cache;
@@ -118,9 +118,9 @@ impl<'a, S: StateMachine> Object<'a, S> {
         self.wall
     }
 
-    /// The client that runs the batch. It has another id after each restart.
-    pub fn leader(&self) -> ClientId {
-        self.sessions.client()
+    /// By slot, the run of each of the object's servers with which the leader has a session.
+    pub fn boots(&self) -> [Option<BootId>; SET_SIZE] {
+        self.sessions.boots(self.id.set())
     }
 
     /// The lock term in which the batch runs. A read under a lease has none.

@@ -28,8 +28,8 @@ use sixfold_protocol::timing::{
 };
 use sixfold_protocol::validate::Invalid;
 use sixfold_protocol::{
-    BootId, ClientId, DATA_FRAGMENTS, InodeId, Instant, LogError, READ_QUORUM, SET_SIZE, ServerId, SetId,
-    Ticket, WRITE_QUORUM,
+    BootId, DATA_FRAGMENTS, InodeId, Instant, LogError, READ_QUORUM, SET_SIZE, ServerId, SetId, Ticket,
+    WRITE_QUORUM,
 };
 
 pub(crate) use self::credits::Class;
@@ -384,10 +384,6 @@ impl Sessions {
         let since =
             self.short_since.get(usize::from(set.0)).and_then(|since| since[Mode::Exclusive as usize]);
         since.is_some_and(|since| since <= now)
-    }
-
-    pub(crate) fn client(&self) -> ClientId {
-        self.config.id
     }
 
     /// The error for a call that began at `began`, if the set has been short of servers for too long since then.

@@ -328,6 +328,8 @@ pub const ANTI_ENTROPY_EVERY: Duration = secs(10);
 pub const ANTI_ENTROPY_POLL: Duration = millis(100);
 /// How often the healer checks whether what it has logged is synced.
 pub const SYNC_POLL: Duration = millis(1);
+/// A wall clock that has moved so far against the steady clock has been set.
+pub const CLOCK_STEP_MIN: Duration = secs(1);
 /// How often quarantined copies are checked.
 pub const QUARANTINE_POLL: Duration = secs(1);
 /// How long a pass waits for prepared entries to be committed or dropped. That outlasts a dead holder.

@@ -60,8 +60,8 @@ pub(crate) struct Begun {
 }
 
 impl Begun {
-    /// Call this once the set has healed. The count of inode numbers has gone back to that of the kept stores. The wall
-    /// clock keeps new files from taking the ids of those in quarantine, and this does so even if that clock is wrong.
+    /// Call this once the set has healed. The count of inode numbers has gone back to that of the kept stores. Its next
+    /// leap keeps new files from taking the ids of those in quarantine, but for a remote chance. This removes that too.
     pub(crate) fn finish(&self, survey: &Survey) -> Result<()> {
         let Some((counter, count @ 1..)) = self.numbers_taken else { return Ok(()) };
         // The count is the size of the counter's inode. Unlike a truncate, this cannot lower it.

@@ -6,8 +6,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::encode_answer;
 use crate::identity::Permissions;
 use crate::inode::{
-    Attrs, Decider, FileLock, FileLockOwner, InodeState, Intent, Kind, Life, LockRecord, Role, Standing,
-    TxRecord,
+    Attrs, Decider, FileLock, FileLockOwner, InodeState, Intent, Kind, Life, LockRecord, Numbering, Role,
+    Standing, TxRecord,
 };
 use crate::item::DirEntry;
 use crate::ops::{Ballot, Birth, HoldName, Link, Listed, Move, Output, PauseNames, Queued, SetName, Unlink};
@@ -77,6 +77,7 @@ fn states() -> Vec<u8> {
         intents: intents(),
         tx_records: vec![TxRecord { tx: TX, others: vec![INODE] }],
         file_locks: 2,
+        numbering: None,
         permissions_changed_after: Some(3),
         decoded_locks: Default::default(),
         intents_seen_at: Default::default(),
@@ -149,4 +150,12 @@ fn no_stored_encoding_changes_without_a_new_version_of_the_format() {
         .map(|bytes| format!("{:016x}", xxh3_64(bytes)));
     let format_7 = ["d0bf2937955ce20d", "5689ef221919da36", "18922c76f2e9501c", "1160a2173f4a5017"];
     assert_eq!(digests, format_7, "add a migration, as docs/STORAGE.md says, before changing these digests");
+}
+
+#[test]
+fn no_counters_encoding_changes_without_a_new_version_of_the_format() {
+    let boots = std::array::from_fn(|slot| (slot > 0).then_some(sixfold_protocol::BootId(slot as u32)));
+    let numbering = Some(Box::new(Numbering { count: 6, boots, clock_origin: WallTime(7) }));
+    let digest = xxh3_64(&wire::encode(&InodeState { numbering, ..InodeState::default() }));
+    assert_eq!(format!("{digest:016x}"), "3f142fd142cfd062", "add a migration before changing this digest");
 }

@@ -9,10 +9,10 @@ use sixfold_protocol::read_lease::Part;
 use super::transaction::clear_vote_slots;
 use super::{Operation, Step, View};
 use crate::inode::{Attrs, Life};
-use crate::numbers::next_block;
+use crate::numbers::Circumstances;
 
 /// Gives a block of inode numbers that nobody else will use. A set's counter has the end of the last block as its size,
-/// and a part of the id of the leader that gave it out as its device.
+/// and an administrator can raise the count by raising that.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct ReserveNumbers;
 
@@ -22,10 +22,10 @@ impl Operation for ReserveNumbers {
     no_limits!();
 
     fn apply(&self, inode: &mut View) -> Step<Range<u64>> {
-        let (attrs, leader) = (inode.attrs()?, inode.leader().0 as u32);
-        let random = inode.term().filter(|_| leader != attrs.device).map(|term| term.0);
-        let block = next_block(attrs.size, inode.wall(), random);
-        inode.store_attrs(Attrs { size: block.end, device: leader, ..attrs });
+        let (attrs, random) = (inode.attrs()?, inode.term().map_or(0, |term| term.0));
+        let leader = Circumstances { boots: inode.boots(), now: inode.now(), wall: inode.wall(), random };
+        let block = inode.state_mut().numbering.get_or_insert_default().take_block(attrs.size, &leader);
+        inode.store_attrs(Attrs { size: block.end, ..attrs });
         Ok(block)
     }
 }

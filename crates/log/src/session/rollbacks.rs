@@ -64,6 +64,11 @@ impl Sessions {
         self.rollbacks[usize::from(set.0)].synced()
     }
 
+    /// By slot, the runs of a set's servers, as far as their present connections have told them.
+    pub(crate) fn boots(&self, set: SetId) -> [Option<BootId>; SET_SIZE] {
+        std::array::from_fn(|slot| self[set.server(slot)].boot)
+    }
+
     pub(super) fn note_synced(&mut self, server: ServerId, reply: &Reply, now: Instant) {
         let (boot, is_hosted) = (self[server].boot, self.config.host.is_some());
         let rollbacks = &mut self.rollbacks[usize::from(server.set().0)];

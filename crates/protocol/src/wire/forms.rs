@@ -149,7 +149,7 @@ forms! {
 
     struct VolumeId(u64) for id::VolumeId;
     pub struct TermId(u64) for id::TermId;
-    struct BootId(u32) for id::BootId;
+    pub struct BootId(u32) for id::BootId;
     struct Instant(u64) for time::Instant;
     struct GrantId for id::GrantId { 0 boot: BootId, 1 serial: u64 }
     struct Version for id::Version { 0 epoch: u64, 1 seq: u64, 2 term: TermId }

@@ -73,7 +73,6 @@ fn a_set_that_goes_back_gives_out_no_id_again_although_its_clocks_are_or_were_fa
 }
 
 #[test]
-#[ignore = "known issue: restored-clocks"]
 fn a_set_that_goes_back_together_with_its_clocks_gives_out_no_id_again() {
     let mut farm = Farm::new(1);
     let backup = farm.back_up();
@@ -89,6 +88,21 @@ fn a_set_that_goes_back_together_with_its_clocks_gives_out_no_id_again() {
     farm.move_clocks(-((farm.world.now() - began).as_nanos() as i64) + SECOND.as_nanos() as i64 / 2);
     let new = farm.make_named("after the restore");
     assert!(lost.iter().all(|lost| lost.number() != new.number()), "a lost file's number is in use again");
+}
+
+/// The lost files are made at the same time of day as the new ones, and after the same restart of all six servers.
+#[test]
+fn a_backup_that_is_restored_again_and_again_with_its_clocks_gives_out_no_id_twice() {
+    let mut farm = Farm::new(1);
+    let (backup, mut numbers) = (farm.back_up(), Vec::<u64>::new());
+    for _ in 0..20 {
+        let began = farm.world.now();
+        farm.restore(&backup);
+        let number = farm.make_named("after the restore").number();
+        assert!(numbers.iter().all(|lost| lost.abs_diff(number) > 1 << 20), "{number} is near {numbers:?}");
+        numbers.push(number);
+        farm.move_clocks(-((farm.world.now() - began).as_nanos() as i64));
+    }
 }
 
 #[test]

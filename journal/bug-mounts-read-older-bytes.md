@@ -9,15 +9,17 @@ ten seconds in which their peers had not heard them; or four old disks with the 
 
 - The mount refuses the whole set, and not just the stores that went back. A recovery may already have dropped the write from the others.
 - Two stores are enough. Each entry can be decoded from three servers, but a recovery that hears only two of those allows for one forgetful server, and drops it.
-- Each server also shows what it remembers of its peers. Otherwise a mount that could not reach the two stores would be served by a home that could.
-- A store is forgiven only after a pass, which is where the fault budget says that its loss ends, and once five servers have been heard. Our first version forgave each of three old stores as it met them, since they had caught up with each other.
-- A store says [which of its peers lacked data at the same time](bug-mount-refuses-a-sound-set.md), or a client that hears of two losses together could not tell that they came in turn.
+- Losses that came in turn are within the fault budget, and a mount may hear of them all at once. So the set keeps a chronicle of when each store resumed and caught up. Any server can show it, so a mount needs to reach only its home.
+- A loss ends with a pass, which is where the fault budget says that it does. Our first version forgave each of three old stores as it met them, since they had caught up with each other.
+- The chronicle must prove the set sound. Our [second version](bug-mount-refuses-a-sound-set.md) looked for proof of the opposite in the servers' memory and the stores' own histories. A restart, a new disk or a salvage wiped that out, and so did
+  a start of each server alone. A mount that had slept through any of these read older bytes.
+- Stints are ordered by their numbers, as by a vector clock. No wall clock has a say.
 
-**The cost.** A `Done` is about 50 bytes longer, and a session begins with up to 4 kB of histories. After a deliberate restore, or a salvage that keeps fewer than two of the stores that a mount knew, that mount must be mounted again. It also refuses
-when two disks go back by a moment and the write has in fact survived on the other four.
+**The cost.** A `Done` is about 50 bytes longer. Superblocks, greetings and the start of a session carry up to 4 kB of chronicle, and the superblock's slots grew from one block to three in format 9. After a deliberate restore, or a salvage that keeps fewer than two
+intact stores, a mount must be mounted again. It also refuses when two disks go back by a moment and the write has in fact survived, and when it has missed over 24 restarts of each of two servers.
 
-**What a mount still misses.** It knows nothing of a run of a server that it has never reached. It accepts rebuilds that it did not see begin, since those may have been repairs. And a copy of a disk that was taken between the sync of a bulk entry's record and that of
-its fragments has the same count of batches as the disk that acknowledged the entry.
+**What a mount still misses.** A copy of a disk that was taken between the sync of a bulk entry's record and that of its fragments has the same count of batches as the disk that acknowledged the entry. And a virtual machine that is reverted with its memory begins no new stint
+unless its peers notice.
 
 **The tests** are in the simulator's `farm::rollbacks`.
 

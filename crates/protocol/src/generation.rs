@@ -4,8 +4,11 @@
 //! therefore counts its changes, and each of its peers remembers the newest count that it has been told. A
 //! store whose history lacks a generation that a peer remembers has lost data.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
+use crate::chronicle::Chronicle;
 use crate::{BootId, SET_SIZE};
 
 /// One moment in the life of a store.
@@ -25,7 +28,7 @@ pub struct Generation {
 
 impl Generation {
     /// How far its run had come when it ended, if it has.
-    pub fn end(&self) -> Option<Synced> {
+    fn end(&self) -> Option<Synced> {
         Some(Synced { boot: self.boot, batches: self.ended_at? })
     }
 }
@@ -72,7 +75,7 @@ impl History {
     }
 
     /// Whether the history has that run, and shows it to have ended before it had come so far.
-    pub fn cuts_short(&self, synced: Synced) -> bool {
+    fn cuts_short(&self, synced: Synced) -> bool {
         self.runs.iter().filter_map(Generation::end).any(|end| end.falls_short_of(synced))
     }
 
@@ -95,6 +98,11 @@ impl History {
     /// place or was rebuilt in it. This store may then have changes that the other folder never had.
     pub fn was_replaced(&self, remembered: &Self) -> bool {
         self.has_diverged(remembered) || self.latest().is_some_and(|own| own.rebuilds < remembered.rebuilds())
+    }
+
+    /// The number of the WAL batch at which a run ended, if it is listed.
+    pub fn end_of(&self, boot: BootId) -> Option<u64> {
+        self.runs.iter().find(|run| run.boot == boot)?.ended_at
     }
 
     /// Notes where the last run's write-ahead log ended, unless an earlier start has done so.
@@ -148,6 +156,8 @@ pub struct Superblock {
     /// The last anti-entropy pass that the store finished while it was intact, unless it may have lost data since.
     /// Peers are not told.
     pub last_pass: Option<Pass>,
+    /// All that the store has heard of its set's restarts and repairs.
+    pub chronicle: Arc<Chronicle>,
 }
 
 /// An anti-entropy pass that has finished. The store then had all that its peers had, whatever it had lost before.
@@ -166,9 +176,6 @@ pub struct Greeting {
     pub boot: BootId,
     /// Whether it grants locks and accepts log entries.
     pub votes: bool,
-    /// Where the store's log says that the run before this one ended. It is told until a pass has repaired whatever that
-    /// log may lack.
-    pub resumed_from: Option<Synced>,
     /// Its history is one that it has synced, so that a power cut cannot make it look old.
     pub superblock: Superblock,
 }
@@ -178,37 +185,8 @@ pub struct Greeting {
 pub struct Lineage {
     /// The run of the server that is speaking.
     pub boot: BootId,
-    /// The number of that run's first WAL batch.
-    pub batches_at_start: u64,
-    /// The store is intact, and has finished an anti-entropy pass in that run.
-    pub is_caught_up: bool,
-    /// Which other stores may have lacked data until then.
-    pub company: Company,
-    /// As in a [`Greeting`].
-    pub superblock: Superblock,
-}
-
-/// What a server has learnt of its set between its start and its first anti-entropy pass, or while its store had lost data.
-/// It tells losses that came together from those that came in turn, however late a client hears of them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
-pub struct Company {
-    /// By slot, each [`Greeting::resumed_from`] of that time, the server's own too, unless that store has admitted a loss.
-    pub resumed_from: [Option<Synced>; SET_SIZE],
-    /// The most stores that were known to have lost data at once.
-    pub losses: u64,
-}
-
-impl Lineage {
-    /// Whether a client that was told `earlier` needs to be told this. A run's later generations are no news, because
-    /// [`Synced`] is more exact.
-    pub fn is_news_after(&self, earlier: &Self) -> bool {
-        let last_run = |history: &History| history.latest().map(|run| Generation { number: 0, ..run });
-        let outline = |lineage: &Self| {
-            let Superblock { loss, history, peers, .. } = &lineage.superblock;
-            (lineage.is_caught_up, lineage.company, *loss, last_run(history), peers.each_ref().map(last_run))
-        };
-        outline(self) != outline(earlier)
-    }
+    /// Its chronicle, once that has what its peers know.
+    pub chronicle: Option<Arc<Chronicle>>,
 }
 
 /// How far one server's write-ahead log has come.
@@ -222,7 +200,7 @@ pub struct Synced {
 
 impl Synced {
     /// Whether this is an earlier point of the same run.
-    pub fn falls_short_of(self, other: Self) -> bool {
+    fn falls_short_of(self, other: Self) -> bool {
         self.boot == other.boot && self.batches < other.batches
     }
 }

@@ -196,8 +196,7 @@ mod tests {
             Greeting {
                 boot: BootId(9),
                 votes: false,
-                resumed_from: None,
-                superblock: Superblock { loss, history: right.clone(), peers, last_pass: None },
+                superblock: Superblock { loss, history: right.clone(), peers, ..Superblock::default() },
             }
         })
     }

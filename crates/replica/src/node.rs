@@ -84,19 +84,12 @@ pub(crate) struct Node {
 impl Node {
     pub(crate) fn new(config: Config, store: Store, clock: Arc<dyn Clock>) -> Self {
         let (Config { volume, id, boot, limits }, now) = (config, clock.now());
-        let (superblock, batches_at_start) = (store.superblock().clone(), store.next_batch());
-        let peering = Peering::new(id, boot, superblock.clone()).begin_at(batches_at_start);
+        let peering = Peering::new(id, boot, store.superblock().clone()).begin_at(store.next_batch());
         Self {
             clock,
             now,
             ticked_at: now,
-            lineage: Lineage {
-                boot,
-                batches_at_start,
-                is_caught_up: false,
-                company: peering.company(),
-                superblock,
-            },
+            lineage: peering.lineage(),
             peering,
             store,
             sessions: Sessions::new(volume, id, limits.evictions, now),
@@ -548,10 +541,8 @@ impl Node {
         if self.backlog.finished_pass() > 0 {
             self.peering.note_compared();
         }
-        let (is_caught_up, company) = (self.peering.is_caught_up(), self.peering.company());
-        let lineage =
-            Lineage { is_caught_up, company, superblock: self.peering.greeting().superblock, ..self.lineage };
-        if lineage.is_news_after(&self.lineage) {
+        let lineage = self.peering.lineage();
+        if lineage != self.lineage {
             for link in self.sessions.open_links().into_iter().filter(|&it| self.sessions.host(it).is_none())
             {
                 self.outbox.reply(link, Reply::Lineage(Box::new(lineage.clone())));

@@ -13,9 +13,12 @@
 //!   wrong ones. It is treated like an old store once its peers rule out such a fork, or if a pass has repaired it
 //!   already. Otherwise an operator decides.
 
+mod stints;
+
 use std::collections::BTreeSet;
 
-use sixfold_protocol::generation::{Company, Generation, Greeting, History, Loss, Pass, Superblock, Synced};
+use sixfold_protocol::chronicle::Stint;
+use sixfold_protocol::generation::{Generation, Greeting, History, Loss, Pass, Superblock};
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::salvage::{Plan, Role, Step};
 use sixfold_protocol::timing::{ADVANCE_EVERY, GREET_AGAIN_AFTER, GREET_EVERY, REVOCATIONS_KNOWN_FOR};
@@ -60,9 +63,10 @@ pub(crate) struct Peering {
     records: u64,
     /// An anti-entropy pass has finished in this run.
     is_compared: bool,
-    /// As in a [`Greeting`].
-    resumed_from: Option<Synced>,
-    company: Company,
+    /// The number of this run's first WAL batch.
+    batches_at_start: u64,
+    /// The store's present stint, once that has a number.
+    stint: Option<Stint>,
     is_vouched_for: bool,
     /// The server has heard too few peers for so long that it may have missed a revocation.
     is_cut_off: bool,
@@ -114,8 +118,8 @@ impl Peering {
             written_at: Instant(0),
             records: 0,
             is_compared: false,
-            resumed_from: None,
-            company: Company::default(),
+            batches_at_start: 0,
+            stint: None,
             is_vouched_for: false,
             is_cut_off: false,
             votes: false,
@@ -131,38 +135,6 @@ impl Peering {
 
     pub(crate) fn boot(&self) -> BootId {
         self.boot
-    }
-
-    /// Notes the number of this run's first WAL batch.
-    pub(crate) fn begin_at(mut self, batches: u64) -> Self {
-        let end = self.superblock.history.latest().and_then(|last| last.end());
-        self.resumed_from = end.filter(|end| end.batches == batches && self.loss().is_none());
-        self.company.resumed_from[self.id.slot()] = self.resumed_from;
-        self
-    }
-
-    /// Notes that the store has been compared with its peers in this run.
-    pub(crate) fn note_compared(&mut self) {
-        (self.is_compared, self.resumed_from) = (true, None);
-    }
-
-    pub(crate) fn is_caught_up(&self) -> bool {
-        self.is_compared && self.loss().is_none()
-    }
-
-    pub(crate) fn company(&self) -> Company {
-        self.company
-    }
-
-    fn note_company(&mut self) {
-        if self.is_caught_up() {
-            return;
-        }
-        self.company.losses = self.company.losses.max(self.losses() as u64);
-        for (resumed_from, peer) in self.company.resumed_from.iter_mut().zip(&self.peers) {
-            let Some(greeting) = &peer.greeting else { continue };
-            *resumed_from = resumed_from.or(greeting.resumed_from).filter(|_| !peer.admits_loss());
-        }
     }
 
     pub(crate) fn is_peer(&self, server: ServerId) -> bool {
@@ -293,7 +265,7 @@ impl Peering {
     pub(crate) fn greeting(&self) -> Greeting {
         let superblock =
             Superblock { loss: self.loss(), history: self.synced.clone(), ..self.superblock.clone() };
-        Greeting { boot: self.boot, votes: self.votes, resumed_from: self.resumed_from, superblock }
+        Greeting { boot: self.boot, votes: self.votes, superblock }
     }
 
     /// Takes note of a peer's greeting, and says whether that has shown this store to have lost data.
@@ -301,6 +273,7 @@ impl Peering {
         if self.salvage.take_if(|(_, plan)| plan.boots[peer.slot()] != greeting.boot).is_some() {
             tracing::warn!(%peer, "the salvage is called off, because a peer has restarted");
         }
+        self.add_to_chronicle(peer, greeting);
         let Superblock { history, peers, .. } = &greeting.superblock;
         let remembered = &mut self.superblock.peers[peer.slot()];
         // A right folder that is put back may meet rebuilt peers before it hears that it has diverged. It must not take
@@ -349,7 +322,7 @@ impl Peering {
 
     fn note_loss(&mut self, loss: Loss) {
         self.superblock.last_pass.take_if(|_| loss != Loss::Diverged);
-        (self.resumed_from, self.company.resumed_from[self.id.slot()]) = (None, None);
+        self.end_stint_for(loss);
         (self.superblock.loss, self.ending_loss, self.is_vouched_for) = (Some(loss), None, false);
         self.greet_all();
     }
@@ -401,7 +374,7 @@ impl Peering {
     /// Decides anew whether the server votes. `has_waited` says that the leases of its last run have ended,
     /// which has also given every running peer the time to greet it.
     pub(crate) fn review(&mut self, has_waited: bool) {
-        self.note_company();
+        self.update_stint();
         let is_repaired = (0..SET_SIZE).filter(|&slot| self.is_witness(slot)).count() >= WITNESSES_MIN;
         let has_diverged = self.loss() == Some(Loss::Diverged) && !is_repaired && !self.is_fork_ruled_out();
         let needs_salvage = has_diverged || self.loss() == Some(Loss::Rejected);
@@ -557,7 +530,7 @@ mod tests {
             }
             peering.handle_greeting(
                 ServerId(peer),
-                &Greeting { boot: BootId(peer.into()), votes: true, resumed_from: None, superblock },
+                &Greeting { boot: BootId(peer.into()), votes: true, superblock },
             );
         }
         peering.review(true);
@@ -579,7 +552,7 @@ mod tests {
     fn greeting_of(peer: u16, history: History, remembered: History) -> Greeting {
         let mut superblock = Superblock { history, ..Superblock::default() };
         superblock.peers[0] = remembered;
-        Greeting { boot: BootId(peer.into()), votes: true, resumed_from: None, superblock }
+        Greeting { boot: BootId(peer.into()), votes: true, superblock }
     }
 
     /// Server 0 starts on a folder that knew each peer in the run which `boot_of` gives.
@@ -591,7 +564,7 @@ mod tests {
         Peering::new(
             ServerId(0),
             BootId(11),
-            Superblock { loss: None, history: first_generation(10, 0), peers, last_pass: None },
+            Superblock { loss: None, history: first_generation(10, 0), peers, ..Superblock::default() },
         )
     }
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use sixfold_format::{Blob, Flaw, Form, Map, Reader, Set, Shared, Sink, forms};
-use sixfold_protocol::{FRAGMENT, STRIPE, entry, generation, id, item, metadata, runs};
+use sixfold_protocol::{FRAGMENT, STRIPE, chronicle, entry, generation, id, item, metadata, runs};
 
 use crate::disk::Disk;
 use crate::error::Result;
@@ -96,6 +96,11 @@ forms! {
     struct Notes for superblock::Notes { 0 wal_synced_below: u64, 1 is_unverified: bool }
     pub(crate) struct Superblock for generation::Superblock {
         0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6], 3 last_pass: Option<Pass>,
+        #[default] 4 chronicle: Shared<Chronicle>,
+    }
+    struct Chronicle for chronicle::Chronicle { 0 stints: [Vec<Stint>; 6] }
+    struct Stint for chronicle::Stint {
+        0 number: u32, 1 boot: BootId, 2 resumed_at: u64, 3 loss: Option<Loss>, 4 caught_up: Option<[u32; 6]>,
     }
     struct Pass for generation::Pass { 0 own: Generation, 1 witnesses: [Option<Generation>; 6] }
     enum Loss for generation::Loss { 0 Empty, 1 Old, 2 Damaged, 3 Diverged, 4 Rejected }

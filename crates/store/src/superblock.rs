@@ -121,6 +121,7 @@ impl NumberedSuperblock {
 #[cfg(test)]
 mod tests {
     use sixfold_protocol::BootId;
+    use sixfold_protocol::chronicle::{Chronicle, Stint};
     use sixfold_protocol::generation::{Generation, History, Pass};
 
     use super::*;
@@ -136,7 +137,17 @@ mod tests {
         let history = History { runs: vec![largest; History::RUNS_MAX], unlisted_through: u64::MAX };
         let last_pass = Some(Pass { own: largest, witnesses: [Some(largest); 6] });
         let peers = std::array::from_fn(|_| history.clone());
-        let superblock = Superblock { loss: Some(Loss::Old), history, peers, last_pass };
+        let caught_up = Some([u32::MAX; 6]);
+        let stint = Stint {
+            number: u32::MAX,
+            boot: largest.boot,
+            resumed_at: u64::MAX,
+            loss: Some(Loss::Old),
+            caught_up,
+        };
+        let chronicle =
+            Chronicle { stints: std::array::from_fn(|_| vec![stint; Chronicle::STINTS_MAX]) }.into();
+        let superblock = Superblock { loss: Some(Loss::Old), history, peers, last_pass, chronicle };
         let notes = Some(Notes { wal_synced_below: u64::MAX, is_unverified: true });
         let numbered = NumberedSuperblock { number: u64::MAX, superblock, notes };
         assert!(CHECKSUM + size_of::<u16>() + format::NumberedSuperblock::size(&numbered) <= SLOT as usize);

@@ -1,67 +1,65 @@
 //! What a client remembers of a set's stores, so that it notices if they go back in time.
 //!
 //! The stores check each other, but a peer's memory lags by a moment, and a peer that is down remembers nothing aloud. A
-//! client that has been acknowledged knows exactly how far each write-ahead log had come. If too many stores lack that,
-//! the client stops using the set. It accuses nobody, so a hostile client gains no say.
+//! client that has been acknowledged knows exactly how far each write-ahead log had come. If too many stores lacked that at
+//! once, the client stops using the set. It accuses nobody, so a hostile client gains no say.
 //!
-//! Losses that came in turn are within the fault budget, though the client may hear of them all at once, or never hear
-//! that one has ended. So it goes by what the servers say of each other: whether two stores lacked data at the same time.
+//! Losses that came in turn are within the fault budget, though the client may hear of them all at once. The set's
+//! [`Chronicle`] must prove that they did. Whatever it cannot prove, because it has itself gone back or no longer reaches back
+//! far enough, counts against the set.
 
-use sixfold_protocol::generation::{Company, Generation, Lineage, Loss, Synced};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use sixfold_protocol::chronicle::{Chronicle, Stint};
+use sixfold_protocol::generation::{Lineage, Loss, Synced};
 use sixfold_protocol::machine::Action;
 use sixfold_protocol::message::{Forwarded, InodeReply, Reply};
-use sixfold_protocol::{
-    BootId, FORGETFUL_MAX, Instant, LogError, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM,
-};
+use sixfold_protocol::{BootId, Instant, LogError, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
 use super::{Sessions, State};
 
-/// Of any so many stores, at least one had each acknowledged write.
-const HOLDERS_MIN: usize = SET_SIZE - WRITE_QUORUM + 1;
-/// A store's peers notice that it has gone back, unless it has been down since. A set catches up with only so many down.
-const UNNOTICED_IN_TURN_MAX: usize = SET_SIZE - READ_QUORUM + 1;
+/// How many runs and stints a client remembers of one store.
+const REMEMBERED_MAX: usize = 8 * Chronicle::STINTS_MAX;
 
 #[derive(Default)]
 pub(super) struct Rollbacks {
     stores: [Store; SET_SIZE],
+    /// By slot, the chronicle that each server has last shown.
+    shown: [Option<Arc<Chronicle>>; SET_SIZE],
+    /// The slots of the stores that may have lost an acknowledged write between them.
+    lacking: BTreeSet<usize>,
     /// Until the client has had an answer about an inode, there is nothing that a later one could contradict.
     is_watching: bool,
 }
 
 #[derive(Default)]
 struct Store {
-    /// How far the store had come. This stands still while the store lacks it, since the right folder may yet return.
-    seen: Option<Seen>,
-    lack: Option<Lack>,
-    /// If the store has caught up since it went back, what will replace `seen`.
-    caught_up: Option<Seen>,
-    /// The run in which the store lacked data together with more of its peers than the set allows for.
-    overdrawn_in: Option<BootId>,
-    /// Its server has spoken since a store was last found to have gone back.
-    is_heard: bool,
+    /// What the store's own server has last said.
+    synced: Option<Synced>,
+    /// How far each run is known to have come, in the order in which the client heard of them.
+    runs: Vec<Synced>,
+    /// The keys of the stints that the client has accepted, in that order.
+    accepted: Vec<(u32, BootId)>,
 }
 
-#[derive(Clone, Copy)]
-struct Seen {
-    synced: Synced,
-    generation: Option<Generation>,
-}
-
-/// How a store lacks what the client has seen it have.
-#[derive(Clone, Copy, PartialEq)]
-enum Lack {
-    /// It passes for intact.
-    Unnoticed,
-    /// Its set knows of the loss, and allows for it.
-    Noticed,
-    /// A salvage has overwritten it, which its history does not show.
-    Rejected,
+/// A time during which one store lacked data.
+struct Lack {
+    slot: usize,
+    /// The number of its first stint.
+    since: u32,
+    /// The set knew of the loss, and allowed for it.
+    is_noticed: bool,
+    /// As in [`Stint::caught_up`].
+    until: Option<[u32; SET_SIZE]>,
+    /// The client has yet to accept its last stint.
+    is_news: bool,
 }
 
 impl Sessions {
     /// By slot, how far this client knows the stores of a set to have come.
     pub(crate) fn synced(&self, set: SetId) -> [Option<Synced>; SET_SIZE] {
-        self.rollbacks[usize::from(set.0)].synced()
+        self.rollbacks[usize::from(set.0)].stores.each_ref().map(|store| store.synced)
     }
 
     /// By slot, the runs of a set's servers, as far as their present connections have told them.
@@ -73,34 +71,35 @@ impl Sessions {
         let (boot, is_hosted) = (self[server].boot, self.config.host.is_some());
         let rollbacks = &mut self.rollbacks[usize::from(server.set().0)];
         // A server's own clients go by its peering. Nobody could mount them again.
-        if matches!(reply, Reply::Inode(..)) && !is_hosted {
-            rollbacks.begin_watching();
-        }
+        rollbacks.is_watching |= matches!(reply, Reply::Inode(..)) && !is_hosted;
         match (reply, boot) {
             (
                 &Reply::Pong { batches, .. } | &Reply::Inode(_, InodeReply::Accepted(_, batches)),
                 Some(boot),
             ) => {
+                rollbacks.stores[server.slot()].synced = Some(Synced { boot, batches });
                 rollbacks.note_synced(server.slot(), Synced { boot, batches });
-                rollbacks.note_heard(server.slot());
-                self.review_rollbacks(server.set(), now);
             }
             (Reply::Inode(_, InodeReply::Forwarded(_, Forwarded::Done { synced, .. })), _) => {
                 let known = (0..SET_SIZE).filter_map(|slot| Some((slot, synced[slot]?)));
                 known.for_each(|(slot, synced)| rollbacks.note_synced(slot, synced));
             }
-            _ => {}
+            _ => return,
         }
+        self.review_rollbacks(server.set(), now);
     }
 
     pub(super) fn handle_lineage(&mut self, server: ServerId, lineage: &Lineage, now: Instant) {
         self.get(server).boot = Some(lineage.boot);
-        self.rollbacks[usize::from(server.set().0)].handle_lineage(server.slot(), lineage);
-        self.review_rollbacks(server.set(), now);
+        // A server's own clients get no news, and only pass on how far each store has come.
+        if let Some(chronicle) = lineage.chronicle.as_ref().filter(|_| self.config.host.is_none()) {
+            self.rollbacks[usize::from(server.set().0)].handle_chronicle(server.slot(), chronicle);
+            self.review_rollbacks(server.set(), now);
+        }
     }
 
     fn review_rollbacks(&mut self, set: SetId, now: Instant) {
-        let is_rolled_back = !self.rollbacks[usize::from(set.0)].is_sound();
+        let is_rolled_back = !self.rollbacks[usize::from(set.0)].lacking.is_empty();
         if is_rolled_back == self[set.server(0)].is_rolled_back {
             return;
         }
@@ -120,122 +119,140 @@ impl Sessions {
     }
 
     pub(super) fn rollback(&self, set: SetId) -> LogError {
-        let servers = self.rollbacks[usize::from(set.0)].lacking().map(|slot| set.server(slot)).collect();
-        LogError::RolledBack { set, servers }
+        let lacking = &self.rollbacks[usize::from(set.0)].lacking;
+        LogError::RolledBack { set, servers: lacking.iter().map(|&slot| set.server(slot)).collect() }
     }
 }
 
 impl Rollbacks {
-    fn begin_watching(&mut self) {
-        self.is_watching = true;
-    }
-
-    fn synced(&self) -> [Option<Synced>; SET_SIZE] {
-        self.stores.each_ref().map(|store| Some(store.seen?.synced))
-    }
-
-    /// News of another run than the one that the client has seen is ignored, since that run's history is unknown.
+    /// A client that was paused may read an acknowledgement only after the news that its sender has restarted.
     fn note_synced(&mut self, slot: usize, synced: Synced) {
-        if let Some(seen) = self.stores[slot].seen.as_mut().filter(|seen| seen.synced.boot == synced.boot) {
-            seen.synced.batches = seen.synced.batches.max(synced.batches);
-        }
-    }
-
-    fn handle_lineage(&mut self, slot: usize, lineage: &Lineage) {
-        let lacking = self.lacking().count();
-        self.stores[slot].judge(lineage, self.is_watching);
-        let is_overdrawn = self.is_overdrawn(&lineage.company);
         let store = &mut self.stores[slot];
-        // Within a run, a server may take back what it has said: its peers may have noticed the loss after all.
-        let earlier = store.overdrawn_in.filter(|&boot| boot != lineage.boot);
-        store.overdrawn_in = store.lack.and(earlier.or(is_overdrawn.then_some(lineage.boot)));
-        // The client may be unable to reach a store that has gone back, and which serves it through a home.
-        for (store, remembered) in self.stores.iter_mut().zip(&lineage.superblock.peers) {
-            if self.is_watching && store.seen.is_some_and(|seen| remembered.cuts_short(seen.synced)) {
-                store.lack.get_or_insert(Lack::Unnoticed);
-            }
+        if store.note_synced(synced) && store.accepted.last().is_some_and(|(_, boot)| *boot != synced.boot) {
+            self.judge();
         }
-        if self.lacking().count() > lacking {
-            self.stores.iter_mut().for_each(|store| store.is_heard = false);
-        }
-        self.note_heard(slot);
     }
 
-    /// Whether the stores that lacked data at one time may have lost an acknowledged write between them.
-    fn is_overdrawn(&self, company: &Company) -> bool {
-        let is_short = |slot: &usize| {
-            let both = company.resumed_from[*slot].zip(self.stores[*slot].seen);
-            both.is_some_and(|(resumed_from, seen)| resumed_from.falls_short_of(seen.synced))
-        };
-        let unnoticed = (0..SET_SIZE).filter(is_short).count();
-        let allowed = if unnoticed > 0 { FORGETFUL_MAX } else { SET_SIZE - HOLDERS_MIN };
-        company.losses.saturating_add(unnoticed as u64) > allowed as u64
-    }
-
-    /// Stores that have gone back together may have caught up with each other, and the client meets them one at a time.
-    /// So none is forgiven until all but one of the servers have shown how their stores stand.
-    fn note_heard(&mut self, slot: usize) {
-        self.stores[slot].is_heard = true;
-        if self.has_heard_enough() && self.is_sound() {
-            for store in &mut self.stores {
-                if let Some(seen) = store.caught_up.take() {
-                    (store.seen, store.lack) = (Some(seen), None);
-                }
+    fn handle_chronicle(&mut self, slot: usize, chronicle: &Arc<Chronicle>) {
+        if !self.is_watching {
+            self.shown = Default::default();
+            self.stores.iter_mut().for_each(|store| store.runs.clear());
+        }
+        self.shown[slot] = Some(chronicle.clone());
+        self.judge();
+        if !self.lacking.is_empty() {
+            return;
+        }
+        // A store that still lacks data may yet turn out to have company, or to get its right folder back.
+        let lacks = self.lacks(chronicle);
+        for (slot, store) in self.stores.iter_mut().enumerate() {
+            if !(self.is_watching && lacks.iter().any(|lack| lack.slot == slot && lack.until.is_none())) {
+                store.accept(&chronicle.stints[slot]);
             }
         }
     }
 
-    fn has_heard_enough(&self) -> bool {
-        self.stores.iter().filter(|store| store.is_heard).count() >= WRITE_QUORUM
+    fn judge(&mut self) {
+        let shown = self.shown.iter().flatten().filter(|_| self.is_watching);
+        self.lacking = shown.flat_map(|chronicle| overdrawn(&self.lacks(chronicle))).collect();
     }
 
-    /// Whether every acknowledged write is still on some store, and the set will not take it for one that never was.
-    fn is_sound(&self) -> bool {
-        let unnoticed = self.stores.iter().filter(|store| store.lack == Some(Lack::Unnoticed)).count();
-        let allowed = if self.has_heard_enough() { UNNOTICED_IN_TURN_MAX } else { FORGETFUL_MAX };
-        unnoticed <= allowed && self.stores.iter().all(|store| store.overdrawn_in.is_none())
+    fn lacks(&self, chronicle: &Chronicle) -> Vec<Lack> {
+        (0..SET_SIZE).flat_map(|slot| self.stores[slot].lacks(slot, &chronicle.stints[slot])).collect()
+    }
+}
+
+/// The slots of the stores whose lacks, taken together, may have cost an acknowledged write.
+fn overdrawn(lacks: &[Lack]) -> BTreeSet<usize> {
+    let mut slots = BTreeSet::new();
+    for lack in lacks {
+        let together =
+            BTreeSet::from_iter(lacks.iter().filter(|other| lack.overlaps(other)).map(|it| it.slot));
+        // A recovery allows for only one store that has forgotten an entry and does not say so. Stores that do say so
+        // wait for their right folders, and lose nothing unless a salvage leaves none that had the write.
+        let is_salvaged = lack.is_news && lack.until.is_some() && together.len() + 1 >= WRITE_QUORUM;
+        if is_salvaged || !lack.is_noticed && !together.is_empty() {
+            slots.extend(together.into_iter().chain([lack.slot]));
+        }
+    }
+    slots
+}
+
+impl Lack {
+    fn overlaps(&self, other: &Self) -> bool {
+        self.slot != other.slot && !self.precedes(other) && !other.precedes(self)
     }
 
-    /// The slots of the stores that have gone back.
-    fn lacking(&self) -> impl Iterator<Item = usize> {
-        (0..SET_SIZE).filter(|&slot| self.stores[slot].lack.is_some())
+    fn precedes(&self, other: &Self) -> bool {
+        self.until.is_some_and(|latest| latest[other.slot] < other.since)
     }
 }
 
 impl Store {
-    fn judge(&mut self, lineage: &Lineage, is_watching: bool) {
-        let (loss, history) = (lineage.superblock.loss, &lineage.superblock.history);
-        let synced = Synced { boot: lineage.boot, batches: lineage.batches_at_start };
-        let shown = Seen { synced, generation: history.latest() };
-        let lack = match self.seen.filter(|_| is_watching) {
-            None => None,
-            Some(_) if loss == Some(Loss::Rejected) || self.lack == Some(Lack::Rejected) => {
-                Some(Lack::Rejected)
-            }
-            // A client that was away may have missed any number of repairs, each within the fault budget.
-            Some(seen) if history.rebuilds() > seen.rebuilds() => self.lack.and(Some(Lack::Noticed)),
-            Some(seen) if seen.is_held_by(lineage) => None,
-            Some(_) if loss.is_some() => Some(Lack::Noticed),
-            Some(_) => self.lack.or(Some(Lack::Unnoticed)),
-        };
-        (self.lack, self.caught_up) = (lack, lack.and(lineage.is_caught_up.then_some(shown)));
-        if lack.is_none() {
-            let of_this_run = self.seen.map(|seen| seen.synced).filter(|seen| seen.boot == lineage.boot);
-            self.seen = Some(Seen { synced: of_this_run.unwrap_or(synced), ..shown });
+    /// Returns whether this is news.
+    fn note_synced(&mut self, synced: Synced) -> bool {
+        if let Some(run) = self.runs.iter_mut().rfind(|run| run.boot == synced.boot) {
+            let before = run.batches;
+            run.batches = before.max(synced.batches);
+            return run.batches > before;
         }
-    }
-}
-
-impl Seen {
-    fn rebuilds(&self) -> u64 {
-        self.generation.map_or(0, |generation| generation.rebuilds)
+        self.runs.drain(..self.runs.len().saturating_sub(REMEMBERED_MAX));
+        self.runs.push(synced);
+        true
     }
 
-    fn is_held_by(&self, lineage: &Lineage) -> bool {
-        let history = &lineage.superblock.history;
-        // A run that has changed the store for only a moment is in no history, but the next began where it ended.
-        (lineage.boot == self.synced.boot || lineage.batches_at_start >= self.synced.batches)
-            && self.generation.is_none_or(|generation| history.includes(generation))
-            && !history.cuts_short(self.synced)
+    fn batches_of(&self, boot: BootId) -> u64 {
+        self.runs.iter().rfind(|run| run.boot == boot).map_or(0, |run| run.batches)
+    }
+
+    /// The index of the first of the stints that come after all that the client has accepted.
+    fn first_new(&self, stints: &[Stint]) -> usize {
+        stints.iter().rposition(|stint| self.accepted.contains(&stint.key())).map_or(0, |index| index + 1)
+    }
+
+    fn accept(&mut self, stints: &[Stint]) {
+        let new = Vec::from_iter(stints.iter().map(Stint::key).filter(|key| !self.accepted.contains(key)));
+        self.accepted.drain(..self.accepted.len().saturating_sub(REMEMBERED_MAX));
+        self.accepted.extend(new);
+    }
+
+    /// The first stint of the last run that the client has seen at work, if `stints` do not go on from there. They have
+    /// then either branched off before it, or no longer reach back to it.
+    fn missing_from(&self, stints: &[Stint], first_new: usize) -> Option<(u32, BootId)> {
+        let (_, boot) = self.accepted.iter().rfind(|(_, boot)| self.batches_of(*boot) > 0)?;
+        let first = *self.accepted.iter().find(|(_, other)| other == boot)?;
+        stints[..first_new].last().is_none_or(|last| last.number < first.0).then_some(first)
+    }
+
+    fn lacks(&self, slot: usize, stints: &[Stint]) -> Vec<Lack> {
+        let first_new = self.first_new(stints);
+        let missing = self.missing_from(stints, first_new);
+        let (mut lacks, mut open, mut batches) = (Vec::new(), None::<Lack>, 0);
+        for (index, stint) in stints.iter().enumerate() {
+            let missing = missing.filter(|_| index == first_new);
+            let since =
+                missing.map_or(stint.number, |(number, _)| stint.number.min(number.saturating_add(1)));
+            batches = batches.max(missing.map_or(0, |(_, boot)| self.batches_of(boot)));
+            let is_start = index == 0 || stints[index - 1].boot != stint.boot;
+            let is_short = missing.is_some() || is_start && stint.resumed_at < batches;
+            // A store is old or has diverged only by a peer's word, and that may be about another folder.
+            if is_short || matches!(stint.loss, Some(Loss::Empty | Loss::Damaged | Loss::Rejected)) {
+                let lack =
+                    open.get_or_insert(Lack { slot, since, is_noticed: true, until: None, is_news: true });
+                lack.is_noticed &= stint.loss.is_some() && since == stint.number;
+            } else if is_start && batches > 0 {
+                // The right folder is back, and its stand-in has done no harm.
+                open.take_if(|lack| lack.is_noticed);
+            }
+            if let Some(lack) = open.take_if(|_| stint.caught_up.is_some()) {
+                lacks.push(Lack { until: stint.caught_up, is_news: index >= first_new, ..lack });
+                batches = stint.resumed_at;
+            }
+            if open.is_none() {
+                batches = batches.max(self.batches_of(stint.boot));
+            }
+        }
+        lacks.extend(open);
+        lacks
     }
 }

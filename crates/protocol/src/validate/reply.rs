@@ -5,7 +5,7 @@
 //! and counts may have any value, and the arithmetic on them saturates.
 
 use super::entry::{entry, extents, fragment_range, item_key, key, metadata, runs, stripes};
-use super::request::{buckets, greeting, histories, lease, part, usage};
+use super::request::{buckets, chronicle, greeting, lease, part, usage};
 use super::{Checked, Payloads, TEXT_BYTES_MAX, count, ensure, in_set};
 use crate::SetId;
 use crate::activity::{Activity, Caller, Claim};
@@ -30,7 +30,7 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
         Reply::Pong { lease: given, clock: _, disk_time: _, sync_age: _, ticket: _, batches: _ } => {
             lease(given)
         }
-        Reply::Lineage(given) => histories(&given.superblock),
+        Reply::Lineage(given) => given.chronicle.as_deref().map_or(Ok(()), chronicle),
         Reply::Renewal(given) => lease(given),
         Reply::Lagging(peer) => ensure(peer.is_none_or(|peer| peer.set() == set), "a peer is of another set"),
         Reply::Inode(inode, about) => in_set(set, *inode).and_then(|()| inode_reply::<P>(about)),

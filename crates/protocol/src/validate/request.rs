@@ -6,6 +6,7 @@ use super::{
 };
 use crate::access::{Principal, Role};
 use crate::activity::{FileLockWait, FileUsage, Usage};
+use crate::chronicle::Chronicle;
 use crate::generation::{Greeting, History, Superblock};
 use crate::inventory::{SCOPE_BUCKETS_MAX, Scope};
 use crate::message::{
@@ -215,13 +216,18 @@ fn query(set: SetId, query: &Query) -> Checked {
 }
 
 /// A server is believed about generations: it can make its peers take themselves for old, and so stop its set.
-pub(super) fn greeting(Greeting { boot: _, votes: _, resumed_from: _, superblock }: &Greeting) -> Checked {
-    histories(superblock)
-}
-
-pub(super) fn histories(Superblock { loss: _, history, peers, last_pass: _ }: &Superblock) -> Checked {
+pub(super) fn greeting(Greeting { boot: _, votes: _, superblock }: &Greeting) -> Checked {
+    let Superblock { loss: _, history, peers, last_pass: _, chronicle: told } = superblock;
+    chronicle(told)?;
     peers.iter().chain([history]).try_for_each(|History { runs, unlisted_through: _ }| {
         count("the number of runs in a history", runs.len(), History::RUNS_MAX)
+    })
+}
+
+pub(super) fn chronicle(Chronicle { stints }: &Chronicle) -> Checked {
+    stints.iter().try_for_each(|stints| {
+        count("the number of stints in a chronicle", stints.len(), Chronicle::STINTS_MAX)?;
+        ensure(stints.is_sorted_by(|a, b| a.number < b.number), "stints are out of order, or repeated")
     })
 }
 

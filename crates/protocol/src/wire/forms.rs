@@ -10,8 +10,8 @@ use std::time::Duration;
 use sixfold_format::{Blob, Flaw, Form, Map, Reader, Set, Shared, Sink, Wide, forms};
 
 use crate::{
-    FRAGMENT, STRIPE, activity, entry, error, generation, histogram, id, inventory, item, message, metadata,
-    query, read_lease, runs, salvage, time, watch,
+    FRAGMENT, STRIPE, activity, chronicle, entry, error, generation, histogram, id, inventory, item, message,
+    metadata, query, read_lease, runs, salvage, time, watch,
 };
 
 crate::encoded! {
@@ -180,18 +180,19 @@ forms! {
     struct FragmentRange for entry::FragmentRange { 0 extents: Vec<Extent>, 1 fragments: Runs<FRAGMENT> }
 
     struct Generation for generation::Generation { 0 rebuilds: u64, 1 boot: BootId, 2 number: u64, 3 ended_at: Option<u64> }
-    struct Lineage for generation::Lineage {
-        0 boot: BootId, 1 batches_at_start: u64, 2 is_caught_up: bool, 3 superblock: Superblock, 4 company: Company,
+    struct Lineage for generation::Lineage { 0 boot: BootId, 1 chronicle: Option<Shared<Chronicle>> }
+    struct Chronicle for chronicle::Chronicle { 0 stints: [Vec<Stint>; 6] }
+    struct Stint for chronicle::Stint {
+        0 number: u32, 1 boot: BootId, 2 resumed_at: u64, 3 loss: Option<Loss>, 4 caught_up: Option<[u32; 6]>,
     }
-    struct Company for generation::Company { 0 resumed_from: [Option<Synced>; 6], 1 losses: u64 }
     struct Synced for generation::Synced { 0 boot: BootId, 1 batches: u64 }
     struct History for generation::History { 0 runs: Vec<Generation>, 1 unlisted_through: u64 }
     enum Loss for generation::Loss { 0 Empty, 1 Old, 2 Damaged, 3 Diverged, 4 Rejected }
     struct Superblock for generation::Superblock {
-        0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6]; without last_pass
+        0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6], 3 chronicle: Shared<Chronicle>; without last_pass
     }
     struct Greeting for generation::Greeting {
-        0 boot: BootId, 1 votes: bool, 2 superblock: Superblock, 3 resumed_from: Option<Synced>,
+        0 boot: BootId, 1 votes: bool, 2 superblock: Superblock,
     }
 
     struct Activity for activity::Activity {

@@ -114,12 +114,7 @@ impl Rig {
                 Reply::Pong { lease, clock: lease.from, ticket: Ticket(0), disk_time, sync_age, batches: 0 }
             }
             Request::Query(serial, Query::Greet(_)) => {
-                let greeting = Greeting {
-                    boot: PEERS_BOOT,
-                    votes: true,
-                    resumed_from: None,
-                    superblock: Superblock::default(),
-                };
+                let greeting = Greeting { boot: PEERS_BOOT, votes: true, superblock: Superblock::default() };
                 Reply::Answer(serial, Answer::Greeting(greeting.into()))
             }
             Request::Query(serial, Query::Probe(padding)) => {

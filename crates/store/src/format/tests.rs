@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use sixfold_format::Form;
+use sixfold_protocol::chronicle::{Chronicle, Stint};
 use sixfold_protocol::entry::{Change, Extent, FragmentRange, LogEntry, Redundancy, ReplicaState};
 use sixfold_protocol::generation::{Generation, History, Loss, Pass, Superblock};
 use sixfold_protocol::item::Key;
@@ -169,9 +170,12 @@ fn list_superblocks_and_checksums(listing: &mut Listing) {
         peers[1].runs.push(generation(5));
         let pass = Pass { own: generation(3), witnesses: peers.each_ref().map(History::latest) };
         let last_pass = (loss == Loss::Diverged).then_some(pass);
+        let mut chronicle = Chronicle::default();
+        let caught_up = last_pass.is_some().then_some([1, 2, 3, 4, 5, 6]);
+        chronicle.note(1, Stint { number: 7, boot: BootId(8), resumed_at: 9, loss: Some(loss), caught_up });
         listing.value::<format::Superblock>(
             "superblock",
-            &Superblock { loss: Some(loss), history, peers, last_pass },
+            &Superblock { loss: Some(loss), history, peers, last_pass, chronicle: chronicle.into() },
         );
     }
     let notes = Some(Notes { wal_synced_below: 2, is_unverified: true });

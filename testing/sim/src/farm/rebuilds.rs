@@ -9,6 +9,7 @@ use sixfold_fs::inode::{Attrs, InodeState, Kind, Life};
 use sixfold_fs::ops::SetAttrs;
 use sixfold_fs::{Client, Error, Locking};
 use sixfold_protocol::access::Role;
+use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::salvage::{Plan, Step};
@@ -99,6 +100,10 @@ impl Farm {
 
     /// What `sixfold heal --salvage` asks of the servers if all their folders are right.
     fn salvage(&mut self) {
+        self.salvage_with(Plan::for_right_folders);
+    }
+
+    pub(super) fn salvage_with(&mut self, plan: impl FnOnce(&[Greeting; SET_SIZE]) -> Plan) {
         let admin = self.admin();
         let ask = |farm: &mut Self, slot: usize, query| {
             farm.call(admin, async move |client| Ok(client.ask(SetId(0).server(slot), query).await)).0
@@ -107,7 +112,7 @@ impl Farm {
             Ok(Answer::Greeting(greeting)) => *greeting,
             other => panic!("{other:?}"),
         });
-        let plan = Plan::for_right_folders(&greetings);
+        let plan = plan(&greetings);
         for step in [Step::Prepare, Step::Settle, Step::Run] {
             (0..SET_SIZE)
                 .for_each(|slot| assert_eq!(ask(self, slot, Query::Salvage(step, plan)), Ok(Answer::Done)));

@@ -7,6 +7,8 @@ use bytes::Bytes;
 use fastrand::Rng;
 use sixfold_disk::Snapshot;
 use sixfold_fs::{Error, Locking, LogError, Result};
+use sixfold_protocol::chronicle::Chronicle;
+use sixfold_protocol::salvage::Plan;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
 use super::{Farm, SECOND, both_ways, on_cases};
@@ -66,6 +68,11 @@ impl Writer {
         let cuts = both_ways(servers.map(|server| (self.mount, server)));
         self.farm.world.network.block(&cuts);
         cuts
+    }
+
+    fn wake(&mut self, cuts: &[(NodeId, NodeId)]) {
+        self.farm.world.network.unblock(cuts);
+        self.farm.pass(15 * SECOND);
     }
 
     fn check_reads_new(&mut self) -> Verdict {
@@ -136,8 +143,7 @@ fn a_writer_that_slept_while_two_disks_went_back_together_refuses_also_after_a_r
     let mut writer = Writer::new(Locking::Home, |farm| farm.world.stop(5, Stop::PowerCut), Duration::ZERO);
     let cuts = writer.cut_off_from(0..SET_SIZE);
     writer.swap(0..2, 0..SET_SIZE);
-    writer.farm.world.network.unblock(&cuts);
-    writer.farm.pass(15 * SECOND);
+    writer.wake(&cuts);
     writer.assert_refuses();
     writer.restart(&Vec::from_iter(0..SET_SIZE));
     writer.assert_refuses();
@@ -149,21 +155,79 @@ fn a_writer_that_slept_through_the_restore_of_a_backup_and_a_restart_refuses() {
     let cuts = writer.cut_off_from(0..SET_SIZE);
     writer.swap(0..SET_SIZE, 0..SET_SIZE);
     writer.restart(&Vec::from_iter(0..SET_SIZE));
-    writer.farm.world.network.unblock(&cuts);
-    writer.farm.pass(15 * SECOND);
+    writer.wake(&cuts);
     writer.assert_refuses();
 }
 
 #[test]
-#[ignore = "known issue: unwitnessed-rollback"]
 fn a_writer_that_slept_while_three_disks_went_back_together_and_restarted_refuses() {
     let mut writer = Writer::new(Locking::Home, |_| (), Duration::ZERO);
     let cuts = writer.cut_off_from(0..SET_SIZE);
     writer.swap(0..3, 0..SET_SIZE);
     writer.restart(&[0, 1, 2]);
-    writer.farm.world.network.unblock(&cuts);
-    writer.farm.pass(15 * SECOND);
+    writer.wake(&cuts);
     assert!(!writer.read().is_ok_and(|bytes| bytes != NEW), "the writer has read older bytes with no error");
+}
+
+/// Whatever follows the loss while the writer sleeps, it must not wipe out the evidence.
+#[test]
+fn a_writer_that_slept_refuses_however_many_restarts_and_new_disks_have_followed() {
+    let (all, many) = (Vec::from_iter(0..SET_SIZE), Chronicle::STINTS_MAX + 2);
+    let cases = [(3, 0), (6, 0), (6, 1)].map(|lost| [(0, 6), (many, 0), (many, 6)].map(|then| (lost, then)));
+    on_cases(9, |case| {
+        let ((disks, restarts_before), (restarts, replaced)) = cases.as_flattened()[case as usize];
+        let mut writer = Writer::new(Locking::Home, |_| (), Duration::ZERO);
+        for _ in 0..restarts_before {
+            writer.restart(&all);
+            writer.check_reads_new()?;
+        }
+        let cuts = writer.cut_off_from(0..SET_SIZE);
+        all.iter().for_each(|&server| writer.farm.world.stop(server, Stop::PowerCut));
+        writer.swap(0..disks, 0..SET_SIZE);
+        (0..restarts).for_each(|_| writer.restart(&all));
+        for server in 0..replaced {
+            writer.old[server] = Snapshot::default();
+            writer.swap(server..server + 1, [server]);
+        }
+        writer.wake(&cuts);
+        writer.assert_refuses();
+        Ok(())
+    });
+}
+
+#[test]
+fn a_writer_notices_disks_that_went_back_although_each_server_has_first_started_alone() {
+    let mut writer = Writer::new(Locking::Home, |_| (), Duration::ZERO);
+    for server in 0..3 {
+        writer.swap(server..server + 1, [server]);
+        writer.farm.world.stop(server, Stop::PowerCut);
+    }
+    writer.swap(0..0, 0..SET_SIZE);
+    writer.assert_refuses();
+}
+
+/// The operator keeps five old disks and not the one that has the write, or else the four right disks and not the two old ones.
+#[test]
+fn a_writer_that_slept_through_a_salvage_refuses_only_if_that_has_dropped_its_write() {
+    for (old, kept) in [(5, &[0, 1, 2, 3, 4][..]), (2, &[2, 3, 4, 5])] {
+        let mut writer = Writer::new(Locking::Home, |_| (), 5 * SECOND);
+        let cuts = writer.cut_off_from(0..SET_SIZE);
+        writer.swap(0..old, 0..SET_SIZE);
+        writer.farm.salvage_with(|greetings| Plan::keeping(kept, greetings));
+        writer.wake(&cuts);
+        if old == 5 { writer.assert_refuses() } else { assert_eq!(writer.read(), Ok(NEW)) }
+    }
+}
+
+#[test]
+fn a_writer_reads_from_four_servers_after_two_disks_have_gone_back_in_turn() {
+    let mut writer = Writer::new(Locking::Home, |_| (), Duration::ZERO);
+    let cuts = writer.cut_off_from(0..SET_SIZE);
+    writer.swap(0..1, [0, 2, 3, 4, 5]);
+    writer.swap(1..2, [1]);
+    [4, 5].into_iter().for_each(|server| writer.farm.world.stop(server, Stop::PowerCut));
+    writer.wake(&cuts);
+    assert_eq!(writer.read(), Ok(NEW));
 }
 
 /// One disk after another is replaced or goes back, and each heals before the next. Servers restart in between, and the

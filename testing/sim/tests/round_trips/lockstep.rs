@@ -143,12 +143,7 @@ impl Lockstep {
                     name: String::new(),
                     read_only: false,
                 };
-                let greeting = Greeting {
-                    boot: BootId(1),
-                    votes: true,
-                    resumed_from: None,
-                    superblock: Superblock::default(),
-                };
+                let greeting = Greeting { boot: BootId(1), votes: true, superblock: Superblock::default() };
                 machine.handle(Event::Request(link, Request::Hello(hello)));
                 machine.handle(Event::Request(link, Request::Query(0, Query::Greet(greeting.into()))));
             }

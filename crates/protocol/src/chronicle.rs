@@ -1,0 +1,66 @@
+//! What a set remembers of its servers' restarts and repairs, for the sake of clients that were out of touch.
+//!
+//! Only a client knows that a store once had more than it resumed with. One such loss at a time is within the fault budget,
+//! and several at once are not. The client may hear of them long afterwards, when the stores have been repaired, restarted or
+//! replaced. So all six servers keep, and pass on, the order in which each store resumed and caught up.
+
+use serde::Deserialize;
+
+use crate::generation::Loss;
+use crate::{BootId, SET_SIZE};
+
+/// One store's time from a start of its server, or from the discovery of a loss, until the next of either.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Stint {
+    /// One more than that of the stint before. A set that has gone back to a backup uses numbers again.
+    pub number: u32,
+    /// The run of the server.
+    pub boot: BootId,
+    /// The number of the WAL batch at which the store went on from the run before.
+    pub resumed_at: u64,
+    /// Why the store was known to lack data.
+    pub loss: Option<Loss>,
+    /// Once the store has caught up with its peers, the number of the latest stint in each slot at that moment.
+    pub caught_up: Option<[u32; SET_SIZE]>,
+}
+
+impl Stint {
+    /// What tells it from the other stints in its slot.
+    pub fn key(&self) -> (u32, BootId) {
+        (self.number, self.boot)
+    }
+}
+
+/// The latest stints of a set's stores.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+pub struct Chronicle {
+    /// By slot, oldest first.
+    pub stints: [Vec<Stint>; SET_SIZE],
+}
+
+impl Chronicle {
+    /// The most stints that are kept of one slot.
+    pub const STINTS_MAX: usize = 24;
+
+    /// The number of the latest stint in each slot, or 0.
+    pub fn latest(&self) -> [u32; SET_SIZE] {
+        self.stints.each_ref().map(|stints| stints.last().map_or(0, |stint| stint.number))
+    }
+
+    /// Adds the next stint of a slot, or replaces the last.
+    pub fn note(&mut self, slot: usize, stint: Stint) {
+        let stints = &mut self.stints[slot];
+        stints.pop_if(|last| last.number == stint.number);
+        stints.push(stint);
+        stints.drain(..stints.len().saturating_sub(Self::STINTS_MAX));
+    }
+
+    /// Whether this has later news of a slot than `other` has.
+    pub fn is_ahead_of(&self, other: &Self, slot: usize) -> bool {
+        let progress = |chronicle: &Self| {
+            let last = chronicle.stints[slot].last()?;
+            Some((last.number, last.caught_up.is_some(), last.loss.is_some()))
+        };
+        progress(self) > progress(other)
+    }
+}

@@ -1,0 +1,92 @@
+//! This server's part in its set's [`Chronicle`]. Only clients read that, so nothing here bears on who votes.
+
+use std::sync::Arc;
+
+use sixfold_protocol::chronicle::{Chronicle, Stint};
+use sixfold_protocol::generation::{Greeting, Lineage, Loss};
+use sixfold_protocol::{SET_SIZE, ServerId};
+
+use super::{Peering, WITNESSES_MIN};
+
+impl Peering {
+    /// Notes the number of this run's first WAL batch.
+    pub(crate) fn begin_at(self, batches_at_start: u64) -> Self {
+        Self { batches_at_start, ..self }
+    }
+
+    /// Notes that the store has been compared with its peers in this run.
+    pub(crate) fn note_compared(&mut self) {
+        self.is_compared = true;
+        self.update_stint();
+    }
+
+    pub(crate) fn lineage(&self) -> Lineage {
+        Lineage { boot: self.boot, chronicle: self.stint.map(|_| self.superblock.chronicle.clone()) }
+    }
+
+    /// A server's word on its own stints counts. Another's counts only while it cannot speak for itself. News is passed on
+    /// at once, so that two servers which cannot reach each other still hear of each other's stints.
+    pub(super) fn add_to_chronicle(&mut self, peer: ServerId, greeting: &Greeting) {
+        let told = &*greeting.superblock.chronicle;
+        for slot in 0..SET_SIZE {
+            let known = &*self.superblock.chronicle;
+            let is_present =
+                |it: &Chronicle| it.stints[slot].last().is_some_and(|it| it.boot == greeting.boot);
+            let is_news = match told.is_ahead_of(known, slot) {
+                is_ahead if slot == peer.slot() && is_present(told) => is_ahead || !is_present(known),
+                is_ahead if slot == self.id.slot() => is_ahead && self.stint.is_none(),
+                is_ahead => is_ahead && !self.peers[slot].is_reachable,
+            };
+            if is_news {
+                Arc::make_mut(&mut self.superblock.chronicle).stints[slot].clone_from(&told.stints[slot]);
+                self.greet_all();
+            }
+        }
+    }
+
+    /// A store that has served before its loss was known must not look as if the set had allowed for that all along.
+    pub(super) fn end_stint_for(&mut self, loss: Loss) {
+        let is_over =
+            |stint: &Stint| self.is_vouched_for || stint.caught_up.is_some() || loss == Loss::Rejected;
+        if self.stint.as_ref().is_some_and(is_over) {
+            self.stint = Some(self.next_stint());
+        }
+    }
+
+    /// Of any three peers, one has heard of each earlier stint in which this slot has voted.
+    pub(super) fn update_stint(&mut self) {
+        if self.peers.iter().filter(|peer| peer.greeting.is_some()).count() < WITNESSES_MIN {
+            return;
+        }
+        let (slot, chronicle) = (self.id.slot(), &self.superblock.chronicle);
+        let mut stint = self.stint.unwrap_or_else(|| self.next_stint());
+        stint.loss = stint.loss.or(self.loss());
+        if self.loss().is_none() && (stint.loss.is_some() || self.is_compared) {
+            stint.caught_up.get_or_insert_with(|| chronicle.latest());
+        }
+        self.stint = Some(stint);
+        if chronicle.stints[slot].last() != Some(&stint) {
+            Arc::make_mut(&mut self.superblock.chronicle).note(slot, stint);
+            self.greet_all();
+        }
+    }
+
+    /// Each start skips a few batches, which must not hide a loss. So the store's history says where it resumed, unless its
+    /// last run may be missing there.
+    fn next_stint(&self) -> Stint {
+        let (last, history) =
+            (self.superblock.chronicle.stints[self.id.slot()].last(), &self.superblock.history);
+        let last_run = last.and_then(|last| match last.loss.is_some() && last.caught_up.is_none() {
+            true => Some(history.latest()?.boot),
+            false => Some(last.boot),
+        });
+        let ended_at = last_run.and_then(|boot| history.end_of(boot));
+        Stint {
+            number: last.map_or(0, |last| last.number).saturating_add(1),
+            boot: self.boot,
+            resumed_at: ended_at.unwrap_or(self.batches_at_start),
+            loss: None,
+            caught_up: None,
+        }
+    }
+}

@@ -18,5 +18,6 @@ old store may not finish healing until one returns.
 
 **Tried against the fix.** 400 seeds of restores amid other faults, with living files in the tree, wrote no living inode off and brought no deleted one back.
 
-**What is left.** A salvage begins by restoring all copies that have been written off, because an earlier salvage may have kept the wrong side. If five stores have written the same deleted inode off within the last day,
-it comes back without a name. `a_salvage_soon_after_five_restores_brings_no_deleted_file_back` shows that. A fix needs a record of why each copy was written off.
+**A salvage brought them back.** It began by restoring all copies that had been written off, because an earlier salvage may have kept the wrong side. If five stores had written the same deleted inode off within the last day,
+it came back without a name. Format 9 records why a copy was written off. One that healing has **forgotten** is no evidence in a salvage, and is restored only to supply fragments of an inode that the other stores keep alive. Copies that were written off in
+format 8 count as a salvage's. The tests are `a_salvage_soon_after_five_restores_brings_no_deleted_file_back` and `a_salvage_takes_fragments_from_a_forgotten_copy_of_a_file_that_it_keeps`.

@@ -182,6 +182,8 @@ pub struct Health {
     pub beyond_repair: Vec<InodeId>,
     /// Inodes that its peers have forgotten, and that it keeps aside before it erases them.
     pub quarantined: u64,
+    /// Those of them that it set aside while it had lost data. A salvage does not begin by restoring these.
+    pub forgotten: u64,
     /// Inodes that it has repaired since it started.
     pub repaired_inodes: u64,
     /// Bytes that it has copied for them.

@@ -22,7 +22,8 @@ pub(crate) fn append_checked(store: &mut Store, inode: InodeId, record: WalRecor
     if let WalRecord::Patch(patch) = &record {
         check_fragments(inode, &patch.fragment_range);
     }
-    let erases = matches!(record, WalRecord::Erase | WalRecord::Discard | WalRecord::WriteOff);
+    let erases =
+        matches!(record, WalRecord::Erase | WalRecord::Discard | WalRecord::WriteOff | WalRecord::Forget);
     store.log(inode, record)?;
 
     // A recovery has relied on each promise, and a reader on each committed version of a whole copy.
@@ -52,6 +53,7 @@ fn is_allowed(record: &WalRecord, copy: &Replica) -> bool {
         | WalRecord::Whole(..)
         | WalRecord::Quarantine
         | WalRecord::WriteOff
+        | WalRecord::Forget
         | WalRecord::Restore
         | WalRecord::Discard => true,
     }

@@ -27,6 +27,7 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog) -> Health {
         ruined: backlog.count_ruined(),
         beyond_repair: backlog.beyond_repair(),
         quarantined: held.quarantined,
+        forgotten: held.forgotten,
         repaired_inodes: cx.stats.repaired_inodes,
         repaired_bytes: cx.stats.repaired_bytes,
         inodes: held.inodes,
@@ -61,12 +62,13 @@ pub(crate) fn salvage(
     store: &Store,
 ) -> Answer {
     let reached = peering.salvage().filter(|(_, followed)| *followed == plan).map(|(reached, _)| reached);
+    let held = store.stats().held;
     match (reached, step) {
         (Some(Step::Settle | Step::Settled), Step::Settle) | (Some(Step::Run), Step::Run) => {
             return Answer::Done;
         }
         (_, Step::Prepare) if plan.boots[peering.id().slot()] == peering.boot() => {}
-        (Some(Step::Prepare), Step::Settle) if store.stats().held.quarantined == 0 => {}
+        (Some(Step::Prepare), Step::Settle) if held.quarantined == held.forgotten => {}
         (Some(Step::Settled), Step::Run) => {}
         _ => return Answer::Unable,
     }

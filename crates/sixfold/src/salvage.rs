@@ -94,7 +94,7 @@ pub(crate) fn begin(args: &Args, survey: &Survey, deadline: Instant) -> Result<B
     }
     let waited = asked.elapsed();
     set.take(Step::Prepare, forecast.plan)?;
-    set.await_all(deadline + waited, |health| health.quarantined == 0)?;
+    set.await_all(deadline + waited, |health| health.quarantined == health.forgotten)?;
     let numbers_taken = Some((InodeId::counter(id), set.numbers_taken()?));
     set.take(Step::Settle, forecast.plan)?;
     set.await_all(deadline + waited, |health| health.salvage == Some(Step::Settled))?;

@@ -58,7 +58,7 @@ forms! {
     enum WalRecord for record::WalRecord {
         0 Accept(0 entry: Shared<LogEntry>), 1 Committed(0 version: Version), 2 Learn(0 entry: Shared<LogEntry>),
         3 Promise(0 epoch: u64), 4 Partial, 5 Patch(0 patch: Patch), 6 Whole(0 version: Version, 1 metadata: Metadata),
-        7 Quarantine, 8 Restore, 9 Erase, 10 Discard, 11 WriteOff,
+        7 Quarantine, 8 Restore, 9 Erase, 10 Discard, 11 WriteOff, 12 Forget,
     }
     struct Patch for record::Patch {
         0 items: Map<Key, Option<Blob>>, 1 holes: Vec<Range<u64>>, 2 fragment_range: FragmentRange,
@@ -69,6 +69,7 @@ forms! {
     /// The row of an inode or of a tombstone.
     pub(crate) struct InodeRow for state::InodeRow {
         0 inode: InodeId, 1 replica: Replica, 2 bulk: Vec<Vec<Span>>, 3 is_written_off: bool,
+        #[default] 4 is_forgotten: bool,
     }
     struct Replica for record::Replica {
         0 replica_state: ReplicaState, 1 metadata: Metadata, 2 prepared: Vec<Shared<LogEntry>>,
@@ -88,6 +89,7 @@ forms! {
     struct Start for wal_batch::Start { 0 file: bool, 1 number: u64 }
     struct Counts for replicas::Counts {
         0 inodes: u64, 1 files: u64, 2 tombstones: u64, 3 quarantined: u64, 4 unsettled_bytes: u64,
+        #[default] 5 forgotten: u64,
     }
 
     pub(crate) struct NumberedSuperblock for superblock::NumberedSuperblock {

@@ -39,6 +39,8 @@ pub enum WalRecord {
     Quarantine,
     /// Puts the copy in quarantine, and shows it as absent instead of partial. Only `Restore` or `Erase` may follow.
     WriteOff,
+    /// Like `WriteOff`, for a stale copy of an inode that the peers have deleted. It is not among the store's holdings.
+    Forget,
     /// Ends the quarantine.
     Restore,
     /// Leaves no trace of the inode, not even its promise.

@@ -71,6 +71,8 @@ pub struct Counts {
     pub unsettled_bytes: u64,
     /// Those that are in quarantine.
     pub quarantined: u64,
+    /// Those in quarantine that are [forgotten](crate::WalRecord::Forget).
+    pub forgotten: u64,
 }
 
 impl Counts {
@@ -86,6 +88,7 @@ impl Counts {
             tombstones: state.replica().is_tombstone().into(),
             unsettled_bytes: if state.is_unsettled() { state.weight() as u64 } else { 0 },
             quarantined: is_quarantined.into(),
+            forgotten: state.is_forgotten().into(),
         }
     }
 
@@ -96,6 +99,7 @@ impl Counts {
         self.unsettled_bytes =
             (self.unsettled_bytes + new.unsettled_bytes).saturating_sub(old.unsettled_bytes);
         self.quarantined = self.quarantined + new.quarantined - old.quarantined;
+        self.forgotten = self.forgotten + new.forgotten - old.forgotten;
     }
 }
 

@@ -24,6 +24,8 @@ pub(crate) struct State {
     exists: bool,
     /// While the replica is written off, the absent one that is shown in its place.
     stand_in: Option<Box<Replica>>,
+    /// It was written off by [`WalRecord::Forget`].
+    is_forgotten: bool,
 }
 
 /// A [`State`] as the index has it. The prepared entries are there too, so that they outlive the WAL, but without
@@ -33,6 +35,7 @@ pub(crate) struct InodeRow {
     pub replica: Replica,
     pub bulk: Vec<Vec<Span>>,
     pub is_written_off: bool,
+    pub is_forgotten: bool,
 }
 
 /// Which [kinds of row](crate::format::row::Kind) an inode has in the index.
@@ -50,7 +53,7 @@ impl State {
         let (replica_state, prepared, superseded, quarantined) = Default::default();
         let replica =
             Replica { replica_state, metadata: Metadata::initial(inode), prepared, superseded, quarantined };
-        Self { replica, bulk: Vec::new(), exists: false, stand_in: None }
+        Self { replica, bulk: Vec::new(), exists: false, stand_in: None, is_forgotten: false }
     }
 
     /// Does what `record` says. `bulk` says where its bulk fragments went.
@@ -113,13 +116,15 @@ impl State {
                 self.replica.metadata = metadata;
                 self.drop_passed(dead);
             }
-            WalRecord::Quarantine | WalRecord::WriteOff => {
+            WalRecord::Quarantine | WalRecord::WriteOff | WalRecord::Forget => {
                 self.replica.quarantined.get_or_insert(self.replica.replica_state);
                 self.replica.replica_state.partial = true;
-                self.stand_in = matches!(record, WalRecord::WriteOff).then(|| stand_in(inode, &self.replica));
+                self.stand_in =
+                    (!matches!(record, WalRecord::Quarantine)).then(|| stand_in(inode, &self.replica));
+                self.is_forgotten = matches!(record, WalRecord::Forget);
             }
             WalRecord::Restore => {
-                self.stand_in = None;
+                (self.stand_in, self.is_forgotten) = (None, false);
                 let Replica { replica_state, quarantined, .. } = &mut self.replica;
                 replica_state.partial = quarantined.take().unwrap_or(*replica_state).partial;
             }
@@ -165,13 +170,15 @@ impl State {
         for (entry, bulk) in replica.entries_mut().zip(&self.bulk) {
             *entry = entry_without(entry, bulk);
         }
-        InodeRow { inode, replica, bulk: self.bulk.clone(), is_written_off: self.stand_in.is_some() }
+        let (is_written_off, is_forgotten) = (self.stand_in.is_some(), self.is_forgotten);
+        InodeRow { inode, replica, bulk: self.bulk.clone(), is_written_off, is_forgotten }
     }
 
     /// Returns `None` for a row that [`to_row`](Self::to_row) cannot have made.
-    pub(crate) fn from_row(InodeRow { inode, replica, bulk, is_written_off }: InodeRow) -> Option<Self> {
+    pub(crate) fn from_row(row: InodeRow) -> Option<Self> {
+        let InodeRow { inode, replica, bulk, is_written_off, is_forgotten } = row;
         let stand_in = is_written_off.then(|| stand_in(inode, &replica));
-        Some(Self { replica, bulk, exists: true, stand_in }).filter(Self::is_consistent)
+        Some(Self { replica, bulk, exists: true, stand_in, is_forgotten }).filter(Self::is_consistent)
     }
 
     /// Whether what [`derive_replica_state`](Self::derive_replica_state) derives agrees with the log entries.
@@ -188,7 +195,12 @@ impl State {
 
     /// Where the copy stands, or would stand if its quarantine ended. It is `None` if nothing is left to compare.
     pub(crate) fn holding(&self) -> Option<ReplicaState> {
-        self.replica.quarantined.or(self.is_listed().then_some(self.replica.replica_state))
+        let quarantined = self.replica.quarantined.filter(|_| !self.is_forgotten);
+        quarantined.or(self.is_listed().then_some(self.replica.replica_state))
+    }
+
+    pub(crate) fn is_forgotten(&self) -> bool {
+        self.is_forgotten
     }
 
     pub(crate) fn exists(&self) -> bool {

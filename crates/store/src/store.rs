@@ -227,6 +227,11 @@ impl Store {
         Ok(self.replicas.get(inode)?.replica())
     }
 
+    /// Whether this server's copy of an inode is [forgotten](WalRecord::Forget).
+    pub fn is_forgotten(&mut self, inode: InodeId) -> Result<bool> {
+        Ok(self.replicas.get(inode)?.is_forgotten())
+    }
+
     /// Has a job bring an inode's replica into memory, unless it is there. Any other call about an inode that is not in
     /// memory reads the index itself.
     pub fn prefetch(&mut self, inode: InodeId) {
@@ -333,7 +338,7 @@ impl Store {
         self.replicas.inventory(rows, false, self.memtables.inodes())
     }
 
-    /// What the [`inventory`](Self::inventory) would be if every quarantine ended.
+    /// What the [`inventory`](Self::inventory) would be if every quarantine ended, but for those of forgotten copies.
     pub fn holdings(&mut self, rows: InventoryRows) -> Result<inventory::Page> {
         self.replicas.inventory(rows, true, self.memtables.inodes())
     }

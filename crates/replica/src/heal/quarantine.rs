@@ -10,6 +10,10 @@
 //! go back in turn, and a salvage can find a deleted inode on four. So many partial copies would leave too few servers to
 //! tell a client, or the next old store, that the inode is gone. So a salvage, and a store that is known to have lost data,
 //! **write off** the copy: it stays on the disk just as long, but shows as absent, and only a salvage restores it.
+//!
+//! A salvage restores all that an earlier one wrote off, since that may have kept the wrong side. But stores that went back
+//! in turn have each **forgotten** the same deleted inodes, and those copies would add up to a quorum. So they are no evidence
+//! that an inode exists, and are restored only if it outlives the salvage without them.
 
 use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::query::INSPECT_MAX;
@@ -51,12 +55,12 @@ pub(super) fn quarantine(local: &mut Local, inode: InodeId) -> crate::Result<boo
     let now = local.now();
     local.stats().quarantines = count;
     local.backlog().note_quarantine(now);
-    local.restate(inode, if has_lost_data { WalRecord::WriteOff } else { WalRecord::Quarantine })?;
+    local.restate(inode, if has_lost_data { WalRecord::Forget } else { WalRecord::Quarantine })?;
     Ok(true)
 }
 
 pub(super) fn restore(local: &mut Local, inode: InodeId) -> crate::Result<()> {
-    let is_preparing = local.peering().is_at(Step::Prepare);
+    let is_preparing = local.peering().is_at(Step::Prepare) && !local.is_forgotten(inode)?;
     let copy = local.copy(inode)?;
     if copy.quarantined.is_some() && (is_preparing || !copy.is_written_off()) {
         tracing::info!(%inode, "restoring a copy from quarantine");

@@ -44,7 +44,8 @@ impl Healer {
             self.check_plan(plan)?;
             for inode in BTreeSet::from_iter(pages.iter().flat_map(|page| page.inodes.keys().copied())) {
                 let copy = |slot: usize| pages[slot].inodes.get(&inode).copied().unwrap_or_default();
-                let copies = Copies(std::array::from_fn(|slot| (plan.roles[slot], copy(slot))));
+                let mut copies = Copies(std::array::from_fn(|slot| (plan.roles[slot], copy(slot))));
+                self.with_local(|local| restore_if_needed(local, inode, &mut copies, slot))?;
                 changed += u64::from(self.with_local(|local| settle_copy(local, inode, &copies, slot))?);
             }
         }
@@ -76,6 +77,20 @@ impl Healer {
         let is_complete = all.iter().all(Option::is_some);
         is_complete.then(|| all.map(Option::unwrap_or_default)).ok_or(RetryReason::TooFewSources)
     }
+}
+
+/// A forgotten copy of an inode that the other stores keep alive may have its fourth fragments.
+fn restore_if_needed(
+    local: &mut Local,
+    inode: InodeId,
+    copies: &mut Copies,
+    slot: usize,
+) -> crate::Result<()> {
+    if local.is_forgotten(inode)? && !copies.is_gone() {
+        local.restate(inode, WalRecord::Restore)?;
+        copies.0[slot].1 = local.copy(inode)?.replica_state;
+    }
+    Ok(())
 }
 
 /// Returns whether the copy has changed.

@@ -60,6 +60,10 @@ impl<'a> Local<'a> {
         self.0.store.replica(inode)
     }
 
+    pub(crate) fn is_forgotten(&mut self, inode: InodeId) -> Result<bool> {
+        self.0.store.is_forgotten(inode)
+    }
+
     /// The first items in `keys`, at the copy's committed version.
     pub(crate) fn items(&mut self, inode: InodeId, keys: Range<Key>) -> Result<Option<Deferred<Page>>> {
         let committed = self.copy(inode)?.replica_state.committed;

@@ -95,6 +95,7 @@ fn list_wal_records(listing: &mut Listing) {
         ("whole", WalRecord::Whole(version(2), metadata(Life::Gone))),
         ("quarantine", WalRecord::Quarantine),
         ("write off", WalRecord::WriteOff),
+        ("forget", WalRecord::Forget),
         ("restore", WalRecord::Restore),
         ("discard", WalRecord::Discard),
         ("erase", WalRecord::Erase),
@@ -121,7 +122,13 @@ fn inode_row() -> InodeRow {
         superseded: vec![entry(Redundancy::None)],
         quarantined: Some(ReplicaState { promised: 3, ..replica_state }),
     };
-    InodeRow { inode: INODE, replica, bulk: vec![vec![span()], Vec::new()], is_written_off: true }
+    InodeRow {
+        inode: INODE,
+        replica,
+        bulk: vec![vec![span()], Vec::new()],
+        is_written_off: true,
+        is_forgotten: false,
+    }
 }
 
 fn list_rows(listing: &mut Listing) {
@@ -131,7 +138,14 @@ fn list_rows(listing: &mut Listing) {
         extent_store_end: 3,
         freed: vec![4..5, 6..7],
         stranded_bytes: 8,
-        counts: Counts { inodes: 9, files: 10, tombstones: 11, quarantined: 12, unsettled_bytes: 13 },
+        counts: Counts {
+            inodes: 9,
+            files: 10,
+            tombstones: 11,
+            quarantined: 12,
+            unsettled_bytes: 13,
+            forgotten: 20,
+        },
         queued_tombstones: 14..15,
         scrub_cursor: vec![16],
         wal_secret: Some(17),

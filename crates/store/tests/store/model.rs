@@ -107,7 +107,7 @@ impl Model {
             WalRecord::Quarantine => {
                 (self.quarantined, self.partial) = (Some(self.replica().replica_state), true)
             }
-            WalRecord::WriteOff => {
+            WalRecord::WriteOff | WalRecord::Forget => {
                 unreachable!("the model is of what a store shows, and this hides the copy")
             }
             WalRecord::Restore => self.partial = self.quarantined.take().unwrap().partial,

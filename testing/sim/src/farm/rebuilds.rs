@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use sixfold_disk::Snapshot;
 use sixfold_fs::inode::{Attrs, InodeState, Kind, Life};
 use sixfold_fs::ops::SetAttrs;
 use sixfold_fs::{Client, Error, Locking};
@@ -206,9 +207,8 @@ fn a_server_that_alone_was_told_of_a_false_commit_gets_in_sync_by_itself() {
     assert!(health.is_in_sync(), "`sixfold heal` waits for server 5 until an operator acts: {health:?}");
 }
 
-/// A salvage begins by restoring every copy that has been written off, and here five stores have one.
+/// Five stores have a copy in quarantine, which would be a quorum if the salvage restored them.
 #[test]
-#[ignore = "known issue: revived-by-salvage"]
 fn a_salvage_soon_after_five_restores_brings_no_deleted_file_back() {
     let mut farm = Farm::new(0);
     let file = farm.make_file();
@@ -228,6 +228,36 @@ fn a_salvage_soon_after_five_restores_brings_no_deleted_file_back() {
     let reader = farm.mounts(1)[0];
     let stat = farm.attempt(reader, async move |client| client.stat(file).await);
     assert!(stat.is_err(), "the deleted file is back, without a name: {stat:?}");
+}
+
+/// A salvage keeps a backup that lacks a file. One right folder then returns alone, and forgets the file. Three more follow.
+#[test]
+fn a_salvage_takes_fragments_from_a_forgotten_copy_of_a_file_that_it_keeps() {
+    let mut farm = Farm::new(0);
+    farm.make(async |client| create(&client, InodeId::ROOT, "older", Kind::File).await);
+    let folders =
+        |farm: &mut Farm| Vec::from_iter((0..SET_SIZE).map(|it| farm.world.drive(it).disk.snapshot()));
+    let put_in = |farm: &mut Farm, folders: &[Snapshot], servers: Range<usize>| {
+        for server in servers.clone() {
+            farm.world.stop(server, Stop::PowerCut);
+            farm.world.drive(server).disk.restore(&folders[server]);
+        }
+        servers.for_each(|server| farm.world.start(server));
+        farm.pass(30 * SECOND);
+    };
+    let (old, file) = (folders(&mut farm), farm.make_file());
+    farm.make(async move |client| client.write(file, 0, vec![7; 1 << 16].into()).await);
+    let right = folders(&mut farm);
+    put_in(&mut farm, &old, 0..5);
+    farm.salvage_with(|greetings| Plan::keeping(&[0, 1, 2, 3, 4], greetings));
+    put_in(&mut farm, &vec![Snapshot::default(); SET_SIZE], 5..SET_SIZE);
+    put_in(&mut farm, &right, 0..1);
+    assert_eq!(farm.world.server(0).health().forgotten, 1);
+
+    put_in(&mut farm, &right, 1..4);
+    farm.salvage_with(|greetings| Plan::keeping(&[1, 2, 3], greetings));
+    let reader = farm.mounts(1)[0];
+    assert!(farm.call(reader, async move |client| client.read(file, 0, 1 << 16).await).0 == vec![7; 1 << 16]);
 }
 
 /// With two peers down, a sound file is on too few of the others too.

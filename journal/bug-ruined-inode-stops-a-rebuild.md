@@ -8,9 +8,16 @@ file of the set refused writes.
 **The fix.** A pass [goes on without](../docs/PROTOCOL.md#ruined-inodes) an inode on which it has failed for 20 s, while all five peers were intact, answered, and committed nothing new. A store that has lost data first marks its copy as
 partial, so that it never votes with it. `status` calls the set damaged, and names the inode. Repair keeps trying, so the inode heals if it ever can.
 
-**What is left.** A rebuild beside a ruined inode needs all five peers for those 20 s, because a missing one may have the fourth fragment. A server that has a commit which three intact peers lack still
-disputes it, as it must if those peers have gone back unnoticed. That no longer keeps it from catching up with the rest, but `heal` waits for it. `status` names that inode too, and its advice, to give the server an empty folder, ends the dispute. So does a salvage. Nothing ends it unasked, because no server can tell the two cases apart;
-`a_server_that_alone_was_told_of_a_false_commit_gets_in_sync_by_itself` shows the wait. The first form of this fix [took sound inodes for ruined](bug-sound-inode-called-ruined.md).
+**What is left.** A rebuild beside a ruined inode needs all five peers for those 20 s, because a missing one may have the fourth fragment.
+
+**A server that alone was told of a false commit** kept `heal` waiting for good, because it took its peers for ones that may have gone back unnoticed. But a store loses data only across a restart. So the superblock now lists the runs of the peers
+that a pass has found not to be behind it. If three of those runs lack a later commit, it is false, and the server repairs its copy from the others at its next pass. The tests are `a_server_that_alone_was_told_of_a_false_commit_gets_in_sync_by_itself` and
+`a_false_commit_is_replaced_by_the_true_one_although_its_server_restarts`.
+
+If three peers restart in the ten seconds before that pass, or the store itself loses data, no rule can tell. The six disks are then the same as after a true commit and a rollback of four disks, when this copy must be kept for the day that the right folders return. The server
+disputes the inode, `status` names it, and a salvage or an empty folder ends that. `a_salvage_mends_or_removes_an_inode_whose_commit_too_few_servers_have` now stages its dispute with such a restart.
+
+The first form of this fix [took sound inodes for ruined](bug-sound-inode-called-ruined.md).
 
 **The cost.** Two more fields in a server's health.
 

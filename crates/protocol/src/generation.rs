@@ -156,6 +156,9 @@ pub struct Superblock {
     /// The last anti-entropy pass that the store finished while it was intact, unless it may have lost data since.
     /// Peers are not told.
     pub last_pass: Option<Pass>,
+    /// By slot, runs of peers that an anti-entropy pass has found not to be behind this store. Whatever three of them lack
+    /// has reached the store since. Peers are not told.
+    pub matched_runs: [Option<BootId>; SET_SIZE],
     /// All that the store has heard of its set's restarts and repairs.
     pub chronicle: Arc<Chronicle>,
 }

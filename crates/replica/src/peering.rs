@@ -152,7 +152,7 @@ impl Peering {
 
     /// A store that the plan rejects counts for nothing from the step that changes it until the salvage has finished.
     pub(crate) fn set_salvage(&mut self, salvage: Option<(Step, Plan)>) {
-        self.salvage = salvage;
+        (self.salvage, self.superblock.matched_runs) = (salvage, Default::default());
         if salvage
             .is_some_and(|(step, plan)| step == Step::Settle && plan.roles[self.id.slot()] == Role::Rejected)
         {
@@ -322,6 +322,7 @@ impl Peering {
 
     fn note_loss(&mut self, loss: Loss) {
         self.superblock.last_pass.take_if(|_| loss != Loss::Diverged);
+        self.superblock.matched_runs = Default::default();
         self.end_stint_for(loss);
         (self.superblock.loss, self.ending_loss, self.is_vouched_for) = (Some(loss), None, false);
         self.greet_all();
@@ -435,6 +436,22 @@ impl Peering {
         let (own, witnesses) =
             (self.synced.latest().filter(|_| self.loss().is_none()), self.peers.each_ref().map(generation));
         self.superblock.last_pass = own.map(|own| Pass { own, witnesses });
+    }
+
+    /// By slot, the run in which each peer has last greeted this server.
+    pub(crate) fn runs(&self) -> [Option<BootId>; SET_SIZE] {
+        self.peers.each_ref().map(|peer| Some(peer.greeting.as_ref()?.boot))
+    }
+
+    /// Notes that a pass has found this store nowhere ahead of most of its `witnesses`, which were in these `runs` when it began.
+    pub(crate) fn note_matched(&mut self, witnesses: &[ServerId], runs: [Option<BootId>; SET_SIZE]) {
+        let is_witness = |slot: usize| witnesses.iter().any(|witness| witness.slot() == slot);
+        self.superblock.matched_runs = std::array::from_fn(|slot| runs[slot].filter(|_| is_witness(slot)));
+    }
+
+    /// Whether a peer has kept running, and so has lost nothing, since such a pass.
+    pub(crate) fn has_matched(&self, peer: ServerId, boot: BootId) -> bool {
+        self.superblock.matched_runs[peer.slot()] == Some(boot)
     }
 
     /// Whether a pass that has repaired the store's loss relied on this peer, and was right to.

@@ -98,7 +98,7 @@ forms! {
     struct Notes for superblock::Notes { 0 wal_synced_below: u64, 1 is_unverified: bool }
     pub(crate) struct Superblock for generation::Superblock {
         0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6], 3 last_pass: Option<Pass>,
-        #[default] 4 chronicle: Shared<Chronicle>,
+        #[default] 4 chronicle: Shared<Chronicle>, #[default] 5 matched_runs: [Option<BootId>; 6],
     }
     struct Chronicle for chronicle::Chronicle { 0 stints: [Vec<Stint>; 6] }
     struct Stint for chronicle::Stint {

@@ -137,7 +137,7 @@ mod tests {
         let history = History { runs: vec![largest; History::RUNS_MAX], unlisted_through: u64::MAX };
         let last_pass = Some(Pass { own: largest, witnesses: [Some(largest); 6] });
         let peers = std::array::from_fn(|_| history.clone());
-        let caught_up = Some([u32::MAX; 6]);
+        let (caught_up, matched_runs) = (Some([u32::MAX; 6]), [Some(largest.boot); 6]);
         let stint = Stint {
             number: u32::MAX,
             boot: largest.boot,
@@ -147,7 +147,8 @@ mod tests {
         };
         let chronicle =
             Chronicle { stints: std::array::from_fn(|_| vec![stint; Chronicle::STINTS_MAX]) }.into();
-        let superblock = Superblock { loss: Some(Loss::Old), history, peers, last_pass, chronicle };
+        let superblock =
+            Superblock { loss: Some(Loss::Old), history, peers, last_pass, matched_runs, chronicle };
         let notes = Some(Notes { wal_synced_below: u64::MAX, is_unverified: true });
         let numbered = NumberedSuperblock { number: u64::MAX, superblock, notes };
         assert!(CHECKSUM + size_of::<u16>() + format::NumberedSuperblock::size(&numbered) <= SLOT as usize);

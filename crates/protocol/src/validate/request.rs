@@ -217,7 +217,7 @@ fn query(set: SetId, query: &Query) -> Checked {
 
 /// A server is believed about generations: it can make its peers take themselves for old, and so stop its set.
 pub(super) fn greeting(Greeting { boot: _, votes: _, superblock }: &Greeting) -> Checked {
-    let Superblock { loss: _, history, peers, last_pass: _, chronicle: told } = superblock;
+    let Superblock { loss: _, history, peers, last_pass: _, matched_runs: _, chronicle: told } = superblock;
     chronicle(told)?;
     peers.iter().chain([history]).try_for_each(|History { runs, unlisted_through: _ }| {
         count("the number of runs in a history", runs.len(), History::RUNS_MAX)

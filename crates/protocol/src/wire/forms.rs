@@ -189,7 +189,7 @@ forms! {
     struct History for generation::History { 0 runs: Vec<Generation>, 1 unlisted_through: u64 }
     enum Loss for generation::Loss { 0 Empty, 1 Old, 2 Damaged, 3 Diverged, 4 Rejected }
     struct Superblock for generation::Superblock {
-        0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6], 3 chronicle: Shared<Chronicle>; without last_pass
+        0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6], 3 chronicle: Shared<Chronicle>; without last_pass, matched_runs
     }
     struct Greeting for generation::Greeting {
         0 boot: BootId, 1 votes: bool, 2 superblock: Superblock,

@@ -15,7 +15,7 @@ use sixfold_protocol::inventory::{Cursor, Page, Scope};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::salvage::Step;
 use sixfold_protocol::timing::{ANTI_ENTROPY_EVERY, ANTI_ENTROPY_POLL, SETTLE_WITHIN, rest_after};
-use sixfold_protocol::{InodeId, SET_SIZE, ServerId, Version};
+use sixfold_protocol::{BootId, InodeId, SET_SIZE, ServerId, Version};
 
 use super::backlog::REPAIRS_MAX;
 use super::repair::{Found, has_no_trace, may_be_committed};
@@ -105,7 +105,7 @@ impl Healer {
     async fn pass(&self, occasion: Occasion) -> Result<Vec<ServerId>> {
         // A bucket that is equal at any moment of the pass needs no repair. Most buckets that differ only because a
         // write is on its way are equal a moment later.
-        let mut differing = self.compare(self.others(), occasion).await?;
+        let (mut differing, runs) = self.compare_with_known_runs(occasion).await?;
         if differing.values().any(|buckets| !buckets.is_empty()) {
             self.peers.sleep(ANTI_ENTROPY_POLL).await;
             let again = self.compare(differing.keys().copied().collect(), occasion).await?;
@@ -114,21 +114,28 @@ impl Healer {
                 buckets.retain(|bucket| again[peer].contains(bucket));
             }
         }
-        self.repair_buckets(&differing, occasion).await?;
+        let was_ahead = self.repair_buckets(&differing, occasion).await?;
         // The pass has compared what was logged, and a power cut could still take some of that away.
         let point = SyncPoint::all(self.local().store());
         self.wait_until_synced(point).await?;
         // The peers that the pass relied on may have turned out to be old meanwhile.
         self.keep_witnesses(occasion, &mut differing)?;
-        Ok(differing.into_keys().collect())
+        let witnesses = Vec::from_iter(differing.into_keys());
+        if !was_ahead && !occasion.is_salvage {
+            self.local().note_matched(&witnesses, runs);
+        }
+        Ok(witnesses)
     }
 
-    async fn repair_buckets(&self, differing: &Differing, occasion: Occasion) -> Result<()> {
+    /// Returns whether this store had any entry that most of its peers lacked.
+    async fn repair_buckets(&self, differing: &Differing, occasion: Occasion) -> Result<bool> {
+        let mut was_ahead = false;
         let mut cursor = Cursor::new(BTreeSet::from_iter(differing.values().flatten().copied()));
         let mut tally = Tally { repaired_before: self.local().stats().repaired_inodes, ..Tally::default() };
         while let Some(scope) = cursor.scope() {
             let (mut ours, mut theirs) = self.pages(scope, differing, occasion).await?;
             cursor.advance(theirs.iter_mut().chain([&mut ours]));
+            was_ahead |= is_ahead(&ours, &theirs);
             tally.buckets_left = cursor.buckets_left();
             self.mend_all(targets(&ours, &theirs, occasion), occasion, true, &mut tally).await;
         }
@@ -140,7 +147,7 @@ impl Healer {
                 .await;
         }
         self.local().backlog().note_disputed(tally.disputed);
-        tally.failure.map_or(Ok(()), Err)
+        tally.failure.map_or(Ok(was_ahead), Err)
     }
 
     /// One inode that cannot be repaired must not keep the rest from being repaired.
@@ -157,6 +164,20 @@ impl Healer {
             }
             let has_repaired = self.local().stats().repaired_inodes > tally.repaired_before;
             self.local().backlog().note_buckets_left(if has_repaired { tally.buckets_left } else { 0 });
+        }
+    }
+
+    /// Also returns the runs of the peers that have answered. A server that has just started learns them only meanwhile.
+    async fn compare_with_known_runs(
+        &self,
+        occasion: Occasion,
+    ) -> Result<(Differing, [Option<BootId>; SET_SIZE])> {
+        loop {
+            let runs = self.local().peering().runs();
+            let differing = self.compare(self.others(), occasion).await?;
+            if runs == self.local().peering().runs() {
+                return Ok((differing, runs));
+            }
         }
     }
 
@@ -239,6 +260,14 @@ impl Healer {
 /// would, and its loss still ends. But if anything else suggests that its peers have the wrong folders, an operator decides.
 fn may_catch_up_in_dispute(peering: &Peering) -> bool {
     peering.are_all_peers_intact() && peering.loss().is_some_and(|loss| loss != Loss::Diverged)
+}
+
+fn is_ahead(ours: &Page, theirs: &[Page]) -> bool {
+    ours.inodes.iter().any(|(inode, ours)| {
+        let theirs =
+            Vec::from_iter(theirs.iter().map(|page| page.inodes.get(inode).copied().unwrap_or_default()));
+        !may_be_committed(ours.last, &theirs)
+    })
 }
 
 /// The inodes of these pages that may need repair.

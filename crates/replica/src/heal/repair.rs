@@ -185,8 +185,10 @@ impl Healer {
             self.with_local(|local| restore(local, inode))?;
         }
         // A version that is committed here, and that three intact peers lack, was written together with other data
-        // folders than theirs. It may be the only copy left, so it is never overwritten.
-        if !is_salvage && !may_be_committed(ours.committed, views.iter().map(|(_, view)| &view.replica_state))
+        // folders than theirs, or is a faulty writer's lie. It may be the only copy left, so it stays until the lie is proven.
+        if !is_salvage
+            && !may_be_committed(ours.committed, views.iter().map(|(_, view)| &view.replica_state))
+            && !self.with_local(|local| discard_if_false(local, inode, ours.committed, views))?
         {
             return Err(RetryReason::Disputed);
         }
@@ -293,6 +295,27 @@ fn decided_version(views: &[View], is_salvage: bool) -> Option<(Version, Metadat
     });
     let newest = committed.chain(decided).max_by_key(|(version, _)| *version);
     tombstone.or(newest).map(|(version, metadata)| (version, metadata.clone()))
+}
+
+/// Discards a copy whose `committed` version three peers lack although they have kept running since before it arrived here.
+/// They can have lost nothing, so that version never was on five servers. Returns whether it has.
+fn discard_if_false(
+    local: &mut Local,
+    inode: InodeId,
+    committed: Version,
+    views: &[View],
+) -> crate::Result<bool> {
+    let has_kept_running =
+        |(peer, view): &&View| view.voter.is_some_and(|boot| local.peering().has_matched(*peer, boot));
+    let steady = views.iter().filter(has_kept_running).map(|(_, view)| &view.replica_state);
+    // A repair needs four sources. Until it has them, the copy may be one of too few that have the version before.
+    let is_false = !may_be_committed(committed, steady) && four_agree(views);
+    if is_false {
+        tracing::warn!(%inode, ?committed, "a writer has told this server of a commit that never was; repairing the copy");
+        local.drop_buffer(inode);
+        local.restate(inode, WalRecord::Discard)?;
+    }
+    Ok(is_false)
 }
 
 fn is_behind(local: &mut Local, inode: InodeId, target: Version) -> crate::Result<bool> {

@@ -14,7 +14,7 @@ use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Inspected;
 use sixfold_protocol::salvage::{Plan, Step};
-use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, Version};
+use sixfold_protocol::{BootId, ClientId, InodeId, Instant, SET_SIZE, ServerId, Version};
 use sixfold_store::{Deferred, Extents, InventoryRows, Replica, Store, TombstoneBatch, WalRecord};
 
 use super::Node;
@@ -174,6 +174,10 @@ impl<'a> Local<'a> {
     /// A store that had lost data then votes on every inode again, once its superblock is synced.
     pub(crate) fn note_pass(&mut self, witnesses: &[ServerId]) {
         self.0.peering.note_pass(witnesses);
+    }
+
+    pub(crate) fn note_matched(&mut self, witnesses: &[ServerId], runs: [Option<BootId>; SET_SIZE]) {
+        self.0.peering.note_matched(witnesses, runs);
     }
 
     pub(crate) fn note_salvaged(&mut self) {

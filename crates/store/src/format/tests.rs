@@ -184,12 +184,20 @@ fn list_superblocks_and_checksums(listing: &mut Listing) {
         peers[1].runs.push(generation(5));
         let pass = Pass { own: generation(3), witnesses: peers.each_ref().map(History::latest) };
         let last_pass = (loss == Loss::Diverged).then_some(pass);
+        let matched_runs = peers.each_ref().map(|history| Some(history.latest()?.boot));
         let mut chronicle = Chronicle::default();
         let caught_up = last_pass.is_some().then_some([1, 2, 3, 4, 5, 6]);
         chronicle.note(1, Stint { number: 7, boot: BootId(8), resumed_at: 9, loss: Some(loss), caught_up });
         listing.value::<format::Superblock>(
             "superblock",
-            &Superblock { loss: Some(loss), history, peers, last_pass, chronicle: chronicle.into() },
+            &Superblock {
+                loss: Some(loss),
+                history,
+                peers,
+                last_pass,
+                matched_runs,
+                chronicle: chronicle.into(),
+            },
         );
     }
     let notes = Some(Notes { wal_synced_below: 2, is_unverified: true });

@@ -91,6 +91,11 @@ impl Farm {
         self.world.attack_with(Role::Client, |attacker, _| attacker.plant(ruined(), term, slots, &state));
     }
 
+    fn restart(&mut self, servers: Range<NodeId>) {
+        servers.clone().for_each(|server| self.world.stop(server, Stop::Crash));
+        servers.for_each(|server| self.world.start(server));
+    }
+
     /// A store's reserve is a share of its disk's size, so a disk must hold some data before it can be made full.
     fn write_16_mib(&mut self, writer: NodeId, file: InodeId) {
         for offset in (0..16).map(|mib| mib << 20) {
@@ -167,7 +172,8 @@ fn an_old_disk_catches_up_although_it_disputes_a_ruined_inode() {
     );
 }
 
-/// In the first case server 5 disputes the inode, and in the second it cannot copy it.
+/// In the first case server 5 disputes the inode, because three peers have restarted and may have lost its commit. In the
+/// second it cannot copy it.
 #[test]
 fn a_salvage_mends_or_removes_an_inode_whose_commit_too_few_servers_have() {
     for is_replaced in [false, true] {
@@ -181,6 +187,8 @@ fn a_salvage_mends_or_removes_an_inode_whose_commit_too_few_servers_have() {
         } else {
             farm.plant(2, 5..SET_SIZE);
             farm.plant(1, 0..5);
+            farm.pass(SECOND);
+            farm.restart(0..3);
         }
         farm.pass(90 * SECOND);
         let health = farm.world.server(5).health();
@@ -197,7 +205,6 @@ fn a_salvage_mends_or_removes_an_inode_whose_commit_too_few_servers_have() {
 }
 
 #[test]
-#[ignore = "known issue: false-commit"]
 fn a_server_that_alone_was_told_of_a_false_commit_gets_in_sync_by_itself() {
     let mut farm = Farm::new(0);
     farm.plant(2, 5..SET_SIZE);
@@ -205,6 +212,21 @@ fn a_server_that_alone_was_told_of_a_false_commit_gets_in_sync_by_itself() {
     farm.pass(300 * SECOND);
     let health = farm.world.server(5).health();
     assert!(health.is_in_sync(), "`sixfold heal` waits for server 5 until an operator acts: {health:?}");
+}
+
+#[test]
+fn a_false_commit_is_replaced_by_the_true_one_although_its_server_restarts() {
+    let mut farm = Farm::new(0);
+    farm.pass(SECOND);
+    farm.plant(2, 5..SET_SIZE);
+    farm.plant(1, 0..5);
+    farm.pass(SECOND);
+    farm.restart(5..SET_SIZE);
+    farm.pass(30 * SECOND);
+    assert!(farm.world.server(5).health().is_in_sync());
+    farm.world.stop(0, Stop::Crash);
+    let writer = farm.mounts(1)[0];
+    assert_eq!(farm.call(writer, async |client| client.append(ruined(), LINE).await).0, 0);
 }
 
 /// Five stores have a copy in quarantine, which would be a quorum if the salvage restored them.
@@ -243,7 +265,7 @@ fn a_salvage_takes_fragments_from_a_forgotten_copy_of_a_file_that_it_keeps() {
             farm.world.drive(server).disk.restore(&folders[server]);
         }
         servers.for_each(|server| farm.world.start(server));
-        farm.pass(30 * SECOND);
+        farm.pass(8 * SECOND);
     };
     let (old, file) = (folders(&mut farm), farm.make_file());
     farm.make(async move |client| client.write(file, 0, vec![7; 1 << 16].into()).await);

@@ -67,6 +67,3 @@ until the sync, for every purpose. Looking for relatives, we found that `heal` c
 - One or two right folders that come back after a salvage pass for old disks, and catch up unasked. The files that only they have go into the ordinary quarantine.
 - The forecast goes by versions, and reads no stripes. It counts every file with data whose newest version is on fewer than four stores, even if only its mode has changed, and it does not see damage that was there before.
 - The last step is still a flag in everyday repair.
-- Which files are beyond repair is kept only in memory. After a restart, `status` does not know until a read or the scrub finds them again, which can take
-  the scrub weeks. That holds only once all the servers that knew have restarted, and a read still gives `EIO`, never wrong bytes. Keeping the list would need a new kind of record in the WAL and of row in the index,
-  and rules for when writes, truncates and deletes remove one. All that would serve only a set that has been beyond its fault budget, so we have not built it. The runbook says to deal with the files before a restart.

@@ -314,6 +314,7 @@ impl Node {
         while let Some((inode, stripes)) = self.store.poll_damaged() {
             self.backlog.note_damage(inode, stripes);
         }
+        self.store.remember_damaged(self.backlog.all_damage());
         self.verify_fragments();
         self.outbox.move_to(actions);
         Ok(self.next_tick())

@@ -95,7 +95,7 @@ forms! {
     pub(crate) struct NumberedSuperblock for superblock::NumberedSuperblock {
         0 number: u64, 1 superblock: Superblock, 2 notes: Option<Notes>,
     }
-    struct Notes for superblock::Notes { 0 wal_synced_below: u64, 1 is_unverified: bool }
+    struct Notes for superblock::Notes { 0 wal_synced_below: u64, 1 is_unverified: bool, #[default] 2 damaged: Vec<(InodeId, Range<u64>)> }
     pub(crate) struct Superblock for generation::Superblock {
         0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6], 3 last_pass: Option<Pass>,
         #[default] 4 chronicle: Shared<Chronicle>, #[default] 5 matched_runs: [Option<BootId>; 6],

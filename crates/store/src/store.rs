@@ -65,6 +65,8 @@ pub struct Store {
     scrubber: Scrubber,
     repacker: Repacker,
     verifier: Verifier,
+    /// The first of the stripes that are known to be damaged: at most one more than the notes can list.
+    damaged: Vec<(InodeId, Range<u64>)>,
     timer: CheckpointTimer,
     jobs: JobQueue,
     capacity: Capacity,
@@ -121,6 +123,7 @@ impl Store {
             storage,
             options: options.for_disk(space.total_bytes),
             verifier: Verifier::new(superblock.notes().is_some_and(|notes| notes.is_unverified)),
+            damaged: superblock.notes().map_or(Vec::new(), |notes| notes.damaged),
             superblock,
             replicas,
             memtables,
@@ -142,6 +145,9 @@ impl Store {
         store.finish_checkpoint(checkpoint)?;
         segments::check(&store.storage, &mut store.superblock)?;
         store.begin_run()?;
+        for (inode, stripes) in store.damaged.iter().filter(|(_, stripes)| !stripes.is_empty()) {
+            store.storage.report_bad_fragments(*inode, stripes.clone());
+        }
         store.stats = Stats::default();
         Ok(store)
     }
@@ -159,7 +165,12 @@ impl Store {
     }
 
     fn notes(&self) -> Notes {
-        Notes { wal_synced_below: self.wal.synced_below(), is_unverified: self.is_unverified() }
+        let is_listed = self.damaged.len() <= Notes::DAMAGED_MAX;
+        Notes {
+            wal_synced_below: self.wal.synced_below(),
+            is_unverified: self.is_unverified() || !is_listed,
+            damaged: if is_listed { self.damaged.clone() } else { Vec::new() },
+        }
     }
 
     /// Applies a record at once, and queues it to be synced.
@@ -298,6 +309,11 @@ impl Store {
     /// Fragments that a read or the scrub found bad. They may have been overwritten since.
     pub fn poll_damaged(&mut self) -> Option<(InodeId, Range<u64>)> {
         self.storage.poll_bad_fragments()
+    }
+
+    /// Has the store [report](Self::poll_damaged) these stripes again after a restart, in place of any that it was given before.
+    pub fn remember_damaged(&mut self, damaged: impl Iterator<Item = (InodeId, Range<u64>)>) {
+        self.damaged = damaged.take(Notes::DAMAGED_MAX + 1).collect();
     }
 
     /// Makes the store [unverified](Self::is_unverified), also across restarts, because something has happened to its folder.

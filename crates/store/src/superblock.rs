@@ -1,6 +1,9 @@
 //! The [`Superblock`] on disk: two slots that are written in turn, so that a torn write leaves the one before.
 
+use std::ops::Range;
+
 use sixfold_format::Form;
+use sixfold_protocol::InodeId;
 use sixfold_protocol::generation::{Loss, Superblock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -28,12 +31,18 @@ pub(crate) struct NumberedSuperblock {
 }
 
 /// What a store notes for itself beside the superblock. Its peers are not shown these.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub(crate) struct Notes {
     /// All WAL batches below this number were synced, so a replay that ends sooner has lost some.
     pub wal_synced_below: u64,
     /// Whether the store has yet to [verify](crate::Store::distrust_fragments) its fragments.
     pub is_unverified: bool,
+    /// Stripes that are known to be damaged. If there are too many to list, the store is unverified instead.
+    pub damaged: Vec<(InodeId, Range<u64>)>,
+}
+
+impl Notes {
+    pub(crate) const DAMAGED_MAX: usize = 32;
 }
 
 impl SuperblockFile {
@@ -49,7 +58,7 @@ impl SuperblockFile {
     }
 
     pub(crate) fn notes(&self) -> Option<Notes> {
-        self.synced.notes
+        self.synced.notes.clone()
     }
 
     /// Returns what to write, unless the disk has all this already or another is being written.
@@ -58,7 +67,7 @@ impl SuperblockFile {
         superblock: &Superblock,
         notes: Notes,
     ) -> Option<NumberedSuperblock> {
-        if self.is_writing || superblock == self.synced() && Some(notes) == self.notes() {
+        if self.is_writing || superblock == self.synced() && Some(&notes) == self.synced.notes.as_ref() {
             return None;
         }
         self.is_writing = true;
@@ -149,7 +158,8 @@ mod tests {
             Chronicle { stints: std::array::from_fn(|_| vec![stint; Chronicle::STINTS_MAX]) }.into();
         let superblock =
             Superblock { loss: Some(Loss::Old), history, peers, last_pass, matched_runs, chronicle };
-        let notes = Some(Notes { wal_synced_below: u64::MAX, is_unverified: true });
+        let damaged = vec![(InodeId(u64::MAX), u64::MAX - 1..u64::MAX); Notes::DAMAGED_MAX];
+        let notes = Some(Notes { wal_synced_below: u64::MAX, is_unverified: true, damaged });
         let numbered = NumberedSuperblock { number: u64::MAX, superblock, notes };
         assert!(CHECKSUM + size_of::<u16>() + format::NumberedSuperblock::size(&numbered) <= SLOT as usize);
     }

@@ -116,6 +116,12 @@ impl Backlog {
         self.count_repairable() < DAMAGED_AHEAD_MAX
     }
 
+    pub(crate) fn all_damage(&self) -> impl Iterator<Item = (InodeId, Range<u64>)> {
+        self.damaged
+            .iter()
+            .flat_map(|(&inode, runs)| runs.iter().map(move |stripes| (inode, stripes.clone())))
+    }
+
     pub(super) fn damage(&self, inode: InodeId) -> Option<RangeSet<u64>> {
         self.damaged.get(&inode).cloned()
     }

@@ -200,7 +200,7 @@ fn list_superblocks_and_checksums(listing: &mut Listing) {
             },
         );
     }
-    let notes = Some(Notes { wal_synced_below: 2, is_unverified: true });
+    let notes = Some(Notes { wal_synced_below: 2, is_unverified: true, damaged: vec![(INODE, 3..4)] });
     let numbered = NumberedSuperblock { number: 1, superblock: Superblock::default(), notes };
     listing.value::<format::NumberedSuperblock>("numbered superblock", &numbered);
     let seed = Identity { volume: VolumeId(1), server: ServerId(2) }.seed();

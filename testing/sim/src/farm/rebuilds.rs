@@ -282,6 +282,41 @@ fn a_salvage_takes_fragments_from_a_forgotten_copy_of_a_file_that_it_keeps() {
     assert!(farm.call(reader, async move |client| client.read(file, 0, 1 << 16).await).0 == vec![7; 1 << 16]);
 }
 
+/// The superblock can list the damage of one file, but not that of forty.
+#[test]
+fn files_beyond_repair_are_still_known_after_a_restart_and_until_they_are_deleted() {
+    for files in [1, 40] {
+        let mut farm = Farm::new(0);
+        farm.make(async move |client| {
+            for name in 0..files {
+                let file = create(&client, InodeId::ROOT, format!("{name}"), Kind::File).await?;
+                client.write(file, 0, vec![7; 1 << 14].into()).await?;
+            }
+            Ok(())
+        });
+        (0..3).for_each(|server| farm.world.damage(server, Damage::Empty));
+        farm.restart(0..3);
+        farm.pass(5 * SECOND);
+        farm.salvage();
+        let unrepairable = |farm: &Farm| farm.world.server(0).health().unrepairable;
+        assert_eq!(unrepairable(&farm), files);
+
+        farm.restart(0..SET_SIZE);
+        for _ in 0..500 {
+            farm.pass(10 * MILLISECOND);
+            assert!(!farm.world.server(0).health().is_in_sync(), "the damage has been forgotten");
+        }
+        farm.pass(15 * SECOND);
+        assert_eq!(unrepairable(&farm), files);
+
+        for name in 0..files {
+            farm.make(async move |client| client.unlink(InodeId::ROOT, format!("{name}").into()).await);
+        }
+        farm.pass(30 * SECOND);
+        assert!(farm.world.server(0).health().is_in_sync());
+    }
+}
+
 /// With two peers down, a sound file is on too few of the others too.
 #[test]
 fn a_rebuild_does_not_take_a_file_for_ruined_while_peers_are_down() {

@@ -20,6 +20,8 @@ pub struct Stint {
     pub resumed_at: u64,
     /// Why the store was known to lack data.
     pub loss: Option<Loss>,
+    /// The server has voted. Until then, what the store lacks can do no harm.
+    pub has_voted: bool,
     /// Once the store has caught up with its peers, the number of the latest stint in each slot at that moment.
     pub caught_up: Option<[u32; SET_SIZE]>,
 }
@@ -28,6 +30,11 @@ impl Stint {
     /// What tells it from the other stints in its slot.
     pub fn key(&self) -> (u32, BootId) {
         (self.number, self.boot)
+    }
+
+    /// Whether the set has not relied on the store in this stint, or only as far as it allows for a known loss.
+    pub fn is_provisional(&self) -> bool {
+        self.caught_up.is_none() && (self.loss.is_some() || !self.has_voted)
     }
 }
 
@@ -59,7 +66,7 @@ impl Chronicle {
     pub fn is_ahead_of(&self, other: &Self, slot: usize) -> bool {
         let progress = |chronicle: &Self| {
             let last = chronicle.stints[slot].last()?;
-            Some((last.number, last.caught_up.is_some(), last.loss.is_some()))
+            Some((last.number, last.caught_up.is_some(), last.loss.is_some(), last.has_voted))
         };
         progress(self) > progress(other)
     }

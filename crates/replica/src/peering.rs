@@ -65,6 +65,8 @@ pub(crate) struct Peering {
     is_compared: bool,
     /// The number of this run's first WAL batch.
     batches_at_start: u64,
+    /// The last stint that this folder had on record when the server started.
+    stored_stint: Option<Stint>,
     /// The store's present stint, once that has a number.
     stint: Option<Stint>,
     is_vouched_for: bool,
@@ -111,6 +113,7 @@ impl Peering {
             id,
             boot,
             synced: superblock.history.clone(),
+            stored_stint: superblock.chronicle.stints[id.slot()].last().copied(),
             rebuilds: superblock.history.rebuilds(),
             superblock,
             ending_loss: None,
@@ -375,7 +378,6 @@ impl Peering {
     /// Decides anew whether the server votes. `has_waited` says that the leases of its last run have ended,
     /// which has also given every running peer the time to greet it.
     pub(crate) fn review(&mut self, has_waited: bool) {
-        self.update_stint();
         let is_repaired = (0..SET_SIZE).filter(|&slot| self.is_witness(slot)).count() >= WITNESSES_MIN;
         let has_diverged = self.loss() == Some(Loss::Diverged) && !is_repaired && !self.is_fork_ruled_out();
         let needs_salvage = has_diverged || self.loss() == Some(Loss::Rejected);
@@ -390,6 +392,7 @@ impl Peering {
             self.confirmed.clear();
             self.greet_all();
         }
+        self.update_stint();
     }
 
     /// Announces the generations that have reached the disk, and has the store write the next.

@@ -152,6 +152,7 @@ mod tests {
             boot: largest.boot,
             resumed_at: u64::MAX,
             loss: Some(Loss::Old),
+            has_voted: true,
             caught_up,
         };
         let chronicle =

@@ -48,8 +48,8 @@ struct Lack {
     slot: usize,
     /// The number of its first stint.
     since: u32,
-    /// The set knew of the loss, and allowed for it.
-    is_noticed: bool,
+    /// The store has not voted, or the set knew of the loss and allowed for it.
+    is_harmless: bool,
     /// As in [`Stint::caught_up`].
     until: Option<[u32; SET_SIZE]>,
     /// The client has yet to accept its last stint.
@@ -171,7 +171,7 @@ fn overdrawn(lacks: &[Lack]) -> BTreeSet<usize> {
         // A recovery allows for only one store that has forgotten an entry and does not say so. Stores that do say so
         // wait for their right folders, and lose nothing unless a salvage leaves none that had the write.
         let is_salvaged = lack.is_news && lack.until.is_some() && together.len() + 1 >= WRITE_QUORUM;
-        if is_salvaged || !lack.is_noticed && !together.is_empty() {
+        if is_salvaged || !lack.is_harmless && !together.is_empty() {
             slots.extend(together.into_iter().chain([lack.slot]));
         }
     }
@@ -238,17 +238,17 @@ impl Store {
             // A store is old or has diverged only by a peer's word, and that may be about another folder.
             if is_short || matches!(stint.loss, Some(Loss::Empty | Loss::Damaged | Loss::Rejected)) {
                 let lack =
-                    open.get_or_insert(Lack { slot, since, is_noticed: true, until: None, is_news: true });
-                lack.is_noticed &= stint.loss.is_some() && since == stint.number;
+                    open.get_or_insert(Lack { slot, since, is_harmless: true, until: None, is_news: true });
+                lack.is_harmless &= (stint.loss.is_some() || !stint.has_voted) && since == stint.number;
             } else if is_start && batches > 0 {
                 // The right folder is back, and its stand-in has done no harm.
-                open.take_if(|lack| lack.is_noticed);
+                open.take_if(|lack| lack.is_harmless);
             }
             if let Some(lack) = open.take_if(|_| stint.caught_up.is_some()) {
                 lacks.push(Lack { until: stint.caught_up, is_news: index >= first_new, ..lack });
                 batches = stint.resumed_at;
             }
-            if open.is_none() {
+            if open.is_none() && !stint.is_provisional() {
                 batches = batches.max(self.batches_of(stint.boot));
             }
         }

@@ -60,7 +60,7 @@ impl Peering {
         }
         let (slot, chronicle) = (self.id.slot(), &self.superblock.chronicle);
         let mut stint = self.stint.unwrap_or_else(|| self.next_stint());
-        stint.loss = stint.loss.or(self.loss());
+        (stint.loss, stint.has_voted) = (stint.loss.or(self.loss()), stint.has_voted || self.votes);
         if self.loss().is_none() && (stint.loss.is_some() || self.is_compared) {
             stint.caught_up.get_or_insert_with(|| chronicle.latest());
         }
@@ -71,22 +71,26 @@ impl Peering {
         }
     }
 
-    /// Each start skips a few batches, which must not hide a loss. So the store's history says where it resumed, unless its
-    /// last run may be missing there.
     fn next_stint(&self) -> Stint {
-        let (last, history) =
-            (self.superblock.chronicle.stints[self.id.slot()].last(), &self.superblock.history);
-        let last_run = last.and_then(|last| match last.loss.is_some() && last.caught_up.is_none() {
-            true => Some(history.latest()?.boot),
-            false => Some(last.boot),
-        });
-        let ended_at = last_run.and_then(|boot| history.end_of(boot));
+        let stints = &self.superblock.chronicle.stints[self.id.slot()];
         Stint {
-            number: last.map_or(0, |last| last.number).saturating_add(1),
+            number: stints.last().map_or(0, |last| last.number).saturating_add(1),
             boot: self.boot,
-            resumed_at: ended_at.unwrap_or(self.batches_at_start),
+            resumed_at: self.resumed_at(stints).unwrap_or(self.batches_at_start),
             loss: None,
+            has_voted: false,
             caught_up: None,
+        }
+    }
+
+    /// Each start skips a few batches, which must not hide a loss. So starts that came to nothing do not count.
+    fn resumed_at(&self, stints: &[Stint]) -> Option<u64> {
+        let (last, earlier) = stints.split_last()?;
+        let is_this_folder = self.stored_stint.is_some_and(|stored| stored.key() == last.key());
+        let was_start = earlier.last().is_none_or(|before| before.boot != last.boot);
+        match is_this_folder && was_start && last.is_provisional() {
+            true => Some(last.resumed_at),
+            false => self.superblock.history.end_of(last.boot),
         }
     }
 }

@@ -47,7 +47,7 @@ pub struct Chronicle {
 
 impl Chronicle {
     /// The most stints that are kept of one slot.
-    pub const STINTS_MAX: usize = 24;
+    pub const STINTS_MAX: usize = 20;
 
     /// The number of the latest stint in each slot, or 0.
     pub fn latest(&self) -> [u32; SET_SIZE] {

@@ -91,6 +91,14 @@ impl Farm {
         self.world.attack_with(Role::Client, |attacker, _| attacker.plant(ruined(), term, slots, &state));
     }
 
+    fn replace_disks(&mut self, servers: Range<NodeId>) {
+        for server in servers.clone() {
+            self.world.stop(server, Stop::PowerCut);
+            self.world.drive(server).disk.restore(&Snapshot::default());
+        }
+        servers.for_each(|server| self.world.start(server));
+    }
+
     fn restart(&mut self, servers: Range<NodeId>) {
         servers.clone().for_each(|server| self.world.stop(server, Stop::Crash));
         servers.for_each(|server| self.world.start(server));
@@ -294,8 +302,9 @@ fn files_beyond_repair_are_still_known_after_a_restart_and_until_they_are_delete
             }
             Ok(())
         });
-        (0..3).for_each(|server| farm.world.damage(server, Damage::Empty));
-        farm.restart(0..3);
+        // The scrub of so small a store would find the damage again at once.
+        farm.world.drive(0).options.scrub_bytes_per_second = 0;
+        farm.replace_disks(0..3);
         farm.pass(5 * SECOND);
         farm.salvage();
         let unrepairable = |farm: &Farm| farm.world.server(0).health().unrepairable;
@@ -315,6 +324,41 @@ fn files_beyond_repair_are_still_known_after_a_restart_and_until_they_are_delete
         farm.pass(30 * SECOND);
         assert!(farm.world.server(0).health().is_in_sync());
     }
+}
+
+/// Writers keep entries of all sizes in flight on eight files when the power fails. One server may have been down.
+#[test]
+fn two_disks_that_are_lost_in_a_crash_under_load_catch_up_by_themselves() {
+    on_cases(60, |seed| {
+        let mut farm = Farm::new(seed);
+        let writers = [Locking::Eager, Locking::Home].map(|locking| farm.world.add_node(None, locking));
+        let files = Vec::from_iter((0..8).map(|name| {
+            farm.call(writers[0], async move |client| {
+                create(&client, InodeId::ROOT, format!("{name}"), Kind::File).await
+            })
+            .0
+        }));
+        if seed % 2 == 1 {
+            farm.world.stop(5, Stop::PowerCut);
+        }
+        farm.pass(3 * SECOND);
+        let programs = Vec::from_iter(files.iter().chain(&files).enumerate().map(|(index, &file)| {
+            let data = Bytes::from(vec![7; 100 << (index % 11)]);
+            farm.repeat(writers[index % 2], MILLISECOND, move |client| {
+                let data = data.clone();
+                async move { client.write(file, 0, data).await }
+            })
+        }));
+        farm.pass(20 * MILLISECOND);
+        farm.pass_some_of(20 * MILLISECOND);
+        (0..farm.world.nodes()).for_each(|node| farm.world.stop(node, Stop::PowerCut));
+        drop(programs);
+        farm.replace_disks(0..2);
+        (2..SET_SIZE).for_each(|server| farm.world.start(server));
+        farm.pass(120 * SECOND);
+        let health = farm.world.server(0).health();
+        if health.is_in_sync() { Ok(()) } else { Err(format!("{:?} {}", health.loss, health.behind)) }
+    });
 }
 
 /// With two peers down, a sound file is on too few of the others too.

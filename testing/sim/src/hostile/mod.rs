@@ -178,7 +178,7 @@ impl Attacker {
 
         let mut superblock = Superblock::default();
         superblock.peers.iter_mut().for_each(|history| history.advance(BootId(1), 1));
-        let greeting = Greeting { boot: BootId(1), votes: true, resumed_from: None, superblock };
+        let greeting = Greeting { boot: BootId(1), votes: true, superblock };
         for server in SetId(0).servers() {
             self.send_as_is(server, Request::Query(0, Query::Greet(greeting.clone().into())));
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use sixfold_disk::{MemoryDisk, Snapshot};
 use sixfold_server::{Done, Job, JobQueue};
-use sixfold_store::Format;
+use sixfold_store::{Format, Options};
 
 use super::Stop;
 use crate::agenda::Agenda;
@@ -32,6 +32,8 @@ pub(crate) struct Drive {
     pub(crate) disk: MemoryDisk,
     /// What the server is told to make of it, if it is empty at the next start.
     pub(super) format: Format,
+    /// What its store is next opened with.
+    pub(crate) options: Options,
     rng: Rng,
     /// A job usually takes less than this.
     micros: u64,
@@ -54,6 +56,7 @@ impl Drive {
         Self {
             disk: MemoryDisk::new(),
             format: Format::New,
+            options: Options::tiny(),
             rng,
             micros,
             slowness: Duration::ZERO,

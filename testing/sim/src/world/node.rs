@@ -10,7 +10,7 @@ use sixfold_protocol::access::{Principal, Role};
 use sixfold_protocol::machine::{Action, Event, Machine};
 use sixfold_protocol::{BootId, ClientId, CredentialId, Instant, ServerId, Ticket};
 use sixfold_server::{Home, Limits, Server};
-use sixfold_store::{Format, Identity, Options, Store};
+use sixfold_store::{Format, Identity, Store};
 
 use super::clock::MachineClock;
 use super::drive::Drive;
@@ -168,7 +168,7 @@ impl Node {
         self.drive.do_damage();
         let identity = Identity { volume: config.volume, server };
         let format = std::mem::replace(&mut self.drive.format, Format::Replacement);
-        let store = Store::open_or_format(self.drive.disk.clone(), identity, Options::tiny(), format);
+        let store = Store::open_or_format(self.drive.disk.clone(), identity, self.drive.options, format);
         let config =
             sixfold_server::Config { client: config, boot: BootId(rng.u32(..)), limits: self.limits };
         let (server, home) =

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use sixfold_disk::Snapshot;
+use sixfold_disk::{MemoryDisk, Snapshot};
 use sixfold_fs::Locking;
 use sixfold_protocol::{SET_SIZE, STRIPE};
+use sixfold_store::{Disk, FileName};
 
 use super::wrong_folders::{NEWS, SETTLING};
 use super::{Run, check_calm_runs};
@@ -56,16 +57,29 @@ fn a_salvage_keeps_the_stripes_between_two_that_it_loses() {
     });
 }
 
-/// A write misses one server, and two of the five that have it lose their disks before they hear that it is committed.
+type Mishap = fn(&MemoryDisk);
+
+fn lose_disk(disk: &MemoryDisk) {
+    disk.restore(&Snapshot::default());
+}
+
+/// The superblock stays, so no peer takes the store for old.
+fn lose_wal(disk: &MemoryDisk) {
+    [false, true]
+        .into_iter()
+        .for_each(|file| disk.shorten(FileName::Wal(file), 0).expect("the disk is sound"));
+}
+
+/// A write misses one server, and two of the five that have it lose it before they hear that it is committed.
 ///
 /// Returns the one that missed it, those two, and one that still has it.
-fn lose_two_of_five_holders(run: &mut Run, stripes: u64) -> Result<Vec<NodeId>, String> {
+fn lose_two_of_five_holders(run: &mut Run, stripes: u64, mishap: Mishap) -> Result<Vec<NodeId>, String> {
     let (writer, servers) = (run.fill_file()?, run.some_servers(4));
     run.world.stop(servers[0], Stop::PowerCut);
     run.pass(Duration::from_secs(1))?;
     run.write_stripes(writer, 1, 0, stripes)?;
     (0..run.world.nodes()).for_each(|node| run.world.stop(node, Stop::PowerCut));
-    run.swap(servers[1..3].iter().map(|&server| (server, Snapshot::default())).collect());
+    servers[1..3].iter().for_each(|&server| mishap(&run.world.drive(server).disk));
     (0..SET_SIZE).for_each(|server| run.world.start(server));
     Ok(servers)
 }
@@ -74,7 +88,7 @@ fn lose_two_of_five_holders(run: &mut Run, stripes: u64) -> Result<Vec<NodeId>, 
 fn a_write_that_two_lost_disks_leave_on_three_servers_reads_back() {
     for stripes in [1, STRIPES] {
         check_calm_runs(6, |run| {
-            lose_two_of_five_holders(run, stripes)?;
+            lose_two_of_five_holders(run, stripes, lose_disk)?;
             run.salvage_if_needed()?;
             run.read_stripes(0, stripes)
         });
@@ -83,8 +97,8 @@ fn a_write_that_two_lost_disks_leave_on_three_servers_reads_back() {
 
 /// An ordinary rebuild waits until the write is recovered, but a salvage does not, and this one ends before garbage collection
 /// has begun. Then one of the three holders goes down for a while, and so many of the two rebuilt servers restart.
-fn lose_a_holder_after_the_salvage(run: &mut Run, restarts: usize) -> Verdict {
-    let servers = lose_two_of_five_holders(run, 1)?;
+fn lose_a_holder_after_the_salvage(run: &mut Run, restarts: usize, mishap: Mishap) -> Verdict {
+    let servers = lose_two_of_five_holders(run, 1, mishap)?;
     let (rebuilt, holder) = (&servers[1..3], servers[3]);
     run.begin_salvage_in_haste()?;
     let are_rebuilt = |run: &Run| rebuilt.iter().all(|&it| run.world.server(it).health().is_in_sync());
@@ -103,6 +117,11 @@ fn lose_a_holder_after_the_salvage(run: &mut Run, restarts: usize) -> Verdict {
 #[test]
 fn a_write_that_two_lost_disks_leave_on_three_servers_outlasts_an_outage_of_one_and_restarts() {
     for restarts in 0..=2 {
-        check_calm_runs(6, |run| lose_a_holder_after_the_salvage(run, restarts));
+        check_calm_runs(6, |run| lose_a_holder_after_the_salvage(run, restarts, lose_disk));
     }
+}
+
+#[test]
+fn a_write_that_two_lost_wals_leave_on_three_servers_outlasts_an_outage_of_one_and_restarts() {
+    check_calm_runs(6, |run| lose_a_holder_after_the_salvage(run, 2, lose_wal));
 }

@@ -9,12 +9,12 @@ use sixfold_fs::{Client, Error, Locking, Rename};
 use sixfold_protocol::{InodeId, SET_SIZE};
 use sixfold_store::FileName;
 
-use super::degraded::{ROOT, SECOND, Scene, new};
 use crate::Verdict;
 use crate::check::Census;
 use crate::dice::Dice;
 use crate::farm::on_cases;
 use crate::fault::{Fault, some_of_set};
+use crate::scene::{ROOT, SECOND, Scene, new};
 use crate::world::{Damage, NodeId, Stop};
 
 const FAULTS: [Fault; 8] = [
@@ -95,9 +95,9 @@ impl Scene {
 }
 
 fn restore_random_backups(seed: u64) -> Verdict {
-    let (mut scene, mut rng) = (Scene::new(seed), Rng::with_seed(!seed).fork());
+    let (mut scene, mut rng) = (Scene::without_clients(seed), Rng::with_seed(!seed).fork());
     let admin = scene.mount();
-    let dirs = ["p", "q", "r"].map(|name| scene.create(admin, ROOT, name, Kind::Directory));
+    let dirs = ["p", "q", "r"].map(|name| scene.create(admin, ROOT, name, new(Kind::Directory)));
     (0..SET_SIZE).for_each(|server| scene.0.drive(server).back_up());
     let workers =
         [Locking::Home, Locking::Home, Locking::Eager].map(|locking| scene.0.add_node(None, locking));
@@ -144,9 +144,9 @@ async fn create_many(client: Client, dir: InodeId, mut rng: Rng) -> Vec<InodeId>
 
 /// Disks go back in turn while files are being created, and other faults strike each store as it catches up.
 fn create_amid_restores(seed: u64) -> Verdict {
-    let (mut scene, mut rng) = (Scene::new(seed), Rng::with_seed(!seed).fork());
+    let (mut scene, mut rng) = (Scene::without_clients(seed), Rng::with_seed(!seed).fork());
     let admin = scene.mount();
-    let dirs = ["p", "q", "r"].map(|name| scene.create(admin, ROOT, name, Kind::Directory));
+    let dirs = ["p", "q", "r"].map(|name| scene.create(admin, ROOT, name, new(Kind::Directory)));
     let mut creators = Vec::new();
     for (dir, locking) in dirs.into_iter().zip([Locking::Home, Locking::Eager, Locking::Eager]) {
         let (node, rng) = (scene.0.add_node(None, locking), rng.fork());
@@ -167,7 +167,11 @@ fn create_amid_restores(seed: u64) -> Verdict {
         }
     }
     scene.pass(30 * SECOND);
-    for file in creators.into_iter().flat_map(|files| scene.wait(files)).collect::<Vec<_>>() {
+    for file in creators
+        .into_iter()
+        .flat_map(|files| scene.wait(files, 200 * SECOND).expect("the calls end"))
+        .collect::<Vec<_>>()
+    {
         let stat = scene.call(admin, async move |client| client.stat(file).await);
         stat.map_err(|error| format!("the create of {file} was acknowledged: {error}"))?;
     }
@@ -181,9 +185,9 @@ fn no_acknowledged_create_is_undone_while_disks_go_back_amid_other_faults() {
 
 #[test]
 fn a_directory_stays_removed_while_all_six_disks_go_back_in_turn() {
-    let mut scene = Scene::new(0);
+    let mut scene = Scene::without_clients(0);
     let node = scene.mount();
-    let job = scene.create(node, ROOT, "job", Kind::Directory);
+    let job = scene.create(node, ROOT, "job", new(Kind::Directory));
     scene.pass(5 * SECOND);
     (0..SET_SIZE).for_each(|server| scene.0.drive(server).back_up());
     scene.call(node, async |client| client.rmdir(ROOT, "job".into()).await).unwrap();
@@ -206,7 +210,7 @@ fn with_quarantine(bytes: usize) -> (Scene, NodeId) {
 }
 
 fn with_deletions_since_backup(bytes: usize) -> (Scene, NodeId) {
-    let mut scene = Scene::new(0);
+    let mut scene = Scene::without_clients(0);
     let (node, names) = (scene.mount(), Vec::from_iter((0..24).map(|count| Bytes::from(count.to_string()))));
     for name in names.clone() {
         scene.call(node, |client| make_file(client, name, bytes)).unwrap();

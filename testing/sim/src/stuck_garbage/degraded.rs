@@ -1,92 +1,37 @@
 //! Garbage collection and deleted inodes, with a disk that is old or hangs.
 
-use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
 use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
 use sixfold_fs::ops::Hold;
-use sixfold_fs::{Client, Error, Locking, NewInode, Rename};
+use sixfold_fs::{Client, Error, Rename};
 use sixfold_protocol::{InodeId, SET_SIZE};
 
 use super::KEPT_OUT_MAX;
-use crate::plan::{Plan, Scenario};
-use crate::trace::{Detail, Trace};
-use crate::world::{Damage, NodeId, Stop, World};
-
-pub(super) const ROOT: InodeId = InodeId::ROOT;
-pub(super) const SECOND: Duration = Duration::from_secs(1);
-
-pub(super) struct Scene(pub(super) World);
+use crate::plan::Plan;
+use crate::scene::{ROOT, SECOND, Scene, new};
+use crate::world::{Damage, NodeId, Stop};
 
 impl Scene {
-    /// One set, whose messages take up to a millisecond, and whose syncs take up to two.
-    pub(super) fn new(seed: u64) -> Self {
-        let mut rng = Rng::with_seed(seed).fork();
-        let (scenario, cache_bytes, drawn) = (Scenario::Calm, 64 << 20, Plan::draw(&mut rng));
-        let plan = Plan { scenario, sets: 1, cache_bytes, network_micros: 1000, disk_micros: 2000, ..drawn };
-        let plan = Plan { lockings: Vec::new(), ..plan };
-        let mut scene = Self(World::new(&plan, rng.fork(), Trace::new(Detail::Silent)));
-        scene.pass(8 * SECOND);
-        scene
-    }
-
-    pub(super) fn mount(&mut self) -> NodeId {
-        self.0.add_node(None, Locking::Home)
-    }
-
-    pub(super) fn pass(&mut self, time: Duration) {
-        let end = self.0.now() + time;
-        while self.0.step(end) {}
-    }
-
-    pub(super) fn start<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
-        &mut self,
-        node: NodeId,
-        call: impl FnOnce(Client) -> F,
-    ) -> Receiver<T> {
-        let client = self.0.client(node).expect("the client is running");
-        let (call, (answer, answered)) = (call(client.clone()), mpsc::channel());
-        client.spawn(async move { _ = answer.send(call.await) });
-        answered
-    }
-
-    pub(super) fn wait<T>(&mut self, answered: Receiver<T>) -> T {
-        let end = self.0.now() + 200 * SECOND;
-        loop {
-            match answered.try_recv() {
-                Ok(answer) => return answer,
-                Err(_) => assert!(self.0.step(end), "a call hangs"),
-            }
-        }
-    }
-
-    pub(super) fn call<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
-        &mut self,
-        node: NodeId,
-        call: impl FnOnce(Client) -> F,
-    ) -> T {
-        let answered = self.start(node, call);
-        self.wait(answered)
-    }
-
-    pub(super) fn create(&mut self, node: NodeId, dir: InodeId, name: &'static str, kind: Kind) -> InodeId {
-        self.call(node, async move |client| client.create(dir, name.into(), new(kind)).await).unwrap().0
+    /// A scene with no clients but those that the test adds.
+    pub(super) fn without_clients(seed: u64) -> Self {
+        Self::with(seed, |plan| Plan { lockings: Vec::new(), ..plan })
     }
 
     /// Two servers stop during a `mkdir`, and server 0 is backed up before they return. Server 1 is backed up once the
     /// directory has been used. Gives the directory long after its removal, unless the `mkdir` came to nothing.
     fn with_removed_directory(seed: u64) -> Option<(Self, NodeId, InodeId)> {
-        let (mut scene, mut rng) = (Self::new(seed), Rng::with_seed(seed));
+        let (mut scene, mut rng) = (Self::without_clients(seed), Rng::with_seed(seed));
         let [maker, other] = [(); 2].map(|()| scene.mount());
-        let top = scene.create(maker, ROOT, "top", Kind::Directory);
-        scene.create(other, ROOT, "saved", Kind::File);
+        let top = scene.create(maker, ROOT, "top", new(Kind::Directory));
+        scene.create(other, ROOT, "saved", new(Kind::File));
         let mkdir =
             scene.start(maker, async move |it| it.create(top, "job".into(), new(Kind::Directory)).await);
         scene.pass(Duration::from_micros(rng.u64(..8_000)));
         [4, 5].into_iter().for_each(|server| scene.0.stop(server, Stop::Crash));
-        _ = scene.wait(mkdir);
+        _ = scene.wait(mkdir, 200 * SECOND).expect("the call ends");
         _ = scene.call(other, async move |client| client.lookup(top, "job".into()).await);
         scene.pass(SECOND);
         scene.0.drive(0).back_up();
@@ -129,10 +74,6 @@ impl Scene {
     }
 }
 
-pub(super) fn new(kind: Kind) -> NewInode {
-    NewInode { kind, mode: 0o777, uid: 0, gid: 0, device: 0, target: "".into() }
-}
-
 #[test]
 fn one_old_disk_does_not_bring_a_removed_directory_back() {
     let takes_a_file = |&seed: &u64| {
@@ -162,9 +103,9 @@ fn a_second_old_disk_heals_after_the_first_has() {
 /// How long a dead machine keeps a lock that it took after one disk had hung. The file had been left alone for a
 /// while. Meanwhile another machine deletes a file every second, if `deletes`.
 fn time_kept_out(seed: u64, deletes: bool) -> Duration {
-    let mut scene = Scene::new(seed);
+    let mut scene = Scene::without_clients(seed);
     let [mortal, survivor] = [(); 2].map(|()| scene.mount());
-    let file = scene.create(survivor, ROOT, "file", Kind::File);
+    let file = scene.create(survivor, ROOT, "file", new(Kind::File));
     let names = || (0..60).map(|count| Bytes::from(format!("{count}")));
     for name in names() {
         scene.call(survivor, async move |client| client.create(ROOT, name, new(Kind::File)).await).unwrap();

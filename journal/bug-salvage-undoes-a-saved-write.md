@@ -17,4 +17,4 @@ and a restart then, with the third holder down, dropped the write. So a store th
 **The cost** is a field in `Promise`. Format 7 records no pass either. So if two stores were ever rebuilt, and a third server is down when the volume is upgraded, a file that was being written may give `EIO` until it is back.
 
 **The tests** are `a_write_that_two_lost_disks_leave_on_three_servers_reads_back` and `a_write_that_two_lost_disks_leave_on_three_servers_outlasts_an_outage_of_one_and_restarts`,
-in the simulator, and `an_entry_that_two_stores_may_have_lost_is_not_dropped_while_a_third_holder_is_silent`.
+in the simulator, the same with two lost WALs, and `an_entry_that_two_stores_may_have_lost_is_not_dropped_while_a_third_holder_is_silent`.

@@ -16,8 +16,10 @@ pub struct Stint {
     pub number: u32,
     /// The run of the server.
     pub boot: BootId,
-    /// The number of the WAL batch at which the store went on from the run before.
+    /// The number of the WAL batch at which the store went on from the last stint that came to anything.
     pub resumed_at: u64,
+    /// The number of the run's first WAL batch. It is higher if runs have come between that the chronicle lacks.
+    pub started_at: u64,
     /// Why the store was known to lack data.
     pub loss: Option<Loss>,
     /// The server has voted. Until then, what the store lacks can do no harm.
@@ -47,7 +49,7 @@ pub struct Chronicle {
 
 impl Chronicle {
     /// The most stints that are kept of one slot.
-    pub const STINTS_MAX: usize = 20;
+    pub const STINTS_MAX: usize = 18;
 
     /// The number of the latest stint in each slot, or 0.
     pub fn latest(&self) -> [u32; SET_SIZE] {

@@ -83,6 +83,8 @@ pub(crate) struct Peering {
 struct Peer {
     /// The peer's last greeting.
     greeting: Option<Greeting>,
+    /// The run in which the peer first greeted this run of the server.
+    first_boot: Option<BootId>,
     /// The peer's history includes every generation that this server, or any peer in reach, remembers of it.
     is_current: bool,
     is_reachable: bool,
@@ -288,6 +290,7 @@ impl Peering {
             remembered.runs.iter_mut().for_each(|run| run.rebuilds = rebuilds);
         }
         let known = &mut self.peers[peer.slot()];
+        known.first_boot.get_or_insert(greeting.boot);
         let was_intact = known.greeting.is_none() || known.is_intact();
         known.is_witness &= known.greeting.as_ref().is_some_and(|last| last.boot == greeting.boot);
         (known.greeting, known.is_reachable) = (Some(greeting.clone()), true);
@@ -447,9 +450,11 @@ impl Peering {
     }
 
     /// Notes that a pass has found this store nowhere ahead of most of its `witnesses`, which were in these `runs` when it began.
+    /// A server that has just started hears of them only during its first pass.
     pub(crate) fn note_matched(&mut self, witnesses: &[ServerId], runs: [Option<BootId>; SET_SIZE]) {
         let is_witness = |slot: usize| witnesses.iter().any(|witness| witness.slot() == slot);
-        self.superblock.matched_runs = std::array::from_fn(|slot| runs[slot].filter(|_| is_witness(slot)));
+        let run = |slot: usize| runs[slot].or(self.peers[slot].first_boot);
+        self.superblock.matched_runs = std::array::from_fn(|slot| run(slot).filter(|_| is_witness(slot)));
     }
 
     /// Whether a peer has kept running, and so has lost nothing, since such a pass.

@@ -103,7 +103,7 @@ forms! {
     struct Chronicle for chronicle::Chronicle { 0 stints: [Vec<Stint>; 6] }
     struct Stint for chronicle::Stint {
         0 number: u32, 1 boot: BootId, 2 resumed_at: u64, 3 loss: Option<Loss>, 4 has_voted: bool,
-        5 caught_up: Option<[u32; 6]>,
+        5 caught_up: Option<[u32; 6]>, 6 started_at: u64,
     }
     struct Pass for generation::Pass { 0 own: Generation, 1 witnesses: [Option<Generation>; 6] }
     enum Loss for generation::Loss { 0 Empty, 1 Old, 2 Damaged, 3 Diverged, 4 Rejected }

@@ -151,6 +151,7 @@ mod tests {
             number: u32::MAX,
             boot: largest.boot,
             resumed_at: u64::MAX,
+            started_at: u64::MAX,
             loss: Some(Loss::Old),
             has_voted: true,
             caught_up,

@@ -221,7 +221,11 @@ impl Store {
     fn missing_from(&self, stints: &[Stint], first_new: usize) -> Option<(u32, BootId)> {
         let (_, boot) = self.accepted.iter().rfind(|(_, boot)| self.batches_of(*boot) > 0)?;
         let first = *self.accepted.iter().find(|(_, other)| other == boot)?;
-        stints[..first_new].last().is_none_or(|last| last.number < first.0).then_some(first)
+        // A power cut just after a start can leave that run in no superblock. The next then takes its number.
+        let is_successor = |next: &Stint| next.number == first.0 && next.started_at >= self.batches_of(*boot);
+        let goes_on = stints[..first_new].last().is_some_and(|last| last.number >= first.0)
+            || stints.get(first_new).is_some_and(is_successor);
+        (!goes_on).then_some(first)
     }
 
     fn lacks(&self, slot: usize, stints: &[Stint]) -> Vec<Lack> {

@@ -184,7 +184,7 @@ forms! {
     struct Chronicle for chronicle::Chronicle { 0 stints: [Vec<Stint>; 6] }
     struct Stint for chronicle::Stint {
         0 number: u32, 1 boot: BootId, 2 resumed_at: u64, 3 loss: Option<Loss>, 4 has_voted: bool,
-        5 caught_up: Option<[u32; 6]>,
+        5 caught_up: Option<[u32; 6]>, 6 started_at: u64,
     }
     struct Synced for generation::Synced { 0 boot: BootId, 1 batches: u64 }
     struct History for generation::History { 0 runs: Vec<Generation>, 1 unlisted_through: u64 }

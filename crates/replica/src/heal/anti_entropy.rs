@@ -15,7 +15,7 @@ use sixfold_protocol::inventory::{Cursor, Page, Scope};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::salvage::Step;
 use sixfold_protocol::timing::{ANTI_ENTROPY_EVERY, ANTI_ENTROPY_POLL, SETTLE_WITHIN, rest_after};
-use sixfold_protocol::{BootId, InodeId, SET_SIZE, ServerId, Version};
+use sixfold_protocol::{InodeId, SET_SIZE, ServerId, Version};
 
 use super::backlog::REPAIRS_MAX;
 use super::repair::{Found, has_no_trace, may_be_committed};
@@ -103,9 +103,10 @@ impl Healer {
 
     /// Returns the peers that the pass has relied on.
     async fn pass(&self, occasion: Occasion) -> Result<Vec<ServerId>> {
+        let runs = self.local().peering().runs();
         // A bucket that is equal at any moment of the pass needs no repair. Most buckets that differ only because a
         // write is on its way are equal a moment later.
-        let (mut differing, runs) = self.compare_with_known_runs(occasion).await?;
+        let mut differing = self.compare(self.others(), occasion).await?;
         if differing.values().any(|buckets| !buckets.is_empty()) {
             self.peers.sleep(ANTI_ENTROPY_POLL).await;
             let again = self.compare(differing.keys().copied().collect(), occasion).await?;
@@ -164,20 +165,6 @@ impl Healer {
             }
             let has_repaired = self.local().stats().repaired_inodes > tally.repaired_before;
             self.local().backlog().note_buckets_left(if has_repaired { tally.buckets_left } else { 0 });
-        }
-    }
-
-    /// Also returns the runs of the peers that have answered. A server that has just started learns them only meanwhile.
-    async fn compare_with_known_runs(
-        &self,
-        occasion: Occasion,
-    ) -> Result<(Differing, [Option<BootId>; SET_SIZE])> {
-        loop {
-            let runs = self.local().peering().runs();
-            let differing = self.compare(self.others(), occasion).await?;
-            if runs == self.local().peering().runs() {
-                return Ok((differing, runs));
-            }
         }
     }
 

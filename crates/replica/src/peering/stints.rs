@@ -77,6 +77,7 @@ impl Peering {
             number: stints.last().map_or(0, |last| last.number).saturating_add(1),
             boot: self.boot,
             resumed_at: self.resumed_at(stints).unwrap_or(self.batches_at_start),
+            started_at: self.batches_at_start,
             loss: None,
             has_voted: false,
             caught_up: None,

@@ -189,7 +189,15 @@ fn list_superblocks_and_checksums(listing: &mut Listing) {
         let caught_up = last_pass.is_some().then_some([1, 2, 3, 4, 5, 6]);
         chronicle.note(
             1,
-            Stint { number: 7, boot: BootId(8), resumed_at: 9, loss: Some(loss), has_voted: true, caught_up },
+            Stint {
+                number: 7,
+                boot: BootId(8),
+                resumed_at: 9,
+                started_at: 10,
+                loss: Some(loss),
+                has_voted: true,
+                caught_up,
+            },
         );
         listing.value::<format::Superblock>(
             "superblock",

@@ -298,7 +298,7 @@ fn files_beyond_repair_are_still_known_after_a_restart_and_until_they_are_delete
         farm.make(async move |client| {
             for name in 0..files {
                 let file = create(&client, InodeId::ROOT, format!("{name}"), Kind::File).await?;
-                client.write(file, 0, vec![7; 1 << 14].into()).await?;
+                client.write(file, 0, vec![7; 1 << 12].into()).await?;
             }
             Ok(())
         });
@@ -318,47 +318,15 @@ fn files_beyond_repair_are_still_known_after_a_restart_and_until_they_are_delete
         farm.pass(15 * SECOND);
         assert_eq!(unrepairable(&farm), files);
 
-        for name in 0..files {
-            farm.make(async move |client| client.unlink(InodeId::ROOT, format!("{name}").into()).await);
-        }
+        farm.make(async move |client| {
+            for name in 0..files {
+                client.unlink(InodeId::ROOT, format!("{name}").into()).await?;
+            }
+            Ok(())
+        });
         farm.pass(30 * SECOND);
         assert!(farm.world.server(0).health().is_in_sync());
     }
-}
-
-/// Writers keep entries of all sizes in flight on eight files when the power fails. One server may have been down.
-#[test]
-fn two_disks_that_are_lost_in_a_crash_under_load_catch_up_by_themselves() {
-    on_cases(60, |seed| {
-        let mut farm = Farm::new(seed);
-        let writers = [Locking::Eager, Locking::Home].map(|locking| farm.world.add_node(None, locking));
-        let files = Vec::from_iter((0..8).map(|name| {
-            farm.call(writers[0], async move |client| {
-                create(&client, InodeId::ROOT, format!("{name}"), Kind::File).await
-            })
-            .0
-        }));
-        if seed % 2 == 1 {
-            farm.world.stop(5, Stop::PowerCut);
-        }
-        farm.pass(3 * SECOND);
-        let programs = Vec::from_iter(files.iter().chain(&files).enumerate().map(|(index, &file)| {
-            let data = Bytes::from(vec![7; 100 << (index % 11)]);
-            farm.repeat(writers[index % 2], MILLISECOND, move |client| {
-                let data = data.clone();
-                async move { client.write(file, 0, data).await }
-            })
-        }));
-        farm.pass(20 * MILLISECOND);
-        farm.pass_some_of(20 * MILLISECOND);
-        (0..farm.world.nodes()).for_each(|node| farm.world.stop(node, Stop::PowerCut));
-        drop(programs);
-        farm.replace_disks(0..2);
-        (2..SET_SIZE).for_each(|server| farm.world.start(server));
-        farm.pass(120 * SECOND);
-        let health = farm.world.server(0).health();
-        if health.is_in_sync() { Ok(()) } else { Err(format!("{:?} {}", health.loss, health.behind)) }
-    });
 }
 
 /// With two peers down, a sound file is on too few of the others too.

@@ -230,6 +230,19 @@ fn a_writer_reads_from_four_servers_after_two_disks_have_gone_back_in_turn() {
     assert_eq!(writer.read(), Ok(NEW));
 }
 
+/// The writer hears from runs that end before any superblock has them.
+#[test]
+fn a_writer_goes_on_after_power_cuts_that_come_just_as_the_servers_begin_to_vote() {
+    let mut writer = Writer::new(Locking::Eager, |_| (), Duration::ZERO);
+    for millis in (2000..2600).step_by(40) {
+        (0..SET_SIZE).for_each(|server| writer.farm.world.start(server));
+        writer.farm.pass(Duration::from_millis(millis));
+        (0..SET_SIZE).for_each(|server| writer.farm.world.stop(server, Stop::PowerCut));
+    }
+    writer.swap(0..0, 0..SET_SIZE);
+    assert_eq!(writer.read(), Ok(NEW));
+}
+
 /// One disk after another is replaced or goes back, and each heals before the next. Servers restart in between, and the
 /// mount hears all of them, or some, or none.
 #[test]

@@ -53,6 +53,8 @@ fn a_rebuild_beside_hundreds_of_entries_that_never_settle_takes_no_longer_than_b
         }
     });
     farm.pass(SECOND);
+    // Otherwise server 4 could prove those commits false, and the entries would settle.
+    farm.restart(0..3);
     farm.world.start(5);
     farm.pass(120 * SECOND);
     let health = farm.world.server(5).health();

@@ -99,7 +99,7 @@ impl Farm {
         servers.for_each(|server| self.world.start(server));
     }
 
-    fn restart(&mut self, servers: Range<NodeId>) {
+    pub(super) fn restart(&mut self, servers: Range<NodeId>) {
         servers.clone().for_each(|server| self.world.stop(server, Stop::Crash));
         servers.for_each(|server| self.world.start(server));
     }

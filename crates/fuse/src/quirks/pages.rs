@@ -183,6 +183,10 @@ impl Pages {
         self.with(node, |file| file.is_being_truncated = is_under_way);
     }
 
+    pub(super) fn is_being_truncated(&self, node: INodeNo) -> bool {
+        self.with(node, |file| file.is_being_truncated) == Some(true)
+    }
+
     /// Whether the kernel may have stores that it will not write back until the mount has answered a truncation.
     pub(super) fn are_write_backs_held(&self, node: INodeNo) -> bool {
         self.with(node, |file| file.is_being_truncated && file.mappers > 0 && file.read_at.is_some())

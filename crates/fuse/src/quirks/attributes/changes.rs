@@ -154,8 +154,16 @@ impl KernelAttrs {
         if inode.is_directory() {
             return self.follow_if_moved(inode, node).await;
         }
-        if is_too_large {
-            self.refresh(inode, node, Goal::SizeWhileLocked).await;
+        // During a truncation here the kernel takes no smaller size. That truncation's reply will be no older than this.
+        let is_being_truncated = || self.pages.is_being_truncated(node);
+        if is_too_large
+            && self
+                .unless(is_being_truncated, self.refresh(inode, node, Goal::SizeWhileLocked))
+                .await
+                .is_none()
+        {
+            // It may fail, though.
+            return self.refresh_later(inode, node, Goal::Size);
         }
         if opens.writers > 0
             && self.sizes.with_ends(node, |ends| ends.has_other_than(attrs.size)) == Some(true)
@@ -192,11 +200,18 @@ impl KernelAttrs {
     /// Has the refresher take the inode's lock. No call can be using an old size after that, so a write or a truncation at
     /// such a size is no longer [in doubt](super::intentions).
     async fn let_writers_pass(&self, inode: InodeId, node: INodeNo) {
-        let is_held_up = async {
-            while !self.client.is_notifying(inode) {
+        let is_held_up = || self.client.is_notifying(inode);
+        self.unless(is_held_up, self.refresh_within(WRITERS_PASS_MAX, inode, node, Goal::Size)).await;
+    }
+
+    /// Waits for `work`, but gives up as soon as that `is_futile`.
+    async fn unless<T>(&self, is_futile: impl Fn() -> bool, work: impl Future<Output = T>) -> Option<T> {
+        let futility = async {
+            while !is_futile() {
                 self.client.sleep(THREAD_POLL).await;
             }
         };
-        select(pin!(is_held_up), pin!(self.refresh_within(WRITERS_PASS_MAX, inode, node, Goal::Size))).await;
+        let Either::Right((done, _)) = select(pin!(futility), pin!(work)).await else { return None };
+        Some(done)
     }
 }

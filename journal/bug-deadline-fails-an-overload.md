@@ -14,6 +14,6 @@ The slowest call took 2.3 to 5.0 s in four runs. With the fix it takes 0.7 to 1.
 
 **The tests.** `no_exchange_fails_in_a_long_overload_of_two_names`, `twenty_exchangers_among_twenty_replacers_wait_under_a_second` and `a_directory_can_be_listed_past_many_intents_whose_decider_is_read_only`.
 
-**What is left.** The log has a deadline of its own, which begins anew only while a server's pings are slow. Links to one file wait for each other at its home, and one that is handed back as late
-goes to the end of the queue. With sixty mounts and syncs of up to 0.3 s, some give `EIO` after 100 s, and have changed nothing. The home would have to say that a late call was waiting behind
-live transactions. That is not built. `no_link_fails_in_a_long_overload_of_one_file` shows it, and is expected to fail.
+**The log's own deadline.** That began anew only while a server's pings were slow. Links to one file wait for each other at its home, and one that is handed back as late
+goes to the end of the queue. With sixty mounts and syncs of up to 0.3 s, some gave `EIO` after 100 s. A home now says whether it has committed other writes while the call waited, and the deadline then begins anew.
+`no_link_fails_in_a_long_overload_of_one_file` and its twin on quicker disks show it.

@@ -8,4 +8,4 @@
 
 **Cost.** A home that dies in an overload keeps the others out for up to 2 s more often. Nothing changes on a set that keeps up.
 
-**Test.** That one. It can still fail on other seeds, if an overload begins with one turn that is longer than the shortest lease.
+**Test.** That one. It still failed with other homes for the directories, until [the overload itself was bounded](bug-overload-fails-calls.md).

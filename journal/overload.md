@@ -109,6 +109,8 @@ queue within 2.4 s. Reads had none. Readers go round one slow disk, so nothing s
 
 ## What is left
 
+This list is as it stood then. [Gates](bug-overload-fails-calls.md) have since dealt with the failures, the lost leases and the pings.
+
 - A sudden overload still costs some leases and records. We think that happens before the first late pongs are in.
 - Pings are not held back. A server that cannot even keep up with those is as good as down.
 - In the heaviest overloads, calls on a hot file can wait until the load ends.

@@ -10,8 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sixfold_log::{Config, Leader};
+use sixfold_log::{Admission, Config, Leader};
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
+use sixfold_protocol::message::Mode;
 use sixfold_protocol::timing::{ROOM_POLL, ROOM_WAIT_MAX};
 use sixfold_protocol::validate::Sender;
 use sixfold_protocol::{Clock, InodeId, Instant, LogError, SetId};
@@ -40,6 +41,8 @@ use crate::{Conflict, Error, InodeState, Result, Stats};
 pub struct Client {
     leader: Leader<InodeState>,
     identity: Identity,
+    /// The calls are steps of a larger one, which has been admitted as a whole.
+    is_admitted: bool,
     shared: Arc<Shared>,
 }
 
@@ -58,12 +61,26 @@ struct Shared {
 impl Client {
     /// A client that has not yet spoken to any server.
     pub fn new(config: Config, clock: Arc<dyn Clock>) -> Self {
-        Self { leader: Leader::new(config, clock), identity: Identity::default(), shared: Arc::default() }
+        let (identity, shared) = Default::default();
+        Self { leader: Leader::new(config, clock), identity, is_admitted: false, shared }
     }
 
     /// A clone whose operations are checked against the permissions of a user.
     pub fn acting_as(&self, identity: Identity) -> Self {
-        Self { leader: self.leader.clone(), identity, shared: self.shared.clone() }
+        Self {
+            leader: self.leader.clone(),
+            identity,
+            is_admitted: self.is_admitted,
+            shared: self.shared.clone(),
+        }
+    }
+
+    /// Waits until the servers have room for a call of several steps on these `inodes`. Returns a clone to make the steps
+    /// with, and the admissions to keep until the call ends. A step must not wait again, since others may be waiting for it.
+    pub(crate) async fn admit_steps(&self, inodes: &[InodeId]) -> Result<(Self, Vec<Admission<InodeState>>)> {
+        let admissions =
+            if self.is_admitted { Vec::new() } else { self.admit(inodes, Mode::Exclusive).await? };
+        Ok((Self { is_admitted: self.is_admitted || !inodes.is_empty(), ..self.clone() }, admissions))
     }
 
     /// What the client has done so far.
@@ -145,6 +162,11 @@ impl Client {
     /// A request is validated here too, because a server would end the session of a client that forwarded a bad one.
     pub(crate) async fn send_once(&self, inode: InodeId, request: Request) -> Result<Output> {
         request.validate(inode, Sender::new(self.role(), self.id()))?;
+        let properties = request.op.properties();
+        let _admissions = match properties.needs_admission() && !self.is_admitted {
+            true => self.admit(&[inode], properties.mode()).await?,
+            false => Vec::new(),
+        };
         self.leader.call(inode, request).await
     }
 

@@ -103,6 +103,9 @@ pub(crate) async fn run<F: Future<Output = Result<Transaction>>>(
     names: &[Place],
     plan: impl Fn(Vec<Option<DirEntry>>) -> F,
 ) -> Result<Transaction> {
+    // A change without `names` makes calls of its own to plan, so only its attempts are admitted as wholes.
+    let (client, _admissions) =
+        &client.admit_steps(&Vec::from_iter(names.iter().map(|(dir, _)| *dir))).await?;
     let mut holds = Holds::default();
     let last_refusal = &client.coordinator().last_refusal;
     let outcome = match last_refusal.repeat(client, dir.set()).await {
@@ -133,6 +136,7 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
         let attempt = async {
             let transaction = plan(entries.clone()).await?;
             (is_planned, places, may_queue) = (true, transaction.places(), transaction.takes_any_victim);
+            let (client, _admissions) = &client.admit_steps(&[transaction.target.0]).await?;
             let attempt = Attempt::new(client, transaction, &lessons);
             let outcome = if is_rehearsal { Err(attempt.rehearse().await) } else { attempt.run().await };
             outcome.map_err(Error::not_found_if_gone)

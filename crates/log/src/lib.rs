@@ -12,6 +12,7 @@
 //! A write goes from [`Leader::call`] through `engine.rs` to its object's leader in `inode/mod.rs`, which is the
 //! place to start reading.
 
+mod admission;
 mod cache;
 mod call;
 mod client;
@@ -39,6 +40,7 @@ mod stats;
 mod tasks;
 mod watches;
 
+pub use admission::Admission;
 pub use client::Leader;
 pub use config::{Config, Locking};
 pub use held_locks::HeldLocks;

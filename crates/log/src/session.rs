@@ -4,9 +4,11 @@
 //! lease counts from when the client sent a ping, so it ends here before it ends at the server.
 
 mod credits;
+mod gate;
 mod laggard;
 mod latency;
 mod liveness;
+mod overload;
 mod rollbacks;
 mod surrender;
 mod window;
@@ -23,8 +25,9 @@ use sixfold_protocol::message::{
 };
 use sixfold_protocol::timing::{
     CLOSE_AFTER, CUT_OFF_AFTER, DRAINED_AFTER, FIRST_PONG_WITHIN, HANGS_AFTER, HOSTED_LEASE, LEASE_MAX,
-    LIMPS_FROM, LINK_FULL_FOR, OUTAGE_GRACE, PROBE_AFTER, REAPPLY_AFTER, RECHECK_AFTER, RECONNECT_AFTER,
-    SILENCE_MAX, SILENT_AFTER, SUSPECT_MORE_AFTER, Timeout, WITNESS_AFTER, surely_within,
+    LIMPS_FROM, LINK_FULL_FOR, OUTAGE_GRACE, PROBE_AFTER, QUEUE_MAX, REAPPLY_AFTER, RECHECK_AFTER,
+    RECONNECT_AFTER, SILENCE_MAX, SILENT_AFTER, SUSPECT_MORE_AFTER, SUSPECT_OVERLOADED_AFTER, Timeout,
+    WITNESS_AFTER, surely_within,
 };
 use sixfold_protocol::validate::Invalid;
 use sixfold_protocol::{
@@ -34,6 +37,8 @@ use sixfold_protocol::{
 
 pub(crate) use self::credits::Class;
 use self::credits::{Credit, Turns};
+use self::gate::Gate;
+pub(crate) use self::gate::{GateVerdict, Work};
 use self::laggard::Verdict;
 use self::latency::{Latency, SetLatency};
 use self::liveness::Liveness;
@@ -76,6 +81,8 @@ pub(crate) struct Session {
     arrived_through: Instant,
     /// When the server last said that a large request was still arriving.
     receiving_at: Option<Instant>,
+    /// When the server was last sent a request that is slow because of this client's own link.
+    slow_request_at: Option<Instant>,
     /// The deadline of all the read leases from the server's home.
     read_leases_until: Instant,
     /// From then on, a use of one of those leases asks for a renewal. Absent while one has been asked for.
@@ -88,6 +95,11 @@ pub(crate) struct Session {
     liveness: Liveness,
     credit: Credit,
     window: Window,
+    gate: Gate,
+    /// When a pong last showed a queue at the server, or at most of its set.
+    overloaded_at: Option<Instant>,
+    /// When the latest ping went out.
+    pinged_at: Instant,
     participation: Participation,
     /// The run of the server, once it has told this connection.
     boot: Option<BootId>,
@@ -160,6 +172,10 @@ impl Session {
 
     pub(crate) fn awaits_renewal(&self) -> bool {
         self.renew_at.is_none()
+    }
+
+    pub(crate) fn is_receiving(&self, now: Instant) -> bool {
+        self.receiving_at.is_some_and(|at| now - at < CUT_OFF_AFTER)
     }
 
     fn has_room(&self, growth: Growth) -> bool {
@@ -303,6 +319,15 @@ impl Sessions {
         self.write_credit.entry((set, spent.class)).or_default().refund(spent, sync_time, now);
     }
 
+    /// Tells the write credit how long the pings of `sent_at` were queued, if `server` is the fifth to have answered.
+    fn measure_link(&mut self, server: ServerId, sent_at: Instant) {
+        let (set, queue) = (server.set(), self[server].latency.last_queue());
+        if self.answering(set).filter(|session| session.arrived_through >= sent_at).count() == WRITE_QUORUM {
+            let credits = self.write_credit.range_mut((set, Class::Small)..=(set, Class::Stream));
+            credits.for_each(|(_, credit)| credit.note_queue(queue));
+        }
+    }
+
     /// An inode whose turn it is to begin a write.
     pub(crate) fn poll_writing_turn(&mut self) -> Option<InodeId> {
         let mut credit = std::mem::take(&mut self.write_credit);
@@ -323,6 +348,17 @@ impl Sessions {
     pub(crate) fn in_transit_at(&self, set: SetId, sent_at: Instant) -> Instant {
         let behind = self.answering(set).filter(|session| session.arrived_through <= sent_at);
         behind.filter_map(|session| session.receiving_at).fold(sent_at, Instant::max)
+    }
+
+    /// Whether several servers are receiving data from this client that has kept its pings waiting for a whole lease.
+    pub(crate) fn is_link_slow(&self, set: SetId, now: Instant) -> bool {
+        let is_behind = |it: &&Session| it.is_receiving(now) && now - it.arrived_through >= LEASE_MAX;
+        self.answering(set).filter(is_behind).count() > 1
+    }
+
+    /// Notes a request to one server that will take long to arrive, by no fault of that server.
+    pub(crate) fn note_slow_request(&mut self, server: ServerId, now: Instant) {
+        self.get(server).slow_request_at = Some(now);
     }
 
     /// Spends credit at a home on as many of an inode's `calls` as may go now, and returns how many.
@@ -401,7 +437,8 @@ impl Sessions {
         // A server that answers pings but has not yet said welcome has just started, and soon will.
         let starting =
             set.servers().filter(|&server| self[server].is_opening() && self[server].lease_until > now);
-        let hopeless = SET_SIZE - down.len() + starting.count() < QUORUMS[mode as usize];
+        let expected = starting.count() + self.count_swamped(set, now);
+        let hopeless = SET_SIZE - down.len() + expected < QUORUMS[mode as usize];
         (hopeless && now - since >= OUTAGE_GRACE).then(|| {
             let is_readable = SET_SIZE - down.len() == READ_QUORUM;
             let has_lost_data = |&server: &ServerId| {
@@ -483,8 +520,11 @@ impl Sessions {
 
     /// The lease to ask for. Clients outside the servers are many, and take the longest so that they ping seldom.
     pub(crate) fn lease(&self, now: Instant) -> Duration {
-        let hosted =
-            |host: ServerId| self.latency(host.set()).for_lease(HOSTED_LEASE, &self[host].latency, now);
+        // In an overload, one turn of a home can take longer than any round trip before it.
+        let hosted = |host: ServerId| match self.has_overloaded_server(host.set(), now) {
+            true => LEASE_MAX,
+            false => self.latency(host.set()).for_lease(HOSTED_LEASE, &self[host].latency, now),
+        };
         self.config.host.map_or(LEASE_MAX, hosted).min(LEASE_MAX)
     }
 
@@ -570,6 +610,7 @@ impl Sessions {
             let lease = Lease { from: now, lasts: self.lease_from(server, now) };
             self.act(Action::Send(server, Request::Ping(lease)));
             self.get(server).liveness.note_ping(now);
+            self.get(server).pinged_at = now;
             self.wake_at = self.wake_at.min(now + self.allow_ping(SILENT_AFTER, server, now));
         }
     }
@@ -645,8 +686,14 @@ impl Sessions {
                 if session.their_time(now) < Some(clock) {
                     session.clocks = Some((clock, now));
                 }
+                // The calls that have waited for this session would otherwise all go at once, with no queue measured yet.
+                if session.latency.round_trip().is_zero() && now - lease.from > QUEUE_MAX {
+                    session.window.close_down();
+                }
                 let is_spike = session.latency.note(now - lease.from, disk_time, now);
                 session.window.adjust(&session.latency);
+                self.note_load(server, now);
+                self.measure_link(server, lease.from);
                 if is_spike {
                     self.ping(server, now);
                 }
@@ -677,9 +724,9 @@ impl Sessions {
     /// Whether the rest of a server's set keeps up with this client. The slow link is then that server's, and the set is
     /// better off without it.
     fn is_slow_alone(&self, server: ServerId, now: Instant) -> bool {
-        let keeps_up =
-            |it: &Session| it.is_answering() && it.receiving_at.is_none_or(|at| now - at >= CUT_OFF_AFTER);
-        server.set().servers().all(|other| other == server || keeps_up(&self[other]))
+        let keeps_up = |it: &Session| it.is_answering() && !it.is_receiving(now);
+        let is_excused = self[server].slow_request_at.is_some_and(|at| at >= self[server].arrived_through);
+        !is_excused && server.set().servers().all(|other| other == server || keeps_up(&self[other]))
     }
 
     /// A renewal replaces the deadline, even by an earlier one. The old deadline may rest on a session of the home's that
@@ -824,7 +871,12 @@ impl Sessions {
     ) -> Instant {
         let close_after = self.latency(server.set()).for_queue(CLOSE_AFTER, &self[server].latency);
         if self[server].liveness.is_suspect() {
-            return since + close_after;
+            // A new session would cost a swamped server far more than the wait costs this client.
+            return self[server].swamped_until().max(since + close_after);
+        }
+        // If its callers left an overloaded home, the next would take hundreds of locks from it, and so add to its load.
+        if self[server].was_overloaded(since) {
+            return since + close_after.min(SUSPECT_OVERLOADED_AFTER);
         }
         let expiry = |timeout| since + self.allow_ping(timeout, server, since).min(close_after);
         let rest_answer = server.set().servers().all(|other| other == server || self[other].is_answering());
@@ -855,7 +907,7 @@ impl Sessions {
     }
 
     fn connect(&mut self, server: ServerId, now: Instant) {
-        let Session { serial, failed_call, rejected, space, window, is_rolled_back, releases, .. } =
+        let Session { serial, failed_call, rejected, space, window, gate, is_rolled_back, releases, .. } =
             std::mem::take(self.get(server));
         let serial = serial + 1;
         *self.get(server) = Session {
@@ -868,6 +920,7 @@ impl Sessions {
             is_rolled_back,
             releases,
             window: window.for_next_session(),
+            gate,
             ..Session::default()
         };
         let Config { volume, id: client, host, read_only, .. } = self.config;

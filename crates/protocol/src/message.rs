@@ -240,7 +240,7 @@ pub struct Forward {
     pub serial: u64,
     /// The operation's id, which stays the same however often it is tried.
     pub id: OpId,
-    /// The operation, as the state machine encodes it.
+    /// The operation, as the state machine encodes it. It is empty if the home has [kept](Forwarded::Kept) it.
     pub op: Bytes,
     /// Another try may have taken effect, or may yet.
     pub in_doubt: bool,
@@ -287,12 +287,17 @@ pub enum Forwarded {
     Late {
         /// This try or an earlier one may have run.
         in_doubt: bool,
+        /// Other writes to the inode were committed while it waited, so it has only not had its turn.
+        has_moved: bool,
     },
     /// The home can make no progress on the inode.
     Declined {
         /// This try or an earlier one may have run.
         in_doubt: bool,
     },
+    /// The operation is large, and its time ran out on the way. The home keeps it for the session's next try, which
+    /// need not bring it again.
+    Kept,
 }
 
 /// The two kinds of lock.

@@ -87,6 +87,8 @@ pub const SLOW_HOLDER_MAX: Duration = millis(6500);
 pub const WRITERS_FIRST_FOR: Duration = secs(3);
 /// The longest time between two of a client's pings. Any change to its open references goes with the next.
 pub const PING_GAP_MAX: Duration = LEASE_MAX.checked_div(PINGS_PER_LEASE).unwrap();
+/// A mount leaves out a ping if it has sent one within this time that is still unanswered.
+pub const PING_SKIPPED_WITHIN: Duration = millis(1500);
 /// How long a client may be paused or cut off, and still keep its unlinked files and its file locks.
 pub const SILENT_CLIENT_MAX: Duration = secs(6);
 /// How long those last after a server has last heard from their client.
@@ -144,6 +146,10 @@ pub const REFUSAL_REPEATED_FOR: Duration = millis(100);
 pub const LATENCY_MAX: Duration = millis(1500);
 /// A shorter round trip never counts as a spike.
 pub const SPIKE_MIN: Duration = millis(100);
+/// Whatever a round trip takes beyond this is a queue, even if no pong has ever been quicker.
+pub const DISTANCE_MAX: Duration = millis(200);
+/// A server that was overloaded when it was last heard is taken to be working through its queue for this long.
+pub const SWAMPED_MAX: Duration = secs(15);
 /// A server is overloaded while its queueing delay stays above this.
 pub const QUEUE_MAX: Duration = millis(250);
 /// A server is silent once a ping has been unanswered this long.
@@ -155,6 +161,8 @@ pub const SUSPECT_AFTER: Timeout = Timeout::new(250, 3);
 /// if all are silent, this client is probably the slow one. A client inside a server whose peers fall silent together
 /// waits only for [`HOSTED_LEASE`].
 pub const SUSPECT_MORE_AFTER: Timeout = Timeout::new(1000, 3);
+/// The ping timeout for a server that has just had a standing queue.
+pub const SUSPECT_OVERLOADED_AFTER: Duration = secs(3);
 /// The connection to a suspect server is closed once a ping has been unanswered this long.
 pub const CLOSE_AFTER: Timeout = Timeout::new(3000, 6);
 /// A message from another server shows that this client is not deaf if it comes this long after the unanswered ping.
@@ -225,6 +233,8 @@ pub const READ_WITHIN: Timeout = Timeout::new(2400, 7);
 pub const FORWARD_OVER_AFTER: Duration = millis(3000);
 /// A home that answers pings but not this call is given up on.
 pub const ANSWER_WITHIN: Timeout = Timeout::new(7000, 10);
+/// How long a home keeps a large operation that has come too late. The next try may be behind other large ones.
+pub const OPERATION_KEPT_FOR: Duration = secs(100);
 /// How long a home that has declined a call is passed over.
 pub const SHUN_FOR: Duration = secs(2);
 /// A server whose pong was queued for less than this can take more.
@@ -373,6 +383,8 @@ pub const LOCK_SERIAL_USED_FOR: Duration = secs(4);
 pub const INTENT_PATIENCE: Timeout = Timeout::new(1000, 10);
 /// How often a call looks whether a slow transaction of its own client, which is in its way, has ended.
 pub const OWN_ATTEMPT_POLL: Duration = millis(10);
+/// The same for a transaction that another set, which is slow, has yet to decide.
+pub const SLOW_DECIDER_POLL: Duration = millis(250);
 /// A transaction whose intent has taken this long may be waiting for a lost reader. It has the leases on its later inodes
 /// recalled meanwhile.
 pub const RECALL_AHEAD_AFTER: Timeout = Timeout::new(100, 3);

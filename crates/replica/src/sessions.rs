@@ -271,6 +271,11 @@ impl Sessions {
         self.silence(link, now) < outlasting(LEASE_MAX)
     }
 
+    /// The clients that have not been silent for so long that they count as gone.
+    pub(crate) fn present_clients(&self, now: Instant) -> BTreeSet<ClientId> {
+        self.by_link.values().filter(|it| it.is_present(now)).map(|it| it.hello.client).collect()
+    }
+
     /// Ends a session. Its lease and its open references run out by themselves.
     pub(crate) fn close(&mut self, link: LinkId) {
         self.open.clients.lock().remove(&link);

@@ -21,7 +21,7 @@ use sixfold_fs::transaction::{conclude, resolve_abandoned};
 use sixfold_log::recovery::is_in_sync;
 use sixfold_protocol::query::Inspected;
 use sixfold_protocol::timing::SLOW_ENTRY_MAX;
-use sixfold_protocol::{InodeId, OpId, READ_QUORUM, WRITE_QUORUM};
+use sixfold_protocol::{ClientId, InodeId, OpId, READ_QUORUM, WRITE_QUORUM};
 use sixfold_replica::{Abandoned, Collector, View};
 
 use self::allowance::Allowance;
@@ -75,8 +75,19 @@ impl GarbageCollector {
     }
 
     /// Resolves the intents, and concludes the records, that two inspections both show.
-    async fn finish_transactions(&self, inode: InodeId, before: &InodeState, after: &InodeState) -> u64 {
-        let intents = Vec::from_iter(lasting(&before.intents, &after.intents, |intent| intent.tx));
+    async fn finish_transactions(
+        &self,
+        inode: InodeId,
+        before: &InodeState,
+        after: &InodeState,
+        present: &BTreeSet<ClientId>,
+    ) -> u64 {
+        // The grace period goes by the fifth quickest server, but a transaction may be waiting for the slowest. To abort it
+        // would take locks from that server's home, and add to its load.
+        let is_overloaded = self.client.has_overloaded_server(inode.set());
+        let intents = lasting(&before.intents, &after.intents, |intent| intent.tx);
+        let intents =
+            Vec::from_iter(intents.filter(|intent| !(is_overloaded && present.contains(&intent.tx.client))));
         let records = Vec::from_iter(lasting(&before.tx_records, &after.tx_records, |record| record.tx));
         let step = |place: usize| match intents.get(place) {
             Some(intent) => {
@@ -91,7 +102,7 @@ impl GarbageCollector {
     }
 
     async fn collect(&self, abandoned: &Abandoned, views: &[View]) -> u64 {
-        let Abandoned { inode, then, now, watched_for, has_live_writer } = abandoned;
+        let Abandoned { inode, then, now, watched_for, has_live_writer, present } = abandoned;
         let (client, inode) = (&self.client, *inode);
         let (before, after) = (state(inode, then), state(inode, now));
         let (mut done, mut steps) = (0, Vec::new());
@@ -134,7 +145,7 @@ impl GarbageCollector {
                 client.apply(inode, RevokeFileLocks(revoked)),
             ));
         }
-        let transactions = self.finish_transactions(inode, &before, &after);
+        let transactions = self.finish_transactions(inode, &before, &after, present);
         steps.extend(self.once(inode, Step::FinishTransactions, transactions));
         done + join_all(steps).await.into_iter().sum::<u64>()
     }

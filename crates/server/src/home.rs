@@ -13,12 +13,16 @@ use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::machine::{Action, Event, LinkId, Machine, Sixfold};
 use sixfold_protocol::message::{Forward, Forwarded, InodeReply, InodeRequest, Reply, Request};
-use sixfold_protocol::timing::LESSEE_SWEEP_EVERY;
-use sixfold_protocol::{InodeId, Instant, SetId, wire};
+use sixfold_protocol::timing::{LESSEE_SWEEP_EVERY, OPERATION_KEPT_FOR};
+use sixfold_protocol::{InodeId, Instant, OpId, SetId, wire};
 use sixfold_replica::{Limits, OpenSessions, ReplicaServer};
 
 /// Roughly the memory that the smallest forwarded request takes, if it is the first for its inode.
 const FORWARD_BYTES: usize = 4096;
+/// An operation that has come too late is kept from this size on. A smaller one costs little to send again.
+const KEPT_BYTES_MIN: usize = 8 << 10;
+/// The answer to a request that has not even been queued, and may be sent again.
+const NOT_TAKEN: Forwarded = Forwarded::Late { in_doubt: false, has_moved: false };
 
 /// A server's home. Its replies go out on that server's links.
 pub struct Home {
@@ -29,7 +33,9 @@ pub struct Home {
     /// The credential and the weight of each forwarded request that has not been answered. A caller may repeat a
     /// serial, so each has a list.
     unanswered: HashMap<(LinkId, u64), Vec<(CredentialPrefix, usize)>>,
-    /// Those weights, added up by credential.
+    /// The large operations that came too late, and until when each is kept. Over a slow link every copy would be as late.
+    kept: HashMap<(LinkId, InodeId, OpId), (Forward, Instant)>,
+    /// Those weights and the sizes of those operations, added up by credential.
     forward_bytes: HashMap<CredentialPrefix, usize>,
     forward_bytes_max: usize,
     sweep_at: Instant,
@@ -43,13 +49,14 @@ fn weight(forward: &Forward, request: &ops::Request) -> usize {
 impl Home {
     pub(crate) fn new(client: Client, set: SetId, replica: &ReplicaServer, limits: Limits) -> Self {
         client.connect(set);
-        let (refusals, unanswered, forward_bytes) = Default::default();
+        let (refusals, unanswered, kept, forward_bytes) = Default::default();
         Self {
             client,
             sessions: replica.open_sessions(),
             short_of_grants: replica.short_of_grants(),
             refusals,
             unanswered,
+            kept,
             forward_bytes,
             forward_bytes_max: limits.forward_bytes,
             sweep_at: Instant(0),
@@ -76,11 +83,18 @@ impl Home {
         matches!(event, Event::Request(_, request) if request.is_for_home())
     }
 
-    fn handle_forward(&mut self, link: LinkId, inode: InodeId, forward: Forward) {
+    fn handle_forward(&mut self, link: LinkId, inode: InodeId, mut forward: Forward) {
         if self.sessions.client(link) != Some(forward.id.client) {
             return self
                 .refusals
                 .push(Action::Reply(link, Reply::Rejected("the session is not open".into())));
+        }
+        if let Some((Forward { op, .. }, _)) = self.kept.remove(&(link, inode, forward.id)) {
+            *self.forward_bytes.entry(forward.id.client.credential()).or_default() -= op.len();
+            forward.op = op;
+        }
+        if forward.op.is_empty() {
+            return self.refuse(link, inode, forward.serial, NOT_TAKEN);
         }
         let request =
             ops::Request::decode(&forward.op).expect("a forwarded request is validated when it arrives");
@@ -90,12 +104,30 @@ impl Home {
         let limit = self.forward_bytes_max / if request.op.properties().may_park { 2 } else { 1 };
         // A request would wait here for the very peers that know its sender to be revoked, and then run in this server's name.
         if *used + weight > limit || !self.sessions.are_vetted() {
-            let late = InodeReply::Forwarded(forward.serial, Forwarded::Late { in_doubt: false });
-            return self.refusals.push(Action::Reply(link, Reply::Inode(inode, late)));
+            return self.refuse(link, inode, forward.serial, NOT_TAKEN);
+        }
+        if forward.op.len() >= KEPT_BYTES_MIN && self.client.now() >= forward.start_by {
+            *used += forward.op.len();
+            self.refuse(link, inode, forward.serial, Forwarded::Kept);
+            self.kept.insert((link, inode, forward.id), (forward, self.client.now() + OPERATION_KEPT_FOR));
+            return;
         }
         *used += weight;
         self.unanswered.entry((link, forward.serial)).or_default().push((credential, weight));
         self.client.execute(link, inode, forward, request);
+    }
+
+    fn refuse(&mut self, link: LinkId, inode: InodeId, serial: u64, reply: Forwarded) {
+        self.refusals.push(Action::Reply(link, Reply::Inode(inode, InodeReply::Forwarded(serial, reply))));
+    }
+
+    /// Drops the kept operations that no further try will ask for.
+    fn sweep_kept(&mut self, now: Instant) {
+        let is_open = |link| self.sessions.client(link).is_some();
+        let unwanted = self.kept.extract_if(|(link, ..), (_, until)| now >= *until || !is_open(*link));
+        for (_, (Forward { id, op, .. }, _)) in unwanted {
+            *self.forward_bytes.entry(id.client.credential()).or_default() -= op.len();
+        }
     }
 }
 
@@ -122,6 +154,7 @@ impl Machine<Sixfold> for Home {
         if now >= self.sweep_at {
             self.sweep_at = now + LESSEE_SWEEP_EVERY;
             self.client.forget_lessees(|link| self.sessions.client(link).is_some());
+            self.sweep_kept(now);
         }
         let first = actions.len();
         let due = self.client.run(actions);

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
+use rayon::prelude::*;
 use sixfold_fs::inode::Kind;
 use sixfold_fs::{Client, Error, Locking, LogError, NewInode, Rename, Result};
 use sixfold_protocol::timing::LEASE_MAX;
@@ -297,9 +298,9 @@ fn an_overload_ends_no_healthy_lease() {
 }
 
 #[test]
-#[ignore = "known issue: overload"]
 fn an_overload_ends_no_healthy_lease_wherever_the_directories_have_their_homes() {
     (0..SET_SIZE * SET_SIZE)
+        .into_par_iter()
         .for_each(|pair| assert_overload_ends_no_lease([pair / SET_SIZE, pair % SET_SIZE]));
 }
 

@@ -3,11 +3,15 @@
 use std::collections::BTreeSet;
 
 use futures::future::{join_all, try_join_all};
-use sixfold_protocol::timing::{INTENT_PATIENCE, OWN_ATTEMPT_POLL, RECONNECT_AFTER, WAIT_MAX};
+use sixfold_protocol::timing::{
+    INTENT_PATIENCE, OWN_ATTEMPT_POLL, RECONNECT_AFTER, SLOW_DECIDER_POLL, WAIT_MAX,
+};
 use sixfold_protocol::{InodeId, OpId};
 
 use crate::inode::{Intent, TxRecord};
-use crate::ops::{Decide, Edit, Forget, HasVoted, Op, Operation, Output, Request, Resolve, ResolveNow, Stat};
+use crate::ops::{
+    Decide, Edit, Forget, HasIntent, HasVoted, Op, Operation, Output, Request, Resolve, ResolveNow, Stat,
+};
 use crate::retries::Retries;
 use crate::{Client, Conflict, Error, Result};
 
@@ -24,6 +28,9 @@ pub async fn resolve_abandoned(client: &Client, inode: InodeId, intent: &Intent)
         }
         return Ok(());
     }
+    if !outlasts_slow_deciders(client, inode, intent).await.map_err(Error::nothing_changed)? {
+        return Ok(());
+    }
     let committed = verdict(client, inode, intent, Decide).await.map_err(Error::nothing_changed)?;
     client.count(|stats| stats.transactions_aborted += u64::from(!committed));
     client
@@ -31,6 +38,21 @@ pub async fn resolve_abandoned(client: &Client, inode: InodeId, intent: &Intent)
         .await
         .map(drop)
         .map_err(Error::nothing_changed)
+}
+
+/// Whether an intent is still there after the time that its deciders' sets need. Whoever has waited for it so far has gone
+/// by the latency of the inode's own set, and may know no other.
+async fn outlasts_slow_deciders(client: &Client, inode: InodeId, intent: &Intent) -> Result<bool> {
+    let sets = || intent.deciders.iter().map(|decider| decider.inode.set()).filter(|set| *set != inode.set());
+    join_all(sets().map(|set| client.measure(set))).await;
+    let (began, waited) = (client.now(), client.allow(INTENT_PATIENCE, inode.set()));
+    while sets().any(|set| client.now() - began + waited < client.allow(INTENT_PATIENCE, set)) {
+        client.sleep(SLOW_DECIDER_POLL).await;
+        if !client.apply_once(inode, HasIntent(intent.tx)).await? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Resolves the intents that a record names, after which `decider` no longer needs the record.

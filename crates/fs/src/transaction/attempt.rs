@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 
 use futures::future::{join, join_all, pending, select, try_join_all};
-use sixfold_protocol::timing::RECALL_AHEAD_AFTER;
+use sixfold_protocol::timing::{INTENT_PATIENCE, RECALL_AHEAD_AFTER};
 use sixfold_protocol::{InodeId, OpId, TermId};
 
 use super::abandoned::{resolve, resolve_after_outage};
@@ -194,11 +194,26 @@ impl<'a> Attempt<'a> {
             _ = client.apply_once(dir, RecallLeases(self.parts[&dir].clone())).await;
             pending().await
         };
-        let votes = join_all(inodes.iter().map(|inode| self.ask(*inode)));
-        let answers = select(pin!(votes), pin!(recall_ahead)).await.factor_first().0;
-        inodes.iter().zip(&answers).for_each(|(inode, answer)| self.note_answer(*inode, answer));
-        let heaviest = answers.into_iter().max_by_key(weight);
+        let answers = select(pin!(self.ask_slowest_first(inodes)), pin!(recall_ahead)).await.factor_first().0;
+        answers.iter().for_each(|(inode, answer)| self.note_answer(*inode, answer));
+        let heaviest = answers.into_iter().map(|(_, answer)| answer).max_by_key(weight);
         heaviest.transpose().map(drop).map_err(Error::nothing_changed)
+    }
+
+    /// Asks all together, unless some are in slower sets. Those go first, because an intent in a quick set would be taken for
+    /// abandoned while it waited for them.
+    async fn ask_slowest_first(&self, inodes: &[InodeId]) -> Vec<(InodeId, Result<Ballot>)> {
+        let mut by_patience = BTreeMap::<_, Vec<InodeId>>::new();
+        for set in BTreeSet::from_iter(inodes.iter().map(|inode| inode.set())) {
+            let group = by_patience.entry(self.client.allow(INTENT_PATIENCE, set)).or_default();
+            group.extend(inodes.iter().filter(|inode| inode.set() == set));
+        }
+        let mut answers = Vec::new();
+        for group in by_patience.into_values().rev() {
+            answers
+                .extend(join_all(group.into_iter().map(async |inode| (inode, self.ask(inode).await))).await);
+        }
+        answers
     }
 
     /// Asks the sole decider.

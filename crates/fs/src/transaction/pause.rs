@@ -12,30 +12,29 @@ use crate::{Client, Error, Result};
 const RANK: u64 = u64::MAX - 1;
 
 /// A call's pause of a directory, once it has tried to lay one.
-pub(crate) struct Pause<'a> {
-    client: &'a Client,
+pub(crate) struct Pause {
     dir: InodeId,
     tx: Option<OpId>,
 }
 
-impl<'a> Pause<'a> {
-    pub(crate) fn new(client: &'a Client, dir: InodeId) -> Self {
-        Self { client, dir, tx: None }
+impl Pause {
+    pub(crate) fn new(dir: InodeId) -> Self {
+        Self { dir, tx: None }
     }
 
     /// Lays the pause, in place of an earlier one that somebody has taken for abandoned and cleared away.
-    pub(crate) async fn lay(&mut self) -> Result<()> {
-        let (tx, time) = (*self.tx.insert(self.client.new_id()), self.client.wall());
+    pub(crate) async fn lay(&mut self, client: &Client) -> Result<()> {
+        let (tx, time) = (*self.tx.insert(client.new_id()), client.wall());
         let intent =
             Intent { tx, slot: 0, rank: RANK, deciders: Vec::new(), edits: vec![PauseNames.into()], time };
-        self.client.apply(self.dir, Vote::new(intent)).await.map(drop).map_err(Error::nothing_changed)
+        client.apply(self.dir, Vote::new(intent)).await.map(drop).map_err(Error::nothing_changed)
     }
 
     /// Ends the pause in the background.
-    pub(crate) fn end(self) {
+    pub(crate) fn end(self, client: &Client) {
         if let Some(tx) = self.tx {
-            let (client, dir) = (self.client.clone(), self.dir);
-            self.client.spawn(async move { _ = client.apply(dir, Resolve { tx, committed: false }).await });
+            let (owner, dir) = (client.clone(), self.dir);
+            client.spawn(async move { _ = owner.apply(dir, Resolve { tx, committed: false }).await });
         }
     }
 }

@@ -26,6 +26,8 @@ pub(super) struct Queue<S: StateMachine> {
     throttled: VecDeque<Call<S>>,
     /// Until then, the lock is not asked for and no call is forwarded.
     paused_until: Instant,
+    /// When a log entry of this client's was last committed.
+    moved_at: Instant,
     /// From the first to the last of the latest run of failed attempts.
     failures: Option<Range<Instant>>,
     pub(super) undecided: Option<Box<Undecided>>,
@@ -41,8 +43,8 @@ pub(crate) struct Undecided {
 
 impl<S: StateMachine> Queue<S> {
     pub(super) fn new(inode: InodeId) -> Self {
-        let (calls, throttled) = Default::default();
-        Self { inode, calls, throttled, paused_until: Instant(0), failures: None, undecided: None }
+        let (calls, throttled, paused_until, moved_at) = Default::default();
+        Self { inode, calls, throttled, paused_until, moved_at, failures: None, undecided: None }
     }
 
     /// Takes a call that has not been tried yet.
@@ -145,13 +147,30 @@ impl<S: StateMachine> Queue<S> {
         at < self.paused_until || self.undecided.as_ref().is_some_and(|run| at < run.rest_until)
     }
 
+    /// Keeps the calls from being tried before `until`.
+    pub(super) fn pause(&mut self, until: Instant) {
+        self.paused_until = self.paused_until.max(until);
+    }
+
     pub(super) fn back_off(&mut self, now: Instant) {
         let failing_for = self.recent_failures(now).map_or(Duration::ZERO, |run| run.end - run.start);
         self.paused_until = now + (failing_for / 32).clamp(BACK_OFF.start, BACK_OFF.end);
     }
 
+    pub(super) fn note_commit(&mut self, now: Instant) {
+        self.moved_at = now;
+    }
+
     pub(super) fn note_failed_attempt(&mut self, now: Instant) {
         self.failures = Some(self.recent_failures(now).map_or(now, |run| run.start)..now);
+    }
+
+    /// Sends the writes to the home if attempts are failing on a slow link. Others can wait for the lock only so long, and
+    /// would take it away from every further attempt.
+    pub(super) fn follow_link(&mut self, cx: &Context) {
+        if self.recent_failures(cx.now).is_some() && cx.sessions.is_link_slow(self.inode.set(), cx.now) {
+            self.calls.iter_mut().for_each(|call| call.is_on_slow_link |= call.is_write());
+        }
     }
 
     pub(super) fn note_undecided(&mut self, cx: &Context) {
@@ -189,7 +208,9 @@ impl<S: StateMachine> Queue<S> {
             }
             let reply = match (!lags && cx.has_quorum(self.inode, call.mode()), cx.now >= call.deadline) {
                 (true, false) => return true,
-                (true, true) if !is_failing => Forwarded::Late { in_doubt: call.in_doubt },
+                (true, true) if !is_failing => {
+                    Forwarded::Late { in_doubt: call.in_doubt, has_moved: self.moved_at > call.arrived_at }
+                }
                 _ => Forwarded::Declined { in_doubt: call.in_doubt },
             };
             any_late |= matches!(reply, Forwarded::Late { .. });
@@ -219,7 +240,7 @@ impl<S: StateMachine> Queue<S> {
         self.calls.retain(|call| {
             let is_theirs = call.remote_caller().is_some() && call.id.client == client;
             if is_theirs {
-                call.hand_back(cx, Forwarded::Late { in_doubt: call.in_doubt }, &[]);
+                call.hand_back(cx, Forwarded::Late { in_doubt: call.in_doubt, has_moved: false }, &[]);
             }
             !is_theirs
         });
@@ -234,8 +255,16 @@ impl<S: StateMachine> Queue<S> {
         let working = cx.sessions.working(set);
         let lacks_servers = |call: &Call<S>| working < QUORUMS[call.mode() as usize];
         // Servers that keep coming and going, or whose disks hang, never count as an outage. This ends such waits.
-        if self.iter().any(lacks_servers) {
+        let is_failing = |call: &Call<S>| {
+            lacks_servers(call)
+                && working + cx.sessions.count_swamped(set, cx.now) < QUORUMS[call.mode() as usize]
+        };
+        if self.iter().any(is_failing) {
             self.note_failed_attempt(cx.now);
+        }
+        // A remote caller's deadline is a promise to that caller, and stands.
+        if self.iter().any(Call::is_own) && cx.sessions.is_busy(set, cx.now) {
+            self.iter_mut().filter(|call| call.is_own()).for_each(|call| call.renew_wait(cx.now));
         }
         while let Some(index) = self.calls.iter().position(|call| self.must_fail(cx, call))
             && let Some(call) = self.calls.remove(index)

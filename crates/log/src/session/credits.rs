@@ -51,6 +51,10 @@ impl Credit {
         self.spent[class as usize] < WINDOW_BYTES
     }
 
+    pub(super) fn is_in_use(&self, class: Class) -> bool {
+        self.spent[class as usize] > 0
+    }
+
     /// Returns whether there was enough.
     pub(super) fn spend(&mut self, serial: u64, bytes: usize) -> bool {
         let spent = &mut self.spent[Class::of(bytes) as usize];

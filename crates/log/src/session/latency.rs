@@ -9,7 +9,9 @@
 use std::time::Duration;
 
 use sixfold_protocol::time::Peak;
-use sixfold_protocol::timing::{HANGS_AFTER, QUEUE_MAX, QUICK_PING, SPIKE_MIN, Timeout};
+use sixfold_protocol::timing::{
+    DISTANCE_MAX, HANGS_AFTER, LATENCY_MAX, QUEUE_MAX, QUICK_PING, SPIKE_MIN, STANDING_QUEUE_MIN, Timeout,
+};
 use sixfold_protocol::{Instant, SET_SIZE, WRITE_QUORUM};
 
 /// In a busy set, the home of the hottest inode may have a queue this many times as long as the other servers'.
@@ -17,6 +19,8 @@ use sixfold_protocol::{Instant, SET_SIZE, WRITE_QUORUM};
 const SKEW_MAX: u32 = 4;
 /// A spike in latency begins when pings become this many times slower, and ends when they become as much quicker.
 const SPIKE_TIMES: u32 = 8;
+/// With this factor, a queue of twice [`QUEUE_MAX`] makes a client rest for 3 s after each call.
+const REST_TIMES: u32 = 6;
 
 /// What one server's pongs have shown.
 #[derive(Default)]
@@ -33,7 +37,7 @@ pub(crate) struct Latency {
     /// The latest round trip that ended before the present run of overlapping pings, and when that run's first pong came.
     earlier: Duration,
     run_at: Instant,
-    /// The shortest round trip of all, which measures the distance without any queue.
+    /// The shortest round trip of all, which measures the distance without any queue, unless the session began in one.
     shortest: Option<Duration>,
 }
 
@@ -47,7 +51,7 @@ impl Latency {
             (self.earlier, self.run_at) = (self.last, now);
         }
         self.sustained.note(round_trip.min(self.earlier), now);
-        self.shortest = Some(self.shortest.map_or(round_trip, |shortest| shortest.min(round_trip)));
+        self.shortest = Some(self.shortest.unwrap_or(DISTANCE_MAX).min(round_trip));
         round_trip > SPIKE_MIN.max(std::mem::replace(&mut self.last, round_trip) * SPIKE_TIMES)
     }
 
@@ -63,7 +67,12 @@ impl Latency {
 
     /// Whether the last pong showed that the server can take more.
     pub(super) fn is_quick(&self) -> bool {
-        self.last.saturating_sub(self.shortest.unwrap_or_default()) < QUICK_PING
+        self.last_queue() < QUICK_PING
+    }
+
+    /// How long the last ping and its pong were queued.
+    pub(super) fn last_queue(&self) -> Duration {
+        self.last.saturating_sub(self.shortest.unwrap_or_default())
     }
 
     /// The queueing delay. It needs two slow round trips that did not overlap, which one hiccup cannot cause.
@@ -108,6 +117,26 @@ impl<'a> SetLatency<'a> {
     /// A timeout that follows only standing queues, and ignores pongs that a partition held up.
     pub(super) fn for_queue(&self, timeout: Timeout, server: &Latency) -> Duration {
         timeout.under(server.queue().max(self.fifth(Latency::queue)))
+    }
+
+    /// Whether work at `home` meets a queue, there or at more servers than a write can do without. One that is slow while
+    /// the rest have no queue at all is limping, and to hold work back for it would not help.
+    pub(super) fn is_overloaded_at(&self, home: &Latency) -> bool {
+        let of_set = self.fifth(Latency::queue);
+        of_set > QUEUE_MAX || home.is_overloaded() && of_set >= STANDING_QUEUE_MIN
+    }
+
+    /// Whether a write has lately had to wait long, for the servers or for their disks.
+    pub(super) fn is_slow(&self, now: Instant) -> bool {
+        self.fifth(|latency| latency.with_disk.at(now)) > QUEUE_MAX
+    }
+
+    /// The mean pause after each call to `home`. Even one call at a time is too much from a large enough crowd, so the
+    /// pause grows with the square of the queue.
+    pub(super) fn rest(&self, home: &Latency, now: Instant) -> Duration {
+        let queue = |it: &Latency| it.sustained.at(now).saturating_sub(it.shortest.unwrap_or_default());
+        let queue = queue(home).max(self.fifth(queue)).min(LATENCY_MAX);
+        queue.saturating_sub(QUEUE_MAX).mul_f64(queue.div_duration_f64(QUEUE_MAX)) * REST_TIMES
     }
 
     /// What a sync takes, with its round trip, if no message is queued ahead of it.

@@ -5,12 +5,14 @@
 //! whatever carries its data meanwhile: a forwarded request, a log entry, or a recovery entry.
 //!
 //! The limit is what the set has lately taken in [`QUEUE_MAX`], plus the time that its disks and its distance need anyway.
+//! That time is an upper bound, and whatever the disks do not use of it is spent in the link's queue, where small calls
+//! wait too. So pings measure that queue, and a **ceiling** on the limit keeps it near [`QUICK_PING`].
 
 use std::time::Duration;
 
 use hashlink::LinkedHashSet;
 use sixfold_protocol::hash::KeyedHasher;
-use sixfold_protocol::timing::QUEUE_MAX;
+use sixfold_protocol::timing::{QUEUE_MAX, QUICK_PING};
 use sixfold_protocol::{InodeId, Instant, STRIPE};
 
 use super::Class;
@@ -20,6 +22,8 @@ const LIMIT_MIN: usize = 256 << 10;
 /// A log entry puts half of its data on each connection, and a recovery entry all of it and a quarter more. At this limit,
 /// both kinds for both classes still fit in what the transport queues for one server.
 const LIMIT_MAX: usize = 16 << 20;
+/// The ceiling until pings have shown more. This much takes [`QUICK_PING`] to send at 1 Gbit/s.
+const FIRST_CEILING: usize = 4 << 20;
 /// Writes of up to this size need no credit, because their data weighs little more than the requests around it.
 pub(crate) const FREE_WRITE_BYTES: usize = 2 * STRIPE;
 /// A write may wait for a sync that is under way and then for its own, both in the extent store and in the WAL.
@@ -38,6 +42,7 @@ pub(crate) struct Spent {
 #[derive(Default)]
 pub(super) struct WriteCredit {
     limit: usize,
+    ceiling: Option<usize>,
     under_way: usize,
     spent_at: Instant,
     /// The inodes whose writes wait. Each begins one in its turn.
@@ -68,6 +73,21 @@ impl WriteCredit {
         self.limit = limit.min(LIMIT_MAX as u128) as usize;
     }
 
+    /// Notes how long a round of pings has been queued. One round can at most halve the ceiling, or double it.
+    pub(super) fn note_queue(&mut self, queue: Duration) {
+        let scale = QUICK_PING.div_duration_f64(queue).clamp(0.5, 2.0);
+        let base = match scale < 1.0 {
+            _ if self.waiting.is_empty() && self.under_way <= LIMIT_MIN => return,
+            true => self.ceiling().min(self.under_way),
+            false => self.ceiling().min(2 * self.under_way),
+        };
+        self.ceiling = Some(((base as f64 * scale) as usize).clamp(LIMIT_MIN, LIMIT_MAX));
+    }
+
+    fn ceiling(&self) -> usize {
+        self.ceiling.unwrap_or(FIRST_CEILING)
+    }
+
     /// An inode that may now begin a write.
     ///
     /// Writes that wait for a lock or for a ruined inode must not hold up all others. So one more may pass the limit if
@@ -78,7 +98,11 @@ impl WriteCredit {
         self.turn
     }
 
+    pub(super) fn is_in_use(&self) -> bool {
+        self.under_way > 0
+    }
+
     fn has_room(&self) -> bool {
-        self.under_way < self.limit.max(LIMIT_MIN)
+        self.under_way < self.limit.min(self.ceiling()).max(LIMIT_MIN)
     }
 }

@@ -82,7 +82,8 @@ fn forwarded(forwarded: &Forwarded) -> Checked {
         Forwarded::Done { result: _, take_lock: _, is_watched: _, seen: _, synced: _ }
         | Forwarded::Leased(_) => Ok(()),
         Forwarded::BelowLowWaterMark(_)
-        | Forwarded::Late { in_doubt: _ }
+        | Forwarded::Kept
+        | Forwarded::Late { in_doubt: _, has_moved: _ }
         | Forwarded::Declined { in_doubt: _ } => Ok(()),
     }
 }

@@ -164,7 +164,8 @@ fn forward<P: Payloads>(sender: Sender, inode: InodeId, forward: &Forward) -> Ch
         park_for: _,
     } = forward;
     sender.is("a forwarded operation", id.client)?;
-    P::check_op(inode, forwarded, sender)
+    // An operation that the home has kept was checked for this inode when it came.
+    if forwarded.is_empty() { Ok(()) } else { P::check_op(inode, forwarded, sender) }
 }
 
 pub(super) fn part(part: &Part) -> Checked {

@@ -64,7 +64,8 @@ forms! {
             0 result: Blob, 1 take_lock: bool, 2 seen: Option<u64>, 3 synced: Box<[Option<Synced>; 6]>, 4 is_watched: bool,
         },
         1 BelowLowWaterMark(0 mark: u64),
-        2 Late { 0 in_doubt: bool }, 3 Declined { 0 in_doubt: bool }, 4 Leased(0 version: Version),
+        2 Late { 0 in_doubt: bool, 1 has_moved: bool }, 3 Declined { 0 in_doubt: bool },
+        4 Leased(0 version: Version), 5 Kept,
     }
     enum Part for read_lease::Part { 0 Whole, 1 Stable, 2 Item(0 key: Key) }
     struct ReadLease for read_lease::ReadLease {

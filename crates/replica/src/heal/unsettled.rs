@@ -23,7 +23,7 @@ use futures::{StreamExt, stream};
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::{INSPECT_MAX, Inspected};
 use sixfold_protocol::timing::{GC_ROUND, GC_STAGGER};
-use sixfold_protocol::{InodeId, Instant, Version, WRITE_QUORUM};
+use sixfold_protocol::{ClientId, InodeId, Instant, Version, WRITE_QUORUM};
 
 use super::repair::{is_forgotten, whole};
 use super::{Healer, View};
@@ -69,6 +69,8 @@ pub struct Abandoned {
     pub watched_for: Duration,
     /// The writer of its last prepared entry is alive, and still holds the lock.
     pub has_live_writer: bool,
+    /// The clients that this server has heard from lately enough to keep their open files.
+    pub present: Arc<BTreeSet<ClientId>>,
 }
 
 /// An inode's first inspection.
@@ -125,7 +127,11 @@ impl Queue {
         let is_due = |(since, _): &&(Instant, InodeId)| *since + grace_period <= now;
         let inodes: Vec<InodeId> =
             self.order.iter().take_while(is_due).take(DUE_MAX).map(|it| it.1).collect();
-        inodes.into_iter().filter_map(|inode| self.inspect_again(local, inode).transpose()).collect()
+        let present = Arc::new(if inodes.is_empty() { BTreeSet::new() } else { local.present_clients() });
+        inodes
+            .into_iter()
+            .filter_map(|inode| self.inspect_again(local, inode, &present).transpose())
+            .collect()
     }
 
     /// Ends the wait of the inodes on which a client that has just become absent holds advisory locks. An inode that keeps
@@ -158,7 +164,12 @@ impl Queue {
         Ok(())
     }
 
-    fn inspect_again(&mut self, local: &mut Local, inode: InodeId) -> Result<Option<Abandoned>> {
+    fn inspect_again(
+        &mut self,
+        local: &mut Local,
+        inode: InodeId,
+        present: &Arc<BTreeSet<ClientId>>,
+    ) -> Result<Option<Abandoned>> {
         let Watch { inspection: then, first_seen_at, .. } =
             self.remove(inode).expect("an inode in the order has had an inspection");
         local.stats().gc_inspections += 1;
@@ -170,8 +181,14 @@ impl Queue {
         if !now.has_all_opens_of(watched_for) && self.collector.will_free_space(inode, &now) {
             local.expect_room();
         }
-        let abandoned =
-            is_abandoned.then(|| Abandoned { inode, then, now: now.clone(), watched_for, has_live_writer });
+        let abandoned = is_abandoned.then(|| Abandoned {
+            inode,
+            then,
+            now: now.clone(),
+            watched_for,
+            has_live_writer,
+            present: present.clone(),
+        });
         if is_abandoned || !is_unchanged || !local.await_close(inode, &now.locks) {
             let first_seen_at = if is_unchanged { first_seen_at } else { since };
             self.insert(local, inode, Watch { since, inspection: now, first_seen_at });

@@ -7,7 +7,6 @@ use crate::posix::may_switch_user;
 use crate::support::{PROGRAM, Ran, unshare};
 
 #[test]
-#[ignore = "known issue: busy-link"]
 fn an_append_beside_six_hundred_written_streams_takes_under_a_second() {
     if !may_switch_user() {
         return;

@@ -1,12 +1,16 @@
 //! Overloads just beside those that the other tests have. All six servers are up throughout, so no call may fail.
 
-use sixfold_protocol::SET_SIZE;
+use sixfold_fs::inode::Kind;
+use sixfold_fs::{Client, Rename};
+use sixfold_protocol::{InodeId, SET_SIZE, SetId};
 
-use super::{Crowd, MILLISECOND, ROUTINES, Routine, SECOND};
+use super::{Crowd, MILLISECOND, ROUTINES, Routine, SECOND, create};
+use crate::plan::Plan;
+use crate::scene::{ROOT, Scene};
+use crate::world::Stop;
 
 /// The heavier tests leave out the programs that make files. This has them, and fewer programs in all.
 #[test]
-#[ignore = "known issue: overload"]
 fn an_overload_with_programs_that_make_files_fails_no_call() {
     let mut crowd = Crowd::new(60, &ROUTINES.repeat(16));
     crowd.slow_down_servers(MILLISECOND);
@@ -16,7 +20,6 @@ fn an_overload_with_programs_that_make_files_fails_no_call() {
 
 /// As many programs as 120 clients of 24 have, on twice the clients.
 #[test]
-#[ignore = "known issue: overload"]
 fn an_overload_by_240_clients_ends_when_the_load_does() {
     let mut crowd = Crowd::new(240, &[Routine::Append, Routine::Append, Routine::Follow].repeat(4));
     crowd.slow_down_servers(MILLISECOND);
@@ -26,10 +29,81 @@ fn an_overload_by_240_clients_ends_when_the_load_does() {
 
 /// `slow_disks_abort_no_transaction`, with disks that take twice as long.
 #[test]
-#[ignore = "known issue: overload"]
 fn disks_that_take_a_second_fail_no_call() {
     let mut crowd = Crowd::new(60, &ROUTINES);
     (0..SET_SIZE).for_each(|server| crowd.world.drive(server).slow_down(SECOND));
     crowd.work(120 * SECOND);
     crowd.finish();
+}
+
+/// The pings alone take nearly half of each server's time, and the hellos come all at once.
+#[test]
+fn a_quick_restart_of_all_servers_under_600_clients_fails_no_call() {
+    let mut crowd = Crowd::new(600, &[Routine::Append]);
+    crowd.slow_down_servers(MILLISECOND / 4);
+    crowd.work(5 * SECOND);
+    (0..SET_SIZE).for_each(|server| crowd.world.stop(server, Stop::Crash));
+    crowd.work(SECOND / 2);
+    (0..SET_SIZE).for_each(|server| crowd.world.start(server));
+    crowd.work(5 * SECOND);
+    crowd.finish();
+}
+
+/// Renames `from` in the root, which is in a quick set, while another mount keeps looking that name up. The rename goes to
+/// the directory that `prepare` returns, which is given one in a set whose disks then become slow.
+fn rename_beside_a_reader(from: Kind, prepare: impl FnOnce(&mut Scene, usize, InodeId) -> InodeId) {
+    let mut scene = Scene::with(1, |plan| Plan { sets: 2, ..plan });
+    let [maker, renamer, reader] = [(); 3].map(|()| scene.mount());
+    let mut make = |name: String, kind| {
+        scene.call(maker, async move |client| create(&client, ROOT, name.into(), kind).await).unwrap()
+    };
+    make("from".into(), from);
+    let slow = (0..).map(|name| make(format!("{name}"), Kind::Directory)).find(|dir| dir.set() == SetId(1));
+    let dir = prepare(&mut scene, maker, slow.unwrap());
+    (SET_SIZE..2 * SET_SIZE).for_each(|server| scene.0.drive(server).slow_down(1200 * MILLISECOND));
+    scene.start(maker, async move |client| {
+        while create(&client, slow.unwrap(), format!("{:?}", client.now()).into(), Kind::File).await.is_ok() {
+        }
+    });
+    scene.pass(5 * SECOND);
+    scene.start(reader, async |client| {
+        while client.lookup(ROOT, "from".into()).await.is_ok() {
+            client.sleep(100 * MILLISECOND).await;
+        }
+    });
+    let rename = async move |client: Client| {
+        client.rename(ROOT, "from".into(), dir, "to".into(), Rename::Replace).await
+    };
+    let renamed = scene.start(renamer, rename);
+    assert_eq!(scene.wait(renamed, 200 * SECOND), Some(Ok(())));
+    // The first attempt may begin before the mount has heard from the slow set.
+    assert!(
+        scene.0.client(renamer).unwrap().stats().transactions_retried <= 1,
+        "the rename has been aborted"
+    );
+}
+
+#[test]
+fn readers_starve_no_transaction_that_a_slow_set_decides() {
+    [Kind::File, Kind::Directory]
+        .into_iter()
+        .for_each(|from| rename_beside_a_reader(from, |_, _, slow| slow));
+}
+
+#[test]
+fn readers_starve_no_transaction_whose_victim_is_in_a_slow_set() {
+    rename_beside_a_reader(Kind::File, |scene, maker, slow| {
+        let prepare = async move |client: Client| {
+            let mut quick = slow;
+            for name in 0.. {
+                quick = create(&client, ROOT, format!("quick {name}").into(), Kind::Directory).await?;
+                if quick.set() == ROOT.set() {
+                    break;
+                }
+            }
+            create(&client, slow, "to".into(), Kind::File).await?;
+            client.rename(slow, "to".into(), quick, "to".into(), Rename::Replace).await.map(|()| quick)
+        };
+        scene.call(maker, prepare).unwrap()
+    });
 }

@@ -2,14 +2,20 @@
 //!
 //! Only these may still start once the node has died.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use sixfold_fs::ops::{Op, Request};
 use sixfold_protocol::message::{Forward, Forwarded};
 use sixfold_protocol::{InodeId, OpId};
 
 #[derive(Default)]
-pub(crate) struct Forwards(Vec<Unanswered>);
+pub(crate) struct Forwards {
+    unanswered: Vec<Unanswered>,
+    /// The first copy of each write operation, for a later try that brings none because the home has kept it.
+    ops: BTreeMap<OpId, Bytes>,
+}
 
 struct Unanswered {
     serial: u64,
@@ -29,20 +35,27 @@ impl Forwards {
         sent: Duration,
         deadline: Duration,
     ) {
-        self.0.retain(|earlier| earlier.deadline > sent);
+        self.unanswered.retain(|earlier| earlier.deadline > sent);
         if let Forward { serial, id, op, seen: Some(_), .. } = forward
-            && let Ok(Request { op: write_op, .. }) = Request::decode(op)
+            && let op = self.ops.get(id).unwrap_or(op).clone()
+            && let Ok(Request { op: write_op, .. }) = Request::decode(&op)
             && write_op.properties().is_write
         {
-            self.0.push(Unanswered { serial: *serial, id: *id, inode, write_op, sent, deadline });
+            self.ops.insert(*id, op);
+            self.unanswered.push(Unanswered { serial: *serial, id: *id, inode, write_op, sent, deadline });
         }
     }
 
     /// Any answer ends that try. Once the write operation has run, its cached reply must stop the other tries too.
     pub(super) fn note_answer(&mut self, serial: u64, answer: &Forwarded) {
-        let answered = self.0.iter().rfind(|forward| forward.serial == serial).map(|forward| forward.id);
+        let answered =
+            self.unanswered.iter().rfind(|forward| forward.serial == serial).map(|forward| forward.id);
         let has_run = matches!(answer, Forwarded::Done { .. });
-        self.0.retain(|forward| !(Some(forward.id) == answered && (has_run || forward.serial == serial)));
+        if let Some(id) = answered.filter(|_| has_run) {
+            self.ops.remove(&id);
+        }
+        self.unanswered
+            .retain(|forward| !(Some(forward.id) == answered && (has_run || forward.serial == serial)));
     }
 
     /// Until when any of the `chosen` write operations that were sent after `since` may start.
@@ -51,8 +64,10 @@ impl Forwards {
         since: Duration,
         chosen: impl Fn(InodeId, &Op) -> bool,
     ) -> Option<Duration> {
-        let forwards =
-            self.0.iter().filter(|forward| forward.sent >= since && chosen(forward.inode, &forward.write_op));
+        let forwards = self
+            .unanswered
+            .iter()
+            .filter(|forward| forward.sent >= since && chosen(forward.inode, &forward.write_op));
         forwards.map(|forward| forward.deadline).max()
     }
 }

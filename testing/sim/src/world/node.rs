@@ -23,7 +23,7 @@ use crate::tally::Tally;
 
 pub(super) enum Process {
     Client(Client),
-    Server(Box<Server>, Home),
+    Server(Box<Server>, Box<Home>),
 }
 
 /// A home has connections of its own. To the network, it calls each server by an id with this bit set.
@@ -173,7 +173,7 @@ impl Node {
             sixfold_server::Config { client: config, boot: BootId(rng.u32(..)), limits: self.limits };
         let (server, home) =
             Server::new(config, store.map_err(|error| error.to_string())?, self.clock.clone());
-        self.process = Some(Process::Server(Box::new(server), home));
+        self.process = Some(Process::Server(Box::new(server), Box::new(home)));
         Ok(())
     }
 

@@ -65,10 +65,11 @@ impl Votes {
                 Ok(Ok(Output::Ballot(Ballot::Voted)) | Err(Error::Log(LogError::Unknown { .. }))) => {}
                 _ => vote.tries.clear(),
             },
-            Forwarded::Late { in_doubt: false }
+            Forwarded::Late { in_doubt: false, .. }
             | Forwarded::Declined { in_doubt: false }
+            | Forwarded::Kept
             | Forwarded::BelowLowWaterMark(_) => _ = vote.tries.remove(&Some(serial)),
-            Forwarded::Late { in_doubt: true }
+            Forwarded::Late { in_doubt: true, .. }
             | Forwarded::Declined { in_doubt: true }
             | Forwarded::Leased(_) => {}
         }
@@ -114,7 +115,7 @@ mod tests {
         assert!(!counts(0, Forwarded::Declined { in_doubt: true }));
         assert!(!counts(2, done(Err(Error::Conflict(sixfold_fs::Conflict::Outdated)))));
         assert!(!counts(2, done(Ok(Output::Ballot(Ballot::Queued(None))))));
-        assert!(!counts(1, Forwarded::Late { in_doubt: false }));
-        assert!(counts(2, Forwarded::Late { in_doubt: false }));
+        assert!(!counts(1, Forwarded::Late { in_doubt: false, has_moved: false }));
+        assert!(counts(2, Forwarded::Late { in_doubt: false, has_moved: false }));
     }
 }

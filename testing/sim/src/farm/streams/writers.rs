@@ -66,6 +66,21 @@ fn hundreds_of_writers_queue_little_on_their_connections_and_hold_no_small_write
     }
 }
 
+/// The credit allows for four of the slowest recent syncs. What the disks do not need of that must not queue on the link.
+#[test]
+fn slow_syncs_do_not_lengthen_the_queue_on_a_full_link() {
+    let mut farm = Farm::new(1);
+    let (small, mount) = (farm.make_file(), farm.mounts(1)[0]);
+    let (writer, mut tenths) = (farm.keep_appending(mount, 20 * MILLISECOND, small), 0);
+    farm.write_at_once(mount, (100, IO_BYTES_MAX), GIGABIT / 4, |farm| {
+        tenths += 1;
+        let slowness = if tenths % 10 == 0 { 200 * MILLISECOND } else { Duration::ZERO };
+        (0..SET_SIZE).for_each(|server| farm.world.drive(server).slow_down_syncs(slowness));
+    });
+    let took = slowest([&writer]);
+    assert!(took < SECOND, "an append waited behind the streams for {took:?}");
+}
+
 #[test]
 fn writes_that_wait_for_credit_fail_together_in_an_outage() {
     let mut farm = Farm::new(1);
@@ -141,7 +156,31 @@ fn a_write_that_takes_longer_to_send_than_a_lease_lasts_succeeds_beside_a_reader
 }
 
 #[test]
-#[ignore = "known issue: slow-link"]
 fn a_write_that_takes_twenty_seconds_to_send_succeeds_beside_a_reader() {
     write_beside_a_reader(GIGABIT / 1000);
+}
+
+/// Each copy of a forwarded write is later than its deadline here, and a large write loses its lock in every mode.
+#[test]
+fn appends_of_any_size_land_once_over_a_slow_link_beside_another_writer() {
+    let cases = [
+        (Locking::Home, 200_000),
+        (Locking::Home, IO_BYTES_MAX),
+        (Locking::Eager, IO_BYTES_MAX),
+        (Locking::PerOp, IO_BYTES_MAX),
+    ];
+    for (locking, bytes) in cases {
+        let mut farm = Farm::new(1);
+        let (file, near) = (farm.make_file(), farm.mounts(1)[0]);
+        let far = farm.world.add_node(None, locking);
+        farm.world.network.limit_uplink(far, GIGABIT / 1000);
+        let other = farm.keep_appending(near, SECOND, file);
+        for _ in 0..2 {
+            farm.call(far, async move |client| client.append(file, vec![1; bytes].into()).await);
+        }
+        let took = slowest([&other]);
+        assert!(took < 8 * SECOND, "the other writer has waited {took:?}");
+        let size = farm.call(near, async move |client| client.stat(file).await).0.size as usize;
+        assert_eq!(size / bytes, 2, "{locking}, {bytes} bytes");
+    }
 }

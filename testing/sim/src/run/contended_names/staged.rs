@@ -138,13 +138,22 @@ fn no_exchange_fails_in_a_long_overload_of_two_names() {
 
 /// A link waits for the one before. The home hands back a call that has waited for a few, and it then joins the queue at its end.
 #[test]
-#[ignore = "known issue: overload"]
 fn no_link_fails_in_a_long_overload_of_one_file() {
-    let mut scene = Scene::with(1, |plan| Plan { disk_micros: 300_000, ..plan });
+    link_one_file_for_minutes::<60>(300_000);
+}
+
+/// No pong shows this queue, since neither the servers nor their disks have one.
+#[test]
+fn no_link_fails_in_a_long_overload_of_one_file_on_quicker_disks() {
+    link_one_file_for_minutes::<90>(200_000);
+}
+
+fn link_one_file_for_minutes<const MOUNTS: usize>(disk_micros: u64) {
+    let mut scene = Scene::with(1, |plan| Plan { disk_micros, ..plan });
     let maker = scene.mount();
     let dir = scene.create(maker, ROOT, "dir", new(Kind::Directory));
     let file = scene.create(maker, ROOT, "file", new(Kind::File));
-    let mounts = [(); 60].map(|()| scene.mount());
+    let mounts = [(); MOUNTS].map(|()| scene.mount());
     let link_for_minutes = |mount: NodeId| {
         scene.start(mount, async move |client| {
             let (until, name) = (client.now() + 200 * SECOND, Bytes::from(mount.to_string()));

@@ -1,0 +1,136 @@
+//! How much work a client may have begun on the inodes of one home, and which work begins next.
+//!
+//! The [window](super::window) limits only forwarded calls. But a call under the client's own lock costs every server
+//! messages too, and the steps of a transaction must not wait, because others wait for its intents. So calls and whole
+//! transactions first take a place at a **gate**. An overload then queues here, where it costs the servers nothing, nobody
+//! else waits for it, and no deadline runs.
+//!
+//! A gate starts narrow, because a crowd can silence a server before any pong has shown a queue. Each quick pong doubles a
+//! gate at which work waits, so work that waits for another client holds up no other.
+
+use std::collections::VecDeque;
+
+use futures::channel::oneshot::{self, Receiver, Sender};
+use hashlink::LinkedHashMap;
+use sixfold_protocol::hash::KeyedHasher;
+use sixfold_protocol::message::Mode;
+use sixfold_protocol::{InodeId, Instant, LogError};
+
+/// The width of a gate that nothing has waited at lately.
+const WIDTH_AT_REST: usize = 4;
+
+/// What waiting work is told: that it has a place, or why it must fail. If nothing, it must choose a gate again.
+pub(crate) type GateVerdict = Result<(), LogError>;
+
+/// A call or a transaction that wants a place.
+#[derive(Clone, Copy)]
+pub(crate) struct Work {
+    pub(crate) inode: InodeId,
+    pub(crate) mode: Mode,
+    pub(crate) began: Instant,
+}
+
+/// The reads of one inode that wait, or its writes, with the time at which each began.
+type Line = VecDeque<(Instant, Sender<GateVerdict>)>;
+
+/// What a pong says of the load on the servers.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Load {
+    Light,
+    Moderate,
+    Excessive,
+}
+
+pub(super) struct Gate {
+    /// How many places there are.
+    width: usize,
+    taken: usize,
+    /// When each place that rests after its work may be taken again.
+    resting: Vec<Instant>,
+    /// The lines take turns, so that a flood of calls holds up no other inode, and a flood of reads no write.
+    waiting: LinkedHashMap<(InodeId, Mode), Line, KeyedHasher>,
+    /// A ping has been sent to find out whether the gate may widen, and no pong has widened it since.
+    is_probing: bool,
+}
+
+impl Default for Gate {
+    fn default() -> Self {
+        let (resting, waiting) = Default::default();
+        Self { width: WIDTH_AT_REST, taken: 0, resting, waiting, is_probing: false }
+    }
+}
+
+impl Gate {
+    /// Takes a place. If there is none, returns where the verdict will arrive.
+    pub(super) fn enter(&mut self, Work { inode, mode, began }: Work) -> Option<Receiver<GateVerdict>> {
+        if self.waiting.is_empty() && self.has_room() {
+            self.taken += 1;
+            return None;
+        }
+        let (sender, verdict) = oneshot::channel();
+        // The entry API would move the line to the back.
+        match self.waiting.get_mut(&(inode, mode)) {
+            Some(line) => line.push_back((began, sender)),
+            None => _ = self.waiting.insert((inode, mode), Line::from([(began, sender)])),
+        }
+        Some(verdict)
+    }
+
+    /// Gives a place back, which stays empty until the given time, if any.
+    pub(super) fn leave(&mut self, rests_until: Option<Instant>) {
+        self.taken -= 1;
+        self.resting.extend(rests_until);
+    }
+
+    /// Gives the free places to the work that waits.
+    pub(super) fn admit(&mut self, now: Instant) {
+        self.resting.retain(|until| now < *until);
+        while self.has_room()
+            && let Some((key, mut line)) = self.waiting.pop_front()
+        {
+            self.taken += usize::from(line.pop_front().is_some_and(|(_, next)| next.send(Ok(())).is_ok()));
+            self.waiting.extend((!line.is_empty()).then_some((key, line)));
+        }
+    }
+
+    pub(super) fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// Fails the waiting work for which there is an `error`, given the time at which it began.
+    pub(super) fn fail(&mut self, error: impl Fn(Instant) -> Option<LogError>) {
+        self.waiting.retain(|_, line| {
+            while let Some(error) = line.front().and_then(|(began, _)| error(*began))
+                && let Some((_, first)) = line.pop_front()
+            {
+                // Work that has gone away needs no answer.
+                _ = first.send(Err(error));
+            }
+            !line.is_empty()
+        });
+    }
+
+    /// Has the work that waits choose a gate again.
+    pub(super) fn turn_away(&mut self) {
+        self.waiting.clear();
+    }
+
+    /// Whether to ping the home now, rather than wait for the usual pings.
+    pub(super) fn begin_probe(&mut self) -> bool {
+        !self.waiting.is_empty() && !std::mem::replace(&mut self.is_probing, true)
+    }
+
+    pub(super) fn adjust(&mut self, load: Load) {
+        self.is_probing &= load != Load::Light;
+        self.width = match load {
+            Load::Light if self.waiting.is_empty() => self.width.min(2 * self.taken).max(WIDTH_AT_REST),
+            Load::Light => self.width.saturating_mul(2),
+            Load::Moderate => self.width,
+            Load::Excessive => (self.width.min(self.taken) / 2).max(1),
+        };
+    }
+
+    fn has_room(&self) -> bool {
+        self.taken + self.resting.len() < self.width
+    }
+}

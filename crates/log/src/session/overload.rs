@@ -1,0 +1,148 @@
+//! What a client does about servers that have a queue: it holds its work back at their [gates](super::gate), and does not
+//! take them for dead.
+
+use std::time::Duration;
+
+use futures::channel::oneshot::Receiver;
+use sixfold_protocol::message::{Mode, Request};
+use sixfold_protocol::timing::{LEADER_TICK, PEAK_FADES_IN, PING_SKIPPED_WITHIN, SWAMPED_MAX};
+use sixfold_protocol::{InodeId, Instant, ServerId, SetId, WRITE_QUORUM};
+
+use super::gate::{GateVerdict, Load, Work};
+use super::write_credit::WriteCredit;
+use super::{Class, Session, Sessions, State};
+
+impl Session {
+    /// Whether a pong has shown a queue at the server, or at most of its set, in the seconds before `at`.
+    pub(super) fn was_overloaded(&self, at: Instant) -> bool {
+        self.overloaded_at.is_some_and(|overloaded_at| at - overloaded_at < PEAK_FADES_IN)
+    }
+
+    /// Until when a queue may explain the server's silence.
+    pub(super) fn swamped_until(&self) -> Instant {
+        let heard_at = self.liveness.heard_at();
+        if self.was_overloaded(heard_at) { heard_at + SWAMPED_MAX } else { heard_at }
+    }
+
+    fn is_swamped(&self, now: Instant) -> bool {
+        self.state == State::Open && self.liveness.is_suspect() && now < self.swamped_until()
+    }
+}
+
+impl Sessions {
+    /// The server at whose gate new work on an inode must wait, if any.
+    ///
+    /// The clients inside servers run work that has passed a gate already, or that others wait for. A client that is
+    /// streaming cannot tell a queue at the servers from the one on its own link.
+    pub(crate) fn gate_of(&mut self, inode: InodeId, now: Instant) -> Option<ServerId> {
+        self.need(inode.set(), now);
+        let homes = inode.group().homes().map(|slot| inode.set().server(slot));
+        let home = homes.into_iter().find(|&home| self.takes_calls(home, now)).unwrap_or(homes[0]);
+        (self.config.host.is_none() && !self.is_streaming(inode.set())).then_some(home)
+    }
+
+    /// Takes a place at a gate. If there is none, returns where the verdict will arrive.
+    pub(crate) fn enter_gate(&mut self, home: ServerId, work: Work) -> Option<Receiver<GateVerdict>> {
+        self.get(home).gate.enter(work)
+    }
+
+    pub(crate) fn leave_gate(&mut self, home: ServerId, now: Instant) {
+        let rest = self.rest(home, now);
+        self.get(home).gate.leave((!rest.is_zero()).then_some(now + rest));
+    }
+
+    /// Lets work begin as far as there is room. Returns when to look again, if any is left waiting.
+    pub(crate) fn run_gates(&mut self, now: Instant) -> Option<Instant> {
+        self.servers().for_each(|home| self.run_gate(home, now));
+        self.sessions.iter().any(|it| it.gate.has_waiting()).then_some(now + LEADER_TICK)
+    }
+
+    /// A gate does not open because its servers are silent, or the whole crowd would be upon them when they came back.
+    fn run_gate(&mut self, home: ServerId, now: Instant) {
+        let set = home.set();
+        if self[home].gate.has_waiting() {
+            let mut gate = std::mem::take(&mut self.get(home).gate);
+            if !self.has_quorum(set, Mode::Shared) {
+                gate.fail(|began| self.outage(set, Mode::Shared, began, now));
+            }
+            if !self.takes_calls(home, now) && set.servers().any(|other| self.takes_calls(other, now)) {
+                gate.turn_away();
+            }
+            self.get(home).gate = gate;
+        }
+        let session = self.get(home);
+        session.gate.admit(now);
+        if !session.was_overloaded(now) && session.gate.begin_probe() {
+            self.ping(home, now);
+        }
+    }
+
+    /// Notes what a server's pong has shown of the load.
+    pub(super) fn note_load(&mut self, server: ServerId, now: Instant) {
+        let (set, latency) = (server.set(), &self[server].latency);
+        // Work that waits for silent servers puts no load on the others, whose quick pongs then prove nothing.
+        let is_working = self.has_quorum(set, Mode::Exclusive)
+            || self.has_quorum(set, Mode::Shared) && self.count_swamped(set, now) == 0;
+        let load = if self.latency(set).is_overloaded_at(latency) {
+            self.get(server).overloaded_at = Some(now);
+            Load::Excessive
+        } else if latency.is_quick() && is_working && !self[server].was_overloaded(now) {
+            Load::Light
+        } else {
+            Load::Moderate
+        };
+        self.get(server).gate.adjust(load);
+    }
+
+    /// How long to wait before a home is given more, after it has answered. That is nothing unless it has a queue.
+    pub(crate) fn rest(&self, home: ServerId, now: Instant) -> Duration {
+        if !self[home].was_overloaded(now) {
+            return Duration::ZERO;
+        }
+        let rest = self.latency(home.set()).rest(&self[home].latency, now);
+        // Without chance, the clients that one turn of a server has answered would all come back together.
+        let chance = InodeId(self.config.id.0 ^ now.0).scatter() % 1024;
+        rest * (512 + chance as u32) / 1024
+    }
+
+    /// Sends the usual ping. If a mount's last one is unanswered and may be in a queue, it only gives a sign of life, which
+    /// keeps its open files and needs no answer. The pings of a large crowd could otherwise keep an overload going by themselves.
+    pub(crate) fn keep_alive(&mut self, server: ServerId, now: Instant) {
+        let Session { pinged_at, arrived_through, clocks, .. } = self[server];
+        let is_unanswered = pinged_at > arrived_through && now - pinged_at < PING_SKIPPED_WITHIN;
+        let may_be_queued = clocks.is_none() || self[server].was_overloaded(now);
+        if self.config.host.is_none() && is_unanswered && may_be_queued {
+            self.send(server, Request::OpenRef { add: Vec::new(), remove: Vec::new() });
+        } else {
+            self.ping(server, now);
+        }
+    }
+
+    /// Whether a set's servers or disks are slow, but working.
+    pub(crate) fn is_busy(&self, set: SetId, now: Instant) -> bool {
+        self.working(set) >= WRITE_QUORUM && self.latency(set).is_slow(now)
+    }
+
+    /// Whether any of a set's servers has lately had a queue.
+    pub(crate) fn has_overloaded_server(&self, set: SetId, now: Instant) -> bool {
+        let mut sessions = set.servers().filter_map(|server| self.sessions.get(usize::from(server.0)));
+        sessions.any(|session| session.was_overloaded(now) || session.is_swamped(now))
+    }
+
+    /// How many of a set's servers are silent, but probably only working through a queue.
+    pub(crate) fn count_swamped(&self, set: SetId, now: Instant) -> usize {
+        set.servers().filter(|&server| self[server].is_swamped(now)).count()
+    }
+
+    /// Whether a server's home would be given calls, now or as soon as it has answered this client's first hello.
+    fn takes_calls(&self, home: ServerId, now: Instant) -> bool {
+        let session = &self[home];
+        (session.is_answering() || session.is_opening() && session.serial == 1)
+            && !self.passes_over(home, now)
+    }
+
+    fn is_streaming(&self, set: SetId) -> bool {
+        self.write_credit.get(&(set, Class::Stream)).is_some_and(WriteCredit::is_in_use)
+            || self.answering(set).any(|session| session.credit.is_in_use(Class::Stream))
+    }
+}

@@ -179,7 +179,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-large-entry-on-three-servers](bug-large-entry-on-three-servers.md) | With five servers back, a file that was getting large writes stayed unreadable |
 | [bug-open-of-a-doomed-file](bug-open-of-a-doomed-file.md) | An `open` could succeed on a file that was deleted, or about to be |
 | [bug-overloaded-home-loses-its-lease](bug-overloaded-home-loses-its-lease.md) | An overloaded home asked for too short a lease, and lost its grants |
-| [bug-kernels-size-and-owner](bug-kernels-size-and-owner.md) | Copies and asynchronous reads stop at the kernel's old size, and a new owner's `fchmod` is refused (partly open) |
+| [bug-kernels-size-and-owner](bug-kernels-size-and-owner.md) | Copies and asynchronous reads stop at the kernel's old size, and a new owner's `fchmod` is refused (left on a paused mount) |
 | [bug-large-write-tears-a-stripe](bug-large-write-tears-a-stripe.md) | The kernel cut a large write inside a stripe, and a reader saw the first part alone |
 | [bug-false-parent](bug-false-parent.md) | A directory with a false parent hung every rename between directories on a mount |
 | [bug-false-cached-reply](bug-false-cached-reply.md) | A made-up cached reply crashed another machine's mount |

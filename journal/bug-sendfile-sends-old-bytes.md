@@ -11,7 +11,7 @@ so another machine's write does not start while the kernel has such a page. Noth
 
 - A file that others have changed within the last second has no lease, nor has one whose lock this mount holds. Its pages go a millisecond or two after their reader has run, and a write that returns within that time can be missed.
   Leasing such a file on request would close most of that, but would let any reader delay every append to a hot log by 0.6 s.
-- The length is the kernel's. A recall comes before the write, when the new size is not yet known, and a size that is too large would make `sendfile` send zeroes.
+  A [watch](bug-kernels-size-and-owner.md) now closes it for a write that changes the size, and for a file that is open here for reading and writing. Dropping a reader's pages at each notice too has not been tried.
 - A mount that is paused within those 20 ms leaves its pages until it runs again.
 
 **Cost.** `sendfile` reads from the mount every time, and a slow receiver can cause a page to be read more than once. The first write to a file that is being sent waits about 20 ms.

@@ -16,6 +16,8 @@ each missed another server.
 | No client inside the laggard got a lease | Its healer does, and collects only what no peer has | A server may be far away for good, and must still settle its own stray entries |
 | A report could outlast its cause by two minutes, and kept out any other | A server that begins to lag takes the place of one that has recovered | Otherwise a second fault would go uncured |
 
+The servers act on a report as it arrives. When they did so only after their next round of probes, a busy set went on refusing a recovered home its leases, and calls that had returned to it took 1.7 s.
+
 **Cost.** Four new messages. A busy server sends each peer twenty probes of 1.5 KB a second, and an idle one five. A server that stalls for 0.2 s while its peers are quick loses its home's work for 2 s or more, which ends that home's read leases.
 
 **What is left** is `limping-in-a-busy-set`. A set whose servers mostly have standing queues counts as overloaded, although it may keep up well. A server that begins to limp then keeps its work until the queues have gone. On simulated servers that take 0.05 ms over a

@@ -494,8 +494,8 @@ const _: () = {
     assert!(ms(PROBE_AFTER.least) + ms(SUSPECT_AFTER.least) + ms(outlasting(HOSTED_LEASE.least)) < 1000);
     // A lease that is shortened by a home's lag still outlasts the home's next ping.
     assert!(ms(HOSTED_LEASE.least) / (PINGS_PER_LEASE as u128) < ms(HOSTED_LEASE.least) - ms(LAG_MAX));
-    // A former laggard's peers notice its return, and its home pings them, before any client comes back.
-    assert!(ms(PROBE_EVERY) + ms(HOSTED_LEASE.least) / (PINGS_PER_LEASE as u128) < ms(LAGGARD_RETURNS_AFTER));
+    // A former laggard's home pings its peers before any client comes back.
+    assert!(ms(HOSTED_LEASE.least) / (PINGS_PER_LEASE as u128) < ms(LAGGARD_RETURNS_AFTER));
     // A client that does not answer the recall of its read lease holds a write up for less than that second too.
     assert!(ms(HOSTED_LEASE.least) + ms(LEADER_TICK) + ms(TURN_MAX.least) < 1000);
     // Nor does one that leaves a notice unanswered as well, and a watcher that pings on time never counts as silent.

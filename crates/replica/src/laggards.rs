@@ -73,9 +73,19 @@ pub(crate) struct Prober {
 
 impl Prober {
     /// Starts the task that runs for as long as server `id` does.
-    pub(crate) fn start(id: ServerId, node: Arc<Mutex<Node>>, peers: Arc<dyn Peers>) {
+    pub(crate) fn start(id: ServerId, node: Arc<Mutex<Node>>, peers: Arc<dyn Peers>) -> Self {
         let comparison = Arc::new(Mutex::new(Comparison::new(id)));
-        peers.spawn(Box::pin(Self { node, peers: peers.clone(), comparison }.run()));
+        let prober = Self { node, peers, comparison };
+        prober.peers.spawn(Box::pin(prober.clone().run()));
+        prober
+    }
+
+    /// Acts on a peer's report at once, as clients do. In an overloaded set the next round may be seconds away.
+    pub(crate) fn follow_reports(&self) {
+        let (accused, laggard) = (self.peers.accused(), self.peers.laggard());
+        let mut local = self.local();
+        let findings = Findings { accused, laggard, ..local.findings() };
+        local.note_findings(findings);
     }
 
     async fn run(self) {

@@ -117,6 +117,7 @@ pub struct ReplicaServer {
     /// Shared with the healing tasks, which run on the same thread and so never contend for it.
     node: Arc<Mutex<Node>>,
     healer: Healer,
+    prober: Prober,
     failure: Option<StoreError>,
 }
 
@@ -130,8 +131,8 @@ impl ReplicaServer {
         collector: Arc<dyn Collector>,
     ) -> Self {
         let node = Arc::new(Mutex::new(Node::new(config, store, clock)));
-        Prober::start(config.id, node.clone(), peers.clone());
-        Self { healer: Healer::start(config.id, node.clone(), peers, collector), node, failure: None }
+        let prober = Prober::start(config.id, node.clone(), peers.clone());
+        Self { healer: Healer::start(config.id, node.clone(), peers, collector), prober, node, failure: None }
     }
 
     /// Takes a client's request. The replies come out of the next [`run`](Self::run).
@@ -195,6 +196,11 @@ impl ReplicaServer {
     /// Where the server's home keeps [`Health::short_of_grants`] up to date, from another thread.
     pub fn short_of_grants(&self) -> Arc<AtomicU64> {
         self.node.lock().short_of_grants()
+    }
+
+    /// Call this when [`Peers::laggard`] or [`Peers::accused`] may have changed.
+    pub fn follow_reports(&self) {
+        self.prober.follow_reports();
     }
 
     /// What it has done so far.

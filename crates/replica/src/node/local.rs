@@ -196,6 +196,10 @@ impl<'a> Local<'a> {
         self.0.stats.grants + self.0.stats.entries_accepted
     }
 
+    pub(crate) fn findings(&self) -> Findings {
+        self.0.findings
+    }
+
     pub(crate) fn note_findings(&mut self, findings: Findings) {
         self.0.handle_findings(findings);
     }

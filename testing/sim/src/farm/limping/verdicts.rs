@@ -38,6 +38,21 @@ fn a_home_gets_its_work_back_without_a_stall_once_it_keeps_up() {
     assert!(scene.forwarded_to_victim() > before && slowest < PROMPT, "a routine took {slowest:?}");
 }
 
+/// The servers compare their peers seldom then, but must renew the home's leases as soon as the clients return to it.
+#[test]
+fn a_home_gets_its_work_back_without_a_stall_in_a_set_that_has_become_busy() {
+    on_cases(4, |seed| {
+        let mut scene = Scene::new(seed);
+        FAR.set(&mut scene.farm, scene.victim, true);
+        scene.farm.pass(SECOND);
+        (0..SET_SIZE).for_each(|server| scene.farm.world.slow_down(server, MILLISECOND * 3 / 20));
+        scene.farm.pass(3 * SECOND);
+        FAR.set(&mut scene.farm, scene.victim, false);
+        scene.farm.pass(7 * SECOND);
+        scene.verdict()
+    });
+}
+
 /// A server whose link is slow for half of every 6 s would otherwise lose and regain its work each time.
 #[test]
 fn a_server_that_keeps_relapsing_gets_its_work_back_less_and_less_often() {

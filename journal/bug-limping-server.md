@@ -18,6 +18,8 @@ each missed another server.
 
 The servers act on a report as it arrives. When they did so only after their next round of probes, a busy set went on refusing a recovered home its leases, and calls that had returned to it took 1.7 s.
 
+An entry that had only five members when the disk of one filled up waited 3 s. It is now run again on the other five, like one that waits for the laggard.
+
 **Cost.** Four new messages. A busy server sends each peer twenty probes of 1.5 KB a second, and an idle one five. A server that stalls for 0.2 s while its peers are quick loses its home's work for 2 s or more, which ends that home's read leases.
 
 **What is left** is `limping-in-a-busy-set`. A set whose servers mostly have standing queues counts as overloaded, although it may keep up well. A server that begins to limp then keeps its work until the queues have gone. On simulated servers that take 0.05 ms over a

@@ -493,6 +493,10 @@ impl Sessions {
         self.laggard(server.set()).is_some_and(|(laggard, _)| laggard == server)
     }
 
+    pub(crate) fn lags_or_is_full(&self, server: ServerId) -> bool {
+        self.lags(server) || !self[server].has_room(Growth::Data)
+    }
+
     /// Whether a server's home should get no calls, although it may be answering.
     pub(crate) fn passes_over(&self, server: ServerId, now: Instant) -> bool {
         self.verdicts[usize::from(server.set().0)].passes_over(server, now)
@@ -502,9 +506,7 @@ impl Sessions {
     pub(crate) fn is_limping(&self, server: ServerId) -> bool {
         let others = server.set().servers().filter(|&other| other != server);
         let slowest = others.map(|other| self[other].delay).max().unwrap_or_default();
-        self.lags(server)
-            || !self[server].has_room(Growth::Data)
-            || self[server].delay > LIMPS_FROM.under(slowest)
+        self.lags_or_is_full(server) || self[server].delay > LIMPS_FROM.under(slowest)
     }
 
     /// How long a timeout lasts for work that may need a set's disks, by the worst latency `since` the work began.

@@ -272,13 +272,15 @@ impl Lock {
         (count(&members) >= WRITE_QUORUM).then_some(Quorum { term: grants.term(), members })
     }
 
-    /// Whether the next log entry would have five members besides the laggard. Until a term serves, any sound server is
-    /// expected to be one.
-    pub(super) fn may_write_without_laggard(&self, cx: &Context) -> bool {
+    /// Whether the next log entry would have five members that neither lag nor are full. Until a term serves, any sound
+    /// server is expected to be one.
+    pub(super) fn has_five_sound_members(&self, cx: &Context) -> bool {
         let members = self.writing().map(|grants| grants.members(cx));
         let is_sound = |server| cx.sessions[server].is_answering() && !cx.sessions.is_limping(server);
         let is_member = |&slot: &usize| match members {
-            Some(members) => members[slot].is_some() && !cx.lags(self.inode, slot),
+            Some(members) => {
+                members[slot].is_some() && !cx.sessions.lags_or_is_full(self.inode.set().server(slot))
+            }
             None => is_sound(self.inode.set().server(slot)),
         };
         (0..SET_SIZE).filter(is_member).count() >= WRITE_QUORUM

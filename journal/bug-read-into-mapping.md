@@ -22,6 +22,7 @@ If the bytes cannot be committed, the read fails.
 
 The open cases are Sixfold's to answer for, since a local disk invalidates only for an `O_DIRECT` write. They need a kernel that leaves a pinned page in the cache.
 
-**Cost.** While such a file is in use, each direct read on that mount takes a hop to another thread and a look at the caller's `maps`: 209 µs for a small read on a busy machine, where it took 36. A read into a mapping waits for a commit.
+**Cost.** While such a file is in use, each direct read on that mount takes a hop to another thread and a look at the caller's `maps`: 209 µs for a small read on a busy machine, where it took 36.
+Reading that list as text took 8 ms for a caller with 2,000 mapped files, so from Linux 6.11 on the mount asks only about the buffer's addresses. A read into a mapping waits for a commit.
 
 **Tests.** The three `*_read_into_a_mapping_*counts_*` in `posix/mappings.rs`, which failed before. A fourth, through `io_uring`, shows what is left.

@@ -9,6 +9,7 @@
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 
 use fuser::INodeNo;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
@@ -66,7 +67,8 @@ impl Reader {
         let mut candidates = calls.filter_map(|call| self.buffers(call, bytes.clone()));
         // Nothing says which of the reads in an `io_submit` has sent the request.
         let buffers = candidates.next().filter(|_| candidates.next().is_none())?;
-        let mappings = self.mappings(buffers.iter().map(|buffer| buffer.addresses.end).max()?)?;
+        let addresses = buffers.iter().flat_map(|buffer| [buffer.addresses.start, buffer.addresses.end]);
+        let mappings = self.mappings(addresses.clone().min()?..addresses.max()?)?;
         let pairs = buffers.iter().flat_map(|buffer| mappings.iter().map(move |mapping| (buffer, mapping)));
         let parts = pairs.filter_map(|(buffer, (file, mapping))| {
             let shared = overlap(&buffer.addresses, &mapping.addresses)?;
@@ -113,14 +115,12 @@ impl Reader {
         (0..count.min(VECTORS_MAX)).map(|index| Some([word(2 * index)?, word(2 * index + 1)?])).collect()
     }
 
-    /// The writable shared mappings of this mount's files that start below the address `end`.
-    fn mappings(&self, end: u64) -> Option<Vec<(INodeNo, Span)>> {
-        let maps = BufReader::new(File::open(format!("/proc/{}/maps", self.thread)).ok()?);
-        // A file's name need not be text.
-        let lines = maps.split(b'\n').map_while(Result::ok);
-        let mappings = lines.filter_map(|line| Mapping::parse(&String::from_utf8_lossy(&line)));
-        let below = mappings.take_while(|mapping| mapping.span.addresses.start < end);
-        let ours = below.filter(|mapping| mapping.takes_stores && mapping.device == self.device);
+    /// The writable shared mappings of this mount's files that have any of these addresses, and perhaps others.
+    fn mappings(&self, addresses: Range<u64>) -> Option<Vec<(INodeNo, Span)>> {
+        let maps = File::open(format!("/proc/{}/maps", self.thread)).ok()?;
+        let found =
+            Mapping::query_all(&maps, &addresses).unwrap_or_else(|| Mapping::read_all(&maps, addresses.end));
+        let ours = found.into_iter().filter(|mapping| mapping.takes_stores && mapping.device == self.device);
         Some(ours.map(|mapping| (mapping.file, mapping.span)).collect())
     }
 }
@@ -140,7 +140,60 @@ struct Mapping {
     file: INodeNo,
 }
 
+/// The kernel's `procmap_query`.
+#[repr(C)]
+#[derive(Default)]
+struct Query {
+    bytes: u64,
+    flags: u64,
+    address: u64,
+    start: u64,
+    end: u64,
+    rights: u64,
+    page_bytes: u64,
+    offset: u64,
+    file: u64,
+    device: [u32; 2],
+    names: [u64; 3],
+}
+
 impl Mapping {
+    /// The mappings that have any of these addresses. This needs Linux 6.11.
+    fn query_all(maps: &File, addresses: &Range<u64>) -> Option<Vec<Self>> {
+        let (mut found, mut next) = (Vec::new(), addresses.start);
+        while next < addresses.end {
+            let mapping = Self::query(maps, next)?;
+            next = mapping.span.addresses.end;
+            found.push(mapping);
+        }
+        Some(found)
+    }
+
+    /// The mapping at an address, or else the next above it.
+    fn query(maps: &File, address: u64) -> Option<Self> {
+        const PROCMAP_QUERY: libc::Ioctl = libc::_IOWR::<Query>(b'f' as u32, 17);
+        const COVERING_OR_NEXT: u64 = 0x10;
+        const WRITABLE_AND_SHARED: u64 = 0x2 | 0x8;
+        let mut query =
+            Query { bytes: size_of::<Query>() as u64, flags: COVERING_OR_NEXT, address, ..Query::default() };
+        // SAFETY: the query is as long as it says, and asks for no name, so the kernel writes nowhere else.
+        let is_found = unsafe { libc::ioctl(maps.as_raw_fd(), PROCMAP_QUERY, &raw mut query) } == 0;
+        is_found.then_some(Self {
+            span: Span { offset: query.offset, addresses: query.start..query.end },
+            takes_stores: query.rights & WRITABLE_AND_SHARED == WRITABLE_AND_SHARED,
+            device: query.device.into(),
+            file: INodeNo(query.file),
+        })
+    }
+
+    /// The mappings that start below the address `end`. With thousands of libraries, this takes milliseconds.
+    fn read_all(maps: &File, end: u64) -> Vec<Self> {
+        // A file's name need not be text.
+        let lines = BufReader::new(maps).split(b'\n').map_while(Result::ok);
+        let mappings = lines.filter_map(|line| Self::parse(&String::from_utf8_lossy(&line)));
+        mappings.take_while(|mapping| mapping.span.addresses.start < end).collect()
+    }
+
     fn parse(line: &str) -> Option<Self> {
         let hex = |word| u64::from_str_radix(word, 16).ok();
         let mut words = line.split(' ');
@@ -162,6 +215,14 @@ fn overlap(one: &Range<u64>, other: &Range<u64>) -> Option<Range<u64>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_query_finds_what_the_list_of_mappings_shows() {
+        let (maps, code) = (File::open("/proc/self/maps").unwrap(), Mapping::parse as *const () as u64);
+        if crate::kernel::is_at_least([6, 11]) {
+            assert_eq!(Mapping::query(&maps, code), Mapping::read_all(&maps, code + 1).pop());
+        }
+    }
 
     #[test]
     fn only_a_mapping_that_is_shared_and_writable_takes_stores() {

@@ -4,7 +4,7 @@
 
 **Cause.** SQLite's processes share the log's index by mapping the `-shm` file, and read and change it with memory barriers alone. No request tells the mount when, so each machine had an index of its own.
 
-**Fix.** A refusal. Every connection tests and locks byte 128 of that file before it maps it, and keeps the lock until it closes. On such a call, on a file whose name ends in `-shm`, the mount first takes an exclusive `flock`
+**Fix.** A refusal. Every connection tests and locks byte 128 of that file before it maps it, and keeps the lock until it closes. On such a call, on a file whose name ends in `-shm`, the mount first takes an exclusive lock
 for the whole machine, and keeps it until those open files are closed. On any other machine the test then finds an exclusive lock, and the lock gives `ENOLCK`. SQLite tries for 10 s and reports "locking protocol", and the mount logs the reason.
 Copies and backups take no such lock, and are not affected.
 

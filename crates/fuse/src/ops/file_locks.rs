@@ -24,6 +24,7 @@ use sixfold_protocol::timing::{CLAIM_RETRY_AFTER, CLAIM_RETRY_FOR, THREAD_POLL};
 
 use super::lock_shares::LockShares;
 use super::shared_memory;
+use super::write_back::may_pass;
 use crate::failure::{Failure, Result};
 use crate::handles::Handles;
 use crate::meter::Meter;
@@ -31,8 +32,10 @@ use crate::quirks::KernelAttrs;
 
 pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
-/// The owner of the exclusive `flock` by which a mount claims [shared memory](super::shared_memory) for all its processes.
+/// The owner of the exclusive lock by which a mount claims [shared memory](super::shared_memory) for all its processes.
 const WHOLE_MOUNT: LockOwner = LockOwner(u64::MAX);
+/// A program's offsets are signed, so none of its locks can meet a claim.
+const CLAIMED_BYTES: Range<u64> = u64::MAX - 1..u64::MAX;
 
 pub(crate) struct FileLocks {
     client: Client,
@@ -54,6 +57,8 @@ struct Local {
     commit_files: HashMap<FileHandle, (InodeId, Open)>,
     /// The files whose release has been answered, and whose locks are kept until stores have been committed.
     closing: HashMap<FileHandle, InodeId>,
+    /// The open files through which a program has tried to be the first user of an LMDB table, and met another machine.
+    latecomers: HashMap<FileHandle, InodeId>,
 }
 
 impl Local {
@@ -181,6 +186,7 @@ impl FileLocks {
     async fn close(&self, inode: InodeId, handle: FileHandle) -> Result<()> {
         let _open_until_unlocked = self.handles.take(handle);
         let commits = self.local.lock().commit_files.remove(&handle);
+        self.local.lock().latecomers.remove(&handle);
         // A release can come long after its `close`, when the process has locked again through another descriptor.
         let free = |inode| {
             let owners =
@@ -200,7 +206,7 @@ impl FileLocks {
     }
 
     async fn change(&self, request: SetLock, interrupt: Option<oneshot::Receiver<()>>) -> Result<()> {
-        let SetLock { inode, node, handle, owner, user, kind, .. } = request;
+        let SetLock { inode, handle, owner, user, kind, .. } = request;
         let bytes = request.bytes.clone();
         self.wait_for_closes(inode).await;
         // A new lock can let others in too, by replacing a stronger one.
@@ -214,24 +220,37 @@ impl FileLocks {
         if !has_room || self.is_sqlite_index(inode, &bytes) && !self.claim(inode, handle).await? {
             return Err(Errno::ENOLCK.into());
         }
-        self.take(request, interrupt).await?;
-        if !self.is_claimed(inode) {
+        let is_first = !self.client.holds_file_lock(inode, owner);
+        self.take(&request, interrupt).await?;
+        let prepared = self.prepare_use(&request).await;
+        // Any other owner would lose locks that it counts on. It keeps this one too, until its next unlock or close.
+        if prepared.is_err() && is_first {
+            self.free(inode, owner, bytes).await?;
+        }
+        prepared
+    }
+
+    /// Must come before a program is told that it has a lock.
+    async fn prepare_use(&self, lock: &SetLock) -> Result<()> {
+        let SetLock { inode, node, handle, owner, kind, .. } = *lock;
+        if !self.is_within_claim(inode, owner) {
             self.catch_up(inode, node).await?;
             self.handles.note_caught_up(handle);
         }
-        if kind == LockType::Read
-            && shared_memory::is_lmdb_table(&self.client, inode, &bytes).await?
-            && !self.claim_patiently(inode, handle).await?
-        {
-            self.free(inode, owner, bytes).await?;
-            return Err(Errno::ENOLCK.into());
-        }
-        Ok(())
+        let is_refused = kind == LockType::Read
+            && shared_memory::is_lmdb_table(&self.client, inode, &lock.bytes).await?
+            && !self.claim_table(inode, handle).await?;
+        if is_refused { Err(Errno::ENOLCK.into()) } else { Ok(()) }
     }
 
     /// Whether another machine could be waiting for this owner's locks, to see what has been stored under them.
     fn may_guard_stores(&self, inode: InodeId, owner: FileLockOwner) -> bool {
-        self.client.holds_file_lock(inode, owner) && !self.is_claimed(inode)
+        self.client.holds_file_lock(inode, owner) && !self.is_within_claim(inode, owner)
+    }
+
+    /// Whether an owner's locks are a database's own, which only order the processes of this machine.
+    fn is_within_claim(&self, inode: InodeId, owner: FileLockOwner) -> bool {
+        !owner.flock && self.is_claimed(inode)
     }
 
     async fn commit_stores(&self) {
@@ -241,16 +260,19 @@ impl FileLocks {
     }
 
     /// Lets a thread that has locked a file see all that the earlier holders wrote, to that file or any other.
+    ///
+    /// A file whose servers are away may have been changed from elsewhere. One that is gone or ruined has no newer bytes to show.
     async fn catch_up(&self, inode: InodeId, node: INodeNo) -> Result<()> {
         let pages = self.attrs.pages();
         let others = pages.in_use().into_iter().filter(|&(it, inode)| it != node && !self.is_claimed(inode));
         let others = join_all(others.map(|(node, inode)| self.attrs.catch_up_if_changed(inode, node)));
-        Ok(join(self.attrs.catch_up(inode, node), others).await.0?)
+        let (own, others) = join(self.attrs.catch_up(inode, node), others).await;
+        Ok(others.into_iter().filter_map(|other| other.err()).find(may_pass).map_or(own, Err)?)
     }
 
     /// Whether this machine keeps the others from using a file.
     fn is_claimed(&self, inode: InodeId) -> bool {
-        self.client.holds_file_lock(inode, self.owner(WHOLE_MOUNT, true))
+        self.client.holds_file_lock(inode, self.owner(WHOLE_MOUNT, false))
     }
 
     fn is_sqlite_index(&self, inode: InodeId, locked: &Range<u64>) -> bool {
@@ -272,8 +294,15 @@ impl FileLocks {
         self.lock_for_mount(commits, handle).await
     }
 
-    /// A claim outlasts its `close` by a moment, and LMDB gives up at the first refusal.
-    async fn claim_patiently(&self, inode: InodeId, handle: FileHandle) -> Result<bool> {
+    /// Claims an LMDB table. A claim outlasts its `close` by a moment, and LMDB gives up at the first refusal, so this waits.
+    ///
+    /// A latecomer must not take over. It trusts the table, which names the latest commit, and a machine that has lost its claim
+    /// has not written its stores back.
+    async fn claim_table(&self, inode: InodeId, handle: FileHandle) -> Result<bool> {
+        if self.local.lock().latecomers.contains_key(&handle) && !self.is_claimed(inode) {
+            self.log_refusal(inode);
+            return Ok(false);
+        }
         let began = Instant::now();
         while !self.claim(inode, handle).await? {
             if began.elapsed() >= CLAIM_RETRY_FOR {
@@ -285,27 +314,32 @@ impl FileLocks {
     }
 
     async fn lock_for_mount(&self, inode: InodeId, handle: FileHandle) -> Result<bool> {
-        let owner = self.owner(WHOLE_MOUNT, true);
-        let lock = FileLock { owner, bytes: WHOLE_FILE, exclusive: true, pid: 0, serial: 0 };
+        let owner = self.owner(WHOLE_MOUNT, false);
+        let lock = FileLock { owner, bytes: CLAIMED_BYTES, exclusive: true, pid: 0, serial: 0 };
         let was_asked = self.local.lock().note(inode, owner, handle);
         let is_claimed = self.client.try_file_lock(inode, lock).await?.is_none();
         if !is_claimed && !was_asked {
-            let path = self.handles.path(inode);
-            tracing::warn!("refused {path:?}: another machine is using it as a database's shared memory");
+            self.log_refusal(inode);
         }
         Ok(is_claimed)
     }
 
+    fn log_refusal(&self, inode: InodeId) {
+        let path = self.handles.path(inode);
+        tracing::warn!("refused {path:?}: another machine is using it as a database's shared memory");
+    }
+
     /// Takes a lock, and waits for it if there is an `interrupt` to end the wait.
-    async fn take(&self, request: SetLock, interrupt: Option<oneshot::Receiver<()>>) -> Result<()> {
-        let SetLock { inode, node: _, handle, owner, bytes, kind, pid, user, wait } = request;
+    async fn take(&self, request: &SetLock, interrupt: Option<oneshot::Receiver<()>>) -> Result<()> {
+        let SetLock { inode, handle, owner, kind, pid, user, wait, .. } = *request;
+        let bytes = request.bytes.clone();
         let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid, serial: 0 };
         let _waiting = wait.map(|_| self.meter.note_wait(inode, pid));
         // From here on, a late release of the owner's earlier file leaves its locks alone.
         self.local.lock().note(inode, owner, handle);
         self.local.lock().shares.add((inode, owner), user);
         // This always runs to its end. If it were dropped halfway, it might take a lock that nobody frees.
-        let result = self.acquire(inode, lock, interrupt).await;
+        let result = self.acquire(inode, handle, lock, interrupt).await;
         // The owner is noted again, because another thread's close may have removed the owner meanwhile.
         self.local.lock().note(inode, owner, handle);
         self.local.lock().shares.add((inode, owner), user);
@@ -322,6 +356,7 @@ impl FileLocks {
     async fn acquire(
         &self,
         inode: InodeId,
+        handle: FileHandle,
         lock: FileLock,
         interrupt: Option<oneshot::Receiver<()>>,
     ) -> Result<()> {
@@ -336,9 +371,27 @@ impl FileLocks {
         }
         let (is_taken, otherwise) = match interrupt {
             Some(interrupt) => (self.client.wait_for_file_lock(inode, lock, interrupt).await?, Errno::EINTR),
-            None => (self.client.try_file_lock(inode, lock).await?.is_none(), Errno::EAGAIN),
+            None => (self.try_once(inode, handle, lock).await?, Errno::EAGAIN),
         };
         if is_taken { Ok(()) } else { Err(otherwise.into()) }
+    }
+
+    /// Returns whether the lock is taken. Whoever meets a latecomer's lock is a latecomer too.
+    async fn try_once(&self, inode: InodeId, handle: FileHandle, lock: FileLock) -> Result<bool> {
+        let may_be_lmdbs = shared_memory::may_start_lmdb_table(&lock);
+        let obstacle = self.client.try_file_lock(inode, lock).await?;
+        if may_be_lmdbs {
+            let latecomers = &mut self.local.lock().latecomers;
+            latecomers.remove(&handle);
+            let is_foreign = |other: &FileLock| other.owner.client != self.client.id();
+            if obstacle
+                .as_ref()
+                .is_some_and(|it| is_foreign(it) || latecomers.values().any(|it| *it == inode))
+            {
+                latecomers.insert(handle, inode);
+            }
+        }
+        Ok(obstacle.is_none())
     }
 
     /// The unlocks all begin at once, so that none is skipped or kept waiting because another fails.

@@ -298,7 +298,7 @@ impl Files {
         let following = self.attrs.follow_open(inode, node, flags, caller).await;
         // From here on, an append keeps the kernel's size right for the new reader.
         self.attrs.pages().note_open(node, flags);
-        self.attrs.pages().wait_for_copier(node).await;
+        self.attrs.wait_for_copier(inode, node).await;
         let prepared = self.prepare_open(inode, node, flags, caller).await;
         prepared.inspect_err(|_| self.attrs.pages().note_release(node, flags))?;
         Ok((self.handles.open(inode, following), kernel::OPEN_FLAGS))

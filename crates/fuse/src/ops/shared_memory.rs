@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use sixfold_fs::inode::FileLock;
 use sixfold_fs::{Client, Result};
 use sixfold_protocol::InodeId;
 
@@ -20,6 +21,11 @@ const COMMIT_FILES: [(&str, &str); 3] = [(SQLITE_SUFFIX, "-wal"), ("lock.mdb", "
 
 pub(super) fn is_sqlite_index(locked: &Range<u64>, path: impl FnOnce() -> Arc<str>) -> bool {
     *locked == SQLITE_BYTES && path().ends_with(SQLITE_SUFFIX)
+}
+
+/// Whether this is the lock for which each user of such a table first tries. Whoever gets it fills the table in afresh.
+pub(super) fn may_start_lmdb_table(lock: &FileLock) -> bool {
+    lock.exclusive && lock.bytes == LMDB_BYTES
 }
 
 /// This can be told only once the shared lock is held, since the first user fills the table in under an exclusive one.

@@ -96,7 +96,7 @@ impl WriteBacks {
 }
 
 /// Whether the error ends by itself once the servers are back.
-fn may_pass(error: &Error) -> bool {
+pub(super) fn may_pass(error: &Error) -> bool {
     use LogError::{Interrupted, ReadOnly, Stalled, Undecided, Unknown, Unreachable};
     matches!(
         error,

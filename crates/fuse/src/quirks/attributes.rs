@@ -323,12 +323,22 @@ impl KernelAttrs {
         self.give_size(inode, node, None).await
     }
 
-    /// The same for a file that the lock may guard. One that cannot be reached loses its pages, and fails when it is next read.
-    pub(crate) async fn catch_up_if_changed(&self, inode: InodeId, node: INodeNo) {
-        let Ok(attrs) = self.client.stat(inode).await else { return self.pages.drop_all(node).await };
-        if self.pages.follow(node, attrs.ctime).await {
-            _ = self.give_size(inode, node, None).await;
+    /// The same for a file that the lock may guard.
+    ///
+    /// One that cannot be read keeps its pages, because the programs that are using them would get `SIGBUS`.
+    pub(crate) async fn catch_up_if_changed(&self, inode: InodeId, node: INodeNo) -> sixfold_fs::Result<()> {
+        match self.client.stat(inode).await {
+            Ok(attrs) if self.pages.follow(node, attrs.ctime).await => {
+                self.give_size(inode, node, None).await
+            }
+            Ok(_) => Ok(()),
+            Err(error) => Err(error),
         }
+    }
+
+    /// Must come between [`Pages::note_open`] and the reply to that `open`.
+    pub(crate) async fn wait_for_copier(&self, inode: InodeId, node: INodeNo) {
+        self.pages.wait_for_copier(node, || self.refresh(inode, node, Goal::Size)).await;
     }
 
     /// Gives the kernel the size of a file that is being opened or locked.

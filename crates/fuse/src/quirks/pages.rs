@@ -36,6 +36,9 @@ pub(crate) struct Pages {
     files: Mutex<HashMap<INodeNo, Cached>>,
     /// The nodes that are open, and have been read through the page cache since they were opened.
     in_use: Mutex<HashMap<INodeNo, InodeId>>,
+    /// Those that have been so read while they were open for writing too. Every read and write consults these, so they are
+    /// kept apart from a mount's thousands of libraries.
+    writably_mapped: Mutex<HashMap<INodeNo, InodeId>>,
     twins: Mutex<Twins>,
     notifications: OnceLock<Arc<Notifications>>,
     watchers: OnceLock<Arc<Watchers>>,
@@ -49,8 +52,8 @@ struct Cached {
     mappers: u32,
     /// A truncation has arrived, and has not been answered.
     is_being_truncated: bool,
-    /// The thread that has last copied into a part of a page, and whether it has been answered.
-    copier: Option<(u32, bool)>,
+    /// The last copy into a part of a page, until the kernel has surely discarded that page.
+    copy: Option<PartialCopy>,
     /// When the last read for the page cache arrived.
     read_at: Option<Instant>,
     /// The kernel has no page whose read arrived before this.
@@ -61,6 +64,12 @@ struct Cached {
     tails: BTreeMap<u64, Tail>,
     /// The [`PageRead::rise`] of each read that is under way.
     rises: Vec<Weak<AtomicU64>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct PartialCopy {
+    thread: u32,
+    answered_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -100,6 +109,7 @@ impl Pages {
             client,
             files: Mutex::default(),
             in_use: Mutex::default(),
+            writably_mapped: Mutex::default(),
             twins: Mutex::default(),
             notifications: OnceLock::new(),
             watchers: OnceLock::new(),
@@ -114,6 +124,7 @@ impl Pages {
     pub(super) fn forget(&self, node: INodeNo) {
         self.files.lock().remove(&node);
         self.in_use.lock().remove(&node);
+        self.writably_mapped.lock().remove(&node);
         self.twins.lock().remove(node, ALL, Instant::now());
     }
 
@@ -132,6 +143,7 @@ impl Pages {
             file.mappers = file.mappers.saturating_sub((flags.acc_mode() == OpenAccMode::O_RDWR).into());
         });
         if !self.may_have_stores(node) {
+            self.writably_mapped.lock().remove(&node);
             self.twins.lock().remove(node, ALL, Instant::now());
         }
         if !self.may_be_read(node) {
@@ -146,7 +158,7 @@ impl Pages {
 
     /// The files into whose cached pages a program could be storing.
     pub(crate) fn writably_mapped(&self) -> Vec<(INodeNo, InodeId)> {
-        self.in_use().into_iter().filter(|(node, _)| self.may_have_stores(*node)).collect()
+        self.writably_mapped.lock().iter().map(|(node, inode)| (*node, *inode)).collect()
     }
 
     /// Whether a program could be reading the node.
@@ -161,21 +173,32 @@ impl Pages {
 
     /// Notes a copy into a part of a page, which the kernel discards when the copier wakes.
     pub(crate) fn note_copier(&self, node: INodeNo, thread: u32, is_answered: bool) {
-        self.with(node, |file| file.copier = Some((thread, is_answered)));
+        let copy = PartialCopy { thread, answered_at: is_answered.then(Instant::now) };
+        self.with(node, |file| file.copy = Some(copy));
     }
 
     /// Must come before an `open` lets a program store into that page. No further such copy begins after
     /// [`note_open`](Self::note_open).
-    pub(crate) async fn wait_for_copier(&self, node: INodeNo) {
+    ///
+    /// The copier has the inode's lock until it has finished. `pass_lock` waits for that lock, where `/proc` leaves a doubt.
+    pub(super) async fn wait_for_copier<F: Future>(&self, node: INodeNo, pass_lock: impl Fn() -> F) {
         let (Some(watchers), mut waking) = (self.watchers.get(), Waking::default()) else { return };
         while self.may_have_stores(node)
-            && let Some((thread, is_answered)) = self.with(node, |file| file.copier).flatten()
+            && let Some(copy) = self.with(node, |file| file.copy).flatten()
         {
-            if is_answered && watchers.progress(thread, &mut waking).await != Progress::Runnable {
-                self.with(node, |file| file.copier.take_if(|copier| *copier == (thread, true)));
-            } else {
-                self.client.sleep(THREAD_POLL).await;
+            let progress = match copy.answered_at {
+                Some(_) => watchers.progress(copy.thread, &mut waking).await,
+                None => Progress::Runnable,
+            };
+            match progress {
+                Progress::Runnable => {
+                    self.client.sleep(THREAD_POLL).await;
+                    continue;
+                }
+                Progress::Blocked | Progress::Unknown => _ = pass_lock().await,
+                Progress::Finished => {}
             }
+            self.with(node, |file| file.copy.take_if(|last| *last == copy));
         }
     }
 
@@ -212,6 +235,9 @@ impl Pages {
         thread: u32,
     ) -> PageRead {
         self.in_use.lock().insert(node, inode);
+        if self.may_have_stores(node) {
+            self.writably_mapped.lock().insert(node, inode);
+        }
         let (files, began) = (&mut *self.files.lock(), Instant::now());
         let file = files.entry(node).or_default();
         file.read_at = Some(began);

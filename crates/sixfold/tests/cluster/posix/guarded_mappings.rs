@@ -1,13 +1,15 @@
 //! Mapped files that a lock on another file guards, and those that nothing guards.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 
 use memmap2::Mmap;
 use nix::fcntl::{FcntlArg, fcntl};
-use nix::libc::{F_RDLCK, F_WRLCK};
+use nix::libc::{F_RDLCK, F_UNLCK, F_WRLCK};
 use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::io::Errno;
 use rustix::process::Signal;
+use sixfold_protocol::{InodeId, SetId};
 
 use super::file_locks::{range, try_range};
 use super::mappings::{contents, map, shared_file};
@@ -66,6 +68,30 @@ fn a_lock_on_another_file_makes_a_read_only_mapping_current_even_after_a_pause()
     }
 }
 
+/// The lock may guard that file, so it cannot be granted. But a page that left the cache could not be read again.
+#[test]
+fn a_lock_takes_no_page_from_a_program_whose_file_is_out_of_reach() {
+    let cluster = Cluster::up("--sets 2");
+    let [lock, library] = [0, 1].map(|set| {
+        let files = (0..).map(|number| {
+            let folder = format!("{set}-{number}");
+            fs::create_dir(cluster.path(0, &folder)).unwrap();
+            open_named(&cluster, 0, &format!("{folder}/file"))
+        });
+        { files }.find(|file| InodeId(file.metadata().unwrap().ino()).set() == SetId(set)).unwrap()
+    });
+    library.write_all_at(b"code", 0).unwrap();
+    let code = map(&library);
+    cluster.kill([6, 7, 8].map(Node::Server));
+    eventually("the file is out of reach", || library.metadata().is_err());
+    let locked = lock.lock();
+    // The kernel copies the bytes for this call, and gives an error where a program would get a signal.
+    assert!(fs::write(cluster.dir.join("copy"), &code).is_ok(), "the program would have been killed");
+    assert_eq!(errno(locked), Errno::IO);
+    drop((code, library));
+    eventually("the lock can be taken", || lock.lock().is_ok());
+}
+
 /// There are more of these than the kernel has background requests.
 #[test]
 fn many_locks_that_are_closed_at_once_beside_stores_all_come_free() {
@@ -82,7 +108,7 @@ fn many_locks_that_are_closed_at_once_beside_stores_all_come_free() {
 /// Takes the locks that `mdb_env_open` does, and gives the table of readers and the data.
 fn open_lmdb(cluster: &Cluster, mount: usize) -> nix::Result<[File; 2]> {
     let table = open_named(cluster, mount, "lock.mdb");
-    let share = || fcntl(&table, FcntlArg::F_SETLKW(&range(F_RDLCK, 0, 1)));
+    let share = || share_table(&table);
     let is_first = try_range(&table, F_WRLCK, 0, 1);
     if is_first {
         table.set_len(8192).unwrap();
@@ -93,6 +119,40 @@ fn open_lmdb(cluster: &Cluster, mount: usize) -> nix::Result<[File; 2]> {
     let data = open_named(cluster, mount, "data.mdb");
     share()?;
     Ok([table, data])
+}
+
+fn share_table(table: &File) -> nix::Result<i32> {
+    fcntl(table, FcntlArg::F_SETLKW(&range(F_RDLCK, 0, 1)))
+}
+
+/// Only a first user fills the table in. A later one would start from the commit that the silent machine last wrote back.
+#[test]
+fn lmdb_does_not_inherit_the_table_of_a_machine_that_has_fallen_silent() {
+    let cluster = Cluster::up("--sets 1");
+    let _open = open_lmdb(&cluster, 0).unwrap();
+    let table = open_named(&cluster, 1, "lock.mdb");
+    assert!(!try_range(&table, F_WRLCK, 0, 1));
+    cluster.pause(Node::Client(0));
+    let is_free = |file: &File| {
+        let mut lock = range(F_WRLCK, 0, 1);
+        fcntl(file, FcntlArg::F_GETLK(&mut lock)).unwrap();
+        i32::from(lock.l_type) == F_UNLCK
+    };
+    eventually("the silent machine loses its locks", || is_free(&table));
+    let joined = share_table(&table);
+    cluster.signal(Node::Client(0), Signal::CONT);
+    assert_eq!(joined, Err(nix::Error::ENOLCK));
+    drop(table);
+    eventually("a new attempt succeeds", || open_lmdb(&cluster, 1).is_ok());
+}
+
+#[test]
+fn lmdb_goes_with_a_programs_own_flock_on_its_files() {
+    let cluster = Cluster::up("--sets 1");
+    let own = open_named(&cluster, 0, "data.mdb");
+    own.lock().unwrap();
+    let [table, _data] = open_lmdb(&cluster, 0).unwrap();
+    table.try_lock().unwrap();
 }
 
 #[test]
@@ -111,7 +171,7 @@ fn lmdb_cannot_commit_after_another_machine_has_taken_over() {
     cluster.pause(Node::Client(0));
     eventually("the other machine can open the database", || open_lmdb(&cluster, 1).is_ok());
     cluster.signal(Node::Client(0), Signal::CONT);
-    assert_eq!(errno(data.write_at(b"commit", 0)), rustix::io::Errno::IO);
+    assert_eq!(errno(data.write_at(b"commit", 0)), Errno::IO);
 }
 
 #[test]

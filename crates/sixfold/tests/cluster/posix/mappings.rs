@@ -4,6 +4,7 @@ use std::fs::{self, File, Permissions};
 use std::io::{IoSliceMut, Read, Seek, SeekFrom};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use rustix::process::Signal;
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
 use super::stale_ends::BlindMount;
-use super::{may_switch_user, open, open_named, together};
+use super::{may_switch_user, open, together};
 use crate::asynchronous_io::Interface;
 use crate::support::{Cluster, Node, eventually, noise};
 
@@ -441,25 +442,37 @@ fn a_copy_into_a_page_leaves_the_stores_to_its_other_bytes() {
 }
 
 /// The file is opened, mapped and stored into before the copier has woken to discard the page.
-#[test]
-fn a_copy_into_a_page_leaves_the_stores_of_a_program_that_opens_the_file_meanwhile() {
-    let cluster = Cluster::up("--sets 1");
-    fs::write(cluster.path(0, "record"), "record").unwrap();
-    let record = File::open(cluster.path(0, "record")).unwrap();
+fn assert_a_copy_leaves_the_stores_of_a_later_open(cluster: &Cluster, mount: &Path) {
+    fs::write(mount.join("record"), "record").unwrap();
+    let record = File::open(mount.join("record")).unwrap();
     for round in 0..20 {
-        let [here, there] = [0, 1].map(|mount| cluster.path(mount, &round.to_string()));
+        let (here, there) = (mount.join(round.to_string()), cluster.path(1, &round.to_string()));
         fs::write(&here, ".......").unwrap();
         let target = File::options().write(true).open(&here).unwrap();
         let copy = || assert_eq!(copy_file_range(&record, Some(&mut 0), &target, Some(&mut 1), 6), Ok(6));
         let map = thread::scope(|scope| {
             scope.spawn(|| starved(copy));
             while fs::read(&there).unwrap() != b".record" {}
-            let mut map = map(&open_named(&cluster, 0, &round.to_string()));
+            let mut map = map(&File::options().read(true).write(true).open(&here).unwrap());
             map[0] = b'x';
             map
         });
         map.flush().unwrap();
         assert_eq!(fs::read(&there).unwrap(), b"xrecord");
+    }
+}
+
+#[test]
+fn a_copy_into_a_page_leaves_the_stores_of_a_program_that_opens_the_file_meanwhile() {
+    let cluster = Cluster::up("--sets 1");
+    assert_a_copy_leaves_the_stores_of_a_later_open(&cluster, &cluster.path(0, ""));
+}
+
+#[test]
+fn a_hidden_callers_copy_leaves_the_stores_of_a_program_that_opens_the_file_meanwhile() {
+    if may_switch_user() {
+        let cluster = Cluster::up("--sets 1");
+        assert_a_copy_leaves_the_stores_of_a_later_open(&cluster, &BlindMount::new(&cluster).0);
     }
 }
 

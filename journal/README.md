@@ -225,6 +225,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-revoked-caller-at-a-starting-server](bug-revoked-caller-at-a-starting-server.md) | A server that had not yet met its peers served a revoked credential |
 | [bug-pages-of-a-huge-item](bug-pages-of-a-huge-item.md) | Reads of one huge item took gigabytes of a server's memory |
 | [bug-release-waits-for-answered-recalls](bug-release-waits-for-answered-recalls.md) | A lost reader held a lock up for as long as the live readers' leases lasted |
+| [bug-release-passes-a-delayed-answer](bug-release-passes-a-delayed-answer.md) | A home gave up its lock before a reader had answered both of its recalls |
 | [bug-limping-server](bug-limping-server.md) | A server that was far, starved or behind a bad link kept its work, and calls took up to 6 s |
 | [bug-read-into-mapping](bug-read-into-mapping.md) | Bytes that `read` put into a shared mapping were lost |
 | [bug-lock-on-another-file](bug-lock-on-another-file.md) | A lock on one file did not guard a mapping of another |

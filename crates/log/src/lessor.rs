@@ -57,22 +57,23 @@ struct Record {
 /// The recalls that a release waits for.
 #[derive(Default)]
 struct Releasing {
-    /// The serial of the last recall sent to each client that has yet to answer, and when that recall runs out.
-    awaited: BTreeMap<LinkId, (u64, Instant)>,
-    /// The same clients, by that time. A lost client is waited for only until its own recall runs out, and not until those
+    /// When each unanswered recall runs out, by its client and serial. One answer does not stand for another, because a
+    /// client may [delay](crate::delayed_recalls) that for the whole inode and give that for the stable part at once.
+    awaited: BTreeMap<(LinkId, u64), Instant>,
+    /// Those times, with their serials. A lost client is waited for only until its own recalls run out, and not until those
     /// do that others have answered.
-    ends: BTreeSet<(Instant, LinkId)>,
+    ends: BTreeSet<(Instant, u64)>,
 }
 
 impl Releasing {
     fn expect(&mut self, link: LinkId, serial: u64, until: Instant) {
-        self.awaited.insert(link, (serial, until));
-        self.ends.insert((until, link));
+        self.awaited.insert((link, serial), until);
+        self.ends.insert((until, serial));
     }
 
     fn note_answer(&mut self, link: LinkId, serial: u64) {
-        for (_, (_, until)) in self.awaited.extract_if(link..=link, |_, (last, _)| *last == serial) {
-            self.ends.remove(&(until, link));
+        if let Some(until) = self.awaited.remove(&(link, serial)) {
+            self.ends.remove(&(until, serial));
         }
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use sixfold_fs::inode::Kind;
 use sixfold_fs::ops::SetAttrs;
 use sixfold_fs::{Client, Error, Rename, Result};
+use sixfold_protocol::timing::LEASE_AFTER;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
 use super::{Farm, LINE, MILLISECOND, PROMPT, Program, SECOND, create, home_of, slowest};
@@ -283,6 +284,25 @@ fn a_lost_reader_holds_a_lock_up_only_until_its_own_leases_end() {
         let took = leased.time(Change::LargeWrite);
         assert!(took < 350 * MILLISECOND + PROMPT, "seed {seed}: the write took {took:?}");
     }
+}
+
+/// The reader has leases on the stable part and on the whole, and gives the former back at once. Its kernel may still have
+/// the old bytes, or its watch may not stand yet.
+#[test]
+fn a_home_keeps_its_lock_until_a_reader_has_answered_every_recall() {
+    let mut farm = Farm::new(0);
+    let (file, [reader, writer]) = (farm.make_file(), farm.mounts(2).try_into().unwrap());
+    farm.call(writer, async move |client| client.append(file, LINE).await);
+    farm.call(reader, async move |client| client.permissions(file).await);
+    let _reads = farm.keep_reading(reader, READ_EVERY, file);
+    farm.pass(LEASE_AFTER + SECOND);
+    assert!(farm.client(reader).delay_recall(file));
+    let write = farm.begin(writer, async move |client| client.write(file, 0, vec![1; 1 << 20].into()).await);
+    farm.pass(READ_EVERY);
+    assert!(write.0.try_recv().is_err(), "the write has passed a reader that still has a copy");
+    farm.client(reader).allow_recall(file);
+    farm.pass(PROMPT);
+    assert!(write.0.try_recv().is_ok_and(|took| took.is_ok()), "the write still waits");
 }
 
 #[test]

@@ -240,6 +240,8 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-storm-of-refused-tickets](bug-storm-of-refused-tickets.md) | A client whose tickets were refused asked again without a pause |
 | [bug-working-directory-marked-dead](bug-working-directory-marked-dead.md) | A racing `rmdir` had the kernel take a live working directory for removed |
 | [bug-racing-renames-wrong-errors](bug-racing-renames-wrong-errors.md) | A rename that raced with another machine got `EEXIST` or `EINVAL` wrongly |
+| [bug-link-refused-by-a-double-count](bug-link-refused-by-a-double-count.md) | The kernel subtracted one `unlink` twice, and refused a `link` |
+| [bug-overlay-copies-an-old-time](bug-overlay-copies-an-old-time.md) | Overlayfs was given an old time for a directory that had been busy |
 | [bug-local-locks](bug-local-locks.md) | A lock on a directory or special file binds only one machine (open) |
 | [bug-new-owner-refused](bug-new-owner-refused.md) | After another machine's `chown`, the kernel refused the new owner's `fchmod` |
 | [bug-unchanged-store](bug-unchanged-store.md) | A store of the value that an old page showed was dropped |

@@ -15,6 +15,7 @@ If a later commit fails, the call ends short, with exactly the bytes that were c
 A `copy_file_range` that is too long for one commit now stops at a stripe's edge too.
 
 **Cost.** A write of 256 bytes or more reads `/proc/TID/syscall`, which only those at the end of a file did before. A call of several pieces has up to 1 MiB of each copied a second time, on another thread.
+On a busy machine, the median overwrite of 4 KiB went from 1.8 ms to 2.2, an append of 1 KiB from 3.7 to 4.2, and a write of 8 MiB from 93 to 108. Those figures include the watches, and other fixes of the time.
 
 **What is left,** and why. For `io_uring` and hidden callers the mount has only the request, and that does not say whether another piece follows (`fuse_write_in`). It has three answers to a piece that ends inside a stripe:
 - *Commit it all.* The stripe is torn until the next piece. This is what it does.
@@ -24,6 +25,9 @@ A `copy_file_range` that is too long for one commit now stops at a stripe's edge
 A list of buffers through `libaio` could be read as well, and is not if its first piece is under 1020 KiB.
 
 A `max_write` of 1020 KiB would help such callers only at aligned offsets, and would take the atomic aligned mebibyte from them. It also needs a change to `fuser`, which derives the pages of a request from `max_write`.
+
+**Tried against the fix.** Writes of several mebibytes from a mapping of the same file and of another, from four threads through one descriptor, and under a signal every millisecond. Lists of 1,024 single bytes, and
+of empty buffers. Appenders that were killed in mid-call. None was short, and each byte was there once.
 
 **Tests.** In `posix::writes`: `a_large_write_from_an_unaligned_buffer_tears_no_stripe`, `a_large_write_has_each_of_its_bytes_once_and_in_place` and `a_large_write_that_ends_early_has_written_exactly_what_it_reports`.
 `a_hidden_callers_large_write_tears_no_stripe` is expected to fail.

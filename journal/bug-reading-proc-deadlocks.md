@@ -8,6 +8,8 @@ concern threads that are waiting for it.
 
 **Fix.** A pool of threads reads the file (`quirks/waking.rs`). If that takes 0.4 s, the thread counts as one that `/proc` hides.
 
+The searches of every process, for mounts and working directories, broke the same rule, and have threads of their own too.
+
 **Cost.** A change of threads, for a `stat` that finds a file grown since a `SETATTR` on this machine.
 
-**Test.** `posix::setters::the_mount_goes_on_while_it_cannot_read_a_setters_state`.
+**Test.** `posix::setters::the_mount_goes_on_while_it_cannot_read_a_setters_state`, and `posix::in_use::the_mount_goes_on_while_it_searches_the_processes_for_mounts`.

@@ -64,8 +64,7 @@ The median `open` then took 27 and 8 ms. These were not built:
 
 A `link`, an `unlink` or a rename over a file got a node of its own if the file had been seen under two names. That kept the kernel's count from reaching zero, and dropped the name
 through which a program was running. Now the node stays, and if its count may be too low, the refresher's empty `chown` sets it before the lookup is answered. A `link` is checked again when it looks up
-its new name, after its wait for the directory. If the two names are in different directories, the kernel can still subtract one `unlink` twice, which [SEMANTICS.md](../docs/SEMANTICS.md) states.
-We know that race only from reading.
+its new name, after its wait for the directory. If the two names are in different directories, the kernel could still [subtract one `unlink` twice](bug-link-refused-by-a-double-count.md).
 
 A rename between two hard links also gave its target an alias, and `ln -f` makes such renames. The mount now confirms both names in one transaction, and then lets the kernel answer.
 

@@ -81,7 +81,7 @@ impl Filesystem for Mount {
     }
 
     fn statfs(&self, request: &Request, ino: INodeNo, reply: ReplyStatfs) {
-        self.serve.on_inode("statfs", request, ino, reply, |_| self.files.clone().space());
+        self.serve.on_inode("statfs", request, ino, reply, |_| self.files.clone().space(request.pid()));
     }
 
     // Names.

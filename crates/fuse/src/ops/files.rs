@@ -270,7 +270,8 @@ impl Files {
         Ok(self.client.read_link(inode).await?)
     }
 
-    pub(crate) async fn space(self: Arc<Self>) -> Result<Capacity> {
+    pub(crate) async fn space(self: Arc<Self>, thread: u32) -> Result<Capacity> {
+        self.attrs.note_statfs(thread).await;
         Ok(self.client.space().await?)
     }
 

@@ -8,12 +8,14 @@
 mod changes;
 mod entered;
 mod intentions;
+mod links;
 mod long_writes;
 mod mapped_reads;
 mod moves;
 
 use std::os::fd::OwnedFd;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -66,12 +68,15 @@ pub(crate) struct KernelAttrs {
     open_nodes: OpenNodes,
     permissions: KernelPermissions,
     refresher: OnceLock<Refresher>,
+    watchers: OnceLock<Arc<Watchers>>,
     /// A caller can keep these waiting for good, so they are not the ones that watch setters.
     memory_readers: OnceLock<Watchers>,
     /// By thread, the file that its `CREATE` has made, until the `GETATTR` that follows in the same `open`.
     created: Mutex<HashMap<u32, FileAttr>>,
     long_writes: LongWrites,
     entered: Entered,
+    /// Another file system may be stacked on the mount. It can ask for a directory's attributes in the middle of any call.
+    may_be_a_layer: AtomicBool,
 }
 
 impl KernelAttrs {
@@ -87,20 +92,23 @@ impl KernelAttrs {
             open_nodes: OpenNodes::default(),
             permissions,
             refresher: OnceLock::new(),
+            watchers: OnceLock::new(),
             memory_readers: OnceLock::new(),
             created: Mutex::default(),
             long_writes: LongWrites::default(),
             entered: Entered::default(),
+            may_be_a_layer: AtomicBool::new(false),
         }
     }
 
     /// Supplies what exists only once the volume is mounted. This must come before the first request is read.
     pub(crate) fn attach(&self, mount_point: &MountPoint, device: OwnedFd, connection: Connection) {
-        self.tree.attach(mount_point.device);
+        self.tree.attach(mount_point.device, connection.clone());
         _ = self.refresher.set(Refresher::new(mount_point, connection.clone()));
         _ = self.memory_readers.set(Watchers::new(connection.clone()));
         let watchers = Arc::new(Watchers::new(connection.clone()));
         let notifications = Arc::new(Notifications::new(device, connection));
+        _ = self.watchers.set(watchers.clone());
         self.pages.attach(notifications.clone(), watchers.clone());
         self.sizes.attach(notifications, watchers);
     }
@@ -140,6 +148,7 @@ impl KernelAttrs {
             attrs = self.client.stat(inode).await.unwrap_or(attrs);
         }
         let attr = self.node_attr(node, inode, attrs, began).await;
+        self.wait_for_remover(node, attr.nlink).await;
         self.ensure_permissions(node, inode, &attr, ReplyKind::Entry, thread).await;
         attr
     }
@@ -156,21 +165,6 @@ impl KernelAttrs {
         if let Some((place, is_open)) = self.tree.take_doubtful_move(thread, looking_up) {
             let limit = if is_open { FOLLOW_OPEN_MAX } else { FOLLOW_MAX };
             self.refresh_within(limit, place.dir, place.node, Goal::Child(place.name)).await;
-        }
-    }
-
-    /// Makes the kernel count every link of the file that the thread has found last, if the thread's call depends on that.
-    ///
-    /// This follows every lookup, whatever its result. A `link` looks up its new name only after it has waited for that
-    /// name's directory, and an `unlink` may have lowered the count meanwhile.
-    pub(crate) async fn ensure_links(&self, thread: u32) {
-        if let Some(file) = self.tree.undercounted_file(thread)
-            && !self.is_refresher(thread)
-            && Syscall::of(thread, &self.client).await.is_none_or(|call| call.uses_link_count())
-            && self.refresh(file.inode, file.node, Goal::Links).await.is_none()
-        {
-            // Another try would fail too, and would hold up every lookup.
-            self.tree.with_link_count(file.node, |count| count.note_exact(file.links));
         }
     }
 
@@ -192,6 +186,13 @@ impl KernelAttrs {
         let attr = self.entry(node, inode, attrs, began).await;
         self.note_exact(node, attr.nlink, attr.size);
         attr
+    }
+
+    /// Must come before the reply to a `STATFS`, which overlayfs sends to each of its layers when it is mounted (`ovl_check_namelen`).
+    pub(crate) async fn note_statfs(&self, thread: u32) {
+        if Syscall::of(thread, &self.client).await.is_none_or(|call| call.mounts()) {
+            self.may_be_a_layer.store(true, Ordering::Relaxed);
+        }
     }
 
     /// Notes a file that a thread's `CREATE` has made.
@@ -241,7 +242,9 @@ impl KernelAttrs {
             (self.client.is_changing(inode) && !is_for_open_file).then(|| Syscall::at_once(thread)).flatten();
         let open_mode = call.as_ref().filter(|_| !inode.is_directory()).and_then(Syscall::open_mode);
         let mut guard = self.sizes.lock_shared(node).await;
-        let needs_only_permissions = inode.is_directory() && call.is_some_and(|call| call.shows_no_attrs());
+        let needs_only_permissions = inode.is_directory()
+            && !self.may_be_a_layer.load(Ordering::Relaxed)
+            && call.is_some_and(|call| call.shows_no_attrs());
         let mut attrs = if needs_only_permissions {
             self.client.permissions(inode).await?
         } else if open_mode == Some(libc::O_RDONLY) {
@@ -258,6 +261,7 @@ impl KernelAttrs {
         if inode.is_directory() && attrs.links > 0 {
             self.ensure_parent(node, (!needs_only_permissions).then_some(attrs.parent), thread).await;
         }
+        self.wait_for_remover(node, attrs.links).await;
         let attr = self.note_reply(node, inode, &attrs, began);
         self.sizes.note_reader(node, thread);
         let must_lower = is_for_open_file && size_max > attrs.size;

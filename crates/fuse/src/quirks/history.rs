@@ -73,10 +73,9 @@ pub(super) struct RequestHistory {
 struct ThreadHistory {
     /// The node of the thread's last `GETATTR`.
     checked: Option<INodeNo>,
+    checked_at: Option<Instant>,
     /// The last different names that the thread found, the newest first.
     lookups: VecDeque<Lookup>,
-    /// That `GETATTR` came straight after a lookup that had found the node.
-    has_walked_there: bool,
     /// How many of `lookups` came after that `GETATTR`.
     lookups_since_getattr: usize,
     /// The last that the thread found of anything but a directory. In a `link`, that is the file to be linked.
@@ -119,14 +118,12 @@ impl RequestHistory {
 
     pub(super) fn note_getattr(&mut self, thread: u32, node: INodeNo) {
         let history = self.of(thread);
-        let last = history.lookups.front().filter(|_| history.lookups_since_getattr > 0);
-        history.has_walked_there = last.is_some_and(|lookup| lookup.node == node);
         (history.checked, history.lookups_since_getattr) = (Some(node), 0);
+        history.checked_at = Some(Instant::now());
     }
 
-    /// Whether the thread's last `GETATTR` is of a node that it had just found by name.
-    pub(super) fn has_walked_there(&self, thread: u32) -> bool {
-        self.by_thread.get(&thread).is_some_and(|history| history.has_walked_there)
+    pub(super) fn has_checked_since(&self, thread: u32, time: Instant) -> bool {
+        self.by_thread.get(&thread).is_some_and(|history| history.checked_at > Some(time))
     }
 
     /// Notes that the thread's call will look nothing more up.

@@ -1,6 +1,6 @@
 //! Finds out whether anything is mounted on the volume's files or directories, in any mount namespace that `/proc` shows.
 //!
-//! No request tells of such a mount. This search reads an entry for every process, so it is kept for rare races.
+//! No request tells of such a mount. This search reads an entry for every process, so no task may call it.
 
 use std::collections::HashSet;
 use std::fs;

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
+use sixfold_cluster::Connection;
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::item::{DirEntry, Name};
 use sixfold_fs::{Client, Error, Rename};
@@ -15,11 +16,14 @@ use super::history::{Context, Lookup, RequestHistory, Risk};
 use super::link_count::LinkCount;
 use super::nodes::{Found, Nodes};
 use super::syscall::Syscall;
+use super::waiters::Waiters;
 use super::{submounts, working_directories};
 use crate::failure::{Failure, Result};
 use crate::kernel::SPARES_MOUNTS;
 use crate::mount_point::Device;
 use crate::ops::Place;
+
+const SEARCHERS_MAX: usize = 8;
 
 /// A model of the kernel's tree of nodes. It must be told of every request that changes that tree.
 pub(crate) struct KernelTree {
@@ -27,16 +31,19 @@ pub(crate) struct KernelTree {
     nodes: Mutex<Nodes>,
     history: Mutex<RequestHistory>,
     device: OnceLock<Device>,
+    searchers: OnceLock<Waiters>,
 }
 
 impl KernelTree {
     pub(crate) fn new(client: Client) -> Self {
-        Self { client, nodes: Mutex::default(), history: Mutex::default(), device: OnceLock::new() }
+        let (nodes, history) = Default::default();
+        Self { client, nodes, history, device: OnceLock::new(), searchers: OnceLock::new() }
     }
 
     /// Supplies the mount's device number.
-    pub(super) fn attach(&self, device: Device) {
+    pub(super) fn attach(&self, device: Device, connection: Connection) {
         _ = self.device.set(device);
+        _ = self.searchers.set(Waiters::new("searcher", SEARCHERS_MAX, None, connection));
     }
 
     pub(super) fn device(&self) -> Option<Device> {
@@ -121,11 +128,6 @@ impl KernelTree {
         self.nodes.lock().place_to_follow_from(node).cloned()
     }
 
-    /// Whether the thread's last `GETATTR` is of a node that it had just found by name.
-    pub(super) fn has_walked_there(&self, thread: u32) -> bool {
-        self.history.lock().has_walked_there(thread)
-    }
-
     /// Whether the thread, if it is in a rename, may have taken that call's locks.
     pub(super) fn is_past_target(&self, thread: u32) -> bool {
         self.history.lock().is_past_target(thread)
@@ -141,10 +143,12 @@ impl KernelTree {
     }
 
     /// The error for a lookup, such that an outage detaches no mount.
-    pub(crate) fn keep_mounts(&self, place: &Place, failure: Failure) -> Failure {
+    pub(crate) async fn keep_mounts(&self, place: &Place, failure: Failure) -> Failure {
         match failure.cluster_error() {
             Some(cause)
-                if !*SPARES_MOUNTS && self.directory_at(place).is_some() && self.has_mount_at(place) =>
+                if !*SPARES_MOUNTS
+                    && self.directory_at(place).is_some()
+                    && self.has_mount_at(place).await =>
             {
                 tracing::error!("a lookup has failed, and gets ENOMEM to spare a mount beneath it: {cause}");
                 // A program may repeat its call for ever after `EINTR`.
@@ -206,6 +210,11 @@ impl KernelTree {
     /// Notes a thread's `GETATTR`. This must be called in the order of the kernel's requests.
     pub(crate) fn note_getattr(&self, thread: u32, node: INodeNo) {
         self.history.lock().note_getattr(thread, node);
+    }
+
+    /// Whether a thread has sent a `GETATTR` since then, and so has finished with any earlier answer.
+    pub(super) fn has_checked_since(&self, thread: u32, time: Instant) -> bool {
+        self.history.lock().has_checked_since(thread, time)
     }
 
     /// Does nothing for a directory.
@@ -287,21 +296,36 @@ impl KernelTree {
     ) -> Result<()> {
         let is_repeat = self.is_repeat(thread).await;
         self.history.lock().end_call(thread);
-        let expected = victim.filter(|Lookup { node, inode, .. }| {
-            self.with_link_count(*node, LinkCount::begin_unlink);
-            let is_shared = self.nodes.lock().is_shared(*node);
-            let is_open = self.nodes.lock().is_open_directory(*node);
-            is_open || inode.is_directory() && is_shared && (!is_repeat || self.is_worked_in(*node))
-        });
-        match change(expected.map(|victim| victim.inode)).await {
-            Err(Error::NotFound) if self.is_any_live(names).await && (!is_repeat || self.has_submounts()) => {
-            }
+        let result = match victim {
+            Some(victim) => self.remove_victim(victim, thread, is_repeat, change).await,
+            None => change(None).await,
+        };
+        match result {
+            Err(Error::NotFound)
+                if self.is_any_live(names).await && (!is_repeat || self.has_submounts().await) => {}
             Err(Error::Gone(_)) => {}
             result => return Ok(result?),
         }
         let call = Syscall::of(thread, &self.client).await;
         self.history.lock().set_risk(thread, Some(Risk { call, at: Instant::now(), pending_move: None }));
         Err(Errno::ESTALE.into())
+    }
+
+    async fn remove_victim<F: Future<Output = sixfold_fs::Result<()>>>(
+        &self,
+        &Lookup { node, inode, links, .. }: &Lookup,
+        thread: u32,
+        is_repeat: bool,
+        change: impl FnOnce(Option<InodeId>) -> F,
+    ) -> sixfold_fs::Result<()> {
+        let is_shared = self.nodes.lock().is_shared(node);
+        let is_open = self.nodes.lock().is_open_directory(node);
+        let must_spare =
+            is_open || inode.is_directory() && is_shared && (!is_repeat || self.is_worked_in(node).await);
+        self.with_link_count(node, |count| count.begin_unlink(thread, links));
+        let result = change(must_spare.then_some(inode)).await;
+        self.with_link_count(node, LinkCount::answer_remover);
+        result
     }
 
     async fn is_any_live(&self, names: &[Option<Lookup>]) -> bool {
@@ -363,14 +387,19 @@ impl KernelTree {
         if !would_refuse || source.inode == target {
             return Ok(would_refuse);
         }
-        Ok(!self.leads_to(&source.place, source.inode).await? && !self.is_in_use(target, place))
+        Ok(!self.leads_to(&source.place, source.inode).await? && !self.is_in_use(target, place).await)
     }
 
     /// Whether it would do harm if the kernel dropped this name of an inode.
-    fn is_in_use(&self, inode: InodeId, place: &Place) -> bool {
-        let is_used = |node| self.nodes.lock().is_open_directory(node) || self.is_worked_in(node);
-        let is_known = self.nodes.lock().may_have_at(inode, place);
-        is_known && (self.directory_at(place).is_some_and(is_used) || self.has_mount_at(place))
+    async fn is_in_use(&self, inode: InodeId, place: &Place) -> bool {
+        if !self.nodes.lock().may_have_at(inode, place) {
+            return false;
+        }
+        let is_used = match self.directory_at(place) {
+            Some(node) => self.nodes.lock().is_open_directory(node) || self.is_worked_in(node).await,
+            None => false,
+        };
+        is_used || self.has_mount_at(place).await
     }
 
     /// The node of `inode` that the kernel has above `dir`, if another machine has moved `dir` out from under it.
@@ -388,7 +417,7 @@ impl KernelTree {
         let Some(top) = path.iter().position(|(node, _)| self.inode(*node) == inode) else { return Ok(None) };
         for (node, place) in &path[..top] {
             if !self.leads_to(place, self.inode(*node)).await? {
-                if !self.has_mount_at(&path[top].1) {
+                if !self.has_mount_at(&path[top].1).await {
                     return Ok(Some(path[top].0));
                 }
                 self.follow_next(thread, *node, place);
@@ -406,18 +435,27 @@ impl KernelTree {
     }
 
     /// Whether a program is seen to have this directory for its working directory.
-    pub(super) fn is_worked_in(&self, node: INodeNo) -> bool {
-        let dirs = self.device.get().map(|device| working_directories::on(*device)).unwrap_or_default();
+    pub(super) async fn is_worked_in(&self, node: INodeNo) -> bool {
+        let dirs = self.search(working_directories::on).await.unwrap_or_default();
         dirs.into_iter().any(|dir| self.inode(dir) == self.inode(node))
     }
 
     /// Whether something may be mounted at or beneath this name.
-    pub(super) fn has_mount_at(&self, place: &Place) -> bool {
-        let Some(path) = self.nodes.lock().path_to(place) else { return self.has_submounts() };
-        self.device.get().is_some_and(|device| submounts::exist_at(*device, &path))
+    pub(super) async fn has_mount_at(&self, place: &Place) -> bool {
+        let path = self.nodes.lock().path_to(place).unwrap_or(b"/".into());
+        self.search(move |device| submounts::exist_at(device, &path)).await == Some(true)
     }
 
-    fn has_submounts(&self) -> bool {
-        self.device.get().is_some_and(|device| submounts::exist_at(*device, b"/"))
+    async fn has_submounts(&self) -> bool {
+        self.search(|device| submounts::exist_at(device, b"/")).await == Some(true)
+    }
+
+    /// Runs a search of every process in `/proc`. That takes long, and one of them may be waiting for the mount.
+    async fn search<T: Send + 'static>(
+        &self,
+        search: impl FnOnce(Device) -> T + Send + 'static,
+    ) -> Option<T> {
+        let device = self.device()?;
+        self.searchers.get()?.run(move || search(device)).await
     }
 }

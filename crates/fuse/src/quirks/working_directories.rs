@@ -1,6 +1,6 @@
 //! Finds the programs' working directories on the volume, as far as `/proc` shows them.
 //!
-//! No request tells that a program is in a directory. This search looks at every process, so it is kept for rare races.
+//! No request tells that a program is in a directory. This search looks at every process, so no task may call it.
 
 use std::fs;
 

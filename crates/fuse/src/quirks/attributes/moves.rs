@@ -28,10 +28,8 @@ impl KernelAttrs {
             return;
         }
         let dir = self.tree.inode(node);
-        if parent.is_none()
-            && (self.tree.has_walked_there(thread)
-                || self.in_time(self.tree.leads_to(&place, dir)).await != Some(false))
-        {
+        // Even a thread that has just looked this directory up may be in its next call by now.
+        if parent.is_none() && self.in_time(self.tree.leads_to(&place, dir)).await != Some(false) {
             return;
         }
         // A rename takes the locks that a move needs only after its walks. Any other call has locked at most this directory.
@@ -79,7 +77,7 @@ impl KernelAttrs {
         }
         let dir = self.tree.inode(node);
         let is_alive = self.in_time(self.client.stat(dir)).await.is_some_and(|it| it.links > 0);
-        if is_alive && self.tree.has_mount_at(place) {
+        if is_alive && self.tree.has_mount_at(place).await {
             self.walk_to(dir, FOLLOW_OPEN_MAX).await;
             let has_left = self.tree.directory_at(place) != Some(node);
             if !has_left {
@@ -87,7 +85,7 @@ impl KernelAttrs {
             }
             return if has_left && *SPARES_MOUNTS { Ok(()) } else { Err(Errno::EINTR.into()) };
         }
-        if is_alive && self.tree.is_worked_in(node) {
+        if is_alive && self.tree.is_worked_in(node).await {
             self.tree.follow_next(thread, node, place);
         }
         self.tree.note_dropped(place);

@@ -237,3 +237,18 @@ fn overlayfs_copies_up_all_that_another_machine_has_just_appended() {
         printf mine. >>local/merged/list; cat local/merged/list'";
     assert_eq!(shell(&cluster.dir, script), "old.newer.mine.");
 }
+
+/// That `stat` looks like the check of a directory's permissions, which a busy directory's old attributes would do for.
+#[test]
+fn overlayfs_copies_up_the_time_of_a_directory_that_another_machine_has_just_changed() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let script = "mkdir -p mnt/0/lower/outer/inner local; unshare --mount sh -ec '
+        mount -t tmpfs tmpfs local; mkdir local/upper local/work local/merged
+        for name in $(seq 40); do mkdir mnt/1/lower/outer/$name; : >mnt/0/lower/outer/inner/file; done
+        mount -t overlay overlay -o lowerdir=mnt/0/lower,upperdir=local/upper,workdir=local/work local/merged
+        : >local/merged/outer/inner/new; stat --format %y local/merged/outer'";
+    assert_eq!(shell(&cluster.dir, script), shell(&cluster.dir, "stat --format %y mnt/1/lower/outer"));
+}

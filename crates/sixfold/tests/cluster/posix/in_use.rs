@@ -11,14 +11,15 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::fs::{
-    AtFlags, CWD, Mode, OFlags, RenameFlags, mkdir, openat, rename, renameat, renameat_with, rmdir, unlinkat,
+    AtFlags, CWD, Mode, OFlags, RenameFlags, mkdir, mkdirat, openat, rename, renameat, renameat_with, rmdir,
+    unlinkat,
 };
 use rustix::io::{Errno, retry_on_intr};
 use rustix::process::Signal;
 use sixfold_protocol::{InodeId, SetId};
 
 use super::{may_switch_user, shell};
-use crate::support::{Cluster, Node, eventually};
+use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, unshare};
 
 fn cluster(script: &str) -> Cluster {
     let cluster = Cluster::up("--sets 1");
@@ -204,6 +205,41 @@ fn a_rename_through_dot_dot_goes_by_the_new_parent_also_straight_after_a_walk() 
     shell(&there, "mv queue/job running");
     renameat(&job, "result", &job, "../result").unwrap();
     assert_eq!(shell(&there, "echo */result"), "running/result\n");
+}
+
+/// A lease on a busy directory does not cover its parent, and `O_PATH` ends a call with the lookup.
+#[test]
+fn dot_dot_of_a_busy_directory_is_its_new_parent_in_the_first_call_after_a_lookup() {
+    let cluster = cluster("mkdir -p 0/job 1; touch 0/0 1/1");
+    let path = |mount, step: usize| cluster.path(mount, &format!("{}/job", step % 2));
+    let job = hold(&path(1, 0));
+    let goes_by_old_parent = |&step: &usize| {
+        let held = hold(&path(0, step));
+        rename(path(1, step), path(1, step + 1)).unwrap();
+        openat(&held, format!("../{}", (step + 1) % 2), OFlags::RDONLY, Mode::empty()).is_err()
+    };
+    let change =
+        || mkdirat(&job, "tile", Mode::RWXU).and(unlinkat(&job, "tile", AtFlags::REMOVEDIR)).unwrap();
+    assert_eq!(beside(change, || (0..30).filter(goes_by_old_parent).count()), 0);
+}
+
+/// On some kernels a look at a process waits for its `execve`, which waits for the mount. Here a FIFO makes it wait.
+#[test]
+fn the_mount_goes_on_while_it_searches_the_processes_for_mounts() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = cluster("mkdir -p queue/job running");
+    // The search waits for as long as `sleep` has the FIFO open. Other tests' mounts must not see that FIFO.
+    let script = format!(
+        "mkdir apart; mkfifo gate; {PROGRAM} mount --volume volume.toml apart >/dev/null 2>&1 &
+        timeout 60 sh -c 'until mountpoint -q apart; do sleep 0.01; done'; trap 'umount -l apart' EXIT
+        test -d apart/queue/job; mv mnt/1/queue/job mnt/1/running; mount --bind gate /proc/1/mountinfo
+        test -d apart/queue/job &
+        exec 3>gate; umount -l /proc/1/mountinfo; sleep 30 & exec 3>&-
+        test -d apart/running; kill -KILL $!"
+    );
+    Ran::new(unshare("--mount timeout 120 bash -ec").arg(script).current_dir(&cluster.dir)).succeeded();
 }
 
 /// The kernel shows these paths without a request. The move waits for it only briefly, so on a busy machine it may come later.

@@ -387,3 +387,16 @@ fn a_file_can_be_linked_from_a_name_that_another_machine_gave_it() {
     };
     assert_eq!((0..ROUNDS).filter(|round| !is_right(*round)).count(), 0);
 }
+
+/// The kernel refuses a `link` while its copy is zero. That race is far narrower than this look at the copy.
+#[test]
+fn the_kernel_subtracts_an_unlink_once_while_others_stat_the_file() {
+    let cluster = Cluster::up("--sets 1");
+    let (file, [name, other]) = (open(&cluster, 0), ["file", "other"].map(|name| cluster.path(0, name)));
+    let is_right = |_| {
+        fs::hard_link(&name, &other).and_then(|()| fs::remove_file(&other)).unwrap();
+        statx(&file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::NLINK).unwrap().stx_nlink
+            > 0
+    };
+    assert_eq!(wrong_rounds(&cluster, stat, is_right), 0);
+}

@@ -206,6 +206,7 @@ pub(crate) fn earliest_step(record: &Record, history: &[&Record]) -> Time {
     let is_on_descriptor = |record: &Record| matches!(&record.call, Call::Chmod(path, _) | Call::Chown(path, _) | Call::Chgrp(path, _) if path.names.is_empty());
     let shows_lag = |other: &&Record| match other.call {
         Call::FallBehind => other.caller.mount == record.caller.mount,
+        Call::LockWait(..) | Call::AwaitUnlocked(_) => false,
         _ => other.end - other.start >= BEHIND_AFTER,
     };
     let may_be_behind = || history.iter().filter(|other| other.start < record.start).any(shows_lag);

@@ -42,6 +42,8 @@ A call that holds the lock waits that long before its `EINTR`. The first look at
 changes names was left out. Those lock only the directory that they change, so they now wait for the move too.
 
 A busy directory's parent was not checked if the thread had just looked the directory up. But a call can end with that lookup, as `O_PATH` and `readlink` do, and the next call's `..` was then the old parent. That shortcut is gone.
+Two machines that moved each other's open directories each waited 0.4 s, with every other move on both machines queued behind. A mount that is itself waiting for watchers now lets the other go after 50 ms, and follows afterwards
+(`machines_that_move_each_others_open_directories_do_not_wait_for_each_other`).
 The push missed none of 200 `chdir`s, half of them on the mount's own processor. pjdfstest passes, and so did `cp -a`, `cp -al`, `mv`, rsync, tar, git, make and SQLite: as root, as a user, in a user namespace, and hidden from the mount.
 
 **Tests.** `posix::in_use::the_parent_of_a_working_directory_is_its_new_one_at_once`, `a_name_is_removed_from_the_new_parent_of_an_open_directory` and `a_look_at_the_old_path_of_a_moved_directory_detaches_no_mount_beneath_it`.

@@ -409,6 +409,8 @@ pub const FOLLOW_MAX: Duration = millis(20);
 pub const FOLLOW_OPEN_MAX: Duration = millis(750);
 /// The same wait for the machine that has moved a watched directory. It leaves room within [`NOTICE_PATIENCE`].
 pub const FOLLOW_NOTICE_MAX: Duration = millis(400);
+/// The same wait if this machine is moving a watched directory too, so that each may be waiting for the other.
+pub const MOVE_HOLD_UP_MAX: Duration = millis(50);
 /// The kernel repeats a call only once after `ESTALE`, so the repeat must not risk a second `ESTALE`. Nothing tells
 /// the repeat from a later call with the same arguments, so it is assumed to last at most this long.
 pub const ESTALE_REPEAT_MAX: Duration = secs(5);

@@ -15,7 +15,7 @@ mod moves;
 
 use std::os::fd::OwnedFd;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -75,6 +75,7 @@ pub(crate) struct KernelAttrs {
     created: Mutex<HashMap<u32, FileAttr>>,
     long_writes: LongWrites,
     entered: Entered,
+    moves_being_announced: AtomicUsize,
     /// Another file system may be stacked on the mount. It can ask for a directory's attributes in the middle of any call.
     may_be_a_layer: AtomicBool,
 }
@@ -97,6 +98,7 @@ impl KernelAttrs {
             created: Mutex::default(),
             long_writes: LongWrites::default(),
             entered: Entered::default(),
+            moves_being_announced: AtomicUsize::new(0),
             may_be_a_layer: AtomicBool::new(false),
         }
     }

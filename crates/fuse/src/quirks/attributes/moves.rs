@@ -5,15 +5,18 @@
 //! path, and has the refresher walk it. A call that holds a lock which the move needs must first let go of it.
 
 use std::pin::pin;
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use fuser::{Errno, INodeNo};
+use futures::channel::oneshot;
 use futures::future::{Either, select};
 use sixfold_fs::item::Name;
-use sixfold_fs::ops::List;
+use sixfold_fs::ops::{List, SetAttrs};
 use sixfold_fs::{Error, Result};
 use sixfold_protocol::InodeId;
-use sixfold_protocol::timing::{FOLLOW_MAX, FOLLOW_NOTICE_MAX, FOLLOW_OPEN_MAX};
+use sixfold_protocol::timing::{FOLLOW_MAX, FOLLOW_NOTICE_MAX, FOLLOW_OPEN_MAX, MOVE_HOLD_UP_MAX};
 
 use super::{Goal, KernelAttrs};
 use crate::failure;
@@ -40,15 +43,30 @@ impl KernelAttrs {
         }
     }
 
+    /// Has other machines follow a directory that this one has moved. A transaction tells no watcher, and new attributes do.
+    pub(crate) async fn announce_move(&self, dir: InodeId) {
+        self.moves_being_announced.fetch_add(1, Ordering::Relaxed);
+        // The rename stands whatever becomes of this.
+        _ = self.client.set_attrs(dir, SetAttrs::default()).await;
+        self.moves_being_announced.fetch_sub(1, Ordering::Relaxed);
+    }
+
     /// Follows a directory that another machine has changed, and perhaps moved. That machine is waiting, with its kernel's rename lock held.
-    pub(super) async fn follow_if_moved(&self, dir: InodeId, node: INodeNo) {
+    ///
+    /// A rename here may hold the lock that the move needs, and be waiting for that very machine. The move is then left to finish by itself.
+    pub(super) async fn follow_if_moved(self: &Arc<Self>, dir: InodeId, node: INodeNo) {
         let Some(place) = self.tree.place_to_follow_from(node) else { return };
-        let follow = async {
-            if self.tree.leads_to(&place, dir).await == Ok(false) {
-                self.walk_to(dir, FOLLOW_NOTICE_MAX).await;
+        let (this, began, (finish, mut finished)) = (self.clone(), Instant::now(), oneshot::channel::<()>());
+        self.client.spawn(async move {
+            if this.in_time(this.tree.leads_to(&place, dir)).await == Some(false) {
+                this.walk_to(dir, FOLLOW_OPEN_MAX).await;
             }
-        };
-        select(pin!(follow), pin!(self.client.sleep(FOLLOW_NOTICE_MAX))).await;
+            drop(finish);
+        });
+        while let Either::Right(_) = select(&mut finished, pin!(self.client.sleep(MOVE_HOLD_UP_MAX))).await
+            && began.elapsed() < FOLLOW_NOTICE_MAX
+            && self.moves_being_announced.load(Ordering::Relaxed) == 0
+        {}
     }
 
     /// Makes a move that had to wait for the reply to the thread's last request.

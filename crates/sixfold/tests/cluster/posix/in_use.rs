@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::fs::{
     AtFlags, CWD, Mode, OFlags, RenameFlags, mkdir, mkdirat, openat, rename, renameat, renameat_with, rmdir,
@@ -16,9 +16,10 @@ use rustix::fs::{
 };
 use rustix::io::{Errno, retry_on_intr};
 use rustix::process::Signal;
+use sixfold_protocol::timing::FOLLOW_NOTICE_MAX;
 use sixfold_protocol::{InodeId, SetId};
 
-use super::{may_switch_user, shell};
+use super::{may_switch_user, shell, together};
 use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, unshare};
 
 fn cluster(script: &str) -> Cluster {
@@ -255,6 +256,26 @@ fn working_and_open_directories_show_their_new_places_before_they_are_used() {
     eventually("the kernel follows", || {
         fs::read_link(worker.dir()).unwrap().ends_with("running/renamed/tiles")
             && shown_path(&opened).ends_with("queue/seen")
+    });
+}
+
+/// Each rename holds the lock that its kernel needs to follow the other, and keeps all other moves on its machine waiting.
+#[test]
+fn machines_that_move_each_others_open_directories_do_not_wait_for_each_other() {
+    let cluster = cluster("mkdir -p 0/{0..3} 1");
+    let path = |mount, step: usize, job: usize| cluster.path(mount, &format!("{}/{job}", step % 2));
+    let opened = [0, 1].map(|job| OwnedFd::from(File::open(path(1 - job, 0, job)).unwrap()));
+    let time = |step: usize, first_job: usize| {
+        let began = Instant::now();
+        let job = |mount: usize, step| path(mount, step, first_job + mount);
+        together(2, |mount| rename(job(mount, step), job(mount, step + 1)).unwrap());
+        began.elapsed()
+    };
+    // Two directories that nobody watches show how busy the machine is.
+    let is_slow = |&step: &usize| time(step, 0) >= 3 * time(step, 2) + FOLLOW_NOTICE_MAX * 3 / 4;
+    assert!((0..21).filter(is_slow).count() < 10);
+    eventually("both kernels follow", || {
+        opened.iter().all(|job| shown_path(job).parent().unwrap().ends_with("1"))
     });
 }
 

@@ -229,6 +229,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-limping-server](bug-limping-server.md) | A server that was far, starved or behind a bad link kept its work, and calls took up to 6 s |
 | [bug-read-into-mapping](bug-read-into-mapping.md) | Bytes that `read` put into a shared mapping were lost |
 | [bug-lock-on-another-file](bug-lock-on-another-file.md) | A lock on one file did not guard a mapping of another |
+| [bug-racing-truncations](bug-racing-truncations.md) | Truncations on several machines stalled a mapped file, and `sendfile` sent zeroes |
 | [bug-lmdb-across-machines](bug-lmdb-across-machines.md) | Two machines could use one LMDB database at once |
 | [bug-root-trusts-a-named-folder](bug-root-trusts-a-named-folder.md) | Root's commands obeyed folders and links that another user controlled |
 | [bug-revoked-caller-at-a-cut-off-server](bug-revoked-caller-at-a-cut-off-server.md) | A server that was cut off from its peers, or had only unsigned news, served a revoked credential |

@@ -20,7 +20,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use fuser::{FileAttr, FileHandle, INodeNo};
+use fuser::{Errno, FileAttr, FileHandle, INodeNo};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use sixfold_cluster::Connection;
@@ -269,7 +269,8 @@ impl KernelAttrs {
         let must_lower = is_for_open_file && size_max > attrs.size;
         // A raise makes the kernel discard the reply, and a permission check would then use an older one.
         let is_worth_a_raise = || self.pages.need_raises(node) || !must_lower && !is_permission_check();
-        if self.sizes.may_be_below(node, attrs.size) && is_worth_a_raise() {
+        let lowers_for_a_read = || self.is_refresher(thread) && self.sizes.is_lowering_awaited(node);
+        if self.sizes.may_be_below(node, attrs.size) && is_worth_a_raise() && !lowers_for_a_read() {
             self.sizes.raise(node, attrs.size).await;
         }
         drop(guard);
@@ -382,6 +383,9 @@ impl KernelAttrs {
     /// If the read stops short, the kernel fills the pages up with zeroes, and `sendfile` sends those as far as the kernel's
     /// size goes. The kernel lowers its size to match (`fuse_short_read`), but not if anything has touched its attributes
     /// meanwhile. So such a read is answered only once the kernel's size is no larger than what the read has found.
+    ///
+    /// That cannot be if a truncation here is waiting for these very pages. A `sendfile` must then try again. A mapping would get
+    /// `SIGBUS` from an error, so it gets its pages, and the truncation drops them.
     pub(crate) async fn read_pages<F: Future<Output = Result<Bytes>>>(
         self: &Arc<Self>,
         from: Position,
@@ -394,7 +398,7 @@ impl KernelAttrs {
         // A call that raises the size from here on finds these pages locked, and deals with them after the reply.
         let size_at_start = self.sizes.likely(node);
         let is_for_splice = self.is_for_splice(handle, thread).await;
-        let mut tries = 0..LOWERING_TRIES_MAX;
+        let (mut tries, mut lowering) = (0..LOWERING_TRIES_MAX, None);
         loop {
             let data = read().await?;
             let zeroed_from =
@@ -403,11 +407,17 @@ impl KernelAttrs {
             if let Some(end) = end {
                 self.sizes.note_end(node, end);
                 self.sizes.wait_for_truncation(node).await;
-                if self.has_size_above(inode, node, end).await && tries.next().is_some() {
-                    // This refresh ends only after our reply, because the kernel goes on to drop the pages that are being read.
-                    self.refresh_later(inode, node, Goal::SizeWhileLocked);
-                    self.client.sleep(THREAD_POLL * tries.start).await;
-                    continue;
+                if self.has_size_above(inode, node, end).await {
+                    if !self.sizes.is_setter_held_up(node).await && tries.next().is_some() {
+                        lowering.get_or_insert_with(|| self.sizes.await_lowering(node));
+                        // This refresh ends only after our reply, because the kernel goes on to drop the pages that are being read.
+                        self.refresh_later(inode, node, Goal::SizeWhileLocked);
+                        self.client.sleep(THREAD_POLL * tries.start).await;
+                        continue;
+                    }
+                    if Syscall::of(thread, &self.client).await.is_some_and(|call| call.splices()) {
+                        return Err(Errno::EINTR.into());
+                    }
                 }
                 if page_read.is_overtaken(end) {
                     continue;

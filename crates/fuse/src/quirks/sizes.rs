@@ -15,7 +15,7 @@
 
 use std::ops::RangeBounds;
 use std::pin::pin;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Instant;
 
 use fuser::INodeNo;
@@ -80,6 +80,8 @@ struct Told {
     /// A `SETATTR` has arrived, and has not been answered.
     is_being_set: bool,
     raises_under_way: usize,
+    /// Lives while a read keeps its pages locked until the kernel's size has been lowered.
+    lowering: Weak<()>,
     /// The size after another machine's change, if one has been followed since the last write arrived.
     followed: Option<u64>,
     lock: Arc<RwLock<()>>,
@@ -199,6 +201,12 @@ impl Sizes {
         }
     }
 
+    /// Whether a truncation that has been answered is seen to wait for a page. Until it returns, the kernel takes no other size.
+    pub(super) async fn is_setter_held_up(&self, node: INodeNo) -> bool {
+        let Some(zeroer) = self.with(node, |told| told.zeroer.clone()).flatten() else { return false };
+        zeroer.call.is_some() && self.is_seen_waiting(&zeroer).await
+    }
+
     async fn is_seen_waiting(&self, Zeroer { setter, call, .. }: &Zeroer) -> bool {
         setter.thread != 0
             && self.watch(*setter, || true).await == Progress::Blocked
@@ -271,6 +279,20 @@ impl Sizes {
 
     pub(super) fn latest(&self, node: INodeNo) -> Option<u64> {
         self.with(node, |told| told.latest)
+    }
+
+    /// Has raises give way for as long as the result lives. A raise waits for the caller's pages, and keeps meanwhile the lock
+    /// without which no reply may lower the size.
+    pub(super) fn await_lowering(&self, node: INodeNo) -> Option<Arc<()>> {
+        self.with(node, |told| {
+            let lowering = told.lowering.upgrade().unwrap_or_default();
+            told.lowering = Arc::downgrade(&lowering);
+            lowering
+        })
+    }
+
+    pub(super) fn is_lowering_awaited(&self, node: INodeNo) -> bool {
+        self.with(node, |told| told.lowering.strong_count() > 0) == Some(true)
     }
 
     /// The request has the inode's lock, so the last setter has finished.
@@ -397,7 +419,8 @@ impl Sizes {
         {
             // The raise may be waiting for a page, the page for a setter, and the setter for our lock.
             let is_overdue = began.elapsed() >= THREAD_WAIT_MAX || self.pages.are_write_backs_held(node);
-            if is_overdue && self.with(node, |told| told.is_being_set) != Some(false) {
+            let holds_up_setter = is_overdue && self.with(node, |told| told.is_being_set) != Some(false);
+            if holds_up_setter || self.is_lowering_awaited(node) {
                 // The kernel has taken the size ahead of that wait, and so will see no reason to drop its pages.
                 self.pages.drop_later(node, drop_from..u64::MAX);
                 return false;

@@ -231,6 +231,30 @@ fn a_read_into_a_mapping_through_io_uring_counts_while_its_file_is_mapped_again(
     }
 }
 
+/// The read is from another mount, and waits with its buffer pinned. The mapped file's own mount is paused from before the page
+/// leaves the cache until after the bytes have landed, so nothing that it could do would save them.
+#[test]
+#[ignore = "known issue: read-into-mapping"]
+fn a_read_from_another_file_system_into_a_mapping_counts_while_its_file_is_mapped_again() {
+    let (cluster, here, _) = shared_file(b"old");
+    fs::write(cluster.path(1, "source"), "new").unwrap();
+    let (source, mut buffer) = (File::open(cluster.path(1, "source")).unwrap(), map(&here));
+    cluster.pause(Node::Client(1));
+    let _second_mapping = thread::scope(|scope| {
+        scope.spawn(|| source.read_exact_at(&mut buffer, 0).unwrap());
+        thread::sleep(Duration::from_millis(200));
+        here.sync_data().unwrap();
+        cluster.pause(Node::Client(0));
+        // SAFETY: as in `map`. With a length, this calls no `fstat`.
+        let again = unsafe { MmapOptions::new().len(3).map(&here) }.unwrap();
+        cluster.signal(Node::Client(1), Signal::CONT);
+        again
+    });
+    cluster.signal(Node::Client(0), Signal::CONT);
+    buffer.flush().unwrap();
+    assert_eq!(contents(&cluster), b"new", "bytes that were read into a mapping are lost");
+}
+
 #[test]
 fn a_read_into_a_private_mapping_leaves_its_file_alone() {
     let (cluster, here, _) = shared_file(b"kept");
@@ -322,7 +346,7 @@ fn stores_and_extensions_at_once_leave_another_machines_appends() {
 }
 
 /// Runs `call` on a thread that is slow to wake, because it only gets what another thread leaves of a core.
-fn starved(call: impl FnOnce() + Send) {
+pub(super) fn starved(call: impl FnOnce() + Send) {
     let mut core = CpuSet::new();
     core.set(sched_getcpu());
     sched_setaffinity(None, &core).unwrap();

@@ -17,6 +17,7 @@ mod outages;
 mod permissions;
 mod programs;
 mod races;
+mod racing_truncations;
 mod scenarios;
 mod setters;
 mod stale_copies;

@@ -25,8 +25,11 @@ was waiting for the very page that was being read. A test that starves that call
 The caller holds the inode's lock until it has finished, so the mount now tries for that lock, with a `chown` that changes nothing. If it does not come within 0.4 s, zeroes from the lesser size on are no stores, in any page of that read.
 The caller drops those pages before it returns. A mount that is not run by root cannot reach the inode without a lookup, which would wait for the page, and goes by `/proc` alone.
 
+An attack found that another call with the lock passed for the truncation, however long ago that had returned, and stores of zero into those pages were then dropped. The mount now tries for the lock only if `/proc` leaves a doubt.
+A request from any holder of the lock ends that doubt, and pages that were marked on it are dropped at once.
+
 **Cost.** A write that extends a file which is open for reading and writing on this machine costs two notifications, and so does every other raise, where it cost one. A lookup of such a file costs a `stat` even while the file keeps changing.
 
 **Tests.** In `posix/mappings.rs`: `a_store_of_zero_counts_while_another_thread_reads_the_page_of_a_growing_file`, and the four `stores_and_*_at_once_leave_another_machines_appends`. Without the fix, the first and the one with a rare form of `chmod` fail on a busy machine.
 In `twins.rs`: `a_cut_outlasts_the_commit_of_an_earlier_write_back`.
-For truncations: `a_hidden_callers_extension_beside_a_store_leaves_another_machines_later_write`.
+For truncations: `a_hidden_callers_extension_beside_a_store_leaves_another_machines_later_write`, and `a_store_of_zero_counts_after_an_extension_while_another_call_has_the_inodes_lock`.

@@ -252,6 +252,7 @@ impl Filesystem for Mount {
         offset: u64, length: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
     ) {
         let from = Position { inode: self.tree.inode(from), node: from, offset: from_offset };
+        self.attrs.note_lock_holder(to);
         self.serve.on_inode("copy", request, to, reply, |inode| {
             self.files.clone().copy(from, Position { inode, node: to, offset }, length, Caller::of(request))
         });
@@ -261,6 +262,7 @@ impl Filesystem for Mount {
         &self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u64, mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
+        self.attrs.note_lock_holder(ino);
         self.serve.on_inode("fallocate", request, ino, reply, |inode| {
             self.files.clone().allocate(Position { inode, node: ino, offset }, length, mode, Caller::of(request))
         });
@@ -268,6 +270,7 @@ impl Filesystem for Mount {
 
     /// Every write is committed before it is answered, and the kernel has written its pages back by now.
     fn fsync(&self, request: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.attrs.note_lock_holder(ino);
         self.serve.on_inode("fsync", request, ino, reply, |inode| self.attrs.clone().wait_for_watchers(inode));
     }
 

@@ -466,6 +466,11 @@ impl KernelAttrs {
         self.sizes.note_next_request(node);
     }
 
+    /// The same for an `fsync`, a copy or an allocation. Each can keep the inode's lock for long, and must not pass for a truncation.
+    pub(crate) fn note_lock_holder(&self, node: INodeNo) {
+        self.sizes.note_lock_holder(node);
+    }
+
     /// Notes a finished direct write, copy or allocation, whose bytes stop at `end`.
     ///
     /// The kernel extends its size to `kernel_end`, which it reckons from the offset that it sent. If another machine has

@@ -195,7 +195,7 @@ impl Pages {
                     self.client.sleep(THREAD_POLL).await;
                     continue;
                 }
-                Progress::Blocked | Progress::Unknown => _ = pass_lock().await,
+                Progress::Busy | Progress::Blocked | Progress::Unknown => _ = pass_lock().await,
                 Progress::Finished => {}
             }
             self.with(node, |file| file.copy.take_if(|last| *last == copy));
@@ -269,6 +269,8 @@ impl Pages {
             self.twins.lock().insert(node, pages.clone(), data, began);
             if let Some(from) = zeroed_from {
                 self.twins.lock().cut_all(node, from.max(pages.start)..end);
+                // Another call may have passed for the truncation, and these pages take no store of zero.
+                self.drop_later(node, from.max(pages.start)..end);
             }
             self.evict();
         }

@@ -178,8 +178,8 @@ impl Sizes {
     /// The offset from which a `SETATTR` that has been answered may yet zero `data`, which is being read into the page cache
     /// at `offset`. Linux 7.3 zeroes the pages from the lesser of the old size and the new on, as it comes to lock them.
     ///
-    /// The setter has the inode's lock until it has finished. `is_locked` tries for that lock, since `/proc` may hide the
-    /// setter, and cannot tell one that has gone on from one that is still freeing pages.
+    /// The setter has the inode's lock until it has finished. `is_locked` tries for that lock, where `/proc` hides the
+    /// setter, or cannot tell one that has gone on from one that is still freeing pages.
     pub(super) async fn zeroed_from<F: Future<Output = bool>>(
         &self,
         Position { node, offset, .. }: Position,
@@ -192,8 +192,10 @@ impl Sizes {
             let is_it = |other: &mut Arc<Zeroer>| Arc::ptr_eq(other, &zeroer);
             data.get(zeroer.from.saturating_sub(offset) as usize..)?.iter().find(|&&byte| byte != 0)?;
             let may_be_at_work = (reader == 0 || reader != zeroer.setter.thread)
-                && (self.is_seen_waiting(&zeroer).await
-                    || self.pages.may_have_stores(node) && is_locked().await);
+                && match self.is_waiting(&zeroer).await {
+                    Some(is_waiting) => is_waiting,
+                    None => self.pages.may_have_stores(node) && is_locked().await,
+                };
             if may_be_at_work && self.with(node, |told| told.zeroer.as_mut().is_some_and(is_it))? {
                 return Some(zeroer.from);
             }
@@ -204,13 +206,20 @@ impl Sizes {
     /// Whether a truncation that has been answered is seen to wait for a page. Until it returns, the kernel takes no other size.
     pub(super) async fn is_setter_held_up(&self, node: INodeNo) -> bool {
         let Some(zeroer) = self.with(node, |told| told.zeroer.clone()).flatten() else { return false };
-        zeroer.call.is_some() && self.is_seen_waiting(&zeroer).await
+        zeroer.call.is_some() && self.is_waiting(&zeroer).await == Some(true)
     }
 
-    async fn is_seen_waiting(&self, Zeroer { setter, call, .. }: &Zeroer) -> bool {
-        setter.thread != 0
-            && self.watch(*setter, || true).await == Progress::Blocked
-            && (call.is_none() || Syscall::of(setter.thread, &self.client).await == *call)
+    /// Whether a setter is waiting within its call or has left it, unless `/proc` shows neither.
+    async fn is_waiting(&self, Zeroer { setter, call, .. }: &Zeroer) -> Option<bool> {
+        if setter.thread == 0 {
+            return None;
+        }
+        match self.watch(*setter, || true).await {
+            Progress::Finished => Some(false),
+            Progress::Blocked if call.is_none() => Some(true),
+            Progress::Blocked => Some(Some(Syscall::of(setter.thread, &self.client).await?) == *call),
+            Progress::Busy | Progress::Runnable | Progress::Unknown => None,
+        }
     }
 
     pub(super) fn likely(&self, node: INodeNo) -> Option<u64> {
@@ -315,6 +324,11 @@ impl Sizes {
     pub(super) fn note_writer(&self, node: INodeNo, thread: u32, kernel_end: u64) {
         let writer = Some(Setter { thread, size: kernel_end, answered_at: Instant::now() });
         self.with(node, |told| told.writer = writer);
+    }
+
+    /// Notes that a call which has the inode's lock is waiting for the mount, so that no setter can be at work.
+    pub(super) fn note_lock_holder(&self, node: INodeNo) {
+        self.with(node, |told| told.zeroer = None);
     }
 
     /// Notes a program's write or an `lseek`. Those need the inode's lock, so the last setter has finished. A write-back

@@ -33,10 +33,11 @@ pub(super) struct Waking {
 /// How far a thread has got.
 #[derive(Debug, PartialEq)]
 pub(super) enum Progress {
-    /// The thread is gone, or asleep again, or has run for a while. A thread cannot sleep before it has set the size
-    /// (`fuse_do_setattr`).
+    /// The thread is gone, or in a sleep that it can only have begun after its call.
     Finished,
-    /// Like `Finished`, but in a sleep that no signal ends, such as the wait for a locked page that it has yet to zero.
+    /// The thread has run for a while. It has set the size (`fuse_do_setattr`), but may still be freeing pages.
+    Busy,
+    /// Like `Busy`, but in a sleep that no signal ends, such as the wait for a locked page that it has yet to zero.
     Blocked,
     /// The thread has a processor or is waiting for one.
     Runnable,
@@ -79,6 +80,7 @@ impl Waking {
             Some(("R", ticks)) if ticks < *self.first_ticks.get_or_insert(ticks) + TICKS_MIN => {
                 Progress::Runnable
             }
+            Some(("R", _)) => Progress::Busy,
             Some(("D", _)) => Progress::Blocked,
             Some(_) => Progress::Finished,
             None => Progress::Unknown,
@@ -110,6 +112,6 @@ mod tests {
     fn a_thread_that_works_only_in_the_kernel_is_seen_to_finish() {
         let mut waking = Waking::default();
         let seen = [34, 35, 36].map(|ticks| waking.judge(&line(12, ticks)));
-        assert_eq!(seen, [Progress::Runnable, Progress::Runnable, Progress::Finished]);
+        assert_eq!(seen, [Progress::Runnable, Progress::Runnable, Progress::Busy]);
     }
 }

@@ -385,6 +385,26 @@ fn a_hidden_callers_extension_beside_a_store_leaves_another_machines_later_write
     }
 }
 
+/// The allocation keeps the inode's lock while it waits for a mount that is paused, long after the truncation has returned.
+#[test]
+fn a_store_of_zero_counts_after_an_extension_while_another_call_has_the_inodes_lock() {
+    let cluster = Cluster::up("--sets 1 --mounts 3");
+    let [here, there, _paused] = [0, 1, 2].map(|mount| open(&cluster, mount));
+    together(1, |_| here.set_len(4).unwrap());
+    there.write_all_at(b"xxxx", 0).unwrap();
+    // SAFETY: as in `map`. This leaves the page unread.
+    let mut map = unsafe { MmapOptions::new().len(4).map_mut(&here) }.unwrap();
+    cluster.pause(Node::Client(2));
+    thread::scope(|scope| {
+        scope.spawn(|| fallocate(&here, FallocateFlags::empty(), 0, 4).unwrap());
+        thread::sleep(Duration::from_millis(50));
+        map[1] = 0;
+    });
+    map.flush().unwrap();
+    cluster.signal(Node::Client(2), Signal::CONT);
+    assert_eq!(contents(&cluster), b"x\0xx");
+}
+
 #[test]
 fn a_store_of_zeroes_counts_however_the_file_has_got_its_size() {
     let (cluster, here, there) = shared_file(b"x");

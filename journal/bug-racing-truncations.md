@@ -13,8 +13,11 @@ Each cycle ended when the read gave up after half a second, and answered with th
 or `splice` fails with `EINTR`, which frees the pages, and the call works when it is repeated. The same run's slowest call then took 0.7 s, and 0.24 s with only stores and truncations. Without the first part, that was 0.75 s.
 
 **What is left.** An error would kill a program that has mapped the page, so a read for a mapping gets its pages, and so does one whose caller `/proc` hides. A `sendfile` that takes such a page before the truncation has dropped it sends
-zeroes up to the truncation's size. A request does not say which of the two it serves, and no reply both frees the page and leaves it unread without an error. For a hidden caller of `truncate`, the read still waits its half second.
+zeroes up to the truncation's size. A request does not say which of the two it serves, and no reply both frees the page and leaves it unread without an error.
+
+Stalls remain too. For a hidden caller of `truncate`, the read still waits its half second. A mount that cannot open a file by its handle, such as an ordinary user's, learns the kernel's size only by a lookup, which waits 0.4 s
+for the very page that is being read. Three such mounts still had calls of 3 s, and lost nothing.
 
 **Cost.** The `EINTR`. The random histories repeat a copy after it, as they do a write.
 
-**Tests.** `sendfile_sends_no_zeroes_while_two_machines_shorten_the_file`, which failed before. Its twin with a hidden caller shows what is left. The stall has no test of its own, since a busy machine alone can slow those calls as much.
+**Tests.** `sendfile_sends_no_zeroes_while_two_machines_shorten_the_file`, which failed before. Its twin with a hidden caller and a test of mounts without privilege show what is left. The stall that is fixed has no test, since a busy machine alone can slow those calls as much.

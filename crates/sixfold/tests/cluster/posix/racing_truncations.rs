@@ -1,17 +1,18 @@
-//! Two machines shorten one file at once, while its last page is being read into the page cache.
+//! Several machines shorten one file at once, while its last page is being read into the page cache.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::process::Command;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::fs::{MemfdFlags, memfd_create, sendfile};
 use rustix::io::retry_on_intr;
 
-use super::mappings::starved;
+use super::mappings::{map, shared_file, starved};
 use super::stale_ends::BlindMount;
-use super::{may_switch_user, open};
+use super::{may_switch_user, open, together};
 use crate::support::Cluster;
 
 /// The truncation here is slow to wake. It gives the kernel its size after the other has cut the file further, and then waits
@@ -52,4 +53,36 @@ fn a_hidden_callers_sendfile_sends_no_zeroes_while_two_machines_shorten_the_file
         let cluster = Cluster::up("--sets 1");
         assert_sendfile_sends_no_zeroes(&cluster, &BlindMount::new(&cluster).0);
     }
+}
+
+/// Like an ordinary user's, these mounts cannot open a file by its handle. So they learn the kernel's size only by a lookup,
+/// which waits for the page that is being read.
+#[test]
+#[ignore = "known issue: truncated-mapping"]
+fn truncations_of_a_mapped_file_stall_no_call_on_mounts_without_privilege() {
+    if !may_switch_user() {
+        return;
+    }
+    let (cluster, ..) = shared_file(&[0; 8192]);
+    let mounts = ["a", "b", "c"].map(|name| {
+        let mut command = Command::new("setpriv");
+        command.args(["--bounding-set", "-dac_read_search"]);
+        BlindMount::under(command, &cluster, name)
+    });
+    let began = Instant::now();
+    together(12, |index| {
+        let file = File::options().read(true).write(true).open(mounts[index / 4].0.join("file")).unwrap();
+        let mut map = map(&file);
+        for round in (0_u64..).take_while(|_| began.elapsed() < Duration::from_secs(10)) {
+            let call_began = Instant::now();
+            map[index] = round as u8;
+            match index % 4 {
+                0 => thread::sleep(Duration::from_millis(1)),
+                1 => map.flush().unwrap(),
+                2 => file.write_all_at(b"x", 100).unwrap(),
+                _ => file.set_len(8192 + (round + index as u64) * 3571 % 9000).unwrap(),
+            }
+            assert!(call_began.elapsed() < Duration::from_secs(1), "a call on a mapped file has stalled");
+        }
+    });
 }

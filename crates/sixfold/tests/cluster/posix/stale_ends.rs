@@ -53,7 +53,12 @@ pub(super) struct BlindMount(pub(super) PathBuf);
 
 impl BlindMount {
     pub(super) fn new(cluster: &Cluster) -> Self {
-        let (at, mut command) = (cluster.dir.join("blind"), unshare("--pid --fork"));
+        Self::under(unshare("--pid --fork"), cluster, "blind")
+    }
+
+    /// A mount that is run by a `command` which takes some other power from it.
+    pub(super) fn under(mut command: std::process::Command, cluster: &Cluster, name: &str) -> Self {
+        let at = cluster.dir.join(name);
         fs::create_dir(&at).unwrap();
         command.args([PROGRAM, "mount", "--volume"]).arg(cluster.volume_file()).arg(&at);
         let mut process = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();

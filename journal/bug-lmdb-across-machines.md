@@ -17,5 +17,6 @@ its machine, and the data file with it. If another machine still has the claim a
 **Cost.** One machine at a time can have a database open, even only to read it. With `MDB_NOLOCK` and a file lock of its own, a program works on many.
 
 **What is left.** A program that shares memory through a file and takes no lock at all, such as Berkeley DB's environments, cannot be recognised, because the kernel reports no `mmap`.
+Nor does it report a load or a store once it has the page, so the mount cannot order them. That is the known issue `shared-memory`.
 
 **Tests.** The four `lmdb_*` in `posix/guarded_mappings.rs`, which make LMDB's calls. Two failed before, and the other two with the first version.

@@ -181,3 +181,14 @@ fn machines_share_a_lock_on_the_first_byte_of_any_other_file() {
     let files = [0, 1].map(|mount| open_named(&cluster, mount, "lock.mdb"));
     assert!(files.iter().all(|file| try_range(file, F_RDLCK, 0, 1)));
 }
+
+/// On a local disk the two mappings would be one memory. Here each machine has a copy, and the mount hears of neither store in time.
+#[test]
+#[ignore = "known issue: shared-memory"]
+fn a_counter_in_a_mapping_counts_right_with_no_call_between_two_machines_stores() {
+    let (cluster, here, there) = shared_file(&[0]);
+    let mut counters = [&here, &there].map(map);
+    counters.iter_mut().for_each(|counter| counter[0] += 1);
+    counters.iter().for_each(|counter| counter.flush().unwrap());
+    assert_eq!(contents(&cluster), [2], "an update of shared memory is lost");
+}

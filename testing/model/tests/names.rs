@@ -128,13 +128,13 @@ fn every_conflict_between_edits_is_needed() {
 
 #[test]
 fn every_rule_about_ranks_is_needed() {
-    let ring = |first| without_faults([first, Rename(b(P), a(S)), Exchange(b(P), a(R))]);
     breaks(AlwaysWaits, without_faults([Rename(b(P), b(Q)), Rename(b(Q), b(P))]), NO_DEADLOCK);
     breaks(NeverWaits, without_faults([Rename(b(P), b(Q)), Rename(b(Q), b(P))]), NO_LIVELOCK);
     breaks(RetriesAtOnce, without_faults([Create(c(Q)), Link(G, c(Q))]), NO_LIVELOCK);
-    breaks(RanksRiseForEver, ring(Rmdir(a(R))), NO_LIVELOCK);
+    let crossing = [Rename(a(Root), a(S)), Rename(a(Root), a(S)), Rename(c(Root), d(P))];
+    breaks(RanksRiseForEver, without_faults(crossing), NO_LIVELOCK);
     breaks(RemovalHoldsNothing, without_faults([Rmdir(a(R)), Rename(a(R), d(Root))]), NO_DEADLOCK);
-    breaks(PauseHasARank, ring(Chmod(S)), NO_DEADLOCK);
+    breaks(PauseHasARank, without_faults([Chmod(S), Rename(b(P), a(S)), Exchange(b(P), a(R))]), NO_DEADLOCK);
 }
 
 #[test]
@@ -160,8 +160,8 @@ fn every_rule_about_holds_is_needed() {
         holds: true,
         ..hinted(Exchange(one, other), Some(found), Some(moved))
     };
-    let (there, back) = (exchange(b(P), b(Q), I, F), exchange(b(Q), b(P), F, I));
-    breaks(HoldRefusesAnyRank, without_faults([there, back]), NO_DEADLOCK);
+    let (there, aside) = (exchange(b(P), b(Q), H, F), exchange(b(P), a(R), S, F));
+    breaks(HoldRefusesAnyRank, without_faults([there, aside]), NO_DEADLOCK);
     breaks(VoteWaitsForHold, without_faults([Rename(b(Q), b(P)).into(), there]), NO_DEADLOCK);
 }
 

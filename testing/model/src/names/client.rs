@@ -134,13 +134,14 @@ impl Names {
         for (Name(directory, name), from, to) in changes.into_iter().flatten() {
             add_edit(&mut attempt, directory, Edit::SetName { name, from, to });
         }
-        for (Name(directory, _), from, to) in changes.into_iter().flatten() {
+        for (_, from, to) in changes.into_iter().flatten() {
             let Some(inode) = from.filter(|_| from != to) else { continue };
             match changes.into_iter().flatten().find(|(_, _, to)| *to == from) {
                 None => add_edit(&mut attempt, inode, Edit::Unlink),
-                Some((Name(parent, _), ..)) if inode.is_directory() && parent != directory => {
+                Some((Name(parent, _), ..)) if inode.is_directory() => {
                     add_edit(&mut attempt, inode, Edit::Move(parent))
                 }
+                // A file votes too, but only for its ctime. That intent neither waits for another nor holds one up.
                 Some(_) => {}
             }
         }
@@ -153,14 +154,13 @@ impl Names {
 
         let [directory, second, third, _] = attempt.parts;
         let may_decide =
-            matches!(second.edits, [Some(Edit::SetName { .. } | Edit::Birth(_) | Edit::Unlink), None]);
+            source.is_none() && matches!(second.edits, [Some(Edit::Birth(_) | Edit::Unlink), None]);
         let is_pair =
             may_decide && third.edits[0].is_none() && directory.edits().all(|it| it.name().is_some());
         attempt.deciders = Set::below(1 + u8::from(is_pair && !self.programs[client].decides_alone));
         let is_replace =
             matches!(call, Call::Rename(..)) && at_source.is_none() && !moved.is_some_and(Id::is_directory);
-        let decides_with_source = attempt.deciders.count() == 2 && second.edits[0] != Some(Edit::Unlink);
-        if (is_replace || matches!(call, Call::Unlink(_))) && !decides_with_source {
+        if is_replace || matches!(call, Call::Unlink(_)) {
             attempt.turn = Turn::Join;
         }
         Ok(attempt)
@@ -267,7 +267,9 @@ impl Names {
     /// Begins the walk for the next moved directory among the parts from `first` on. If there is none, the voting goes on.
     fn start_walk(&self, state: &mut State, client: usize, first: usize) {
         let parts = &state.clients[client].attempt.parts;
-        match (first..PARTS).find_map(|index| Some((index as u8, new_parent(&parts[index])?))) {
+        let [target, source] = self.call(client).names().map(|name| name.map(|Name(directory, _)| directory));
+        let next = (first..PARTS).find_map(|index| Some((index as u8, new_parent(&parts[index])?)));
+        match next.filter(|_| source != target) {
             Some((part, at)) => {
                 state.clients[client].stage =
                     Stage::Walking(Walk { part, at, path: Set::default(), last_path: None })

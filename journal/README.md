@@ -195,6 +195,8 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-creates-use-the-reserve](bug-creates-use-the-reserve.md) | Creates in a full set's directories used up its reserve |
 | [bug-deadline-fails-an-overload](bug-deadline-fails-an-overload.md) | The deadline of retries failed calls that only lost races in an overload |
 | [bug-undecided-histories](bug-undecided-histories.md) | The simulator's checker left some histories undecided, and overflowed its stack on long ones |
+| [bug-renames-starve-a-file](bug-renames-starve-a-file.md) | Renames of a file kept its `chmod`, its truncation and its locks out |
+| [bug-stat-in-doubt](bug-stat-in-doubt.md) | Open: a `stat` depends on another set while a change of names is in doubt |
 | [bug-contended-name](bug-contended-name.md) | Calls that lost a race for a popular name kept losing to younger ones |
 | [bug-lookup-waits-for-its-page](bug-lookup-waits-for-its-page.md) | A lookup after a listing waited 5 s for the set of another entry |
 | [bug-answer-deleted-with-its-inode](bug-answer-deleted-with-its-inode.md) | Why a short outage no longer gives `EIO` for an inode that is removed meanwhile |

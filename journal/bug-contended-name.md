@@ -23,3 +23,6 @@ The slowest call in those loads now takes under 0.5 s, which is one turn for eac
 **The cost.** `--locking eager` and `per-op` no longer show what passing a busy directory's lock round would cost. Files are as before. An exchange may now wait a second for the place of a machine that has died. No format changes.
 
 **The tests.** `farm::contended_names` has the four loads. `farm::mixes` draws others at random, from twenty-three routines and three locking modes, on one set or two. The model has the new rule 12.
+
+**Tried against it.** While the first set was down, a mount that had never used the second read another clock than the rest, and so could lose or win every race. It now connects to each set that it comes to
+(`mounts_read_one_ticket_clock_while_the_first_set_is_down`). The model's flaw of refusing a queued transaction before its turn was removed with this fix: none of 42,875 scenarios of three calls breaks with it any more.

@@ -5,7 +5,7 @@
 **The fix.** A change of names that begins within 0.1 s of a refusal has most likely been queued behind it. It is refused as soon as both missing servers have turned away a connection that is newer than the call, which takes 0.2 s. So its `EROFS` is true of a moment within the call.
 
 **What is left, and why.** The first change still waits, since it must ride out a restart. So does each change if the servers are silent, as after a power cut: they may have come back a moment ago, and a connection to them can take 3 s to show it.
-An early refusal would then be a false error. The mount cannot release the kernel's lock while it waits.
+An early refusal would then be a false error. The mount cannot release the kernel's lock while it waits. No call fails or hangs for this, and the bound of one second is promised only while a set can write.
 
 **The cost.** A program that repeats a refused change at once gets its next `EROFS` after 0.2 s, even if the servers would have been back within 5 s.
 

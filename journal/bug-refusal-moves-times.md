@@ -11,10 +11,12 @@ directory's times and the file's ctime.
 - They move to the time of the vote. The resolve may come a second after the call has returned, and `find -newer` would notice that. An intent that a later change overtakes is dated to that change, so times do not go back.
 - Whatever is renamed votes. To send its ctime after the commit would take as long, and a mount that died in between would leave half a rename.
 
-**What is left.** If a decider's set is down, nobody can know whether the transaction has committed. A `stat` that failed for that would fail every path through a directory of a healthy set. So after the usual 5 s
-it shows the times as moved. The caller of that change has died or has had `EIO`, since a live caller that is refused drops its intents.
+**What is left** is [the `stat` of a change that is in doubt](bug-stat-in-doubt.md).
 
 **The cost.** Every rename takes two syncs in series, where most took one, and up to one more log entry. It needs the set of what it renames to be writable. A `stat` waits for the changes of names that are under way,
 and so for a second if one's machine has died. `utimes` of a directory pauses it more often. An `rmdir` saves a read.
 
 **The tests.** Those in `farm::refusals` that end in `moves_no_time`, `a_late_resolve_moves_a_directorys_times_to_the_call_and_never_back`, and `a_directory_has_a_stat_although_an_intent_in_it_waits_for_a_set_that_is_down`.
+
+**Tried against it.** The vote of a renamed file [held up its other changes](bug-renames-starve-a-file.md), which is fixed. Intents of a move that two directories decide, as earlier versions left them, are still finished,
+and a test now lays those by hand. The model of transactions now has renames as the code makes them, and keeps its promises.

@@ -41,9 +41,9 @@ pub struct InodeState {
     /// When this leader first saw each intent while an operation was held up. It is not stored.
     #[serde(skip)]
     pub intents_seen_at: BTreeMap<OpId, Instant>,
-    /// The intents for which a `stat` that cannot pause the directory has long been waiting. It is not stored.
+    /// The intents for which an operation is waiting that cannot pause the inode, and that others like them would starve. It is not stored.
     #[serde(skip)]
-    pub awaited_by_stat: Vec<OpId>,
+    pub awaited: Vec<OpId>,
 }
 
 impl InodeState {
@@ -109,15 +109,15 @@ impl InodeState {
         self.intents.iter_mut().take(count).for_each(|intent| intent.time = time);
     }
 
-    /// Keeps new changes of the link count back until those that are under way have been resolved.
-    pub(crate) fn note_starving_stat(&mut self) {
-        let awaited = self.intents.iter().filter(|intent| intent.edits.iter().any(Edit::changes_links));
-        self.awaited_by_stat = awaited.map(|intent| intent.tx).collect();
+    /// Keeps new edits of one `kind` back until those that are under way have been resolved.
+    pub(crate) fn keep_back(&mut self, kind: fn(&Edit) -> bool) {
+        let awaited = self.intents.iter().filter(|intent| intent.edits.iter().any(kind));
+        self.awaited = awaited.map(|intent| intent.tx).collect();
     }
 
-    /// Whether new changes of the link count are being kept back.
-    pub(crate) fn has_starving_stat(&self) -> bool {
-        self.awaited_by_stat.iter().any(|tx| self.intents.iter().any(|intent| intent.tx == *tx))
+    /// Whether edits are being kept back. In a directory they are the changes of its link count, and in a file its moves.
+    pub(crate) fn is_keeping_back(&self) -> bool {
+        self.awaited.iter().any(|tx| self.intents.iter().any(|intent| intent.tx == *tx))
     }
 
     /// Whether new edits of names are being kept out.

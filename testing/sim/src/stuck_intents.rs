@@ -1,18 +1,21 @@
 //! Intents that an outage or a death has left behind, and the calls that meet them.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
-use sixfold_fs::inode::{Decider, Intent, Kind, Role};
+use sixfold_fs::inode::{Decider, FileLock, FileLockOwner, Intent, Kind, Role};
 use sixfold_fs::item::DirEntry;
-use sixfold_fs::ops::{SetName, Vote};
+use sixfold_fs::ops::{SetAttrs, SetName, Vote};
 use sixfold_fs::{Client, Rename};
 use sixfold_protocol::{InodeId, SET_SIZE, SetId};
 
 use crate::plan::Plan;
 use crate::scene::{ROOT, SECOND, Scene, new};
 use crate::world::{NodeId, Stop};
+
+const SECOND_SET: Range<NodeId> = SET_SIZE..2 * SET_SIZE;
 
 /// Has the top directory vote for a new name, in a transaction whose `decider` is never asked.
 fn leave_intent(scene: &mut Scene, mount: NodeId, name: impl Into<Bytes>, decider: InodeId) {
@@ -85,24 +88,45 @@ fn a_call_waits_once_for_all_the_intents_that_were_abandoned_together() {
     assert_eq!(scene.wait(listing, 3 * SECOND / 2), Some(Ok(1)));
 }
 
-/// The directory in the first set votes, and the other's set stops before it can answer.
-#[test]
-fn a_client_finishes_its_own_attempt_as_soon_as_the_outage_is_over() {
-    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
-    let (mount, reader, second_set) = (scene.mount(), scene.mount(), SET_SIZE..2 * SET_SIZE);
-    let dir = directory_in(&mut scene, mount, SetId(1));
-    scene.create(mount, ROOT, "file", new(Kind::File));
+/// Moves `file` from the top directory into the second set, which is paused before it can answer.
+fn leave_move_in_doubt(scene: &mut Scene, mount: NodeId, dir: InodeId) {
     scene.pass(3 * SECOND);
     scene.call(mount, async move |client| {
         client.lookup(ROOT, "file".into()).await.unwrap();
         client.lookup(dir, "file".into()).await.unwrap_err();
     });
-    second_set.clone().for_each(|server| scene.0.pause(server));
+    SECOND_SET.for_each(|server| scene.0.pause(server));
     let renamed = scene.call(mount, async move |client| {
         client.rename(ROOT, "file".into(), dir, "file".into(), Rename::Replace).await
     });
     assert!(renamed.is_err_and(|error| error.is_unknown()));
-    second_set.for_each(|server| scene.0.resume(server));
+}
+
+#[test]
+fn a_file_can_be_truncated_and_locked_while_its_move_into_another_set_is_in_doubt() {
+    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
+    let (mount, other) = (scene.mount(), scene.mount());
+    let dir = directory_in(&mut scene, mount, SetId(1));
+    let file = scene.create(mount, ROOT, "file", new(Kind::File));
+    leave_move_in_doubt(&mut scene, mount, dir);
+    let calls = scene.start(other, async move |client| {
+        client.set_attrs(file, SetAttrs { size: Some(1), ..SetAttrs::default() }).await?;
+        let owner = FileLockOwner { client: client.id(), token: 1, flock: true };
+        client
+            .try_file_lock(file, FileLock { owner, bytes: 0..u64::MAX, exclusive: true, pid: 0, serial: 0 })
+            .await
+    });
+    assert_eq!(scene.wait(calls, SECOND / 2), Some(Ok(None)));
+}
+
+#[test]
+fn a_client_finishes_its_own_attempt_as_soon_as_the_outage_is_over() {
+    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
+    let (mount, reader) = (scene.mount(), scene.mount());
+    let dir = directory_in(&mut scene, mount, SetId(1));
+    scene.create(mount, ROOT, "file", new(Kind::File));
+    leave_move_in_doubt(&mut scene, mount, dir);
+    SECOND_SET.for_each(|server| scene.0.resume(server));
     scene.pass(3 * SECOND);
     let lookup = scene.start(reader, async |client| client.entry(ROOT, &"file".into()).await.map(drop));
     assert_eq!(scene.wait(lookup, SECOND / 10), Some(Ok(())));
@@ -139,13 +163,89 @@ fn a_directory_has_a_stat_although_an_intent_in_it_waits_for_a_set_that_is_down(
     let mount = scene.mount();
     let decider = directory_in(&mut scene, mount, SetId(1));
     scene.pass(SECOND);
-    (SET_SIZE..2 * SET_SIZE).for_each(|server| scene.0.stop(server, Stop::Crash));
+    SECOND_SET.for_each(|server| scene.0.stop(server, Stop::Crash));
     leave_intent(&mut scene, mount, "stuck", decider);
     // Only the first waits for the set to come back.
     for patience in [7 * SECOND, SECOND / 10] {
         let stat = scene.start(mount, async |client| client.stat(ROOT).await.map(drop));
         assert_eq!(scene.wait(stat, patience), Some(Ok(())));
     }
+}
+
+#[test]
+#[ignore = "known issue: stat-in-doubt"]
+fn a_directory_never_shows_the_times_of_a_change_that_did_not_happen() {
+    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
+    let mount = scene.mount();
+    let decider = directory_in(&mut scene, mount, SetId(1));
+    let stat = async |client: Client| client.stat(ROOT).await.unwrap();
+    let before = scene.call(mount, stat);
+    scene.pass(SECOND);
+    SECOND_SET.for_each(|server| scene.0.stop(server, Stop::Crash));
+    leave_intent(&mut scene, mount, "stuck", decider);
+    assert_eq!(scene.call(mount, stat), before, "a change that never happens has moved the times");
+}
+
+#[test]
+#[ignore = "known issue: stat-in-doubt"]
+fn a_directory_has_a_stat_although_the_move_of_a_subdirectory_is_in_doubt() {
+    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
+    let mount = scene.mount();
+    let dir = directory_in(&mut scene, mount, SetId(1));
+    scene.create(mount, ROOT, "file", new(Kind::Directory));
+    leave_move_in_doubt(&mut scene, mount, dir);
+    let stat = scene.call(mount, async |client| client.stat(ROOT).await);
+    assert!(stat.is_ok(), "a directory is lost with another set: {stat:?}");
+}
+
+/// Before disk format 9, both directories of a move decided together. Their intents may outlast an upgrade.
+#[test]
+fn a_move_that_two_directories_decide_is_finished_after_its_client_has_died() {
+    for voters in 1..=2 {
+        let mut scene = Scene::new(0);
+        let (mount, other) = (scene.mount(), scene.mount());
+        let dir = scene.create(mount, ROOT, "dir", new(Kind::Directory));
+        let file =
+            Some(DirEntry { inode: scene.create(mount, ROOT, "file", new(Kind::File)), kind: Kind::File });
+        scene.call(mount, async move |client| {
+            let deciders =
+                Vec::from([dir, ROOT].map(|inode| Decider { inode, role: Role::Directory, seen: 0 }));
+            let intent = Intent {
+                tx: client.new_id(),
+                slot: 9,
+                rank: 1,
+                deciders,
+                edits: Vec::new(),
+                time: client.wall(),
+            };
+            for (inode, from, to) in [(ROOT, file, None), (dir, None, file)].into_iter().take(voters) {
+                let edits = vec![SetName { name: "file".into(), from, to }.into()];
+                let vote =
+                    Vote { decides: Some(Vec::new()), ..Vote::new(Intent { edits, ..intent.clone() }) };
+                client.apply(inode, vote).await.unwrap();
+            }
+        });
+        scene.0.stop(mount, Stop::Crash);
+        let found = [ROOT, dir].map(|dir| {
+            scene.call(other, async move |client| client.entry(dir, &"file".into()).await.unwrap())
+        });
+        assert_eq!(found, if voters == 2 { [None, file] } else { [file, None] });
+    }
+}
+
+/// Ranks come from this clock. A mount whose clock was behind would lose every race, or win it.
+#[test]
+fn mounts_read_one_ticket_clock_while_the_first_set_is_down() {
+    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
+    let mounts = [scene.mount(), scene.mount()];
+    directory_in(&mut scene, mounts[0], SetId(1));
+    (0..SET_SIZE).for_each(|server| scene.0.stop(server, Stop::Crash));
+    let mut read = || {
+        scene.pass(SECOND);
+        mounts.map(|mount| scene.0.client(mount).unwrap().ticket().0)
+    };
+    let [_, [one, other]] = [read(), read()];
+    assert!(u128::from(one.abs_diff(other)) < (SECOND / 100).as_nanos(), "they read {one} and {other}");
 }
 
 #[test]
@@ -156,7 +256,7 @@ fn a_lookup_after_a_listing_does_not_wait_for_the_set_of_another_entry() {
     let file = scene.create(maker, ROOT, "file", new(Kind::File));
     // The listing then leases the whole directory, so no lookup goes to the home and brings the file's attributes.
     scene.pass(3 * SECOND);
-    (SET_SIZE..2 * SET_SIZE).for_each(|server| scene.0.stop(server, Stop::Crash));
+    SECOND_SET.for_each(|server| scene.0.stop(server, Stop::Crash));
     scene.call(lister, async |client| client.list(ROOT, 0).await).unwrap();
     let lookup = scene.start(lister, async |client| client.lookup(ROOT, "file".into()).await.unwrap().0);
     assert_eq!(scene.wait(lookup, SECOND / 2), Some(file));

@@ -10,7 +10,9 @@ use crate::inode::{
     Standing, TxRecord,
 };
 use crate::item::DirEntry;
-use crate::ops::{Ballot, Birth, HoldName, Link, Listed, Move, Output, PauseNames, Queued, SetName, Unlink};
+use crate::ops::{
+    Ballot, Birth, HoldName, Link, Listed, Move, Output, PauseNames, Queued, SetName, Touch, Unlink,
+};
 use crate::{Conflict, Error};
 
 // The samples name every field, so that a new field cannot be left out of them, and no two neighbours are equal.
@@ -81,7 +83,7 @@ fn states() -> Vec<u8> {
         permissions_changed_after: Some(3),
         decoded_locks: Default::default(),
         intents_seen_at: Default::default(),
-        awaited_by_stat: Default::default(),
+        awaited: Default::default(),
     };
     alive.into_iter().chain([Life::Unborn, Life::Gone]).flat_map(|life| wire::encode(&state(life))).collect()
 }
@@ -158,4 +160,11 @@ fn no_counters_encoding_changes_without_a_new_version_of_the_format() {
     let numbering = Some(Box::new(Numbering { count: 6, boots, clock_origin: WallTime(7) }));
     let digest = xxh3_64(&wire::encode(&InodeState { numbering, ..InodeState::default() }));
     assert_eq!(format!("{digest:016x}"), "3f142fd142cfd062", "add a migration before changing this digest");
+}
+
+#[test]
+fn the_encoding_of_a_touch_does_not_change_without_a_new_version_of_the_format() {
+    let intents = vec![Intent { edits: vec![Touch.into()], ..intents().remove(0) }];
+    let digest = xxh3_64(&wire::encode(&InodeState { intents, ..InodeState::default() }));
+    assert_eq!(format!("{digest:016x}"), "dea6a5c0a7b480ac", "add a migration before changing this digest");
 }

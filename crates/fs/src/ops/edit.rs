@@ -81,7 +81,7 @@ macro_rules! edits {
     };
 }
 
-edits! { SetName, Birth, Link, Unlink, Move, PauseNames, Queued, HoldName, }
+edits! { SetName, Birth, Link, Unlink, Move, PauseNames, Queued, HoldName, Touch, }
 
 impl Edit {
     pub(crate) fn changes_stat(&self) -> bool {
@@ -94,6 +94,15 @@ impl Edit {
 
     pub(crate) fn changes_name(&self) -> bool {
         matches!(self, Self::SetName(edit) if edit.from != edit.to)
+    }
+
+    /// Whether the edit changes one of the inode's own names, on the strength of a check that the inode has made.
+    pub(crate) fn changes_own_name(&self) -> bool {
+        matches!(self, Self::Link(_) | Self::Unlink(_) | Self::Move(_))
+    }
+
+    pub(crate) fn is_move(&self) -> bool {
+        matches!(self, Self::Move(_))
     }
 
     /// The name that the edit sets, if any.
@@ -311,6 +320,32 @@ impl Rules for Move {
 
     fn make(&self, inode: &mut View) {
         update(inode, |attrs| attrs.parent = self.0);
+    }
+}
+
+/// Moves the ctime of a file that is renamed, and has no say in that. Only a `stat` waits for it.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Touch;
+
+impl Rules for Touch {
+    fn waits_for(&self, _: &Edit, _: InodeId) -> bool {
+        false
+    }
+
+    fn can_deadlock(&self, _: InodeId) -> bool {
+        false
+    }
+
+    fn changes_stat(&self) -> bool {
+        true
+    }
+
+    fn check(&self, inode: &mut View) -> Step<()> {
+        linked(inode).map(drop)
+    }
+
+    fn make(&self, inode: &mut View) {
+        update(inode, |_| {});
     }
 }
 

@@ -321,8 +321,8 @@ impl Operation for SetAttrs {
         let mode = inode.permission()?.set_attrs(self)?;
 
         self.wait_for_changes_of_names(inode)?;
-        // The answer shows the link count, which an intent may be about to change.
-        inode.wait_for_intents(Edit::changes_stat)?;
+        // The answer shows the link count, and a move may rest on the mode or the owner.
+        inode.wait_for_own_names()?;
         let mut attrs = inode.attrs()?;
         if let Some(size) = self.size {
             inode.file()?;

@@ -15,7 +15,7 @@ use sixfold_protocol::validate::{Checked, Sender, count, range};
 pub use self::table::DecodedLocks;
 pub(super) use self::table::check_tokens;
 use self::table::{Table, record};
-use super::view::{refuse, wait_for};
+use super::view::refuse;
 use super::{Edit, Operation, Step, View};
 use crate::inode::{FILE_LOCKS_MAX, FileLock, InodeState, Standing};
 use crate::{Conflict, validate};
@@ -87,21 +87,15 @@ impl Operation for TakeFileLock {
         if let Some(other) = table.lowest_conflict(lock) {
             return refuse(Conflict::FileLock(Box::new(other.clone())));
         }
-        wait_for_changes_of_names(inode)?;
+        // A client that has since lost its lock may have begun to change one of the file's names. That change must commit or
+        // abort before the next holder is told of its lock, or it could land under that lock.
+        inode.wait_for_own_names()?;
         if let Queueing::Leave(serial) = *queueing {
             table.remove(AdvisoryLockId { serial, ..lock.id() });
         }
         table.lock(*token, lock.clone());
         table.store(inode).map(|()| Standing::Granted)
     }
-}
-
-/// A client that has since lost its lock may have begun to change one of the file's names. That change must commit or
-/// abort before the next holder is told of its lock, or it could land under that lock.
-fn wait_for_changes_of_names(inode: &View) -> Step<()> {
-    // Unlike other reads, a parked one must also heed the intents that were laid after its first try.
-    let changes_names = |edit: &Edit| matches!(edit, Edit::Link(_) | Edit::Unlink(_) | Edit::Move(_));
-    wait_for(inode.state().intents.iter().find(|intent| intent.edits.iter().any(changes_names)))
 }
 
 /// Tells a waiter where it stands. The answer is held back while the waiter's record stays as it is.
@@ -127,7 +121,7 @@ impl Operation for AwaitFileLock {
 /// An unlock or a revocation hands a lock on without waiting for intents, which may never be resolved. So the waiter
 /// checks for them when it hears of its lock.
 fn granted(inode: &View) -> Standing {
-    if wait_for_changes_of_names(inode).is_ok() { Standing::Granted } else { Standing::Reserved }
+    if inode.state().edits().any(Edit::changes_own_name) { Standing::Reserved } else { Standing::Granted }
 }
 
 /// Takes a waiter out of the queue, unless it has been granted its lock or no holder is in its way.

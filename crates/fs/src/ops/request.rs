@@ -15,7 +15,9 @@ use sixfold_protocol::{InodeId, OpId, WallTime, wire};
 
 use super::earlier::Earlier;
 use super::file_lock::check_tokens;
-use super::{Op, OpForm, Operation, Output, Prune, Resolve, Stat, StatPermissions, StatToRead, Step, View};
+use super::{
+    Edit, Op, OpForm, Operation, Output, Prune, Resolve, Stat, StatPermissions, StatToRead, Step, View,
+};
 use crate::identity::Identity;
 use crate::inode::{InodeState, Intent, Kind};
 use crate::item::{DirEntry, Family, entry_key};
@@ -110,7 +112,7 @@ impl Request {
             if self.may_pause {
                 return Err(Error::Conflict(Conflict::Busy).into());
             }
-            object.with_notes(InodeState::note_starving_stat);
+            object.with_notes(|state| state.keep_back(Edit::changes_links));
         }
         self.op.apply(&mut View::new(object, &self.identity, self.earlier.as_ref()))
     }

@@ -87,7 +87,7 @@ impl Operation for Vote {
         Properties {
             creates: edits.iter().any(|edit| matches!(edit, Edit::Birth(_))),
             // All who want a popular name ask the same victim.
-            prefers_home: matches!(edits[..], [Edit::Unlink(_) | Edit::Move(_)]),
+            prefers_home: matches!(edits[..], [Edit::Unlink(_) | Edit::Move(_) | Edit::Touch(_)]),
             // The client is still waiting and so has not committed. If the intent was laid, it has been aborted.
             is_void_if_deleted: !decides,
             needs_no_credit: decides,
@@ -138,9 +138,7 @@ impl Operation for Vote {
         }
         let in_the_way = |laid: &Edit| edits.iter().any(|edit| edit.rules().waits_for(laid, inode.id()));
         wait_by_rank(inode, self.waits_below, in_the_way)?;
-        if edits.iter().any(Edit::changes_links) && inode.state().has_starving_stat() {
-            wait_by_rank(inode, self.waits_below, Edit::changes_links)?;
-        }
+        self.give_way_to_starving_call(inode)?;
         if inode.state().intents.len() >= INTENTS_MAX && self.turn != Turn::Take {
             wait_by_rank(inode, self.waits_below, |laid| laid.held_name().is_none())?;
         }
@@ -228,6 +226,18 @@ impl Vote {
         };
         let older = inode.state().intents.iter().filter(is_in_the_way).min_by_key(|other| other.rank);
         older.map_or(Ok(()), |older| refuse(Conflict::Outranked { inode: inode.id(), tx: older.tx }))
+    }
+
+    /// A file's move is refused rather than held up, because its transaction may have laid another that is awaited too.
+    fn give_way_to_starving_call(&self, inode: &View) -> Step<()> {
+        let (kind, waits_below): (fn(&Edit) -> bool, _) = match inode.id().is_directory() {
+            true => (Edit::changes_links, self.waits_below),
+            false => (Edit::is_move, 0),
+        };
+        if inode.state().is_keeping_back() && self.intent.edits.iter().any(kind) {
+            wait_by_rank(inode, waits_below, kind)?;
+        }
+        Ok(())
     }
 
     /// Gives the transaction a place in the queue if it needs one, and then returns its future victim.

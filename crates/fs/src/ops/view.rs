@@ -42,6 +42,15 @@ impl<'a, 'b> View<'a, 'b> {
         wait_for(self.state().intents.iter().find(blocks))
     }
 
+    /// Holds a change up behind those of the inode's own names. A file with many names could always have another move under way, so
+    /// new ones are kept back meanwhile.
+    pub(super) fn wait_for_own_names(&mut self) -> Step<()> {
+        if !self.id().is_directory() && self.state().edits().any(Edit::is_move) {
+            self.with_notes(|state| state.keep_back(Edit::is_move));
+        }
+        self.wait_for_intents(Edit::changes_own_name)
+    }
+
     /// The attributes of a live inode. One whose birth is only intended may yet be born, so the operation waits.
     pub(super) fn attrs(&self) -> Step<Attrs> {
         if let Some(attrs) = self.state().attrs() {

@@ -123,11 +123,10 @@ async fn read_past(
     let mut retries = Retries::default();
     loop {
         let ask = async |intent: &Intent| {
-            let is_assumed = || is_assumed_committed(client, inode, intent, request);
-            let committed = is_assumed()
-                || verdict(client, inode, intent, |question| question)
-                    .await
-                    .or_else(|error| if is_assumed() { Ok(true) } else { Err(error) })?;
+            let committed = match request.op == Op::Stat(Stat) && moves_only_times(inode, intent) {
+                true => may_have_committed(client, inode, intent).await,
+                false => verdict(client, inode, intent, |question| question).await?,
+            };
             Ok::<_, Error>((intent.tx, committed))
         };
         let verdicts = try_join_all(intents.iter().map(ask)).await?;
@@ -149,17 +148,19 @@ async fn read_past(
     }
 }
 
-/// Whether a `stat` is to show the times of a transaction whose outcome nobody can learn, because a decider's set is out of
-/// reach. Every path through a directory needs its `stat`, and would otherwise be lost with the other set.
-fn is_assumed_committed(client: &Client, inode: InodeId, intent: &Intent, request: &Request) -> bool {
-    let moves_only_times = |edit: &Edit| match edit {
-        Edit::SetName(_) => !edit.changes_links(),
+fn moves_only_times(inode: InodeId, intent: &Intent) -> bool {
+    intent.edits.iter().all(|edit| match edit {
+        Edit::SetName(_) | Edit::Touch(_) => !edit.changes_links(),
         Edit::Move(_) => !inode.is_directory(),
         _ => false,
-    };
-    request.op == Op::Stat(Stat)
-        && intent.edits.iter().all(moves_only_times)
-        && intent.deciders.iter().any(|decider| client.is_out_of_reach(decider.inode.set()))
+    })
+}
+
+/// The verdict, or yes if a decider cannot be read. Every path through a directory needs its `stat`, and would otherwise be lost
+/// with that decider.
+async fn may_have_committed(client: &Client, asker: InodeId, intent: &Intent) -> bool {
+    intent.deciders.iter().any(|decider| client.is_out_of_reach(decider.inode.set()))
+        || verdict(client, asker, intent, |question| question).await.unwrap_or(true)
 }
 
 /// Whether every decider of an intent on `asker` says yes. An intent that has no deciders never commits.

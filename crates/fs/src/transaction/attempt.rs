@@ -13,7 +13,7 @@ use crate::inode::{Decider, Intent, Role};
 use crate::item::DirEntry;
 use crate::ops::{
     Ballot, Conditions, Decide, Edit, HasIntent, HasVoted, LockTerm, Move, Outcome, RecallLeases, Resolve,
-    SetName, Turn, Unlink, Vote,
+    SetName, Touch, Turn, Unlink, Vote,
 };
 use crate::{Client, Conflict, Error, Locking, LogError, Result};
 
@@ -99,14 +99,23 @@ impl<'a> Attempt<'a> {
         let names = || source.iter().chain([target]);
         for (_, SetName { from, to, .. }) in names() {
             let Some(DirEntry { inode, .. }) = from.filter(|_| from != to) else { continue };
-            let new_place = names().find(|(_, other)| other.to == *from);
-            edits.push((inode, new_place.map_or(Unlink.into(), |(dir, _)| Move(*dir).into())));
+            let edit = match names().find(|(_, other)| other.to == *from) {
+                None => Unlink.into(),
+                Some((dir, _)) if self.has_a_say(inode) => Move(*dir).into(),
+                Some(_) => Touch.into(),
+            };
+            edits.push((inode, edit));
         }
         edits.extend(target.1.to.map(|entry| entry.inode).zip(arrival.clone()));
         // The target's edit must be its directory's last, because that is the one which takes turns.
         edits.extend(names().map(|(dir, edit)| (*dir, edit.clone().into())));
         self.parts.clear();
         edits.into_iter().for_each(|(inode, edit)| self.parts.entry(inode).or_default().push(edit));
+    }
+
+    /// Whether an inode's rename rests on its mode, its owner or a file lock, none of which may then change until the rename is decided.
+    fn has_a_say(&self, inode: InodeId) -> bool {
+        inode.is_directory() || self.must_be_owned(inode) || self.client.has_file_locks(inode)
     }
 
     /// Whether an inode loses a name in a sticky directory.

@@ -2,6 +2,8 @@
 //!
 //! The record of the change is deleted with its inode. So garbage collection must wait for as long as the call does.
 
+use std::time::Duration;
+
 use sixfold_fs::Rename;
 use sixfold_fs::inode::Kind;
 use sixfold_fs::ops::SetAttrs;
@@ -20,7 +22,7 @@ enum Hiccup {
     PausedDuringRestartOf(usize),
 }
 
-fn change_during(hiccup: Hiccup, is_link: bool) -> Verdict {
+fn change_during(hiccup: Hiccup, length: Duration, is_link: bool) -> Verdict {
     let mut farm = Farm::new(0);
     let (dir, file, linked) = farm.make(async |client| {
         let linked = create(&client, InodeId::ROOT, "linked", Kind::File).await?;
@@ -72,7 +74,7 @@ fn change_during(hiccup: Hiccup, is_link: bool) -> Verdict {
         first(count).for_each(|server| farm.world.stop(server, Stop::Crash));
         first(count).for_each(|server| farm.world.start(server));
     }
-    farm.pass(9 * SECOND / 2);
+    farm.pass(length);
     farm.world.network.unblock(&both_ways(answers_of(SET_SIZE)));
     farm.world.resume(changer);
     outcome(&mut farm, change).map_err(|error| format!("{hiccup:?}, link {is_link}: {error}"))
@@ -82,5 +84,13 @@ fn change_during(hiccup: Hiccup, is_link: bool) -> Verdict {
 fn a_change_does_not_fail_when_its_inode_is_removed_before_its_answer_comes() {
     let kinds = [Hiccup::CutOffFrom, Hiccup::DeafTo, Hiccup::PausedDuringRestartOf];
     let hiccups = kinds.map(|kind| [1, 2, SET_SIZE].map(kind)).concat();
-    on_cases(2 * hiccups.len() as u64, |case| change_during(hiccups[case as usize / 2], case % 2 == 0));
+    on_cases(2 * hiccups.len() as u64, |case| {
+        change_during(hiccups[case as usize / 2], 9 * SECOND / 2, case % 2 == 0)
+    });
+}
+
+#[test]
+#[ignore = "known issue: deleted-answer"]
+fn a_change_does_not_fail_when_its_inode_is_removed_during_a_long_pause() {
+    on_cases(2, |case| change_during(Hiccup::PausedDuringRestartOf(1), 9 * SECOND, case == 0));
 }

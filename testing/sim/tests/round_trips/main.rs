@@ -559,6 +559,8 @@ fn a_vote_that_does_not_decode_is_not_taken_for_a_refusal() {
         world.call(1, async move |client, _| client.entry(from, &NAME).await).0,
         Err(Error::Log(LogError::Damaged(to)))
     );
+    let stat = world.call(1, async move |client, _| client.stat(from).await).0;
+    assert!(stat.is_ok(), "the paths through the other directory are lost with it: {stat:?}");
 }
 
 #[test]

@@ -1,0 +1,14 @@
+# A `stat` depends on another set while a change of names is in doubt (open)
+
+**How it shows.** A create, removal or rename spans two sets, and the set of a decider goes down before the intents in the other are resolved. After 5 s, `stat` in the healthy set shows the times as if the change had committed. If it
+had not, they go back when the set returns. If the change is of a subdirectory, the parent's link count is in doubt too, and its `stat` gives `EIO`.
+
+**Why no answer is right.** Take two histories. In one the decider voted, the call returned, and its machine died together with the decider's set. In the other the vote never arrived. The healthy set stores the same in both,
+and the times must have moved in the first and not in the second. So a `stat` must be wrong in one of them, or fail. Resolving before the call returns would only move the doubt: the decider's own times could have been seen by then.
+
+**Why it does not fail.** The kernel sends the same `GETATTR` to check a directory's permissions on the way through it as to show its times, and a `stat` of a path does both within one system call. An error would so fail
+every path through a directory of a healthy set, which may be the top one. Times that move needlessly cost a program a second look. A false link count can make `find` skip a subtree, so that does give an error.
+
+**What has changed.** The times are shown whenever the decider cannot be read. At first that held only if its whole set was out of reach, so one damaged directory could fail the paths through another for good.
+
+**The tests.** The two of the known issue `stat-in-doubt`, and the end of `a_vote_that_does_not_decode_is_not_taken_for_a_refusal`.

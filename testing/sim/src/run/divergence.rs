@@ -209,9 +209,17 @@ mod tests {
             run.make_history()?;
             let servers = run.some_servers(4);
             let earlier = run.world.drive(servers[0]).disk.snapshot();
+            // The copy must have a change that no peer has heard of. An acknowledgement alone shows neither.
+            let peers = (0..SET_SIZE).filter(|&peer| peer != servers[0]);
+            let cuts = Vec::from_iter(peers.flat_map(|peer| [(servers[0], peer), (peer, servers[0])]));
+            run.world.network.block(&cuts);
+            let writer = run.world.add_node(None, Locking::Eager);
             let append = run.workload.append(run.workload.shared[0]);
-            run.probe(run.tasks[0].node, append, Service::DELAYED)?;
+            run.probe(writer, append, Service::DELAYED)?;
+            run.pass(NEWS)?;
             let copy = run.swap(vec![(servers[0], earlier)]);
+            run.pass(SILENCE_MAX + NEWS)?;
+            run.world.network.unblock(&cuts);
             run.pass(SETTLING)?;
             run.run_bursts()?;
             for &server in &servers[1..] {

@@ -179,6 +179,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-large-entry-on-three-servers](bug-large-entry-on-three-servers.md) | With five servers back, a file that was getting large writes stayed unreadable |
 | [bug-open-of-a-doomed-file](bug-open-of-a-doomed-file.md) | An `open` could succeed on a file that was deleted, or about to be |
 | [bug-overloaded-home-loses-its-lease](bug-overloaded-home-loses-its-lease.md) | An overloaded home asked for too short a lease, and lost its grants |
+| [bug-watchers-slow-a-hot-file](bug-watchers-slow-a-hot-file.md) | Forty machines that shared one file all waited for each other at every write |
 | [bug-kernels-size-and-owner](bug-kernels-size-and-owner.md) | Copies and asynchronous reads stop at the kernel's old size, and a new owner's `fchmod` is refused (left on a paused mount) |
 | [bug-large-write-tears-a-stripe](bug-large-write-tears-a-stripe.md) | The kernel cut a large write inside a stripe, and a reader saw the first part alone |
 | [bug-false-parent](bug-false-parent.md) | A directory with a false parent hung every rename between directories on a mount |
@@ -204,7 +205,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-busy-directory](bug-busy-directory.md) | `rmdir`, `utimes` and `stat` of a busy directory starved |
 | [bug-listing-beside-read-only-set](bug-listing-beside-read-only-set.md) | A busy directory could not be listed while another set was read-only |
 | [bug-patience-for-each-intent](bug-patience-for-each-intent.md) | After an outage, each abandoned intent cost a second |
-| [`sendfile` sent old bytes through a descriptor that stayed open](bug-sendfile-sends-old-bytes.md) | Partly fixed: a recall waits until the pages are dropped |
+| [`sendfile` sent old bytes through a descriptor that stayed open](bug-sendfile-sends-old-bytes.md) | A write elsewhere waits until the pages are dropped |
 | [bug-salvage-destroys-intact-stripes](bug-salvage-destroys-intact-stripes.md) | A repair overwrote good fragments that lay between two lost stripes |
 | [bug-status-on-old-evidence](bug-status-on-old-evidence.md) | An old volume file hid a dead set, and a server that was cut off passed for in sync |
 | [bug-inode-numbers-used-twice](bug-inode-numbers-used-twice.md) | A restore or an interrupted salvage gave ids out again, and a first create needed set 0 |

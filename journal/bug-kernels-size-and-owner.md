@@ -15,7 +15,7 @@ A write here that was committed before a truncation elsewhere, and answered afte
 The watch is kept by all six servers, and not by the home like a read lease. A home's promise ends with its lock, so every large write, and every loss of a home, would have left the watchers uninformed.
 
 **Cost.**
-- A write to a file that another machine has open, other than for appending only, takes three more round trips and 24 small messages, and each further watcher adds 14. The watcher's `stat` takes the lock from a writer that held it.
+- A write that [concerns](bug-watchers-slow-a-hot-file.md) another machine takes three more round trips and 24 small messages, and each further watcher adds 14. The watcher's `stat` takes the lock from a writer that held it.
 - Opening a file that is changing takes a round trip to the six servers and one more `stat`. Any file that stays open for 0.1 s, or is changed through its home while open, costs 18 small messages once.
 - A lost machine that has the file open holds up one write for 0.6 s, or for 0.95 s at most together with its read lease. That now includes a hot file.
 - Ten new messages on the wire, and one operation.
@@ -37,4 +37,4 @@ The watch is kept by all six servers, and not by the home like a read lease. A h
 So a recall cannot do it: the huge size trades two wrong answers for three, and any `stat` undoes it. The last row is what was built. No notification carries an owner, so that needs [a `stat` by the refresher](bug-new-owner-refused.md) as well.
 
 **Tests.** In the simulator, `farm::watches` and `hostile_watcher`. On mounts, `posix::stale_ends`, and `sendfile_through_a_kept_descriptor_follows_a_file_that_another_machine_keeps_growing`.
-Two tests in `stale_ends` show what is left, and are expected to fail.
+Three tests in `stale_ends` show what is left, and are expected to fail.

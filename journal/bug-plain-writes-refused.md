@@ -17,7 +17,12 @@ So the refusal is kept where an append would be misplaced.
 **A first fix let too much through.** Before the kernel followed changes, a hidden caller's write also went ahead beyond the end of the file, and anywhere through a descriptor that was opened with `O_TRUNC`. An unseen `RWF_APPEND` could then
 overwrite another machine's append. Lost data is the greater harm, so both exceptions are gone.
 
-**Cost.** A read of the caller's memory for a `libaio` write that may be at the end. And where `/proc` hides them, shells on two machines that write one file at the same moment can again get `EINTR` from `echo >file`. `>>` never does.
+**Machines take turns at emptying a file.** Without those exceptions, racing `echo >file` failed again: both machines emptied the file, and the later write found that its end had moved. So that race is now kept from arising. The leader turns an
+`O_TRUNC` away while the file is empty, under 0.25 s old, and was left so by another machine (`EmptyInTurn`). The mount tries again for up to 0.5 s, and then truncates regardless. Nothing is guessed, so no append can be misplaced.
 
-**Tests.** In `posix::stale_ends`: `machines_that_each_fill_a_part_of_a_file_are_never_refused`, `a_write_through_io_submit_that_proc_shows_is_never_refused` and `a_hidden_shell_may_redirect_to_a_file_that_another_machine_is_changing`.
+**What is left.** A hidden caller's write at the end is still refused if it races with another machine's append, or with its `O_TRUNC` after the first write or after 0.25 s. `>>` never is.
+
+**Cost.** A read of the caller's memory for a `libaio` write that may be at the end. Up to 0.25 s for emptying a file that another machine has just left empty. One more operation on the wire.
+
+**Tests.** In `posix::stale_ends`: `hidden_callers_that_race_to_replace_a_files_contents_are_not_refused`, `machines_that_each_fill_a_part_of_a_file_are_never_refused`, `a_write_through_io_submit_that_proc_shows_is_never_refused` and `a_hidden_shell_may_redirect_to_a_file_that_another_machine_is_changing`.
 Also `an_append_whose_flag_is_unseen_neither_fills_nor_leaves_a_gap`, `an_append_through_a_descriptor_that_emptied_its_file_overwrites_nothing` and `racing_appends_survive_whatever_their_descriptors_have_asked_before`.

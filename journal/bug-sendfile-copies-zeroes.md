@@ -18,7 +18,7 @@ A refusal cannot work. `shutil` falls back only if the first call fails, and a p
 
 **What is left** needs a kernel with full preemption. A thread that found the old last page in the cache sent no request, so the mount cannot wait for it. If it loses its processor for over 1 ms within the few instructions before it
 reads the size, it still sends zeroes. With `preempt=none` or `voluntary` it cannot, because `filemap_splice_read` does not sleep there. Filling the old page first would not help: the one notification that writes to a page raises the size
-before it copies. Only a kernel that splices a direct-I/O file without its cache closes this. `sendfile_sends_no_zeroes_wherever_it_loses_its_processor` provokes it, but has only been run with `preempt=none`, where it passes.
+before it copies. Only a kernel that splices a direct-I/O file without its cache closes this. It has never been seen. A test in which a real-time thread took the sender's processor could only be run with `preempt=none`, where it passed, so it showed nothing and was not kept.
 
 As on a local disk, a truncation zeroes the part of a page that a pipe still refers to.
 

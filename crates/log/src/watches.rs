@@ -32,7 +32,7 @@ pub(crate) struct Watches {
 #[derive(Default)]
 struct Watch {
     /// By [`Interest`].
-    users: [usize; 2],
+    users: [usize; 4],
     used_at: Instant,
     /// The serial and the interest that the servers were last told.
     told: Option<(u64, Interest)>,
@@ -261,7 +261,9 @@ impl Watches {
 
 impl Watch {
     fn wanted(&self) -> Option<Interest> {
-        [Interest::Contents, Interest::Attributes].into_iter().find(|&it| self.users[it as usize] > 0)
+        [Interest::Contents, Interest::Size, Interest::SizeAmongFew, Interest::Attributes]
+            .into_iter()
+            .find(|&it| self.users[it as usize] > 0)
     }
 
     fn stands(&self, sessions: &Sessions, inode: InodeId) -> bool {

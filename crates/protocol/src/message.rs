@@ -271,8 +271,8 @@ pub enum Forwarded {
         result: Bytes,
         /// The client keeps changing the inode alone, and would do better with the lock itself.
         take_lock: bool,
-        /// Another client may be watching, so the client must [notify](InodeRequest::Notify) it.
-        is_watched: bool,
+        /// Another client may be watching with this much interest, so the client must [notify](InodeRequest::Notify) it.
+        notifies: Option<Interest>,
         /// The `seq` of a committed entry, for the client's next [`Forward::seen`].
         seen: Option<u64>,
         /// By slot, how far the home knows each server to have come. The answer rests on nothing later.

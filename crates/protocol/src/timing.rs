@@ -118,6 +118,8 @@ pub const PROMPT_WATCHER: Duration = millis(50);
 pub const SLOW_WATCHERS_DEBT_MAX: Duration = secs(5);
 /// A watch that began under a lock or a read lease is told to the servers once it has lasted this long.
 pub const WATCH_AFTER: Duration = millis(100);
+/// An overwrite counts as a new size for this long after the last one, of which a watcher may not have heard yet.
+pub const SIZE_SETTLES_AFTER: Duration = secs(1);
 /// How long a watch is kept after its last use, unless the inode changes.
 pub const UNUSED_WATCH_MAX: Duration = secs(2);
 
@@ -417,6 +419,12 @@ pub const ESTALE_REPEAT_MAX: Duration = secs(5);
 /// How long we wait for a thread that should need only microseconds: a caller of `SETATTR` that `/proc` does not show,
 /// or a raise that such a caller may be holding up.
 pub const THREAD_WAIT_MAX: Duration = millis(400);
+/// How long an `open` that empties a file waits for another machine, which has just done the same, to write to it.
+pub const REFILL_WAIT_MAX: Duration = millis(250);
+/// How often it tries meanwhile.
+pub const REFILL_POLL: Duration = millis(2);
+/// How long it waits in all, while machine after machine gets in first.
+pub const EMPTYING_TURN_WAIT_MAX: Duration = millis(500);
 /// How long a mount that heeds a change waits for the kernel's lock on the file, while the change's author waits too.
 pub const WRITERS_PASS_MAX: Duration = millis(300);
 /// How long a truncation waits for a drop of its file's pages, here or on a machine that is truncating the file too. The

@@ -13,6 +13,8 @@ pub const WATCH_QUORUM: usize = 3;
 pub const NOTIFY_QUORUM: usize = 4;
 /// A server names this many watchers of an inode, so that one of them is not the writer.
 pub const WATCHERS_NAMED_MAX: usize = 2;
+/// See [`Interest::SizeAmongFew`].
+pub const FEW_APPENDERS: usize = 4;
 
 // One of the servers that a writer waits for has the watch, and so has one of those that accept its log entry.
 const _: () = assert!(WATCH_QUORUM + NOTIFY_QUORUM > SET_SIZE && NOTIFY_QUORUM <= WRITE_QUORUM);
@@ -22,7 +24,12 @@ const _: () = assert!(WATCH_QUORUM + NOTIFY_QUORUM > SET_SIZE && NOTIFY_QUORUM <
 pub enum Interest {
     /// The rare ones. For a file, those are truncations and new permissions or times.
     Attributes,
-    /// Writes too.
+    /// New sizes too, while no more than [`FEW_APPENDERS`] clients ask for just this. Each of them appends, so the notices
+    /// would grow with the square of their number.
+    SizeAmongFew,
+    /// New sizes in any case.
+    Size,
+    /// Every write.
     Contents,
 }
 

@@ -23,7 +23,7 @@ use sixfold_protocol::timing::{
     ACTIVITY_REPORT_EVERY, LEASE_MAX, OPEN_REF_LEASE, PING_GAP_MAX, REPORT_LAG_MAX, SERVER_PAUSE_MIN,
     SILENCE_MAX, SLOW_HOLDER_MAX, outlasting,
 };
-use sixfold_protocol::watch::{Interest, Watcher};
+use sixfold_protocol::watch::{FEW_APPENDERS, Interest, Watcher};
 use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId};
 
 /// The client of each open session. The server's home reads this from its own thread.
@@ -405,9 +405,18 @@ impl Sessions {
         inode: InodeId,
         least: Interest,
     ) -> impl Iterator<Item = (LinkId, Watcher)> {
-        let watches =
-            self.watches.range((inode, least, LinkId(0))..=(inode, Interest::Contents, LinkId(u64::MAX)));
-        watches.rev().map(|&(_, interest, link)| (link, Watcher { client: self.client(link), interest }))
+        let between =
+            |least, most| self.watches.range((inode, least, LinkId(0))..=(inode, most, LinkId(u64::MAX)));
+        let is_crowded = between(Interest::SizeAmongFew, Interest::SizeAmongFew).nth(FEW_APPENDERS).is_some();
+        let granted = move |asked| {
+            if is_crowded && asked == Interest::SizeAmongFew { Interest::Attributes } else { asked }
+        };
+        between(least, Interest::Contents)
+            .rev()
+            .map(move |&(_, asked, link)| {
+                (link, Watcher { client: self.client(link), interest: granted(asked) })
+            })
+            .take_while(move |(_, watcher)| watcher.interest >= least)
     }
 
     // Open references and advisory locks, which garbage collection must respect.

@@ -9,6 +9,7 @@ use serde::Deserialize;
 use sixfold_log::{COPY_BYTES, Data, Growth, Properties, Reads, Snapshot, ragged_ends};
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::runs::stripes_of;
+use sixfold_protocol::timing::REFILL_WAIT_MAX;
 use sixfold_protocol::validate::{Checked, Sender, count, ensure, range};
 use sixfold_protocol::watch::Interest;
 use sixfold_protocol::{FILE_BYTES_MAX, IO_BYTES_MAX, STRIPE, WallTime};
@@ -22,7 +23,8 @@ use crate::item::{Family, TARGET_BYTES_MAX};
 use crate::{Conflict, Error};
 
 const STRIPE_BYTES: u64 = STRIPE as u64;
-const CHANGES_CONTENTS: Properties = Properties { notifies: Some(Interest::Contents), ..Properties::WRITE };
+const CHANGES_CONTENTS: Properties =
+    Properties { notifies: Some(Interest::SizeAmongFew), ..Properties::WRITE };
 
 /// Gives the attributes.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -345,6 +347,42 @@ impl Operation for SetAttrs {
     }
 }
 
+/// Like [`SetAttrs`], for an `open` that empties a file. This is refused as [busy](Conflict::Busy) while another machine has
+/// just emptied or made the file, and has yet to write to it.
+///
+/// If both machines began with an empty file, the later write would start at an end that has moved, and a mount must refuse
+/// that unless it can see that no append was meant. Nothing else rests on this, so the clocks may be wrong.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct EmptyInTurn {
+    pub set: SetAttrs,
+    /// The mtime with which the caller's machine has last left the file empty.
+    pub own: Option<WallTime>,
+}
+
+impl Operation for EmptyInTurn {
+    type Output = Attrs;
+    const PROPERTIES: Properties = SetAttrs::PROPERTIES;
+
+    fn validate(&self, sender: Sender) -> Checked {
+        let Self { set, own: _ } = self;
+        set.validate(sender)
+    }
+
+    fn changes(&self) -> Vec<Part> {
+        self.set.changes()
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<Attrs> {
+        let Attrs { size, mtime, .. } = inode.file()?;
+        let is_fresh = inode.wall().0.abs_diff(mtime.0) < REFILL_WAIT_MAX.as_nanos();
+        if size == 0 && is_fresh && self.own != Some(mtime) {
+            refuse(Conflict::Busy)
+        } else {
+            self.set.apply(inode)
+        }
+    }
+}
+
 impl SetAttrs {
     fn changes_permissions(&self) -> bool {
         self.mode.is_some() || self.uid.is_some() || self.gid.is_some()
@@ -446,6 +484,9 @@ fn zero(inode: &mut View, bytes: Range<u64>, attrs: Attrs) -> Step<Attrs> {
 }
 
 fn store_contents(inode: &mut View, attrs: Attrs, size: u64) -> Attrs {
+    if size != attrs.size || inode.state().resized_at.is_none() {
+        inode.state_mut().resized_at = Some(inode.now());
+    }
     // The count is exact, unless a faulty client has stored a false one.
     let (stripes, mtime) = (attrs.stripes.min(stripes_of(0..size).end), inode.wall());
     inode.store_attrs(Attrs { size, stripes, mtime, ..attrs })

@@ -9,9 +9,10 @@ use sixfold_protocol::access::Role;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::metadata::{AdvisoryLockId, Metadata};
 use sixfold_protocol::read_lease::Part;
-use sixfold_protocol::timing::INTENT_PATIENCE;
+use sixfold_protocol::timing::{INTENT_PATIENCE, SIZE_SETTLES_AFTER};
 use sixfold_protocol::validate::{Checked, Invalid, Sender, count, ensure};
-use sixfold_protocol::{InodeId, OpId, WallTime, wire};
+use sixfold_protocol::watch::Interest;
+use sixfold_protocol::{InodeId, Instant, OpId, WallTime, wire};
 
 use super::earlier::Earlier;
 use super::file_lock::check_tokens;
@@ -157,6 +158,11 @@ impl StateMachine for InodeState {
 
     fn empty_keys(&self) -> Option<Range<Key>> {
         self.attrs().is_none_or(|attrs| attrs.size == 0).then(|| Family::DirEntry.keys())
+    }
+
+    fn concerned(&self, declared: Interest, now: Instant) -> Interest {
+        let is_size_settled = self.resized_at.is_some_and(|at| now >= at + SIZE_SETTLES_AFTER);
+        if declared == Interest::SizeAmongFew && is_size_settled { Interest::Contents } else { declared }
     }
 
     fn is_orphan(&self) -> bool {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileAttr, FileHandle, FopenFlags, INodeNo, OpenFlags};
 use sixfold_fs::inode::Attrs;
-use sixfold_fs::ops::{Allocate, SetAttrs};
+use sixfold_fs::ops::{Allocate, EmptyInTurn, SetAttrs};
 use sixfold_fs::{Capacity, Client, Error, Rights, Write};
 use sixfold_protocol::{IO_BYTES_MAX, InodeId, STRIPE};
 
@@ -134,6 +134,7 @@ impl Files {
 
     /// Reads into a thread's buffer.
     pub(crate) async fn read(self: Arc<Self>, from: Position, length: u32, thread: u32) -> Result<Bytes> {
+        self.attrs.follow_read(from).await?;
         let data = self.fetch(from, length).await?;
         self.attrs.pages().drop_if_unlike(from.inode, from.offset, &data).await;
         for mapped in self.attrs.mapped_reads(from, &data, thread).await {
@@ -172,6 +173,7 @@ impl Files {
         // The caller goes on with another copy, so this one must not stop inside a stripe for lack of room.
         let room = IO_BYTES_MAX as u64;
         let length = if length > room { room - to.offset % STRIPE as u64 } else { length };
+        self.attrs.follow_read(from).await?;
         let data = self.fetch(from, length as u32).await?;
         let length = data.len() as u32;
         if length == 0 {
@@ -238,8 +240,20 @@ impl Files {
                     return Ok((self.keep_size(at, truncation, caller).await?, false));
                 }
             }
-            let attrs =
-                self.callers.act(caller, async |client| client.set_attrs(inode, changes).await).await?;
+            let set = async |client: Client| match (changes.size, handle) {
+                // This is how `O_TRUNC` comes.
+                (Some(0), None) => {
+                    client
+                        .empty_in_turn(
+                            inode,
+                            EmptyInTurn { set: changes, own: self.attrs.left_empty_at(node) },
+                        )
+                        .await
+                }
+                _ => client.set_attrs(inode, changes).await,
+            };
+            let attrs = self.callers.act(caller, set).await?;
+            self.attrs.note_own_change(node, &attrs);
             Ok((attrs, changes.size.is_some()))
         };
         self.attrs.pages().note_truncating(node, changes.size.is_some());

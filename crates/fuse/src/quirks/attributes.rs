@@ -398,6 +398,7 @@ impl KernelAttrs {
         // A call that raises the size from here on finds these pages locked, and deals with them after the reply.
         let size_at_start = self.sizes.likely(node);
         let is_for_splice = self.is_for_splice(handle, thread).await;
+        self.follow_page_read(from).await?;
         let (mut tries, mut lowering) = (0..LOWERING_TRIES_MAX, None);
         loop {
             let data = read().await?;
@@ -591,7 +592,9 @@ impl KernelAttrs {
         let refresh = self.refresher.get()?.refresh(inode, node, self.handles.path(inode), goal);
         let wait = wait_in_steps(limit, |step| self.client.sleep(step));
         let Either::Left((taken, _)) = select(pin!(refresh), pin!(wait)).await else { return None };
-        Some(taken)
+        let Some((thread, permissions)) = taken else { return Some(None) };
+        self.sizes.note_finished(node, thread);
+        Some(Some(permissions))
     }
 }
 

@@ -66,7 +66,7 @@ struct Job {
     node: INodeNo,
     path: Arc<str>,
     goal: Goal,
-    done: oneshot::Sender<Option<Permissions>>,
+    done: oneshot::Sender<Option<(u32, Permissions)>>,
 }
 
 impl Refresher {
@@ -93,14 +93,14 @@ impl Refresher {
         Self { pool: Mutex::new(pool), shared }
     }
 
-    /// Gives the permissions that the kernel has afterwards.
+    /// Gives the thread that has done the work, and the permissions that the kernel has afterwards.
     pub(super) async fn refresh(
         &self,
         inode: InodeId,
         node: INodeNo,
         path: Arc<str>,
         goal: Goal,
-    ) -> Option<Permissions> {
+    ) -> Option<(u32, Permissions)> {
         let (done, finished) = oneshot::channel();
         self.pool.lock().submit(Job { inode, node, path, goal, done });
         finished.await.ok()?
@@ -114,13 +114,13 @@ impl Refresher {
 impl Shared {
     /// A thread that waits for a request which the mount has read cannot be killed. If that thread shared the mount's
     /// descriptors, a mount that was killed would keep `/dev/fuse` open, and so wait for itself for ever.
-    fn run_apart(&self, job: &Job) -> io::Result<Permissions> {
+    fn run_apart(&self, job: &Job) -> io::Result<(u32, Permissions)> {
         give_up_descriptors(None)?;
         let thread = rustix::thread::gettid().as_raw_nonzero().get() as u32;
         self.threads.lock().insert(thread);
         let taken = self.run(job);
         self.threads.lock().remove(&thread);
-        taken
+        Ok((thread, taken?))
     }
 
     fn run(&self, job: &Job) -> io::Result<Permissions> {

@@ -22,6 +22,7 @@ use fuser::INodeNo;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use sixfold_fs::Client;
+use sixfold_protocol::WallTime;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::{CALLER_DELAY_MAX, THREAD_POLL, THREAD_WAIT_MAX, TRUNCATION_HOLD_UP_MAX};
 use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
@@ -84,6 +85,8 @@ struct Told {
     lowering: Weak<()>,
     /// The size after another machine's change, if one has been followed since the last write arrived.
     followed: Option<u64>,
+    /// The mtime with which this machine has last left the file empty.
+    left_empty_at: Option<WallTime>,
     lock: Arc<RwLock<()>>,
     times_shared: u64,
 }
@@ -286,6 +289,14 @@ impl Sizes {
         self.with(node, |told| told.followed.take()).flatten().is_some_and(|size| size < kernel_end)
     }
 
+    pub(super) fn note_left_empty(&self, node: INodeNo, mtime: WallTime) {
+        self.with(node, |told| told.left_empty_at = Some(mtime));
+    }
+
+    pub(super) fn left_empty_at(&self, node: INodeNo) -> Option<WallTime> {
+        self.with(node, |told| told.left_empty_at)?
+    }
+
     pub(super) fn latest(&self, node: INodeNo) -> Option<u64> {
         self.with(node, |told| told.latest)
     }
@@ -318,6 +329,11 @@ impl Sizes {
             let zeroer = || Zeroer { setter, from: size.min(told.likely), call: Syscall::at_once(thread) };
             told.zeroer = (size != told.likely || size != told.most).then(zeroer).map(Arc::new);
         });
+    }
+
+    /// Notes that a thread's call has returned, so that no raise need wait for it where `/proc` cannot show that.
+    pub(super) fn note_finished(&self, node: INodeNo, thread: u32) {
+        self.with(node, |told| told.setter.take_if(|setter| setter.thread == thread));
     }
 
     /// Must come just before a write that stops at `kernel_end` is answered.

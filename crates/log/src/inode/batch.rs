@@ -95,6 +95,9 @@ pub(super) fn run<S: StateMachine>(
             Tried::BelowLowWaterMark => Err(LogError::Unknown { inode, down: Vec::new() }.into()),
         };
         let changed = object.take_changed();
+        let declared = call.properties.notifies;
+        call.concerns =
+            declared.map(|it| if changed { object.state().concerned(it, object.now()) } else { it });
         assert!(call.is_write() || !changed, "a read has changed its inode");
         may_unblock.set(may_unblock.get() || changed && has_blocked.get());
         bytes += call.bytes();

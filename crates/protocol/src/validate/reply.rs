@@ -79,7 +79,7 @@ fn promise<P: Payloads>(
 /// The leader checks an answer as it decodes it.
 fn forwarded(forwarded: &Forwarded) -> Checked {
     match forwarded {
-        Forwarded::Done { result: _, take_lock: _, is_watched: _, seen: _, synced: _ }
+        Forwarded::Done { result: _, take_lock: _, notifies: _, seen: _, synced: _ }
         | Forwarded::Leased(_) => Ok(()),
         Forwarded::BelowLowWaterMark(_)
         | Forwarded::Kept

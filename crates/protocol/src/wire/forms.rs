@@ -48,7 +48,7 @@ forms! {
         9 ReturnLease(0 part: Part, 1 serial: u64),
         15 Watch(0 serial: u64, 1 interest: Interest), 16 Unwatch, 17 Notify(0 notify: Notify), 18 Heeded(0 id: OpId),
     }
-    enum Interest for watch::Interest { 0 Attributes, 1 Contents }
+    enum Interest for watch::Interest { 0 Attributes, 1 Contents, 2 SizeAmongFew, 3 Size }
     struct Watcher for watch::Watcher { 0 client: ClientId, 1 interest: Interest }
     struct Notify for message::Notify { 0 serial: u64, 1 interest: Interest, 2 patience: Duration }
     struct Lock for message::Lock {
@@ -61,7 +61,7 @@ forms! {
     }
     enum Forwarded for message::Forwarded {
         0 Done {
-            0 result: Blob, 1 take_lock: bool, 2 seen: Option<u64>, 3 synced: Box<[Option<Synced>; 6]>, 4 is_watched: bool,
+            0 result: Blob, 1 take_lock: bool, 2 seen: Option<u64>, 3 synced: Box<[Option<Synced>; 6]>, 4 notifies: Option<Interest>,
         },
         1 BelowLowWaterMark(0 mark: u64),
         2 Late { 0 in_doubt: bool, 1 has_moved: bool }, 3 Declined { 0 in_doubt: bool },

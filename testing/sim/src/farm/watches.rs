@@ -8,8 +8,8 @@ use futures::StreamExt;
 use sixfold_fs::inode::Kind;
 use sixfold_fs::ops::{Patch, SetAttrs, StatWatched};
 use sixfold_fs::{Client, Locking, Watch};
-use sixfold_protocol::timing::{UNUSED_WATCH_MAX, WATCH_AFTER};
-use sixfold_protocol::watch::Interest;
+use sixfold_protocol::timing::{SIZE_SETTLES_AFTER, UNUSED_WATCH_MAX, WATCH_AFTER};
+use sixfold_protocol::watch::{FEW_APPENDERS, Interest};
 use sixfold_protocol::{InodeId, SET_SIZE};
 
 use super::{Farm, LINE, MILLISECOND, PROMPT, SECOND, both_ways, create, home_of, on_cases, slowest};
@@ -46,7 +46,7 @@ impl Follower {
     }
 
     fn prompt(farm: &mut Farm, node: NodeId, file: InodeId) -> Self {
-        Self::new(farm, node, file, Interest::Contents, MILLISECOND)
+        Self::new(farm, node, file, Interest::Size, MILLISECOND)
     }
 
     fn size(&self) -> u64 {
@@ -210,6 +210,40 @@ fn only_a_change_that_another_client_watches_for_sends_a_notice() {
     let resize = SetAttrs { size: Some(99), ..SetAttrs::default() };
     farm.call(mounts[0], async move |client| client.set_attrs(file, resize).await);
     assert!(appenders[1..].iter().all(|appender| appender.size() == 99));
+}
+
+/// The machine that made the last new size may not have told everybody yet.
+#[test]
+fn an_overwrite_concerns_only_watchers_of_the_contents_unless_the_size_is_new() {
+    let mut farm = Farm::new(0);
+    let (file, [node, mapper, writer]) = (farm.make_file(), farm.mounts(3).try_into().unwrap());
+    let _follower = Follower::prompt(&mut farm, node, file);
+    let overwrite_notifies = |farm: &mut Farm| {
+        let before = notices(farm, &[writer]);
+        farm.call(writer, async move |client| client.write(file, 0, "x".into()).await);
+        farm.pass(SIZE_SETTLES_AFTER / 3);
+        notices(farm, &[writer]) > before
+    };
+    append(&mut farm, node, file, 1);
+    assert_eq!([(); 5].map(|()| overwrite_notifies(&mut farm)), [true, true, true, false, false]);
+    let _mapper = Follower::new(&mut farm, mapper, file, Interest::Contents, MILLISECOND);
+    assert!(overwrite_notifies(&mut farm));
+}
+
+#[test]
+fn appenders_that_could_also_read_notify_each_other_only_while_they_are_few() {
+    let mut farm = Farm::new(0);
+    let (file, mounts) = (farm.make_file(), farm.mounts(FEW_APPENDERS + 2));
+    let join = |farm: &mut Farm, node| Follower::new(farm, node, file, Interest::SizeAmongFew, MILLISECOND);
+    let few = Vec::from_iter(mounts[..FEW_APPENDERS].iter().map(|&node| join(&mut farm, node)));
+    append(&mut farm, mounts[0], file, 1);
+    assert!(few[1..].iter().all(|appender| appender.size() == 1));
+    let _crowd = join(&mut farm, mounts[FEW_APPENDERS]);
+    append(&mut farm, mounts[0], file, 1);
+    assert_eq!(notices(&mut farm, &mounts), 1, "a crowd of appenders have notified each other");
+    let reader = Follower::prompt(&mut farm, mounts[FEW_APPENDERS + 1], file);
+    append(&mut farm, mounts[0], file, 1);
+    assert_eq!((reader.size(), few[1].size()), (3, 1));
 }
 
 #[test]

@@ -115,7 +115,7 @@ mod tests {
                 Forwarded::Done {
                     result: Default::default(),
                     take_lock: false,
-                    is_watched: false,
+                    notifies: None,
                     seen: None,
                     synced: Default::default()
                 }

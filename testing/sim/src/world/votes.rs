@@ -105,7 +105,7 @@ mod tests {
             synced: Default::default(),
             result: InodeState::encode_answer(&answer),
             take_lock: false,
-            is_watched: false,
+            notifies: None,
             seen: None,
         };
         assert!(

@@ -16,13 +16,14 @@ use parking_lot::Mutex;
 use sixfold_fs::Watch;
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::ops::StatWatched;
-use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::{NOTICE_PATIENCE, THREAD_POLL, TRUNCATION_HOLD_UP_MAX, WRITERS_PASS_MAX};
 use sixfold_protocol::watch::Interest;
+use sixfold_protocol::{InodeId, WallTime};
 
 use super::{Goal, KernelAttrs, ReplyKind, file_attr};
 use crate::caller::Caller;
 use crate::failure::Result;
+use crate::ops::Position;
 
 /// No request is behind a notice.
 const NO_THREAD: u32 = 0;
@@ -31,7 +32,7 @@ const NO_THREAD: u32 = 0;
 #[derive(Clone, Default)]
 pub(super) struct OpenNodes(Arc<Mutex<BTreeMap<(InodeId, INodeNo), Opens>>>);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Opens {
     all: usize,
     /// Those through which a write may be either a plain one or an append.
@@ -40,6 +41,19 @@ struct Opens {
     sized: usize,
     /// The size has been read since the first of those began its watch.
     has_size: bool,
+    /// Those that watch for every new size.
+    fully_sized: usize,
+    /// What reads have added to the watches of the open files. It lasts until the last of those is closed.
+    for_reads: Option<(Interest, Watch)>,
+    /// Every cached page is at least as new as the file was when it had this ctime.
+    pages_as_of: Option<WallTime>,
+}
+
+impl Opens {
+    fn hears_of(&self, interest: Interest) -> bool {
+        interest <= Interest::Size && self.fully_sized > 0
+            || self.for_reads.as_ref().is_some_and(|(it, _)| *it >= interest)
+    }
 }
 
 /// While this lives, the kernel's copy of a node follows other machines' changes.
@@ -47,27 +61,38 @@ pub(crate) struct Following {
     nodes: OpenNodes,
     key: (InodeId, INodeNo),
     is_writer: bool,
-    is_sized: bool,
+    interest: Interest,
     _watch: Watch,
 }
 
 impl Drop for Following {
     fn drop(&mut self) {
+        let _watch_until_unlocked;
         let nodes = &mut *self.nodes.0.lock();
         let opens = nodes.entry(self.key).or_default();
         (opens.all, opens.writers) = (opens.all - 1, opens.writers - usize::from(self.is_writer));
-        opens.sized -= usize::from(self.is_sized);
+        opens.sized -= usize::from(self.interest > Interest::Attributes);
+        opens.fully_sized -= usize::from(self.interest == Interest::Size);
         opens.has_size &= opens.sized > 0;
         if opens.all == 0 {
-            nodes.remove(&self.key);
+            _watch_until_unlocked = nodes.remove(&self.key);
         }
     }
 }
 
-/// Whether an open file can show or use the size. One that can only append does not, and so costs other appenders nothing.
+/// What an open file must hear of until it is read. Appenders ask for little, so that those of a log do not wait for each other.
+fn interest_of(inode: InodeId, flags: OpenFlags) -> Interest {
+    match (flags.acc_mode(), flags.0 & libc::O_APPEND != 0) {
+        _ if inode.is_directory() => Interest::Attributes,
+        (OpenAccMode::O_WRONLY, true) => Interest::Attributes,
+        (OpenAccMode::O_RDWR, true) => Interest::SizeAmongFew,
+        _ => Interest::Size,
+    }
+}
+
+/// Whether an open file can show or use the size.
 pub(crate) fn uses_size(inode: InodeId, flags: OpenFlags) -> bool {
-    let only_appends = flags.acc_mode() == OpenAccMode::O_WRONLY && flags.0 & libc::O_APPEND != 0;
-    !inode.is_directory() && !only_appends
+    interest_of(inode, flags) > Interest::Attributes
 }
 
 impl KernelAttrs {
@@ -79,18 +104,20 @@ impl KernelAttrs {
         flags: OpenFlags,
         opener: Caller,
     ) -> Following {
-        let is_sized = uses_size(inode, flags);
-        let interest = if is_sized { Interest::Contents } else { Interest::Attributes };
+        let (interest, is_sized) = (interest_of(inode, flags), uses_size(inode, flags));
         let (_watch, stands) = self.client.watch_inode(inode, interest);
         let is_writer = flags.acc_mode() != OpenAccMode::O_RDONLY && flags.0 & libc::O_APPEND == 0;
         {
             let nodes = &mut *self.open_nodes.0.lock();
             let opens = nodes.entry((inode, node)).or_default();
+            // A size that was read among appenders may have been replaced without a notice.
+            opens.has_size &= interest < Interest::Size || opens.hears_of(interest);
             (opens.all, opens.writers) = (opens.all + 1, opens.writers + usize::from(is_writer));
             opens.sized += usize::from(is_sized);
+            opens.fully_sized += usize::from(interest == Interest::Size);
         }
         let following =
-            Following { nodes: self.open_nodes.clone(), key: (inode, node), is_writer, is_sized, _watch };
+            Following { nodes: self.open_nodes.clone(), key: (inode, node), is_writer, interest, _watch };
         // A busy log or directory is opened all the time. What its watch misses meanwhile comes up as a change,
         // which is soon enough for root, whom no owner refuses.
         if is_sized || opener.uid != 0 {
@@ -112,6 +139,59 @@ impl KernelAttrs {
         Ok(())
     }
 
+    /// Must come before a direct read or a copy. An appender that reads must hear of every new size from now on.
+    pub(crate) async fn follow_read(&self, Position { inode, node, .. }: Position) -> Result<()> {
+        if let Some(watch) = self.watch_further(inode, node, Interest::Size).await {
+            let guard = self.sizes.lock_shared(node).await;
+            let attrs = self.client.apply(inode, StatWatched).await?;
+            self.raise_size(node, attrs.size).await;
+            drop(guard);
+            self.keep_for_reads(inode, node, (Interest::Size, watch), &attrs);
+        }
+        Ok(())
+    }
+
+    /// Must come before a read for the page cache. Only a machine with cached pages must hear of overwrites.
+    pub(super) async fn follow_page_read(
+        self: &Arc<Self>,
+        Position { inode, node, .. }: Position,
+    ) -> Result<()> {
+        if let Some(watch) = self.watch_further(inode, node, Interest::Contents).await {
+            let attrs = self.client.apply(inode, StatWatched).await?;
+            self.keep_for_reads(inode, node, (Interest::Contents, watch), &attrs);
+            if attrs.size > self.sizes.max(node) {
+                // A raise waits for the very pages that are being read.
+                let this = self.clone();
+                self.client.spawn(async move { _ = this.give_size(inode, node, None).await });
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives a watch that stands, unless the node has one with as much interest.
+    async fn watch_further(&self, inode: InodeId, node: INodeNo, interest: Interest) -> Option<Watch> {
+        self.open_nodes.0.lock().get(&(inode, node)).filter(|opens| !opens.hears_of(interest))?;
+        let (watch, stands) = self.client.watch_inode(inode, interest);
+        stands.await;
+        Some(watch)
+    }
+
+    fn keep_for_reads(
+        &self,
+        inode: InodeId,
+        node: INodeNo,
+        (interest, watch): (Interest, Watch),
+        attrs: &Attrs,
+    ) {
+        let mut spare = Some((interest, watch));
+        if let Some(opens) =
+            self.open_nodes.0.lock().get_mut(&(inode, node)).filter(|it| !it.hears_of(interest))
+        {
+            std::mem::swap(&mut opens.for_reads, &mut spare);
+            opens.pages_as_of = Some(attrs.ctime);
+        }
+    }
+
     pub(crate) async fn follow_changes_for_ever(self: Arc<Self>) {
         let mut changes = self.client.changes();
         while let Some(inode) = changes.next().await {
@@ -121,28 +201,32 @@ impl KernelAttrs {
 
     async fn heed(self: Arc<Self>, inode: InodeId) {
         let all_nodes = (inode, INodeNo(0))..=(inode, INodeNo(u64::MAX));
-        let nodes = Vec::from_iter(self.open_nodes.0.lock().range(all_nodes).map(|(key, it)| (key.1, *it)));
-        join_all(nodes.into_iter().map(|(node, opens)| self.heed_node(inode, node, opens))).await;
+        let nodes = Vec::from_iter(
+            self.open_nodes.0.lock().range(all_nodes).map(|(key, it)| (key.1, it.writers > 0)),
+        );
+        join_all(nodes.into_iter().map(|(node, has_writers)| self.heed_node(inode, node, has_writers))).await;
         self.client.heeded(inode);
     }
 
-    /// The kernel writes no page back during a truncation, and so can drop none that has stores. If that truncation is waiting
-    /// for another machine, which may be in the same position, the work is left to finish by itself.
-    async fn heed_node(self: &Arc<Self>, inode: InodeId, node: INodeNo, opens: Opens) {
+    /// During a truncation the kernel can drop no page that has stores, nor one whose read waits for the new size. If that
+    /// truncation is waiting for another machine, which may be in the same position, the work is left to finish by itself.
+    async fn heed_node(self: &Arc<Self>, inode: InodeId, node: INodeNo, has_writers: bool) {
         let (this, (finish, mut finished)) = (self.clone(), oneshot::channel::<()>());
         self.client.spawn(async move {
-            join(this.follow_change(inode, node, opens), this.drop_mapped_pages(node)).await;
+            join(this.follow_change(inode, node, has_writers), this.drop_mapped_pages(node)).await;
             drop(finish);
         });
         while let Either::Right(_) =
             select(&mut finished, pin!(self.client.sleep(TRUNCATION_HOLD_UP_MAX))).await
-            && !(self.pages.are_write_backs_held(node) && self.client.is_notifying(inode))
+            && !(self.pages.is_being_truncated(node)
+                && self.pages.are_used(node)
+                && self.client.is_notifying(inode))
         {}
     }
 
     /// This must not depend on the kernel's lock on the inode. A writer here may hold that while it waits for the very
     /// machine that waits for this.
-    async fn follow_change(self: &Arc<Self>, inode: InodeId, node: INodeNo, opens: Opens) {
+    async fn follow_change(self: &Arc<Self>, inode: InodeId, node: INodeNo, has_writers: bool) {
         // A `stat` that is under way may yet give the kernel an older size, which must be noted first.
         drop(self.sizes.lock_exclusive(node).await);
         let guard = self.sizes.lock_shared(node).await;
@@ -150,6 +234,7 @@ impl KernelAttrs {
         self.sizes.note_followed(node, attrs.size);
         let is_too_large = !inode.is_directory() && self.raise_size(node, attrs.size).await;
         drop(guard);
+        self.drop_old_pages(inode, node, attrs.ctime).await;
         self.give_permissions(inode, node, &attrs, NO_THREAD).await;
         if inode.is_directory() {
             return self.follow_if_moved(inode, node).await;
@@ -165,9 +250,7 @@ impl KernelAttrs {
             // It may fail, though.
             return self.refresh_later(inode, node, Goal::Size);
         }
-        if opens.writers > 0
-            && self.sizes.with_ends(node, |ends| ends.has_other_than(attrs.size)) == Some(true)
-        {
+        if has_writers && self.sizes.with_ends(node, |ends| ends.has_other_than(attrs.size)) == Some(true) {
             self.let_writers_pass(inode, node).await;
         } else if is_too_large {
             self.refresh_later(inode, node, Goal::Size);
@@ -188,6 +271,17 @@ impl KernelAttrs {
         }
     }
 
+    /// Other pages go only if the file has changed. A running program that loses them in an outage gets `SIGBUS`.
+    async fn drop_old_pages(&self, inode: InodeId, node: INodeNo, ctime: WallTime) {
+        let is_old = |opens: &Opens| opens.pages_as_of != Some(ctime);
+        if self.open_nodes.0.lock().get(&(inode, node)).is_some_and(is_old)
+            && !self.pages.may_have_stores(node)
+        {
+            self.pages.drop_all(node).await;
+            self.open_nodes.0.lock().entry((inode, node)).and_modify(|opens| opens.pages_as_of = Some(ctime));
+        }
+    }
+
     /// Must come before the reply to an `fsync`, since a write-back does not always wait for other machines to drop their pages.
     pub(crate) async fn wait_for_watchers(self: Arc<Self>, inode: InodeId) -> Result<()> {
         let began = Instant::now();
@@ -200,7 +294,7 @@ impl KernelAttrs {
     /// Has the refresher take the inode's lock. No call can be using an old size after that, so a write or a truncation at
     /// such a size is no longer [in doubt](super::intentions).
     async fn let_writers_pass(&self, inode: InodeId, node: INodeNo) {
-        let is_held_up = || self.client.is_notifying(inode);
+        let is_held_up = || self.client.is_notifying(inode) || self.pages.is_being_truncated(node);
         self.unless(is_held_up, self.refresh_within(WRITERS_PASS_MAX, inode, node, Goal::Size)).await;
     }
 

@@ -9,7 +9,8 @@
 //! kernel [follows](super::changes) other machines' changes, so that happens only to a call that races with one.
 
 use fuser::{Errno, FileHandle, INodeNo};
-use sixfold_protocol::InodeId;
+use sixfold_fs::inode::Attrs;
+use sixfold_protocol::{InodeId, WallTime};
 
 use super::{Goal, KernelAttrs, Syscall};
 use crate::failure::{Failure, Result};
@@ -65,6 +66,19 @@ impl KernelAttrs {
     /// Notes where a write whose landing was unknown has stopped. The next piece of the same call starts there.
     pub(crate) fn note_possible_append(&self, node: INodeNo, end: u64) {
         self.sizes.with_ends(node, |ends| ends.note_told(end));
+    }
+
+    /// Notes the attributes that a creation or a `SETATTR` here has left.
+    pub(crate) fn note_own_change(&self, node: INodeNo, attrs: &Attrs) {
+        if attrs.size == 0 {
+            self.sizes.note_left_empty(node, attrs.mtime);
+        }
+    }
+
+    /// Machines [take turns](sixfold_fs::ops::EmptyInTurn) at emptying a file, so that their first writes are not in doubt.
+    /// None need wait for itself.
+    pub(crate) fn left_empty_at(&self, node: INodeNo) -> Option<WallTime> {
+        self.sizes.left_empty_at(node)
     }
 
     /// Gives the kernel the true size, for a caller that has been refused, and returns the error to give it.

@@ -8,17 +8,16 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::SystemTime;
 
 use memmap2::MmapOptions;
 use rustix::fs::{
     AtFlags, MemfdFlags, Mode, OFlags, StatxFlags, copy_file_range, memfd_create, sendfile, statx,
 };
 use rustix::process::Signal;
-use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
-use sixfold_protocol::timing::{LEASE_AFTER, THREAD_POLL, WATCH_AFTER};
+use sixfold_protocol::timing::{LEASE_AFTER, SIZE_SETTLES_AFTER, WATCH_AFTER};
 
-use super::{may_switch_user, open, together};
+use super::{open, together};
 use crate::support::{Cluster, Node, eventually};
 
 const ROUNDS: u64 = 200;
@@ -155,67 +154,24 @@ fn a_change_of_attributes_here_zeroes_nothing_that_another_machine_has_just_appe
     assert_eq!(zeroes.into_inner(), 0);
 }
 
-/// A thread of high priority takes the sender's processor at any moment, and keeps it while the file grows. Only a kernel
-/// with full preemption lets that happen in the middle of a call.
+/// Such a file has no read lease. Another program's mapping keeps fetching the page, which `sendfile` then finds cached.
 #[test]
-#[ignore = "known issue: preempted-sendfile"]
-fn sendfile_sends_no_zeroes_wherever_it_loses_its_processor() {
-    const TRY_FOR: Duration = Duration::from_secs(5);
-    if !may_switch_user() {
-        return;
-    }
+fn sendfile_through_a_read_only_descriptor_sees_each_overwrite_of_a_busy_file() {
     let cluster = Cluster::up("--sets 1");
-    let [here, there] = [0, 1].map(|mount| open(&cluster, mount));
+    let there = open(&cluster, 1);
     write(&there);
-    let mut processor = CpuSet::new();
-    processor.set(sched_getcpu());
-    let (size_written, has_zeroes, hog_runs) =
-        (AtomicU64::new(1), AtomicBool::new(false), AtomicBool::new(false));
-    let sink = File::from(memfd_create("sink", MemfdFlags::CLOEXEC).unwrap());
-    let start = Instant::now();
-    together(3, |role| {
-        if role > 0 {
-            sched_setaffinity(None, &processor).unwrap();
+    let here = File::open(cluster.path(0, "file")).unwrap();
+    // SAFETY: any bytes will do, and the file never shrinks.
+    let page = unsafe { MmapOptions::new().len(1).map(&here) }.unwrap();
+    for byte in 1..60 {
+        black_box(black_box(&page)[0]);
+        there.write_all_at(&[byte], 0).unwrap();
+        (&here).rewind().unwrap();
+        assert_eq!(sent_from(&here), [byte]);
+        if byte == 30 {
+            thread::sleep(SIZE_SETTLES_AFTER);
         }
-        if role == 2 {
-            // SAFETY: the parameters outlive the call.
-            unsafe {
-                libc::sched_setscheduler(0, libc::SCHED_FIFO, &libc::sched_param { sched_priority: 1 })
-            };
-        }
-        while let size @ ..4096 = size_written.load(Ordering::Relaxed) {
-            match role {
-                _ if start.elapsed() >= TRY_FOR => return,
-                0 if hog_runs.swap(false, Ordering::Relaxed) => {
-                    there.write_all_at(b"x", size).unwrap();
-                    size_written.store(size + 1, Ordering::Relaxed);
-                }
-                0 => thread::sleep(THREAD_POLL / 10),
-                1 => {
-                    // Another thread has the page read, so the mount knows nothing of this one.
-                    let (length, mut last) = (
-                        (&sink)
-                            .rewind()
-                            .map(|()| sendfile(&sink, &here, Some(&mut 0), 4096))
-                            .unwrap()
-                            .unwrap(),
-                        [0],
-                    );
-                    sink.read_exact_at(&mut last, length as u64 - 1).unwrap();
-                    has_zeroes.fetch_or(last == [0], Ordering::Relaxed);
-                }
-                _ => {
-                    sendfile(File::create("/dev/null").unwrap(), &here, Some(&mut 0), 1).unwrap();
-                    thread::sleep(THREAD_POLL / 4);
-                    hog_runs.store(true, Ordering::Relaxed);
-                    let began = Instant::now();
-                    while size_written.load(Ordering::Relaxed) == size && began.elapsed() < 50 * THREAD_POLL {
-                    }
-                }
-            }
-        }
-    });
-    assert!(!has_zeroes.into_inner(), "sendfile has sent zeroes");
+    }
 }
 
 /// The reply to a lookup of a file that keeps changing repeats the last size that the mount has given the kernel.

@@ -5,13 +5,17 @@ use std::io::{BufRead, BufReader, IoSlice, Seek, Write};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
+use std::sync::Barrier;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::sleep;
+use std::time::Instant;
 
 use rustix::fs::{FallocateFlags, copy_file_range, fallocate, fgetxattr};
 use rustix::io::{Errno, ReadWriteFlags, ioctl_fionread, pwritev2, retry_on_intr};
 use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::Signal;
-use sixfold_protocol::timing::UNUSED_WATCH_MAX;
+use sixfold_protocol::timing::{REFILL_WAIT_MAX, THREAD_WAIT_MAX, UNUSED_WATCH_MAX, WATCH_AFTER};
+use sixfold_protocol::watch::FEW_APPENDERS;
 
 use super::{may_switch_user, together};
 use crate::asynchronous_io::{Interface, truncate_through_ring};
@@ -245,6 +249,45 @@ fn a_hidden_shell_may_redirect_to_a_file_that_another_machine_is_changing() {
     assert_eq!(run(r#"exec 3<>"$1"; echo first >&3; : >"$2"; echo next >&3"#), "\0\0\0\0\0\0next\n");
 }
 
+/// After each, the mount takes the kernel's lock on the file with a call of its own, whose end `/proc` does not show.
+#[test]
+fn appends_do_not_wait_for_a_blind_mounts_own_calls() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let blind = BlindMount::new(&cluster);
+    let log = Log::grown(&cluster, blind.0.clone());
+    let is_quick = |_: &u32| {
+        let began = Instant::now();
+        log.append_elsewhere();
+        began.elapsed() < THREAD_WAIT_MAX / 2
+    };
+    assert!((0..30).filter(is_quick).count() > 5);
+}
+
+/// A machine that stalls between its `open` and its write loses its turn, and only then may a write be refused.
+#[test]
+fn hidden_callers_that_race_to_replace_a_files_contents_are_not_refused() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let blind = BlindMount::new(&cluster);
+    let (paths, start) = ([blind.0.join("status"), cluster.path(1, "status")], Barrier::new(2));
+    let refusals = AtomicUsize::new(0);
+    together(2, |role| {
+        for _ in 0..60 {
+            start.wait();
+            let began = Instant::now();
+            let written = File::create(&paths[role]).and_then(|mut file| file.write(b"status"));
+            refusals
+                .fetch_add((written.is_err() && began.elapsed() < REFILL_WAIT_MAX).into(), Ordering::Relaxed);
+        }
+    });
+    assert_eq!((refusals.into_inner(), fs::read_to_string(&paths[1]).unwrap()), (0, "status".into()));
+}
+
 #[test]
 fn an_append_whose_flag_is_unseen_neither_fills_nor_leaves_a_gap() {
     in_every_way(|cluster, interface, mount| {
@@ -394,6 +437,31 @@ fn an_append_through_a_readable_descriptor_leaves_its_position_at_the_end() {
 #[ignore = "known issue: kernel-size"]
 fn an_append_through_a_write_only_descriptor_leaves_its_position_at_the_end() {
     assert_eq!(position_after_append(false), 10, "the kernel went by its old size");
+}
+
+/// What `FIONREAD` gives to one of many machines that append to a log, after another's append.
+fn size_in_a_crowd(has_read: bool) -> u64 {
+    let cluster = Cluster::up(&format!("--sets 1 --mounts {}", FEW_APPENDERS + 1));
+    let open = |mount| File::options().read(true).append(true).create(true).open(cluster.path(mount, "log"));
+    let mut logs = Vec::from_iter((0..=FEW_APPENDERS).map(|mount| open(mount).unwrap()));
+    logs[0].write_all(b"old.").unwrap();
+    if has_read {
+        logs[1].read_exact_at(&mut [0], 0).unwrap();
+    }
+    sleep(10 * WATCH_AFTER);
+    logs[0].write_all(b"new.").unwrap();
+    ioctl_fionread(&logs[1]).unwrap()
+}
+
+#[test]
+fn one_of_many_appenders_sees_the_others_appends_once_it_has_read() {
+    assert_eq!(size_in_a_crowd(true), 8);
+}
+
+#[test]
+#[ignore = "known issue: kernel-size"]
+fn one_of_many_appenders_sees_the_others_appends_before_it_has_read() {
+    assert_eq!(size_in_a_crowd(false), 8, "the kernel went by its old size");
 }
 
 /// What `FIONREAD` gives while a mount is paused, after another machine's append, and then the file again.

@@ -3,6 +3,7 @@
 //! Each test ends by killing two other servers, so that nothing can be read without the one that healed.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
@@ -124,7 +125,10 @@ fn repaired_bytes(cluster: &Cluster) -> usize {
 fn one_missed_write_to_a_large_file_copies_little() {
     let cluster = Cluster::up("--sets 1");
     let mut contents = noise(1, 64 * MIB);
-    fs::write(cluster.path(0, "large"), &contents).unwrap();
+    // A server that is killed may not have noted that its last entry is committed, and then copies that one too.
+    let (most, last_stripe) = contents.split_at(64 * MIB - 4096);
+    fs::write(cluster.path(0, "large"), most).unwrap();
+    File::options().append(true).open(cluster.path(0, "large")).unwrap().write_all(last_stripe).unwrap();
     cluster.tool("heal --wait 120").succeeded();
 
     cluster.kill([Node::Server(PATIENT)]);

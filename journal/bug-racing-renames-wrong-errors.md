@@ -22,4 +22,4 @@ A target that is open or worked in is [watched](bug-moved-directory.md), so the 
 Callers outside the PID namespace all have one thread number, so nothing shows that a lookup of theirs is for a target.
 
 **Tests.** In `posix::in_use`: `a_rename_is_not_refused_for_a_target_that_came_back_after_its_source_had_gone` and `a_rename_that_looks_like_a_loop_detaches_no_mount`.
-`a_rename_is_not_refused_for_a_working_directory_that_came_back_after_its_source_had_gone` is expected to fail.
+`a_rename_is_not_refused_for_a_mount_point_that_came_back_after_its_source_had_gone` is expected to fail.

@@ -375,8 +375,10 @@ fn a_rename_is_not_refused_for_a_target_that_came_back_after_its_source_had_gone
 
 #[test]
 #[ignore = "known issue: returning-target"]
-fn a_rename_is_not_refused_for_a_working_directory_that_came_back_after_its_source_had_gone() {
-    race_with_a_target_that_comes_back(Worker::start);
+fn a_rename_is_not_refused_for_a_mount_point_that_came_back_after_its_source_had_gone() {
+    if may_switch_user() {
+        race_with_a_target_that_comes_back(Container::start);
+    }
 }
 
 /// The kernel takes the directory that it found for the one that was removed.

@@ -20,11 +20,15 @@ The servers act on a report as it arrives. When they did so only after their nex
 
 An entry that had only five members when the disk of one filled up waited 3 s. It is now run again on the other five, like one that waits for the laggard.
 
+A lossy link had the longest tail: up to 0.97 s in 72 seeds. The next home needs grants from five servers, and one whose own probes had happened to get through gave the late home full leases until the first report. The servers now pass
+their findings on in their probes' answers, and all probe quickly and shrink those leases on any one's word. The worst of 48 of those seeds, with that one among them, is now 0.79 s.
+
 **Cost.** Four new messages. A busy server sends each peer twenty probes of 1.5 KB a second, and an idle one five. A server that stalls for 0.2 s while its peers are quick loses its home's work for 2 s or more, which ends that home's read leases.
 
 **What is left** is `limping-in-a-busy-set`. A set whose servers mostly have standing queues counts as overloaded, although it may keep up well. A server that begins to limp then keeps its work until the queues have gone. On simulated servers that take 0.05 ms over a
 message, the tests' load stays under 0.8 s beside each fault. At 0.1 ms it reaches 1.3 s, and at 0.2 ms 4 s. A higher threshold had hot homes passed over instead. A server could tell its peers how long its own queue is, which would set a bad link apart
-from a swamped home, though not from a starved one. That has not been tried. Nor is any work moved while another server is down.
+from a swamped home, though not from a starved one. That has not been tried. Nor is any work moved while another server is down: with one dead and one 200 ms away, calls took up to 2.1 s and none failed.
+And a server that begins to limp just as another recovers is reported a second late, so that calls took up to 1.5 s.
 
 **Tests.** `farm::limping` has the faults, and `farm::limping::verdicts` the return of the work. `crowd::an_overload_has_no_server_passed_over` has twelve overloads. `--runs limps` checks the answers under such faults. A surrender's races are in
 `a_surrender_ends_only_the_leases_that_were_asked_for_before_it` and `a_late_pong_does_not_revive_a_surrendered_lease`.

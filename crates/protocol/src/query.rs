@@ -14,7 +14,7 @@ use crate::message::{Data, Participation, Space, Surrender, Want};
 use crate::metadata::{AdvisoryLockId, Metadata};
 use crate::salvage::{Plan, Step};
 use crate::timing::OPEN_REPORTED_WITHIN;
-use crate::{BootId, ClientId, GroupId, InodeId, Version};
+use crate::{BootId, ClientId, GroupId, InodeId, ServerId, Version};
 
 /// A set's inodes fall into this many buckets, so that two servers can find where they differ.
 pub const BUCKETS: usize = GroupId::PER_SET as usize * BUCKETS_PER_GROUP as usize;
@@ -119,6 +119,8 @@ pub enum Answer {
         disk_time: Duration,
         /// How long the oldest sync that writers wait for has been under way.
         sync_age: Duration,
+        /// The peer that the server's own probes find slowest, and for how long that one has been late.
+        slowest: Option<(ServerId, Duration)>,
         /// See [`probe_padding`].
         padding: Bytes,
     },

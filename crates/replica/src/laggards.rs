@@ -15,17 +15,22 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sixfold_protocol::query::{Query, probe_padding};
 use sixfold_protocol::timing::{LAG_MAX, PROBE_TICK};
-use sixfold_protocol::{Instant, ServerId};
+use sixfold_protocol::{Instant, SET_SIZE, ServerId};
 
 use self::comparison::Comparison;
 use crate::Peers;
 use crate::node::{Local, Node};
 
+/// A late home's leases shrink by this many times its lag. On a lossy link, lag builds up only about half as fast as time passes.
+const SHRINK_TIMES: u32 = 2;
+
 /// What a server makes of its peers.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Findings {
     /// The peer with the most lag, and that lag, if nothing is amiss with the others.
-    slowest: Option<(ServerId, Duration)>,
+    pub(crate) slowest: Option<(ServerId, Duration)>,
+    /// The same, as each peer has found it.
+    slowest_by_peers: [Option<(ServerId, Duration)>; SET_SIZE - 1],
     pub(crate) reported: Option<ServerId>,
     /// A server that any of the set reports.
     accused: Option<ServerId>,
@@ -37,17 +42,22 @@ impl Findings {
     /// The lease for a client inside `host` that has `asked` for one.
     ///
     /// The laggard's home gets none, because its pings may get through long before its releases. On the way there its
-    /// leases shrink by its lag, so that the time taken to notice it does not add to the time for which it keeps its grants.
+    /// leases shrink with its lag, so that the time taken to notice it does not add to the time for which it keeps its grants.
     /// A peer's word will do for that, since this server's own probes may have missed the packets that are lost.
     /// Its healer keeps its leases, since only that client can settle what no other server has.
     pub(crate) fn lease_for(&self, host: ServerId, is_healer: bool, asked: Duration) -> Duration {
-        match self.slowest.filter(|(slowest, _)| *slowest == host) {
+        match Some(host) {
             _ if is_healer => asked,
-            _ if self.laggard == Some(host) => Duration::ZERO,
-            _ if self.accused == Some(host) => asked.saturating_sub(LAG_MAX),
-            Some((_, lag)) => asked.saturating_sub(lag),
-            None => asked,
+            host if host == self.laggard => Duration::ZERO,
+            host if host == self.accused => asked.saturating_sub(LAG_MAX),
+            _ => asked.saturating_sub((self.lag_of(host) * SHRINK_TIMES).min(LAG_MAX)),
         }
+    }
+
+    /// The most that any of the set has found.
+    fn lag_of(&self, server: ServerId) -> Duration {
+        let found = self.slowest_by_peers.into_iter().flatten().chain(self.slowest);
+        found.filter(|(slowest, _)| *slowest == server).map(|(_, lag)| lag).max().unwrap_or_default()
     }
 
     pub(crate) fn log_change_from(&self, before: Self) {
@@ -109,7 +119,8 @@ impl Prober {
         let (accused, laggard) = (self.peers.accused(), self.peers.laggard());
         let (mut local, mut comparison) = (self.local(), self.comparison.lock());
         let slowest = comparison.judge(local.now());
-        local.note_findings(Findings { slowest, reported: comparison.reported(), accused, laggard });
+        let (slowest_by_peers, reported) = (comparison.slowest_by_peers(), comparison.reported());
+        local.note_findings(Findings { slowest, slowest_by_peers, reported, accused, laggard });
         comparison.pause(local.count_work(), local.now())
     }
 

@@ -439,7 +439,8 @@ impl Node {
     fn handle_probe(&mut self, link: LinkId) -> Answer {
         self.sessions.note_healer(link);
         let (disk_time, sync_age) = (self.jobs.disk_time(self.now), self.jobs.sync_age(self.now));
-        Answer::Probed { boot: self.peering.boot(), disk_time, sync_age, padding: probe_padding() }
+        let (boot, slowest) = (self.peering.boot(), self.findings.slowest);
+        Answer::Probed { boot, disk_time, sync_age, slowest, padding: probe_padding() }
     }
 
     fn handle_findings(&mut self, findings: Findings) {

@@ -13,6 +13,7 @@ use crate::inventory;
 use crate::item::Page;
 use crate::message::{Data, Forwarded, Grant, InodeReply, Needed, Promise, Reply, Space};
 use crate::query::{Answer, INSPECT_MAX, Inspected};
+use crate::timing::LAG_MAX;
 
 use crate::read_lease::{Covered, ReadLease};
 use crate::watch::WATCHERS_NAMED_MAX;
@@ -118,7 +119,10 @@ fn data(data: &Data) -> Checked {
 fn answer<P: Payloads>(set: SetId, answer: &Answer) -> Checked {
     match answer {
         Answer::Health(_) | Answer::AntiEntropy(_) | Answer::Done | Answer::Unable => Ok(()),
-        Answer::Probed { boot: _, disk_time: _, sync_age: _, padding: _ } => Ok(()),
+        Answer::Probed { boot: _, disk_time: _, sync_age: _, slowest, padding: _ } => ensure(
+            slowest.is_none_or(|(peer, lag)| peer.set() == set && lag <= LAG_MAX),
+            "a peer's lag is impossible",
+        ),
         Answer::Greeting(said) => greeting(said),
         Answer::Buckets(differing) => buckets(differing),
         Answer::Inventory(inventory::Page { inodes, next }) => {

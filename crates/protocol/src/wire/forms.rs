@@ -134,7 +134,10 @@ forms! {
         5 Inspected(0 inspected: Vec<Inspected>), 6 Copied(0 version: Version, 1 data: Data),
         7 RecoveryEntry(0 entry: Shared<LogEntry>), 8 Activity(0 activity: Box<Activity>),
         9 Claims(0 claims: Vec<Claim>), 10 Done, 11 Unable,
-        12 Probed { 0 boot: BootId, 1 disk_time: Duration, 2 sync_age: Duration, 3 padding: Blob },
+        12 Probed {
+            0 boot: BootId, 1 disk_time: Duration, 2 sync_age: Duration, 3 padding: Blob,
+            4 slowest: Option<(ServerId, Duration)>,
+        },
     }
     struct Inspected for query::Inspected {
         0 replica_state: ReplicaState, 1 voter: Option<BootId>, 2 metadata: Metadata,

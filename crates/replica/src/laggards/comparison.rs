@@ -13,7 +13,7 @@ use sixfold_protocol::timing::{
     IDLE_AFTER, LAG_ALONE_FOR, LAG_MAX, LAG_MIN, PROBE_EVERY, PROBE_IDLE_EVERY, PROBE_OVERLOADED_EVERY,
     PROBE_TICK, RELAPSE_WITHIN, REPORTED_FOR, STANDING_QUEUE_MIN,
 };
-use sixfold_protocol::{BootId, Instant, ServerId};
+use sixfold_protocol::{BootId, Instant, SET_SIZE, ServerId};
 
 /// A peer is late while a round trip or a sync takes this many times the longest that the median peer has lately taken.
 const LATE_TIMES: u32 = 3;
@@ -68,6 +68,8 @@ struct Sample {
     queue: Duration,
     disk_time: Duration,
     sync_age: Duration,
+    /// What the peer's own probes have found.
+    slowest: Option<(ServerId, Duration)>,
 }
 
 impl Comparison {
@@ -78,6 +80,12 @@ impl Comparison {
 
     pub(super) fn reported(&self) -> Option<ServerId> {
         self.report.as_ref().map(|report| report.peer)
+    }
+
+    /// The server that each peer finds slowest, and its lag there.
+    pub(super) fn slowest_by_peers(&self) -> [Option<(ServerId, Duration)>; SET_SIZE - 1] {
+        let mut peers = self.peers.values();
+        std::array::from_fn(|_| peers.next()?.last?.slowest)
     }
 
     /// The peers to probe now. Each has one probe under way at most.
@@ -105,11 +113,11 @@ impl Comparison {
     ) {
         let peer = self.peers.entry(id).or_default();
         let sample = match answer {
-            Some(Answer::Probed { boot, disk_time, sync_age, padding: _ }) => {
+            Some(Answer::Probed { boot, disk_time, sync_age, slowest, padding: _ }) => {
                 if peer.boot != Some(boot) {
                     *peer = Peer { boot: Some(boot), ..Peer::default() };
                 }
-                Sample { disk_time, sync_age, ..peer.note_round_trip(time) }
+                Sample { disk_time, sync_age, slowest, ..peer.note_round_trip(time) }
             }
             Some(_) => peer.note_round_trip(time),
             None => Sample { round_trip: Duration::MAX, ..Sample::default() },
@@ -143,10 +151,13 @@ impl Comparison {
         if work != self.work.0 {
             self.work = (work, now);
         }
-        let is_undecided = |peer: &Peer| peer.last.is_some() && !peer.lag.is_zero() && peer.lag < LAG_MAX;
+        let own = self.peers.iter().map(|(&id, peer)| (id, peer.lag));
+        let mut lags = own.chain(self.slowest_by_peers().into_iter().flatten());
+        let is_probed = |id| self.peers.get(&id).is_some_and(|peer| peer.last.is_some());
+        let is_undecided = |(id, lag): (ServerId, Duration)| is_probed(id) && !lag.is_zero() && lag < LAG_MAX;
         match self.overloaded_pause {
             Some(pause) => pause,
-            None if self.peers.values().any(is_undecided) => Duration::ZERO,
+            None if lags.any(is_undecided) => Duration::ZERO,
             None if now - self.work.1 < IDLE_AFTER => PROBE_EVERY - PROBE_TICK,
             None => PROBE_IDLE_EVERY - PROBE_TICK,
         }

@@ -118,8 +118,8 @@ impl Rig {
                 Reply::Answer(serial, Answer::Greeting(greeting.into()))
             }
             Request::Query(serial, Query::Probe(padding)) => {
-                let (disk_time, sync_age) = Default::default();
-                Reply::Answer(serial, Answer::Probed { boot: PEERS_BOOT, disk_time, sync_age, padding })
+                let (boot, (disk_time, sync_age, slowest)) = (PEERS_BOOT, Default::default());
+                Reply::Answer(serial, Answer::Probed { boot, disk_time, sync_age, slowest, padding })
             }
             Request::Query(serial, query) => return self.asked.push((peer, serial, query)),
             Request::Inode(inode, InodeRequest::Lock(_)) => {

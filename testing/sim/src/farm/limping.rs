@@ -129,7 +129,8 @@ fn stalls_nothing(fault: impl Fn(&mut Scene, bool) + Sync) {
         fault(&mut scene, true);
         scene.farm.pass(8 * SECOND);
         fault(&mut scene, false);
-        scene.farm.pass(2 * SECOND);
+        // A call that never ends is not timed, so every program must be seen to get on in the last second.
+        (0..2).for_each(|_| _ = scene.run(SECOND));
         scene.verdict()
     });
 }

@@ -129,15 +129,17 @@ fn stalls_nothing(fault: impl Fn(&mut Scene, bool) + Sync) {
         fault(&mut scene, true);
         scene.farm.pass(8 * SECOND);
         fault(&mut scene, false);
+        scene.farm.pass(SECOND);
+        scene.verdict()?;
         // A call that never ends is not timed, so every program must be seen to get on in the last second.
-        (0..2).for_each(|_| _ = scene.run(SECOND));
+        scene.run(SECOND);
         scene.verdict()
     });
 }
 
 /// What may be wrong with a server that still answers.
 #[derive(Clone, Copy, Debug)]
-enum Limp {
+pub(super) enum Limp {
     Link(Flaw),
     /// It takes this long over each message.
     Processor(Duration),
@@ -146,7 +148,7 @@ enum Limp {
 }
 
 impl Limp {
-    fn set(self, farm: &mut Farm, server: NodeId, is_on: bool) {
+    pub(super) fn set(self, farm: &mut Farm, server: NodeId, is_on: bool) {
         match self {
             Self::Link(flaw) => farm.world.network.set_flaw(server, is_on.then_some(flaw)),
             Self::Processor(time) => farm.world.slow_down(server, u32::from(is_on) * time),
@@ -235,7 +237,7 @@ const LIMPS: [Limp; 7] = [
 ];
 
 /// Runs each of the [`LIMPS`] under so many seeds.
-fn on_limps(seeds: u64, run: impl Fn(Farm, Limp) -> Verdict + Sync) {
+pub(super) fn on_limps(seeds: u64, run: impl Fn(Farm, Limp) -> Verdict + Sync) {
     on_cases(seeds * LIMPS.len() as u64, |case| {
         let limp = LIMPS[case as usize % LIMPS.len()];
         run(Farm::new(case), limp).map_err(|failure| format!("{limp:?}: {failure}"))

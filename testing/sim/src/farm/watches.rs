@@ -12,6 +12,7 @@ use sixfold_protocol::timing::{SIZE_SETTLES_AFTER, UNUSED_WATCH_MAX, WATCH_AFTER
 use sixfold_protocol::watch::{FEW_APPENDERS, Interest};
 use sixfold_protocol::{InodeId, SET_SIZE};
 
+use super::limping::on_limps;
 use super::{Farm, LINE, MILLISECOND, PROMPT, SECOND, both_ways, create, home_of, on_cases, slowest};
 use crate::world::{NodeId, Stop};
 
@@ -119,6 +120,28 @@ fn a_watch_that_begins_during_a_write_misses_nothing() {
         farm.pass(3 * SECOND);
         slowest([&write]);
         open.times().next().map(drop).ok_or("the watcher has missed the write".into())
+    });
+}
+
+/// The watch begins before the home is passed over or after, and the writes go on until it has its work back.
+#[test]
+fn a_watcher_has_each_size_while_the_home_limps() {
+    on_limps(8, |mut farm, limp| {
+        let (file, [node, writer]) = (farm.make_file(), farm.mounts(2).try_into().unwrap());
+        farm.call(node, async move |client| client.stat(file).await);
+        limp.set(&mut farm, home_of(file), true);
+        farm.pass_some_of(SECOND / 2);
+        let follower = Follower::prompt(&mut farm, node, file);
+        for round in 0..20 {
+            limp.set(&mut farm, home_of(file), round < 6);
+            let bytes = farm.rng.choice([1, 1, 300_000]).unwrap();
+            let (end, took) = append(&mut farm, writer, file, bytes);
+            if follower.size() < end || took >= SECOND {
+                return Err(format!("the watcher has {} of {end} bytes after {took:?}", follower.size()));
+            }
+            farm.pass_some_of(SECOND / 2);
+        }
+        Ok(())
     });
 }
 

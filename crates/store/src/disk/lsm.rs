@@ -15,8 +15,8 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 use lsm_tree::compaction::{CompactionAction, CompactionResult, Leveled};
@@ -24,7 +24,7 @@ use lsm_tree::config::{LocatorPolicy, ManifestRecoveryMode, PinningPolicy};
 use lsm_tree::fs::{Fs, FsOpenOptions, StdFs};
 use lsm_tree::io::ErrorKind;
 use lsm_tree::verify::{IntegrityError, verify_integrity};
-use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Guard, SeqNo, SequenceNumberCounter, Table};
+use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Guard, SeqNo, SequenceNumberCounter, Table, TableId};
 use parking_lot::Mutex;
 
 use super::{Batch, Index, Scan, edit_log};
@@ -43,6 +43,11 @@ const PURGE_SHARE: u64 = 16;
 /// Fewer markers than this cost a scan a few milliseconds.
 const PURGED_MARKERS_MIN: u64 = 16_384;
 const PURGED_BYTES_MIN: u64 = 1 << 20;
+/// A purge in slices that reads have stopped this often waits for more rows to be deleted.
+const SLICED_PASSES_MAX: usize = 16;
+
+/// The reads that have begun since some moment. Each holds a sender, and nothing is ever sent.
+type Reads = (mpsc::Sender<()>, mpsc::Receiver<()>);
 
 pub(super) struct LsmIndex {
     tree: AnyTree,
@@ -53,6 +58,7 @@ pub(super) struct LsmIndex {
     is_purging: AtomicBool,
     /// The free and the deleted bytes together when a purge began that then found no room, or 0.
     too_little_room: AtomicU64,
+    reads: Mutex<Reads>,
 }
 
 impl LsmIndex {
@@ -95,12 +101,24 @@ impl LsmIndex {
         let row_bytes = tree.disk_space() / (tree.approximate_len() as u64).max(1);
         let deleted_bytes = (2 * tree.tombstone_count() * row_bytes).into();
         let (compacting, is_purging, too_little_room) = Default::default();
-        Ok(Self { tree, sequence, compacting, deleted_bytes, is_purging, too_little_room })
+        let reads = Mutex::new(mpsc::channel());
+        Ok(Self { tree, sequence, compacting, deleted_bytes, is_purging, too_little_room, reads })
+    }
+
+    /// Returns what a read must keep until it ends.
+    fn begin_read(&self) -> mpsc::Sender<()> {
+        self.reads.lock().0.clone()
+    }
+
+    /// Later reads are neither waited for nor held up.
+    fn wait_for_earlier_reads(&self) {
+        let have_ended = std::mem::replace(&mut *self.reads.lock(), mpsc::channel()).1;
+        _ = have_ended.recv();
     }
 
     /// Drops the deletions of rows that the index does not have, and returns the bytes by which the batch shrinks the others.
     fn drop_needless_deletions(&self, batch: &mut Batch) -> lsm_tree::Result<u64> {
-        let (mut deleted_bytes, mut needless) = (0, Vec::new());
+        let (mut deleted_bytes, mut needless, _read) = (0, Vec::new(), self.begin_read());
         for (key, value) in batch.iter() {
             match (self.tree.size_of(key, SeqNo::MAX)?.map(u64::from), value) {
                 (Some(size), None) => deleted_bytes += key.len() as u64 + size,
@@ -170,8 +188,21 @@ impl LsmIndex {
             })
         };
         allow_slices(true).map_err(failure)?;
-        let merged = self.merge_all();
+        let merged = self.merge_until_no_old_file_is_left();
         allow_slices(false).map_err(failure).and(merged)
+    }
+
+    /// The library stops after a slice whose old files some read is still using. It does not keep later compactions from
+    /// punching or deleting more of those files, so none may begin before that read has ended.
+    fn merge_until_no_old_file_is_left(&self) -> Result<bool> {
+        for _ in 0..SLICED_PASSES_MAX {
+            let (before, has_merged) = (self.tables(), self.merge_all());
+            self.wait_for_earlier_reads();
+            if !matches!(has_merged, Ok(true)) || self.tables().is_disjoint(&before) {
+                return has_merged;
+            }
+        }
+        Ok(false)
     }
 
     /// The bytes of the files in the index's folder, including those that a compaction has not finished with.
@@ -190,14 +221,17 @@ impl LsmIndex {
     /// Runs a compaction, and returns whether it did anything. The library would keep a file of which it has taken a slice
     /// open after deleting it, and so keep its room.
     fn merge(&self, compaction: impl FnOnce() -> lsm_tree::Result<CompactionResult>) -> Result<bool> {
-        let tables = || -> BTreeSet<_> { self.tree.current_version().iter_tables().map(Table::id).collect() };
-        let (before, merged) = (tables(), compaction());
+        let (before, merged) = (self.tables(), compaction());
         if let Some(open_files) = &self.tree.tree_config().descriptor_table {
             before
-                .difference(&tables())
+                .difference(&self.tables())
                 .for_each(|&gone| open_files.remove_for_table(&(self.tree.id(), gone).into()));
         }
         Ok(merged.map_err(|error| self.diagnose(error))?.action != CompactionAction::Nothing)
+    }
+
+    fn tables(&self) -> BTreeSet<TableId> {
+        self.tree.current_version().iter_tables().map(Table::id).collect()
     }
 
     fn ingest(&self, batch: Batch) -> lsm_tree::Result<()> {
@@ -229,11 +263,14 @@ impl LsmIndex {
 
 impl Index for LsmIndex {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        let _read = self.begin_read();
         Ok(self.tree.get(key, SeqNo::MAX).map_err(|error| self.diagnose(error))?.map(Bytes::from))
     }
 
     fn scan(&self, keys: Range<Vec<u8>>) -> Scan<'_> {
-        Box::new(self.tree.range(keys, SeqNo::MAX, None).map(|row| {
+        let read = self.begin_read();
+        Box::new(self.tree.range(keys, SeqNo::MAX, None).map(move |row| {
+            let _lasts_as_long_as_the_scan = &read;
             let (key, value) = row.into_inner().map_err(|error| self.diagnose(error))?;
             Ok((key.into(), value.into()))
         }))
@@ -274,6 +311,8 @@ impl Index for LsmIndex {
 fn failure(error: lsm_tree::Error) -> StoreError {
     match error {
         lsm_tree::Error::Io(error) => StoreError::Io(error.into()),
+        // A slice has outgrown its estimate, and found the disk full.
+        lsm_tree::Error::StorageFull { .. } => StoreError::Io(io::ErrorKind::StorageFull.into()),
         // A crash would leave either the old index or the new, whole, and the next commit writes a fresh manifest.
         lsm_tree::Error::InstallOutcomeUnknown(cause) => failure(*cause),
         other => StoreError::Bug(format!("the index's library has failed: {other}")),
@@ -311,8 +350,10 @@ fn read_every_file(fs: &dyn Fs, folder: &Path) -> io::Result<()> {
 mod tests {
     use std::fs;
     use std::os::unix::fs::FileExt;
+    use std::time::Duration;
 
     use lsm_tree::fs::{Fault, FaultFs, FaultOp, FaultRule};
+    use sixfold_disk::LoopDisk;
 
     use super::*;
 
@@ -391,7 +432,7 @@ mod tests {
     /// An index that has just opened takes each marker to hide a row of average size, which here is far too much.
     #[test]
     fn a_purge_that_fills_the_disk_leaves_nothing_behind_and_waits_for_more_room() {
-        let Some(ext4) = sixfold_disk::LoopDisk::ext4(&["-m", "0"]) else { return };
+        let Some(ext4) = LoopDisk::ext4(&["-m", "0"]) else { return };
         let (folder, ballast) = (ext4.top().join("index"), ext4.top().join("ballast"));
         let index = LsmIndex::open(&folder).unwrap();
         index.commit(numbered(0..300, Some(&[7; 60_000]))).and_then(|()| index.compact()).unwrap();
@@ -496,7 +537,7 @@ mod tests {
     /// Stops a commit and a compaction at each of their syncs, with all before it written.
     #[test]
     fn no_power_cut_on_ext4_is_taken_for_damage_or_loses_a_row() {
-        let Some(ext4) = sixfold_disk::LoopDisk::ext4(&[]) else { return };
+        let Some(ext4) = LoopDisk::ext4(&[]) else { return };
         let row = |key: u8| Batch::from([(vec![key], Some(Bytes::from(vec![key])))]);
         for op in [FaultOp::SyncData, FaultOp::SyncAll, FaultOp::SyncDirectory] {
             for skip in 0.. {
@@ -576,25 +617,59 @@ mod tests {
     /// A store keeps that room from its own writers, but not from another program, nor from an earlier release.
     #[test]
     fn deleted_rows_give_their_room_back_on_a_disk_that_has_none_for_a_copy_of_the_rest() {
-        let Some(ext4) = sixfold_disk::LoopDisk::ext4(&[]) else { return };
+        let Some(ext4) = LoopDisk::ext4(&[]) else { return };
         let index = LsmIndex::open(&ext4.top().join("index")).unwrap();
         index.commit(numbered(0..4000, Some(&[7; 60_000]))).and_then(|()| index.compact()).unwrap();
         index.commit(numbered(0..2000, None)).and_then(|()| index.compact()).unwrap();
         assert!(index.tree.disk_space() < 3000 * 60_000, "the deleted rows still take their room");
     }
 
-    /// Stops such a purge at each of its steps, with all before it written.
-    #[test]
-    fn no_power_cut_in_a_purge_in_slices_is_taken_for_damage_or_changes_a_row() {
-        let Some(ext4) = sixfold_disk::LoopDisk::ext4(&["-m", "0"]) else { return };
-        let folder = ext4.top().join("index");
-        let value = |number: u32| Bytes::from(number.to_be_bytes().repeat(15_000));
+    fn large_value(number: u32) -> Bytes {
+        number.to_be_bytes().repeat(15_000).into()
+    }
+
+    /// Fills two thirds of 26 MiB with 300 rows, and deletes every fourth.
+    fn make_slices_due(index: &LsmIndex) {
         let batch = |step, value: &dyn Fn(u32) -> Option<Bytes>| -> Batch {
             (0..300).step_by(step).map(|number: u32| (number.to_be_bytes().to_vec(), value(number))).collect()
         };
+        index.commit(batch(1, &|number| Some(large_value(number)))).and_then(|()| index.compact()).unwrap();
+        index.commit(batch(4, &|_| None)).unwrap();
+        assert!(index.is_purging() && !index.has_room_to_purge(18_000_000, 4_500_000));
+    }
+
+    fn assert_has_the_rest(scan: Scan) {
+        assert!(
+            scan.map(|row| row.unwrap().1).eq((0..300).filter(|number| number % 4 != 0).map(large_value))
+        );
+    }
+
+    #[test]
+    fn a_purge_in_slices_spares_the_rows_of_a_slow_scan_and_then_goes_on() {
+        for disk in [LoopDisk::ext4(&["-m", "0"]), LoopDisk::xfs()].into_iter().flatten() {
+            disk.fill(&disk.top().join("ballast"), 26 << 20);
+            let index = LsmIndex::open(&disk.top().join("index")).unwrap();
+            make_slices_due(&index);
+            let (scan, (purged, is_purged)) = (index.scan(vec![0]..vec![1]), mpsc::channel());
+            std::thread::scope(|threads| {
+                threads.spawn(|| {
+                    index.compact().unwrap();
+                    purged.send(()).unwrap();
+                });
+                _ = is_purged.recv_timeout(Duration::from_secs(1));
+                assert_has_the_rest(scan);
+            });
+            assert!(index.tree.disk_space() < 14_000_000, "the purge has stopped halfway");
+        }
+    }
+
+    /// Stops such a purge at each of its steps, with all before it written.
+    #[test]
+    fn no_power_cut_in_a_purge_in_slices_is_taken_for_damage_or_changes_a_row() {
+        let Some(ext4) = LoopDisk::ext4(&["-m", "0"]) else { return };
+        let folder = ext4.top().join("index");
         let assert_intact = |index: &LsmIndex| {
-            let rows = index.scan(vec![0]..vec![1]).map(|row| row.unwrap().1);
-            assert!(rows.eq((0..300).filter(|number| number % 4 != 0).map(value)));
+            assert_has_the_rest(index.scan(vec![0]..vec![1]));
             assert!(verify_integrity(&index.tree).errors.is_empty());
         };
         ext4.fill(&ext4.top().join("ballast"), 26 << 20);
@@ -603,9 +678,7 @@ mod tests {
                 assert!(skip < 100, "the purge never finishes");
                 let fs = Arc::new(FaultFs::new(StdFs));
                 let index = LsmIndex::open_on(fs.clone(), &folder).unwrap();
-                index.commit(batch(1, &|number| Some(value(number)))).and_then(|()| index.compact()).unwrap();
-                index.commit(batch(4, &|_| None)).unwrap();
-                assert!(index.is_purging() && !index.has_room_to_purge(18_000_000, 4_500_000));
+                make_slices_due(&index);
                 fs.injector()
                     .arm(FaultRule::new(op, Fault::Error(ErrorKind::Other)).skip(skip).times(u64::MAX));
                 let has_finished = index.compact().is_ok() && index.tree.disk_space() < 14_000_000;

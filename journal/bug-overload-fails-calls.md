@@ -21,11 +21,11 @@ Besides, a call's 100 s now start again while the set is slow, and two servers t
 
 - A mount's fifth concurrent call to one home waits for a ping's round trip, and so does each doubling after that. Throughput on real processes was not measured.
 - An outage that begins within 4 s of an overload gives its error after up to 15 s, where it was 5 s, unless the servers' machines refuse the connections. A home that dies then keeps the others out for 3 s.
-- A mount that is over 0.45 s away from its servers behaves as in an overload.
+- A mount that is over 0.45 s away from its servers behaves as in an overload for its first seconds. [The gate had bugs of its own](bug-gate-holds-calls-back.md).
 - One new field in a reply.
 
 **What remains.** A server that says nothing cannot be told from one that is paused, and two paused servers must give an error. Nothing holds back first hellos or signs of life, so a crowd whose hellos alone keep two servers
-silent for 5 s still gets that error. A mount that is streaming passes no gate. A mount that waits 100 s in a lock's queue, among holders whose disks are quick, hears nothing of that queue's progress and fails.
+silent for 5 s still gets that error. A mount that is streaming passes no gate (`overload-by-streams`). A mount that waits 100 s in a lock's queue, among holders whose disks are quick, hears nothing of that queue's progress and fails (`long-lock-queue`).
 
 With 960 programs that make and move files, the calls under way took 130 to 250 s to end on several seeds. The servers can do about ten such routines a second, so most of that is work.
 

@@ -434,12 +434,7 @@ impl Sessions {
         if let (Some((server, reason)), Some(_)) = (rejections.next(), rejections.nth(1)) {
             return Some(LogError::Rejected { server, reason });
         }
-        // A server that answers pings but has not yet said welcome has just started, and soon will.
-        let starting =
-            set.servers().filter(|&server| self[server].is_opening() && self[server].lease_until > now);
-        let expected = starting.count() + self.count_swamped(set, now);
-        let hopeless = SET_SIZE - down.len() + expected < QUORUMS[mode as usize];
-        (hopeless && now - since >= OUTAGE_GRACE).then(|| {
+        (self.is_hopeless(set, mode, now) && now - since >= OUTAGE_GRACE).then(|| {
             let is_readable = SET_SIZE - down.len() == READ_QUORUM;
             let has_lost_data = |&server: &ServerId| {
                 self[server].is_reachable() && self[server].participation == Participation::LostData
@@ -451,6 +446,14 @@ impl Sessions {
                 _ => LogError::Unreachable { set, down },
             }
         })
+    }
+
+    /// Whether a set would be short of servers even with those that are expected to answer soon.
+    fn is_hopeless(&self, set: SetId, mode: Mode, now: Instant) -> bool {
+        // A server that answers pings but has not yet said welcome has just started, and soon will.
+        let starting =
+            set.servers().filter(|&server| self[server].is_opening() && self[server].lease_until > now);
+        self.answering(set).count() + starting.count() + self.count_swamped(set, now) < QUORUMS[mode as usize]
     }
 
     /// If just four of a set's servers answer, the latest time since which a call to each of the others has failed.

@@ -148,7 +148,7 @@ pub const REFUSAL_REPEATED_FOR: Duration = millis(100);
 pub const LATENCY_MAX: Duration = millis(1500);
 /// A shorter round trip never counts as a spike.
 pub const SPIKE_MIN: Duration = millis(100);
-/// Whatever a round trip takes beyond this is a queue, even if no pong has ever been quicker.
+/// Whatever a round trip takes beyond this is a queue, even if no pong has ever been quicker, unless it is steady.
 pub const DISTANCE_MAX: Duration = millis(200);
 /// A server that was overloaded when it was last heard is taken to be working through its queue for this long.
 pub const SWAMPED_MAX: Duration = secs(15);
@@ -241,6 +241,8 @@ pub const OPERATION_KEPT_FOR: Duration = secs(100);
 pub const SHUN_FOR: Duration = secs(2);
 /// A server whose pong was queued for less than this can take more.
 pub const QUICK_PING: Duration = millis(100);
+/// A gate whose places have all been held for this long widens, unless its home is overloaded.
+pub const GATE_STUCK_AFTER: Duration = millis(500);
 
 // The leader of a log.
 

@@ -4,6 +4,7 @@
 //! tests are about what queues do. They have too many calls at once for the search in `check`, so each
 //! program checks its own answers.
 
+mod gates;
 mod overloads;
 
 use std::sync::mpsc::{self, Receiver};

@@ -75,7 +75,7 @@ pub struct StatWatched;
 
 impl Operation for StatWatched {
     type Output = Attrs;
-    const PROPERTIES: Properties = Properties::READ;
+    const PROPERTIES: Properties = Properties { needs_no_credit: true, ..Properties::READ };
     no_limits!();
 
     fn apply(&self, inode: &mut View) -> Step<Attrs> {

@@ -9,11 +9,13 @@
 //! gate at which work waits, so work that waits for another client holds up no other.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use futures::channel::oneshot::{self, Receiver, Sender};
 use hashlink::LinkedHashMap;
 use sixfold_protocol::hash::KeyedHasher;
 use sixfold_protocol::message::Mode;
+use sixfold_protocol::timing::GATE_STUCK_AFTER;
 use sixfold_protocol::{InodeId, Instant, LogError};
 
 /// The width of a gate that nothing has waited at lately.
@@ -51,12 +53,14 @@ pub(super) struct Gate {
     waiting: LinkedHashMap<(InodeId, Mode), Line, KeyedHasher>,
     /// A ping has been sent to find out whether the gate may widen, and no pong has widened it since.
     is_probing: bool,
+    /// When a place was last given back, or taken without a wait.
+    moved_at: Instant,
 }
 
 impl Default for Gate {
     fn default() -> Self {
-        let (resting, waiting) = Default::default();
-        Self { width: WIDTH_AT_REST, taken: 0, resting, waiting, is_probing: false }
+        let (resting, waiting, moved_at) = Default::default();
+        Self { width: WIDTH_AT_REST, taken: 0, resting, waiting, is_probing: false, moved_at }
     }
 }
 
@@ -65,6 +69,7 @@ impl Gate {
     pub(super) fn enter(&mut self, Work { inode, mode, began }: Work) -> Option<Receiver<GateVerdict>> {
         if self.waiting.is_empty() && self.has_room() {
             self.taken += 1;
+            self.moved_at = self.moved_at.max(began);
             return None;
         }
         let (sender, verdict) = oneshot::channel();
@@ -76,10 +81,11 @@ impl Gate {
         Some(verdict)
     }
 
-    /// Gives a place back, which stays empty until the given time, if any.
-    pub(super) fn leave(&mut self, rests_until: Option<Instant>) {
+    /// Gives a place back, which stays empty while it rests.
+    pub(super) fn leave(&mut self, now: Instant, rest: Duration) {
         self.taken -= 1;
-        self.resting.extend(rests_until);
+        self.moved_at = now;
+        self.resting.extend((!rest.is_zero()).then_some(now + rest));
     }
 
     /// Gives the free places to the work that waits.
@@ -97,10 +103,14 @@ impl Gate {
         !self.waiting.is_empty()
     }
 
-    /// Fails the waiting work for which there is an `error`, given the time at which it began.
-    pub(super) fn fail(&mut self, error: impl Fn(Instant) -> Option<LogError>) {
-        self.waiting.retain(|_, line| {
-            while let Some(error) = line.front().and_then(|(began, _)| error(*began))
+    pub(super) fn is_stuck(&self, now: Instant) -> bool {
+        self.has_waiting() && now - self.moved_at >= GATE_STUCK_AFTER
+    }
+
+    /// Fails the waiting work for which there is an `error`, given its mode and the time at which it began.
+    pub(super) fn fail(&mut self, error: impl Fn(Mode, Instant) -> Option<LogError>) {
+        self.waiting.retain(|(_, mode), line| {
+            while let Some(error) = line.front().and_then(|(began, _)| error(*mode, *began))
                 && let Some((_, first)) = line.pop_front()
             {
                 // Work that has gone away needs no answer.

@@ -21,6 +21,8 @@ const SKEW_MAX: u32 = 4;
 const SPIKE_TIMES: u32 = 8;
 /// With this factor, a queue of twice [`QUEUE_MAX`] makes a client rest for 3 s after each call.
 const REST_TIMES: u32 = 6;
+/// A queue does not keep this many round trips in a row within a sixteenth of the first. Distance does.
+const STEADY_PONGS: u32 = 8;
 
 /// What one server's pongs have shown.
 #[derive(Default)]
@@ -37,8 +39,11 @@ pub(crate) struct Latency {
     /// The latest round trip that ended before the present run of overlapping pings, and when that run's first pong came.
     earlier: Duration,
     run_at: Instant,
-    /// The shortest round trip of all, which measures the distance without any queue, unless the session began in one.
     shortest: Option<Duration>,
+    /// The first of the latest round trips that are all alike, and how many those are.
+    alike: (Duration, u32),
+    /// The round trip without any queue. It may be less than the shortest, since the session may have begun in one.
+    distance: Duration,
 }
 
 impl Latency {
@@ -51,8 +56,22 @@ impl Latency {
             (self.earlier, self.run_at) = (self.last, now);
         }
         self.sustained.note(round_trip.min(self.earlier), now);
-        self.shortest = Some(self.shortest.unwrap_or(DISTANCE_MAX).min(round_trip));
+        self.measure_distance(round_trip);
         round_trip > SPIKE_MIN.max(std::mem::replace(&mut self.last, round_trip) * SPIKE_TIMES)
+    }
+
+    fn measure_distance(&mut self, round_trip: Duration) {
+        let (first, count) = self.alike;
+        let is_alike = round_trip.abs_diff(first) <= first / 16;
+        self.alike = if is_alike { (first, count.saturating_add(1)) } else { (round_trip, 1) };
+        let shortest = *self.shortest.insert(self.shortest.unwrap_or(round_trip).min(round_trip));
+        self.distance =
+            if self.is_steady() { shortest } else { shortest.min(self.distance.max(DISTANCE_MAX)) };
+    }
+
+    /// Whether the round trips stay as they are, however long. To hold work back would then not shorten them.
+    pub(super) fn is_steady(&self) -> bool {
+        self.alike.1 >= STEADY_PONGS
     }
 
     /// How long the last pong took.
@@ -72,12 +91,12 @@ impl Latency {
 
     /// How long the last ping and its pong were queued.
     pub(super) fn last_queue(&self) -> Duration {
-        self.last.saturating_sub(self.shortest.unwrap_or_default())
+        self.last.saturating_sub(self.distance)
     }
 
     /// The queueing delay. It needs two slow round trips that did not overlap, which one hiccup cannot cause.
     fn queue(&self) -> Duration {
-        self.last.min(self.earlier).saturating_sub(self.shortest.unwrap_or_default())
+        self.last.min(self.earlier).saturating_sub(self.distance)
     }
 }
 
@@ -123,7 +142,7 @@ impl<'a> SetLatency<'a> {
     /// the rest have no queue at all is limping, and to hold work back for it would not help.
     pub(super) fn is_overloaded_at(&self, home: &Latency) -> bool {
         let of_set = self.fifth(Latency::queue);
-        of_set > QUEUE_MAX || home.is_overloaded() && of_set >= STANDING_QUEUE_MIN
+        (of_set > QUEUE_MAX || home.is_overloaded() && of_set >= STANDING_QUEUE_MIN) && !home.is_steady()
     }
 
     /// Whether a write has lately had to wait long, for the servers or for their disks.
@@ -134,14 +153,14 @@ impl<'a> SetLatency<'a> {
     /// The mean pause after each call to `home`. Even one call at a time is too much from a large enough crowd, so the
     /// pause grows with the square of the queue.
     pub(super) fn rest(&self, home: &Latency, now: Instant) -> Duration {
-        let queue = |it: &Latency| it.sustained.at(now).saturating_sub(it.shortest.unwrap_or_default());
+        let queue = |it: &Latency| it.sustained.at(now).saturating_sub(it.distance);
         let queue = queue(home).max(self.fifth(queue)).min(LATENCY_MAX);
         queue.saturating_sub(QUEUE_MAX).mul_f64(queue.div_duration_f64(QUEUE_MAX)) * REST_TIMES
     }
 
     /// What a sync takes, with its round trip, if no message is queued ahead of it.
     pub(super) fn sync_time(&self) -> Duration {
-        self.fifth(|latency| latency.disk + latency.shortest.unwrap_or_default())
+        self.fifth(|latency| latency.disk + latency.distance)
     }
 
     fn for_server(

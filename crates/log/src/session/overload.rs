@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot::Receiver;
 use sixfold_protocol::message::{Mode, Request};
-use sixfold_protocol::timing::{LEADER_TICK, PEAK_FADES_IN, PING_SKIPPED_WITHIN, SWAMPED_MAX};
+use sixfold_protocol::timing::{LEADER_TICK, PEAK_FADES_IN, PING_SKIPPED_WITHIN, QUEUE_MAX, SWAMPED_MAX};
 use sixfold_protocol::{InodeId, Instant, ServerId, SetId, WRITE_QUORUM};
 
 use super::gate::{GateVerdict, Load, Work};
@@ -48,7 +48,7 @@ impl Sessions {
 
     pub(crate) fn leave_gate(&mut self, home: ServerId, now: Instant) {
         let rest = self.rest(home, now);
-        self.get(home).gate.leave((!rest.is_zero()).then_some(now + rest));
+        self.get(home).gate.leave(now, rest);
     }
 
     /// Lets work begin as far as there is room. Returns when to look again, if any is left waiting.
@@ -62,13 +62,15 @@ impl Sessions {
         let set = home.set();
         if self[home].gate.has_waiting() {
             let mut gate = std::mem::take(&mut self.get(home).gate);
-            if !self.has_quorum(set, Mode::Shared) {
-                gate.fail(|began| self.outage(set, Mode::Shared, began, now));
-            }
+            gate.fail(|mode, began| self.outage(set, mode, began, now));
             if !self.takes_calls(home, now) && set.servers().any(|other| self.takes_calls(other, now)) {
                 gate.turn_away();
             }
             self.get(home).gate = gate;
+            // Work that began now would wait out the outage a second time.
+            if self.is_hopeless(set, Mode::Shared, now) {
+                return;
+            }
         }
         let session = self.get(home);
         session.gate.admit(now);
@@ -83,10 +85,13 @@ impl Sessions {
         // Work that waits for silent servers puts no load on the others, whose quick pongs then prove nothing.
         let is_working = self.has_quorum(set, Mode::Exclusive)
             || self.has_quorum(set, Mode::Shared) && self.count_swamped(set, now) == 0;
+        // Work that holds its places for this long, at a server with little queue, is waiting for something else.
+        let is_stuck = latency.last_queue() <= QUEUE_MAX && self[server].gate.is_stuck(now);
+        let may_widen = latency.is_quick() || latency.is_steady() || is_stuck;
         let load = if self.latency(set).is_overloaded_at(latency) {
             self.get(server).overloaded_at = Some(now);
             Load::Excessive
-        } else if latency.is_quick() && is_working && !self[server].was_overloaded(now) {
+        } else if may_widen && is_working && !self[server].was_overloaded(now) {
             Load::Light
         } else {
             Load::Moderate

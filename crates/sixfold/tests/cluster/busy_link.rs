@@ -6,7 +6,9 @@ use std::path::Path;
 use crate::posix::may_switch_user;
 use crate::support::{PROGRAM, Ran, unshare};
 
+/// The simulator's `streams::writers` holds such appends to the same limit on any machine.
 #[test]
+#[ignore = "times busy processes, so it needs a machine to itself"]
 fn an_append_beside_six_hundred_written_streams_takes_under_a_second() {
     if !may_switch_user() {
         return;

@@ -1,13 +1,14 @@
 //! Overloads just beside those that the other tests have. All six servers are up throughout, so no call may fail.
 
+use bytes::Bytes;
 use sixfold_fs::inode::Kind;
-use sixfold_fs::{Client, Rename};
+use sixfold_fs::{Client, Locking, Rename};
 use sixfold_protocol::{InodeId, SET_SIZE, SetId};
 
-use super::{Crowd, MILLISECOND, ROUTINES, Routine, SECOND, create};
+use super::{Crowd, LINE, MILLISECOND, ROUTINES, Routine, SECOND, create};
 use crate::plan::Plan;
-use crate::scene::{ROOT, Scene};
-use crate::world::Stop;
+use crate::scene::{ROOT, Scene, new};
+use crate::world::{Flaw, NodeId, Stop};
 
 /// The heavier tests leave out the programs that make files. This has them, and fewer programs in all.
 #[test]
@@ -106,4 +107,44 @@ fn readers_starve_no_transaction_whose_victim_is_in_a_slow_set() {
         };
         scene.call(maker, prepare).unwrap()
     });
+}
+
+/// Such a mount passes no gate.
+#[test]
+#[ignore = "known issue: overload-by-streams"]
+fn an_overload_by_mounts_that_are_streaming_fails_no_call() {
+    let mut crowd = Crowd::new(60, &ROUTINES.repeat(16));
+    for node in SET_SIZE..SET_SIZE + 60 {
+        let make = async move |client| create(&client, ROOT, format!("{node}").into(), Kind::File).await;
+        let (file, data) = (crowd.call(make).unwrap(), Bytes::from(vec![7; 140_000]));
+        crowd.start(node, async move |client| {
+            let end = client.now() + 25 * SECOND;
+            client.sleep(2 * SECOND).await;
+            while client.now() < end {
+                _ = client.write(file, 0, data.clone()).await;
+            }
+        });
+    }
+    crowd.slow_down_servers(MILLISECOND);
+    crowd.work(20 * SECOND);
+    crowd.finish();
+}
+
+/// Each holder needs several round trips, and neither the servers nor their disks are busy.
+#[test]
+#[ignore = "known issue: long-lock-queue"]
+fn no_call_fails_in_a_long_queue_for_a_lock() {
+    let mut scene = Scene::new(1);
+    let maker = scene.mount();
+    let file = scene.create(maker, ROOT, "file", new(Kind::File));
+    let mounts = Vec::from_iter((0..550).map(|_| scene.0.add_node(None, Locking::Eager)));
+    let append = |&mount: &NodeId| {
+        scene.0.network.set_flaw(mount, Some(Flaw::Delay(110 * MILLISECOND)));
+        scene.start(mount, async move |client| client.append(file, LINE).await)
+    };
+    let calls = Vec::from_iter(mounts.iter().map(append));
+    for call in calls {
+        let answer = scene.wait(call, 600 * SECOND).expect("the call ends");
+        assert!(answer.is_ok(), "a call has failed for waiting its turn: {answer:?}");
+    }
 }

@@ -52,7 +52,7 @@ fn a_mount_keeps_its_open_file_and_its_file_lock_however_slow_its_link() {
 /// The transport drops a connection that has 64 MiB queued. Writes of 200 kB are forwarded, all to the same home.
 #[test]
 fn hundreds_of_writers_queue_little_on_their_connections_and_hold_no_small_write_up() {
-    for writes in [(200, IO_BYTES_MAX), (400, 200_000)] {
+    for writes in [(200, IO_BYTES_MAX), (600, IO_BYTES_MAX), (400, 200_000)] {
         let mut farm = Farm::new(1);
         let (small, mount) = (farm.make_file(), farm.mounts(1)[0]);
         let (writer, mut longest) = (farm.keep_appending(mount, 20 * MILLISECOND, small), 0);

@@ -9,7 +9,7 @@
 
 **The cause.** One count on set 0 was the only record of the numbers in use. It went back with that set, and every first create needed it, under a mutex.
 
-**The fix.** Each set has a counter of its own, which [leaps at random](../docs/PROTOCOL.md#inode-numbers) after every restart of one of its servers. Nothing on the restored disks can know what was given out after the backup, so the
+**The fix.** Each set has a counter of its own, which [leaps at random](../docs/PROTOCOL.md#inode-numbers) after a restart of its servers. Nothing on the restored disks can know what was given out after the backup, so the
 difference has to come from a clock or from chance. Random blocks would collide without any fault, since an id has room for only 48 bits of number. Random leaps of one count never do.
 The count is kept apart from the counter's size, so no operation lowers it, and a hostile writer [cannot touch a counter](bug-writer-tampers-with-the-counter.md). A count that has reached the end starts again. Callers that have waited behind a failed reservation try side by side.
 
@@ -20,6 +20,12 @@ all lost numbers two seconds after a crash, the count must stay within two secon
 |---|---|---|
 | no restart before its last create | safe, unless the clocks went back | safe |
 | a restart | the same | about one in 270,000 for each million files made since the leaps |
+
+We tried again to have both. For certainty, the numbers of each second must be apart from those of all others, which leaves 2<sup>15</sup> of the 2<sup>48</sup> to a second. Two histories with the same clocks then draw from those same few. Sixteen lanes, each with
+the clock's numbers and one drawn at each restart, would be certain with right clocks, but last eleven years, and meet once in fifteen times otherwise. The odds below stay, as `unlucky-restore`.
+
+**Tried against the fix.** The numbers do not run out, but a server that restarted every second for a month would have shrunk the leaps to about 2<sup>14</sup> for good, and so would a client that asked two homes in turn. The counter now remembers six leaders' clocks, and
+does not leap again for the same lone server. Two servers that keep crashing while files are made still shrink the leaps.
 
 **What no rule can remove** are those odds. Two restores of one backup, with the same clocks, differ only in their random numbers. Virtual machines that are all reverted with their memory, and whose clocks are then left wrong, do not even restart, and so do not leap.
 

@@ -15,7 +15,7 @@ that a pass has found not to be behind it. If three of those runs lack a later c
 `a_false_commit_is_replaced_by_the_true_one_although_its_server_restarts`.
 
 If three peers restart in the ten seconds before that pass, or the store itself loses data, no rule can tell. The six disks are then the same as after a true commit and a rollback of four disks, when this copy must be kept for the day that the right folders return. The server
-disputes the inode, `status` names it, and a salvage or an empty folder ends that. `a_salvage_mends_or_removes_an_inode_whose_commit_too_few_servers_have` now stages its dispute with such a restart.
+disputes the inode, `status` names it, and a salvage or an empty folder ends that (`disputed-commit`). `a_salvage_mends_or_removes_an_inode_whose_commit_too_few_servers_have` now stages its dispute with such a restart.
 
 The first form of this fix [took sound inodes for ruined](bug-sound-inode-called-ruined.md).
 

@@ -56,12 +56,25 @@ impl Chronicle {
         self.stints.each_ref().map(|stints| stints.last().map_or(0, |stint| stint.number))
     }
 
+    /// The latest run of a slot's server.
+    pub fn last_run(&self, slot: usize) -> Option<BootId> {
+        Some(self.stints[slot].last()?.boot)
+    }
+
     /// Adds the next stint of a slot, or replaces the last.
     pub fn note(&mut self, slot: usize, stint: Stint) {
         let stints = &mut self.stints[slot];
         stints.pop_if(|last| last.number == stint.number);
         stints.push(stint);
         stints.drain(..stints.len().saturating_sub(Self::STINTS_MAX));
+    }
+
+    /// Whether, in some slot, this no longer reaches back to anything that `other` has.
+    pub fn has_outgrown(&self, other: &Self) -> bool {
+        self.stints
+            .iter()
+            .zip(other.latest())
+            .any(|(stints, last)| stints.first().is_some_and(|it| it.number > last))
     }
 
     /// Whether this has later news of a slot than `other` has.

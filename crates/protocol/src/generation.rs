@@ -190,6 +190,8 @@ pub struct Lineage {
     pub boot: BootId,
     /// Its chronicle, once that has what its peers know.
     pub chronicle: Option<Arc<Chronicle>>,
+    /// The chronicle on its disk has this run, so no power cut can make the set forget that.
+    pub is_stored: bool,
 }
 
 /// How far one server's write-ahead log has come.

@@ -53,6 +53,8 @@ pub enum Request {
     BulkFetch(BulkFetch),
     /// Asks the server to tell a peer, which this client cannot reach, that the client has given up its lease there.
     Surrender(ServerId, Surrender),
+    /// Asks where an earlier run of this server ended. The answer is [`Reply::EndOfRun`], if the store still goes on from there.
+    EndOfRun(BootId),
 }
 
 impl Request {
@@ -385,6 +387,8 @@ pub enum Reply {
     /// The peer that this server finds much slower than the rest, if any. Sent when that changes, and to a new session if
     /// there is one.
     Lagging(Option<ServerId>),
+    /// The answer to [`Request::EndOfRun`].
+    EndOfRun(Synced),
     /// The client has let a notice run out, and the server has forgotten all its watches.
     WatchesEnded,
 }

@@ -89,7 +89,7 @@ impl Node {
             clock,
             now,
             ticked_at: now,
-            lineage: peering.lineage(),
+            lineage: peering.lineage(&store),
             peering,
             store,
             sessions: Sessions::new(volume, id, limits.evictions, now),
@@ -175,6 +175,11 @@ impl Node {
             Request::Inode(inode, request) => self.handle_inode_request(link, inode, request)?,
             Request::RenewReadLeases(_) => self.reject(link, NO_HOME.into()),
             Request::Surrender(peer, surrender) => self.surrenders.add(peer, surrender),
+            Request::EndOfRun(boot) => {
+                if let Some(end) = self.store.end_of_run(boot)?.filter(|_| self.peering.loss().is_none()) {
+                    self.outbox.reply(link, Reply::EndOfRun(end));
+                }
+            }
             Request::Query(serial, query) => self.handle_query(link, serial, query)?,
         }
         Ok(())
@@ -543,7 +548,7 @@ impl Node {
         if self.backlog.finished_pass() > 0 {
             self.peering.note_compared();
         }
-        let lineage = self.peering.lineage();
+        let lineage = self.peering.lineage(&self.store);
         if lineage != self.lineage {
             for link in self.sessions.open_links().into_iter().filter(|&it| self.sessions.host(it).is_none())
             {

@@ -19,7 +19,10 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog) -> Health {
         participation: cx.peering.participation(),
         loss: cx.peering.loss(),
         // A pass compares only versions, so it vouches for no fragment.
-        finished_pass: if cx.store.is_unverified() { 0 } else { backlog.finished_pass() },
+        finished_pass: match cx.store.is_unverified() || cx.peering.awaits_record_of_pass(cx.store) {
+            true => 0,
+            false => backlog.finished_pass(),
+        },
         behind: backlog.size(),
         repairable: backlog.count_repairable(),
         unrepairable: backlog.count_unrepairable(),

@@ -14,7 +14,9 @@ use sixfold_protocol::{FRAGMENT, STRIPE, chronicle, entry, generation, id, item,
 use crate::disk::Disk;
 use crate::error::Result;
 use crate::span::Place;
-use crate::{Identity, checkpoint, migrate, record, replicas, segments, span, state, superblock, wal_batch};
+use crate::{
+    Identity, checkpoint, migrate, record, replicas, run_ends, segments, span, state, superblock, wal_batch,
+};
 
 /// Brings a store from one version to the next, before anything else reads it. The new version is recorded only
 /// afterwards, so after a crash a migration runs again, and must cope with what it has done already.
@@ -105,6 +107,7 @@ forms! {
         0 number: u32, 1 boot: BootId, 2 resumed_at: u64, 3 loss: Option<Loss>, 4 has_voted: bool,
         5 caught_up: Option<[u32; 6]>, 6 started_at: u64,
     }
+    pub(crate) struct RunRow for run_ends::RunRow { 0 rebuilds: u64, 1 ended_at: u64 }
     struct Pass for generation::Pass { 0 own: Generation, 1 witnesses: [Option<Generation>; 6] }
     enum Loss for generation::Loss { 0 Empty, 1 Old, 2 Damaged, 3 Diverged, 4 Rejected }
     struct History for generation::History { 0 runs: Vec<Generation>, 1 unlisted_through: u64 }

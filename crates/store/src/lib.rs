@@ -29,6 +29,7 @@ mod reclaim;
 mod record;
 mod recover;
 mod replicas;
+mod run_ends;
 mod schedule;
 mod scrub;
 mod segments;

@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use sixfold_protocol::entry::{Extent, FragmentRange};
-use sixfold_protocol::generation::Superblock;
+use sixfold_protocol::generation::{Superblock, Synced};
 use sixfold_protocol::inventory::{self, Scope};
 use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::message::Space;
-use sixfold_protocol::{FRAGMENT, InodeId, Instant, Version};
+use sixfold_protocol::{BootId, FRAGMENT, InodeId, Instant, Version};
 
 use crate::capacity::Capacity;
 use crate::checkpoint::{Checkpoint, Mark};
@@ -36,7 +36,7 @@ use crate::wal::Wal;
 use crate::wal_batch::WalFiles;
 use crate::{
     Counts, Format, Identity, Options, Patch, Position, Read, Replica, TombstoneBatch, WalRecord, read,
-    segments,
+    run_ends, segments,
 };
 
 /// A page of extents takes at most this many spans from each memtable, and from the index.
@@ -99,7 +99,9 @@ pub struct Stats {
 impl Store {
     /// Opens the store on `disk`, and refuses an empty disk.
     pub fn open(disk: impl Disk, identity: Identity, options: Options) -> Result<Self> {
-        recover(Arc::new(disk), identity, &options, None, |recovered| Self::resume(recovered, options))
+        recover(Arc::new(disk), identity, &options, None, |recovered| {
+            Self::resume(recovered, identity, options)
+        })
     }
 
     /// Opens the store on `disk`, or makes one if the disk is empty.
@@ -110,12 +112,12 @@ impl Store {
         format: Format,
     ) -> Result<Self> {
         recover(Arc::new(disk), identity, &options, Some(format), |recovered| {
-            Self::resume(recovered, options)
+            Self::resume(recovered, identity, options)
         })
     }
 
     /// Checkpoints what was replayed, so that the WAL can start afresh.
-    fn resume(recovered: Recovered, options: Options) -> Result<Self> {
+    fn resume(recovered: Recovered, identity: Identity, options: Options) -> Result<Self> {
         let Recovered { storage, superblock, replicas, memtables, wal, extent_store, mark } = recovered;
         let space = storage.disk().space()?;
         let mut store = Self {
@@ -144,6 +146,7 @@ impl Store {
         checkpoint.run(&store.storage)?;
         store.finish_checkpoint(checkpoint)?;
         segments::check(&store.storage, &mut store.superblock)?;
+        run_ends::note_end(&store.storage, store.superblock(), identity.server.slot(), store.next_batch())?;
         store.begin_run()?;
         for (inode, stripes) in store.damaged.iter().filter(|(_, stripes)| !stripes.is_empty()) {
             store.storage.report_bad_fragments(*inode, stripes.clone());
@@ -236,6 +239,11 @@ impl Store {
     /// This server's copy of an inode, with all that has been logged, synced or not.
     pub fn replica(&mut self, inode: InodeId) -> Result<&Replica> {
         Ok(self.replicas.get(inode)?.replica())
+    }
+
+    /// Where an earlier run of the server ended, if this store goes on from there.
+    pub fn end_of_run(&self, boot: BootId) -> Result<Option<Synced>> {
+        run_ends::end_of(&self.storage, self.superblock(), boot)
     }
 
     /// Whether this server's copy of an inode is [forgotten](WalRecord::Forget).

@@ -158,9 +158,14 @@ fn no_stored_encoding_changes_without_a_new_version_of_the_format() {
 #[test]
 fn no_counters_encoding_changes_without_a_new_version_of_the_format() {
     let boots = std::array::from_fn(|slot| (slot > 0).then_some(sixfold_protocol::BootId(slot as u32)));
-    let numbering = Some(Box::new(Numbering { count: 6, boots, clock_origin: WallTime(7) }));
+    let numbering = Some(Box::new(Numbering {
+        count: 6,
+        boots,
+        clock_origins: vec![WallTime(7)],
+        lone_restart: Some(5),
+    }));
     let digest = xxh3_64(&wire::encode(&InodeState { numbering, ..InodeState::default() }));
-    assert_eq!(format!("{digest:016x}"), "3f142fd142cfd062", "add a migration before changing this digest");
+    assert_eq!(format!("{digest:016x}"), "b5c0c7fa4bd393ec", "add a migration before changing this digest");
 }
 
 #[test]

@@ -5,8 +5,8 @@
 //! once, the client stops using the set. It accuses nobody, so a hostile client gains no say.
 //!
 //! Losses that came in turn are within the fault budget, though the client may hear of them all at once. The set's
-//! [`Chronicle`] must prove that they did. Whatever it cannot prove, because it has itself gone back or no longer reaches back
-//! far enough, counts against the set.
+//! [`Chronicle`] must prove that they did. If it no longer reaches back far enough, each store is asked where its run ended.
+//! Whatever neither can prove counts against the set.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use std::sync::Arc;
 use sixfold_protocol::chronicle::{Chronicle, Stint};
 use sixfold_protocol::generation::{Lineage, Loss, Synced};
 use sixfold_protocol::machine::Action;
-use sixfold_protocol::message::{Forwarded, InodeReply, Reply};
+use sixfold_protocol::message::{Forwarded, InodeReply, Reply, Request};
 use sixfold_protocol::{BootId, Instant, LogError, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
 use super::{Sessions, State};
@@ -41,6 +41,10 @@ struct Store {
     runs: Vec<Synced>,
     /// The keys of the stints that the client has accepted, in that order.
     accepted: Vec<(u32, BootId)>,
+    /// The runs that the store's own chronicle is known to have had on disk.
+    stored: Vec<BootId>,
+    /// Where an earlier run ended, by the word of the server's run that is named first.
+    told_end: Option<(BootId, Synced)>,
 }
 
 /// A time during which one store lacked data.
@@ -93,7 +97,22 @@ impl Sessions {
         self.get(server).boot = Some(lineage.boot);
         // A server's own clients get no news, and only pass on how far each store has come.
         if let Some(chronicle) = lineage.chronicle.as_ref().filter(|_| self.config.host.is_none()) {
-            self.rollbacks[usize::from(server.set().0)].handle_chronicle(server.slot(), chronicle);
+            let rollbacks = &mut self.rollbacks[usize::from(server.set().0)];
+            rollbacks.stores[server.slot()].note_lineage(lineage);
+            rollbacks.handle_chronicle(server.slot(), chronicle);
+            if let Some(boot) = rollbacks.run_to_ask_about(server.slot(), chronicle) {
+                self.act(Action::Send(server, Request::EndOfRun(boot)));
+            }
+            self.review_rollbacks(server.set(), now);
+        }
+    }
+
+    pub(super) fn handle_end_of_run(&mut self, server: ServerId, end: Synced, now: Instant) {
+        let (slot, teller) = (server.slot(), self[server].boot);
+        let rollbacks = &mut self.rollbacks[usize::from(server.set().0)];
+        rollbacks.stores[slot].told_end = teller.map(|teller| (teller, end));
+        if let Some(chronicle) = rollbacks.shown[slot].clone() {
+            rollbacks.handle_chronicle(slot, &chronicle);
             self.review_rollbacks(server.set(), now);
         }
     }
@@ -143,6 +162,8 @@ impl Rollbacks {
         if !self.lacking.is_empty() {
             return;
         }
+        // What a server showed before it went down must not outlast the client's memory of having accepted it.
+        self.shown.iter_mut().for_each(|shown| _ = shown.take_if(|shown| chronicle.has_outgrown(shown)));
         // A store that still lacks data may yet turn out to have company, or to get its right folder back.
         let lacks = self.lacks(chronicle);
         for (slot, store) in self.stores.iter_mut().enumerate() {
@@ -152,6 +173,13 @@ impl Rollbacks {
         }
     }
 
+    /// The run whose end only the store in this slot can still tell, if the client refuses the set for want of that.
+    fn run_to_ask_about(&self, slot: usize, chronicle: &Chronicle) -> Option<BootId> {
+        let (store, stints) = (&self.stores[slot], &chronicle.stints[slot]);
+        let (_, boot) = store.missing_from(stints, store.first_new(stints))?;
+        self.lacking.contains(&slot).then_some(boot)
+    }
+
     fn judge(&mut self) {
         let shown = self.shown.iter().flatten().filter(|_| self.is_watching);
         self.lacking = shown.flat_map(|chronicle| overdrawn(&self.lacks(chronicle))).collect();
@@ -159,6 +187,13 @@ impl Rollbacks {
 
     fn lacks(&self, chronicle: &Chronicle) -> Vec<Lack> {
         (0..SET_SIZE).flat_map(|slot| self.stores[slot].lacks(slot, &chronicle.stints[slot])).collect()
+    }
+}
+
+fn remember<T: PartialEq>(memory: &mut Vec<T>, item: T) {
+    if !memory.contains(&item) {
+        memory.drain(..memory.len().saturating_sub(REMEMBERED_MAX));
+        memory.push(item);
     }
 }
 
@@ -196,9 +231,15 @@ impl Store {
             run.batches = before.max(synced.batches);
             return run.batches > before;
         }
-        self.runs.drain(..self.runs.len().saturating_sub(REMEMBERED_MAX));
-        self.runs.push(synced);
+        remember(&mut self.runs, synced);
         true
+    }
+
+    fn note_lineage(&mut self, lineage: &Lineage) {
+        self.told_end.take_if(|(teller, _)| *teller != lineage.boot);
+        if lineage.is_stored {
+            remember(&mut self.stored, lineage.boot);
+        }
     }
 
     fn batches_of(&self, boot: BootId) -> u64 {
@@ -211,9 +252,7 @@ impl Store {
     }
 
     fn accept(&mut self, stints: &[Stint]) {
-        let new = Vec::from_iter(stints.iter().map(Stint::key).filter(|key| !self.accepted.contains(key)));
-        self.accepted.drain(..self.accepted.len().saturating_sub(REMEMBERED_MAX));
-        self.accepted.extend(new);
+        stints.iter().for_each(|stint| remember(&mut self.accepted, stint.key()));
     }
 
     /// The first stint of the last run that the client has seen at work, if `stints` do not go on from there. They have
@@ -222,9 +261,14 @@ impl Store {
         let (_, boot) = self.accepted.iter().rfind(|(_, boot)| self.batches_of(*boot) > 0)?;
         let first = *self.accepted.iter().find(|(_, other)| other == boot)?;
         // A power cut just after a start can leave that run in no superblock. The next then takes its number.
-        let is_successor = |next: &Stint| next.number == first.0 && next.started_at >= self.batches_of(*boot);
+        let batches = self.batches_of(*boot);
+        let is_successor = |next: &Stint| {
+            next.number == first.0 && next.started_at >= batches && !self.stored.contains(boot)
+        };
+        let is_whole = self.told_end.is_some_and(|(_, end)| end.boot == *boot && end.batches >= batches);
         let goes_on = stints[..first_new].last().is_some_and(|last| last.number >= first.0)
-            || stints.get(first_new).is_some_and(is_successor);
+            || stints.get(first_new).is_some_and(is_successor)
+            || is_whole && stints.first().is_some_and(|oldest| oldest.number > first.0);
         (!goes_on).then_some(first)
     }
 
@@ -258,5 +302,28 @@ impl Store {
         }
         lacks.extend(open);
         lacks
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// All six servers say that they have synced less than before, in the same runs.
+    #[test]
+    #[ignore = "known issue: reverted-memory"]
+    fn a_client_notices_servers_that_have_gone_back_with_their_memory() {
+        let (boot, caught_up) = (BootId(1), Some([1; SET_SIZE]));
+        let stint =
+            Stint { number: 1, boot, resumed_at: 0, started_at: 0, loss: None, has_voted: true, caught_up };
+        let chronicle = Arc::new(Chronicle { stints: std::array::from_fn(|_| vec![stint]) });
+        let mut rollbacks = Rollbacks { is_watching: true, ..Rollbacks::default() };
+        for batches in [100, 50] {
+            for slot in 0..SET_SIZE {
+                rollbacks.handle_chronicle(slot, &chronicle);
+                rollbacks.note_synced(slot, Synced { boot, batches });
+            }
+        }
+        assert!(!rollbacks.lacking.is_empty(), "the client trusts a set that has gone back");
     }
 }

@@ -26,6 +26,7 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
         | Reply::Receiving
         | Reply::WatchesEnded
         | Reply::Participation(_)
+        | Reply::EndOfRun(_)
         | Reply::Space(Space { total_bytes: _, free_bytes: _, spare_bytes: _, reclaiming: _ }) => Ok(()),
         Reply::Rejected(reason) => text(reason),
         Reply::Pong { lease: given, clock: _, disk_time: _, sync_age: _, ticket: _, batches: _ } => {

@@ -50,7 +50,7 @@ impl Validator {
         let checked = match request {
             Request::Hello(hello) => self.hello(hello),
             Request::Ping(asked) => lease(asked),
-            Request::Goodbye | Request::RenewReadLeases(_) => Ok(()),
+            Request::Goodbye | Request::RenewReadLeases(_) | Request::EndOfRun(_) => Ok(()),
             Request::OpenRef { add, remove } => [add, remove].into_iter().try_for_each(|inodes| {
                 count("the number of open references in a message", inodes.len(), OPEN_REFS_MAX)?;
                 inodes.iter().try_for_each(|inode| in_set(self.set, *inode))

@@ -28,7 +28,7 @@ forms! {
         3 OpenRef { 0 add: Vec<InodeId>, 1 remove: Vec<InodeId> },
         4 Inode(0 inode: InodeId, 1 request: InodeRequest), 5 Query(0 serial: u64, 1 query: Query),
         6 HeldAdvisoryLocks(0 held_advisory_locks: HeldAdvisoryLocks), 7 RenewReadLeases(0 from: Instant),
-        8 BulkFetch(0 fetch: BulkFetch), 9 Surrender(0 server: ServerId, 1 surrender: Surrender),
+        8 BulkFetch(0 fetch: BulkFetch), 9 Surrender(0 server: ServerId, 1 surrender: Surrender), 10 EndOfRun(0 boot: BootId),
     }
     struct BulkFetch for message::BulkFetch {
         0 client: ClientId, 1 inode: InodeId, 2 serial: u64, 3 at: Version, 4 stripes: Range<u64>,
@@ -91,7 +91,7 @@ forms! {
         4 Space(0 space: Space), 5 Participation(0 participation: Participation),
         6 Inode(0 inode: InodeId, 1 reply: InodeReply), 7 Answer(0 serial: u64, 1 answer: Answer),
         8 Renewal(0 lease: Lease), 9 Receiving, 10 Lineage(0 lineage: Box<Lineage>), 11 Lagging(0 peer: Option<ServerId>),
-        15 WatchesEnded,
+        12 EndOfRun(0 end: Synced), 15 WatchesEnded,
     }
     enum Participation for message::Participation { 0 Voting, 1 Starting, 2 LostData }
     struct Space for message::Space { 0 total_bytes: u64, 1 free_bytes: u64, 2 reclaiming: bool, 3 spare_bytes: u64 }
@@ -184,7 +184,7 @@ forms! {
     struct FragmentRange for entry::FragmentRange { 0 extents: Vec<Extent>, 1 fragments: Runs<FRAGMENT> }
 
     struct Generation for generation::Generation { 0 rebuilds: u64, 1 boot: BootId, 2 number: u64, 3 ended_at: Option<u64> }
-    struct Lineage for generation::Lineage { 0 boot: BootId, 1 chronicle: Option<Shared<Chronicle>> }
+    struct Lineage for generation::Lineage { 0 boot: BootId, 1 chronicle: Option<Shared<Chronicle>>, 2 is_stored: bool }
     struct Chronicle for chronicle::Chronicle { 0 stints: [Vec<Stint>; 6] }
     struct Stint for chronicle::Stint {
         0 number: u32, 1 boot: BootId, 2 resumed_at: u64, 3 loss: Option<Loss>, 4 has_voted: bool,

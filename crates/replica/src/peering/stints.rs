@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use sixfold_protocol::chronicle::{Chronicle, Stint};
 use sixfold_protocol::generation::{Greeting, Lineage, Loss};
-use sixfold_protocol::{SET_SIZE, ServerId};
+use sixfold_protocol::{Instant, SET_SIZE, ServerId};
+use sixfold_store::Store;
 
 use super::{Peering, WITNESSES_MIN};
 
@@ -20,8 +21,21 @@ impl Peering {
         self.update_stint();
     }
 
-    pub(crate) fn lineage(&self) -> Lineage {
-        Lineage { boot: self.boot, chronicle: self.stint.map(|_| self.superblock.chronicle.clone()) }
+    /// Whether the store is intact, and a power cut could still make the chronicle forget that it has caught up. An operator who
+    /// was told that it has might replace the next disk, and clients would take the two losses for ones that came together.
+    pub(crate) fn awaits_record_of_pass(&self, store: &Store) -> bool {
+        let stored = store.superblock().chronicle.stints[self.id.slot()].last();
+        let is_stored =
+            |stint: Stint| stored.is_some_and(|it| it.key() == stint.key() && it.caught_up.is_some());
+        self.loss().is_none() && !self.stint.is_none_or(is_stored)
+    }
+
+    pub(crate) fn lineage(&self, store: &Store) -> Lineage {
+        Lineage {
+            boot: self.boot,
+            chronicle: self.stint.map(|_| self.superblock.chronicle.clone()),
+            is_stored: store.superblock().chronicle.last_run(self.id.slot()) == Some(self.boot),
+        }
     }
 
     /// A server's word on its own stints counts. Another's counts only while it cannot speak for itself. News is passed on
@@ -30,8 +44,7 @@ impl Peering {
         let told = &*greeting.superblock.chronicle;
         for slot in 0..SET_SIZE {
             let known = &*self.superblock.chronicle;
-            let is_present =
-                |it: &Chronicle| it.stints[slot].last().is_some_and(|it| it.boot == greeting.boot);
+            let is_present = |it: &Chronicle| it.last_run(slot) == Some(greeting.boot);
             let is_news = match told.is_ahead_of(known, slot) {
                 is_ahead if slot == peer.slot() && is_present(told) => is_ahead || !is_present(known),
                 is_ahead if slot == self.id.slot() => is_ahead && self.stint.is_none(),
@@ -61,8 +74,8 @@ impl Peering {
         let (slot, chronicle) = (self.id.slot(), &self.superblock.chronicle);
         let mut stint = self.stint.unwrap_or_else(|| self.next_stint());
         (stint.loss, stint.has_voted) = (stint.loss.or(self.loss()), stint.has_voted || self.votes);
-        if self.loss().is_none() && (stint.loss.is_some() || self.is_compared) {
-            stint.caught_up.get_or_insert_with(|| chronicle.latest());
+        if stint.caught_up.is_none() && self.loss().is_none() && (stint.loss.is_some() || self.is_compared) {
+            (stint.caught_up, self.written_at) = (Some(chronicle.latest()), Instant(0));
         }
         self.stint = Some(stint);
         if chronicle.stints[slot].last() != Some(&stint) {

@@ -180,7 +180,7 @@ fn store_a_volume_of_this_format() {
 
     add_rare_rows(&mut open_store(&cluster, 0));
     drop(open_store(&cluster, 0));
-    assert_eq!(BTreeSet::from_iter(row_kinds(&cluster, 0)), (1..=13).collect(), "every kind of row");
+    assert_eq!(BTreeSet::from_iter(row_kinds(&cluster, 0)), (1..=14).collect(), "every kind of row");
     let mut tar = Command::new("tar");
     tar.args(["--owner=0", "--group=0", "--numeric-owner", "-cJf"])
         .arg(archive(FORMAT))

@@ -5,9 +5,9 @@
 
 use std::ops::Range;
 
-use sixfold_protocol::InodeId;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::query::bucket_of;
+use sixfold_protocol::{BootId, InodeId};
 
 /// A key's first byte. Each comment gives the rest of the key, then the value. The numbers are on disk.
 #[derive(Clone, Copy)]
@@ -39,6 +39,8 @@ pub(crate) enum Kind {
     Segment = 12,
     /// An inode that has advisory locks: [their keys](crate::lock_keys).
     LockKeys = 13,
+    /// A run of the server: [where it ended](super::RunRow).
+    Run = 14,
 }
 
 /// A longer span is stored as several. So a search for the spans of some stripes knows at which key to stop, and does
@@ -79,6 +81,10 @@ pub(crate) fn queued_tombstones(number: u64) -> Vec<u8> {
 
 pub(crate) fn segment(number: u64) -> Vec<u8> {
     key(Kind::Segment, &number.to_be_bytes())
+}
+
+pub(crate) fn run(boot: BootId) -> Vec<u8> {
+    key(Kind::Run, &boot.0.to_be_bytes())
 }
 
 pub(crate) fn dead(block: u64) -> Vec<u8> {

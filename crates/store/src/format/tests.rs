@@ -156,6 +156,7 @@ fn list_rows(listing: &mut Listing) {
     listing.value::<format::InodeRow>("inode", &inode_row());
     listing.value::<format::SegmentRow>("segment", &SegmentRow { number: 1, live_bytes: 2, length: 3 });
     listing.value::<format::LockKeys>("lock keys", &[Key("lock".into())].into());
+    listing.value::<format::RunRow>("run", &crate::run_ends::RunRow { rebuilds: 1, ended_at: 2 });
     listing.value::<format::Span>("span", &span());
     listing.value::<format::Span>("lost span", &Span { place: Place::Lost, ..span() });
     let by_inode =
@@ -168,6 +169,7 @@ fn list_rows(listing: &mut Listing) {
         row::tombstone(INODE),
         row::queued_tombstones(3),
         row::segment(5),
+        row::run(BootId(6)),
     ];
     for key in
         by_inode.into_iter().chain(others).chain([row::item(INODE, &Key("key".into())), row::span(INODE, 4)])

@@ -2,7 +2,7 @@
 
 use sixfold_fs::Locking;
 use sixfold_fs::inode::{Attrs, InodeState, Kind, Life};
-use sixfold_fs::item::Family;
+use sixfold_fs::item::{Family, entry_key};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::entry::Change;
 use sixfold_protocol::validate::ITEM_BYTES_MAX;
@@ -34,6 +34,20 @@ fn no_server_takes_an_item_that_is_over_the_limit() {
         let stat = farm.attempt(reader, async move |client| client.stat(inode).await);
         assert_eq!(stat.is_ok(), excess == 0, "{stat:?}");
     }
+}
+
+#[test]
+#[ignore = "known issue: undecodable-entry"]
+fn a_directory_entry_that_does_not_decode_can_be_removed() {
+    let mut farm = Farm::new(0);
+    let dir = InodeId::new(1 << 41, SetId(0), true);
+    let attrs = Attrs { links: 2, size: 1, ..Attrs::new(Kind::Directory, 0o777, WallTime(0)) };
+    let metadata = InodeState { life: Life::Alive(attrs), ..InodeState::default() }.encode();
+    let change = Change { metadata, items: [(entry_key(b"bad"), Some(LINE))].into(), ..Change::default() };
+    farm.world.attack_with(Role::Client, |attacker, _| attacker.plant_change(dir, 1, 0..SET_SIZE, change));
+    farm.pass(SECOND);
+    let admin = farm.admin();
+    farm.attempt(admin, async move |client| client.unlink(dir, "bad".into()).await).expect("the entry stays");
 }
 
 /// One server takes another entry for committed, so no recovery can settle the one that four have prepared.

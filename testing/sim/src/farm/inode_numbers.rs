@@ -14,16 +14,20 @@ use crate::world::Stop;
 const YEAR: i64 = 365 * 24 * 3600 * 1_000_000_000;
 
 impl Farm {
-    fn make_named(&mut self, name: &'static str) -> InodeId {
+    pub(super) fn make_named(&mut self, name: &'static str) -> InodeId {
         self.make(async move |client| create(&client, InodeId::ROOT, name, Kind::File).await)
     }
 
-    fn back_up(&mut self) -> Vec<Snapshot> {
+    pub(super) fn back_up(&mut self) -> Vec<Snapshot> {
         self.make_named("in the backup");
+        self.folders()
+    }
+
+    pub(super) fn folders(&mut self) -> Vec<Snapshot> {
         (0..SET_SIZE).map(|server| self.world.drive(server).disk.snapshot()).collect()
     }
 
-    fn restore(&mut self, backup: &[Snapshot]) {
+    pub(super) fn restore(&mut self, backup: &[Snapshot]) {
         for (server, folder) in backup.iter().enumerate() {
             self.world.stop(server, Stop::PowerCut);
             self.world.drive(server).disk.restore(folder);

@@ -101,3 +101,21 @@ fn a_dead_mount_soon_loses_its_lock_on_a_file_that_keeps_changing() {
         assert!(farm.try_lock(mounts[1], file), "seed {seed}");
     }
 }
+
+/// The recall is still on its way when the machine goes on.
+#[test]
+#[ignore = "known issue: stopped-clock"]
+fn a_machine_whose_clocks_stood_still_sees_what_was_written_meanwhile() {
+    let mut farm = Farm::new(0);
+    let (file, reader, writer) = (farm.make_file(), farm.mount(), farm.mount());
+    let size = async move |client: Client| Ok(client.read(file, 0, LINE.len()).await?.len());
+    let reading = farm.keep_reading(reader, 10 * MILLISECOND, file);
+    farm.pass(2 * SECOND);
+    drop(reading);
+    farm.pass(20 * MILLISECOND);
+    farm.world.pause(reader);
+    farm.world.network.block(&both_ways((0..SET_SIZE).map(|server| (reader, server))));
+    farm.call(writer, async move |client| client.append(file, LINE).await);
+    farm.world.thaw(reader);
+    assert_ne!(farm.attempt(reader, size), Ok(0), "the read went by an old lease");
+}

@@ -17,6 +17,7 @@ use sixfold_protocol::salvage::{Plan, Step};
 use sixfold_protocol::{InodeId, SET_SIZE, SetId, WallTime};
 
 use super::{Farm, LINE, MILLISECOND, SECOND, both_ways, create, on_cases, outcome};
+use crate::Verdict;
 use crate::world::{Damage, NodeId, Stop, World};
 
 /// A mount that fills a directory locks its next inode id ahead. If the first grants include that of a store which is being rebuilt, it
@@ -102,6 +103,20 @@ impl Farm {
     pub(super) fn restart(&mut self, servers: Range<NodeId>) {
         servers.clone().for_each(|server| self.world.stop(server, Stop::Crash));
         servers.for_each(|server| self.world.start(server));
+    }
+
+    /// Waits as `sixfold heal` does, for up to a minute.
+    pub(super) fn await_health(&mut self) -> Verdict {
+        let limit = self.world.now() + 60 * SECOND;
+        while let Some(health) =
+            (0..SET_SIZE).map(|it| self.world.server(it).health()).find(|it| !it.is_in_sync())
+        {
+            if self.world.now() > limit {
+                return Err(format!("the set has not healed: {health:?}"));
+            }
+            self.pass(10 * MILLISECOND);
+        }
+        Ok(())
     }
 
     /// A store's reserve is a share of its disk's size, so a disk must hold some data before it can be made full.
@@ -237,6 +252,82 @@ fn a_false_commit_is_replaced_by_the_true_one_although_its_server_restarts() {
     assert_eq!(farm.call(writer, async |client| client.append(ruined(), LINE).await).0, 0);
 }
 
+#[test]
+#[ignore = "known issue: disputed-commit"]
+fn a_false_commit_is_repaired_although_three_peers_restart_before_it_is_noticed() {
+    let mut farm = Farm::new(0);
+    farm.plant(2, 5..SET_SIZE);
+    farm.plant(1, 0..5);
+    farm.pass(SECOND);
+    farm.restart(0..3);
+    farm.await_health().unwrap();
+}
+
+/// Eight mounts append to a file each, until the power fails and takes two disks. Returns each file's acknowledged size.
+fn lose_two_disks_under_load(farm: &mut Farm, down: Option<NodeId>) -> Vec<(InodeId, usize)> {
+    let files = ["a", "b", "c", "d", "e", "f", "g", "h"].map(|name| farm.make_named(name));
+    down.into_iter().for_each(|server| farm.world.stop(server, Stop::PowerCut));
+    let programs = files.map(|file| {
+        let mount = farm.mount();
+        (file, farm.keep_appending(mount, MILLISECOND, file))
+    });
+    farm.pass(SECOND / 2);
+    farm.pass_some_of(SECOND / 10);
+    let sizes =
+        programs.iter().map(|(file, program)| (*file, program.times().count() * LINE.len())).collect();
+    (0..farm.world.nodes()).for_each(|node| farm.world.stop(node, Stop::PowerCut));
+    farm.replace_disks(0..2);
+    (2..SET_SIZE).for_each(|server| farm.world.start(server));
+    sizes
+}
+
+#[test]
+#[ignore = "known issue: two-lost-disks"]
+fn two_disks_that_are_lost_under_load_are_rebuilt_with_no_salvage() {
+    on_cases(12, |seed| {
+        let mut farm = Farm::new(seed);
+        lose_two_disks_under_load(&mut farm, None);
+        farm.await_health()
+    });
+}
+
+#[test]
+fn a_salvage_after_two_disks_are_lost_under_load_ends_the_wait_and_hides_no_loss() {
+    on_cases(8, |seed| {
+        let mut farm = Farm::new(seed);
+        let sizes = lose_two_disks_under_load(&mut farm, (seed % 2 == 0).then_some(5));
+        farm.pass(15 * SECOND);
+        farm.salvage();
+        let mount = farm.mount();
+        farm.attempt(mount, async |client| create(&client, InodeId::ROOT, "new", Kind::File).await)?;
+        sizes.into_iter().try_for_each(|(file, size)| {
+            let is_told = match farm.attempt(mount, async move |client| client.read(file, 0, 1 << 20).await) {
+                Ok(bytes) => bytes.len() >= size && bytes.chunks(LINE.len()).all(|line| line == LINE),
+                Err(_) => farm.world.server(0).health().beyond_repair.contains(&file),
+            };
+            if is_told { Ok(()) } else { Err(format!("{file} has lost some of its {size} bytes in silence")) }
+        })
+    });
+}
+
+/// Only server 5 knows of the deletion, and it has erased its tombstone.
+#[test]
+#[ignore = "known issue: salvaged-orphans"]
+fn a_salvage_beside_one_complete_store_leaves_no_file_without_a_name() {
+    let mut farm = Farm::new(0);
+    let (file, mut folders) = (farm.make_file(), farm.folders());
+    farm.make(async |client| client.unlink(InodeId::ROOT, "file".into()).await);
+    farm.pass(30 * SECOND);
+    folders[5] = farm.folders().remove(5);
+    farm.restore(&folders);
+    farm.salvage();
+    let reader = farm.mount();
+    let has_name =
+        farm.attempt(reader, async |client| client.lookup(InodeId::ROOT, "file".into()).await).is_ok();
+    let is_alive = farm.attempt(reader, async move |client| client.stat(file).await).is_ok();
+    assert_eq!(is_alive, has_name, "the deleted file is back, without a name");
+}
+
 /// Five stores have a copy in quarantine, which would be a quorum if the salvage restored them.
 #[test]
 fn a_salvage_soon_after_five_restores_brings_no_deleted_file_back() {
@@ -265,8 +356,6 @@ fn a_salvage_soon_after_five_restores_brings_no_deleted_file_back() {
 fn a_salvage_takes_fragments_from_a_forgotten_copy_of_a_file_that_it_keeps() {
     let mut farm = Farm::new(0);
     farm.make(async |client| create(&client, InodeId::ROOT, "older", Kind::File).await);
-    let folders =
-        |farm: &mut Farm| Vec::from_iter((0..SET_SIZE).map(|it| farm.world.drive(it).disk.snapshot()));
     let put_in = |farm: &mut Farm, folders: &[Snapshot], servers: Range<usize>| {
         for server in servers.clone() {
             farm.world.stop(server, Stop::PowerCut);
@@ -275,9 +364,9 @@ fn a_salvage_takes_fragments_from_a_forgotten_copy_of_a_file_that_it_keeps() {
         servers.for_each(|server| farm.world.start(server));
         farm.pass(8 * SECOND);
     };
-    let (old, file) = (folders(&mut farm), farm.make_file());
+    let (old, file) = (farm.folders(), farm.make_file());
     farm.make(async move |client| client.write(file, 0, vec![7; 1 << 16].into()).await);
-    let right = folders(&mut farm);
+    let right = farm.folders();
     put_in(&mut farm, &old, 0..5);
     farm.salvage_with(|greetings| Plan::keeping(&[0, 1, 2, 3, 4], greetings));
     put_in(&mut farm, &vec![Snapshot::default(); SET_SIZE], 5..SET_SIZE);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 use sixfold_disk::Snapshot;
-use sixfold_fs::{Error, Locking, LogError, Result};
+use sixfold_fs::{Client, Error, Locking, LogError, Result};
 use sixfold_protocol::chronicle::Chronicle;
 use sixfold_protocol::salvage::Plan;
 use sixfold_protocol::{InodeId, SET_SIZE};
@@ -35,7 +35,7 @@ impl Writer {
         farm.pass(3 * SECOND);
         prepare(&mut farm);
         farm.pass(2 * SECOND);
-        let old = (0..SET_SIZE).map(|server| farm.world.drive(server).disk.snapshot()).collect();
+        let old = farm.folders();
         farm.call(mount, async move |client| client.write(file, 0, NEW).await);
         farm.pass(then);
         (0..SET_SIZE).for_each(|server| farm.world.stop(server, Stop::PowerCut));
@@ -283,4 +283,113 @@ fn a_writer_goes_on_whatever_it_has_missed_of_losses_that_came_in_turn() {
         writer.farm.pass(30 * SECOND);
         writer.check_reads_new()
     });
+}
+
+/// Servers crash or lose power at any moment of each other's starts, under load, and now and then one disk is replaced or
+/// goes back. The mount is paused or cut off for some rounds at a time.
+#[test]
+fn a_writer_goes_on_through_storms_of_restarts_within_the_fault_budget() {
+    on_cases(16, |seed| {
+        let mut rng = Rng::with_seed(seed).fork();
+        let locking = rng.pick(&[Locking::Eager, Locking::Home]);
+        let (mut writer, mut cuts) = (Writer::new(locking, |_| (), Duration::ZERO), Vec::new());
+        let (file, mount) = (writer.file, writer.mount);
+        let write = move |client: Client| async move { client.write(file, 0, NEW).await };
+        let load = writer.farm.repeat(mount, rng.millis(20..400), write);
+        for round in 0..6 {
+            cuts = writer.cut_off_from((0..SET_SIZE).filter(|_| round % 3 == 1 && rng.usize(..4) > 0));
+            if round % 3 == 2 && rng.bool() {
+                writer.farm.world.pause(mount);
+            }
+            let forgetful = rng.usize(..SET_SIZE);
+            for step in 0..rng.usize(1..8) {
+                let copy = writer.farm.world.drive(forgetful).disk.snapshot();
+                writer.farm.pass(rng.millis(1..300));
+                let (odds, stop) = (rng.usize(1..=SET_SIZE), rng.pick(&[Stop::Crash, Stop::PowerCut]));
+                for server in (0..SET_SIZE).filter(|_| rng.usize(..SET_SIZE) < odds) {
+                    writer.farm.world.stop(server, stop);
+                }
+                if step < 2 && rng.bool() {
+                    writer.farm.world.stop(forgetful, Stop::PowerCut);
+                    let folder = if rng.one_in(3) { Snapshot::default() } else { copy };
+                    writer.farm.world.drive(forgetful).disk.restore(&folder);
+                }
+                for server in (0..SET_SIZE).filter(|_| rng.usize(..8) > 0) {
+                    writer.farm.world.start(server);
+                }
+                let longest = rng.pick(&[10, 300, 2600, 5000]);
+                writer.farm.pass(rng.millis(1..longest));
+            }
+            (0..SET_SIZE).for_each(|server| writer.farm.world.start(server));
+            writer.farm.await_health().map_err(|why| format!("round {round}: {why}"))?;
+            writer.farm.world.resume(mount);
+            writer.farm.world.network.unblock(&cuts);
+            writer.farm.pass(rng.millis(1..5000));
+        }
+        drop(load);
+        writer.wake(&cuts);
+        writer.check_reads_new()
+    });
+}
+
+/// What the dead server has shown the mount grows ever older.
+#[test]
+fn an_idle_mount_goes_on_after_hundreds_of_restarts_while_one_server_is_down() {
+    let mut writer = Writer::new(Locking::Home, |_| (), SECOND);
+    writer.swap(0..0, 0..SET_SIZE);
+    writer.farm.world.stop(5, Stop::PowerCut);
+    for _ in 0..200 {
+        writer.farm.restart(0..2);
+        writer.farm.pass(3 * SECOND);
+    }
+    assert_eq!(writer.read(), Ok(NEW));
+}
+
+/// So many disks are replaced in turn, and then the chronicle fills up with restarts.
+fn sleep_through_many_restarts(replaced: usize) {
+    let mut writer = Writer::new(Locking::Home, |_| (), SECOND);
+    writer.farm.world.pause(writer.mount);
+    for server in 0..replaced {
+        writer.old[server] = Snapshot::default();
+        writer.swap(server..server + 1, 0..SET_SIZE);
+    }
+    for _ in 0..Chronicle::STINTS_MAX + 2 {
+        writer.farm.restart(0..SET_SIZE);
+        writer.farm.pass(3 * SECOND);
+    }
+    writer.farm.world.resume(writer.mount);
+    writer.check_reads_new().expect("the mount refuses a sound set");
+    writer.restart(&Vec::from_iter(0..SET_SIZE));
+    assert_eq!(writer.read(), Ok(NEW));
+}
+
+#[test]
+fn a_mount_that_has_slept_through_many_restarts_goes_on() {
+    (0..=1).for_each(sleep_through_many_restarts);
+}
+
+#[test]
+#[ignore = "known issue: overslept-mount"]
+fn a_mount_that_has_slept_through_many_restarts_and_two_new_disks_goes_on() {
+    sleep_through_many_restarts(2);
+}
+
+/// An operator restores a backup, mounts the volume, and then finds a later backup of the same run.
+#[test]
+fn a_writer_notices_a_later_backup_that_is_restored_over_an_earlier_one() {
+    let busy = |farm: &mut Farm| {
+        let (file, writer) = (farm.make_named("busy"), farm.mount());
+        (0..100).for_each(|_| _ = farm.call(writer, async move |client| client.append(file, NEW).await));
+    };
+    let mut farm = Farm::new(1);
+    let (file, earlier) = (farm.make_file(), farm.back_up());
+    busy(&mut farm);
+    let old = farm.folders();
+    farm.restore(&earlier);
+    let mount = farm.mount();
+    farm.call(mount, async move |client| client.write(file, 0, NEW).await);
+    farm.pass(SECOND);
+    let mut writer = Writer { farm, mount, file, old };
+    writer.swap(0..SET_SIZE, 0..SET_SIZE);
+    writer.assert_refuses();
 }

@@ -35,6 +35,8 @@ pub(super) struct MachineClock {
     origin: u64,
     drift: u64,
     wall_error: AtomicI64,
+    /// For how many nanoseconds the steady clock has stood still.
+    missed: AtomicU64,
 }
 
 impl MachineClock {
@@ -42,23 +44,31 @@ impl MachineClock {
         let origin = if rng.bool() { 0 } else { rng.u64(..1 << 52) };
         let wall_error = AtomicI64::new(rng.i64(-2_000_000..2_000_000));
         let drift = if drifts { DRIFT_ALLOWED * rng.u64(..=1) } else { rng.u64(..=DRIFT_MAX) };
-        Self { time, origin, drift, wall_error }
+        Self { time, origin, drift, wall_error, missed: AtomicU64::new(0) }
     }
 
     pub(super) fn jump(&self, nanos: i64) {
         self.wall_error.fetch_add(nanos, Relaxed);
     }
 
+    /// Makes both clocks seem to have stood still for the last `time`.
+    #[cfg(test)]
+    pub(super) fn miss(&self, time: Duration) {
+        self.missed.fetch_add(time.as_nanos() as u64, Relaxed);
+        self.jump(-(time.as_nanos() as i64));
+    }
+
     /// A true time by which this clock will show `instant`.
     pub(super) fn true_time_of(&self, instant: Instant) -> Duration {
         let elapsed = u128::from(instant.0.saturating_sub(self.origin));
-        Duration::from_nanos_u128(elapsed * u128::from(MILLION) / u128::from(MILLION + self.drift) + 2)
+        let running = elapsed * u128::from(MILLION) / u128::from(MILLION + self.drift) + 2;
+        Duration::from_nanos_u128(running + u128::from(self.missed.load(Relaxed)))
     }
 }
 
 impl Clock for MachineClock {
     fn now(&self) -> Instant {
-        let elapsed = self.time.0.load(Relaxed);
+        let elapsed = self.time.0.load(Relaxed) - self.missed.load(Relaxed);
         Instant(self.origin + elapsed + elapsed * self.drift / MILLION)
     }
 

@@ -263,6 +263,13 @@ impl World {
         }
     }
 
+    /// Resumes a node whose clocks have stood still during its one pause, as those of a virtual machine may.
+    #[cfg(test)]
+    pub(crate) fn thaw(&mut self, node: NodeId) {
+        self.nodes[node].clock.miss(self.paused(node));
+        self.resume(node);
+    }
+
     /// Makes a node take `time` over each message.
     #[cfg(test)]
     pub(crate) fn slow_down(&mut self, node: NodeId, time: Duration) {

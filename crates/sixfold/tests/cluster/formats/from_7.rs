@@ -98,11 +98,18 @@ fn copy_to_memory(cluster: &Cluster, server: usize) -> MemoryDisk {
 
 #[test]
 fn the_power_may_fail_at_any_sync_of_the_migration() {
-    let cluster = unpack(7);
+    [7, 8].map(unpack).into_iter().for_each(cut_the_power_at_each_sync);
+}
+
+fn cut_the_power_at_each_sync(cluster: Cluster) {
     let (disk, identity) = (copy_to_memory(&cluster, 5), identity(&cluster, 5));
     let (before, open) = (disk.snapshot(), || Store::open(disk.clone(), identity, Options::default()));
-    let summary = |store: Store| (store.superblock().loss, store.digests().to_vec(), store.stats().held);
+    let summary = |store: Store| {
+        let superblock = store.superblock();
+        (superblock.loss, superblock.peers.clone(), store.digests().to_vec(), store.stats().held)
+    };
     let expected = summary(open().unwrap());
+    assert!(expected.0.is_none() && expected.1[0].latest().is_some(), "the superblock is lost");
     for syncs in 0.. {
         for seed in 0..8 {
             disk.restore(&before);

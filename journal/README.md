@@ -241,6 +241,8 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-limits-beyond-the-memory](bug-limits-beyond-the-memory.md) | One credential could take 20 GB of a server that had less |
 | [bug-memory-outside-the-quotas](bug-memory-outside-the-quotas.md) | Three tables of a server's could grow far beyond its limits |
 | [bug-one-servers-word](bug-one-servers-word.md) | Open: a stolen server's credential can stop its set |
+| [bug-unsigned-description](bug-unsigned-description.md) | Open: three stolen credentials fool a node whose volume file is not signed |
+| [bug-creates-without-the-counter](bug-creates-without-the-counter.md) | Creates failed if no home could lead the counter, or a writer took their ids |
 | [bug-ruins-wait-in-turn](bug-ruins-wait-in-turn.md) | Entries that never settle made a rebuild take hours |
 | [bug-storm-of-refused-tickets](bug-storm-of-refused-tickets.md) | A client whose tickets were refused asked again without a pause |
 | [bug-working-directory-marked-dead](bug-working-directory-marked-dead.md) | A racing `rmdir` had the kernel take a live working directory for removed |

@@ -10,3 +10,5 @@ hostile credentials together can take more.
 **The cost.** A farm of hundreds of mounts on small servers meets the limits sooner. With 16 GiB, a credential may hold 5.6 million locks, which is enough for 300 mounts with full caches.
 
 **The tests.** `a_small_server_has_small_buffers` and `a_group_has_no_more_memory_than_those_above_it`, in the transport. No test drives a real server to all the limits at once.
+
+At the smallest limits, 80 mounts on one credential each read a file of 48 MiB twice at once, and then each wrote 12 MiB. No call failed.

@@ -8,7 +8,7 @@
 | Each session's hash table of its locks, which kept its largest size | Over 100 MB for each session, after the locks were released | It shrinks as it empties |
 | Answers to queries that wait for a sync, which were counted and not weighed | 512 of up to 29 MiB, for an administrator | 256 MiB in all |
 
-A like reading of every loop that tries again found one without a deadline: an `open` with `O_CREAT` that keeps finding its name taken and then free. It now has the deadline of all other calls. That race has no test.
+A like reading of every loop that tries again found one without a deadline: an `open` with `O_CREAT` that keeps finding its name taken and then free. It now has the deadline of all other calls. `an_open_whose_name_is_always_taken_and_never_there_ends` shows that. The deadline begins anew after each lost race, up to 4,096 times, so that an overload does not fail the call.
 
 **The cost.** None that was measured.
 

@@ -16,4 +16,5 @@ swap in links, and so have root write a store or mount a volume anywhere. They c
 **The cost.** Root can no longer use a credential that lies in a user's home, mount below a user's folder, or start a server on the data of the package's user. The error names the folder.
 Folders above the program itself are exempt, since their owner could replace it.
 
-**The tests.** `no_command_of_roots_goes_by_a_path_that_another_user_controls` and `a_server_that_root_starts_by_hand_refuses_another_users_data_folder`, in the cluster tests.
+**The tests.** `no_command_of_roots_goes_by_a_path_that_another_user_controls` and `a_server_that_root_starts_by_hand_refuses_another_users_data_folder`, in the cluster tests, and `a_log_that_is_a_link_is_refused`.
+Clusters also came up, went down and came up again under the umasks 000, 002 and 077. An ordinary user's commands worked, also in a user namespace, and so did a credential from a pipe.

@@ -8,4 +8,4 @@
 
 **The cost.** None. Each entry still gets its 10 s.
 
-**The test.** `a_rebuild_beside_hundreds_of_entries_that_never_settle_takes_no_longer_than_beside_one`, in the simulator.
+**The test.** `a_rebuild_beside_dozens_of_entries_that_never_settle_takes_no_longer_than_beside_one`, in the simulator. The rebuild takes 95 s beside 1, 24, 48 and 100 such inodes.

@@ -77,6 +77,21 @@ fn a_volume_from_before_signatures_takes_the_word_of_three_servers() {
     assert!(believes(&node, 0, &authority.sign(first_version())));
 }
 
+#[test]
+#[ignore = "known issue: unsigned-description"]
+fn three_stolen_credentials_do_not_keep_a_node_with_an_unsigned_file_from_the_signed_description() {
+    let authority = Authority::generate(ID);
+    let mut node = Access::new(first_version(), authority.issue_in_memory(Role::Client)).unwrap();
+    let forged = first_version().with_revoked(CredentialId(7));
+    for thief in 0..3 {
+        if let Ok(Incoming::Membership(fooled)) = show(&node, thief, &forged) {
+            node = fooled;
+        }
+    }
+    let signed = authority.sign(first_version().with_revoked(CredentialId(8)));
+    assert!(believes(&node, 3, &signed), "the node goes by a forged description");
+}
+
 /// Two such peers and one that has missed the revocation would otherwise be the three that a new disk waits for.
 #[test]
 fn a_server_counts_on_no_peer_whose_unsigned_revocations_it_cannot_confirm() {

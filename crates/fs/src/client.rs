@@ -19,7 +19,7 @@ use sixfold_protocol::{Clock, InodeId, Instant, LogError, SetId};
 
 pub use self::file::{Capacity, Open, Watch};
 pub use self::lookup::Found;
-pub use self::names::NewInode;
+pub use self::names::{NewInode, Opened};
 pub use self::rename::Rename;
 use crate::bookmarks::Bookmarks;
 use crate::closes::Closes;

@@ -19,7 +19,7 @@ const FRESH_STARTS_MAX: u32 = 4096;
 
 /// The retries of one call.
 #[derive(Default)]
-pub struct Retries {
+pub(crate) struct Retries {
     count: u32,
     first: Option<Instant>,
     fresh_starts: u32,
@@ -34,7 +34,7 @@ impl Retries {
     }
 
     /// Waits until the call on `inode` may be tried again, or fails. The try before must have changed nothing.
-    pub async fn next(&mut self, client: &Client, inode: InodeId) -> Result<()> {
+    pub(crate) async fn next(&mut self, client: &Client, inode: InodeId) -> Result<()> {
         let now = client.now();
         let failing_for = now - *self.first.get_or_insert(now);
         if self.count < FREE_RETRIES {

@@ -320,8 +320,9 @@ pub const REPLICA_IDLE_TICK: Duration = millis(100);
 pub const ADVANCE_EVERY: Duration = millis(250);
 /// How often a server greets each peer.
 pub const GREET_EVERY: Duration = secs(2);
-/// A server that has heard too few peers for this long may have missed a revocation, and serves nobody.
-pub const REVOCATIONS_KNOWN_FOR: Duration = secs(20);
+/// A server that has heard too few peers for this long may have missed a revocation, and serves nobody. Mounts may
+/// still reach it, so this outlasts the reboot of a switch.
+pub const REVOCATIONS_KNOWN_FOR: Duration = secs(300);
 /// The pause after a greeting that failed.
 pub const GREET_AGAIN_AFTER: Duration = millis(100);
 /// Long enough for an unlink to be resolved and its file collected as an orphan, or for the news that a log entry is
@@ -392,6 +393,8 @@ pub const SLOW_DECIDER_POLL: Duration = millis(250);
 /// A transaction whose intent has taken this long may be waiting for a lost reader. It has the leases on its later inodes
 /// recalled meanwhile.
 pub const RECALL_AHEAD_AFTER: Timeout = Timeout::new(100, 3);
+/// How long a create waits for a counter of inode numbers while its set can write. That outlasts a change of home.
+pub const RESERVE_WITHIN: Timeout = Timeout::new(2000, 10);
 /// How long a lookup waits for the attributes of the entries that were listed with its name.
 pub const PAGE_WITHIN: Timeout = Timeout::new(200, 3);
 /// What a lookup has found is taken for the name's entry in a change that begins within this time.

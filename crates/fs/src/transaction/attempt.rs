@@ -312,8 +312,11 @@ impl<'a> Attempt<'a> {
             Err(Error::Gone(_)) if is_victim && self.deciders.len() < 2 => Ok(Ballot::Voted),
             // The directory may have voted long ago, and have dropped that vote before another call emptied the victim.
             Err(Error::Gone(_)) if is_victim => Err(LogError::Unknown { inode, down: Vec::new() }.into()),
-            // This client was so slow that garbage collection took the new inode for abandoned.
-            Err(Error::Gone(_)) if is_new => Err(Error::Conflict(Conflict::Aborted)),
+            // Garbage collection took the new inode for abandoned because this client was so slow, or a writer has taken its id.
+            Err(Error::Gone(_)) if is_new => {
+                self.client.numbers().note_taken(self.client, inode);
+                Err(Error::Conflict(Conflict::Aborted))
+            }
             answer => answer,
         }
     }

@@ -108,6 +108,16 @@ fn a_server_that_is_cut_off_grants_no_lock_and_takes_no_log_entry() {
 }
 
 #[test]
+#[ignore = "known issue: cut-off-servers"]
+fn a_server_grants_no_lock_once_it_has_been_cut_off_for_as_long_as_a_revocation_takes() {
+    let mut rig = Rig::new();
+    rig.silent = (1..6).map(ServerId).collect();
+    (0..100).for_each(|_| drop(rig.pass(Duration::from_millis(100))));
+    rig.hello(1, 1);
+    assert!(granted(&rig.send(1, lock(1))).is_none(), "a credential that may be revoked has been served");
+}
+
+#[test]
 fn a_server_that_was_cut_off_serves_again_when_its_peers_are_back() {
     let mut rig = Rig::new();
     for silent in [1..6, 0..0] {

@@ -50,3 +50,17 @@ fn the_generic_options_in_fstab_are_honoured() {
 fn the_log_is_for_root_alone() {
     assert_eq!(run("defaults", "stat --format=%a /var/log/sixfold-mount.log"), "600\n");
 }
+
+/// Where another user may write to `/var/log`, the log's name may lead to any of root's files.
+#[test]
+fn a_log_that_is_a_link_is_refused() {
+    let steps = r#"
+        echo secret >more/log/victim; chmod 644 more/log/victim; mkdir other
+        for link in "ln -sf" "ln -f"; do
+            $link /var/log/victim /var/log/sixfold-mount.log
+            works mount -t sixfold "$PWD/volume.toml" other
+            rm /var/log/sixfold-mount.log
+        done
+        stat --format='%a %s' more/log/victim"#;
+    assert_eq!(run("defaults", steps), "no no 644 7\n");
+}

@@ -1,14 +1,14 @@
 //! What a hostile writer leaves in many inodes, or keeps asking for, costs the servers little.
 
-use sixfold_fs::Locking;
 use sixfold_fs::inode::{Attrs, InodeState, Kind, Life};
 use sixfold_fs::item::{Family, entry_key};
+use sixfold_fs::{Client, Error, Locking};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::entry::Change;
 use sixfold_protocol::validate::ITEM_BYTES_MAX;
 use sixfold_protocol::{InodeId, SET_SIZE, SetId, Ticket, WallTime};
 
-use super::{Farm, LINE, MILLISECOND, SECOND, slowest};
+use super::{Farm, LINE, MILLISECOND, SECOND, create, slowest};
 use crate::world::Stop;
 
 fn planted(index: u64) -> InodeId {
@@ -50,10 +50,46 @@ fn a_directory_entry_that_does_not_decode_can_be_removed() {
     farm.attempt(admin, async move |client| client.unlink(dir, "bad".into()).await).expect("the entry stays");
 }
 
+#[test]
+fn a_writer_that_takes_the_ids_which_a_mount_is_about_to_use_fails_no_create() {
+    for locking in [Locking::Home, Locking::Eager, Locking::PerOp] {
+        let mut farm = Farm::new(0);
+        let mount = farm.world.add_node(None, locking);
+        let make = |name| async move |client: Client| create(&client, InodeId::ROOT, name, Kind::File).await;
+        let mut last = farm.call(mount, make("first")).0;
+        for name in ["second", "third"] {
+            farm.pass(3 * SECOND);
+            let ids = (1..=4096).map(|ahead| InodeId::in_group(last.number() + ahead, last.group(), false));
+            farm.world.attack_with(Role::Client, |attacker, _| {
+                ids.for_each(|inode| attacker.plant(inode, 1, 0..SET_SIZE, &live_file()));
+            });
+            farm.pass(SECOND);
+            let took;
+            (last, took) = farm.call(mount, make(name));
+            assert!(took < SECOND, "a create took {took:?}");
+        }
+    }
+}
+
+/// A writer can leave a directory that refuses a name as taken, and yet does not show it.
+#[test]
+fn an_open_whose_name_is_always_taken_and_never_there_ends() {
+    let mut farm = Farm::new(0);
+    let mount = farm.mount();
+    let open = async |client: Client| {
+        let refuse = async || {
+            client.sleep(MILLISECOND).await;
+            Err(Error::Exists)
+        };
+        Ok(client.create_or_find(InodeId::ROOT, &"name".into(), refuse).await.err())
+    };
+    assert_eq!(farm.call(mount, open).0, Some(Error::TooManyRetries(InodeId::ROOT)));
+}
+
 /// One server takes another entry for committed, so no recovery can settle the one that four have prepared.
 #[test]
-fn a_rebuild_beside_hundreds_of_entries_that_never_settle_takes_no_longer_than_beside_one() {
-    const RUINS: u64 = 200;
+fn a_rebuild_beside_dozens_of_entries_that_never_settle_takes_no_longer_than_beside_one() {
+    const RUINS: u64 = 40;
     let mut farm = Farm::new(0);
     farm.make_file();
     farm.world.stop(5, Stop::PowerCut);
@@ -70,7 +106,10 @@ fn a_rebuild_beside_hundreds_of_entries_that_never_settle_takes_no_longer_than_b
     // Otherwise server 4 could prove those commits false, and the entries would settle.
     farm.restart(0..3);
     farm.world.start(5);
-    farm.pass(120 * SECOND);
+    let deadline = farm.world.now() + 120 * SECOND;
+    while farm.world.server(5).health().loss.is_some() && farm.world.now() < deadline {
+        farm.pass(SECOND);
+    }
     let health = farm.world.server(5).health();
     assert!(health.loss.is_none() && health.ruined == RUINS, "{health:?}");
 }

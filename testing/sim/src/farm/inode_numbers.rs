@@ -132,6 +132,7 @@ fn a_writer_can_neither_delete_nor_ruin_the_counter() {
         farm.pass(SECOND);
         let make = async |client: Client| create(&client, InodeId::ROOT, "file", Kind::File).await;
         farm.attempt(mount, make).expect("a create has failed");
+        farm.call(mount, async |client| client.apply(InodeId::VOLUME, ReserveNumbers).await);
     }
 }
 
@@ -167,4 +168,12 @@ fn creates_that_can_get_no_numbers_do_not_wait_in_single_file() {
     }));
     farm.pass(2 * OUTAGE_GRACE + 2 * SECOND);
     assert!(programs.iter().all(|program| matches!(program.0.try_recv(), Ok(Err(_)))));
+}
+
+#[test]
+fn a_counter_that_an_administrator_has_deleted_stops_no_create() {
+    let (mut farm, gone) = (Farm::new(1), InodeState { life: Life::Gone, ..InodeState::default() });
+    farm.world.attack_with(Role::Admin, |attacker, _| attacker.plant(InodeId::VOLUME, 1, 0..SET_SIZE, &gone));
+    farm.pass(SECOND);
+    assert_ne!(farm.make_named("one").number(), farm.make_named("other").number());
 }

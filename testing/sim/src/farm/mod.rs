@@ -18,6 +18,7 @@ mod removals;
 mod repairs;
 mod rollbacks;
 mod slowest_call;
+mod split_sets;
 mod streams;
 mod watches;
 

@@ -32,6 +32,8 @@ pub(crate) struct Args {
     /// Every file gets the newest version that any of the kept stores has. Parts of it that are on fewer than four
     /// servers are lost, and reading them fails. The command first says what it would keep and lose, and asks. Put back
     /// all the newest folders that you can find before you agree.
+    // Gains a set that works again, at the price of what it forecasts as lost; there is no figure for that. Off because
+    // the right folders may yet be found. Turn it on when `status` asks for it. See journal/salvage.md.
     #[arg(long, value_name = "SET")]
     salvage: Option<u16>,
     /// The servers whose stores are right. The other stores keep only what agrees with these.
@@ -43,9 +45,14 @@ pub(crate) struct Args {
     ///
     /// Without this, a write that was under way may have been acknowledged by stores that have lost it. It is then kept
     /// even if it cannot be decoded. With this it is dropped, so an acknowledged write is lost silently if you are wrong.
+    // Gains the stripes under unacknowledged writes, which 7 of 600 simulated attacks otherwise lost. Off because no
+    // server can tell a lie from a restored disk. Turn it on only if you know that every folder is the right one. See
+    // journal/bugs-found.md.
     #[arg(long, requires = "salvage", conflicts_with = "keep")]
     right_folders: bool,
     /// Salvage without asking.
+    // Gains a salvage that a script can run; nothing was measured. Off because a salvage can lose data for good. Turn
+    // it on once you have read the forecast, and copied the folders. See journal/salvage.md.
     #[arg(long, requires = "salvage")]
     force: bool,
 }

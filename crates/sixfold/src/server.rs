@@ -36,6 +36,9 @@ pub(crate) struct Args {
     data: PathBuf,
     /// Make a store if the folder is empty. Without this an empty folder is refused, since it may be a mount point
     /// whose disk is not mounted. Give it for one start only.
+    // Gains a first start on an empty disk; nothing was measured. Off because three servers that started before their
+    // disks were mounted once cost a set its files. Turn it on for one start of a new server or disk. See
+    // journal/wrong-folders.md.
     #[arg(long, value_name = "AS", num_args = 0..=1, default_missing_value = "replacement")]
     format: Option<FormatAs>,
     /// Listen here, and not at this server's address in the volume file.

@@ -96,6 +96,9 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = value_parser!(u64).range(1..=100_000))]
     pub patience: u64,
     /// Accept a read that shows part of a write still under way, as local file systems give.
+    // Gains runs on file systems whose reads are not atomic: on tmpfs, `manifest` and `log` failed within 3 s without
+    // it. It has no measured effect on speed. Off because Sixfold promises whole writes. Turn it on only for another
+    // file system. See journal/load-generator.md.
     #[arg(long)]
     pub allow_torn_reads: bool,
 }

@@ -20,6 +20,9 @@ const IN_SYNC_PATIENCE: Duration = Duration::from_secs(5);
 #[group(skip)]
 pub(crate) struct Consent {
     /// Go ahead without asking, even if too few servers can hear of the change, or a set is left unable to write.
+    // Gains a change while servers are down; nothing was measured. Off because those that miss it may go on trusting a
+    // revoked credential. Turn it on when a credential is stolen, or the machines are dead for good. See
+    // journal/volume-changes.md.
     #[arg(long)]
     force: bool,
 }

@@ -1,5 +1,7 @@
 # A change gave `EIO` because its inode was deleted meanwhile
 
+**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
+
 **How it showed.** It was a stated exception. A change is made, and its answer is lost. Another machine removes the file or the directory, and garbage collection deletes it, with its reply cache.
 The mount's retry then cannot learn what happened, and gives `EIO`, although the outage was shorter than the 5 s that a call rides out.
 

@@ -1,5 +1,7 @@
 # A small append waited over a second behind its mount's own streams
 
+**Found by** a test of the fix for [a mount's own large writes](bug-writes-crowd-out-pings.md). Who ran it was not recorded.
+
 **How it showed.** Beside 600 streams that a mount wrote over 1 Gbit/s, its slowest small append took 1.0 to 1.3 s in some runs, and 0.5 to 0.7 s in most.
 
 **Cause.** The append waits on its home's connection, behind the streams' log entries. [Their credit](bug-writes-crowd-out-pings.md) allowed for 250 ms on the link, plus four times the slowest recent sync.

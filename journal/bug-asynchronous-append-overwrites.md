@@ -1,5 +1,7 @@
 # An asynchronous append overwrote another machine's
 
+**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
+
 **How it showed.** One machine appended to a file. Another, which had it open already, appended with `RWF_APPEND` through `libaio`, and its bytes took the place of the first's.
 
 **Cause.** The kernel turns the flag into an offset, by its own size, and the request carries only the descriptor's flags (`fuse_write_flags`). `/proc` shows the flags

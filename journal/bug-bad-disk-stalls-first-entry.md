@@ -1,5 +1,7 @@
 # One slow, hung or full disk made creates and renames take 3 s
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** With one disk full, about four creates in ten took 3 s, though none waited with that server down. A slow or hung disk did the same.
 
 **Cause.** A lock term began at its fifth grant, and its first entry could commit only on those five servers. A server with a bad disk grants a quiet inode's lock as quickly as any, so the entry waited for `STALL_MAX`.

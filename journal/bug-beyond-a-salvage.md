@@ -1,5 +1,7 @@
 # Four faults that stay
 
+**Found by** the independent review of 4a7cdd4, which read of three in our own documents and suspected the fourth.
+
 Each is among the README's known issues, and has a test that is expected to fail.
 
 **Two folders that are lost in a crash under load may never catch up** (`two-lost-disks`). We cut the power under sixteen writers and emptied two disks, and 52 of 60 sets were still read-only two minutes later. In half of the runs a third server had been down, so

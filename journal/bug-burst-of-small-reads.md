@@ -1,5 +1,7 @@
 # A burst of small reads froze servers
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** 15,000 reads of one byte each, far apart in a sparse file, kept a server from answering anybody for 19 to 66 s. A
 read-only credential could send them, and so could an ordinary user with enough threads.
 

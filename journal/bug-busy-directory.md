@@ -1,5 +1,7 @@
 # Calls on a busy directory starved
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** In the simulator, twenty mounts made and removed names in one directory. An `rmdir` of it had no answer in 130 s, and hid the directory's name from everybody meanwhile.
 With subdirectories coming and going, `utimes` took 100 s and `stat` up to 19 s.
 

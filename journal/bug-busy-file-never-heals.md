@@ -1,5 +1,7 @@
 # A file under steady random writes never heals
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** A server that had been away for 20 s had not repaired one busy file after 189 s, and had copied its share of the file several times over.
 
 **The cause.** All entries that arrived during a copy had to wait in the buffer until its end. If they did not fit, the repair began again, and no copy was shorter than the last.

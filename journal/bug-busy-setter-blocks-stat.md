@@ -1,5 +1,7 @@
 # A busy thread held up everybody's stat
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** An ordinary user called `chmod` on its file, and then spent 20 s in `sendfile` between two devices. Root's `stat` of the file took as long.
 
 **Cause.** Before it raises the kernel's size, the mount waits until the last caller of `SETATTR` has taken its answer, which would undo the raise. It took a runnable thread

@@ -1,5 +1,7 @@
 # The cache held up to 256 times what it counted
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** Writes of 1 MiB at an offset that advanced by 4 KiB took a mount to 1.5 GiB for one file of 6 MiB. Writes of 256 KiB did the same to a home.
 
 **Cause.** A cached run is a slice of the buffer that was written or fetched. The cache counted the slice, but the slice kept the whole buffer alive. Truncations, holes, fetches that

@@ -1,5 +1,7 @@
 # Callers used up a server's descriptors
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** With a hard limit of 1,024 open files, idle TCP connections made servers exit with "Too many open files".
 
 **Cause.** The limits on strangers and on each credential's connections were fixed numbers, which could add up to more than the process may open. The store treats a file that it cannot open as a failed disk.

@@ -1,5 +1,7 @@
 # A listing left out names that have the same hash
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** Of 1,000 files with crafted names, all were found by name, and 256 were listed. `fsck` called the others orphans.
 
 **The cause.** A listing resumes after a position, which is a hash of the last name. The hash has no key, and names that collide are easy to make. Whenever a page ended

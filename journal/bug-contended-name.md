@@ -1,5 +1,7 @@
 # A call on a contended name waited for up to 2.5 s
 
+**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
+
 **How it showed.** In the simulator, with no fault, twenty mounts exchanged one name while twenty replaced it. The slowest call took up to 1.65 s in the default mode, and 2.3 s if either half locked for itself, or all for each operation.
 
 **The causes.**

@@ -1,5 +1,7 @@
 # `copy_file_range` dropped stores to the same page
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** While one program copied a record into a page, 263 to 283 of another's 300 stores to other bytes of that page were missing after `msync`.
 
 **Cause.** After a copy by the mount, the kernel discards every page that the copy has touched, dirty or not.

@@ -1,5 +1,7 @@
 # Creates in a full set's directories used up its reserve
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** One set was full and another had room, as after a set has been added. Programs went on making files in their old directories. The creates ended in `EIO`, and so did `rm`.
 
 **The cause.** Only the new inode checked for room, and it had been placed on the set that had some. The name went to the full set unchecked.

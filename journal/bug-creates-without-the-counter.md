@@ -1,5 +1,7 @@
 # Creates failed when the counter's numbers were of no use
 
+**Found by** the simulator, after the fix for [tampering with the counter](bug-writer-tampers-with-the-counter.md). Who staged it was not recorded.
+
 **How it showed.** In three ways, all in the simulator:
 
 - A mount reached five or six servers, none of which reached four peers. Its first create failed after 20 s of trying. That began when [only homes could lead the counter](bug-writer-tampers-with-the-counter.md).

@@ -1,5 +1,7 @@
 # Two crossing moves cut both trees off from the root
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** One machine moved `a` into `b` while another moved `b` into `a`, and two servers restarted. Both calls returned 0, no path
 led to either tree, and `fsck` said that an inode was inside itself. The simulator showed it under 13 of 100 seeds.
 

@@ -1,5 +1,7 @@
 # The deadline of retries failed calls in an overload
 
+**Found by** an attempt to break the fix for [a false parent](bug-false-parent.md).
+
 **How it showed.** In an attempt to break [the deadline of retries](bug-false-parent.md), sixty simulated mounts exchanged the same two names on disks whose syncs took up to 0.2 s.
 Of 247 calls, 76 gave `EIO` after 100 s. An overload must only make calls wait.
 

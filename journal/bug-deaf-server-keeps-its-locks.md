@@ -1,5 +1,7 @@
 # A server that could send but not hear kept its locks for 3.6 s
 
+**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
+
 **How it showed.** With all packets to one server lost, and none from it, calls to the files of its home took 3.6 s. With that server dead they take under 1 s.
 
 **Cause.** Its home's pings arrived and renewed its leases, while no recall reached it. The leases ran out only after it had closed its connections, 3 s later.

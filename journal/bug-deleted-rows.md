@@ -1,5 +1,7 @@
 # Deleted rows slowed every scan, and kept their room
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** After ten million `fcntl` calls on one file, all six servers froze for seconds whenever they looked at its locks, also after a restart. And a volume that had been filled with large extended
 attributes stayed full when all its files were deleted.
 

@@ -1,5 +1,7 @@
 # Deleting a fragmented file took memory without limit
 
+**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
+
 **How it showed.** Deleting 1.5 million runs raised every server by up to 200 MiB at once. A file of 100 GB that was written 4 KiB at a time would have taken 3 GB, and again at each restart.
 
 **The cause.** One checkpoint removed all the rows under a hole, in one batch.

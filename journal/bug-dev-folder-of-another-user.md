@@ -1,5 +1,7 @@
 # Root's `dev up` obeyed another user's folder
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** An ordinary user made `/var/tmp/sixfold-dev` first, with `server/0/pid` and `mnt/0` as symbolic links. Root's
 `./quickstart` then overwrote the one target with a process id, and mounted the volume over the other.
 

@@ -1,5 +1,7 @@
 # With two servers down, each refused change blocked its directory for 5 s
 
+**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
+
 **How it showed.** It was found by reading. Every call waits 5 s for a set that is short of servers, and the kernel locks a directory for the whole of a change of its names. So a listing behind ten writers on the same mount waited 50 s, although four servers are enough to read.
 
 **The fix.** A change of names that begins within 0.1 s of a refusal has most likely been queued behind it. It is refused as soon as both missing servers have turned away a connection that is newer than the call, which takes 0.2 s. So its `EROFS` is true of a moment within the call.

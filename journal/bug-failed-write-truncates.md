@@ -1,5 +1,7 @@
 # A failed asynchronous write truncated its file
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** One machine had a log of 4 KiB open, and another appended 400 KiB. The first then appended through `libaio` or `io_uring`, and got
 `EROFS` or `EFAULT`. The log was 4 KiB again.
 

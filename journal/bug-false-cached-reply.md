@@ -1,5 +1,7 @@
 # A false cached reply crashed a mount
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** A writer stored replies for another mount's next operations in a directory. Each said that a rename was queued, with the renamed file itself as its victim.
 That mount aborted at its next rename.
 

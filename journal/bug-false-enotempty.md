@@ -1,5 +1,7 @@
 # A false `ENOTEMPTY`
 
+**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
+
 **How it showed.** In the simulator, an `rmdir` was refused although its name led to an empty directory at every moment. Another machine exchanged the name away, made and removed a file
 in that directory, and exchanged it back.
 

@@ -1,5 +1,7 @@
 # A false parent hung a mount's renames
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** A client with a writer's credential set a directory's parent to an inode that does not exist. Another mount moved a directory into
 that one, and the call never returned. The kernel held its rename mutex meanwhile, so no rename between directories on that mount did either.
 

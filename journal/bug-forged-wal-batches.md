@@ -1,5 +1,7 @@
 # A user's bytes passed for WAL batches
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** An ordinary user stored 64 KiB of made-up batch headers in an extended attribute, many times. At the next clean restart all six servers called their WAL
 damaged, and at the one after that all six set their stores aside.
 

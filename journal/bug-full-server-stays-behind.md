@@ -1,5 +1,7 @@
 # The fullest server never catches up after a truncation
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** One file filled a volume, and was truncated. Five disks were empty again. The smallest stayed full and behind, and with another server down every write gave `EIO`.
 
 **The cause.** Clients stop only when two servers are full, so the fullest runs down to its floor, where it takes no entry. Repair wanted room for every patch, also for one that only makes holes.

@@ -1,5 +1,7 @@
 # The gate held calls back from servers that had no load
 
+**Found by** the simulator, after the fix for [overloads](bug-overload-fails-calls.md). Who staged it was not recorded.
+
 **How it showed.** In the simulator, with forty appends on one mount to files with one home. [The gate](bug-overload-fails-calls.md) had never been released.
 
 | What happened | Cause | Fix |

@@ -1,5 +1,7 @@
 # With one hung disk, a dead machine keeps its file lock too long
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** A dead machine's `flock` was freed after 16 to 27 s, where 10 are promised.
 
 **The cause.** Each round of garbage collection waited for all five peers, and the rounds run one after another. A server whose disk hangs answers pings, so each question to it ran for 10 s.

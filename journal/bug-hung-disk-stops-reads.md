@@ -1,5 +1,7 @@
 # One hung disk made reads of a busy file hang for 100 s
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** Two mounts appended to a file, one server's disk hung, and a third mount's read of old bytes got `EIO` after 101 s. A lookup in a busy directory did the same.
 
 **Cause.** After 50 ms a fetch asks the spare servers too, but for the version that it began with. They had moved on. The hung server still answered pings, so the fetch went on waiting for it.

@@ -1,5 +1,7 @@
 # Idle waiters for file locks stalled other calls
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** 4,000 threads waited in `flock` on each of three files. A `utime` of an unrelated directory then took up to 22 s, and some waiters got `EIO`.
 
 **The cause.** Each waiter asks for news every 2 s, and each answer decoded every record of the file, under the leader's mutex. That is 16 million records for each file in 2 s.

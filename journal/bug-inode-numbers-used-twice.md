@@ -1,5 +1,7 @@
 # Inode numbers were used twice, and all came from set 0
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.**
 
 - After all six folders were restored from a backup, a running mount's descriptor for a newer file wrote into an unrelated new file. With two sets, removing a dangling name destroyed such a file.

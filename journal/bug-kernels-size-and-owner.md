@@ -1,5 +1,7 @@
 # Calls that go by the kernel's old size or owner
 
+**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
+
 **Partly fixed.**
 
 **How it showed.** A machine had a file open, and another appended to it. An asynchronous read then found a false end of the file, `copy_file_range` copied only the old bytes, and `FIONREAD` gave the old size.

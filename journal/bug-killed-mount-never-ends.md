@@ -1,5 +1,7 @@
 # A killed mount never ended
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** Programs mapped and `fstat`ed a file that another machine was growing, and their mount got SIGKILL or SIGTERM. One time in four
 the process stayed, and neither it nor its callers could be killed.
 

@@ -1,5 +1,7 @@
 # With five servers back, a file that was getting large writes stayed unreadable
 
+**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
+
 **How it showed.** After a power cut under writes of 512 KiB, with five servers started again, up to 27 of 48 files gave `EIO` until the sixth was back. So did a file whose writer had died together with two servers.
 
 **Cause.** An entry of over 56 KiB had no ring of extra fragments, so three holders could not decode it. Nor could they drop it. With one silent server and one that has restarted, and so may have lost

@@ -1,5 +1,7 @@
 # One large recovery entry makes the servers drop each other
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** A client left a recovery entry with 28 MiB of whole stripes, and no fragments, on three servers. The servers then lost over 150 sessions with each other in 30 s.
 
 **The cause.** A server measured the entry as it arrived. Garbage collection adopted it and added each server's fragments, as every recovery does, which made a message of over 32 MiB.

@@ -1,5 +1,7 @@
 # A large write tore a stripe
 
+**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
+
 **Fixed for callers that `/proc` shows.**
 
 **How it showed.** A program wrote 1 MiB from a buffer that starts 16 bytes into a page. Another machine read a stripe with 4,080 bytes of that write and 16 of the one before.

@@ -1,5 +1,7 @@
 # `ENOSPC` just before the room came back
 
+**Found by** the independent review of 4a7cdd4 for a closed file, which our own documents admitted. Who found it for attributes was not recorded.
+
 **How it showed.** On a full volume, a program removed large attributes and wrote, or closed a file that it had unlinked and wrote. The write failed, though the room came back by itself seconds later.
 
 **The cause.** A write waits only while the servers say that they are reclaiming. They said so for deleted fragments, but for attributes and names only once a checkpoint, up to 30 s later, had found a purge due. Nor could

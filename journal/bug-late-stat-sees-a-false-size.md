@@ -1,5 +1,7 @@
 # A stat could show a size that the file never had
 
+**Found by** the independent, [recorded check of the promises](promises-checked.md).
+
 **How it showed.** With no fault, on an overloaded machine with Linux 7.3, a check of linearizability found no order for one `fstat`. With readers of low priority beside two
 machines that truncate, write and append, it shows about once in 25,000 calls:
 

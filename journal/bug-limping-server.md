@@ -1,5 +1,7 @@
 # A server that limped kept its work, and everybody went at its pace
 
+**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
+
 **How it showed.** One server was 100 ms away, starved of processor time, deaf, or behind a link that lost packets. On real processes calls then took up to 4.6 s, and in the simulator up to 6 s. A lock took 2 s to move between two mounts that
 each missed another server.
 

@@ -1,5 +1,7 @@
 # A `link` got a false `ENOENT`
 
+**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
+
 **How it showed.** A file had two names, in two directories. One program removed the first, one linked from the second, and two called `fstat`. Of 300 links, 2 got `ENOENT`.
 
 **Cause.** The kernel subtracts an `unlink` from its copy of the count when the caller wakes (`fuse_entry_unlinked`). A `stat` that was answered between the commit and that moment had already lowered the copy,

@@ -1,5 +1,7 @@
 # Links used up the reserve, and then nothing could be deleted
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** On a full volume no `link` was refused. After enough of them every server was at its floor, and `unlink` gave `EIO`, also after a restart.
 
 **The cause.** Only writes, births, attributes and allocations checked for room. Links, renames to longer names, file locks and holes within a stripe did not. On a disk of 64 MiB there was a second

@@ -1,5 +1,7 @@
 # A listing hung while another set was read-only
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** One set lost two servers during a rename into a directory of a healthy set, so the rename's intent stayed there. Eight mounts made and removed files in that directory. A listing
 of it had no answer in 40 s.
 

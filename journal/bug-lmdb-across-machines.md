@@ -1,5 +1,7 @@
 # Two machines could use one LMDB database at once
 
+**Found by** whom was not recorded. It had been a stated limit of the fix for [SQLite's WAL mode](bug-sqlite-wal-across-machines.md).
+
 **How it showed.** Two machines each set out to add 100 to a counter in one LMDB database, a transaction at a time. Only one finished, with the counter 106 higher.
 
 **Cause.** LMDB keeps its writers' mutex and its table of readers in a mapped lock file, and changes them with no call that the mount would see. Each machine had a copy of its own.

@@ -1,5 +1,7 @@
 # A lock on a directory binds only one machine
 
+**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
+
 **Open. The kernel allows neither a fix nor a refusal.**
 
 **How it shows.** Two machines each take an exclusive `flock` on one directory, FIFO or device file, and both succeed.

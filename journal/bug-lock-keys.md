@@ -1,5 +1,7 @@
 # Each lock and unlock left a deleted key
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** Programs held one lock on a file, and kept locking and unlocking another byte, as SQLite does. After ten million calls all six servers froze for seconds at a time.
 
 **The cause.** An owner's record is keyed by a serial, and each call took a new one, so that a late order to revoke could not free a newer lock. Each call thus left a deletion in

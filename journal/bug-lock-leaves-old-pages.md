@@ -1,5 +1,7 @@
 # A file lock left old pages and an old size
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** Two machines took turns to commit to one SQLite database with `PRAGMA mmap_size`. Twenty commits succeeded, and 11 rows remained.
 
 **Cause.** The mount emptied the page cache only at `open` and on a new size or mtime. SQLite read its change counter through a mapping, saw the old one, and built on old pages.

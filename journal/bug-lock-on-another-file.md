@@ -1,5 +1,7 @@
 # A lock on one file did not guard a mapping of another
 
+**Found by** whom was not recorded.
+
 **How it showed.** Two machines each added 50 to a counter in a mapped file, under a lock on a separate lock file. The counter ended at 50.
 
 **Cause.** [A lock](bug-lock-leaves-old-pages.md) made only its own file's pages current, and an unlock committed only that file's stores. Nor did a `close` that freed a lock commit any.

@@ -1,5 +1,7 @@
 # A lookup after a listing waited for another set
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** It was found by reading, and shown in the simulator. A directory had a subdirectory on a set that was down. After a listing, the first lookup of a healthy file in it took 5 s.
 
 **The cause.** That lookup fetches the attributes of the whole page of entries, for the lookups that will follow, and waited for all of them.

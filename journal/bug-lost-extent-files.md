@@ -1,5 +1,7 @@
 # `heal` passed a store whose extent files were gone
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** With one server's `extents-*` deleted, `heal` said within seconds that every server held everything. After the same on two more, the files were lost.
 
 **The cause.** Nothing checked that the segments existed, and catching up compares only versions. For the same reason an old or damaged store was called whole with fragments that nobody had read.

@@ -1,5 +1,7 @@
 # An emptied WAL went unnoticed
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** With both WAL files emptied on all six servers, `status` said that the data was safe, and a file had none of its last 1,000 acknowledged bytes.
 
 **The cause.** Replay saw damage only if a good batch followed a bad one. A WAL with no batches looked like that of an idle store.

@@ -1,5 +1,7 @@
 # One inode with many transaction records swells every server
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** A client wrote one inode with 6,000 records, each naming 16 inodes of a set that does not exist. Every server grew to over 400 MiB and stalled for seconds, and again after each restart.
 
 **The cause.** Garbage collection started a call for every inode that any record or intent named, all at once. Each call waited for many seconds, and failed.

@@ -1,5 +1,7 @@
 # Memory that no quota counted
 
+**Found by** reading the code. Who did that was not recorded.
+
 **How it showed.** By reading each of a server's tables against its [limits](../docs/SECURITY.md#what-a-credential-can-use-up), and then in tests.
 
 | Table | What one credential could take | The fix |

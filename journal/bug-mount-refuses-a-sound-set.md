@@ -1,5 +1,7 @@
 # A mount refused a set whose disks had gone back in turn
 
+**Found by** an attempt to break the fix for [mounts that read older bytes](bug-mounts-read-older-bytes.md).
+
 **How it showed.** We attacked [the mounts' memory](bug-mounts-read-older-bytes.md) with losses inside the fault budget: one disk after another is emptied or goes back to a copy, each heals before the next, servers restart, and the mount is cut off from some or all of them.
 In 33 of 400 runs the mount gave `EIO` on a sound set, in many of them until it was mounted again. One copy that lacked a moment and one replaced disk were enough.
 

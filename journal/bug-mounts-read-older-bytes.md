@@ -1,5 +1,7 @@
 # A running mount read older bytes than it had been acknowledged
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** A write returned, some disks went back to before it, and the mount that had written read the older bytes with no error. That took three disks that went back by a moment; or two, if a third server had missed the write; or four that went back by
 ten seconds in which their peers had not heard them; or four old disks with the other two servers down. We had stated some of these as limits that nothing which is running can see. The mount could have.
 

@@ -1,5 +1,7 @@
 # A move into a very deep tree never ended
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** An ordinary user nested 40,000 directories, and moved a directory to the bottom. The call did not return, `kill -9` did not end it, and every other
 rename between directories on that machine waited behind it.
 

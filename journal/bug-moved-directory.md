@@ -1,5 +1,7 @@
 # The kernel acted on a moved directory's old place
 
+**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
+
 **How it showed.** One machine moved `queue/job` to `running/job`. On another, a program in that directory opened `../state`, and got the one in `queue`. And if anybody there
 tried the old path, `getcwd` gave `ENOENT`, and a tmpfs beneath the directory was detached.
 

@@ -1,5 +1,7 @@
 # `munmap` in an outage dropped its stores
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** With two servers of the set paused for 12 s, `munmap` returned 0, and the stores were gone.
 
 **Cause.** The write-back was refused with `EROFS`. The kernel then takes the page for clean, and `munmap` cannot fail.

@@ -1,5 +1,7 @@
 # A file's new owner was refused
 
+**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
+
 **Fixed for a mount that keeps up.**
 
 **How it showed.** One machine had a file open, and another gave it to a new owner. That owner's `fchmod` on the old descriptor got `EPERM`. After a `chgrp`, it succeeded without the set-group-id bit that it had asked for.

@@ -1,5 +1,7 @@
 # A disk without free inodes gave `EIO`, and not `ENOSPC`
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** With the inodes of the servers' disks used up, a write that needed a new segment failed after 100 s, while `status` showed gigabytes free.
 
 **The cause.** The store measured only free blocks, so each tick undid the "full" that the failed write had set.

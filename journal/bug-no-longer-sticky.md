@@ -1,5 +1,7 @@
 # A false `EPERM` after `chmod -t`
 
+**Found by** the independent review of 4a7cdd4, with new seeds of the simulator.
+
 **How it showed.** In the simulator, under seed 5010718 and then staged. A user's unlink or rename began in a sticky directory. Root cleared the bit, and only then put a file of its own
 under the name. The call gave `EPERM`, although it was allowed at every moment.
 

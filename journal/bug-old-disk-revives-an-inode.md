@@ -1,5 +1,7 @@
 # One old disk brings a removed directory back
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** A server was backed up while two others were down during a `mkdir`. Long after the directory's removal, that backup was restored. The directory was alive again,
 without a name, and a file that was moved into it was lost. A second old disk with a higher version of the inode then never healed.
 

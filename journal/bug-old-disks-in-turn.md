@@ -1,5 +1,7 @@
 # Four old disks, one at a time, bring deleted inodes back
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** Four servers went back to their snapshots in turn, and each healed before the next. A removed directory then listed its old entries, and removing those deleted the data of a
 living file. With five, a server never finished healing.
 

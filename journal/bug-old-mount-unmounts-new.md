@@ -1,5 +1,7 @@
 # Stopping an old mount unmounted the new one
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** `umount -l` with a file open, a new mount on the same directory, and then SIGTERM for the old process. The new mount
 disappeared, and programs went on writing to the directory beneath it.
 

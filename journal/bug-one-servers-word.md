@@ -1,5 +1,7 @@
 # One server's word stops a set
 
+**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
+
 **How it shows.** A caller with a server's credential tells each peer that it remembers a later generation of that peer's store. All five take themselves for old, and the set stops until an operator salvages it. Nothing is overwritten.
 
 **The cause.** That is also just what one right disk says to five that were restored from a backup, and it is the only thing that keeps those five from serving old data as new.

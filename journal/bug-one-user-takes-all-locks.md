@@ -1,5 +1,7 @@
 # One user could take all of a mount's file locks
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** By reading. A mount can have 65,536 holders of file locks, and nothing kept one user from being all of them. Every other user then got `ENOLCK`.
 
 **Cause.** The limit was only the client's, which knows no users.

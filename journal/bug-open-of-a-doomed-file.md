@@ -1,5 +1,7 @@
 # An `open` could succeed on a file that was deleted, or about to be
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** It was found by reading. If two seconds passed between a lookup and its `open`, and the file lost its last name meanwhile, the `open` succeeded and reads then gave `ESTALE`. An `O_PATH` descriptor
 that is opened through `/proc` shows it at will.
 

@@ -1,5 +1,7 @@
 # An overlay copied a directory's old time
 
+**Found by** whom was not recorded. It had been a stated limit.
+
 **How it showed.** Another machine filled a directory, and stopped. An overlay was then mounted with that directory in its lower layer, and a file was made beneath it. The directory's copy in the upper layer had an `mtime` from before the other machine's changes.
 
 **Cause.** The mount answers a check of a busy directory's permissions from a lease that covers no times, and knows such a check by the caller's system call. Overlayfs makes its own `stat` in the middle of an `open`, with the very same request.

@@ -1,5 +1,7 @@
 # A heavy overload failed calls, ended healthy leases and outlasted its load
 
+**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
+
 **How it showed.** In the simulator, with servers that take 1 ms over each message. With 3,840 programs of which a quarter make files, thousands of calls got `EROFS`. The calls of 240 mounts
 still hung five minutes after the load had stopped. Sixty mounts got `EIO` from disks that took a second. And with some homes for the two busy directories, healthy holders lost hundreds of grants.
 

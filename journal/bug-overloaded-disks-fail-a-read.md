@@ -1,5 +1,7 @@
 # Overloaded disks starved a read, and then failed it
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** With every disk taking 2.5 s for each job, a read of a file that three other mounts were writing got `EIO` after 100 s. The writes succeeded.
 
 **Cause.** The home handed the read back after 2.4 s, as it must a write, although its fetch was under way. The recalled term then owed nothing and ended, which cancelled the fetch. Every retry went the same way.

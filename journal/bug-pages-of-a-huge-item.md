@@ -1,5 +1,7 @@
 # Reads of one huge item took gigabytes of a server's memory
 
+**Found by** one of our own tests, on a busy machine.
+
 **How it showed.** `sessions_that_never_read_a_huge_link_are_dropped_one_by_one` failed on a busy machine. Its writer left after one second, and if the link's birth was not finished by then, the mount finished it with the true
 target. With that race removed, the test took longer, and 16 read-only sessions made the server grow by 2 to 11 GB.
 

@@ -1,5 +1,7 @@
 # After an outage, each abandoned intent cost a second
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** Calls on names took up to 2.2 s, although their set had been serving again for seconds. The servers logged that they were blocked by transactions of clients that were alive.
 
 **The cause.** A client whose attempt ended in doubt never came back to its intents. Whoever met one waited a full second from its own arrival, and again for the next.

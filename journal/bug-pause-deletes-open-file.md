@@ -1,5 +1,7 @@
 # A pause deleted an open file
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** In the simulator, an open file without a name was deleted after all six servers had been paused for 7 s (2 seeds of 100). A file that had just been
 opened was deleted under a mount that was paused for 5.25 s (10 of 10), where 6 s are promised.
 

@@ -1,5 +1,7 @@
 # The guard against misplaced appends refused ordinary writes
 
+**Found by** an attempt to break the fix for [asynchronous appends](bug-asynchronous-append-overwrites.md).
+
 **How it showed.** The [fix for asynchronous appends](bug-asynchronous-append-overwrites.md) was tried with ordinary programs on two mounts. Two `fio` jobs that each wrote a half of one file stopped with `EINTR`, through `libaio`.
 With the mounts in PID namespaces of their own, as in containers, so did plain `pwrite`. There, 47 of 200 racing `echo >status` failed too, and so did an `echo` to a log that the other machine had emptied.
 

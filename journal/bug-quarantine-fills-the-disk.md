@@ -1,5 +1,7 @@
 # With one server down, the quarantine gives a false `ENOSPC`
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** Server 0 had been restored and healed, and kept deleted files in quarantine. Server 5 stopped. Writes then failed on a volume that was little more than half full.
 
 **The cause.** A full disk ended the quarantine only while all five peers were there. That is just when the set does not need the full server.

@@ -1,5 +1,7 @@
 # A racing rename got the wrong error
 
+**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
+
 **Partly fixed.**
 
 **How it showed.** A rename got `EEXIST` although its two names never existed together: the source went, and the target came back, between the kernel's two lookups. Another got `EINVAL` for a loop that another machine's move had undone.

@@ -1,5 +1,7 @@
 # Truncations on several machines stalled a mapped file, and `sendfile` sent zeroes
 
+**Found by** an attempt to break the fix for [an unchanged store](bug-unchanged-store.md).
+
 **How it showed.** Three machines stored into one mapped file, wrote it and truncated it. Calls took up to 2.9 s on a busy machine, and mounts missed other machines' notices. A test written from the cause found zeroes in what `sendfile` sent.
 
 **Cause.** A read that stops short keeps its pages locked [until the kernel's size has been lowered](bug-sendfile-copies-zeroes.md). Two waits for those pages kept that from happening.

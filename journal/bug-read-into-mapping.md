@@ -1,5 +1,7 @@
 # Bytes that `read` put into a shared mapping were lost
 
+**Found by** an attempt to break the fixes for [mapped files](bug-write-back-undoes-a-write.md).
+
 **How it showed.** A program read a file straight into a mapping of another, while a second thread opened the mapped file. After `msync`, some of the bytes were missing from both the mapping and the file.
 
 **Cause.** Reads use direct I/O, so the kernel pins the buffer's pages before it sends the request (`fuse_get_user_pages`). `invalidate_inode_pages2` takes a page out of the cache whether or not it is pinned.

@@ -1,5 +1,7 @@
 # Readers starved the truncation of a large sparse file
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** With six readers on a file of 150,000 extents, a `truncate` on another machine took 100 s.
 
 **Cause.** A truncation counts the stripes that it frees, 2,048 extents to a fetch. Nothing is leased while it waits, so all reads passed through the home's cache. Each 32 MiB of them made the cache

@@ -1,5 +1,7 @@
 # Two read-only sessions stopped a writer
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** Two sessions took turns to ask three servers for a shared lock. A write to that file failed with `EIO` after 100 s.
 
 **Cause.** A writer with four grants that is recalled releases everything after 0.2 s, so that it cannot keep readers out. At that moment the other session got fresh grants, and

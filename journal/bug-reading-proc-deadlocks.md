@@ -1,5 +1,7 @@
 # Reading /proc could deadlock the mount
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** By reading; Linux 7.3 does not show it. `/proc/TID/stat` takes the process's `exec_update_lock`. Older kernels hold that while `execve` closes files, and so while
 they wait for the mount to answer a `FLUSH`. With a FIFO mounted over that file, the whole mount stops on any kernel.
 

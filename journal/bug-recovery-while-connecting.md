@@ -1,5 +1,7 @@
 # A new client began a recovery before all its connections were up
 
+**Found by** the simulator.
+
 **How it showed.** In seed 842, one of three contending clients got 28 turns and the others 46.
 
 **Cause.** Four of its sessions had opened, and one of those servers lagged. The other two counted as down, so the client took the four grants for all that there would be. Its recovery could not decide, and it rested for 40 ms.

@@ -1,5 +1,7 @@
 # A refused call moved times
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** `rmdir` of a directory that was not empty gave `ENOTEMPTY`, and the parent had a new mtime. A rename that lost a race for its new name gave `EEXIST`, and had moved its source
 directory's times and the file's ctime.
 

@@ -1,5 +1,7 @@
 # A home gave up its lock before a reader had answered both of its recalls
 
+**Found by** reading the code. Who did that was not recorded.
+
 **How it showed.** By reading, and then in the simulator. A reader had leases on a file's stable part and on the whole file, and was keeping back its answer for the latter. Another mount's large write returned all the same.
 A mount keeps that answer back while its kernel has pages that `sendfile` has just read, or until a new [watch](../docs/PROTOCOL.md#watches) stands. So it could have shown old bytes or an old size after the write.
 

@@ -1,5 +1,7 @@
 # Renames of a file kept its `chmod`, its truncation and its locks out
 
+**Found by** an attempt to break the fix for [refusals that moved times](bug-refusal-moves-times.md).
+
 **How it showed.** In the simulator, forty mounts each kept renaming a hard link of one file. A `chown` of the file waited until it gave `EIO`. And a file whose move into another set was in doubt could not be truncated or locked while that set was down.
 
 **The cause.** Since [whatever is renamed votes](bug-refusal-moves-times.md), every rename laid the intent that only a sticky directory or a file lock used to need. Changes of attributes and file locks wait for such intents.

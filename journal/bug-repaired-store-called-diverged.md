@@ -1,5 +1,7 @@
 # A store that had been repaired was later called diverged
 
+**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
+
 **How it showed.** Server 0 went back by a moment that only server 5 knew of, while server 5 was down. It repaired itself and took writes. When server 5 returned, it called that store diverged. With any other server down, the set
 then stayed read-only. After a power cut that emptied another disk, it stayed so until a salvage.
 

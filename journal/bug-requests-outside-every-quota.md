@@ -1,5 +1,7 @@
 # Requests that waited for a busy machine were outside every quota
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** While a home was busy, eight read-only connections that sent small requests made its server grow by 1.7 GiB in 10 s.
 
 **Cause.** A request leaves its connection's quota when it is decoded. The queue for a busy machine was limited to 256 batches, and a batch could hold a turn of every connection.

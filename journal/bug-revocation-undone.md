@@ -1,5 +1,7 @@
 # A revoked credential took the volume over
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** An admin credential was revoked on all six servers. Later one got a new disk, and started from the volume file that it had been
 installed with. The thief reached it before its peers did, with a description of a higher version that revoked the real clients and not the thief. All six adopted that.
 

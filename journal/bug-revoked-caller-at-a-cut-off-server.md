@@ -1,5 +1,7 @@
 # A server that was cut off served a revoked credential
 
+**Found by** reading the code, as what remained of the same bug [in a starting server](bug-revoked-caller-at-a-starting-server.md). Who did that was not recorded.
+
 **How it showed.** By reading, and then in tests. A running server that heard no peer went on handing out fragments, granting locks and applying entries for as long as the cut lasted, and so
 to a credential that had been revoked meanwhile.
 

@@ -1,5 +1,7 @@
 # A server that had just started served a revoked credential
 
+**Found by** an attempt to break the fix for [an undone revocation](bug-revocation-undone.md).
+
 **How it showed.** By reading, while trying to break [signed descriptions](bug-revocation-undone.md). A server that had missed a revocation, or lost it with its disk, could be reached before its peers reached it.
 It then handed out fragments and copies, and evicted clients. Its home also kept a forwarded change for up to 2.4 s, to run it with the server's own credential once the peers were there.
 

@@ -1,5 +1,7 @@
 # Root obeyed folders that another user controlled
 
+**Found by** an attempt to break the fix for [the folder of `dev up`](bug-dev-folder-of-another-user.md).
+
 **How it showed.** Run by root, `sixfold server --data`, the `volume` and `credential` commands, `mount` and the inquiries all accepted a path through another user's folder. That user could
 swap in links, and so have root write a store or mount a volume anywhere. They could also supply the authority's key, or read what root stored.
 

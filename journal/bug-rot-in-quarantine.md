@@ -1,5 +1,7 @@
 # Rot in a quarantined copy stops all repair of fragments
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** A server went back to a snapshot whose extent store was damaged. After 70 s none of its 20 living files had been repaired, and `heal` did not return.
 
 **The cause.** The server tried to rebuild the fragments of deleted files, which no peer has. Only an inode that was behind rested after a failure, so these were wanted again at

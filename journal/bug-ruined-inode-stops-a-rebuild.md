@@ -1,5 +1,7 @@
 # One ruined inode keeps a rebuild from ever ending
 
+**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
+
 **How it showed.** While a disk was being replaced, a writer told three servers that an entry was committed. The new store never caught up. At the next replacement two stores had lost data, and every
 file of the set refused writes.
 

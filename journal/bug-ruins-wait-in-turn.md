@@ -1,5 +1,7 @@
 # Entries that never settle made a rebuild take hours
 
+**Found by** reading the code. Who did that was not recorded.
+
 **How it showed.** In the simulator, a hostile writer left 200 inodes with prepared entries that no recovery can settle. A replaced disk had not caught up after two minutes. By the sums it needed four minutes for each anti-entropy pass, and at least two passes.
 
 **The cause.** A pass waits up to 10 s for a prepared entry to be committed or dropped. It did so in one of its eight places for repairs, so each eight such inodes held up all the rest for 10 s.

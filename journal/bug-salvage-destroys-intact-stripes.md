@@ -1,5 +1,7 @@
 # A salvage destroyed stripes that were intact on all six disks
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** Stripes 0 and 99 of a file were overwritten, and three servers then went back to older folders. After the salvage, the 98 stripes in between gave `EIO` for good,
 though they had never changed and all six stores had them.
 

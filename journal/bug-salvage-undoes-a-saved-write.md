@@ -1,5 +1,7 @@
 # A salvage after two lost disks undid a saved write in silence
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** With one server down, a write of 200 kB returned. All servers crashed, and two lost their disks. The salvage forecast no loss, `status` said that all was safe, and the file read as before the write.
 
 **The cause.** The write was prepared on three stores. With four stores complete, a salvage leaves prepared entries to the next recovery. That could not decode a large entry from three, allowed for only one

@@ -1,5 +1,7 @@
 # `sendfile` sent zeroes and sizes that a file never had
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** About one `shutil.copyfile` in 500 of a log that another machine was growing held zeroes. After a resize elsewhere and an append here, `sendfile` ended at a size that the file never had, and the histories' model had been loosened to allow that.
 
 **Cause.** `sendfile` sends cached pages as far as the kernel's size goes, and the kernel fills the last page up with zeroes. There were five ways for the size to get ahead of that page.

@@ -1,5 +1,7 @@
 # `sendfile` sent old bytes through a descriptor that stayed open
 
+**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
+
 **How it showed.** One machine sent a file, another overwrote it, and the first sent the old bytes again, for as long as nothing there opened the file or called `stat` on it.
 
 **Cause.** `sendfile` reads through the page cache, and sends no request for a page that is there.

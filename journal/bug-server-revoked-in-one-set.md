@@ -1,5 +1,7 @@
 # Revoking a server did not wait for the other sets
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** With set 1 down, `credential revoke server-0` and `volume replace 0` succeeded. When set 1 came back, it let that credential in.
 
 **Cause.** Both commands took a server's credential to be of use only in its own set. It is an admin's at every set.

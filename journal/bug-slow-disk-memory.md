@@ -1,5 +1,7 @@
 # A server with a slow disk grew without bound
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** With one disk at 10 MB/s and a mount overwriting large files, that server passed 2 GiB in half a minute.
 
 **The cause.** The other five committed each entry, so no limit on prepared entries applied. The store bounded its WAL, but large writes skip that, and waited in memory.

@@ -1,5 +1,7 @@
 # A large write over a slow link failed with `EIO`
 
+**Found by** an attempt to break the fix for [a mount's own large writes](bug-writes-crowd-out-pings.md).
+
 **How it showed.** Over a real link of 1 Mbit/s, writes of 1020 KiB failed after 6 s. In the simulator they failed at 10 Mbit/s too, if another mount read the file once a second.
 
 **Cause.** There were three.

@@ -1,5 +1,7 @@
 # Readers aborted every attempt of a rename whose victim was in a slow set
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** In the simulator, one of two sets took 1.2 s for each sync. A rename between two directories of the quick set replaced a file of the slow one, while another mount kept looking up the old name. It failed with `EIO` after 100 s.
 
 **Cause.** The source directory and the victim were asked together. The directory's home waits for an intent by the latency of its own set, so after 1 s the reader was told to abort the transaction, whose victim had yet to vote.

@@ -1,5 +1,7 @@
 # Four small openings
 
+**Found by** the independent review of 4a7cdd4.
+
 All four were found by reading.
 
 | What | Fix | Test |

@@ -1,5 +1,7 @@
 # A sound inode is called ruined, and a rebuild ends without it
 
+**Found by** the simulator, after the fix for [ruined inodes](bug-ruined-inode-stops-a-rebuild.md). Who staged it was not recorded.
+
 **How it showed.** This came with the [fix for ruined inodes](bug-ruined-inode-stops-a-rebuild.md). Five servers had an acknowledged write, whose writer died before it told them of the commit. One of the five got a new
 disk while three others were full, or could not reach each other. After 30 s the new store called the file ruined and itself in sync, so `heal` returned with the write on four servers.
 

@@ -1,5 +1,7 @@
 # Writing a sparse file twice stopped the whole set
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** A user wrote 200,000 scattered pieces, truncated the file, and wrote 40,000 again. All six servers spun in one checkpoint until their WALs were full, and a restart took six minutes.
 
 **The cause.** Spans are keyed by their ends, so a search for a range went on until it met a live span beyond it. After the truncation, each of the 40,000 searches passed all 200,000 deleted rows. So did each read of a hole.

@@ -1,5 +1,7 @@
 # SQLite's WAL mode lost commits across machines
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** Two machines took turns to commit to a database in WAL mode. Twenty commits succeeded, and 10 rows remained.
 
 **Cause.** SQLite's processes share the log's index by mapping the `-shm` file, and read and change it with memory barriers alone. No request tells the mount when, so each machine had an index of its own.

@@ -1,5 +1,7 @@
 # A write-only open gave the kernel an old size
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** One machine appended to a file. Another then opened it for appending through an overlay, whose copy lacked the appended bytes.
 Without an overlay, the position after `open` and an append was too low, with no race.
 

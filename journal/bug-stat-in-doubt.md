@@ -1,5 +1,7 @@
 # A `stat` depends on another set while a change of names is in doubt (open)
 
+**Found by** whom was not recorded. It is what remains of [refusals that moved times](bug-refusal-moves-times.md).
+
 **How it shows.** A create, removal or rename spans two sets, and the set of a decider goes down before the intents in the other are resolved. After 5 s, `stat` in the healthy set shows the times as if the change had committed. If it
 had not, they go back when the set returns. If the change is of a subdirectory, the parent's link count is in doubt too, and its `stat` gives `EIO`.
 

@@ -1,5 +1,7 @@
 # A `stat` beside a mapped store zeroed an append
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** One machine had stored into a mapped header, another appended `BBBB`, and the first called `fstat`. The file then ended in four zeroes.
 
 **Cause.** The mount raised the kernel's size and then had it drop its pages. The last page was written back up to the new size, with the zeroes that had filled it.

@@ -1,5 +1,7 @@
 # `statfs` succeeded with zeroes in an outage
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** With all servers down, `df` showed a volume of 0 blocks. With one of two sets down, it showed half the volume.
 
 **The cause.** `Client::space` added up the answers that came, and took a set with none for an empty one.

@@ -1,5 +1,7 @@
 # `status` forgot the files beyond repair at a restart
 
+**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
+
 **How it showed.** A salvage left files with stripes that cannot be rebuilt, and `status` called the set damaged. After a restart of the servers it said that all was safe, until a read or the scrub met those stripes again. That can take the scrub weeks.
 Rot that had been found, and not yet repaired, was forgotten in the same way.
 

@@ -1,5 +1,7 @@
 # `status` called a volume safe on old evidence
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** With the `volume.toml` from before `add-set`, `status` and `heal` said that all was safe while every server of the added set was dead. And a server that had reached no peer
 for 25 s, and lacked 20 files, was called in sync once another server was stopped. That is the very moment at which the runbook has an operator check, and at which `volume replace` does.
 

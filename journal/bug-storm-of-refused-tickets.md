@@ -1,5 +1,7 @@
 # A storm of refused tickets
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** In the simulator, twelve mounts that lock for themselves appended to one file on slow servers, and three of them dated their tickets back. One server refused 57,829 requests in 10 s.
 
 **The cause.** After `TicketTooOld` a client released all six servers and asked them again at once, however often that happened. The requests that were late made the queues longer, and so made more requests late.

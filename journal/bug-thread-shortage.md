@@ -1,5 +1,7 @@
 # A brief shortage of threads hung large reads for good
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** With `clone` failing for two seconds, four reads of 1 MiB hung and could not be killed. Later reads hung too.
 
 **Cause.** A pool started its threads only when jobs came. If it could start none, the job stayed queued. The repliers counted each such job as a thread that was

@@ -1,5 +1,7 @@
 # A tombstone that is older than its file deletes it
 
+**Found by** the independent review of 4a7cdd4, with new seeds of the simulator.
+
 **How it showed.** In seed 5020390 a create returned, and later both the name and the inode were gone.
 
 **The cause.** A mount that fills a directory locks its next inode id ahead. With three whole grants and the partial one of a rebuilding store, it asked for a recovery, and

@@ -1,5 +1,7 @@
 # A power cut during a checkpoint made a server discard its store
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** On ext4, after about one power cut in 300 under very frequent checkpoints, the index did not open and the store was set aside as damaged.
 
 **The cause.** The index's library appended each change to a log of edits, and forgave a last edit only if it was too short. ext4 can make an append's length durable before its bytes, which then read as zeros.

@@ -1,5 +1,7 @@
 # Two processes passed for one server
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** Server 3 was replaced twice, and the administrator's folder was restored from a backup in between. The second machine came back and was let in, and the
 third was taken for an old disk again and again.
 

@@ -1,5 +1,7 @@
 # A store of the value that an old page showed was dropped
 
+**Found by** the independent review of 4a7cdd4, which foresaw it as a limit of the fix that it proposed for [write-backs](bug-write-back-undoes-a-write.md).
+
 **How it showed.** One machine had a byte `a` mapped. Another wrote `B` there. The first then stored `a` and called `msync`, and the file still held `B`.
 
 **Cause.** A write-back commits only the bytes that differ from the page's [twin](bug-write-back-undoes-a-write.md), and the kernel says no more than that a page is dirty. The page was old, so the store changed nothing in it.

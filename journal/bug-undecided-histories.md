@@ -1,5 +1,7 @@
 # The simulator's checker left some histories undecided
 
+**Found by** our own runs of the simulator. The independent review of 4a7cdd4 showed that those histories were right, and the checker at fault.
+
 **How it showed.** About one seed in 14,000 was neither passed nor failed after minutes of search. And a history of 5,000 calls overflowed the checker's stack.
 
 **The cause.** A wrong guess, such as that a crashed create had no effect, showed only many calls later. The search then tried every order of the calls in between. It also recursed once for each call.

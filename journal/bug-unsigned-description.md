@@ -1,5 +1,7 @@
 # Three stolen credentials fool a node whose volume file is not signed
 
+**Found by** whom was not recorded.
+
 **How it shows.** Three callers with servers' credentials show such a node the same false description. It goes by those addresses and revocations, and then refuses the signed description, which lacks the false revocations. A server keeps the false one in its data folder.
 
 **The cause.** A volume from before signatures has none until the administrator's next command. Until then a node believes what three servers agree on.

@@ -1,5 +1,7 @@
 # Watchers made a hot file ten times slower
 
+**Found by** `sixfold bench`, run on the fix for [the kernel's old size](bug-kernels-size-and-owner.md). Who ran it was not recorded.
+
 **How it showed.** With the first [watches](bug-kernels-size-and-owner.md), `sixfold bench manifest` and `log` took about 500 messages a write, where they had taken 7. On a busy machine appends took over a second.
 
 **Cause.** Every machine that had the file open for reading heard of every write. Forty writers that could also read thus each waited for the other thirty-nine, through each of six servers.

@@ -1,5 +1,7 @@
 # A chmod beside a mapping could still zero another machine's append
 
+**Found by** one of our own tests, on a busy machine.
+
 **How it showed.** `posix::mappings::stores_and_chmods_at_once_leave_another_machines_appends` failed once on a busy machine. With four copies of it on two cores, it failed 17 times in 68.
 
 **Cause.** After a `SETATTR` whose reply has a larger size, Linux 7.3 zeroes the cached page from the old size on, as soon as it can lock that page. The mount

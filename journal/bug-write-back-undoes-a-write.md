@@ -1,5 +1,7 @@
 # Writing a mapped page back undid a write or a truncation
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** On one machine, a counter in a mapped header undid 31 to 98 of 300 writes to other bytes of its page. Across machines an `msync` wiped a write, or brought back bytes that had been cut off.
 
 **Cause.** The kernel writes back whole pages, and the mount committed all of each. A page can be older than the file: `write` bypasses the page cache, and another machine's write does not reach it at all.

@@ -1,5 +1,7 @@
 # A writer could tamper with the counter of inode numbers
 
+**Found by** the independent review of 4a7cdd4, by reading.
+
 **How it showed.** In the simulator, a `client` credential told the servers that a set's counter was deleted. Every create on that set then failed, for good. By raising the count past the clock and
 lowering it again, it could also have numbers given out twice.
 

@@ -1,5 +1,7 @@
 # A mount's own writes cost it its open files, its file locks and its connections
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** Sixteen threads wrote 1020 KiB each over 10 Mbit/s. The servers deleted the mount's open unlinked file, and gave its `flock` to another
 machine. With 600 threads on 1 Gbit/s, the mount lost about a hundred sessions in 45 s, and hundreds of writes got `EIO`.
 

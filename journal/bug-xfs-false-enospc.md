@@ -1,5 +1,7 @@
 # Small XFS disks gave a false `ENOSPC`
 
+**Found by** the independent review of 4a7cdd4.
+
 **How it showed.** On disks of 500 MB, overwriting a file that took 70% of the volume failed. The segments took 399 MiB for 247 MiB of fragments.
 
 **The cause.** XFS sets blocks aside beyond the end of a file that grows by appends. The store counted them as used, and never punched them.

@@ -1,5 +1,7 @@
 # The kernel's zeroes passed for stores, and stores of zero for the kernel's
 
+**Found by** the random histories, and by an attempt to break the fix for [write-backs](bug-write-back-undoes-a-write.md).
+
 **How it showed.** About one round in 80 of the random histories' seed 2019 found a zero where another machine had appended a byte. A test written to attack the fix found the opposite:
 a store of zero into a file that had just grown was dropped, if another thread was reading that page.
 

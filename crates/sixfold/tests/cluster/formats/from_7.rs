@@ -106,10 +106,11 @@ fn cut_the_power_at_each_sync(cluster: Cluster) {
     let (before, open) = (disk.snapshot(), || Store::open(disk.clone(), identity, Options::default()));
     let summary = |store: Store| {
         let superblock = store.superblock();
-        (superblock.loss, superblock.peers.clone(), store.digests().to_vec(), store.stats().held)
+        let first_run = superblock.history.runs.first().map(|run| (run.boot, run.number));
+        (superblock.loss, first_run, superblock.peers.clone(), store.digests().to_vec(), store.stats().held)
     };
     let expected = summary(open().unwrap());
-    assert!(expected.0.is_none() && expected.1[0].latest().is_some(), "the superblock is lost");
+    assert!(expected.0.is_none() && expected.1.is_some(), "the superblock is lost");
     for syncs in 0.. {
         for seed in 0..8 {
             disk.restore(&before);

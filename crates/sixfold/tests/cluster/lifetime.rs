@@ -7,13 +7,14 @@ use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Advice, fadvise};
 use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open};
 use sixfold_protocol::SET_SIZE;
+use sixfold_protocol::timing::FORWARD_OVER_AFTER;
 
 use crate::posix::may_switch_user;
 use crate::support::{Cluster, Node, PROGRAM, eventually, noise};
@@ -164,4 +165,22 @@ fn a_mount_ends_even_if_its_fd_keeper_is_killed_with_it() {
 #[ignore = "known issue: killed-keeper"]
 fn a_mount_that_is_killed_with_its_fd_keeper_waits_for_no_read_that_it_never_saw() {
     kill_with_fd_keeper(16);
+}
+
+/// The servers are paused, so the write is sent, unanswered, and able to land.
+#[test]
+#[ignore = "known issue: killed-keeper"]
+fn a_call_on_a_mount_that_is_killed_with_its_fd_keeper_fails_only_once_it_can_no_longer_take_effect() {
+    let cluster = Cluster::up("--sets 1");
+    let mount = cluster.pid(Node::Client(0)).unwrap();
+    let [keeper] = children(mount)[..] else { panic!("the mount has no child but its fd keeper") };
+    let mut log = File::create(cluster.path(0, "log")).unwrap();
+    signal_servers(&cluster, Signal::STOP);
+    let writer = thread::spawn(move || log.write_all(b"line").map_err(|_| Instant::now()));
+    thread::sleep(Duration::from_millis(200));
+    let killed_at = Instant::now();
+    _ = [keeper, mount].map(|it| kill_process(it, Signal::KILL));
+    let failed_at = writer.join().unwrap().unwrap_err();
+    signal_servers(&cluster, Signal::CONT);
+    assert!(failed_at - killed_at >= FORWARD_OVER_AFTER, "a write has failed while it could still land");
 }

@@ -249,6 +249,19 @@ fn every_append_shows_once() {
     appended.next_gives(HERE, Call::Sendfile(FD), bytes(b"++"), bytes(b"+"));
 }
 
+#[test]
+fn a_sendfile_or_a_copy_may_be_interrupted_only_by_a_truncation_elsewhere_and_a_change_here() {
+    for call in [Call::Sendfile(FD), Call::CopyRange(FD, 0)] {
+        let beside = |[first, second]: [Caller; 2]| {
+            let cut = History::new().then(first, Call::Truncate(FD, 2), Done);
+            cut.then(second, Call::Truncate(FD, 1), Done).during(1, HERE, call.clone(), Failed(EINTR))
+        };
+        beside([THERE, NEIGHBOUR]).is_accepted();
+        beside([NEIGHBOUR, THERE]).is_rejected();
+        beside([NEIGHBOUR, NEIGHBOUR]).is_rejected();
+    }
+}
+
 /// A `sendfile` is recorded from the start of its `open`, which here comes before the last two calls or before the last.
 #[test]
 fn sendfile_has_no_false_size_after_a_resize_elsewhere_and_then_an_append_here() {

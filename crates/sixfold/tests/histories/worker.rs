@@ -554,9 +554,7 @@ fn store(file: &OwnedFd, offset: u8, byte: u8) -> Result<Outcome> {
 fn copy(file: &OwnedFd, offset: u8) -> Result<Outcome> {
     fs::fcntl_setfl(file, OFlags::empty())?;
     fs::fstat(file)?;
-    let copied = retry_on_intr(|| {
-        fs::copy_file_range(file, Some(&mut COPIED.into()), file, Some(&mut offset.into()), 1)
-    })?;
+    let copied = fs::copy_file_range(file, Some(&mut COPIED.into()), file, Some(&mut offset.into()), 1)?;
     Ok(if copied == 0 { Outcome::Byte(None) } else { Outcome::Done })
 }
 
@@ -573,7 +571,7 @@ fn contents(bytes: &[u8], is_atomic: bool) -> Outcome {
 
 fn send(file: &OwnedFd) -> Result<Outcome> {
     let copy = File::from(fs::memfd_create("copy", fs::MemfdFlags::empty())?);
-    let mut bytes = vec![0; retry_on_intr(|| fs::sendfile(&copy, file, Some(&mut 0), FILE_SIZE_MAX))?];
+    let mut bytes = vec![0; fs::sendfile(&copy, file, Some(&mut 0), FILE_SIZE_MAX)?];
     copy.read_exact_at(&mut bytes, 0).unwrap();
     Ok(contents(&bytes, false))
 }

@@ -259,6 +259,19 @@ fn working_and_open_directories_show_their_new_places_before_they_are_used() {
     });
 }
 
+/// Only a move that has given up waiting may return first.
+#[test]
+fn an_open_directory_shows_its_new_place_to_a_rename_and_in_proc() {
+    let cluster = cluster("mkdir -p queue/job running; touch queue/job/result");
+    let job = OwnedFd::from(File::open(cluster.path(0, "queue/job")).unwrap());
+    let began = Instant::now();
+    rename(cluster.path(1, "queue/job"), cluster.path(1, "running/job")).unwrap();
+    let has_given_up = began.elapsed() >= FOLLOW_NOTICE_MAX;
+    assert!(shown_path(&job).ends_with("running/job") || has_given_up, "the move has not waited");
+    renameat(&job, "result", &job, "../result").unwrap();
+    assert!(cluster.path(1, "running/result").exists(), "the kernel went by the directory's old place");
+}
+
 /// Each rename holds the lock that its kernel needs to follow the other, and keeps all other moves on its machine waiting.
 #[test]
 fn machines_that_move_each_others_open_directories_do_not_wait_for_each_other() {

@@ -1,6 +1,7 @@
 //! Several machines shorten one file at once, while its last page is being read into the page cache.
 
 use std::fs::File;
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
@@ -8,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::fs::{MemfdFlags, memfd_create, sendfile};
-use rustix::io::retry_on_intr;
+use rustix::io::{Errno, retry_on_intr};
 
 use super::mappings::{map, shared_file, starved};
 use super::stale_ends::BlindMount;
@@ -53,6 +54,31 @@ fn a_hidden_callers_sendfile_sends_no_zeroes_while_two_machines_shorten_the_file
         let cluster = Cluster::up("--sets 1");
         assert_sendfile_sends_no_zeroes(&cluster, &BlindMount::new(&cluster).0);
     }
+}
+
+/// An append here that follows the truncation waits for the page that is being read, just as a truncation here does.
+#[test]
+#[ignore = "known issue: racing-truncations"]
+fn sendfile_is_not_interrupted_while_another_machine_shortens_the_file() {
+    let (cluster, began) = (Cluster::up("--sets 1"), Instant::now());
+    together(32, |index| {
+        let (name, role) = ((index / 4).to_string(), index % 4);
+        let path = cluster.path(usize::from(role == 0), &name);
+        File::options().append(true).create(true).open(&path).unwrap();
+        let mut file = File::options().read(role > 1).write(role == 0).append(role == 1).open(path).unwrap();
+        let sink = memfd_create("sink", MemfdFlags::empty()).unwrap();
+        while began.elapsed() < Duration::from_secs(8) {
+            match role {
+                0 => [9000, 5000, 100].into_iter().for_each(|size| file.set_len(size).unwrap()),
+                1 => file.write_all(b"a").unwrap(),
+                _ => {
+                    let sent = sendfile(&sink, &file, Some(&mut 0), 9000);
+                    assert_ne!(sent, Err(Errno::INTR), "sendfile has been interrupted");
+                    thread::sleep(Duration::from_millis(1));
+                }
+            }
+        }
+    });
 }
 
 /// Like an ordinary user's, these mounts cannot open a file by its handle. So they learn the kernel's size only by a lookup,

@@ -13,11 +13,13 @@ mod walk;
 
 use std::fmt;
 
-use libc::{EIO, ESTALE};
+use libc::{EINTR, EIO, ESTALE};
 
 use self::locks::Lock;
 use self::walk::Walk;
-use crate::call::{Attributes, Call, Contents, Kind, MILLISECOND, NAMES, Name, Outcome, Record, Time, User};
+use crate::call::{
+    Attributes, Call, Contents, Kind, MILLISECOND, NAMES, Name, Opening, Outcome, Record, Time, User,
+};
 use crate::plan::MOUNTS;
 
 /// The model's name for an inode: the index of the call that made it, plus one.
@@ -187,6 +189,8 @@ pub(crate) struct Entry<'a> {
     pub(crate) open_if_stale: Vec<u64>,
     /// What `racing_stores` gives.
     pub(crate) racing_stores: Vec<(u8, u8)>,
+    /// What `is_rightly_interrupted` gives.
+    pub(crate) is_rightly_interrupted: bool,
     /// Whether a call that failed with `ESTALE` ran at the same time.
     pub(crate) races_with_stale: bool,
     /// Whether it ran across a long pause of its mount.
@@ -260,6 +264,34 @@ pub(crate) fn racing_stores(record: &Record, history: &[&Record]) -> Vec<(u8, u8
     history.iter().filter_map(store).collect()
 }
 
+/// Whether a `sendfile` or a copy got `EINTR` because its mount could not give the kernel a smaller size. For that, another
+/// mount must have truncated the file, and this one must be writing or setting attributes, or have tried for half a second.
+pub(crate) fn is_rightly_interrupted(record: &Record, history: &[&Record]) -> bool {
+    if !matches!(record.call, Call::Sendfile(_) | Call::CopyRange(..))
+        || record.outcome != Outcome::Failed(EINTR)
+    {
+        return false;
+    }
+    let number = record.used[0].number;
+    let truncates = |other: &Record| match (&other.call, &other.outcome) {
+        (Call::Truncate(..), _) => other.used[0].number == number,
+        (Call::Open(_, _, Opening::Truncate, _), Outcome::Opened(opened)) => *opened == number,
+        (Call::Open(_, _, Opening::Truncate, _), outcome) => *outcome == Outcome::Failed(EIO),
+        _ => false,
+    };
+    let holds_up = |other: &Record| match other.call {
+        Call::Append(_) | Call::Pwrite(..) => other.used[0].number == number,
+        Call::Chmod(..) | Call::Chown(..) | Call::Chgrp(..) => true,
+        _ => truncates(other),
+    };
+    let (here, elsewhere): (Vec<&Record>, Vec<_>) = history
+        .iter()
+        .filter(|other| other.start <= record.end)
+        .partition(|other| other.caller.mount == record.caller.mount);
+    let is_held_up = here.into_iter().any(|other| record.start <= other.end && holds_up(other));
+    elsewhere.into_iter().any(truncates) && (is_held_up || record.end - record.start >= BEHIND_AFTER)
+}
+
 /// Why a call has no next step.
 pub(crate) enum Stop {
     /// It has returned what was recorded.
@@ -314,6 +346,7 @@ impl Step<'_> {
             Pwrite(_, offset, byte) => self.write(Some(*offset), *byte),
             Append(_) => self.write(None, crate::call::APPENDED),
             Store(_, offset, byte) => self.store(*offset, *byte),
+            CopyRange(..) | Sendfile(_) if self.entry.is_rightly_interrupted => Err(Stop::Returned),
             CopyRange(_, offset) => self.copy(*offset),
             Pread(_) => self.answer(self.record.outcome == Outcome::Contents(self.held()?.contents)),
             PreadByte(_, offset) => self.read_byte(*offset),
@@ -321,7 +354,7 @@ impl Step<'_> {
             SetXattr(_, value) => self.set_xattr(*value),
             GetXattr(_) => self.get_xattr(),
             Lock(_, request) => self.lock(request, &[libc::EAGAIN]),
-            LockWait(_, request) => self.lock(request, &[libc::EINTR, libc::EDEADLK]),
+            LockWait(_, request) => self.lock(request, &[EINTR, libc::EDEADLK]),
             GetLock(_, request) => self.get_lock(request),
             Close(_) | Reap => self.close(),
             Fork | AwaitUnlocked(_) | FallBehind => self.succeed(),

@@ -11,7 +11,7 @@ use sixfold_protocol::metadata::{self, AdvisoryLockId, Metadata};
 use sixfold_protocol::wire::{self, Malformed};
 use sixfold_protocol::{ClientId, InodeId, Instant, OpId, STRIPE, WallTime};
 
-pub use crate::numbers::Numbering;
+pub use crate::numbers::{Count, Numbering};
 use crate::ops::{DecodedLocks, Edit, Queued};
 
 /// The most ranges that may be locked or waited for on one file. Each lock and unlock looks at them all.

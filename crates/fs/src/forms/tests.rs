@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::encode_answer;
 use crate::identity::Permissions;
 use crate::inode::{
-    Attrs, Decider, FileLock, FileLockOwner, InodeState, Intent, Kind, Life, LockRecord, Numbering, Role,
+    Attrs, Count, Decider, FileLock, FileLockOwner, InodeState, Intent, Kind, Life, LockRecord, Numbering, Role,
     Standing, TxRecord,
 };
 use crate::item::DirEntry;
@@ -159,7 +159,8 @@ fn no_stored_encoding_changes_without_a_new_version_of_the_format() {
 fn no_counters_encoding_changes_without_a_new_version_of_the_format() {
     let boots = std::array::from_fn(|slot| (slot > 0).then_some(sixfold_protocol::BootId(slot as u32)));
     let numbering = Some(Box::new(Numbering {
-        count: 6,
+        by_clock: Count { end: 6, must_leap: false },
+        by_chance: Count { end: 8, must_leap: true },
         boots,
         clock_origins: vec![WallTime(7)],
         lone_restart: Some(5),

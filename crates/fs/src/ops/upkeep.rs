@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::Deserialize;
 use sixfold_log::{ExpiredReplies, Properties};
+use sixfold_protocol::WallTime;
 use sixfold_protocol::read_lease::Part;
 
 use super::transaction::clear_vote_slots;
@@ -12,18 +13,20 @@ use crate::inode::{Attrs, Life};
 use crate::numbers::Circumstances;
 
 /// Gives a block of inode numbers that nobody else will use. A set's counter has the end of the last block as its size,
-/// and an administrator can raise the count by raising that.
+/// and an administrator can raise the count by raising that. The argument is the client's time.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct ReserveNumbers;
+pub struct ReserveNumbers(pub WallTime);
 
 impl Operation for ReserveNumbers {
     type Output = Range<u64>;
     const PROPERTIES: Properties = Properties::WRITE;
-    no_limits!();
+    no_limits!(0);
 
     fn apply(&self, inode: &mut View) -> Step<Range<u64>> {
-        let (attrs, random) = (inode.attrs()?, inode.term().map_or(0, |term| term.0));
-        let leader = Circumstances { boots: inode.boots(), now: inode.now(), wall: inode.wall(), random };
+        let (attrs, asked_at, term) = (inode.attrs()?, self.0, inode.term().map_or(0, |term| term.0));
+        // A virtual machine that is reverted with its memory draws the same terms again.
+        let random = xxhash_rust::xxh3::xxh3_64_with_seed(&asked_at.0.to_le_bytes(), term);
+        let leader = Circumstances { boots: inode.boots(), now: inode.now(), wall: inode.wall(), asked_at, random };
         let block = inode.state_mut().numbering.get_or_insert_default().take_block(attrs.size, &leader);
         inode.store_attrs(Attrs { size: block.end, ..attrs });
         Ok(block)

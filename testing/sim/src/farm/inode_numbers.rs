@@ -8,7 +8,7 @@ use sixfold_protocol::access::Role;
 use sixfold_protocol::timing::OUTAGE_GRACE;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
-use super::{Farm, SECOND, create};
+use super::{Farm, SECOND, create, on_cases, outcome};
 use crate::world::Stop;
 
 const YEAR: i64 = 365 * 24 * 3600 * 1_000_000_000;
@@ -55,7 +55,7 @@ fn a_set_that_goes_back_just_after_a_crowd_has_begun_to_create_gives_out_no_id_a
     let mut farm = Farm::new(1);
     let backup = farm.back_up();
     let crowd = farm.mounts(300);
-    let reserve = async |client: Client| client.apply(InodeId::VOLUME, ReserveNumbers).await;
+    let reserve = async |client: Client| client.apply(InodeId::VOLUME, ReserveNumbers(client.wall())).await;
     let taken = crowd.iter().map(|&mount| farm.call(mount, reserve).0.end).max().unwrap();
     crowd.iter().for_each(|&mount| farm.world.stop(mount, Stop::Crash));
     farm.restore(&backup);
@@ -109,6 +109,38 @@ fn a_backup_that_is_restored_again_and_again_with_its_clocks_gives_out_no_id_twi
     }
 }
 
+/// Random leaps would put half of these in the wrong order.
+#[test]
+fn a_backup_that_is_restored_again_and_again_with_right_clocks_passes_all_lost_ids() {
+    let mut farm = Farm::new(1);
+    let backup = farm.back_up();
+    let numbers = [(); 10].map(|()| {
+        farm.restore(&backup);
+        farm.make_named("after the restore").number()
+    });
+    assert!(numbers.is_sorted_by(|lost, new| lost < new), "{numbers:?}");
+}
+
+/// A number that is drawn at random is lower than any counter's, and new only by the odds.
+#[test]
+fn a_create_that_waits_for_a_restart_gets_its_number_from_the_counter() {
+    on_cases(40, |case| {
+        let mut farm = Farm::new(1);
+        let (before, mount) = (farm.make_named("before"), farm.mount());
+        farm.call(mount, async |client| client.permissions(InodeId::ROOT).await);
+        (0..2).for_each(|server| farm.world.stop(server, Stop::Crash));
+        farm.pass(SECOND);
+        let during = farm.begin(mount, async move |client| {
+            let inode = create(&client, InodeId::ROOT, "during", Kind::File).await?;
+            assert!(inode.number() > before.number(), "the number was drawn at random");
+            Ok(())
+        });
+        farm.pass(SECOND * 3 / 2 + case as u32 * SECOND / 100);
+        (0..2).for_each(|server| farm.world.start(server));
+        outcome(&mut farm, during)
+    });
+}
+
 #[test]
 fn a_false_count_neither_stops_creates_nor_has_an_id_used_again() {
     let mut farm = Farm::new(1);
@@ -132,7 +164,7 @@ fn a_writer_can_neither_delete_nor_ruin_the_counter() {
         farm.pass(SECOND);
         let make = async |client: Client| create(&client, InodeId::ROOT, "file", Kind::File).await;
         farm.attempt(mount, make).expect("a create has failed");
-        farm.call(mount, async |client| client.apply(InodeId::VOLUME, ReserveNumbers).await);
+        farm.call(mount, async |client| client.apply(InodeId::VOLUME, ReserveNumbers(client.wall())).await);
     }
 }
 

@@ -176,6 +176,9 @@ pub struct Attrs {
 }
 
 impl Attrs {
+    /// The link count of a directory whose subdirectories cannot be counted just now. ext4 and Btrfs use it in that sense.
+    pub const UNCOUNTED_LINKS: u32 = 1;
+
     /// An empty file of root's with one name, born at `time`.
     pub fn new(kind: Kind, mode: u16, time: WallTime) -> Self {
         Self {

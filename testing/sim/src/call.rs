@@ -287,6 +287,10 @@ impl Call {
             }
             Self::Stat(_) => {
                 let Attrs { size, links, .. } = client.stat(inode).await?;
+                // Such an answer is allowed only where an outage's error is.
+                if inode.is_directory() && links == Attrs::UNCOUNTED_LINKS {
+                    return Err(sixfold_fs::LogError::Interrupted { inode, down: Vec::new() }.into());
+                }
                 return Ok(Output::Stat { size, links });
             }
             Self::Read(_, bytes) => {

@@ -187,7 +187,6 @@ fn a_directory_never_shows_the_times_of_a_change_that_did_not_happen() {
 }
 
 #[test]
-#[ignore = "known issue: stat-in-doubt"]
 fn a_directory_has_a_stat_although_the_move_of_a_subdirectory_is_in_doubt() {
     let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
     let mount = scene.mount();
@@ -196,6 +195,13 @@ fn a_directory_has_a_stat_although_the_move_of_a_subdirectory_is_in_doubt() {
     leave_move_in_doubt(&mut scene, mount, dir);
     let stat = scene.call(mount, async |client| client.stat(ROOT).await);
     assert!(stat.is_ok(), "a directory is lost with another set: {stat:?}");
+    assert_eq!(stat.unwrap().links, 1, "the count of subdirectories is a guess");
+    SECOND_SET.for_each(|server| scene.0.resume(server));
+    scene.pass(3 * SECOND);
+    scene.call(mount, async |client| {
+        let subdirectories = client.list(ROOT, 0).await.unwrap().len() as u32;
+        assert_eq!(client.stat(ROOT).await.unwrap().links, 2 + subdirectories);
+    });
 }
 
 /// Before disk format 9, both directories of a move decided together. Their intents may outlast an upgrade.

@@ -8,7 +8,7 @@ use sixfold_protocol::timing::{
 };
 use sixfold_protocol::{InodeId, OpId};
 
-use crate::inode::{Intent, TxRecord};
+use crate::inode::{Attrs, Intent, TxRecord};
 use crate::ops::{
     Decide, Edit, Forget, HasIntent, HasVoted, Op, Operation, Output, Request, Resolve, ResolveNow, Stat,
 };
@@ -123,16 +123,24 @@ async fn read_past(
     let mut retries = Retries::default();
     loop {
         let ask = async |intent: &Intent| {
-            let committed = match request.op == Op::Stat(Stat) && moves_only_times(inode, intent) {
-                true => may_have_committed(client, inode, intent).await,
-                false => verdict(client, inode, intent, |question| question).await?,
+            let committed = match request.op == Op::Stat(Stat) && may_stay_in_doubt(inode, intent) {
+                true => verdict_if_in_reach(client, inode, intent).await,
+                false => Some(verdict(client, inode, intent, |question| question).await?),
             };
-            Ok::<_, Error>((intent.tx, committed))
+            Ok::<_, Error>(committed)
         };
-        let verdicts = try_join_all(intents.iter().map(ask)).await?;
+        let answers = try_join_all(intents.iter().map(ask)).await?;
+        let judged = || intents.iter().zip(&answers);
+        let is_uncounted =
+            judged().any(|(intent, answer)| answer.is_none() && intent.edits.iter().any(Edit::changes_links));
+        let verdicts = Vec::from_iter(judged().map(|(intent, answer)| (intent.tx, answer.unwrap_or(true))));
         let mut supposing = request.clone();
         supposing.verdicts.clone_from(&verdicts);
-        match client.send_once(inode, supposing).await {
+        let mut result = client.send_once(inode, supposing).await;
+        if is_uncounted && let Ok(Output::Attrs(attrs)) = &mut result {
+            attrs.links = Attrs::UNCOUNTED_LINKS;
+        }
+        match result {
             Err(Error::Conflict(Conflict::Outdated)) => return Ok(None),
             Err(Error::Conflict(Conflict::Blocked(another))) => {
                 intents.push(*another);
@@ -148,19 +156,22 @@ async fn read_past(
     }
 }
 
-fn moves_only_times(inode: InodeId, intent: &Intent) -> bool {
+/// Whether a `stat` can do without the verdict. Every path through a directory needs its `stat`, and would otherwise be lost
+/// with the decider. So times are shown as moved, and a count of subdirectories as unknown.
+fn may_stay_in_doubt(inode: InodeId, intent: &Intent) -> bool {
     intent.edits.iter().all(|edit| match edit {
-        Edit::SetName(_) | Edit::Touch(_) => !edit.changes_links(),
+        Edit::SetName(_) | Edit::Touch(_) => true,
         Edit::Move(_) => !inode.is_directory(),
         _ => false,
     })
 }
 
-/// The verdict, or yes if a decider cannot be read. Every path through a directory needs its `stat`, and would otherwise be lost
-/// with that decider.
-async fn may_have_committed(client: &Client, asker: InodeId, intent: &Intent) -> bool {
-    intent.deciders.iter().any(|decider| client.is_out_of_reach(decider.inode.set()))
-        || verdict(client, asker, intent, |question| question).await.unwrap_or(true)
+/// The verdict, unless a decider cannot be read.
+async fn verdict_if_in_reach(client: &Client, asker: InodeId, intent: &Intent) -> Option<bool> {
+    if intent.deciders.iter().any(|decider| client.is_out_of_reach(decider.inode.set())) {
+        return None;
+    }
+    verdict(client, asker, intent, |question| question).await.ok()
 }
 
 /// Whether every decider of an intent on `asker` says yes. An intent that has no deciders never commits.

@@ -192,6 +192,9 @@ pub struct Lineage {
     pub chronicle: Option<Arc<Chronicle>>,
     /// The chronicle on its disk has this run, so no power cut can make the set forget that.
     pub is_stored: bool,
+    /// At the start of a session: no count of batches that this run remembers having told the client is higher. A client
+    /// that knows better has found a virtual machine that was reverted with its memory.
+    pub told_max: Option<u64>,
 }
 
 /// How far one server's write-ahead log has come.
@@ -205,7 +208,7 @@ pub struct Synced {
 
 impl Synced {
     /// Whether this is an earlier point of the same run.
-    fn falls_short_of(self, other: Self) -> bool {
+    pub fn falls_short_of(self, other: Self) -> bool {
         self.boot == other.boot && self.batches < other.batches
     }
 }

@@ -10,6 +10,7 @@
 
 mod acceptor;
 mod context;
+mod departures;
 mod heal;
 mod invariants;
 mod jobs;

@@ -36,6 +36,7 @@ use sixfold_store::{Store, StoreError};
 pub(crate) use self::local::Local;
 use crate::acceptor::Acceptor;
 use crate::context::Outbox;
+use crate::departures::Departures;
 use crate::heal::Backlog;
 use crate::jobs::{DiskJobs, Done, Job, Lister};
 use crate::laggards::Findings;
@@ -62,6 +63,7 @@ pub(crate) struct Node {
     peering: Peering,
     /// What clients were last told.
     lineage: Lineage,
+    departures: Departures,
     sessions: Sessions,
     quotas: Quotas,
     locks: LockTable,
@@ -90,6 +92,7 @@ impl Node {
             now,
             ticked_at: now,
             lineage: peering.lineage(&store),
+            departures: Departures::default(),
             peering,
             store,
             sessions: Sessions::new(volume, id, limits.evictions, now),
@@ -420,11 +423,21 @@ impl Node {
         if self.sessions.open_if_ready(link, self.now) {
             self.outbox.reply(link, Reply::Space(self.room.space(&self.store, self.now)));
             self.outbox.reply(link, Reply::Participation(self.peering.participation()));
-            self.outbox.reply(link, Reply::Lineage(Box::new(self.lineage.clone())));
+            let lineage = Lineage { told_max: Some(self.told_max(link)), ..self.lineage.clone() };
+            self.outbox.reply(link, Reply::Lineage(Box::new(lineage)));
             if self.findings.reported.is_some() {
                 self.outbox.reply(link, Reply::Lagging(self.findings.reported));
             }
             self.outbox.reply(link, Reply::Welcome);
+        }
+    }
+
+    /// The highest count of batches that the client of a new session may have been told on its earlier ones.
+    fn told_max(&self, link: LinkId) -> u64 {
+        let client = self.sessions.client(link);
+        match self.sessions.links_of(client).len() {
+            1 => self.departures.told_max(client),
+            _ => self.store.synced_batches(),
         }
     }
 
@@ -520,6 +533,9 @@ impl Node {
     fn forget(&mut self, link: LinkId) {
         self.close(link);
         self.locks.release_all(link, &mut self.outbox);
+        if let Some(hello) = self.sessions.hello(link) {
+            self.departures.note(hello.client, self.store.synced_batches());
+        }
         self.sessions.remove(link);
     }
 

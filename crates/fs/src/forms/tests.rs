@@ -6,8 +6,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::encode_answer;
 use crate::identity::Permissions;
 use crate::inode::{
-    Attrs, Count, Decider, FileLock, FileLockOwner, InodeState, Intent, Kind, Life, LockRecord, Numbering, Role,
-    Standing, TxRecord,
+    Attrs, Count, Decider, FileLock, FileLockOwner, InodeState, Intent, Kind, Life, LockRecord, Numbering,
+    Role, Standing, TxRecord,
 };
 use crate::item::DirEntry;
 use crate::ops::{

@@ -26,7 +26,8 @@ impl Operation for ReserveNumbers {
         let (attrs, asked_at, term) = (inode.attrs()?, self.0, inode.term().map_or(0, |term| term.0));
         // A virtual machine that is reverted with its memory draws the same terms again.
         let random = xxhash_rust::xxh3::xxh3_64_with_seed(&asked_at.0.to_le_bytes(), term);
-        let leader = Circumstances { boots: inode.boots(), now: inode.now(), wall: inode.wall(), asked_at, random };
+        let leader =
+            Circumstances { boots: inode.boots(), now: inode.now(), wall: inode.wall(), asked_at, random };
         let block = inode.state_mut().numbering.get_or_insert_default().take_block(attrs.size, &leader);
         inode.store_attrs(Attrs { size: block.end, ..attrs });
         Ok(block)

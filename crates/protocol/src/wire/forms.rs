@@ -184,7 +184,7 @@ forms! {
     struct FragmentRange for entry::FragmentRange { 0 extents: Vec<Extent>, 1 fragments: Runs<FRAGMENT> }
 
     struct Generation for generation::Generation { 0 rebuilds: u64, 1 boot: BootId, 2 number: u64, 3 ended_at: Option<u64> }
-    struct Lineage for generation::Lineage { 0 boot: BootId, 1 chronicle: Option<Shared<Chronicle>>, 2 is_stored: bool }
+    struct Lineage for generation::Lineage { 0 boot: BootId, 1 chronicle: Option<Shared<Chronicle>>, 2 is_stored: bool, 3 told_max: Option<u64> }
     struct Chronicle for chronicle::Chronicle { 0 stints: [Vec<Stint>; 6] }
     struct Stint for chronicle::Stint {
         0 number: u32, 1 boot: BootId, 2 resumed_at: u64, 3 loss: Option<Loss>, 4 has_voted: bool,

@@ -35,6 +35,7 @@ impl Peering {
             boot: self.boot,
             chronicle: self.stint.map(|_| self.superblock.chronicle.clone()),
             is_stored: store.superblock().chronicle.last_run(self.id.slot()) == Some(self.boot),
+            told_max: None,
         }
     }
 

@@ -16,6 +16,7 @@ mod recoveries;
 mod refusals;
 mod removals;
 mod repairs;
+mod reverts;
 mod rollbacks;
 mod slowest_call;
 mod split_sets;
@@ -37,7 +38,7 @@ use sixfold_protocol::{InodeId, SET_SIZE};
 use crate::Verdict;
 use crate::plan::{Plan, Scenario};
 use crate::trace::{Detail, Trace};
-use crate::world::{NodeId, Stop, World};
+use crate::world::{NodeId, Stop, TrueTime, World};
 
 const SECOND: Duration = Duration::from_secs(1);
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -96,11 +97,15 @@ impl Farm {
     }
 
     fn of_sets(seed: u64, sets: usize) -> Self {
+        Self::on(TrueTime::default(), seed, sets)
+    }
+
+    fn on(time: TrueTime, seed: u64, sets: usize) -> Self {
         let mut rng = Rng::with_seed(seed).fork();
         let (scenario, cache_bytes, drawn) = (Scenario::Calm, 64 << 20, Plan::draw(&mut rng));
         let (network_micros, disk_micros) = (400, 1000);
         let plan = Plan { scenario, sets, cache_bytes, network_micros, disk_micros, ..drawn };
-        let mut farm = Self { world: World::new(&plan, rng.fork(), Trace::new(Detail::Silent)), rng };
+        let mut farm = Self { world: World::on(time, &plan, rng.fork(), Trace::new(Detail::Silent)), rng };
         farm.pass(2 * LEASE_MAX);
         farm
     }

@@ -18,7 +18,7 @@ const MILLION: u64 = 1_000_000;
 
 /// The time since the world began. Clones share it.
 #[derive(Clone, Default)]
-pub(super) struct TrueTime(Arc<AtomicU64>);
+pub(crate) struct TrueTime(Arc<AtomicU64>);
 
 impl TrueTime {
     pub(super) fn get(&self) -> Duration {

@@ -24,7 +24,8 @@ use sixfold_protocol::query::Query;
 use sixfold_protocol::{ClientId, Clock, InodeId, SET_SIZE, ServerId, SetId, Ticket, VolumeId};
 
 use self::attack::ATTACKER;
-use self::clock::{MachineClock, TrueTime};
+use self::clock::MachineClock;
+pub(crate) use self::clock::TrueTime;
 pub(crate) use self::drive::Damage;
 use self::drive::Drive;
 use self::forwards::Forwards;
@@ -59,6 +60,13 @@ pub(crate) enum News {
     Trapped(NodeId),
 }
 
+/// The servers of the first set, as they were `at` some time.
+#[cfg(test)]
+pub(crate) struct Frozen {
+    at: Duration,
+    servers: Vec<Option<Node>>,
+}
+
 pub(crate) struct World {
     time: TrueTime,
     rng: Rng,
@@ -80,10 +88,13 @@ pub(crate) struct World {
 
 impl World {
     /// A world with the plan's servers running, and no clients.
-    pub(crate) fn new(plan: &Plan, mut rng: Rng, trace: Trace) -> Self {
+    pub(crate) fn new(plan: &Plan, rng: Rng, trace: Trace) -> Self {
+        Self::on(TrueTime::default(), plan, rng, trace)
+    }
+
+    pub(crate) fn on(time: TrueTime, plan: &Plan, mut rng: Rng, trace: Trace) -> Self {
         // Not drawn from `rng`, so that the keys change nothing but the order in which tables are iterated.
         sixfold_protocol::hash::seed_keys(rng.get_seed());
-        let time = TrueTime::default();
         let mut world = Self {
             network: Network::new(time.clone(), rng.fork(), plan.network_micros),
             time,
@@ -268,6 +279,27 @@ impl World {
     pub(crate) fn thaw(&mut self, node: NodeId) {
         self.nodes[node].clock.miss(self.paused(node));
         self.resume(node);
+    }
+
+    /// Keeps the servers as a snapshot with their memory. Also gives the time, set back for a world that takes the same course.
+    #[cfg(test)]
+    pub(crate) fn freeze(mut self) -> (Frozen, TrueTime) {
+        let frozen =
+            Frozen { at: self.now(), servers: self.nodes.drain(..).take(SET_SIZE).map(Some).collect() };
+        self.time.set(Duration::ZERO);
+        (frozen, self.time)
+    }
+
+    /// Reverts a server to a snapshot, with its clocks. Its connections do not survive that.
+    #[cfg(test)]
+    pub(crate) fn revert(&mut self, server: NodeId, frozen: &mut Frozen) {
+        for other in 0..self.nodes() {
+            self.network.break_calls(other, &[server], true);
+            self.network.break_calls(server, &[other], true);
+        }
+        let node = frozen.servers[server].take().expect("a snapshot serves once");
+        node.clock.miss(self.now() - frozen.at);
+        self.nodes[server] = Node { wake: self.now(), readable: Default::default(), ..node };
     }
 
     /// Makes a node take `time` over each message.

@@ -1,0 +1,53 @@
+//! How far the store had come when each client was last in touch.
+//!
+//! A virtual machine that is reverted with its memory goes on in the same run, and other clients soon bring its count of
+//! batches back up. But it has forgotten what it told a client after the snapshot, and that client can notice.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sixfold_protocol::ClientId;
+
+/// Costs about a megabyte. A studio's mounts and commands take weeks to fill it.
+const DEPARTURES_MAX: usize = 1 << 14;
+
+#[derive(Default)]
+pub(crate) struct Departures {
+    by_client: BTreeMap<ClientId, u64>,
+    by_batches: BTreeSet<(u64, ClientId)>,
+    /// The highest count that has had to make room.
+    forgotten_max: u64,
+}
+
+impl Departures {
+    /// Notes the count of batches when a session of the client is dropped.
+    pub(crate) fn note(&mut self, client: ClientId, batches: u64) {
+        if let Some(earlier) = self.by_client.insert(client, batches) {
+            self.by_batches.remove(&(earlier, client));
+        }
+        self.by_batches.insert((batches, client));
+        if self.by_batches.len() > DEPARTURES_MAX
+            && let Some((batches, oldest)) = self.by_batches.pop_first()
+        {
+            self.by_client.remove(&oldest);
+            self.forgotten_max = self.forgotten_max.max(batches);
+        }
+    }
+
+    /// No dropped session of the client was told a higher count.
+    pub(crate) fn told_max(&self, client: ClientId) -> u64 {
+        self.by_client.get(&client).copied().unwrap_or(self.forgotten_max)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_client_that_has_had_to_make_room_is_told_no_less_than_before() {
+        let (mut departures, clients) = (Departures::default(), 0..3 * DEPARTURES_MAX as u64);
+        clients.clone().for_each(|client| departures.note(ClientId(client), client));
+        assert!(clients.into_iter().all(|client| departures.told_max(ClientId(client)) >= client));
+        assert_eq!(departures.by_client.len(), DEPARTURES_MAX);
+    }
+}

@@ -1,0 +1,118 @@
+//! Servers are virtual machines, and go back to snapshots with their memory. They do not restart, and their clocks go back too.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use sixfold_fs::{Error, Locking, LogError, Result};
+use sixfold_protocol::{InodeId, SET_SIZE};
+
+use super::{Farm, LINE, MILLISECOND, SECOND, on_cases};
+use crate::Verdict;
+use crate::world::{Frozen, NodeId, TrueTime};
+
+/// A mount that has appended a hundred lines to a file since the snapshot.
+struct Writer {
+    farm: Farm,
+    frozen: Frozen,
+    mount: NodeId,
+    file: InodeId,
+}
+
+impl Writer {
+    /// A process cannot be copied. So the snapshot is a second world, which has taken the same course that far.
+    fn new(seed: u64, locking: Locking, is_mounted_before: bool) -> Self {
+        let begin = |time| {
+            let mut farm = Farm::on(time, seed, 1);
+            let (file, mount) = (farm.make_file(), farm.world.add_node(None, locking));
+            if is_mounted_before {
+                farm.call(mount, async move |client| client.stat(file).await);
+            }
+            farm.pass(SECOND);
+            (farm, mount, file)
+        };
+        let (frozen, time) = begin(TrueTime::default()).0.world.freeze();
+        let (mut farm, mount, file) = begin(time);
+        (0..100).for_each(|_| _ = farm.call(mount, async move |client| client.append(file, LINE).await));
+        farm.pass(3 * SECOND);
+        Self { farm, frozen, mount, file }
+    }
+
+    fn revert(&mut self, servers: impl IntoIterator<Item = NodeId>) {
+        servers.into_iter().for_each(|server| self.farm.world.revert(server, &mut self.frozen));
+    }
+
+    /// Pauses the mount, while another writes more than was lost.
+    fn sleep_through(&mut self, revert: impl FnOnce(&mut Self), time: Duration) {
+        self.farm.world.pause(self.mount);
+        revert(self);
+        self.farm.pass(time);
+        let (file, other) = (self.farm.make_named("other"), self.farm.mount());
+        let _busy = self.farm.keep_appending(other, MILLISECOND, file);
+        self.farm.pass(2 * SECOND);
+        self.farm.world.resume(self.mount);
+    }
+
+    fn read(&mut self) -> Result<Bytes> {
+        let file = self.file;
+        self.farm.call(self.mount, async move |client| Ok(client.read(file, 0, 1 << 20).await)).0
+    }
+
+    fn check_refuses(&mut self) -> Verdict {
+        match self.read().map(|bytes| bytes.len()) {
+            Err(Error::Log(LogError::RolledBack { .. })) => Ok(()),
+            read => Err(format!("the client trusts a set that has gone back: {read:?}")),
+        }
+    }
+}
+
+fn writer_of(case: u64) -> Writer {
+    Writer::new(case, [Locking::Home, Locking::Eager][case as usize % 2], case % 4 < 2)
+}
+
+#[test]
+fn a_client_notices_servers_that_have_gone_back_with_their_memory() {
+    on_cases(8, |case| {
+        let mut writer = writer_of(case);
+        writer.revert(0..SET_SIZE);
+        writer.farm.pass(3 * SECOND);
+        writer.check_refuses()
+    });
+}
+
+#[test]
+fn a_client_notices_reverted_servers_although_others_have_written_more_meanwhile() {
+    on_cases(4, |case| {
+        let mut writer = writer_of(case);
+        writer.sleep_through(|writer| writer.revert(0..SET_SIZE), 10 * SECOND);
+        writer.check_refuses()
+    });
+}
+
+#[test]
+fn a_client_goes_on_while_one_server_after_another_is_reverted_and_catches_up() {
+    on_cases(8, |case| {
+        let mut writer = writer_of(case);
+        let in_turn = |writer: &mut Writer| {
+            for server in 0..3 {
+                writer.revert([server]);
+                writer.farm.pass(30 * SECOND);
+            }
+        };
+        if case < 4 {
+            in_turn(&mut writer)
+        } else {
+            writer.sleep_through(in_turn, SECOND)
+        }
+        let read = writer.read().map(|bytes| bytes.len());
+        if read == Ok(100 * LINE.len()) { Ok(()) } else { Err(format!("the read gave {read:?}")) }
+    });
+}
+
+#[test]
+fn servers_that_are_reverted_with_their_clocks_give_out_no_id_again() {
+    let mut writer = writer_of(0);
+    let lost = writer.farm.make_named("newer than the snapshot");
+    writer.revert(0..SET_SIZE);
+    writer.farm.pass(10 * SECOND);
+    assert_ne!(writer.farm.make_named("after the revert").number(), lost.number());
+}

@@ -27,5 +27,5 @@ mod working_directories;
 
 pub(crate) use attributes::{Following, KernelAttrs, Landing, MappedRead, Truncation, uses_size};
 pub(crate) use pages::{Pages, page_bytes};
-pub(crate) use syscall::{IS_PROC_OURS, is_opening_to_read};
+pub(crate) use syscall::{IS_PROC_OURS, is_opening_to_read, is_removing};
 pub(crate) use tree::KernelTree;

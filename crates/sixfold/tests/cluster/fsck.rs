@@ -75,6 +75,25 @@ fn a_name_cannot_steer_the_administrators_terminal() {
     cluster.tool("fsck --wait 0").failed_with(&["/?[2J", "?[H"]);
 }
 
+/// A restore of one set leaves names that lead nowhere, and a faulty writer can leave some that do not decode.
+#[test]
+fn a_name_that_leads_nowhere_can_be_removed_on_a_mount() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let (dir, vandal) = (make(&cluster, "dir/"), Vandal::new(&cluster));
+    let path = |name: &str| cluster.path(0, &format!("dir/{name}"));
+    vandal.point(dir, "file", None, Some(InodeId::new(7, SetId(0), false)));
+    vandal.point(dir, "subdirectory", None, Some(InodeId::new(8, SetId(0), true)));
+    vandal.point(dir, "undecodable", None, Some(InodeId::VOLUME));
+    for name in ["file", "subdirectory", "undecodable"] {
+        let errors = [path(name).metadata().err(), fs::remove_dir(path("undecodable/below")).err()];
+        let is_honest = |error: &_| matches!(error, Some(libc::EIO | libc::ESTALE));
+        assert!(errors.iter().all(|it| is_honest(&it.as_ref().unwrap().raw_os_error())), "{errors:?}");
+    }
+    fs::remove_file(path("file")).unwrap();
+    ["subdirectory", "undecodable", ""].iter().for_each(|name| fs::remove_dir(path(name)).unwrap());
+    assert_eq!(report(&cluster, "")["clean"], true);
+}
+
 #[test]
 fn every_planted_fault_is_reported_and_nothing_else() {
     let cluster = Cluster::up("--mounts 1");

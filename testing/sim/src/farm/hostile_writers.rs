@@ -37,7 +37,6 @@ fn no_server_takes_an_item_that_is_over_the_limit() {
 }
 
 #[test]
-#[ignore = "known issue: undecodable-entry"]
 fn a_directory_entry_that_does_not_decode_can_be_removed() {
     let mut farm = Farm::new(0);
     let dir = InodeId::new(1 << 41, SetId(0), true);
@@ -48,6 +47,7 @@ fn a_directory_entry_that_does_not_decode_can_be_removed() {
     farm.pass(SECOND);
     let admin = farm.admin();
     farm.attempt(admin, async move |client| client.unlink(dir, "bad".into()).await).expect("the entry stays");
+    assert_eq!(farm.call(admin, async move |client| client.list(dir, 0).await).0, []);
 }
 
 #[test]

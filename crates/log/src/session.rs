@@ -131,6 +131,11 @@ impl Session {
         self.is_reachable() && self.participation == Participation::Voting && !self.is_rolled_back
     }
 
+    /// Whether the server says that it takes no part because its store has lost data.
+    pub(crate) fn has_lost_data(&self) -> bool {
+        self.is_reachable() && self.participation == Participation::LostData
+    }
+
     /// When the oldest ping went out that no message has followed.
     pub(crate) fn unanswered_since(&self) -> Option<Instant> {
         self.liveness.unanswered_since()
@@ -436,10 +441,7 @@ impl Sessions {
         }
         (self.is_hopeless(set, mode, now) && now - since >= OUTAGE_GRACE).then(|| {
             let is_readable = SET_SIZE - down.len() == READ_QUORUM;
-            let has_lost_data = |&server: &ServerId| {
-                self[server].is_reachable() && self[server].participation == Participation::LostData
-            };
-            match Vec::from_iter(set.servers().filter(has_lost_data)) {
+            match Vec::from_iter(set.servers().filter(|&server| self[server].has_lost_data())) {
                 servers if !servers.is_empty() => LogError::LostData { set, servers, is_readable },
                 _ if self[set.server(0)].is_rolled_back => self.rollback(set),
                 _ if is_readable => LogError::ReadOnly { set, down },

@@ -209,6 +209,10 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-salvage-destroys-intact-stripes](bug-salvage-destroys-intact-stripes.md) | A repair overwrote good fragments that lay between two lost stripes |
 | [bug-status-on-old-evidence](bug-status-on-old-evidence.md) | An old volume file hid a dead set, and a server that was cut off passed for in sync |
 | [bug-inode-numbers-used-twice](bug-inode-numbers-used-twice.md) | A restore or an interrupted salvage gave ids out again, and a first create needed set 0 |
+| [bug-unlucky-restore](bug-unlucky-restore.md) | With right clocks a restore is certain to use no id again; and the proof that some odds must stay |
+| [bug-two-lost-disks-wait-for-each-other](bug-two-lost-disks-wait-for-each-other.md) | A recovery allowed for a third lost disk, and so kept two from being rebuilt |
+| [bug-reverted-memory](bug-reverted-memory.md) | Mounts now notice virtual machines that have gone back with their memory |
+| [bug-names-that-lead-nowhere](bug-names-that-lead-nowhere.md) | A dangling name, or an entry that does not decode, could not be removed |
 | [bug-salvage-undoes-a-saved-write](bug-salvage-undoes-a-saved-write.md) | A write that two lost disks left on three servers was dropped by the next recovery |
 | [bug-repaired-store-called-diverged](bug-repaired-store-called-diverged.md) | A late witness left a set read-only, with one other server down or after a restart |
 | [bug-mounts-read-older-bytes](bug-mounts-read-older-bytes.md) | Mounts now notice disks that have gone back; and the proof of what nobody can notice |

@@ -15,21 +15,10 @@
 difference has to come from a clock or from chance. Random blocks would collide without any fault, since an id has room for only 48 bits of number. Random leaps of one count never do.
 The count is kept apart from the counter's size, so no operation lowers it, and a hostile writer [cannot touch a counter](bug-writer-tampers-with-the-counter.md). A count that has reached the end starts again. Callers that have waited behind a failed reservation try side by side.
 
-**Our first fix went by the wall clock.** The count kept up with it, which made a restore certain to be safe if the clocks were right, and nearly certain to reuse numbers on a busy set if they had gone back too. The two cannot be combined: to be past
-all lost numbers two seconds after a crash, the count must stay within two seconds of the clock, and that leaves chance no room. Nor can other sets be asked what they have seen, because a create must not need them.
-
-| The lost time had | By the clock | By leaps |
-|---|---|---|
-| no restart before its last create | safe, unless the clocks went back | safe |
-| a restart | the same | about one in 270,000 for each million files made since the leaps |
-
-We tried again to have both. For certainty, the numbers of each second must be apart from those of all others, which leaves 2<sup>15</sup> of the 2<sup>48</sup> to a second. Two histories with the same clocks then draw from those same few. Sixteen lanes, each with
-the clock's numbers and one drawn at each restart, would be certain with right clocks, but last eleven years, and meet once in fifteen times otherwise. The odds below stay, as `unlucky-restore`.
+**Our first fix went by the wall clock,** and was nearly certain to reuse numbers on a busy set whose clocks had gone back too. Leaps alone were safe only by the odds, even with right clocks. The counter [now has both](bug-unlucky-restore.md).
 
 **Tried against the fix.** The numbers do not run out, but a server that restarted every second for a month would have shrunk the leaps to about 2<sup>14</sup> for good, and so would a client that asked two homes in turn. The counter now remembers six leaders' clocks, and
 does not leap again for the same lone server. Two servers that keep crashing while files are made still shrink the leaps.
-
-**What no rule can remove** are those odds. Two restores of one backup, with the same clocks, differ only in their random numbers. Virtual machines that are all reverted with their memory, and whose clocks are then left wrong, do not even restart, and so do not leap.
 
 **The cost.** Blocks have 1,024 numbers, so one create in 1,024 takes another round trip, and the first in each set does. Inode numbers are about 2<sup>61</sup>. The counter's state has a new field in format 9, and needs no migration.
 

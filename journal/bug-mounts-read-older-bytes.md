@@ -23,8 +23,7 @@ intact stores, a mount must be mounted again. It also refuses when two disks go 
 **Tried against the fix.** We restored a backup, wrote, and then restored a later backup of the same run. The mount took that for a power cut which had kept its run out of the chronicle, and read older bytes. A server now says when its run is on disk,
 and the mount allows for no such cut from then on.
 
-**What a mount still misses.** A copy of a disk that was taken between the sync of a bulk entry's record and that of its fragments has the same count of batches as the disk that acknowledged the entry. And a virtual machine that is reverted with its memory begins no new stint
-unless its peers notice (`reverted-memory`). A lower count of batches in the same run would give it away, but only until other clients have made up the difference, and nothing in the reverted machines differs from the moment of the snapshot.
+**What a mount still misses.** A copy of a disk that was taken between the sync of a bulk entry's record and that of its fragments has the same count of batches as the disk that acknowledged the entry. Virtual machines that are reverted with their memory are [another bug](bug-reverted-memory.md).
 
 **The tests** are in the simulator's `farm::rollbacks`.
 

@@ -166,7 +166,7 @@ fn no_counters_encoding_changes_without_a_new_version_of_the_format() {
         lone_restart: Some(5),
     }));
     let digest = xxh3_64(&wire::encode(&InodeState { numbering, ..InodeState::default() }));
-    assert_eq!(format!("{digest:016x}"), "b5c0c7fa4bd393ec", "add a migration before changing this digest");
+    assert_eq!(format!("{digest:016x}"), "6eaac0c769d6f6ec", "add a migration before changing this digest");
 }
 
 #[test]

@@ -1,0 +1,19 @@
+# A mount read older data from servers that were reverted with their memory
+
+**Found by** reading the fix for [disks that go back](bug-mounts-read-older-bytes.md). It was the known issue `reverted-memory`.
+
+**How it showed.** A set's servers are virtual machines, and all go back to snapshots that include their memory. A running mount then read older bytes than it had been acknowledged, with no error. If the servers' clocks stayed wrong, inode numbers were used again too.
+
+**The cause.** A mount compared what it had seen with the point at which each server's next run began. A reverted server goes on in the same run.
+
+**The fix.** No connection survives a revert. At the start of a session, the server now says [how far it had come](../docs/PROTOCOL.md#what-clients-remember) when it last had this client. A reverted server says less than the client was told.
+Its present count would not do, since other clients make up the difference while a mount sleeps. One such server at a time is within the fault budget. With two at once the mount refuses the set, until it is mounted again.
+
+The servers' clocks now disagree with the mounts', so new inode numbers come from [another count](bug-unlucky-restore.md) than the lost ones.
+
+**What a mount still misses.** It goes by what each server has told it directly, which an idle mount hears once a second. So it can miss the loss of a forwarded write if it falls silent within that second, and the snapshot is as young.
+And it can miss a revert if other clients make up the difference before the servers have dropped its old session, which takes up to 30 s, or if 16,384 others come and go while it sleeps.
+
+**The cost.** Up to a megabyte on each server, and one more field at the start of a session.
+
+**The tests** are in the simulator's `farm::reverts`. They replace a test that fed a lower count to the client's memory alone. A home passes lower counts on in the ordinary course, so that test could not have been met safely.

@@ -214,6 +214,12 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-reverted-memory](bug-reverted-memory.md) | Mounts now notice virtual machines that have gone back with their memory |
 | [bug-names-that-lead-nowhere](bug-names-that-lead-nowhere.md) | A dangling name, or an entry that does not decode, could not be removed |
 | [bug-salvage-undoes-a-saved-write](bug-salvage-undoes-a-saved-write.md) | A write that two lost disks left on three servers was dropped by the next recovery |
+| [bug-salvaged-store-forgets-its-loss](bug-salvaged-store-forgets-its-loss.md) | After two lost WALs, a salvage and a restart, a recovery dropped a saved write |
+| [bug-forecast-ignores-damage](bug-forecast-ignores-damage.md) | A salvage forecast no loss from stores without fragments |
+| [bug-no-room-to-compact](bug-no-room-to-compact.md) | A nearly full disk stopped all checkpoints, and then the server's start |
+| [bug-ctime-of-a-late-resolve](bug-ctime-of-a-late-resolve.md) | A file's ctime moved when an outage ended |
+| [bug-second-mount-ignored](bug-second-mount-ignored.md) | `mount -t sixfold` succeeded without mounting |
+| [bug-create-waits-for-declining-homes](bug-create-waits-for-declining-homes.md) | With no link between the servers, one create in 1,024 took 2 s |
 | [bug-repaired-store-called-diverged](bug-repaired-store-called-diverged.md) | A late witness left a set read-only, with one other server down or after a restart |
 | [bug-mounts-read-older-bytes](bug-mounts-read-older-bytes.md) | Mounts now notice disks that have gone back; and the proof of what nobody can notice |
 | [bug-recovery-while-connecting](bug-recovery-while-connecting.md) | A new client began a recovery before all its connections were up |

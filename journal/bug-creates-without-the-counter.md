@@ -12,6 +12,6 @@
 
 **The fix.** In each of the three cases the mount draws a block of 1,024 at random, from a sixteenth of the numbers that no counter uses. The seed is the moment of the draw, in nanoseconds.
 
-**The cost.** In such a partition, one create in 1,024 waits 2 s. Two random blocks are the same with odds of 2<sup>-34</sup>, and even then a birth is refused while its id is in use.
+**The cost.** In such a partition, one create in 1,024 [waits a quarter of a second](bug-create-waits-for-declining-homes.md). Two random blocks are the same with odds of 2<sup>-34</sup>, and even then a birth is refused while its id is in use.
 
 **The tests.** `a_mount_creates_and_writes_although_no_home_can_for_minutes`, `a_writer_that_takes_the_ids_which_a_mount_is_about_to_use_fails_no_create` and `a_counter_that_an_administrator_has_deleted_stops_no_create`.

@@ -65,5 +65,5 @@ until the sync, for every purpose. Looking for relatives, we found that `heal` c
 - The counter of inode numbers is raised only when the set has healed, and only by a command that is still waiting. A mount that starts before then can still take the id of a written-off copy.
   If all six stores have gone back, none knows the true count.
 - One or two right folders that come back after a salvage pass for old disks, and catch up unasked. The files that only they have go into the ordinary quarantine.
-- The forecast goes by versions, and reads no stripes. It counts every file with data whose newest version is on fewer than four stores, even if only its mode has changed, and it does not see damage that was there before.
+- The forecast goes by versions, and reads no stripes. It counts every file with data whose newest version is on fewer than four stores, even if only its mode has changed, and it sees only [the damage that a store has found](bug-forecast-ignores-damage.md).
 - The last step is still a flag in everyday repair.

@@ -135,13 +135,14 @@ impl Copies {
         lacking.count() > SET_SIZE - WRITE_QUORUM || self.kept().all(|copy| copy.last == Version::ZERO)
     }
 
-    /// Whether the version that the salvage keeps is on so few stores that its latest stripes cannot be decoded.
-    pub fn is_short_of_fragments(&self) -> bool {
+    /// Whether the version that the salvage keeps is on so few stores that its latest stripes cannot be decoded. The stores
+    /// that are `damaged` may lack the fragments of any version, and so do not count.
+    pub fn is_short_of_fragments(&self, damaged: [bool; SET_SIZE]) -> bool {
         let committed = self.kept().map(|copy| copy.committed).max().unwrap_or_default();
         let version = committed.max(self.acknowledged_on_too_few().unwrap_or_default());
         let has_it = |&slot: &usize| {
             let (_, copy) = self.0[slot];
-            !copy.partial && copy.last >= version && self.fate(slot) != Fate::Discarded
+            !damaged[slot] && !copy.partial && copy.last >= version && self.fate(slot) != Fate::Discarded
         };
         (0..SET_SIZE).filter(has_it).count() < READ_QUORUM
     }
@@ -238,11 +239,11 @@ mod tests {
         let roles = [Complete, Complete, Complete, Rejected, Rejected, Rejected];
         let agreeing = copies(roles, [(4, 5), (4, 5), (4, 5), (5, 5), (9, 9), (0, 0)]);
         assert_eq!([0, 3, 4].map(|slot| agreeing.fate(slot)), [Fate::Stays, Fate::Stays, Fate::Discarded]);
-        assert!(!agreeing.is_short_of_fragments());
+        assert!(!agreeing.is_short_of_fragments([false; SET_SIZE]));
 
         let differing = copies(roles, [(4, 5), (4, 5), (4, 5), (9, 9), (9, 9), (9, 9)]);
         assert_eq!(differing.fate(0), Fate::Committed(Version { seq: 5, ..Version::ZERO }));
-        assert!(differing.is_short_of_fragments());
+        assert!(differing.is_short_of_fragments([false; SET_SIZE]));
     }
 
     #[test]
@@ -251,7 +252,7 @@ mod tests {
         let mut copies = copies(roles, [(4, 7), (4, 7), (4, 7), (2, 2), (4, 5), (4, 6)]);
         copies.0[..3].iter_mut().for_each(|(_, copy)| copy.recovery_entry = true);
         assert_eq!(copies.fate(0), Fate::Stays);
-        assert!(!copies.is_short_of_fragments());
+        assert!(!copies.is_short_of_fragments([false; SET_SIZE]));
     }
 
     #[test]

@@ -395,6 +395,8 @@ pub const SLOW_DECIDER_POLL: Duration = millis(250);
 pub const RECALL_AHEAD_AFTER: Timeout = Timeout::new(100, 3);
 /// How long a create waits for a counter of inode numbers while its set can write. That outlasts a change of home.
 pub const RESERVE_WITHIN: Timeout = Timeout::new(2000, 10);
+/// The same, once every home has declined. None of them is asked again for [`SHUN_FOR`].
+pub const RESERVE_DECLINED_WITHIN: Timeout = Timeout::new(250, 3);
 /// How long a lookup waits for the attributes of the entries that were listed with its name.
 pub const PAGE_WITHIN: Timeout = Timeout::new(200, 3);
 /// What a lookup has found is taken for the name's entry in a change that begins within this time.

@@ -488,6 +488,16 @@ impl Peering {
         }
     }
 
+    /// A salvage may leave entries unsettled that the store has lost, so [`has_had_loss`](Self::has_had_loss) must outlast a restart.
+    /// The store therefore counts as rebuilt, even if no peer remembers more of it than it has.
+    pub(crate) fn note_salvaged(&mut self) {
+        if self.superblock.loss.is_some() {
+            self.rebuilds = self.rebuilds.max(self.superblock.history.rebuilds().saturating_add(1));
+            self.superblock.last_pass = None;
+        }
+        self.note_caught_up();
+    }
+
     /// Makes a store that has caught up intact, if its superblock now says so on disk. Returns whether it did.
     pub(crate) fn end_loss_if_synced(&mut self, store: &Store) -> bool {
         let Superblock { loss, history, .. } = store.superblock();

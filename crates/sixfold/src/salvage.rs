@@ -10,7 +10,7 @@ use std::{fmt, thread};
 use anyhow::{Context, Result, bail, ensure};
 use sixfold_fs::inode::{self, InodeState};
 use sixfold_fs::ops::Allocate;
-use sixfold_protocol::generation::Greeting;
+use sixfold_protocol::generation::{Greeting, Loss};
 use sixfold_protocol::inventory::Cursor;
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::{Answer, Health, INSPECT_MAX, Inspected, Query};
@@ -126,7 +126,10 @@ impl Set<'_> {
             let is_one_side = sides(&servers).iter().any(|side| kept.iter().all(|slot| side.contains(slot)));
             (Plan::keeping(&kept, &servers), !is_one_side)
         };
-        let mut forecast = Forecast { set: self.id, plan, mixes_sides, whole: 0, losses: Losses::default() };
+        let damaged = (self.health()?)
+            .map(|health| health.loss == Some(Loss::Damaged) || health.repairable + health.unrepairable > 0);
+        let mut forecast =
+            Forecast { set: self.id, plan, mixes_sides, damaged, whole: 0, losses: Losses::default() };
         let mut cursor = Cursor::over_all_buckets();
         while let Some(scope) = cursor.scope() {
             let mut held = self.ask(&Query::Holdings(scope), |answer| match answer {
@@ -242,6 +245,8 @@ struct Forecast {
     set: SetId,
     plan: Plan,
     mixes_sides: bool,
+    /// By slot, the stores that have found damage. Versions do not show which fragments they lack.
+    damaged: [bool; SET_SIZE],
     /// How many files and directories lose nothing that the kept stores have.
     whole: u64,
     losses: Losses,
@@ -273,7 +278,7 @@ impl Forecast {
             self.losses.discarded.add(inode);
         }
         // A directory has no stripes, so one copy of it is enough.
-        let is_short = copies.is_short_of_fragments() && !inode.is_directory();
+        let is_short = copies.is_short_of_fragments(self.damaged) && !inode.is_directory();
         self.whole += u64::from(!is_short);
         is_short
     }
@@ -337,6 +342,15 @@ impl fmt::Display for Forecast {
                 f,
                 "Warning: the kept folders do not belong together. Where they differ, the version with the higher \
                  epoch overwrites the other, and may be the wrong one."
+            )?;
+        }
+        let damaged = Vec::from_iter(self.set.servers().filter(|server| self.damaged[server.slot()]));
+        if !damaged.is_empty() && short_of_fragments.count > 0 {
+            writeln!(
+                f,
+                "Damage has been found on {}. A file that needs fragments from there counts as one that may be \
+                 unreadable, in any part.",
+                name_servers(damaged)
             )?;
         }
         writeln!(f, "Files and directories that come back as the kept stores have them: {}.", self.whole)?;

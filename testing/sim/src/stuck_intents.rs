@@ -312,3 +312,33 @@ fn calls_on_names_are_prompt_two_seconds_after_all_servers_have_restarted() {
         assert!(slowest < SECOND / 2, "a call took {slowest:?} under seed {seed}");
     }
 }
+
+/// The mount dies before it has resolved its intent. The first `stat` reads past that, and the second comes after the resolve.
+#[test]
+fn a_files_ctime_does_not_depend_on_when_its_intent_is_resolved() {
+    for call in ["rename", "link", "unlink"] {
+        let mut scene = Scene::new(0);
+        let (mount, other) = (scene.mount(), scene.mount());
+        let file = scene.create(other, ROOT, "file", new(Kind::File));
+        scene.call(other, async move |client| client.link(file, ROOT, "second".into()).await).unwrap();
+        let stat = async move |client: Client| client.stat(file).await.unwrap();
+        let before = scene.call(other, stat);
+        scene.pass(SECOND);
+        let changed = scene.call(mount, async move |client| match call {
+            "rename" => {
+                client.rename(ROOT, "file".into(), ROOT, "new".into(), Rename::Replace).await.map(drop)
+            }
+            "link" => client.link(file, ROOT, "new".into()).await.map(drop),
+            _ => client.unlink(ROOT, "file".into()).await.map(drop),
+        });
+        changed.unwrap();
+        scene.0.network.block(&Vec::from_iter((0..SET_SIZE).map(|server| (mount, server))));
+        scene.0.stop(mount, Stop::PowerCut);
+        (0..2).for_each(|server| scene.0.stop(server, Stop::Crash));
+        let during = scene.call(other, stat);
+        (0..2).for_each(|server| scene.0.start(server));
+        scene.pass(20 * SECOND);
+        assert!(during.ctime > before.ctime, "after a {call}");
+        assert_eq!(scene.call(other, stat), during, "after a {call}");
+    }
+}

@@ -88,6 +88,11 @@ impl Edit {
         self.rules().changes_stat()
     }
 
+    /// A birth brings its own times.
+    pub(crate) fn moves_ctime(&self) -> bool {
+        self.changes_stat() && !matches!(self, Self::Birth(_))
+    }
+
     pub(crate) fn changes_links(&self) -> bool {
         self.rules().added_links() != 0
     }
@@ -344,9 +349,7 @@ impl Rules for Touch {
         linked(inode).map(drop)
     }
 
-    fn make(&self, inode: &mut View) {
-        update(inode, |_| {});
-    }
+    fn make(&self, _: &mut View) {}
 }
 
 /// Changes nothing, but keeps new edits of names out of a directory, so that a `chmod` gets its turn.
@@ -449,10 +452,10 @@ fn linked(inode: &View) -> Step<Attrs> {
     if attrs.links == 0 { Err(Error::NotFound.into()) } else { Ok(attrs) }
 }
 
-/// Changes the attributes, and so the ctime.
+/// Changes the attributes. The times are those of the intent, and are set with it.
 fn update(inode: &mut View, change: impl FnOnce(&mut Attrs)) {
     if let Some(mut attrs) = inode.state().attrs() {
         change(&mut attrs);
-        inode.store_attrs(attrs);
+        inode.state_mut().life = Life::Alive(attrs);
     }
 }

@@ -284,12 +284,13 @@ pub(super) fn wait_by_rank(inode: &View, waits_below: u64, in_the_way: impl Fn(&
 
 /// Makes the edits of a transaction that has committed, whose intent came after `laid_before` of those that remain.
 ///
-/// A directory's times move only now, since a call that fails must change nothing. They move to the time of the vote, which lies
+/// The inode's times move only now, since a call that fails must change nothing. They move to the time of the vote, which lies
 /// within the call, however late this is.
 fn carry_out(inode: &mut View, intent: &Intent, laid_before: usize) {
     intent.edits.iter().for_each(|edit| edit.rules().make(inode));
-    if let Some(attrs) = inode.state().attrs().filter(|_| intent.edits.iter().any(Edit::changes_name)) {
-        inode.state_mut().life = Life::Alive(Attrs { mtime: intent.time, ctime: intent.time, ..attrs });
+    if let Some(attrs) = inode.state().attrs().filter(|_| intent.edits.iter().any(Edit::moves_ctime)) {
+        let mtime = if intent.edits.iter().any(Edit::changes_name) { intent.time } else { attrs.mtime };
+        inode.state_mut().life = Life::Alive(Attrs { mtime, ctime: intent.time, ..attrs });
         inode.state_mut().postdate_intents(laid_before, intent.time);
     }
 }

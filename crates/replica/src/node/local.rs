@@ -182,7 +182,7 @@ impl<'a> Local<'a> {
 
     pub(crate) fn note_salvaged(&mut self) {
         self.0.peering.set_salvage(None);
-        self.0.peering.note_caught_up();
+        self.0.peering.note_salvaged();
     }
 
     pub(crate) fn set_salvage(&mut self, salvage: Option<(Step, Plan)>) {

@@ -7,6 +7,7 @@ use sixfold_protocol::entry::LogEntry;
 use sixfold_protocol::inventory::Scope;
 use sixfold_protocol::message::{InodeRequest, Request, Want};
 use sixfold_protocol::query::{Answer, BUCKETS, Query, bucket_of};
+use sixfold_protocol::timing::ADVANCE_EVERY;
 
 use crate::rig::{INODE, Rig, answers, entry, granted, lock, recovery_entry};
 
@@ -63,7 +64,20 @@ fn an_anti_entropy_pass_is_not_over_before_what_it_compared_is_synced() {
     for peer in 1..=5 {
         rig.answer(peer, |query| matches!(query, Query::Compare(_)).then_some(Answer::Buckets(Vec::new())));
     }
-    assert_eq!(rig.server.health().finished_pass, 0);
+    // The chronicle shows the end of a pass at once. Its operator is told only when that is on disk too.
+    rig.hello_from_peer(2);
+    let has_ended = |rig: &mut Rig| {
+        rig.pass(ADVANCE_EVERY);
+        let answers = answers(rig.send(2, Request::Query(1, Query::Superblock)));
+        let [Answer::Greeting(greeting)] = &answers[..] else { panic!("no answer") };
+        greeting.superblock.chronicle.stints[0].last().unwrap().caught_up.is_some()
+    };
+    assert!(!has_ended(&mut rig) && rig.server.health().finished_pass == 0);
     rig.sync();
+    assert!(has_ended(&mut rig) && rig.server.health().finished_pass == 0);
+    for _ in 0..2 {
+        rig.pass(ADVANCE_EVERY);
+        rig.sync();
+    }
     assert_eq!(rig.server.health().finished_pass, 1);
 }

@@ -42,6 +42,18 @@ fn a_remount_takes_effect_or_fails() {
 }
 
 #[test]
+fn a_second_mount_succeeds_only_if_it_asks_for_what_is_there() {
+    let steps = r#"
+        works mount "$PWD/at"
+        mount -o remount,noexec at; works mount "$PWD/at"
+        works mount -t sixfold -o cache=32 elsewhere "$PWD/at"
+        works mount -t sixfold -o cache=32,credential=/missing.pem "$PWD/volume.toml" "$PWD/at"
+        works mount -t sixfold "$PWD/volume.toml" "$PWD/at"
+        grep -c " $PWD/at " /proc/mounts"#;
+    assert_eq!(run("defaults", steps), "yes yes no no no 1\n");
+}
+
+#[test]
 fn the_generic_options_in_fstab_are_honoured() {
     assert_eq!(run("user,relatime,sync,noexec", "works at/program; works touch at/file"), "no yes ");
 }

@@ -218,6 +218,28 @@ impl LsmIndex {
         self.merge(|| self.tree.compact(strategy, self.sequence.get()))
     }
 
+    /// Merges runs if there are too many. A full disk must not stop commits, since only they can delete rows. So if an
+    /// ordinary compaction finds no room, the merge goes in slices, and failing that the runs pile up as during a purge.
+    fn make_way_for_a_run(&self) -> Result<()> {
+        let runs_max = if self.is_purging() { RUNS_DURING_PURGE_MAX } else { RUNS_MAX };
+        while self.tree.l0_run_count() >= runs_max {
+            match self.compact_once() {
+                Ok(true) => {}
+                Err(error) if error.is_full() => {
+                    let _compacting = self.compacting.lock();
+                    self.merge_all_in_slices()?;
+                    return if self.tree.l0_run_count() < RUNS_DURING_PURGE_MAX {
+                        Ok(())
+                    } else {
+                        Err(error)
+                    };
+                }
+                ended => return ended.map(drop),
+            }
+        }
+        Ok(())
+    }
+
     /// Runs a compaction, and returns whether it did anything. The library would keep a file of which it has taken a slice
     /// open after deleting it, and so keep its room.
     fn merge(&self, compaction: impl FnOnce() -> lsm_tree::Result<CompactionResult>) -> Result<bool> {
@@ -277,8 +299,7 @@ impl Index for LsmIndex {
     }
 
     fn commit(&self, mut batch: Batch) -> Result<()> {
-        let runs_max = if self.is_purging() { RUNS_DURING_PURGE_MAX } else { RUNS_MAX };
-        while self.tree.l0_run_count() >= runs_max && self.compact_once()? {}
+        self.make_way_for_a_run()?;
         let deleted_bytes = self.drop_needless_deletions(&mut batch).map_err(|error| self.diagnose(error))?;
         self.ingest(batch).map_err(failure)?;
         self.deleted_bytes.fetch_add(deleted_bytes, Relaxed);
@@ -622,6 +643,28 @@ mod tests {
         index.commit(numbered(0..4000, Some(&[7; 60_000]))).and_then(|()| index.compact()).unwrap();
         index.commit(numbered(0..2000, None)).and_then(|()| index.compact()).unwrap();
         assert!(index.tree.disk_space() < 3000 * 60_000, "the deleted rows still take their room");
+    }
+
+    /// Each commit spans all keys, so merging the commits means rewriting all rows, for which there is no room.
+    #[test]
+    fn commits_go_on_although_the_disk_has_no_room_for_a_compaction() {
+        let Some(ext4) = LoopDisk::ext4(&["-m", "0"]) else { return };
+        let index = LsmIndex::open(&ext4.top().join("index")).unwrap();
+        for commit in 0..4 {
+            let rows =
+                (commit..600u32).step_by(4).map(|it| (it.to_be_bytes().to_vec(), Some(large_value(it))));
+            index.commit(rows.collect()).and_then(|()| index.compact()).unwrap();
+        }
+        ext4.fill(&ext4.top().join("ballast"), 12 << 20);
+        for commit in 0..2 * RUNS_DURING_PURGE_MAX as u32 {
+            let value = Some(Bytes::from(commit.to_string()));
+            index.commit([0, 600u32].map(|it| (it.to_be_bytes().to_vec(), value.clone())).into()).unwrap();
+            _ = commit % 32 == 0 && index.compact().is_ok();
+        }
+        let rows = index.scan(1u32.to_be_bytes().to_vec()..600u32.to_be_bytes().to_vec());
+        assert!(rows.map(|row| row.unwrap().1).eq((1..600).map(large_value)));
+        index.commit(numbered(0..601, None)).and_then(|()| index.compact()).unwrap();
+        assert!(index.tree.disk_space() < 1 << 20, "the deleted rows still take their room");
     }
 
     fn large_value(number: u32) -> Bytes {

@@ -2,7 +2,7 @@
 
 use sixfold_fs::inode::Kind;
 use sixfold_fs::{Client, Locking};
-use sixfold_protocol::timing::{RESERVE_WITHIN, REVOCATIONS_KNOWN_FOR};
+use sixfold_protocol::timing::REVOCATIONS_KNOWN_FOR;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
 use super::{Farm, LINE, SECOND, both_ways, create};
@@ -26,7 +26,7 @@ fn a_mount_creates_and_writes_although_no_home_can_for_minutes() {
         farm.pass(120 * SECOND);
         let make = async |client: Client| create(&client, InodeId::ROOT, "file", Kind::File).await;
         let (file, took) = farm.call(mount, make);
-        assert!(took < RESERVE_WITHIN.least() + SECOND, "a create took {took:?}");
+        assert!(took < SECOND, "a create took {took:?}");
         farm.call(mount, async move |client| client.append(file, LINE).await);
     }
 }

@@ -125,3 +125,9 @@ fn a_write_that_two_lost_disks_leave_on_three_servers_outlasts_an_outage_of_one_
 fn a_write_that_two_lost_wals_leave_on_three_servers_outlasts_an_outage_of_one_and_restarts() {
     check_calm_runs(6, |run| lose_a_holder_after_the_salvage(run, 2, lose_wal));
 }
+
+/// Whether peers remember more of a damaged store than it has depends on the moment of the power cut, so this takes many seeds.
+#[test]
+fn a_salvaged_store_remembers_a_loss_that_no_peer_has_seen() {
+    check_calm_runs(40, |run| lose_a_holder_after_the_salvage(run, 2, lose_wal));
+}

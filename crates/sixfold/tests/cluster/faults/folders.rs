@@ -227,6 +227,26 @@ fn forecast(cluster: &Cluster, flags: &str) -> [u64; 3] {
     })
 }
 
+#[test]
+fn a_forecast_does_not_count_on_the_fragments_of_damaged_stores() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    for seed in 0..FILES {
+        fs::write(cluster.path(0, &seed.to_string()), noise(seed, 200_000)).unwrap();
+    }
+    cluster.dev("down").succeeded();
+    cluster.dev("up").succeeded();
+    cluster.kill([0, 1, 2].map(Node::Server));
+    for entry in (0..3).flat_map(|server| cluster.data(server).join("sixfold-store").read_dir().unwrap()) {
+        let entry = entry.unwrap();
+        if entry.file_name().to_string_lossy().starts_with("extents-") {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    cluster.dev("start --servers").succeeded();
+    await_stop(&cluster);
+    assert!(matches!(forecast(&cluster, ""), [_, FILES, _]));
+}
+
 /// A set that has been salvaged to a state without the `new` files. Its right folders are put aside as `right`.
 fn cluster_salvaged_without_its_right_folders() -> Cluster {
     let cluster = cluster_with_old_copies(&[0, 1, 2, 3]);

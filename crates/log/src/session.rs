@@ -38,7 +38,7 @@ use sixfold_protocol::{
 pub(crate) use self::credits::Class;
 use self::credits::{Credit, Turns};
 use self::gate::Gate;
-pub(crate) use self::gate::{GateVerdict, Work};
+pub(crate) use self::gate::{GateVerdict, Rest, Work};
 use self::laggard::Verdict;
 use self::latency::{Latency, SetLatency};
 use self::liveness::Liveness;
@@ -683,7 +683,7 @@ impl Sessions {
                 self.note_change(server.set(), now);
                 return Some(reply);
             }
-            Reply::Pong { lease, clock, ticket, disk_time, sync_age, batches: _ } => {
+            Reply::Pong { lease, clock, ticket, disk_time, sync_age, batches: _, queue } => {
                 let was_leased = session.is_leased(now);
                 session.arrived_through = lease.from.min(now);
                 if session.releases.note_pong(session.arrived_through) {
@@ -700,7 +700,7 @@ impl Sessions {
                 }
                 let is_spike = session.latency.note(now - lease.from, disk_time, now);
                 session.window.adjust(&session.latency);
-                self.note_load(server, now);
+                self.note_load(server, queue, now);
                 self.measure_link(server, lease.from);
                 if is_spike {
                     self.ping(server, now);
@@ -999,9 +999,9 @@ mod tests {
     #[test]
     fn a_late_pong_does_not_revive_a_surrendered_lease() {
         let pong = |from| {
-            let (lease, (clock, ticket, disk_time, sync_age, batches)) =
+            let (lease, (clock, ticket, disk_time, sync_age, batches, queue)) =
                 (Lease { from, lasts: LEASE_MAX }, Default::default());
-            Reply::Pong { lease, clock, ticket, disk_time, sync_age, batches }
+            Reply::Pong { lease, clock, ticket, disk_time, sync_age, batches, queue }
         };
         let (mut sessions, later) = (open_sessions(), START + Duration::from_millis(400));
         sessions.handle_reply(WAITED_FOR, pong(START), START);

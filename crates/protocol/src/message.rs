@@ -369,6 +369,8 @@ pub enum Reply {
         sync_age: Duration,
         /// How far its store has come, as in [`Synced`].
         batches: u64,
+        /// The longest that its own pings to its set have lately been queued. No client's link adds to that.
+        queue: Duration,
     },
     /// How full the disk is. Sent after the welcome, and again when it has changed enough to matter.
     Space(Space),

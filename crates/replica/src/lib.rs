@@ -32,6 +32,7 @@ mod sync_point;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use sixfold_protocol::histogram::Histogram;
@@ -157,6 +158,11 @@ impl ReplicaServer {
     /// Notes what a peer's ticket clock showed in a pong.
     pub fn handle_ticket(&mut self, peer: ServerId, ticket: Ticket) {
         self.node.lock().handle_ticket(peer, ticket);
+    }
+
+    /// Notes how long this server's own pings to its set have lately been queued, for its pongs to pass on.
+    pub fn note_queue(&mut self, queue: Duration) {
+        self.node.lock().note_queue(queue);
     }
 
     /// Does all that can be done now, and returns when to run next, or `None` once the store has failed.

@@ -22,6 +22,7 @@ mod local;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::generation::{Greeting, Lineage};
@@ -76,6 +77,8 @@ pub(crate) struct Node {
     backlog: Backlog,
     stalls: Stalls,
     findings: Findings,
+    /// The queueing delay that pongs tell of.
+    queue: Duration,
     surrenders: Surrenders,
     stats: Stats,
     outbox: Outbox,
@@ -107,6 +110,7 @@ impl Node {
             backlog: Backlog::new(limits.wanted_repairs, now),
             stalls: Stalls::default(),
             findings: Findings::default(),
+            queue: Duration::ZERO,
             surrenders: Surrenders::default(),
             stats: Stats::default(),
             outbox: Outbox::default(),
@@ -450,8 +454,8 @@ impl Node {
         }
         let (clock, ticket) = (self.now, self.locks.ticket_clock(self.now));
         let (disk_time, sync_age) = (self.jobs.disk_time(clock), self.jobs.sync_age(clock));
-        let batches = self.store.synced_batches();
-        self.outbox.reply(link, Reply::Pong { lease, clock, ticket, disk_time, sync_age, batches });
+        let (batches, queue) = (self.store.synced_batches(), self.queue);
+        self.outbox.reply(link, Reply::Pong { lease, clock, ticket, disk_time, sync_age, batches, queue });
     }
 
     fn handle_probe(&mut self, link: LinkId) -> Answer {
@@ -606,6 +610,10 @@ impl Node {
         if server.set() == self.peering.id().set() {
             self.locks.follow_ticket_clock(ticket, self.now);
         }
+    }
+
+    pub(crate) fn note_queue(&mut self, queue: Duration) {
+        self.queue = queue;
     }
 
     pub(crate) fn drain(&mut self) -> bool {

@@ -147,11 +147,6 @@ impl<S: StateMachine> Queue<S> {
         at < self.paused_until || self.undecided.as_ref().is_some_and(|run| at < run.rest_until)
     }
 
-    /// Keeps the calls from being tried before `until`.
-    pub(super) fn pause(&mut self, until: Instant) {
-        self.paused_until = self.paused_until.max(until);
-    }
-
     pub(super) fn back_off(&mut self, now: Instant) {
         let failing_for = self.recent_failures(now).map_or(Duration::ZERO, |run| run.end - run.start);
         self.paused_until = now + (failing_for / 32).clamp(BACK_OFF.start, BACK_OFF.end);

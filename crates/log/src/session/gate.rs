@@ -40,15 +40,29 @@ type Line = VecDeque<(Instant, Sender<GateVerdict>)>;
 pub(super) enum Load {
     Light,
     Moderate,
+    /// There is a long queue, but on this client's link.
+    Congested,
     Excessive,
+}
+
+/// A pause between two calls to an overloaded home. Each pong that shows the home idle halves it. So a crowd comes back
+/// twice as fast with each round of pings, until there is a queue again or nobody rests.
+#[derive(Clone, Copy)]
+pub(crate) struct Rest {
+    began: Instant,
+    lasts: Duration,
+    /// The gate's count of those pongs when the rest began.
+    idle_pongs: u64,
 }
 
 pub(super) struct Gate {
     /// How many places there are.
     width: usize,
     taken: usize,
-    /// When each place that rests after its work may be taken again.
-    resting: Vec<Instant>,
+    /// The places that rest after their work.
+    resting: Vec<Rest>,
+    /// How many pongs have shown the home idle.
+    idle_pongs: u64,
     /// The lines take turns, so that a flood of calls holds up no other inode, and a flood of reads no write.
     waiting: LinkedHashMap<(InodeId, Mode), Line, KeyedHasher>,
     /// A ping has been sent to find out whether the gate may widen, and no pong has widened it since.
@@ -60,7 +74,7 @@ pub(super) struct Gate {
 impl Default for Gate {
     fn default() -> Self {
         let (resting, waiting, moved_at) = Default::default();
-        Self { width: WIDTH_AT_REST, taken: 0, resting, waiting, is_probing: false, moved_at }
+        Self { width: WIDTH_AT_REST, taken: 0, resting, idle_pongs: 0, waiting, is_probing: false, moved_at }
     }
 }
 
@@ -85,12 +99,24 @@ impl Gate {
     pub(super) fn leave(&mut self, now: Instant, rest: Duration) {
         self.taken -= 1;
         self.moved_at = now;
-        self.resting.extend((!rest.is_zero()).then_some(now + rest));
+        self.resting.extend((!rest.is_zero()).then_some(self.begin_rest(rest, now)));
+    }
+
+    pub(super) fn begin_rest(&self, lasts: Duration, now: Instant) -> Rest {
+        Rest { began: now, lasts, idle_pongs: self.idle_pongs }
+    }
+
+    pub(super) fn goes_on(&self, rest: Rest, now: Instant) -> bool {
+        rest.goes_on(self.idle_pongs, now)
+    }
+
+    pub(super) fn note_idle(&mut self) {
+        self.idle_pongs += 1;
     }
 
     /// Gives the free places to the work that waits.
     pub(super) fn admit(&mut self, now: Instant) {
-        self.resting.retain(|until| now < *until);
+        self.resting.retain(|rest| rest.goes_on(self.idle_pongs, now));
         while self.has_room()
             && let Some((key, mut line)) = self.waiting.pop_front()
         {
@@ -136,11 +162,18 @@ impl Gate {
             Load::Light if self.waiting.is_empty() => self.width.min(2 * self.taken).max(WIDTH_AT_REST),
             Load::Light => self.width.saturating_mul(2),
             Load::Moderate => self.width,
+            Load::Congested => (self.width.min(self.taken) / 2).max(WIDTH_AT_REST),
             Load::Excessive => (self.width.min(self.taken) / 2).max(1),
         };
     }
 
     fn has_room(&self) -> bool {
         self.taken + self.resting.len() < self.width
+    }
+}
+
+impl Rest {
+    fn goes_on(&self, idle_pongs: u64, now: Instant) -> bool {
+        (now - self.began).as_nanos() < self.lasts.as_nanos() >> (idle_pongs - self.idle_pongs).min(64)
     }
 }

@@ -21,6 +21,8 @@ const SKEW_MAX: u32 = 4;
 const SPIKE_TIMES: u32 = 8;
 /// With this factor, a queue of twice [`QUEUE_MAX`] makes a client rest for 3 s after each call.
 const REST_TIMES: u32 = 6;
+/// A server's own pings may miss a part of the queue that a mount's meet. What is over this many times theirs is the link's.
+const REPORTED_TIMES: u32 = 2;
 /// A queue does not keep this many round trips in a row within a sixteenth of the first. Distance does.
 const STEADY_PONGS: u32 = 8;
 
@@ -44,6 +46,8 @@ pub(crate) struct Latency {
     alike: (Duration, u32),
     /// The round trip without any queue. It may be less than the shortest, since the session may have begun in one.
     distance: Duration,
+    /// The most queueing delay that the servers can have caused, by this one's own word.
+    at_servers_max: Duration,
 }
 
 impl Latency {
@@ -69,6 +73,16 @@ impl Latency {
             if self.is_steady() { shortest } else { shortest.min(self.distance.max(DISTANCE_MAX)) };
     }
 
+    /// Notes the queue that a pong has told of.
+    pub(super) fn note_reported(&mut self, queue: Duration) {
+        self.at_servers_max = queue.saturating_mul(REPORTED_TIMES);
+    }
+
+    /// The longest that a ping has lately been queued, if another has been `unanswered_for` so long.
+    pub(super) fn peak_queue(&self, unanswered_for: Duration, now: Instant) -> Duration {
+        self.round_trip.at(now).max(unanswered_for).saturating_sub(self.distance)
+    }
+
     /// Whether the round trips stay as they are, however long. To hold work back would then not shorten them.
     pub(super) fn is_steady(&self) -> bool {
         self.alike.1 >= STEADY_PONGS
@@ -92,6 +106,16 @@ impl Latency {
     /// How long the last ping and its pong were queued.
     pub(super) fn last_queue(&self) -> Duration {
         self.last.saturating_sub(self.distance)
+    }
+
+    /// As much of that as was at the servers, and not on this client's link.
+    pub(super) fn last_load(&self) -> Duration {
+        self.last_queue().min(self.at_servers_max)
+    }
+
+    /// The same part of the standing queue.
+    fn load(&self) -> Duration {
+        self.queue().min(self.at_servers_max)
     }
 
     /// The queueing delay. It needs two slow round trips that did not overlap, which one hiccup cannot cause.
@@ -141,8 +165,13 @@ impl<'a> SetLatency<'a> {
     /// Whether work at `home` meets a queue, there or at more servers than a write can do without. One that is slow while
     /// the rest have no queue at all is limping, and to hold work back for it would not help.
     pub(super) fn is_overloaded_at(&self, home: &Latency) -> bool {
-        let of_set = self.fifth(Latency::queue);
-        (of_set > QUEUE_MAX || home.is_overloaded() && of_set >= STANDING_QUEUE_MIN) && !home.is_steady()
+        let of_set = self.fifth(Latency::load);
+        (of_set > QUEUE_MAX || home.load() > QUEUE_MAX && of_set >= STANDING_QUEUE_MIN) && !home.is_steady()
+    }
+
+    /// Whether a queue stands on the way to `home` and to more servers than a write can do without, wherever that queue is.
+    pub(super) fn is_congested_at(&self, home: &Latency) -> bool {
+        home.is_overloaded() && self.fifth(Latency::queue) > QUEUE_MAX
     }
 
     /// Whether a write has lately had to wait long, for the servers or for their disks.
@@ -153,7 +182,7 @@ impl<'a> SetLatency<'a> {
     /// The mean pause after each call to `home`. Even one call at a time is too much from a large enough crowd, so the
     /// pause grows with the square of the queue.
     pub(super) fn rest(&self, home: &Latency, now: Instant) -> Duration {
-        let queue = |it: &Latency| it.sustained.at(now).saturating_sub(it.distance);
+        let queue = |it: &Latency| it.sustained.at(now).saturating_sub(it.distance).min(it.at_servers_max);
         let queue = queue(home).max(self.fifth(queue)).min(LATENCY_MAX);
         queue.saturating_sub(QUEUE_MAX).mul_f64(queue.div_duration_f64(QUEUE_MAX)) * REST_TIMES
     }

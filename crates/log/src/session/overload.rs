@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use futures::channel::oneshot::Receiver;
 use sixfold_protocol::message::{Mode, Request};
-use sixfold_protocol::timing::{LEADER_TICK, PEAK_FADES_IN, PING_SKIPPED_WITHIN, QUEUE_MAX, SWAMPED_MAX};
-use sixfold_protocol::{InodeId, Instant, ServerId, SetId, WRITE_QUORUM};
+use sixfold_protocol::timing::{
+    LEADER_TICK, PEAK_FADES_IN, PING_SKIPPED_WITHIN, QUEUE_MAX, QUICK_PING, SWAMPED_MAX,
+};
+use sixfold_protocol::{InodeId, Instant, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
-use super::gate::{GateVerdict, Load, Work};
+use super::gate::{GateVerdict, Load, Rest, Work};
 use super::write_credit::WriteCredit;
 use super::{Class, Session, Sessions, State};
 
@@ -79,28 +81,62 @@ impl Sessions {
         }
     }
 
-    /// Notes what a server's pong has shown of the load.
-    pub(super) fn note_load(&mut self, server: ServerId, now: Instant) {
+    /// The longest that the pings of a client inside a server have lately been queued, at the fifth quickest of its set.
+    /// A queue at that server itself delays them all.
+    pub(crate) fn queue_at_host(&self, now: Instant) -> Duration {
+        let Some(host) = self.config.host else { return Duration::ZERO };
+        let mut queues: [Duration; SET_SIZE] = std::array::from_fn(|slot| {
+            let session = &self[host.set().server(slot)];
+            let unanswered_for = now - session.unanswered_since().unwrap_or(now);
+            session.serial().map_or(Duration::ZERO, |_| session.latency.peak_queue(unanswered_for, now))
+        });
+        queues.sort_unstable();
+        queues[WRITE_QUORUM - 1]
+    }
+
+    /// Notes what a server's pong has shown of the load, and the queue that it has `reported`.
+    pub(super) fn note_load(&mut self, server: ServerId, reported: Duration, now: Instant) {
+        // A client inside a server has no link of its own.
+        let reported = if self.config.host.is_some() { Duration::MAX } else { reported };
+        self.get(server).latency.note_reported(reported);
         let (set, latency) = (server.set(), &self[server].latency);
         // Work that waits for silent servers puts no load on the others, whose quick pongs then prove nothing.
         let is_working = self.has_quorum(set, Mode::Exclusive)
             || self.has_quorum(set, Mode::Shared) && self.count_swamped(set, now) == 0;
         // Work that holds its places for this long, at a server with little queue, is waiting for something else.
-        let is_stuck = latency.last_queue() <= QUEUE_MAX && self[server].gate.is_stuck(now);
-        let may_widen = latency.is_quick() || latency.is_steady() || is_stuck;
+        let is_stuck = latency.last_load() <= QUEUE_MAX && self[server].gate.is_stuck(now);
+        let is_idle = latency.last_load() < QUICK_PING;
+        let may_widen = is_idle && latency.last_queue() <= QUEUE_MAX || latency.is_steady() || is_stuck;
         let load = if self.latency(set).is_overloaded_at(latency) {
             self.get(server).overloaded_at = Some(now);
             Load::Excessive
-        } else if may_widen && is_working && !self[server].was_overloaded(now) {
+        } else if !is_working || self[server].was_overloaded(now) {
+            Load::Moderate
+        } else if may_widen {
             Load::Light
+        } else if self.latency(set).is_congested_at(latency) {
+            Load::Congested
         } else {
             Load::Moderate
         };
-        self.get(server).gate.adjust(load);
+        let gate = &mut self.get(server).gate;
+        gate.adjust(load);
+        if is_idle && is_working && load != Load::Excessive {
+            gate.note_idle();
+        }
+    }
+
+    /// Begins the rest of a call that `home` has handed back as late.
+    pub(crate) fn begin_rest(&self, home: ServerId, now: Instant) -> Rest {
+        self[home].gate.begin_rest(self.rest(home, now), now)
+    }
+
+    pub(crate) fn is_resting(&self, home: ServerId, rest: Rest, now: Instant) -> bool {
+        self[home].gate.goes_on(rest, now)
     }
 
     /// How long to wait before a home is given more, after it has answered. That is nothing unless it has a queue.
-    pub(crate) fn rest(&self, home: ServerId, now: Instant) -> Duration {
+    fn rest(&self, home: ServerId, now: Instant) -> Duration {
         if !self[home].was_overloaded(now) {
             return Duration::ZERO;
         }

@@ -29,9 +29,15 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
         | Reply::EndOfRun(_)
         | Reply::Space(Space { total_bytes: _, free_bytes: _, spare_bytes: _, reclaiming: _ }) => Ok(()),
         Reply::Rejected(reason) => text(reason),
-        Reply::Pong { lease: given, clock: _, disk_time: _, sync_age: _, ticket: _, batches: _ } => {
-            lease(given)
-        }
+        Reply::Pong {
+            lease: given,
+            clock: _,
+            disk_time: _,
+            sync_age: _,
+            ticket: _,
+            batches: _,
+            queue: _,
+        } => lease(given),
         Reply::Lineage(given) => given.chronicle.as_deref().map_or(Ok(()), chronicle),
         Reply::Renewal(given) => lease(given),
         Reply::Lagging(peer) => ensure(peer.is_none_or(|peer| peer.set() == set), "a peer is of another set"),

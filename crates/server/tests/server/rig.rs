@@ -110,8 +110,16 @@ impl Rig {
             _ if self.silent.contains(&peer) => return,
             Request::Hello(_) if !self.starting.contains(&peer) => Reply::Welcome,
             Request::Ping(lease) => {
-                let (disk_time, sync_age) = Default::default();
-                Reply::Pong { lease, clock: lease.from, ticket: Ticket(0), disk_time, sync_age, batches: 0 }
+                let (disk_time, sync_age, batches, queue) = Default::default();
+                Reply::Pong {
+                    lease,
+                    clock: lease.from,
+                    ticket: Ticket(0),
+                    disk_time,
+                    sync_age,
+                    batches,
+                    queue,
+                }
             }
             Request::Query(serial, Query::Greet(_)) => {
                 let greeting = Greeting { boot: PEERS_BOOT, votes: true, superblock: Superblock::default() };

@@ -26,6 +26,8 @@ struct Gate {
     files: Vec<InodeId>,
     /// What the network adds to each of the mount's round trips.
     delay: Range<Duration>,
+    /// The nodes on whose links that is.
+    delayed: Range<NodeId>,
     rng: Rng,
 }
 
@@ -35,9 +37,18 @@ impl Gate {
         Self::new(distance, distance..distance)
     }
 
-    /// The mount's round trips have become longer and vary, which it takes for a queue at the servers.
+    /// The mount's round trips have become longer and vary, because of a queue on its own link.
     fn behind_a_queue(least: Duration) -> Self {
         Self::new(Duration::ZERO, least..least * 3 / 2)
+    }
+
+    /// The same queue is at every server, whose own round trips show it too.
+    fn at_busy_servers(least: Duration) -> Self {
+        let mut gate = Self::far(Duration::ZERO);
+        (gate.delay, gate.delayed) = (least..least * 3 / 2, 0..SET_SIZE);
+        gate.scene.0.network.set_flaw(gate.mount, None);
+        gate.pass(15 * SECOND);
+        gate
     }
 
     fn new(at_first: Duration, delay: Range<Duration>) -> Self {
@@ -50,7 +61,7 @@ impl Gate {
         let files = (0..).map(make).filter(|file| file.group().homes()[0] == 0).take(100).collect();
         scene.0.network.set_flaw(mount, Some(Flaw::Delay(at_first / 2)));
         scene.call(mount, async |client| client.stat(ROOT).await).unwrap();
-        let mut gate = Self { scene, mount, files, delay, rng: Rng::with_seed(1) };
+        let mut gate = Self { scene, mount, files, delay, delayed: mount..mount + 1, rng: Rng::with_seed(1) };
         gate.pass(15 * SECOND);
         gate
     }
@@ -58,7 +69,9 @@ impl Gate {
     fn pass(&mut self, time: Duration) {
         for _ in 0..time.div_duration_f64(STEP) as u32 {
             let delay = self.delay.start + (self.delay.end - self.delay.start).mul_f64(self.rng.f64());
-            self.scene.0.network.set_flaw(self.mount, Some(Flaw::Delay(delay / 2)));
+            for node in self.delayed.clone() {
+                self.scene.0.network.set_flaw(node, Some(Flaw::Delay(delay / 2)));
+            }
             self.scene.pass(STEP);
         }
     }
@@ -100,6 +113,13 @@ impl Gate {
         }
     }
 
+    /// Checks that the calls that are under way succeed within `time` from now.
+    fn assert_all_end_within(&mut self, calls: Vec<Call>, time: Duration) {
+        self.pass(time);
+        let left = calls.iter().filter(|call| !matches!(call.try_recv(), Ok((true, _)))).count();
+        assert_eq!(left, 0, "calls are still held back after {time:?} at idle servers");
+    }
+
     fn assert_appends_end_within(mut self, limit: Duration) {
         let calls = self.start_appends(Duration::ZERO);
         self.assert_all_end(calls, true, limit);
@@ -118,21 +138,25 @@ fn the_wait_at_a_gate_does_not_delay_the_error_of_an_outage() {
     for (stopped, queue, limit) in
         [(3, 0, 6), (2, 0, 6), (3, 150, 6), (2, 150, 7), (3, 400, 15), (2, 400, 15)]
     {
-        let mut gate = Gate::behind_a_queue(queue * MILLISECOND);
-        gate.stop_servers(stopped);
-        let calls = gate.start_appends(STEP);
-        gate.assert_all_end(calls, false, limit * SECOND);
+        for new in [Gate::behind_a_queue, Gate::at_busy_servers] {
+            let mut gate = new(queue * MILLISECOND);
+            gate.stop_servers(stopped);
+            let calls = gate.start_appends(STEP);
+            gate.assert_all_end(calls, false, limit * SECOND);
+        }
     }
 }
 
 /// With this queue no pong is quick, and none shows an overload.
 #[test]
 fn writes_that_wait_for_servers_hold_up_no_read() {
-    let mut gate = Gate::behind_a_queue(150 * MILLISECOND);
-    gate.stop_servers(2);
-    gate.start_appends(Duration::ZERO);
-    let read = gate.start(async |client, file| client.stat(file).await);
-    gate.assert_all_end(vec![read], true, 3 * SECOND);
+    for new in [Gate::behind_a_queue, Gate::at_busy_servers] {
+        let mut gate = new(150 * MILLISECOND);
+        gate.stop_servers(2);
+        gate.start_appends(Duration::ZERO);
+        let read = gate.start(async |client, file| client.stat(file).await);
+        gate.assert_all_end(vec![read], true, 3 * SECOND);
+    }
 }
 
 /// Another machine's write waits only so long for its watchers.
@@ -157,7 +181,34 @@ fn a_mount_whose_route_has_grown_longer_does_not_rest() {
 }
 
 #[test]
-#[ignore = "known issue: congested-link"]
 fn a_mount_on_a_link_that_others_have_filled_does_not_rest() {
     Gate::behind_a_queue(500 * MILLISECOND).assert_appends_end_within(30 * SECOND);
+}
+
+/// The first calls that end have their places rest for up to a minute.
+#[test]
+fn a_rest_ends_soon_after_the_queue_does() {
+    let mut gate = Gate::at_busy_servers(800 * MILLISECOND);
+    let calls = gate.start_appends(Duration::ZERO);
+    gate.pass(10 * SECOND);
+    gate.delay = Duration::ZERO..Duration::ZERO;
+    gate.assert_all_end_within(calls, 6 * SECOND);
+}
+
+/// Its calls come back late, behind pongs that have been held up twice in a row.
+#[test]
+fn a_mount_that_has_been_cut_off_does_not_rest() {
+    for (first, second) in [(1000, 2500), (2500, 2500), (1500, 2700), (2700, 1000)] {
+        let mut gate = Gate::far(Duration::ZERO);
+        let to_servers = Vec::from_iter((0..SET_SIZE).map(|server| (gate.mount, server)));
+        let mut calls = Vec::new();
+        for cut in [first, second] {
+            gate.scene.0.network.block(&to_servers);
+            calls.extend(gate.start_appends(Duration::ZERO));
+            gate.pass(cut * MILLISECOND);
+            gate.scene.0.network.unblock(&to_servers);
+            gate.scene.pass(200 * MILLISECOND);
+        }
+        gate.assert_all_end_within(calls, 2 * SECOND);
+    }
 }

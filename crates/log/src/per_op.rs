@@ -102,6 +102,7 @@ impl<S: StateMachine> PerOp<S> {
             }
             Step::Unlock => {
                 inode.evict(cx, true);
+                inode.note_turn_over(cx.now);
                 let awaited = WRITE_QUORUM.min(SET_SIZE - cx.sessions.down(id.set()).len());
                 Step::Confirm { awaited, since: cx.now }
             }

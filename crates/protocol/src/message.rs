@@ -431,6 +431,8 @@ pub enum InodeReply {
     TicketTooOld(TermId, Ticket),
     /// A read-only client's request is turned away, because a writer has the lock or has lately wanted it.
     WritersFirst(TermId),
+    /// A request that has waited long has moved up in the lock's queue.
+    MovedUp(TermId),
     /// Answers the forwarded request with this number.
     Forwarded(u64, Forwarded),
     /// The server's home gives a read lease.

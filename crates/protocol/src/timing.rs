@@ -312,6 +312,8 @@ pub const OVERTAKE_FOR: Duration = millis(100);
 /// A new holder may still be gathering its grants from the other servers for this long. A client that takes longer, and
 /// is recalled, releases the lock.
 pub const GATHER_FOR: Duration = millis(250);
+/// How often a request that waits for a lock is told that it has moved up, if it has.
+pub const MOVED_UP_EVERY: Duration = secs(10);
 /// How often leases, buffered entries and the disk are checked.
 pub const REPLICA_TICK: Duration = millis(25);
 /// The tick while no lock is contended and no log entry is buffered.
@@ -541,6 +543,8 @@ const _: () = {
     assert!(ms(outlasting(LOCK_SERIAL_USED_FOR)) < ms(OPEN_REF_LEASE));
     // A run of failed attempts ends a call before the limit on unexplained waits does.
     assert!(ms(STALL_MAX.least) < ms(FAILURE_STREAK_GAP) && ms(FAILED_ATTEMPTS_MAX) < ms(WAIT_MAX));
+    // A waiter hears that its queue moves before it gives up, even if each holder takes as long as it may.
+    assert!(ms(MOVED_UP_EVERY) + ms(DEAF_MAX) + ms(LEASE_MAX) < ms(WAIT_MAX));
     // A rest does not end such a run.
     assert!(ms(REST_MAX) + ms(PROMISES_GRACE) < ms(FAILURE_STREAK_GAP));
     // Nobody aborts a live client's transaction merely because its resolve is deferred.

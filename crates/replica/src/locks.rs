@@ -159,13 +159,18 @@ impl LockTable {
     }
 
     /// Touches the contended locks, since a holder's lease may have run out, and explains the waits that have grown long.
-    pub(crate) fn tick(&mut self, cx: &Context, stalls: &mut Stalls, is_synced: impl Fn(InodeId) -> bool) {
+    pub(crate) fn tick(
+        &mut self,
+        cx: &mut Context,
+        stalls: &mut Stalls,
+        is_synced: impl Fn(InodeId) -> bool,
+    ) {
         self.recent_writers.tick(cx.now);
         self.touched.extend(&self.contended);
         for &inode in &self.contended {
-            if let Some(queue) = self.queues.get_mut(&inode)
-                && let Some(link) = queue.poll_slow_waiter(cx.now)
-            {
+            let Some(queue) = self.queues.get_mut(&inode) else { continue };
+            queue.tell_progress(cx, inode);
+            if let Some(link) = queue.poll_slow_waiter(cx.now) {
                 stalls.report(Wait::Lock, cx.now, || queue.explain_wait(cx, inode, link, is_synced(inode)));
             }
         }

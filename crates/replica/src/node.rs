@@ -367,7 +367,7 @@ impl Node {
         }
         self.acceptor.report_stalls(&mut context!(self), &self.locks, &mut self.stalls)?;
         self.acceptor.trim_buffers(&context!(self), &self.locks, &mut self.backlog);
-        self.locks.tick(&context!(self), &mut self.stalls, |inode| self.acceptor.is_synced(inode));
+        self.locks.tick(&mut context!(self), &mut self.stalls, |inode| self.acceptor.is_synced(inode));
         Ok(())
     }
 

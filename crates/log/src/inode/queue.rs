@@ -26,7 +26,7 @@ pub(super) struct Queue<S: StateMachine> {
     throttled: VecDeque<Call<S>>,
     /// Until then, the lock is not asked for and no call is forwarded.
     paused_until: Instant,
-    /// When a log entry of this client's was last committed.
+    /// When a log entry of this client's was last committed, or its request for the lock moved up.
     moved_at: Instant,
     /// From the first to the last of the latest run of failed attempts.
     failures: Option<Range<Instant>>,
@@ -154,6 +154,12 @@ impl<S: StateMachine> Queue<S> {
 
     pub(super) fn note_commit(&mut self, now: Instant) {
         self.moved_at = now;
+    }
+
+    /// Notes that the lock's queue moves. A remote caller's deadline stands, and that caller hears of it with its call.
+    pub(super) fn note_moved_up(&mut self, now: Instant) {
+        self.moved_at = now;
+        self.iter_mut().filter(|call| call.is_own()).for_each(|call| call.renew_wait(now));
     }
 
     pub(super) fn note_failed_attempt(&mut self, now: Instant) {

@@ -57,6 +57,7 @@ fn inode_reply<P: Payloads>(reply: &InodeReply) -> Checked {
         InodeReply::RecallLease(recalled, _) => part(recalled),
         InodeReply::Recall(_, _) | InodeReply::WritersFirst(_) | InodeReply::Revoked(_) => Ok(()),
         InodeReply::TicketTooOld(_, _)
+        | InodeReply::MovedUp(_)
         | InodeReply::Released
         | InodeReply::CannotPromise(_)
         | InodeReply::Accepted(_, _) => Ok(()),

@@ -104,7 +104,7 @@ forms! {
         9 Accepted(0 version: Version, 1 batches: u64),
         10 Fetched(0 serial: u64, 1 data: Option<Data>), 11 RecallLease(0 part: Part, 1 serial: u64),
         12 WritersFirst(0 term: TermId),
-        13 CannotPromise(0 grant: GrantId),
+        13 CannotPromise(0 grant: GrantId), 21 MovedUp(0 term: TermId),
         17 Watching(0 serial: u64), 18 Watched(0 watchers: Vec<Watcher>), 19 Changed(0 id: OpId), 20 Notified(0 serial: u64),
     }
     enum Waiter for message::Waiter { 0 Older, 1 Younger }

@@ -10,7 +10,7 @@ use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Grant, InodeReply, Lock, Mode, Needed, Waiter};
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::runs::stripes_of;
-use sixfold_protocol::timing::{DEAF_MAX, GATHER_FOR, OVERTAKE_FOR, READ_ONLY_DEAF_MAX};
+use sixfold_protocol::timing::{DEAF_MAX, GATHER_FOR, MOVED_UP_EVERY, OVERTAKE_FOR, READ_ONLY_DEAF_MAX};
 use sixfold_protocol::{ClientId, FILE_BYTES_MAX, GrantId, InodeId, Instant, Ticket};
 
 use crate::Result;
@@ -39,6 +39,8 @@ struct Asked {
     /// Since when the request has waited, or has held the lock.
     since: Instant,
     is_reported_slow: bool,
+    /// When the request was made, or was last told that it had moved up, and how many waited ahead of it at most.
+    told: (Instant, usize),
 }
 
 struct Holder {
@@ -81,6 +83,7 @@ impl Queue {
             is_read_only: hello.read_only,
             since: cx.now,
             is_reported_slow: false,
+            told: (cx.now, self.waiters.len()),
         };
         if self.would_jump(asked.place(), ticket_now, cx.now) && self.would_keep_waiting(asked.request.mode) {
             cx.stats.tickets_refused += 1;
@@ -236,6 +239,16 @@ impl Queue {
             time: now - *since,
         };
         holders.chain(self.waiters.values().map(|asked| (asked, false))).map(claim).collect()
+    }
+
+    /// Tells those who have waited long that they have moved up. A client gives up on a queue that seems to stand still.
+    pub(super) fn tell_progress(&mut self, cx: &mut Context, inode: InodeId) {
+        for (ahead, ((_, link), asked)) in self.waiters.iter_mut().enumerate() {
+            if ahead < asked.told.1 && cx.now - asked.told.0 >= MOVED_UP_EVERY {
+                asked.told = (cx.now, ahead);
+                cx.outbox.reply_about(*link, inode, InodeReply::MovedUp(asked.request.term));
+            }
+        }
     }
 
     /// The first waiter whose wait has become slow since the last call. One line does for all such waiters.

@@ -1,8 +1,11 @@
 //! Overloads just beside those that the other tests have. All six servers are up throughout, so no call may fail.
 
+use std::fmt::Debug;
+use std::sync::mpsc::Receiver;
+
 use bytes::Bytes;
 use sixfold_fs::inode::Kind;
-use sixfold_fs::{Client, Locking, Rename};
+use sixfold_fs::{Client, Locking, Rename, Result};
 use sixfold_protocol::{InodeId, SET_SIZE, SetId};
 
 use super::{Crowd, LINE, MILLISECOND, ROUTINES, Routine, SECOND, create};
@@ -132,7 +135,6 @@ fn an_overload_by_mounts_that_are_streaming_fails_no_call() {
 
 /// Each holder needs several round trips, and neither the servers nor their disks are busy.
 #[test]
-#[ignore = "known issue: long-lock-queue"]
 fn no_call_fails_in_a_long_queue_for_a_lock() {
     let mut scene = Scene::new(1);
     let maker = scene.mount();
@@ -142,7 +144,26 @@ fn no_call_fails_in_a_long_queue_for_a_lock() {
         scene.0.network.set_flaw(mount, Some(Flaw::Delay(110 * MILLISECOND)));
         scene.start(mount, async move |client| client.append(file, LINE).await)
     };
-    let calls = Vec::from_iter(mounts.iter().map(append));
+    let mut calls = Vec::from_iter(mounts.iter().map(append));
+    // The home joins the end of that queue, for a mount that forwards its write.
+    scene.pass(3 * SECOND);
+    calls.push(scene.start(maker, async move |client| client.append(file, LINE).await));
+    assert_all_succeed(scene, calls);
+}
+
+/// Each call takes the lock anew, in five round trips, so this queue is inside the mount.
+#[test]
+fn no_call_fails_behind_many_others_of_its_own_mount_that_each_take_the_lock() {
+    let mut scene = Scene::new(1);
+    let (maker, mount) = (scene.mount(), scene.0.add_node(None, Locking::PerOp));
+    let file = scene.create(maker, ROOT, "file", new(Kind::File));
+    scene.0.network.set_flaw(mount, Some(Flaw::Delay(50 * MILLISECOND)));
+    let append = |_| scene.start(mount, async move |client| client.append(file, LINE).await);
+    let calls = Vec::from_iter((0..400).map(append));
+    assert_all_succeed(scene, calls);
+}
+
+fn assert_all_succeed<T: Debug>(mut scene: Scene, calls: Vec<Receiver<Result<T>>>) {
     for call in calls {
         let answer = scene.wait(call, 600 * SECOND).expect("the call ends");
         assert!(answer.is_ok(), "a call has failed for waiting its turn: {answer:?}");

@@ -35,12 +35,13 @@ impl Sessions {
     /// The server at whose gate new work on an inode must wait, if any.
     ///
     /// The clients inside servers run work that has passed a gate already, or that others wait for. A client that is
-    /// streaming cannot tell a queue at the servers from the one on its own link.
+    /// streaming would wait for pongs behind its own data, so it passes a gate only if the servers have a queue.
     pub(crate) fn gate_of(&mut self, inode: InodeId, now: Instant) -> Option<ServerId> {
         self.need(inode.set(), now);
         let homes = inode.group().homes().map(|slot| inode.set().server(slot));
         let home = homes.into_iter().find(|&home| self.takes_calls(home, now)).unwrap_or(homes[0]);
-        (self.config.host.is_none() && !self.is_streaming(inode.set())).then_some(home)
+        let is_exempt = self.is_streaming(inode.set()) && !self.has_overloaded_server(inode.set(), now);
+        (self.config.host.is_none() && !is_exempt).then_some(home)
     }
 
     /// Takes a place at a gate. If there is none, returns where the verdict will arrive.

@@ -112,9 +112,7 @@ fn readers_starve_no_transaction_whose_victim_is_in_a_slow_set() {
     });
 }
 
-/// Such a mount passes no gate.
 #[test]
-#[ignore = "known issue: overload-by-streams"]
 fn an_overload_by_mounts_that_are_streaming_fails_no_call() {
     let mut crowd = Crowd::new(60, &ROUTINES.repeat(16));
     for node in SET_SIZE..SET_SIZE + 60 {

@@ -230,6 +230,9 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-mount-refuses-a-sound-set](bug-mount-refuses-a-sound-set.md) | A mount that had been out of touch took losses that came in turn for one fault |
 | [bug-slow-link-fails-large-writes](bug-slow-link-fails-large-writes.md) | A large write over a slow link failed, above all if another machine used the file |
 | [bug-gate-holds-calls-back](bug-gate-holds-calls-back.md) | The gate delayed an outage's error, and held far mounts and watchers back |
+| [bug-rest-at-idle-servers](bug-rest-at-idle-servers.md) | A mount paused between calls for a queue that was on its own link, or had gone |
+| [bug-overload-by-streams](bug-overload-by-streams.md) | Nothing held back an overload by mounts that were also streaming |
+| [bug-long-lock-queue](bug-long-lock-queue.md) | A call failed after 100 s in a lock's queue that was moving |
 | [bug-overload-fails-calls](bug-overload-fails-calls.md) | A heavy overload failed calls, ended healthy leases and outlasted its load |
 | [bug-slow-set-starves-a-rename](bug-slow-set-starves-a-rename.md) | Readers aborted every attempt of a rename whose victim was in a slow set |
 | [bug-append-behind-streams](bug-append-behind-streams.md) | A small append waited over a second behind its mount's own streams |

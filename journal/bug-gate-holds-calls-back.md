@@ -16,7 +16,7 @@ From idle, a hundred calls to one home at 10 ms take under 0.1 s, so ordinary pa
 
 **Cost.** A change that has waited at the gate in an outage gets `EROFS` even if it would have got `EEXIST`. A queue at the servers is now and then steady for long enough, and that pong then narrows no gate.
 
-**What remains.** A pong does not say where it was queued. So a mount whose link others have filled rests as in an overload, unless the delay is steady (`congested-link`). A watcher that must wait for a `stat` at the gate
+**What remains.** A mount whose link others had filled still rested, [until pongs said where the queue was](bug-rest-at-idle-servers.md). A watcher that must wait for a `stat` at the gate
 can still fall behind (`kernel-size`).
 
 **Tests.** `crowd/gates.rs` in the simulator.

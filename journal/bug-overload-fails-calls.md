@@ -27,7 +27,7 @@ Besides, a call's 100 s now start again while the set is slow, and two servers t
 - One new field in a reply.
 
 **What remains.** A server that says nothing cannot be told from one that is paused, and two paused servers must give an error. Nothing holds back first hellos or signs of life, so a crowd whose hellos alone keep two servers
-silent for 5 s still gets that error. A mount that is streaming passes no gate (`overload-by-streams`). A mount that waits 100 s in a lock's queue, among holders whose disks are quick, hears nothing of that queue's progress and fails (`long-lock-queue`).
+silent for 5 s still gets that error. [Mounts that were streaming](bug-overload-by-streams.md) and [long queues for a lock](bug-long-lock-queue.md) were mended later.
 
 With 960 programs that make and move files, the calls under way took 130 to 250 s to end on several seeds. The servers can do about ten such routines a second, so most of that is work.
 

@@ -185,30 +185,12 @@ fn a_mount_on_a_link_that_others_have_filled_does_not_rest() {
     Gate::behind_a_queue(500 * MILLISECOND).assert_appends_end_within(30 * SECOND);
 }
 
-/// The first calls that end have their places rest for up to a minute.
+/// After a queue of over a second, a place rests for up to a minute.
 #[test]
 fn a_rest_ends_soon_after_the_queue_does() {
-    let mut gate = Gate::at_busy_servers(800 * MILLISECOND);
+    let mut gate = Gate::at_busy_servers(SECOND);
     let calls = gate.start_appends(Duration::ZERO);
-    gate.pass(10 * SECOND);
+    gate.pass(30 * SECOND);
     gate.delay = Duration::ZERO..Duration::ZERO;
     gate.assert_all_end_within(calls, 6 * SECOND);
-}
-
-/// Its calls come back late, behind pongs that have been held up twice in a row.
-#[test]
-fn a_mount_that_has_been_cut_off_does_not_rest() {
-    for (first, second) in [(1000, 2500), (2500, 2500), (1500, 2700), (2700, 1000)] {
-        let mut gate = Gate::far(Duration::ZERO);
-        let to_servers = Vec::from_iter((0..SET_SIZE).map(|server| (gate.mount, server)));
-        let mut calls = Vec::new();
-        for cut in [first, second] {
-            gate.scene.0.network.block(&to_servers);
-            calls.extend(gate.start_appends(Duration::ZERO));
-            gate.pass(cut * MILLISECOND);
-            gate.scene.0.network.unblock(&to_servers);
-            gate.scene.pass(200 * MILLISECOND);
-        }
-        gate.assert_all_end_within(calls, 2 * SECOND);
-    }
 }

@@ -13,4 +13,4 @@ We also tried an open reference for the length of each change. No staging failed
 came before that, and others may have seen its effect, so `EIO` is the true answer. To know more, the servers would have to keep the replies of every deleted inode for as long as any mount might come back. A paused mount looks like a dead one, so that is for ever, and any shorter time only moves the limit.
 Nor can the mount guess: in one history its change was made, and in another it came too late, and the servers store nothing in either.
 
-**The test.** `a_change_does_not_fail_when_its_inode_is_removed_before_its_answer_comes` cuts a mount off from one, two or six servers, makes it deaf to them, or pauses it while they restart. Its neighbour pauses for 9 s in place of 4.5 s, and shows the `EIO`: that is the known issue `deleted-answer`.
+**The test.** `a_change_does_not_fail_when_its_inode_is_removed_before_its_answer_comes` cuts a mount off from one, two or six servers, makes it deaf to them, or pauses it while they restart. Its neighbour pauses for 9 and 60 s in place of 4.5 s, and shows the `EIO`: that is the known issue `deleted-answer`.

@@ -255,12 +255,18 @@ fn a_false_commit_is_replaced_by_the_true_one_although_its_server_restarts() {
 #[test]
 #[ignore = "known issue: disputed-commit"]
 fn a_false_commit_is_repaired_although_three_peers_restart_before_it_is_noticed() {
-    let mut farm = Farm::new(0);
-    farm.plant(2, 5..SET_SIZE);
-    farm.plant(1, 0..5);
-    farm.pass(SECOND);
-    farm.restart(0..3);
-    farm.await_health().unwrap();
+    on_cases(12, |seed| {
+        // No anti-entropy pass may fall between the lie and the restarts, and passes are ten seconds apart.
+        let mut farm = Farm::new(seed);
+        farm.pass(seed as u32 * SECOND);
+        farm.plant(2, 5..SET_SIZE);
+        farm.plant(1, 0..5);
+        farm.pass(SECOND);
+        farm.restart(0..3);
+        // The server that was lied to calls itself in sync until its next pass.
+        farm.pass(20 * SECOND);
+        farm.await_health()
+    });
 }
 
 /// Eight mounts append to a file each, until the power fails and takes two disks. Returns each file's acknowledged size.

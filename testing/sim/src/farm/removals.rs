@@ -92,5 +92,7 @@ fn a_change_does_not_fail_when_its_inode_is_removed_before_its_answer_comes() {
 #[test]
 #[ignore = "known issue: deleted-answer"]
 fn a_change_does_not_fail_when_its_inode_is_removed_during_a_long_pause() {
-    on_cases(2, |case| change_during(Hiccup::PausedDuringRestartOf(1), 9 * SECOND, case == 0));
+    on_cases(4, |case| {
+        change_during(Hiccup::PausedDuringRestartOf(1), [9, 60][case as usize / 2] * SECOND, case % 2 == 0)
+    });
 }

@@ -418,6 +418,8 @@ fn an_append_to_a_log_that_another_machine_has_emptied_is_within_a_small_file_si
 fn position_after_append(may_read: bool) -> u64 {
     let cluster = Cluster::up("--sets 1");
     let log = Log::new(&cluster, cluster.path(0, ""));
+    // Any other descriptor would keep the size current too.
+    drop(log.file);
     let name = log.elsewhere.file_name().unwrap().to_str().unwrap();
     let log = Log {
         file: File::options().read(may_read).append(true).open(cluster.path(0, name)).unwrap(),

@@ -79,7 +79,7 @@ answers its own without changing anything. Only the first calls after another ma
 We did not give the kernel a fresh node at each change, which would split the page cache of a mapped file. Nor did we hold back the answers to
 writes, for nothing tells us when a writer that has been answered wakes and moves the version.
 
-- Root's mount finds the node with `open_by_handle_at`. Any other goes by the path that it last saw, and checks the inode's number. A user's mount gave no wrong answer in 400 rounds.
+- Root's mount finds the node with `open_by_handle_at`. Any other went by the path that it last saw, [which was not enough](bug-refresher-lost-the-path.md).
 - A thread that waits for its own mount cannot be killed, and would keep `/dev/fuse` open for ever. So it first gives up the mount's descriptors, which
   needs Linux 5.9. We killed a mount five times with such a request pending, and it was gone within 4.4 s each time.
 - If the refresh fails, or takes over a second, the answer goes out anyway. The holder's check still stands.

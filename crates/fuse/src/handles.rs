@@ -59,6 +59,10 @@ impl Handles {
         FileHandle(table.opened)
     }
 
+    pub(crate) fn is_open(&self, inode: InodeId) -> bool {
+        self.table.lock().open.values().any(|handle| handle.inode == inode)
+    }
+
     pub(crate) fn take(&self, id: FileHandle) -> Option<Handle> {
         self.table.lock().open.remove(&id)
     }

@@ -64,7 +64,7 @@ impl Meter {
         let counts = &mut *self.0.lock();
         let add = |(count, sum): &mut (u64, Duration)| (*count, *sum) = (*count + 1, *sum + time);
         add(counts.totals.calls.entry(call).or_default());
-        if !may_wait_for_programs(call) {
+        if !may_wait_for_programs(call) && inode < InodeId::END {
             add(counts.files.entry(inode).or_default());
             counts.usage.latency.add_time(time);
         }

@@ -6,6 +6,7 @@
 
 mod attributes;
 mod buffers;
+mod descriptors;
 mod ends;
 mod history;
 mod link_count;
@@ -25,7 +26,7 @@ mod waiters;
 mod waking;
 mod working_directories;
 
-pub(crate) use attributes::{Following, KernelAttrs, Landing, MappedRead, Truncation, uses_size};
+pub(crate) use attributes::{BY_NUMBER, Following, KernelAttrs, Landing, MappedRead, Truncation, uses_size};
 pub(crate) use pages::{Pages, page_bytes};
 pub(crate) use syscall::{IS_PROC_OURS, is_opening_to_read, is_removing};
 pub(crate) use tree::KernelTree;

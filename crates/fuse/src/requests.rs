@@ -4,6 +4,7 @@
 
 use std::ffi::OsStr;
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 
@@ -20,8 +21,8 @@ use crate::meter::Meter;
 use crate::ops::{
     Directories, FileLocks, Files, Names, Position, SetLock, WHOLE_FILE, WriteMode, Xattrs, new_inode,
 };
-use crate::quirks::{KernelAttrs, KernelTree};
-use crate::reply::DirectRead;
+use crate::quirks::{BY_NUMBER, KernelAttrs, KernelTree};
+use crate::reply::{DirectRead, LastingEntry};
 use crate::{attrs, kernel};
 
 /// The parts of one mount.
@@ -88,6 +89,12 @@ impl Filesystem for Mount {
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let caller = Caller::of(request);
+        if self.attrs.is_by_number(dir, name.as_bytes(), caller.thread) {
+            let attrs = self.attrs.clone();
+            return self.serve.on_name("lookup", request, (dir, name), LastingEntry(reply), |at| async move {
+                attrs.lookup_by_number(dir, &at.name, caller.thread).await
+            });
+        }
         self.serve.on_name("lookup", request, (dir, name), reply, |at| self.names.clone().lookup(at, caller));
     }
 
@@ -159,6 +166,10 @@ impl Filesystem for Mount {
     // Attributes.
 
     fn getattr(&self, request: &Request, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
+        if ino == BY_NUMBER {
+            let attr = self.attrs.stat_by_number(request.pid());
+            return self.serve.on_inode("stat", request, ino, reply, |_| async { attr });
+        }
         self.tree.note_getattr(request.pid(), ino);
         self.serve.on_inode("stat", request, ino, reply, |inode| {
             self.attrs.clone().stat(inode, ino, Caller::of(request), handle.is_some())

@@ -5,6 +5,7 @@
 //! before it replies, the mount makes sure that the kernel's copy of the size (`sizes`), the permissions
 //! (`permissions`) and the link count (`link_count`) will not mislead that call.
 
+mod by_number;
 mod changes;
 mod entered;
 mod intentions;
@@ -34,6 +35,7 @@ use sixfold_protocol::timing::{
     FOLLOW_MAX, FOLLOW_OPEN_MAX, PERMISSION_REFRESH_MAX, SIZE_REFRESH_MAX, THREAD_POLL, THREAD_WAIT_MAX,
 };
 
+pub(crate) use self::by_number::BY_NUMBER;
 use self::changes::OpenNodes;
 pub(crate) use self::changes::{Following, uses_size};
 use self::entered::Entered;
@@ -42,7 +44,7 @@ use self::long_writes::LongWrites;
 pub(crate) use self::mapped_reads::MappedRead;
 use super::notifications::Notifications;
 use super::permissions::{KernelPermissions, ReplyKind};
-use super::refresher::{Goal, Refresher};
+use super::refresher::{Goal, Miss, OPENS_HANDLES, Refresher, Route};
 use super::sizes::Sizes;
 use super::syscall::Syscall;
 use super::waking::Watchers;
@@ -57,6 +59,8 @@ use crate::ops::{Place, Position};
 const WAIT_STEPS: u32 = 8;
 /// How often a read for the page cache tries to lower the kernel's size, with a longer pause each time.
 const LOWERING_TRIES_MAX: u32 = 32;
+/// How many of those tries are used up by a look at the size that takes too long.
+const TRIES_PER_TIMEOUT: usize = 4;
 
 /// A model of the kernel's copy of each node's attributes, and the means to correct that copy.
 pub(crate) struct KernelAttrs {
@@ -142,7 +146,15 @@ impl KernelAttrs {
     }
 
     /// The reply to a `LOOKUP` that arrived at `began`. If the size may be old, the kernel keeps the size that it has.
-    pub(crate) async fn lookup(&self, node: INodeNo, found: Found, began: Instant, thread: u32) -> FileAttr {
+    /// `known` is the directory that the kernel had under the name.
+    pub(crate) async fn lookup(
+        &self,
+        node: INodeNo,
+        found: Found,
+        known: Option<INodeNo>,
+        began: Instant,
+        thread: u32,
+    ) -> FileAttr {
         let Found { inode, mut attrs, has_only_permissions } = found;
         attrs.size = self.sizes.latest(node).filter(|_| has_only_permissions).unwrap_or(attrs.size);
         if has_only_permissions && self.pages.may_have_stores(node) {
@@ -151,7 +163,12 @@ impl KernelAttrs {
         }
         let attr = self.node_attr(node, inode, attrs, began).await;
         self.wait_for_remover(node, attr.nlink).await;
-        self.ensure_permissions(node, inode, &attr, ReplyKind::Entry, thread).await;
+        if inode.is_directory() && known != Some(node) && !*OPENS_HANDLES {
+            // A refresh by the directory's path would wait for this very lookup. It is left to the next `GETATTR`.
+            self.permissions.note(inode, node, &attr, ReplyKind::Entry);
+        } else {
+            self.ensure_permissions(node, inode, &attr, ReplyKind::Entry, thread).await;
+        }
         attr
     }
 
@@ -408,7 +425,11 @@ impl KernelAttrs {
             if let Some(end) = end {
                 self.sizes.note_end(node, end);
                 self.sizes.wait_for_truncation(node).await;
-                if self.has_size_above(inode, node, end).await {
+                let is_above = self.may_have_size_above(inode, node, end).await;
+                if is_above.is_none() {
+                    tries.nth(TRIES_PER_TIMEOUT);
+                }
+                if is_above.unwrap_or(is_for_splice) {
                     if !self.sizes.is_setter_held_up(node).await && tries.next().is_some() {
                         lowering.get_or_insert_with(|| self.sizes.await_lowering(node));
                         // This refresh ends only after our reply, because the kernel goes on to drop the pages that are being read.
@@ -452,14 +473,12 @@ impl KernelAttrs {
         self.refresh_within(THREAD_WAIT_MAX, inode, node, Goal::Unlocked).await.is_none()
     }
 
-    /// Whether the kernel is seen to have a size above `end`.
-    async fn has_size_above(&self, inode: InodeId, node: INodeNo, end: u64) -> bool {
-        self.sizes.max(node) > end
-            && self
-                .refresh_within(THREAD_WAIT_MAX, inode, node, Goal::SizeAbove(end))
-                .await
-                .flatten()
-                .is_some()
+    /// Whether the kernel's size is not seen to be `end` or less. Gives nothing if the look takes too long.
+    async fn may_have_size_above(&self, inode: InodeId, node: INodeNo, end: u64) -> Option<bool> {
+        if self.sizes.max(node) <= end {
+            return Some(false);
+        }
+        Some(self.refresh_within(THREAD_WAIT_MAX, inode, node, Goal::SizeAtMost(end)).await?.is_none())
     }
 
     /// Notes that a program's write has arrived. This must be called in the order of the kernel's requests.
@@ -589,7 +608,21 @@ impl KernelAttrs {
         node: INodeNo,
         goal: Goal,
     ) -> Option<Option<Permissions>> {
-        let refresh = self.refresher.get()?.refresh(inode, node, self.handles.path(inode), goal);
+        let refresher = self.refresher.get()?;
+        let refresh = async {
+            let by = |route| refresher.refresh(inode, node, route, goal.clone());
+            let mut taken = by(Route::Number).await;
+            if taken == Err(Miss::Unreached)
+                && inode.is_directory()
+                && let Some(path) = self.in_time(self.path_of(inode)).await
+            {
+                taken = by(Route::Path(path)).await;
+            }
+            if taken == Err(Miss::Unreached) && self.handles.is_open(inode) {
+                taken = by(Route::Descriptor).await;
+            }
+            taken.ok()
+        };
         let wait = wait_in_steps(limit, |step| self.client.sleep(step));
         let Either::Left((taken, _)) = select(pin!(refresh), pin!(wait)).await else { return None };
         let Some((thread, permissions)) = taken else { return Some(None) };

@@ -241,6 +241,11 @@ impl Nodes {
         }
     }
 
+    /// Counts a lookup of a node by its number, and returns whether there is such a node.
+    pub(super) fn enter_by_number(&mut self, number: INodeNo) -> bool {
+        self.get_mut(number).map(|node| node.lookups += 1).is_some()
+    }
+
     /// Returns whether that was the node's last lookup.
     pub(super) fn forget(&mut self, number: INodeNo, lookups: u64) -> bool {
         let inode = self.inode(number);

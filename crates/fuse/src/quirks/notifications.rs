@@ -50,6 +50,13 @@ impl Notifications {
         self.waiters.run(move || send(device, STORE, node, size - 1, length_and_padding, 1)).await;
     }
 
+    /// Makes the kernel discard the attributes in its reply to any request about the node that it has sent by now.
+    pub(super) async fn void_replies(&self, node: INodeNo) {
+        // A negative offset spares the pages.
+        let device = self.device.as_raw_fd();
+        self.waiters.run(move || send(device, INVALIDATE, node, u64::MAX, 0_i64, 0)).await;
+    }
+
     /// Drops each page that has any of these bytes, after writing it back if it has stores.
     pub(super) async fn drop_pages(&self, node: INodeNo, bytes: Range<u64>) {
         // A length of zero means all the rest.

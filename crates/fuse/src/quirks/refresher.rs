@@ -5,17 +5,18 @@
 //! old, a `chown` that changes nothing follows: the kernel keeps writers out during a `chown`, and always takes
 //! the reply.
 
-use std::fs::File;
-use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::{io, thread};
+use std::hash::{BuildHasher, RandomState};
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::path::PathBuf;
+use std::sync::{Arc, LazyLock};
+use std::{fs, io, thread};
 
 use fuser::INodeNo;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags, chownat, openat, statx};
 use rustix::io::Errno;
+use rustix::thread::{CapabilitySet, capabilities};
 use sixfold_cluster::Connection;
 use sixfold_fs::identity::Permissions;
 use sixfold_fs::item::Name;
@@ -24,12 +25,42 @@ use sixfold_protocol::hash::HashSet;
 use sixfold_protocol::timing::THREAD_POLL;
 use sixfold_transport::Pool;
 
+use super::descriptors;
 use super::waiters::give_up_descriptors;
 use crate::mount_point::{Device, MountPoint};
 
 const THREADS_MAX: usize = 64;
 /// Each try fails only if yet another reply or write overtakes the try.
 const SIZE_TRIES_MAX: usize = 100;
+
+/// Whether the mount may open a node by its handle. That takes a capability which counts only in the first user namespace.
+pub(super) static OPENS_HANDLES: LazyLock<bool> = LazyLock::new(|| {
+    let is_partial = |map: String| !map.split_whitespace().eq(["0", "0", "4294967295"]);
+    capabilities(None).is_ok_and(|sets| sets.effective.contains(CapabilitySet::DAC_READ_SEARCH))
+        && !fs::read_to_string("/proc/self/uid_map").is_ok_and(is_partial)
+});
+
+/// The name of the hidden directory in which each file's node has its number for a name.
+pub(super) static BY_NUMBER_NAME: LazyLock<String> =
+    LazyLock::new(|| format!(".sixfold-{:016x}", RandomState::new().hash_one(())));
+
+/// How to reach a node.
+pub(super) enum Route {
+    /// By its handle, or else through the hidden directory.
+    Number,
+    /// By a directory's present path from the top of the volume.
+    Path(Name),
+    /// Through any program's descriptor.
+    Descriptor,
+}
+
+/// Why a refresh has failed.
+#[derive(Debug, PartialEq)]
+pub(super) enum Miss {
+    /// The route does not lead to the node.
+    Unreached,
+    Failed,
+}
 
 /// What the kernel must have afterwards.
 #[derive(Clone, Debug, PartialEq)]
@@ -39,8 +70,8 @@ pub(super) enum Goal {
     Size,
     /// The size, for a caller that holds the inode's lock, which a `chown` would wait for.
     SizeWhileLocked,
-    /// Nothing new. The refresh only looks at the kernel's size, and fails unless that is above this one.
-    SizeAbove(u64),
+    /// Nothing new. The refresh only looks at the kernel's size, and fails if that is above this one.
+    SizeAtMost(u64),
     /// Nothing new. The refresh only waits for the inode's lock, and asks for nothing that would make it wait for a page.
     Unlocked,
     /// The node of the directory at this relative path. A program gets two tries at the locks for that, and the refresher
@@ -64,9 +95,9 @@ struct Shared {
 struct Job {
     inode: InodeId,
     node: INodeNo,
-    path: Arc<str>,
+    route: Route,
     goal: Goal,
-    done: oneshot::Sender<Option<(u32, Permissions)>>,
+    done: oneshot::Sender<Result<(u32, Permissions), Miss>>,
 }
 
 impl Refresher {
@@ -79,16 +110,14 @@ impl Refresher {
                 return;
             }
             let taken = thread::scope(|scope| {
-                thread::Builder::new()
-                    .spawn_scoped(scope, || own.run_apart(&job))?
-                    .join()
-                    .unwrap_or(Err(io::ErrorKind::Other.into()))
+                let apart = thread::Builder::new().spawn_scoped(scope, || own.run_apart(&job));
+                apart.ok().and_then(|apart| apart.join().ok()).unwrap_or(Err(Miss::Failed))
             });
-            if let Err(error) = &taken {
-                tracing::debug!(%error, path = &*job.path, "cannot refresh the kernel's copy of attributes");
+            if let Err(miss) = &taken {
+                tracing::debug!(?miss, inode = %job.inode, "cannot refresh the kernel's copy of attributes");
             }
             // A task that is woken from outside the client would not be run.
-            connection.spawn(async move { _ = job.done.send(taken.ok()) });
+            connection.spawn(async move { _ = job.done.send(taken) });
         });
         Self { pool: Mutex::new(pool), shared }
     }
@@ -98,12 +127,12 @@ impl Refresher {
         &self,
         inode: InodeId,
         node: INodeNo,
-        path: Arc<str>,
+        route: Route,
         goal: Goal,
-    ) -> Option<(u32, Permissions)> {
+    ) -> Result<(u32, Permissions), Miss> {
         let (done, finished) = oneshot::channel();
-        self.pool.lock().submit(Job { inode, node, path, goal, done });
-        finished.await.ok()?
+        self.pool.lock().submit(Job { inode, node, route, goal, done });
+        finished.await.unwrap_or(Err(Miss::Failed))
     }
 
     pub(super) fn has_thread(&self, thread: u32) -> bool {
@@ -114,35 +143,52 @@ impl Refresher {
 impl Shared {
     /// A thread that waits for a request which the mount has read cannot be killed. If that thread shared the mount's
     /// descriptors, a mount that was killed would keep `/dev/fuse` open, and so wait for itself for ever.
-    fn run_apart(&self, job: &Job) -> io::Result<(u32, Permissions)> {
-        give_up_descriptors(None)?;
+    fn run_apart(&self, job: &Job) -> Result<(u32, Permissions), Miss> {
+        give_up_descriptors(None).map_err(|_| Miss::Failed)?;
         let thread = rustix::thread::gettid().as_raw_nonzero().get() as u32;
         self.threads.lock().insert(thread);
-        let taken = self.run(job);
+        let file =
+            self.reach(job).filter(|file| self.is_of(file, job.inode, job.node)).ok_or(Miss::Unreached);
+        let taken = file.and_then(|file| Self::run(job, file).map_err(|_| Miss::Failed));
         self.threads.lock().remove(&thread);
         Ok((thread, taken?))
     }
 
-    fn run(&self, job: &Job) -> io::Result<Permissions> {
-        let file = open_node(&self.mount_point, job.node).or_else(|error| {
-            // Only root may open a file by its handle. A lookup can make the kernel drop the file's pages.
-            if job.goal == Goal::Unlocked {
-                return Err(error);
+    /// Opens a node as a path.
+    fn reach(&self, &Job { inode, node, ref route, .. }: &Job) -> Option<OwnedFd> {
+        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let top = || {
+            let top = openat(CWD, &self.mount_point, flags, Mode::empty()).ok();
+            top.filter(|top| self.is_of(top, InodeId::ROOT, INodeNo::ROOT))
+        };
+        let open = |path: &[u8]| openat(top()?, path, flags, Mode::empty()).ok();
+        let by_handle = || OPENS_HANDLES.then(|| open_node(&top()?, node).ok())?;
+        match route {
+            Route::Number if inode == InodeId::ROOT => top(),
+            Route::Number if inode.is_directory() => by_handle(),
+            Route::Number => {
+                by_handle().or_else(|| open(format!("{}/{}", *BY_NUMBER_NAME, node.0).as_bytes()))
             }
-            let path = self.mount_point.join(job.path.trim_start_matches('/'));
-            Ok(openat(CWD, path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?)
-        })?;
+            Route::Path(path) => open(path),
+            Route::Descriptor => descriptors::reopen(self.device, [inode.0, node.0]),
+        }
+    }
+
+    /// This sends no request. After a lookup the kernel shows an alias's own number.
+    fn is_of(&self, file: &OwnedFd, inode: InodeId, node: INodeNo) -> bool {
+        statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO)
+            .is_ok_and(|seen| device(&seen) == self.device && [inode.0, node.0].contains(&seen.stx_ino))
+    }
+
+    fn run(job: &Job, file: OwnedFd) -> io::Result<Permissions> {
         let look = |how| {
             let seen = statx(&file, "", AtFlags::EMPTY_PATH | how, StatxFlags::BASIC_STATS)?;
             let (mode, uid, gid) = (seen.stx_mode & 0o7777, seen.stx_uid, seen.stx_gid);
             Ok::<_, io::Error>((Permissions { inode: job.inode, mode, uid, gid }, seen))
         };
-        let only_looks = matches!(job.goal, Goal::SizeAbove(_) | Goal::Unlocked);
+        let only_looks = matches!(job.goal, Goal::SizeAtMost(_) | Goal::Unlocked);
         let (present, seen) =
             look(if only_looks { AtFlags::STATX_DONT_SYNC } else { AtFlags::STATX_FORCE_SYNC })?;
-        if device(&seen) != self.device || seen.stx_ino != job.inode.0 {
-            return Err(io::ErrorKind::NotFound.into());
-        }
         let force = || chownat(&file, "", None, None, AtFlags::EMPTY_PATH);
         match &job.goal {
             Goal::Permissions if look(AtFlags::STATX_DONT_SYNC)?.0 == present => {}
@@ -157,8 +203,8 @@ impl Shared {
                     size = look(AtFlags::STATX_FORCE_SYNC)?.1.stx_size;
                 }
             }
-            Goal::SizeAbove(size) if seen.stx_size > *size => {}
-            Goal::SizeAbove(_) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Goal::SizeAtMost(size) if seen.stx_size <= *size => {}
+            Goal::SizeAtMost(_) => return Err(io::ErrorKind::FileTooLarge.into()),
             Goal::Child(name) => {
                 let stat = || statx(&file, &name[..], AtFlags::SYMLINK_NOFOLLOW, StatxFlags::BASIC_STATS);
                 while stat().err() == Some(Errno::STALE) && !job.done.is_canceled() {
@@ -171,7 +217,7 @@ impl Shared {
 }
 
 /// Opens one of the kernel's nodes as a path, whatever names it has.
-fn open_node(mount_point: &Path, node: INodeNo) -> io::Result<OwnedFd> {
+fn open_node(top: &OwnedFd, node: INodeNo) -> io::Result<OwnedFd> {
     /// The kernel's `file_handle`, with what `fuse_encode_fh` puts in it.
     #[repr(C)]
     struct Handle {
@@ -183,10 +229,11 @@ fn open_node(mount_point: &Path, node: INodeNo) -> io::Result<OwnedFd> {
     const FILEID_INO64_GEN: i32 = 0x81;
     let node = [(node.0 >> 32) as u32, node.0 as u32];
     let handle = Handle { bytes: 12, kind: FILEID_INO64_GEN, node, generation: 0 };
-    let (top, flags) = (File::open(mount_point)?, libc::O_PATH | libc::O_CLOEXEC);
+    let top = openat(top, ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?;
+    let flags = libc::O_PATH | libc::O_CLOEXEC;
     // SAFETY: the handle is as long as it says, and a descriptor that is returned has no other owner.
     unsafe {
-        match libc::syscall(libc::SYS_open_by_handle_at, top.as_fd().as_raw_fd(), &raw const handle, flags) {
+        match libc::syscall(libc::SYS_open_by_handle_at, top.as_raw_fd(), &raw const handle, flags) {
             -1 => Err(io::Error::last_os_error()),
             descriptor => Ok(OwnedFd::from_raw_fd(descriptor as i32)),
         }

@@ -392,6 +392,13 @@ impl Sizes {
         Some(Guard::Exclusive(self.with(node, |told| told.lock.clone())?.write_owned().await))
     }
 
+    /// Keeps the kernel from taking a size, or any other attribute, from the reply to a request that has arrived.
+    pub(super) async fn void_replies(&self, node: INodeNo) {
+        if let Some(notifications) = self.notifications.get() {
+            notifications.void_replies(node).await;
+        }
+    }
+
     /// Makes the kernel's size at least `size`. The caller must hold the lock, which keeps further setters away.
     ///
     /// The kernel drops its pages when it sees a new size, and so does this.

@@ -164,7 +164,7 @@ impl KernelTree {
     }
 
     /// The directory's node that the kernel may have under this name.
-    pub(super) fn directory_at(&self, place: &Place) -> Option<INodeNo> {
+    pub(crate) fn directory_at(&self, place: &Place) -> Option<INodeNo> {
         self.nodes.lock().directory_at(place)
     }
 
@@ -197,6 +197,11 @@ impl KernelTree {
     /// Counts the lookup that comes with the reply to a `link`.
     pub(crate) fn enter_again(&self, node: INodeNo) {
         self.nodes.lock().enter_again(node);
+    }
+
+    /// Counts a lookup that gives a file's node none of the volume's names. Fails if the kernel has forgotten the node.
+    pub(super) fn enter_by_number(&self, node: INodeNo) -> bool {
+        self.nodes.lock().enter_by_number(node)
     }
 
     /// Runs `on_last` if the kernel has now forgotten the node, before any lookup can make the node anew.

@@ -123,7 +123,7 @@ impl KernelAttrs {
     }
 
     /// A directory's present path from the top of the volume.
-    async fn path_of(&self, mut dir: InodeId) -> Result<Name> {
+    pub(super) async fn path_of(&self, mut dir: InodeId) -> Result<Name> {
         let mut path = b".".to_vec();
         while dir != InodeId::ROOT {
             if path.len() > libc::PATH_MAX as usize {
@@ -153,7 +153,7 @@ impl KernelAttrs {
     }
 
     /// The call that is waiting needs none of these inodes, so it must not fail or hang with their servers.
-    async fn in_time<T>(&self, work: impl Future<Output = Result<T>>) -> Option<T> {
+    pub(super) async fn in_time<T>(&self, work: impl Future<Output = Result<T>>) -> Option<T> {
         let (work, timer) = (pin!(work), pin!(self.client.sleep(FOLLOW_OPEN_MAX)));
         let Either::Left((result, _)) = select(work, timer).await else { return None };
         result.ok()

@@ -23,6 +23,7 @@ mod setters;
 mod stale_copies;
 mod stale_ends;
 mod unlinked;
+mod unprivileged;
 mod writes;
 
 use std::fmt::Debug;

@@ -10,13 +10,15 @@ use sixfold_fs::inode::Attrs;
 use sixfold_fs::item::{DirEntry, Name};
 use sixfold_fs::{Client, Error, Rename};
 use sixfold_protocol::InodeId;
-use sixfold_protocol::timing::THREAD_POLL;
+use sixfold_protocol::timing::{CALLER_MEMORY_WAIT_MAX, THREAD_POLL};
 
 use super::history::{Context, Lookup, RequestHistory, Risk};
 use super::link_count::LinkCount;
 use super::nodes::{Found, Nodes};
+use super::source::Source;
 use super::syscall::Syscall;
 use super::waiters::Waiters;
+use super::waking::Watchers;
 use super::{submounts, working_directories};
 use crate::failure::{Failure, Result};
 use crate::kernel::SPARES_MOUNTS;
@@ -32,17 +34,26 @@ pub(crate) struct KernelTree {
     history: Mutex<RequestHistory>,
     device: OnceLock<Device>,
     searchers: OnceLock<Waiters>,
+    memory_readers: OnceLock<Watchers>,
 }
 
 impl KernelTree {
     pub(crate) fn new(client: Client) -> Self {
         let (nodes, history) = Default::default();
-        Self { client, nodes, history, device: OnceLock::new(), searchers: OnceLock::new() }
+        Self {
+            client,
+            nodes,
+            history,
+            device: OnceLock::new(),
+            searchers: OnceLock::new(),
+            memory_readers: OnceLock::new(),
+        }
     }
 
     /// Supplies the mount's device number.
     pub(super) fn attach(&self, device: Device, connection: Connection) {
         _ = self.device.set(device);
+        _ = self.memory_readers.set(Watchers::new(connection.clone()));
         _ = self.searchers.set(Waiters::new("searcher", SEARCHERS_MAX, None, connection));
     }
 
@@ -82,6 +93,10 @@ impl KernelTree {
         if self.nodes.lock().needs_move(inode, place) {
             call = Syscall::of(thread, &self.client).await;
             found.may_keep = !found.is_private && !call.as_ref().is_some_and(Syscall::keeps_no_node);
+            // A name that is in use there has been moved already, and an alias would drop it.
+            if found.may_move && self.is_to_be_made(place, call.as_ref(), thread).await {
+                found.may_move = self.is_in_use(inode, place).await;
+            }
         }
 
         let (node, is_moving) = self.nodes.lock().enter(&found);
@@ -95,6 +110,20 @@ impl KernelTree {
         }
         history.note_lookup(thread, lookup);
         Ok((node, result))
+    }
+
+    /// Whether this may be the name that a `mkdir` or the like is to make. The kernel repeats such a call after `ESTALE` from
+    /// any lookup but that one (`filename_create`).
+    async fn is_to_be_made(&self, place: &Place, call: Option<&Syscall>, thread: u32) -> bool {
+        let Some((path, readers)) = call.and_then(Syscall::new_path).zip(self.memory_readers.get()) else {
+            return false;
+        };
+        let read = move || Some(Source::new(thread, path, 0)?.read(0..libc::PATH_MAX as u64));
+        let bytes = readers.look(CALLER_MEMORY_WAIT_MAX, read).await.flatten().unwrap_or_default();
+        let path = bytes.split(|&byte| byte == 0).next().unwrap_or_default();
+        path.rsplit(|&byte| byte == b'/')
+            .find(|name| !name.is_empty())
+            .is_none_or(|name| *name == *place.name)
     }
 
     /// Whether the kernel may be repeating the thread's call after `ESTALE`.

@@ -1,9 +1,10 @@
 //! A file or directory that is in use keeps its identity, its path and the mounts beneath it.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader, ErrorKind};
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,14 +12,15 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::fs::{
-    AtFlags, CWD, Mode, OFlags, RenameFlags, mkdir, mkdirat, openat, rename, renameat, renameat_with, rmdir,
-    unlinkat,
+    AtFlags, CWD, FileType, Mode, OFlags, RenameFlags, mkdir, mkdirat, mknodat, openat, rename, renameat,
+    renameat_with, rmdir, unlinkat,
 };
 use rustix::io::{Errno, retry_on_intr};
 use rustix::process::Signal;
 use sixfold_protocol::timing::FOLLOW_NOTICE_MAX;
 use sixfold_protocol::{InodeId, SetId};
 
+use super::unprivileged::mount_without;
 use super::{may_switch_user, shell, together};
 use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, unshare};
 
@@ -172,6 +174,65 @@ fn a_working_directory_follows_a_move_whatever_first_uses_its_new_path() {
         openat(&held, ".", OFlags::RDONLY, Mode::empty()).is_err() || !shown_path(&held).ends_with(new)
     };
     assert_eq!(uses.into_iter().enumerate().filter(is_wrong).collect::<Vec<_>>(), []);
+}
+
+/// The kernel repeats none of these calls after `ESTALE` from the lookup of its new name.
+fn assert_a_moved_directory_exists(cluster: &Cluster, mount: &Path) {
+    let calls: [fn(&Path) -> io::Result<()>; 5] = [
+        |path| fs::create_dir(path.join("")),
+        |path| symlink("target", path),
+        |path| Ok(mknodat(CWD, path, FileType::Fifo, Mode::RWXU, 0)?),
+        |path| fs::hard_link(path.with_file_name("file"), path),
+        |path| UnixListener::bind(path).map(drop),
+    ];
+    // A socket's path must be short.
+    let parents = ["0", "1"].map(|name| hold(&mount.join(name)));
+    let path =
+        |step: usize, name| PathBuf::from(format!("/proc/self/fd/{}/{name}", parents[step % 2].as_raw_fd()));
+    let churn =
+        |side| fs::write(path(side, "busy"), "").and_then(|()| fs::remove_file(path(side, "busy"))).unwrap();
+    let is_wrong = |&step: &usize| {
+        let [old, new] = [step, step + 1].map(|side| cluster.path(1, &format!("{}/job-{step}", side % 2)));
+        fs::create_dir(&old).unwrap();
+        let _held = hold(&path(step, "").join(old.file_name().unwrap()));
+        rename(&old, &new).unwrap();
+        let error =
+            calls[step % calls.len()](&path(step + 1, "").join(new.file_name().unwrap())).unwrap_err();
+        ![ErrorKind::AlreadyExists, ErrorKind::AddrInUse].contains(&error.kind())
+    };
+    let wrong = beside(|| (0..2).for_each(churn), || Vec::from_iter((0..100).filter(is_wrong)));
+    assert!(wrong.is_empty(), "a name that exists gave another error, in steps {wrong:?}");
+}
+
+#[test]
+fn a_call_that_makes_a_moved_directorys_name_is_told_that_it_exists() {
+    let cluster = cluster("mkdir 0 1; touch 0/file 1/file");
+    assert_a_moved_directory_exists(&cluster, &cluster.path(0, ""));
+}
+
+#[test]
+#[ignore = "known issue: mkdir-estale"]
+fn a_hidden_call_that_makes_a_moved_directorys_name_is_told_that_it_exists() {
+    if may_switch_user() {
+        let cluster = cluster("mkdir 0 1; touch 0/file 1/file");
+        assert_a_moved_directory_exists(&cluster, &mount_without("-sys_ptrace", &cluster, "user").0);
+    }
+}
+
+#[test]
+fn mkdir_sees_the_mounts_beneath_a_directory_that_has_just_been_moved() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = cluster("mkdir -p queue/job/scratch running");
+    let there = cluster.path(1, "");
+    let script = format!(
+        "mount -t tmpfs scratch queue/job/scratch; mv {there:?}/queue/job {there:?}/running
+         ! mkdir running/job; mkdir running/job/scratch/new; ! mkdir running/job; ls running/job/scratch"
+    );
+    let mut command = unshare("--mount sh -ec");
+    assert_eq!(Ran::new(command.arg(script).current_dir(cluster.path(0, ""))).succeeded(), "new\n");
+    assert!(!there.join("running/job/scratch/new").exists());
 }
 
 /// The kernel follows a move only if nobody holds the lock of the old parent.

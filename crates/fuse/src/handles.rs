@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use fuser::FileHandle;
+use fuser::{FileHandle, INodeNo};
 use parking_lot::Mutex;
 use sixfold_fs::{Client, Open};
 use sixfold_protocol::InodeId;
@@ -35,7 +35,7 @@ pub(crate) struct Handle {
     /// Whether `sendfile` or `splice` has read through this handle, once it has had a read for the page cache.
     splices: Option<bool>,
     _open: Open,
-    _following: Following,
+    following: Following,
 }
 
 impl Handles {
@@ -43,7 +43,7 @@ impl Handles {
         Self { client, table: Mutex::new(Table { open: HashMap::default(), opened: 0, paths: Paths::new() }) }
     }
 
-    pub(crate) fn open(&self, inode: InodeId, _following: Following) -> FileHandle {
+    pub(crate) fn open(&self, inode: InodeId, following: Following) -> FileHandle {
         let (_open, table) = (self.client.open(inode), &mut *self.table.lock());
         table.opened += 1;
         let handle = Handle {
@@ -53,10 +53,14 @@ impl Handles {
             caught_up_at: Instant::now(),
             splices: None,
             _open,
-            _following,
+            following,
         };
         table.open.insert(FileHandle(table.opened), handle);
         FileHandle(table.opened)
+    }
+
+    pub(crate) fn node(&self, id: FileHandle) -> Option<INodeNo> {
+        self.table.lock().open.get(&id).map(|handle| handle.following.node())
     }
 
     pub(crate) fn is_open(&self, inode: InodeId) -> bool {

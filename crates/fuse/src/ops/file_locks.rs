@@ -284,7 +284,7 @@ impl FileLocks {
     /// The file for commits is claimed too. A mount that was silent for too long has then lost a lock on it, and cannot
     /// finish a commit over those that another machine has made since.
     async fn claim(&self, inode: InodeId, handle: FileHandle) -> Result<bool> {
-        if !self.lock_for_mount(inode, handle).await? {
+        if self.is_claimed_by_sibling(inode, handle) || !self.lock_for_mount(inode, handle).await? {
             return Ok(false);
         }
         let path = shared_memory::commit_file(&self.handles.path(inode));
@@ -292,6 +292,15 @@ impl FileLocks {
         let open = self.client.open(commits);
         let commits = self.local.lock().commit_files.entry(handle).or_insert((commits, open)).0;
         self.lock_for_mount(commits, handle).await
+    }
+
+    /// Another node of the file has other pages, and so is like another machine.
+    fn is_claimed_by_sibling(&self, inode: InodeId, handle: FileHandle) -> bool {
+        let local = self.local.lock();
+        let claimants =
+            local.owners.get(&inode).and_then(|owners| owners.get(&self.owner(WHOLE_MOUNT, false)));
+        let mut nodes = claimants.into_iter().flatten().filter_map(|other| self.handles.node(*other));
+        nodes.any(|node| Some(node) != self.handles.node(handle))
     }
 
     /// Claims an LMDB table. A claim outlasts its `close` by a moment, and LMDB gives up at the first refusal, so this waits.

@@ -73,7 +73,9 @@ impl Files {
                 self.write_piece(to, (handle, has_o_append), write, caller).await
             }
             WriteMode::WriteBack(handle) => {
-                self.write_backs.commit(to, handle, write.data).await?;
+                if self.write_backs.commit(to, handle, write.data).await? {
+                    self.attrs.tell_siblings_of_stores(to.inode, to.node).await;
+                }
                 Ok(length)
             }
         }
@@ -102,6 +104,7 @@ impl Files {
                 Err(error) => return Err(error.into()),
             }
         }
+        self.attrs.tell_siblings(to.inode, to.node).await;
         let piece_end = to.offset + piece.data.len() as u64;
         let kernel_end = piece_end.min(call.committed);
         self.attrs.note_written(to, call.landed_end, kernel_end, caller.thread).await;
@@ -192,6 +195,7 @@ impl Files {
         let write = Write { offset: Some(to.offset), data, drop_set_id: true };
         let committed = self.commit(Landing::AtOffset, to.inode, write, caller).await;
         if committed.is_ok() {
+            self.attrs.tell_siblings(to.inode, to.node).await;
             self.attrs.note_written(to, end, end, caller.thread).await;
         }
         note_copier(true);
@@ -215,6 +219,7 @@ impl Files {
             keep_size: mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE),
         };
         self.callers.act(caller, async |client| client.allocate(from.inode, allocate.clone()).await).await?;
+        self.attrs.tell_siblings(from.inode, from.node).await;
         if !allocate.keep_size {
             self.attrs.note_written(from, allocate.bytes.end, allocate.bytes.end, caller.thread).await;
         }
@@ -254,6 +259,7 @@ impl Files {
             };
             let attrs = self.callers.act(caller, set).await?;
             self.attrs.note_own_change(node, &attrs);
+            self.attrs.tell_siblings(inode, node).await;
             Ok((attrs, changes.size.is_some()))
         };
         self.attrs.pages().note_truncating(node, changes.size.is_some());

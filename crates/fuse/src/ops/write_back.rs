@@ -37,8 +37,8 @@ impl WriteBacks {
         Self { client, pages, handles, meter, outages: Mutex::default() }
     }
 
-    /// Commits the stores in pages that were mapped through `handle`.
-    pub(super) async fn commit(&self, to: Position, handle: FileHandle, data: Bytes) -> Result<()> {
+    /// Commits the stores in pages that were mapped through `handle`, and returns whether there were any.
+    pub(super) async fn commit(&self, to: Position, handle: FileHandle, data: Bytes) -> Result<bool> {
         let stored = self.pages.stored(to.node, to.offset, &data);
         for (stored, start) in stored.chunks(PATCH_BYTES_MAX).zip((0..).step_by(PATCH_BYTES_MAX)) {
             let (offset, piece) = (to.offset + start as u64, data.slice(start..start + stored.len()));
@@ -47,7 +47,7 @@ impl WriteBacks {
             }
             self.pages.note_committed(to.node, offset, &piece);
         }
-        Ok(())
+        Ok(stored.contains(&true))
     }
 
     /// Commits the bytes that a read is about to put into a mapping, whose pages may have left the page cache.

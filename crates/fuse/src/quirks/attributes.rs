@@ -13,6 +13,7 @@ mod links;
 mod long_writes;
 mod mapped_reads;
 mod moves;
+mod siblings;
 
 use std::os::fd::OwnedFd;
 use std::pin::pin;
@@ -79,6 +80,8 @@ pub(crate) struct KernelAttrs {
     created: Mutex<HashMap<u32, FileAttr>>,
     long_writes: LongWrites,
     entered: Entered,
+    /// For each change that a file's other nodes are heeding, the node through which it came.
+    telling: Mutex<Vec<(InodeId, INodeNo)>>,
     moves_being_announced: AtomicUsize,
     /// Another file system may be stacked on the mount. It can ask for a directory's attributes in the middle of any call.
     may_be_a_layer: AtomicBool,
@@ -102,6 +105,7 @@ impl KernelAttrs {
             created: Mutex::default(),
             long_writes: LongWrites::default(),
             entered: Entered::default(),
+            telling: Mutex::default(),
             moves_being_announced: AtomicUsize::new(0),
             may_be_a_layer: AtomicBool::new(false),
         }

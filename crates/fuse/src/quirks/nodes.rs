@@ -48,6 +48,8 @@ struct Node {
     is_retired: bool,
     /// The name under which a hidden thread has this node, and may be renaming it.
     hidden_at: Option<Box<Place>>,
+    /// It has had that name under two nodes of the directory, so no one lock has kept its renames apart.
+    is_hidden_twice: bool,
     kind: NodeKind,
 }
 
@@ -124,7 +126,8 @@ impl Nodes {
         node.is_retired = found.is_private;
         node.lookups += 1;
         if found.context.is_hidden {
-            node.hidden_at = Some(Box::new(found.place.clone()));
+            let earlier = node.hidden_at.replace(Box::new(found.place.clone()));
+            node.is_hidden_twice |= earlier.is_some_and(|earlier| *earlier != *found.place);
         }
         let dir = match &mut node.kind {
             NodeKind::Directory(dir) => dir,
@@ -181,8 +184,10 @@ impl Nodes {
         &self,
         Found { place, inode, began, context, false_ancestor, may_move, .. }: &Found,
     ) -> Option<INodeNo> {
+        // A name is the same under every node of its directory, and a rename from it to itself does nothing.
+        let is_other = |other: &Place| (other.dir, &other.name) != (place.dir, &place.name);
         let may_be_source =
-            |node: &Node| context.is_hidden && node.hidden_at.as_deref().is_some_and(|name| name != *place);
+            |node: &Node| context.is_hidden && node.hidden_at.as_deref().is_some_and(is_other);
         let is_usable =
             |node: &&Node| !node.is_retired && !may_be_source(node) && *false_ancestor != Some(node.number);
         let mut usable = self.of(*inode).iter().filter(is_usable);
@@ -228,7 +233,14 @@ impl Nodes {
         } else {
             NodeKind::Other(File { links: LinkCount::new(), only_name: Some(hash_of(place)) })
         };
-        nodes.push(Node { number, lookups: 0, is_retired: false, hidden_at: None, kind });
+        nodes.push(Node {
+            number,
+            lookups: 0,
+            is_retired: false,
+            hidden_at: None,
+            is_hidden_twice: false,
+            kind,
+        });
         number
     }
 
@@ -278,7 +290,7 @@ impl Nodes {
     /// Follows a rename on this machine, after which the kernel moves the node that it had found.
     pub(super) fn note_rename(&mut self, number: INodeNo, from: &Place, to: &Place) {
         let Some(node) = self.get_mut(number) else { return };
-        node.hidden_at.take_if(|name| **name == *from);
+        node.unhide(from);
         match &mut node.kind {
             NodeKind::Directory(dir) => {
                 dir.renamed_at = Some(Instant::now());
@@ -292,7 +304,7 @@ impl Nodes {
     /// it had found there, even if another machine has since moved that inode away.
     pub(super) fn note_removal(&mut self, number: INodeNo, place: &Place) {
         let Some(node) = self.get_mut(number) else { return };
-        node.hidden_at.take_if(|name| **name == *place);
+        node.unhide(place);
         match &mut node.kind {
             // The kernel marks the node dead, and looks nothing up in that directory node again.
             NodeKind::Directory(_) => node.is_retired = true,
@@ -380,6 +392,11 @@ fn hash_of(place: &Place) -> u64 {
 }
 
 impl Node {
+    /// Notes that a call which has the directory's lock has taken this name from the node.
+    fn unhide(&mut self, place: &Place) {
+        self.hidden_at.take_if(|name| **name == *place && !self.is_hidden_twice);
+    }
+
     fn directory(&self) -> Option<&Directory> {
         let NodeKind::Directory(dir) = &self.kind else { return None };
         Some(dir)

@@ -32,6 +32,14 @@ const NO_THREAD: u32 = 0;
 #[derive(Clone, Default)]
 pub(super) struct OpenNodes(Arc<Mutex<BTreeMap<(InodeId, INodeNo), Opens>>>);
 
+impl OpenNodes {
+    /// An inode's open nodes, and whether each has writers.
+    pub(super) fn of(&self, inode: InodeId) -> Vec<(INodeNo, bool)> {
+        let all_nodes = (inode, INodeNo(0))..=(inode, INodeNo(u64::MAX));
+        self.0.lock().range(all_nodes).map(|(key, it)| (key.1, it.writers > 0)).collect()
+    }
+}
+
 #[derive(Default)]
 struct Opens {
     all: usize,
@@ -63,6 +71,12 @@ pub(crate) struct Following {
     is_writer: bool,
     interest: Interest,
     _watch: Watch,
+}
+
+impl Following {
+    pub(crate) fn node(&self) -> INodeNo {
+        self.key.1
+    }
 }
 
 impl Drop for Following {
@@ -200,17 +214,14 @@ impl KernelAttrs {
     }
 
     async fn heed(self: Arc<Self>, inode: InodeId) {
-        let all_nodes = (inode, INodeNo(0))..=(inode, INodeNo(u64::MAX));
-        let nodes = Vec::from_iter(
-            self.open_nodes.0.lock().range(all_nodes).map(|(key, it)| (key.1, it.writers > 0)),
-        );
+        let nodes = self.open_nodes.of(inode);
         join_all(nodes.into_iter().map(|(node, has_writers)| self.heed_node(inode, node, has_writers))).await;
         self.client.heeded(inode);
     }
 
     /// During a truncation the kernel can drop no page that has stores, nor one whose read waits for the new size. If that
     /// truncation is waiting for another machine, which may be in the same position, the work is left to finish by itself.
-    async fn heed_node(self: &Arc<Self>, inode: InodeId, node: INodeNo, has_writers: bool) {
+    pub(super) async fn heed_node(self: &Arc<Self>, inode: InodeId, node: INodeNo, has_writers: bool) {
         let (this, (finish, mut finished)) = (self.clone(), oneshot::channel::<()>());
         self.client.spawn(async move {
             join(this.follow_change(inode, node, has_writers), this.drop_mapped_pages(node)).await;
@@ -220,7 +231,7 @@ impl KernelAttrs {
             select(&mut finished, pin!(self.client.sleep(TRUNCATION_HOLD_UP_MAX))).await
             && !(self.pages.is_being_truncated(node)
                 && self.pages.are_used(node)
-                && self.client.is_notifying(inode))
+                && self.is_notifying(inode, node))
         {}
     }
 
@@ -285,7 +296,8 @@ impl KernelAttrs {
     /// Must come before the reply to an `fsync`, since a write-back does not always wait for other machines to drop their pages.
     pub(crate) async fn wait_for_watchers(self: Arc<Self>, inode: InodeId) -> Result<()> {
         let began = Instant::now();
-        while self.client.is_notifying(inode) && began.elapsed() < NOTICE_PATIENCE.least() {
+        let is_telling = || self.telling.lock().iter().any(|(it, _)| *it == inode);
+        while (self.client.is_notifying(inode) || is_telling()) && began.elapsed() < NOTICE_PATIENCE.least() {
             self.client.sleep(THREAD_POLL).await;
         }
         Ok(())
@@ -294,7 +306,7 @@ impl KernelAttrs {
     /// Has the refresher take the inode's lock. No call can be using an old size after that, so a write or a truncation at
     /// such a size is no longer [in doubt](super::intentions).
     async fn let_writers_pass(&self, inode: InodeId, node: INodeNo) {
-        let is_held_up = || self.client.is_notifying(inode) || self.pages.is_being_truncated(node);
+        let is_held_up = || self.is_notifying(inode, node) || self.pages.is_being_truncated(node);
         self.unless(is_held_up, self.refresh_within(WRITERS_PASS_MAX, inode, node, Goal::Size)).await;
     }
 

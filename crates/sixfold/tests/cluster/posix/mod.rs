@@ -22,6 +22,7 @@ mod scenarios;
 mod setters;
 mod stale_copies;
 mod stale_ends;
+mod two_nodes;
 mod unlinked;
 mod unprivileged;
 mod writes;

@@ -81,19 +81,23 @@ fn sqlite_written_from_several_mounts_at_once_stays_whole() {
 }
 
 /// A `sqlite3` that keeps its connection to `db` from one statement to the next.
-struct Sqlite(Child, BufReader<ChildStdout>);
+pub(super) struct Sqlite(Child, BufReader<ChildStdout>);
 
 impl Sqlite {
     fn open(cluster: &Cluster, mount: usize) -> Self {
+        Self::open_in(&cluster.path(mount, ""))
+    }
+
+    pub(super) fn open_in(dir: &Path) -> Self {
         let mut shell = Command::new("bash");
-        shell.args(["-c", "exec sqlite3 db 2>&1"]).current_dir(cluster.path(mount, ""));
+        shell.args(["-c", "exec sqlite3 db 2>&1"]).current_dir(dir);
         let mut child = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let output = BufReader::new(child.stdout.take().unwrap());
         Self(child, output)
     }
 
     /// Gives what the statements print, errors too.
-    fn run(&mut self, statements: &str) -> String {
+    pub(super) fn run(&mut self, statements: &str) -> String {
         writeln!(self.0.stdin.as_ref().unwrap(), "{statements}\n.print done").unwrap();
         let lines = self.1.by_ref().lines().map(Result::unwrap);
         Vec::from_iter(lines.take_while(|line| line != "done")).join("\n")
@@ -106,7 +110,7 @@ impl Drop for Sqlite {
     }
 }
 
-const ADD_TAKE: &str = "insert into takes values (1); select count(*) from takes;";
+pub(super) const ADD_TAKE: &str = "insert into takes values (1); select count(*) from takes;";
 
 #[test]
 fn sqlite_with_a_mapped_database_keeps_the_commits_of_two_machines() {

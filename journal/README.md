@@ -267,6 +267,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-refresher-lost-the-path](bug-refresher-lost-the-path.md) | A mount without privilege stopped following a file that had been renamed |
 | [bug-mkdir-gets-estale](bug-mkdir-gets-estale.md) | `mkdir` got `ESTALE` for a directory that another machine had moved |
 | [bug-two-nodes-of-one-file](bug-two-nodes-of-one-file.md) | Two nodes of one file did not hear of each other's changes |
+| [bug-stale-rollback-journal](bug-stale-rollback-journal.md) | A paused machine's SQLite journal undid another machine's commits |
 | [bug-unchanged-store](bug-unchanged-store.md) | A store of the value that an old page showed was dropped |
 | [bug-status-forgets-damage](bug-status-forgets-damage.md) | `status` forgot the files beyond repair at a restart |
 | [bug-beyond-a-salvage](bug-beyond-a-salvage.md) | Two lost folders, orphans, undecodable items and stopped clocks: what each does, and why it stays |

@@ -3,6 +3,7 @@
 mod directories;
 mod file_locks;
 mod files;
+mod journals;
 mod lock_shares;
 mod names;
 mod shared_memory;
@@ -12,5 +13,6 @@ mod xattrs;
 pub(crate) use directories::Directories;
 pub(crate) use file_locks::{FileLocks, SetLock, WHOLE_FILE};
 pub(crate) use files::{Files, Position, WriteMode};
+pub(crate) use journals::{Journals, is_journal};
 pub(crate) use names::{Names, Place, new_inode};
 pub(crate) use xattrs::{XattrReply, Xattrs};

@@ -19,7 +19,8 @@ use crate::dispatch::{Dispatcher, ReaderSlot, bytes};
 use crate::handles::Handles;
 use crate::meter::Meter;
 use crate::ops::{
-    Directories, FileLocks, Files, Names, Position, SetLock, WHOLE_FILE, WriteMode, Xattrs, new_inode,
+    Directories, FileLocks, Files, Journals, Names, Position, SetLock, WHOLE_FILE, WriteMode, Xattrs,
+    new_inode,
 };
 use crate::quirks::{BY_NUMBER, KernelAttrs, KernelTree};
 use crate::reply::{DirectRead, LastingEntry};
@@ -46,12 +47,22 @@ impl Mount {
         let attrs = Arc::new(KernelAttrs::new(client(), tree.clone(), handles.clone()));
         connection.spawn(meter.clone().report_for_ever(client(), handles.clone()));
         connection.spawn(attrs.clone().follow_changes_for_ever());
+        let journals = Arc::new(Journals::new(client()));
         Self {
-            names: Names::new(client(), tree.clone(), attrs.clone(), handles.clone()).into(),
-            files: Files::new(client(), tree.clone(), attrs.clone(), handles.clone(), meter.clone()).into(),
+            names: Names::new(client(), tree.clone(), attrs.clone(), handles.clone(), journals.clone())
+                .into(),
+            files: Files::new(
+                client(),
+                tree.clone(),
+                attrs.clone(),
+                handles.clone(),
+                journals.clone(),
+                meter.clone(),
+            )
+            .into(),
             directories: Directories::new(client()).into(),
             xattrs: Xattrs::new(client(), Callers::new(client(), attrs.clone())).into(),
-            locks: FileLocks::new(client(), attrs.clone(), handles.clone(), meter.clone()).into(),
+            locks: FileLocks::new(client(), attrs.clone(), handles.clone(), journals, meter.clone()).into(),
             serve: Dispatcher::new(connection, tree.clone(), handles, meter),
             tree,
             attrs,

@@ -459,6 +459,8 @@ pub const WRITE_BACK_RETRY_AFTER: Duration = millis(200);
 pub const CLAIM_RETRY_FOR: Duration = secs(1);
 /// The pause between two tries to claim that memory.
 pub const CLAIM_RETRY_AFTER: Duration = millis(20);
+/// How long a database's writer waits for the last writer's lock on the journal. A silent machine's locks are free by then.
+pub const JOURNAL_WAIT_MAX: Duration = secs(10);
 /// How long the mount stays awake for the next request. It covers the wake-up of a caller on another core.
 pub const BUSY_POLL_MAX: Duration = Duration::from_micros(100);
 /// How often the mount checks that the machine has a core to spare for that.

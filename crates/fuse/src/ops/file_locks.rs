@@ -23,8 +23,8 @@ use sixfold_protocol::hash::{HashMap, HashSet};
 use sixfold_protocol::timing::{CLAIM_RETRY_AFTER, CLAIM_RETRY_FOR, THREAD_POLL};
 
 use super::lock_shares::LockShares;
-use super::shared_memory;
 use super::write_back::may_pass;
+use super::{Journals, shared_memory};
 use crate::failure::{Failure, Result};
 use crate::handles::Handles;
 use crate::meter::Meter;
@@ -35,12 +35,13 @@ pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 /// The owner of the exclusive lock by which a mount claims [shared memory](super::shared_memory) for all its processes.
 const WHOLE_MOUNT: LockOwner = LockOwner(u64::MAX);
 /// A program's offsets are signed, so none of its locks can meet a claim.
-const CLAIMED_BYTES: Range<u64> = u64::MAX - 1..u64::MAX;
+pub(super) const CLAIMED_BYTES: Range<u64> = u64::MAX - 1..u64::MAX;
 
 pub(crate) struct FileLocks {
     client: Client,
     attrs: Arc<KernelAttrs>,
     handles: Arc<Handles>,
+    journals: Arc<Journals>,
     meter: Meter,
     local: Mutex<Local>,
 }
@@ -103,8 +104,14 @@ pub(crate) struct SetLock {
 }
 
 impl FileLocks {
-    pub(crate) fn new(client: Client, attrs: Arc<KernelAttrs>, handles: Arc<Handles>, meter: Meter) -> Self {
-        Self { client, attrs, handles, meter, local: Mutex::default() }
+    pub(crate) fn new(
+        client: Client,
+        attrs: Arc<KernelAttrs>,
+        handles: Arc<Handles>,
+        journals: Arc<Journals>,
+        meter: Meter,
+    ) -> Self {
+        Self { client, attrs, handles, journals, meter, local: Mutex::default() }
     }
 
     pub(crate) fn interrupt(&self, request: RequestId) {
@@ -222,6 +229,9 @@ impl FileLocks {
         }
         let is_first = !self.client.holds_file_lock(inode, owner);
         self.take(&request, interrupt).await?;
+        if kind == LockType::Write {
+            self.journals.note_lock(inode, owner, &bytes);
+        }
         let prepared = self.prepare_use(&request).await;
         // Any other owner would lose locks that it counts on. It keeps this one too, until its next unlock or close.
         if prepared.is_err() && is_first {
@@ -412,7 +422,8 @@ impl FileLocks {
     }
 
     async fn free(&self, inode: InodeId, owner: FileLockOwner, bytes: Range<u64>) -> Result<()> {
-        let result = self.client.free_file_lock(inode, owner, bytes).await;
+        let journal = self.journals.note_unlock(inode, owner, bytes.clone());
+        let ((), result) = join(journal, self.client.free_file_lock(inode, owner, bytes)).await;
         self.return_share_if_unused(inode, owner);
         // The client stops fencing the file once a lost lock is unlocked, but the kernel may still have mapped
         // pages that were changed under that lock.

@@ -9,6 +9,7 @@ use sixfold_fs::ops::{Allocate, EmptyInTurn, SetAttrs};
 use sixfold_fs::{Capacity, Client, Error, Rights, Write};
 use sixfold_protocol::{IO_BYTES_MAX, InodeId, STRIPE};
 
+use super::Journals;
 use super::write_back::WriteBacks;
 use crate::caller::{Caller, Callers};
 use crate::failure::Result;
@@ -42,6 +43,7 @@ pub(crate) struct Files {
     tree: Arc<KernelTree>,
     attrs: Arc<KernelAttrs>,
     handles: Arc<Handles>,
+    journals: Arc<Journals>,
     meter: Meter,
     write_backs: WriteBacks,
 }
@@ -52,12 +54,13 @@ impl Files {
         tree: Arc<KernelTree>,
         attrs: Arc<KernelAttrs>,
         handles: Arc<Handles>,
+        journals: Arc<Journals>,
         meter: Meter,
     ) -> Self {
         let callers = Callers::new(client.clone(), attrs.clone());
         let write_backs =
             WriteBacks::new(client.clone(), attrs.pages().clone(), handles.clone(), meter.clone());
-        Self { client, callers, tree, attrs, handles, meter, write_backs }
+        Self { client, callers, tree, attrs, handles, journals, meter, write_backs }
     }
 
     pub(crate) async fn write(
@@ -70,6 +73,7 @@ impl Files {
         let length = write.data.len() as u32;
         match mode {
             WriteMode::Direct { handle, has_o_append } => {
+                self.journals.guard(to.inode, || self.tree.journal_name(to.node)).await?;
                 self.write_piece(to, (handle, has_o_append), write, caller).await
             }
             WriteMode::WriteBack(handle) => {
@@ -237,6 +241,9 @@ impl Files {
         handle: Option<FileHandle>,
         caller: Caller,
     ) -> Result<FileAttr> {
+        if changes.size.is_some() {
+            self.journals.guard(inode, || self.tree.journal_name(node)).await?;
+        }
         let change = async {
             if let Some((size, handle)) = changes.size.zip(handle) {
                 let truncation = self.attrs.truncation(node, handle, size, caller.thread).await;

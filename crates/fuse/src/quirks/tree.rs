@@ -207,6 +207,11 @@ impl KernelTree {
         self.nodes.lock().path_up(INodeNo(dir.0)).next().map(|(_, place)| place.name.clone())
     }
 
+    /// A name that a file has had, if a database's journal could have that name.
+    pub(crate) fn journal_name(&self, node: INodeNo) -> Option<Place> {
+        self.nodes.lock().journal_name(node).cloned()
+    }
+
     /// Lets the thread's next lookup ask for a move, although an earlier one has failed.
     pub(super) fn allow_moves(&self, thread: u32) {
         self.history.lock().set_risk(thread, None);

@@ -1,8 +1,10 @@
 //! The programs that a studio runs.
 
+use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
+use std::sync::Mutex;
 
 use rustix::process::Signal;
 
@@ -151,6 +153,64 @@ fn sqlite_in_wal_mode_cannot_finish_a_commit_after_another_machine_has_taken_ove
     assert_eq!(there.run(ADD_TAKE), "2");
     drop((here, there));
     assert_eq!(Sqlite::open(&cluster, 0).run("select sum(number), count(*) from takes;"), "2|2");
+}
+
+#[test]
+fn a_machine_that_has_lost_its_lock_leaves_sqlites_journal_alone() {
+    let cluster = Cluster::up("--sets 1");
+    // The paused machine has yet to make its journal, or has it open already.
+    let cases = [("delete", ""), ("truncate", ""), ("persist", ADD_TAKE), ("delete", ADD_TAKE)];
+    let open = |mount, case: usize| {
+        let mut program = Sqlite::open_in(&cluster.path(mount, &case.to_string()));
+        program.run(&format!("pragma journal_mode = {}; pragma synchronous = off;", cases[case].0));
+        program
+    };
+    let paused = together(cases.len(), |case| {
+        fs::create_dir(cluster.path(0, &case.to_string())).unwrap();
+        let mut here = open(0, case);
+        here.run("create table takes (number); create table notes (text); begin immediate;");
+        here.run(&format!("select * from takes, notes; select * from notes; {}", cases[case].1));
+        Mutex::new(here)
+    });
+    cluster.pause(Node::Client(0));
+    let others = together(cases.len(), |case| {
+        let mut there = open(1, case);
+        eventually("the other machine has the lock", || {
+            there.run("insert into notes values (1);").is_empty()
+        });
+        there.run(&format!("pragma journal_mode = {};", cases[case].0));
+        there.run(ADD_TAKE);
+        // This machine's own journal is live when the other comes back.
+        there.run("begin; insert into notes values (2);");
+        Mutex::new(there)
+    });
+    cluster.signal(Node::Client(0), Signal::CONT);
+    together(cases.len(), |case| {
+        let journal = || fs::read(cluster.path(1, &format!("{case}/db-journal"))).ok();
+        let (before, mut here) = (journal(), paused[case].lock().unwrap());
+        let refusal = here.run("insert into notes values (3); insert into takes values (3); commit;");
+        assert!(refusal.contains("I/O error"), "{refusal}");
+        assert!(journal() == before, "the journal has changed in case {case}");
+        here.run("rollback;");
+        assert_eq!(others[case].lock().unwrap().run("commit;"), "");
+        let totals = "select sum(text) from notes; select sum(number) from takes; pragma integrity_check;";
+        assert_eq!(open(0, case).run(totals), "3\n1\nok");
+    });
+}
+
+#[test]
+fn sqlite_writers_on_several_machines_take_turns_at_each_kind_of_journal() {
+    let cluster = Cluster::up("--sets 2 --mounts 2");
+    Sqlite::open(&cluster, 0).run("create table takes (number);");
+    together(3, |index| {
+        let mut program = Sqlite::open(&cluster, index % 2);
+        program.run(&format!(
+            ".timeout 60000\npragma journal_mode = {};",
+            ["delete", "truncate", "persist"][index]
+        ));
+        (0..20).for_each(|_| assert_eq!(program.run("insert into takes values (1);"), ""));
+    });
+    assert_eq!(Sqlite::open(&cluster, 1).run(ADD_TAKE), "61");
 }
 
 #[test]

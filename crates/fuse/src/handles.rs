@@ -114,14 +114,7 @@ impl Handles {
         self.table.lock().paths.remember(place.dir, &place.name, inode);
     }
 
-    /// Of the inodes that are open now, the last that was opened by this path.
-    pub(crate) fn last_opened_at(&self, path: &str) -> Option<InodeId> {
-        let table = self.table.lock();
-        let opened = table.open.iter().filter(|(_, handle)| *handle.path == *path);
-        opened.max_by_key(|(id, _)| id.0).map(|(_, handle)| handle.inode)
-    }
-
-    /// The path by which an inode was opened, or else last reached. Another machine may have changed it since.
+    /// The path by which an inode was opened, or else last reached. It may be wrong, so nothing may depend on it.
     pub(crate) fn path(&self, inode: InodeId) -> Arc<str> {
         let table = self.table.lock();
         let opened = table.open.values().find(|handle| handle.inode == inode);

@@ -13,6 +13,11 @@ mod xattrs;
 pub(crate) use directories::Directories;
 pub(crate) use file_locks::{FileLocks, SetLock, WHOLE_FILE};
 pub(crate) use files::{Files, Position, WriteMode};
-pub(crate) use journals::{Journals, is_journal};
+pub(crate) use journals::Journals;
 pub(crate) use names::{Names, Place, new_inode};
 pub(crate) use xattrs::{XattrReply, Xattrs};
+
+/// Whether a file of this name could be a database's journal or shared memory.
+pub(crate) fn is_database_name(name: &[u8]) -> bool {
+    journals::is_journal(name) || shared_memory::commit_file(name).is_some()
+}

@@ -62,7 +62,15 @@ impl Mount {
             .into(),
             directories: Directories::new(client()).into(),
             xattrs: Xattrs::new(client(), Callers::new(client(), attrs.clone())).into(),
-            locks: FileLocks::new(client(), attrs.clone(), handles.clone(), journals, meter.clone()).into(),
+            locks: FileLocks::new(
+                client(),
+                tree.clone(),
+                attrs.clone(),
+                handles.clone(),
+                journals,
+                meter.clone(),
+            )
+            .into(),
             serve: Dispatcher::new(connection, tree.clone(), handles, meter),
             tree,
             attrs,

@@ -24,11 +24,11 @@ use sixfold_protocol::timing::{CLAIM_RETRY_AFTER, CLAIM_RETRY_FOR, THREAD_POLL};
 
 use super::lock_shares::LockShares;
 use super::write_back::may_pass;
-use super::{Journals, shared_memory};
+use super::{Journals, Place, shared_memory};
 use crate::failure::{Failure, Result};
 use crate::handles::Handles;
 use crate::meter::Meter;
-use crate::quirks::KernelAttrs;
+use crate::quirks::{KernelAttrs, KernelTree};
 
 pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
@@ -39,6 +39,7 @@ pub(super) const CLAIMED_BYTES: Range<u64> = u64::MAX - 1..u64::MAX;
 
 pub(crate) struct FileLocks {
     client: Client,
+    tree: Arc<KernelTree>,
     attrs: Arc<KernelAttrs>,
     handles: Arc<Handles>,
     journals: Arc<Journals>,
@@ -106,12 +107,13 @@ pub(crate) struct SetLock {
 impl FileLocks {
     pub(crate) fn new(
         client: Client,
+        tree: Arc<KernelTree>,
         attrs: Arc<KernelAttrs>,
         handles: Arc<Handles>,
         journals: Arc<Journals>,
         meter: Meter,
     ) -> Self {
-        Self { client, attrs, handles, journals, meter, local: Mutex::default() }
+        Self { client, tree, attrs, handles, journals, meter, local: Mutex::default() }
     }
 
     pub(crate) fn interrupt(&self, request: RequestId) {
@@ -130,7 +132,7 @@ impl FileLocks {
     ) -> Result<Option<FileLock>> {
         self.wait_for_closes(inode).await;
         let is_local = |lock: &FileLock| lock.owner.client == self.client.id();
-        let is_shared_memory = self.is_sqlite_index(inode, &lock.bytes);
+        let is_shared_memory = self.is_sqlite_index(handle, &lock.bytes);
         // SQLite takes an exclusive lock for "busy", and a shared one for a sign that it may trust what the file holds.
         if is_shared_memory && !self.claim(inode, handle).await? {
             return Ok(Some(FileLock { exclusive: true, ..lock }));
@@ -224,7 +226,7 @@ impl FileLocks {
             return self.free(inode, owner, bytes).await;
         }
         let has_room = self.local.lock().shares.has_room_for((inode, owner), user);
-        if !has_room || self.is_sqlite_index(inode, &bytes) && !self.claim(inode, handle).await? {
+        if !has_room || self.is_sqlite_index(handle, &bytes) && !self.claim(inode, handle).await? {
             return Err(Errno::ENOLCK.into());
         }
         let is_first = !self.client.holds_file_lock(inode, owner);
@@ -285,8 +287,22 @@ impl FileLocks {
         self.client.holds_file_lock(inode, self.owner(WHOLE_MOUNT, false))
     }
 
-    fn is_sqlite_index(&self, inode: InodeId, locked: &Range<u64>) -> bool {
-        shared_memory::is_sqlite_index(locked, || self.handles.path(inode))
+    fn is_sqlite_index(&self, handle: FileHandle, locked: &Range<u64>) -> bool {
+        shared_memory::is_sqlite_index(locked, || self.database_name(handle))
+    }
+
+    fn database_name(&self, handle: FileHandle) -> Option<Place> {
+        self.tree.database_name(self.handles.node(handle)?)
+    }
+
+    /// The file that the shared memory behind `handle` guards, if that file is open here.
+    async fn commit_file(&self, handle: FileHandle) -> Result<Option<InodeId>> {
+        let beside = |memory: Place| Some((memory.dir, shared_memory::commit_file(&memory.name)?));
+        let Some((dir, name)) = self.database_name(handle).and_then(beside) else { return Ok(None) };
+        match self.client.entry(dir, &name).await {
+            Err(Error::NotFound) => Ok(None),
+            entry => Ok(entry?.map(|entry| entry.inode).filter(|inode| self.handles.is_open(*inode))),
+        }
     }
 
     /// Keeps other machines from using a file as shared memory until `handle` is closed, unless one of them does already.
@@ -297,8 +313,7 @@ impl FileLocks {
         if self.is_claimed_by_sibling(inode, handle) || !self.lock_for_mount(inode, handle).await? {
             return Ok(false);
         }
-        let path = shared_memory::commit_file(&self.handles.path(inode));
-        let Some(commits) = path.and_then(|path| self.handles.last_opened_at(&path)) else { return Ok(true) };
+        let Some(commits) = self.commit_file(handle).await? else { return Ok(true) };
         let open = self.client.open(commits);
         let commits = self.local.lock().commit_files.entry(handle).or_insert((commits, open)).0;
         self.lock_for_mount(commits, handle).await

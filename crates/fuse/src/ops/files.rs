@@ -73,7 +73,7 @@ impl Files {
         let length = write.data.len() as u32;
         match mode {
             WriteMode::Direct { handle, has_o_append } => {
-                self.journals.guard(to.inode, || self.tree.journal_name(to.node)).await?;
+                self.journals.guard(to.inode, || self.tree.database_name(to.node)).await?;
                 self.write_piece(to, (handle, has_o_append), write, caller).await
             }
             WriteMode::WriteBack(handle) => {
@@ -242,7 +242,7 @@ impl Files {
         caller: Caller,
     ) -> Result<FileAttr> {
         if changes.size.is_some() {
-            self.journals.guard(inode, || self.tree.journal_name(node)).await?;
+            self.journals.guard(inode, || self.tree.database_name(node)).await?;
         }
         let change = async {
             if let Some((size, handle)) = changes.size.zip(handle) {

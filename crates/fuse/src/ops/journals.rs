@@ -51,7 +51,7 @@ impl Writer {
 }
 
 /// Whether this could be the name of a journal.
-pub(crate) fn is_journal(name: &[u8]) -> bool {
+pub(super) fn is_journal(name: &[u8]) -> bool {
     name.len() > SUFFIX.len() && name.ends_with(SUFFIX)
 }
 
@@ -81,7 +81,7 @@ impl Journals {
         }
     }
 
-    /// Must come before a change to a file. `place` gives its name, if that [could be a journal's](is_journal).
+    /// Must come before a change to a file. `place` gives its name, if a database could have such a file.
     pub(super) async fn guard(&self, file: InodeId, place: impl FnOnce() -> Option<Place>) -> Result<()> {
         let is_settled = {
             let writers = self.writers.lock();
@@ -128,6 +128,7 @@ impl Journals {
         let locked = async {
             // Whoever has this lock is freeing it, or has lost the database's and is about to lose this one.
             if !self.client.wait_for_file_lock(journal, lock, self.client.sleep(JOURNAL_WAIT_MAX)).await? {
+                tracing::error!(%journal, "another machine keeps its lock on a database's journal; see `sixfold locks`");
                 return Err(LogError::Stalled(journal).into());
             }
             self.client.confirm_file_locks(writer.database, writer.owner).await

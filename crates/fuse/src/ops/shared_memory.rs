@@ -4,11 +4,13 @@
 //! reports no `mmap`, but each of those processes takes a certain lock before it uses the memory, and keeps it until it is done.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use sixfold_fs::inode::FileLock;
+use sixfold_fs::item::Name;
 use sixfold_fs::{Client, Result};
 use sixfold_protocol::InodeId;
+
+use super::Place;
 
 /// The index of SQLite's write-ahead log has this ending, and these are the bytes that its users test and lock.
 const SQLITE_SUFFIX: &str = "-shm";
@@ -19,8 +21,8 @@ const LMDB_MAGIC: u32 = 0xBEEF_C0DE;
 /// How the name of the memory ends, and how that of the file ends into which its users write their commits.
 const COMMIT_FILES: [(&str, &str); 3] = [(SQLITE_SUFFIX, "-wal"), ("lock.mdb", "data.mdb"), ("-lock", "")];
 
-pub(super) fn is_sqlite_index(locked: &Range<u64>, path: impl FnOnce() -> Arc<str>) -> bool {
-    *locked == SQLITE_BYTES && path().ends_with(SQLITE_SUFFIX)
+pub(super) fn is_sqlite_index(locked: &Range<u64>, place: impl FnOnce() -> Option<Place>) -> bool {
+    *locked == SQLITE_BYTES && place().is_some_and(|place| place.name.ends_with(SQLITE_SUFFIX.as_bytes()))
 }
 
 /// Whether this is the lock for which each user of such a table first tries. Whoever gets it fills the table in afresh.
@@ -34,7 +36,10 @@ pub(super) async fn is_lmdb_table(client: &Client, inode: InodeId, shared: &Rang
     Ok(*shared == LMDB_BYTES && client.read(inode, 0, magic.len()).await? == magic[..])
 }
 
-/// The file that the memory at `path` guards, and that its users never lock.
-pub(super) fn commit_file(path: &str) -> Option<String> {
-    COMMIT_FILES.iter().find_map(|(memory, commits)| Some(format!("{}{commits}", path.strip_suffix(memory)?)))
+/// The name of the file that the memory called `name` guards, and that its users never lock.
+pub(super) fn commit_file(name: &[u8]) -> Option<Name> {
+    let replace = |(memory, commits): &(&str, &str)| {
+        Some([name.strip_suffix(memory.as_bytes())?, commits.as_bytes()].concat())
+    };
+    COMMIT_FILES.iter().find_map(replace).filter(|name| !name.is_empty()).map(Name::from)
 }

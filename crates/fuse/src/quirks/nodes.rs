@@ -24,7 +24,7 @@ use sixfold_protocol::hash::{HashMap, KeyedHasher};
 
 use super::history::{Context, Lookup};
 use super::link_count::LinkCount;
-use crate::ops::{Place, is_journal};
+use crate::ops::{Place, is_database_name};
 
 /// Far above any inode's id.
 const ALIAS_MIN: u64 = InodeId::END.0;
@@ -62,8 +62,8 @@ struct File {
     links: LinkCount,
     /// A hash of the only name under which the kernel has had this node. It is `None` once there has been a second.
     only_name: Option<u64>,
-    /// The last name under which the node was found, of those that a database's journal could have.
-    journal_name: Option<Box<Place>>,
+    /// The last name under which the node was found, of those that a database's journal or shared memory could have.
+    database_name: Option<Box<Place>>,
 }
 
 struct Directory {
@@ -135,8 +135,8 @@ impl Nodes {
             NodeKind::Directory(dir) => dir,
             NodeKind::Other(file) => {
                 file.only_name.take_if(|name| *name != hash_of(found.place));
-                if is_journal(&found.place.name) {
-                    file.journal_name = Some(Box::new(found.place.clone()));
+                if is_database_name(&found.place.name) {
+                    file.database_name = Some(Box::new(found.place.clone()));
                 }
                 return (number, false);
             }
@@ -239,7 +239,7 @@ impl Nodes {
             NodeKind::Other(File {
                 links: LinkCount::new(),
                 only_name: Some(hash_of(place)),
-                journal_name: None,
+                database_name: None,
             })
         };
         nodes.push(Node {
@@ -369,9 +369,9 @@ impl Nodes {
         Some(&mut file.links)
     }
 
-    pub(super) fn journal_name(&self, number: INodeNo) -> Option<&Place> {
+    pub(super) fn database_name(&self, number: INodeNo) -> Option<&Place> {
         let NodeKind::Other(file) = &self.get(number)?.kind else { return None };
-        file.journal_name.as_deref()
+        file.database_name.as_deref()
     }
 
     /// Whether the kernel may have this inode under this name now.

@@ -207,9 +207,9 @@ impl KernelTree {
         self.nodes.lock().path_up(INodeNo(dir.0)).next().map(|(_, place)| place.name.clone())
     }
 
-    /// A name that a file has had, if a database's journal could have that name.
-    pub(crate) fn journal_name(&self, node: INodeNo) -> Option<Place> {
-        self.nodes.lock().journal_name(node).cloned()
+    /// A name that a file has had, if a database's journal or shared memory could have that name.
+    pub(crate) fn database_name(&self, node: INodeNo) -> Option<Place> {
+        self.nodes.lock().database_name(node).cloned()
     }
 
     /// Lets the thread's next lookup ask for a move, although an earlier one has failed.

@@ -11,6 +11,8 @@ use sixfold_fs::identity::Permissions;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
 
+const SET_ID_BITS: u16 = 0o6000;
+
 /// What the kernel has been told, for each of its nodes. An inode has several nodes if it has aliases.
 #[derive(Default)]
 pub(super) struct KernelPermissions {
@@ -41,9 +43,14 @@ pub(super) enum ReplyKind {
 
 impl KernelPermissions {
     /// Whether the kernel has made its checks of this inode against these permissions.
+    ///
+    /// The kernel is not told when a write here drops a set-id bit. Such a bit lets nobody pass a check.
     pub(super) fn are_surely(&self, permissions: Permissions) -> bool {
         let by_inode = self.by_inode.lock();
-        by_inode.get(&permissions.inode).into_iter().flatten().any(|it| it.is_sure && it.told == permissions)
+        let is_same = |told: Permissions| {
+            told == Permissions { mode: permissions.mode | told.mode & SET_ID_BITS, ..permissions }
+        };
+        by_inode.get(&permissions.inode).into_iter().flatten().any(|it| it.is_sure && is_same(it.told))
     }
 
     pub(super) fn forget(&self, inode: InodeId, node: INodeNo, lookups: u64) {

@@ -5,6 +5,7 @@ use std::ffi::OsStr;
 use std::fs::{self, File, Permissions};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{PermissionsExt, fchown};
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 use std::time::Instant;
@@ -101,4 +102,21 @@ fn no_call_waits_for_a_refresh_that_waits_for_it() {
         began.elapsed()
     };
     assert!((0..5).map(time).min().unwrap() < PERMISSION_REFRESH_MAX);
+}
+
+#[test]
+fn a_hidden_callers_fchmod_works_after_a_write_has_dropped_a_set_id_bit() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let blind = BlindMount::new(&cluster);
+    let file = File::create(blind.0.join("file")).unwrap();
+    fchown(&file, Some(7), Some(7)).unwrap();
+    file.set_permissions(Permissions::from_mode(0o4777)).unwrap();
+    // Most programs would call `fstat` on their output.
+    let mut write = Command::new("sh");
+    write.args(["-c", "echo x"]).uid(65534).gid(65534).stdout(file.try_clone().unwrap());
+    assert!(write.status().unwrap().success());
+    file.set_permissions(Permissions::from_mode(0o644)).unwrap();
 }

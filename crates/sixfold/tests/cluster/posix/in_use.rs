@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind};
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::fs::{MetadataExt, symlink};
+use std::os::unix::fs::{FileExt, MetadataExt, symlink};
 use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -20,6 +20,7 @@ use rustix::process::Signal;
 use sixfold_protocol::timing::FOLLOW_NOTICE_MAX;
 use sixfold_protocol::{InodeId, SetId};
 
+use super::stale_ends::BlindMount;
 use super::unprivileged::mount_without;
 use super::{may_switch_user, shell, together};
 use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, unshare};
@@ -478,6 +479,46 @@ fn a_lock_on_a_directory_keeps_other_machines_out() {
     let [one, other] = [0, 1].map(|mount| File::open(cluster.path(mount, "job")).unwrap());
     one.try_lock().unwrap();
     assert!(other.try_lock().is_err(), "two machines hold one exclusive lock");
+}
+
+#[test]
+#[ignore = "known issue: local-locks"]
+fn a_lease_is_refused_while_another_machine_has_the_file_open() {
+    let cluster = cluster("");
+    let [_there, here] = [1, 0].map(|mount| super::open(&cluster, mount));
+    // SAFETY: the call takes only numbers.
+    let result = unsafe { libc::fcntl(here.as_raw_fd(), libc::F_SETLEASE, libc::F_WRLCK) };
+    assert!(result < 0, "the lease was granted");
+}
+
+#[test]
+#[ignore = "known issue: running-program"]
+fn a_running_program_cannot_be_opened_for_writing_on_another_machine() {
+    let cluster = cluster("cp /bin/sleep .");
+    let _running = Worker(Command::new(cluster.path(0, "sleep")).arg("600").spawn().unwrap());
+    assert!(
+        File::options().write(true).open(cluster.path(1, "sleep")).is_err(),
+        "a running program can be overwritten"
+    );
+}
+
+#[test]
+#[ignore = "known issue: hidden-truncation"]
+fn a_hidden_caller_can_take_back_its_write_while_others_call_stat() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = cluster("");
+    let blind = BlindMount::new(&cluster);
+    let file = File::create(blind.0.join("file")).unwrap();
+    let is_refused = |&end: &u64| {
+        file.write_all_at(&[1; 100], end).unwrap();
+        let is_refused = rustix::fs::ftruncate(&file, end).is_err();
+        file.write_all_at(&[1], end).unwrap();
+        is_refused
+    };
+    let stat = || _ = together(3, |_| fs::metadata(blind.0.join("file")).unwrap());
+    assert!(beside(stat, || (0..500).find(is_refused)).is_none(), "a truncation was refused");
 }
 
 #[test]

@@ -19,5 +19,5 @@ pub(crate) use xattrs::{XattrReply, Xattrs};
 
 /// Whether a file of this name could be a database's journal or shared memory.
 pub(crate) fn is_database_name(name: &[u8]) -> bool {
-    journals::is_journal(name) || shared_memory::commit_file(name).is_some()
+    journals::database_of(name).is_some() || shared_memory::commit_file(name).is_some()
 }

@@ -33,7 +33,7 @@ use crate::quirks::{KernelAttrs, KernelTree};
 pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
 /// The owner of the exclusive lock by which a mount claims [shared memory](super::shared_memory) for all its processes.
-const WHOLE_MOUNT: LockOwner = LockOwner(u64::MAX);
+pub(super) const WHOLE_MOUNT: LockOwner = LockOwner(u64::MAX);
 /// A program's offsets are signed, so none of its locks can meet a claim.
 pub(super) const CLAIMED_BYTES: Range<u64> = u64::MAX - 1..u64::MAX;
 

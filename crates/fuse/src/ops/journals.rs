@@ -1,8 +1,9 @@
-//! Keeps a machine that has lost its lock on an SQLite database from changing that database's rollback journal.
+//! Keeps a machine that has lost its lock on an SQLite database from changing that database's journal. That is its
+//! rollback journal, or its write-ahead log, which has no [claim](super::shared_memory) under `locking_mode=EXCLUSIVE`.
 //!
 //! A lost lock stops changes only to the locked file, and SQLite never locks its journal. A late writer could fill the journal
-//! with old pages, which the next reader would put back into the database. So before a writer's first change to `NAME-journal`,
-//! the mount takes an exclusive lock on the journal, and *then* confirms the writer's lock on `NAME`.
+//! with old pages, which the next reader would put back into the database. So before a writer's first change to the journal,
+//! the mount takes an exclusive lock on the journal, and *then* confirms the writer's lock on the database.
 //!
 //! Every later change is fenced by the journal's lock. While that stands no other machine can change the journal, and so none can
 //! commit. The mount frees it when the writer lowers its own lock.
@@ -17,9 +18,11 @@ use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::JOURNAL_WAIT_MAX;
 
 use super::Place;
-use super::file_locks::CLAIMED_BYTES;
+use super::file_locks::{CLAIMED_BYTES, WHOLE_FILE, WHOLE_MOUNT};
 
-const SUFFIX: &[u8] = b"-journal";
+const SUFFIXES: [&[u8]; 2] = [b"-journal", b"-wal"];
+/// The bytes to lock in a log that this mount has claimed, since the claim would be in the way.
+const BELOW_CLAIM: Range<u64> = CLAIMED_BYTES.start - 1..CLAIMED_BYTES.start;
 /// The bytes that SQLite locks. Only a writer has an exclusive lock on any, and it ends by unlocking the second.
 const LOCKED_BYTES: Range<u64> = 1 << 30..(1 << 30) + 512;
 const RESERVED_BYTE: u64 = LOCKED_BYTES.start + 1;
@@ -50,9 +53,9 @@ impl Writer {
     }
 }
 
-/// Whether this could be the name of a journal.
-pub(super) fn is_journal(name: &[u8]) -> bool {
-    name.len() > SUFFIX.len() && name.ends_with(SUFFIX)
+/// The name of the database whose journal would have this name.
+pub(super) fn database_of(name: &[u8]) -> Option<&[u8]> {
+    SUFFIXES.iter().find_map(|suffix| name.strip_suffix(*suffix)).filter(|database| !database.is_empty())
 }
 
 impl Journals {
@@ -105,10 +108,10 @@ impl Journals {
 
     /// A writer of the database whose journal has this name.
     async fn writer_beside(&self, Place { dir, name, .. }: &Place) -> Result<Option<Arc<Writer>>> {
-        if !is_journal(name) || self.writers.lock().is_empty() {
+        let Some(database) = database_of(name).filter(|_| !self.writers.lock().is_empty()) else {
             return Ok(None);
-        }
-        let entry = match self.client.entry(*dir, &name.slice(..name.len() - SUFFIX.len())).await {
+        };
+        let entry = match self.client.entry(*dir, &name.slice_ref(database)).await {
             Err(Error::NotFound) => None,
             entry => entry?,
         };
@@ -124,7 +127,10 @@ impl Journals {
         }
         self.free(writer).await;
         let (open, owner) = (self.client.open(journal), writer.journal_owner());
-        let lock = FileLock { owner, bytes: CLAIMED_BYTES, exclusive: true, pid: 0, serial: 0 };
+        let is_claimed =
+            self.client.holds_file_lock(journal, FileLockOwner { token: WHOLE_MOUNT.0, ..owner });
+        let bytes = if is_claimed { BELOW_CLAIM } else { CLAIMED_BYTES };
+        let lock = FileLock { owner, bytes, exclusive: true, pid: 0, serial: 0 };
         let locked = async {
             // Whoever has this lock is freeing it, or has lost the database's and is about to lose this one.
             if !self.client.wait_for_file_lock(journal, lock, self.client.sleep(JOURNAL_WAIT_MAX)).await? {
@@ -145,7 +151,7 @@ impl Journals {
         let journal = writer.journal.lock().take();
         if let Some((journal, _open_until_unlocked)) = journal {
             // After a failure the servers free the lock by themselves.
-            _ = self.client.free_file_lock(journal, writer.journal_owner(), CLAIMED_BYTES).await;
+            _ = self.client.free_file_lock(journal, writer.journal_owner(), WHOLE_FILE).await;
         }
     }
 }

@@ -148,6 +148,23 @@ fn sqlite_in_wal_mode_works_on_one_machine_at_a_time() {
 }
 
 #[test]
+fn sqlite_in_exclusive_wal_mode_cannot_commit_after_another_machine_has_taken_over() {
+    let cluster = Cluster::up("--sets 1");
+    let [mut here, mut there] = [0, 1].map(|mount| Sqlite::open(&cluster, mount));
+    here.run("pragma locking_mode = exclusive; pragma journal_mode = wal; create table takes (number);");
+    cluster.pause(Node::Client(0));
+    eventually("the other machine can commit", || there.run(ADD_TAKE) == "1");
+    cluster.signal(Node::Client(0), Signal::CONT);
+    let refusal = here.run("insert into takes values (2);");
+    assert!(refusal.contains("I/O error"), "{refusal}");
+    drop((here, there));
+    // This connection has both the claim and the exclusive lock.
+    let last =
+        "select sum(number) from takes; pragma locking_mode = exclusive; insert into takes values (2);";
+    assert_eq!(Sqlite::open(&cluster, 0).run(last), "1\nexclusive");
+}
+
+#[test]
 fn sqlite_in_wal_mode_cannot_finish_a_commit_after_another_machine_has_taken_over() {
     let cluster = Cluster::up("--sets 1");
     let [mut here, mut there] = [0, 1].map(|mount| Sqlite::open(&cluster, mount));

@@ -15,10 +15,8 @@ A read for the page cache then took "cannot look at the kernel's size" for "the 
 - If neither leads to an open inode, as when the mount point is covered or after `umount -l`, it looks for a program's descriptor in `/proc`.
 - A read that cannot see the kernel's size takes it to be too large. A `sendfile` then gets `EINTR`, and no zeroes.
 
-This also ended the stalls of [racing truncations](bug-racing-truncations.md) on such mounts.
-
 **What is left.** If the mount's own user may not search the path, or the mount is off its mount point, only a descriptor that `/proc` shows to the mount will do. For a file that path is just the volume's root.
 
 **Cost.** Such a mount makes one lookup before it says that it is mounted. A node that was reached by its number stays in the kernel's cache until memory is needed.
 
-**Tests.** `posix::unprivileged`, and `truncations_of_a_mapped_file_stall_no_call_on_mounts_without_privilege`, which was a known issue.
+**Tests.** `posix::unprivileged`.

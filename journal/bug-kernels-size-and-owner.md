@@ -20,6 +20,7 @@ The watch is kept by all six servers, and not by the home like a read lease. A h
 - A write that [concerns](bug-watchers-slow-a-hot-file.md) another machine takes three more round trips and 24 small messages, and each further watcher adds 14. The watcher's `stat` takes the lock from a writer that held it.
 - Opening a file that is changing takes a round trip to the six servers and one more `stat`. Any file that stays open for 0.1 s, or is changed through its home while open, costs 18 small messages once.
 - A lost machine that has the file open holds up one write for 0.6 s, or for 0.95 s at most together with its read lease. That now includes a hot file.
+- A machine that keeps coming and going can do so again and again. The watchers of one read-only credential can add 50 ms to each write, and beyond that take a quarter of the time.
 - Ten new messages on the wire, and one operation.
 
 **What is left.**

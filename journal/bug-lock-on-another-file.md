@@ -11,7 +11,8 @@ or a `close` that frees a lock, the kernel writes back every such file that is o
 
 A `RELEASE` takes one of the kernel's 16 background slots, which write-backs need too, so it is answered first. Further requests for that file's locks wait until the locks are free.
 
-**Cost.** A `stat` of each such file at every lock, which a lease usually answers. A file that is mapped and open for writing is read again after any unlock on the mount. If the set of any such file is down,
+**Cost.** A lock that fails for this reason may stay granted, if its owner had one on that file already: giving it back could free the older one too.
+A `stat` of each such file at every lock, which a lease usually answers. A file that is mapped and open for writing is read again after any unlock on the mount. If the set of any such file is down,
 every lock on the mount fails with `EIO` after 5 s, and an unlock waits for its stores for up to 60 s. With 2,000 mapped files, a lock and an unlock took 17 ms on a busy machine, where they took 4 with none.
 
 **Attacks.** The first version granted the lock in such an outage, and dropped the pages that it could not check. Any lock then killed with `SIGBUS` every program that ran from the dead set. Those pages now stay.

@@ -18,7 +18,7 @@ ten seconds in which their peers had not heard them; or four old disks with the 
 - Stints are ordered by their numbers, as by a vector clock. No wall clock has a say.
 
 **The cost.** A `Done` is about 50 bytes longer. Superblocks, greetings and the start of a session carry up to 4 kB of chronicle, and the superblock's slots grew from one block to three in format 9. After a deliberate restore, or a salvage that keeps fewer than two
-intact stores, a mount must be mounted again. It also refuses when two disks go back by a moment and the write has in fact survived, and when it has [missed 18 restarts and two new disks](bug-mount-refuses-a-sound-set.md).
+intact stores, a mount must be mounted again. So it must when the right disks return after another server has heard the wrong ones vote. It also refuses when two disks go back by a moment and the write has in fact survived, and when it has [missed 18 restarts and two new disks](bug-mount-refuses-a-sound-set.md).
 
 **Tried against the fix.** We restored a backup, wrote, and then restored a later backup of the same run. The mount took that for a power cut which had kept its run out of the chronicle, and read older bytes. A server now says when its run is on disk,
 and the mount allows for no such cut from then on.

@@ -8,7 +8,7 @@ use sixfold_protocol::access::Role;
 use sixfold_protocol::timing::OUTAGE_GRACE;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
-use super::{Farm, SECOND, create, on_cases, outcome};
+use super::{Farm, MILLISECOND, SECOND, create, on_cases, outcome};
 use crate::world::Stop;
 
 const YEAR: i64 = 365 * 24 * 3600 * 1_000_000_000;
@@ -121,7 +121,8 @@ fn a_backup_that_is_restored_again_and_again_with_right_clocks_passes_all_lost_i
     assert!(numbers.is_sorted_by(|lost, new| lost < new), "{numbers:?}");
 }
 
-/// A number that is drawn at random is lower than any counter's, and new only by the odds.
+/// A number that is drawn at random is lower than any counter's, and new only by the odds. The servers are back just as
+/// the create has waited 4 s.
 #[test]
 fn a_create_that_waits_for_a_restart_gets_its_number_from_the_counter() {
     on_cases(40, |case| {
@@ -135,7 +136,7 @@ fn a_create_that_waits_for_a_restart_gets_its_number_from_the_counter() {
             assert!(inode.number() > before.number(), "the number was drawn at random");
             Ok(())
         });
-        farm.pass(SECOND * 3 / 2 + case as u32 * SECOND / 100);
+        farm.pass((1880 + case as u32) * MILLISECOND);
         (0..2).for_each(|server| farm.world.start(server));
         outcome(&mut farm, during)
     });

@@ -12,7 +12,7 @@ On a mount, a lookup of either kind of name gives a stand-in if `/proc` shows th
 
 Use `unlink` or `rmdir` on a dangling name. Use `rmdir` on an entry that does not decode, whose name is in the log. Its stand-in is a directory, because a path through a file would give a false `ENOTDIR`.
 
-**What is left.** A caller that `/proc` hides still gets the error. If the entry was a subdirectory's, the link count stays too high, and `fsck` says so. A writer that puts an entry under a false key has given it no name by which to remove it.
+**What is left.** A caller that `/proc` hides still gets the error. If the entry was a subdirectory's, the link count stays too high, and `fsck` says so. A writer that puts an entry under a false key has given it no name by which to remove it, which is what remains of `undecodable-entry`.
 
 **The cost.** One more operation in wire version 18.
 

@@ -1,6 +1,6 @@
 # A mount read older data from servers that were reverted with their memory
 
-**Found by** reading the fix for [disks that go back](bug-mounts-read-older-bytes.md). It was the known issue `reverted-memory`.
+**Found by** reading the fix for [disks that go back](bug-mounts-read-older-bytes.md).
 
 **How it showed.** A set's servers are virtual machines, and all go back to snapshots that include their memory. A running mount then read older bytes than it had been acknowledged, with no error. If the servers' clocks stayed wrong, inode numbers were used again too.
 
@@ -11,8 +11,9 @@ Its present count would not do, since other clients make up the difference while
 
 The servers' clocks now disagree with the mounts', so new inode numbers come from [another count](bug-unlucky-restore.md) than the lost ones.
 
-**What a mount still misses.** It goes by what each server has told it directly, which an idle mount hears once a second. So it can miss the loss of a forwarded write if it falls silent within that second, and the snapshot is as young.
+**What a mount still misses** (`reverted-memory`). It goes by what each server has told it directly, which an idle mount hears once a second. So it can miss the loss of a forwarded write if it falls silent within that second, and the snapshot is as young.
 And it can miss a revert if other clients make up the difference before the servers have dropped its old session, which takes up to 30 s, or if 16,384 others come and go while it sleeps.
+A home passes on the counts of all six, but those say nothing of what the other five have told this client, and one false home could then make every mount refuse its set.
 
 **The cost.** Up to a megabyte on each server, and one more field at the start of a session.
 

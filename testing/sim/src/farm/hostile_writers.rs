@@ -5,6 +5,7 @@ use sixfold_fs::item::{Family, entry_key};
 use sixfold_fs::{Client, Error, Locking};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::entry::Change;
+use sixfold_protocol::item::Key;
 use sixfold_protocol::validate::ITEM_BYTES_MAX;
 use sixfold_protocol::{InodeId, SET_SIZE, SetId, Ticket, WallTime};
 
@@ -38,11 +39,21 @@ fn no_server_takes_an_item_that_is_over_the_limit() {
 
 #[test]
 fn a_directory_entry_that_does_not_decode_can_be_removed() {
+    remove_planted_entry(entry_key(b"bad"));
+}
+
+#[test]
+#[ignore = "known issue: undecodable-entry"]
+fn a_directory_entry_under_a_false_key_can_be_removed() {
+    remove_planted_entry(Family::DirEntry.key(b"positionbad"));
+}
+
+fn remove_planted_entry(key: Key) {
     let mut farm = Farm::new(0);
     let dir = InodeId::new(1 << 41, SetId(0), true);
     let attrs = Attrs { links: 2, size: 1, ..Attrs::new(Kind::Directory, 0o777, WallTime(0)) };
     let metadata = InodeState { life: Life::Alive(attrs), ..InodeState::default() }.encode();
-    let change = Change { metadata, items: [(entry_key(b"bad"), Some(LINE))].into(), ..Change::default() };
+    let change = Change { metadata, items: [(key, Some(LINE))].into(), ..Change::default() };
     farm.world.attack_with(Role::Client, |attacker, _| attacker.plant_change(dir, 1, 0..SET_SIZE, change));
     farm.pass(SECOND);
     let admin = farm.admin();

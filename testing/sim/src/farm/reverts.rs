@@ -10,7 +10,7 @@ use super::{Farm, LINE, MILLISECOND, SECOND, on_cases};
 use crate::Verdict;
 use crate::world::{Frozen, NodeId, TrueTime};
 
-/// A mount that has appended a hundred lines to a file since the snapshot.
+/// A mount that appends to a file after the snapshot.
 struct Writer {
     farm: Farm,
     frozen: Frozen,
@@ -19,8 +19,8 @@ struct Writer {
 }
 
 impl Writer {
-    /// A process cannot be copied. So the snapshot is a second world, which has taken the same course that far.
-    fn new(seed: u64, locking: Locking, is_mounted_before: bool) -> Self {
+    /// The mount has yet to write. A process cannot be copied, so the snapshot is a second world that has taken the same course.
+    fn at_snapshot(seed: u64, locking: Locking, is_mounted_before: bool) -> Self {
         let begin = |time| {
             let mut farm = Farm::on(time, seed, 1);
             let (file, mount) = (farm.make_file(), farm.world.add_node(None, locking));
@@ -31,10 +31,13 @@ impl Writer {
             (farm, mount, file)
         };
         let (frozen, time) = begin(TrueTime::default()).0.world.freeze();
-        let (mut farm, mount, file) = begin(time);
-        (0..100).for_each(|_| _ = farm.call(mount, async move |client| client.append(file, LINE).await));
-        farm.pass(3 * SECOND);
+        let (farm, mount, file) = begin(time);
         Self { farm, frozen, mount, file }
+    }
+
+    fn append(&mut self) {
+        let file = self.file;
+        self.farm.call(self.mount, async move |client| client.append(file, LINE).await);
     }
 
     fn revert(&mut self, servers: impl IntoIterator<Item = NodeId>) {
@@ -66,7 +69,11 @@ impl Writer {
 }
 
 fn writer_of(case: u64) -> Writer {
-    Writer::new(case, [Locking::Home, Locking::Eager][case as usize % 2], case % 4 < 2)
+    let mut writer =
+        Writer::at_snapshot(case, [Locking::Home, Locking::Eager][case as usize % 2], case % 4 < 2);
+    (0..100).for_each(|_| writer.append());
+    writer.farm.pass(3 * SECOND);
+    writer
 }
 
 #[test]
@@ -83,6 +90,17 @@ fn a_client_notices_servers_that_have_gone_back_with_their_memory() {
 fn a_client_notices_reverted_servers_although_others_have_written_more_meanwhile() {
     on_cases(4, |case| {
         let mut writer = writer_of(case);
+        writer.sleep_through(|writer| writer.revert(0..SET_SIZE), 10 * SECOND);
+        writer.check_refuses()
+    });
+}
+
+#[test]
+#[ignore = "known issue: reverted-memory"]
+fn a_client_that_has_slept_since_its_one_write_notices_reverted_servers() {
+    on_cases(4, |seed| {
+        let mut writer = Writer::at_snapshot(seed, Locking::Home, true);
+        writer.append();
         writer.sleep_through(|writer| writer.revert(0..SET_SIZE), 10 * SECOND);
         writer.check_refuses()
     });

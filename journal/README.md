@@ -272,6 +272,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-own-write-drops-set-id](bug-own-write-drops-set-id.md) | A hidden caller's `fchmod` was refused after a write had dropped a set-id bit |
 | [bug-running-program](bug-running-program.md) | Open: another machine can overwrite a running program |
 | [bug-hidden-truncation](bug-hidden-truncation.md) | Open: a hidden caller's `ftruncate` can be refused on one machine |
+| [bug-created-file-stays-empty](bug-created-file-stays-empty.md) | A file that was opened by a create could stay empty for the kernel |
 | [bug-unchanged-store](bug-unchanged-store.md) | A store of the value that an old page showed was dropped |
 | [bug-status-forgets-damage](bug-status-forgets-damage.md) | `status` forgot the files beyond repair at a restart |
 | [bug-beyond-a-salvage](bug-beyond-a-salvage.md) | Two lost folders, orphans, undecodable items and stopped clocks: what each does, and why it stays |

@@ -238,7 +238,11 @@ impl KernelAttrs {
         self.ensure_move(thread, None).await;
         self.watch_if_entered(inode, node, caller).await;
         let created = self.created.lock().remove(&thread).filter(|attr| attr.ino == node);
-        match (self.read_attrs(inode, node, thread, is_for_open_file).await, created) {
+        let read = async {
+            self.size_created(inode, node, thread).await?;
+            self.clone().read_attrs(inode, node, thread, is_for_open_file).await
+        };
+        match (read.await, created) {
             (Err(Failure::Volume(Error::Gone(_))), Some(attr)) => {
                 Ok(FileAttr { ino: INodeNo(inode.0), nlink: 0, ..attr })
             }

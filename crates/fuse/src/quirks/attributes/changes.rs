@@ -49,6 +49,8 @@ struct Opens {
     sized: usize,
     /// The size has been read since the first of those began its watch.
     has_size: bool,
+    /// When a `CREATE` last opened the node, until the kernel has been given the size for it.
+    created_at: Option<Instant>,
     /// Those that watch for every new size.
     fully_sized: usize,
     /// What reads have added to the watches of the open files. It lasts until the last of those is closed.
@@ -150,6 +152,36 @@ impl KernelAttrs {
         let has_size = self.open_nodes.0.lock().get(&(inode, node)).is_some_and(|opens| opens.has_size);
         self.give_size(inode, node, has_size.then_some(thread)).await?;
         self.open_nodes.0.lock().entry((inode, node)).and_modify(|opens| opens.has_size = true);
+        Ok(())
+    }
+
+    /// Notes an open by a `CREATE`. The kernel may not have the node until it has that reply, and no raise works before.
+    pub(crate) fn size_later(&self, inode: InodeId, node: INodeNo) {
+        self.open_nodes
+            .0
+            .lock()
+            .entry((inode, node))
+            .and_modify(|opens| opens.created_at = Some(Instant::now()));
+    }
+
+    /// Gives the kernel the size for such an open. This must come before the reply to a `GETATTR`, which the open goes on to send.
+    pub(super) async fn size_created(&self, inode: InodeId, node: INodeNo, thread: u32) -> Result<()> {
+        let created_at = self.open_nodes.0.lock().get(&(inode, node)).and_then(|opens| opens.created_at);
+        if created_at.is_none() || self.is_refresher(thread) {
+            return Ok(());
+        }
+        let guard = self.sizes.lock_shared(node).await;
+        let size = self.client.apply(inode, StatWatched).await?.size;
+        let is_too_large = self.sizes.max(node) > size;
+        // A raise that is on record may have come too early.
+        self.sizes.note_growth(node, size);
+        self.sizes.raise(node, size).await;
+        drop(guard);
+        if is_too_large {
+            self.refresh(inode, node, Goal::Size).await;
+        }
+        let end = |opens: &mut Opens| _ = opens.created_at.take_if(|at| Some(*at) == created_at);
+        self.open_nodes.0.lock().entry((inode, node)).and_modify(end);
         Ok(())
     }
 

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::sleep;
 use std::time::Instant;
 
-use rustix::fs::{FallocateFlags, copy_file_range, fallocate, fgetxattr};
+use rustix::fs::{FallocateFlags, Mode, OFlags, copy_file_range, fallocate, fgetxattr};
 use rustix::io::{Errno, ReadWriteFlags, ioctl_fionread, pwritev2, retry_on_intr};
 use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::Signal;
@@ -487,4 +487,30 @@ fn a_mount_that_was_paused_gives_the_kernel_what_it_has_missed() {
 #[ignore = "known issue: kernel-size"]
 fn fionread_on_a_paused_mount_sees_what_another_machine_has_appended() {
     assert_eq!(size_in_a_pause(&Cluster::up("--sets 1")).0, 8, "the kernel went by its old size");
+}
+
+#[test]
+fn every_machine_that_races_to_create_a_file_learns_its_size() {
+    const MOUNTS: usize = 5;
+    let (cluster, began) = (Cluster::up(&format!("--sets 1 --mounts {MOUNTS}")), Instant::now());
+    let pause = || sleep(std::time::Duration::from_micros(fastrand::u64(..3000)));
+    together(4, |group| {
+        for round in (0..).take_while(|_| began.elapsed().as_secs() < 12) {
+            let files = together(MOUNTS, |index| {
+                let path = cluster.path((group + index) % MOUNTS, &format!("{group}-{round}"));
+                let access = if index == 0 { OFlags::WRONLY } else { OFlags::RDONLY };
+                (index > 0).then(pause);
+                let file = File::from(rustix::fs::open(path, access | OFlags::CREATE, Mode::RWXU).unwrap());
+                if index == 0 {
+                    pause();
+                    file.write_all_at(&[1; 6000], 0).unwrap();
+                }
+                file
+            });
+            // A mount that is far behind is not waited for, but catches up.
+            eventually("each kernel has the size", || {
+                files.iter().all(|file| ioctl_fionread(file) == Ok(6000))
+            });
+        }
+    });
 }

@@ -201,7 +201,9 @@ fn assert_a_moved_directory_exists(cluster: &Cluster, mount: &Path) {
             calls[step % calls.len()](&path(step + 1, "").join(new.file_name().unwrap())).unwrap_err();
         ![ErrorKind::AlreadyExists, ErrorKind::AddrInUse].contains(&error.kind())
     };
-    let wrong = beside(|| (0..2).for_each(churn), || Vec::from_iter((0..100).filter(is_wrong)));
+    // A new thread for each, since a hidden thread's next calls pass for repeats, and get aliases.
+    let in_new_thread = |step: &usize| together(1, |_| is_wrong(step))[0];
+    let wrong = beside(|| (0..2).for_each(churn), || Vec::from_iter((0..100).filter(in_new_thread)));
     assert!(wrong.is_empty(), "a name that exists gave another error, in steps {wrong:?}");
 }
 

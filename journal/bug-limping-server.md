@@ -29,7 +29,14 @@ their findings on in their probes' answers, and all probe quickly and shrink tho
 
 **What is left** is `limping-in-a-busy-set`. A set whose servers mostly have standing queues counts as overloaded, although it may keep up well. A server that begins to limp then keeps its work until the queues have gone. On simulated servers that take 0.05 ms over a
 message, the tests' load stays under 0.8 s beside each fault. At 0.1 ms it reaches 1.3 s, and at 0.2 ms 4 s. A higher threshold had hot homes passed over instead. A server could tell its peers how long its own queue is, which would set a bad link apart
-from a swamped home, though not from a starved one. That has not been tried. Nor is any work moved while another server is down: with one dead and one 200 ms away, calls took up to 2.1 s and none failed.
+from a swamped home, though not from a starved one.
+
+We tried that. Each probe's answer said how long the server's own probes took, beyond three times the lateness of its timers. A peer could be found late in a busy set on that word, and the probes slowed down only to forty times the median queue.
+At 0.15 ms a message, a server 0.8 s away then lost its work, and the slowest call fell from 7.6 s to 2.6 s. At 0.2 s away it fell from 2.2 s to 0.9 s. But healthy servers were reported in three of the twelve overloads, healthy holders lost grants, and two overloads did not end in time.
+So we left it out. We did not find out whether the quicker probes or the new word did that harm. Nor could it have reached 1 s: until the far server's first answer arrives, it is as silent as a home in a long turn, and its lease runs 0.6 s more.
+A slow or hung disk in such a set held a call up for 3.5 s on one seed of three.
+
+Nor is any work moved while another server is down: with one dead and one 200 ms away, calls took up to 2.1 s and none failed.
 And a server that begins to limp just as another recovers is reported a second late, so that calls took up to 1.5 s.
 
 **Tests.** `farm::limping` has the faults, and `farm::limping::verdicts` the return of the work. `crowd::an_overload_has_no_server_passed_over` has twelve overloads. `--runs limps` checks the answers under such faults. A surrender's races are in

@@ -5,10 +5,12 @@ This was the known issue `overload-by-streams`.
 
 **Cause.** A streaming mount's pongs wait behind its own data. It could not tell that from a queue at the servers, so its calls passed no gate.
 
-**Fix.** [A pong now says whether the servers have a queue](bug-rest-at-idle-servers.md). While they do, a streaming mount's small calls and transactions wait at the gate like any other's.
+**Fix.** [A pong now says whether the servers have a queue](bug-rest-at-idle-servers.md). So a streaming mount's small calls and transactions wait at the gate like any other's. While the servers are idle its gates widen, however long its link's queue is.
 
-**Cost.** Those calls wait in the mount during an overload. The streams themselves are still limited only by their credit.
+We first let such a mount go by the gate until a pong had shown a queue. Its first burst was then not held back, and the calls still hung on one seed of four.
 
-**What remains.** A streaming mount's first burst is not held back, since no pong has shown its queue yet. With the streams begun first, the same load failed no call, and the last ended 171 s after it had stopped.
+**Cost.** On a streaming mount, the fifth concurrent call to one home waits for a ping's round trip behind the stream's data, and so does each doubling after that. This was not measured on real processes. The streams themselves are still limited only by their credit.
+
+**What remains.** On six seeds, the last call ended 167 to 282 s after the load had stopped. A like load without streams takes 154 to 211 s.
 
 **Test.** `an_overload_by_mounts_that_are_streaming_fails_no_call`, in the simulator.

@@ -34,14 +34,12 @@ impl Session {
 impl Sessions {
     /// The server at whose gate new work on an inode must wait, if any.
     ///
-    /// The clients inside servers run work that has passed a gate already, or that others wait for. A client that is
-    /// streaming would wait for pongs behind its own data, so it passes a gate only if the servers have a queue.
+    /// The clients inside servers run work that has passed a gate already, or that others wait for.
     pub(crate) fn gate_of(&mut self, inode: InodeId, now: Instant) -> Option<ServerId> {
         self.need(inode.set(), now);
         let homes = inode.group().homes().map(|slot| inode.set().server(slot));
         let home = homes.into_iter().find(|&home| self.takes_calls(home, now)).unwrap_or(homes[0]);
-        let is_exempt = self.is_streaming(inode.set()) && !self.has_overloaded_server(inode.set(), now);
-        (self.config.host.is_none() && !is_exempt).then_some(home)
+        self.config.host.is_none().then_some(home)
     }
 
     /// Takes a place at a gate. If there is none, returns where the verdict will arrive.
@@ -107,7 +105,9 @@ impl Sessions {
         // Work that holds its places for this long, at a server with little queue, is waiting for something else.
         let is_stuck = latency.last_load() <= QUEUE_MAX && self[server].gate.is_stuck(now);
         let is_idle = latency.last_load() < QUICK_PING;
-        let may_widen = is_idle && latency.last_queue() <= QUEUE_MAX || latency.is_steady() || is_stuck;
+        // A stream fills the link whatever the gate does, and has its own credit.
+        let is_link_free = latency.last_queue() <= QUEUE_MAX || self.is_streaming(set);
+        let may_widen = is_idle && is_link_free || latency.is_steady() || is_stuck;
         let load = if self.latency(set).is_overloaded_at(latency) {
             self.get(server).overloaded_at = Some(now);
             Load::Excessive

@@ -12,7 +12,7 @@ From there on the journal's lock fences each change, and keeps other machines' w
 
 To confirm the database's lock before each change would not do, since the pause can fall between the two. Nor would it do to refuse every change by a process that has lost a lock: the same gap remains, and a request does not always name its process.
 
-**What is left.** This knows only SQLite. Any other program that locks one file to guard another is fenced on the locked file alone.
+**What is left.** This knows only SQLite. [A general rule](bug-lost-lock-guards-nothing-else.md) covers other programs.
 
 **Cost.** Three more small commits in each SQLite transaction: a lock, a confirmation and an unlock. If a machine loses the database's lock and keeps the journal's, as when it is cut off from one set, other writers wait 10 s and get `EIO` until it ends its transaction.
 

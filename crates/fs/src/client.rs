@@ -23,7 +23,7 @@ pub use self::names::{NewInode, Opened};
 pub use self::rename::Rename;
 use crate::bookmarks::Bookmarks;
 use crate::closes::Closes;
-use crate::file_locks::FileLocks;
+use crate::file_locks::{FileLocks, Program};
 use crate::identity::Identity;
 use crate::listings::Listings;
 use crate::numbers::InodeNumbers;
@@ -41,6 +41,7 @@ use crate::{Conflict, Error, InodeState, Result, Stats};
 pub struct Client {
     leader: Leader<InodeState>,
     identity: Identity,
+    program: Option<Arc<dyn Program>>,
     /// The calls are steps of a larger one, which has been admitted as a whole.
     is_admitted: bool,
     shared: Arc<Shared>,
@@ -62,7 +63,7 @@ impl Client {
     /// A client that has not yet spoken to any server.
     pub fn new(config: Config, clock: Arc<dyn Clock>) -> Self {
         let (identity, shared) = Default::default();
-        Self { leader: Leader::new(config, clock), identity, is_admitted: false, shared }
+        Self { leader: Leader::new(config, clock), identity, program: None, is_admitted: false, shared }
     }
 
     /// A clone whose operations are checked against the permissions of a user.
@@ -70,9 +71,15 @@ impl Client {
         Self {
             leader: self.leader.clone(),
             identity,
+            program: self.program.clone(),
             is_admitted: self.is_admitted,
             shared: self.shared.clone(),
         }
+    }
+
+    /// The same client, whose changes to any file fail once `program` has lost a file lock.
+    pub fn for_program(self, program: Arc<dyn Program>) -> Self {
+        Self { program: Some(program), ..self }
     }
 
     /// Waits until the servers have room for a call of several steps on these `inodes`. Returns a clone to make the steps
@@ -167,7 +174,10 @@ impl Client {
             true => self.admit(&[inode], properties.mode()).await?,
             false => Vec::new(),
         };
-        self.leader.call(inode, request).await
+        match self.program.as_deref().filter(|_| request.is_guarded) {
+            Some(program) => Box::pin(self.call_guarded(program, inode, request)).await,
+            None => self.leader.call(inode, request).await,
+        }
     }
 
     pub(crate) fn count(&self, count: impl FnOnce(&mut Stats)) {

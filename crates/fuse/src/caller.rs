@@ -19,6 +19,7 @@ use rustix::process::Pid;
 use sixfold_fs::identity::{Capability, Identity, KnownPrivileges, Namespace, Privileges};
 use sixfold_fs::{Client, Error, Result};
 
+use crate::programs::Lockers;
 use crate::quirks::{IS_PROC_OURS, KernelAttrs};
 
 /// The kernel withholds ids only on an id-mapped mount, which we do not allow. No file has this id.
@@ -102,11 +103,17 @@ impl Caller {
 pub(crate) struct Callers {
     client: Client,
     kernel: Arc<KernelAttrs>,
+    lockers: Lockers,
 }
 
 impl Callers {
-    pub(crate) fn new(client: Client, kernel: Arc<KernelAttrs>) -> Self {
-        Self { client, kernel }
+    pub(crate) fn new(client: Client, kernel: Arc<KernelAttrs>, lockers: Lockers) -> Self {
+        Self { client, kernel, lockers }
+    }
+
+    /// A client that has the caller's `identity`, and changes nothing once the caller has lost a file lock.
+    pub(crate) fn client_for(&self, caller: Caller, identity: Identity) -> Client {
+        self.lockers.guard_call(self.client.acting_as(identity), caller)
     }
 
     /// Runs `work` with a client that acts as the caller, and again if the permission check needs to know more.
@@ -137,7 +144,7 @@ impl Callers {
         let mut refusal = None;
         loop {
             let identity = Identity { uid: caller.uid, gid: caller.gid, privileges: privileges.clone() };
-            let result = work(self.client.acting_as(identity)).await;
+            let result = work(self.client_for(caller, identity)).await;
             match (&result, &mut privileges) {
                 (Err(Error::Undetermined(_)), Privileges::Unread) => privileges = caller.read_privileges(),
                 (Err(Error::Undetermined(met)), Privileges::Vouched(passed))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use fuser::{FileHandle, INodeNo};
+use fuser::{FileHandle, INodeNo, OpenFlags};
 use parking_lot::Mutex;
 use sixfold_fs::{Client, Open};
 use sixfold_protocol::InodeId;
@@ -11,6 +11,7 @@ use sixfold_protocol::hash::HashMap;
 
 use crate::ops::Place;
 use crate::paths::Paths;
+use crate::programs::Process;
 use crate::quirks::Following;
 
 pub(crate) struct Handles {
@@ -28,6 +29,9 @@ struct Table {
 pub(crate) struct Handle {
     inode: InodeId,
     path: Arc<str>,
+    opener: Process,
+    /// Whether stores can be made through a shared mapping of it.
+    may_store: bool,
     /// A file lock on the inode was lost while this was open, so pages mapped through this handle must not be committed.
     outlived_a_lock: bool,
     /// When the kernel was last given the size on this handle's behalf: as it was opened, or as it took a file lock.
@@ -43,12 +47,22 @@ impl Handles {
         Self { client, table: Mutex::new(Table { open: HashMap::default(), opened: 0, paths: Paths::new() }) }
     }
 
-    pub(crate) fn open(&self, inode: InodeId, following: Following) -> FileHandle {
+    pub(crate) fn open(
+        &self,
+        inode: InodeId,
+        flags: OpenFlags,
+        opener: Process,
+        following: Following,
+    ) -> FileHandle {
+        let may_store = flags.0 & libc::O_ACCMODE == libc::O_RDWR;
+        let opener = if may_store { opener.lasting() } else { opener };
         let (_open, table) = (self.client.open(inode), &mut *self.table.lock());
         table.opened += 1;
         let handle = Handle {
             inode,
             path: table.paths.of(inode),
+            opener,
+            may_store,
             outlived_a_lock: false,
             caught_up_at: Instant::now(),
             splices: None,
@@ -69,6 +83,17 @@ impl Handles {
 
     pub(crate) fn take(&self, id: FileHandle) -> Option<Handle> {
         self.table.lock().open.remove(&id)
+    }
+
+    pub(crate) fn opener(&self, id: FileHandle) -> Option<Process> {
+        self.table.lock().open.get(&id).map(|handle| handle.opener)
+    }
+
+    /// Who may have made the stores into a file's mapped pages. A write-back does not say.
+    pub(crate) fn storers(&self, inode: InodeId) -> Vec<Process> {
+        let table = self.table.lock();
+        let handles = table.open.values().filter(|handle| handle.inode == inode && handle.may_store);
+        handles.map(|handle| handle.opener).collect()
     }
 
     /// Makes the write-back of mapped pages fail for every handle that `inode` has now.

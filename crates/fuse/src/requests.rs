@@ -22,6 +22,7 @@ use crate::ops::{
     Directories, FileLocks, Files, Journals, Names, Position, SetLock, WHOLE_FILE, WriteMode, Xattrs,
     new_inode,
 };
+use crate::programs::Lockers;
 use crate::quirks::{BY_NUMBER, KernelAttrs, KernelTree};
 use crate::reply::{DirectRead, LastingEntry};
 use crate::{attrs, kernel};
@@ -48,26 +49,36 @@ impl Mount {
         connection.spawn(meter.clone().report_for_ever(client(), handles.clone()));
         connection.spawn(attrs.clone().follow_changes_for_ever());
         let journals = Arc::new(Journals::new(client()));
+        let lockers = Lockers::default();
         Self {
-            names: Names::new(client(), tree.clone(), attrs.clone(), handles.clone(), journals.clone())
-                .into(),
+            names: Names::new(
+                client(),
+                tree.clone(),
+                attrs.clone(),
+                handles.clone(),
+                journals.clone(),
+                lockers.clone(),
+            )
+            .into(),
             files: Files::new(
                 client(),
                 tree.clone(),
                 attrs.clone(),
                 handles.clone(),
                 journals.clone(),
+                lockers.clone(),
                 meter.clone(),
             )
             .into(),
             directories: Directories::new(client()).into(),
-            xattrs: Xattrs::new(client(), Callers::new(client(), attrs.clone())).into(),
+            xattrs: Xattrs::new(client(), Callers::new(client(), attrs.clone(), lockers.clone())).into(),
             locks: FileLocks::new(
                 client(),
                 tree.clone(),
                 attrs.clone(),
                 handles.clone(),
                 journals,
+                lockers,
                 meter.clone(),
             )
             .into(),

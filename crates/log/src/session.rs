@@ -9,6 +9,7 @@ mod laggard;
 mod latency;
 mod liveness;
 mod overload;
+mod presence;
 mod rollbacks;
 mod surrender;
 mod window;
@@ -42,6 +43,7 @@ pub(crate) use self::gate::{GateVerdict, Rest, Work};
 use self::laggard::Verdict;
 use self::latency::{Latency, SetLatency};
 use self::liveness::Liveness;
+use self::presence::Presence;
 use self::rollbacks::Rollbacks;
 use self::surrender::Releases;
 use self::window::Window;
@@ -93,6 +95,7 @@ pub(crate) struct Session {
     ticket_clock: Option<(Ticket, Instant)>,
     latency: Latency,
     liveness: Liveness,
+    presence: Presence,
     credit: Credit,
     window: Window,
     gate: Gate,
@@ -686,6 +689,7 @@ impl Sessions {
             Reply::Pong { lease, clock, ticket, disk_time, sync_age, batches: _, queue } => {
                 let was_leased = session.is_leased(now);
                 session.arrived_through = lease.from.min(now);
+                session.presence.note_pong(session.arrived_through, now);
                 if session.releases.note_pong(session.arrived_through) {
                     session.lease_until = session.lease_until.max(session.arrived_through + lease.lasts);
                 }

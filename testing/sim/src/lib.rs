@@ -14,6 +14,8 @@ mod dice;
 mod farm;
 mod fault;
 mod file_lock;
+#[cfg(test)]
+mod guarded_changes;
 mod history;
 pub mod hostile;
 #[cfg(test)]

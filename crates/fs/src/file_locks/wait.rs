@@ -8,9 +8,9 @@ use std::pin::{Pin, pin};
 
 use futures::future::{Either, MaybeDone, maybe_done, select};
 use sixfold_log::HeldLocks;
-use sixfold_protocol::InodeId;
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::timing::{PARKED_MAX, UNLOCK_WITHIN};
+use sixfold_protocol::{InodeId, Instant};
 
 use crate::inode::{FileLock, Standing};
 use crate::ops::{AwaitFileLock, Queueing, RevokeFileLocks, WithdrawFileLock};
@@ -70,6 +70,7 @@ impl Client {
         lock: &FileLock,
         mut interrupt: Pin<&mut MaybeDone<impl Future>>,
     ) -> Result<Left> {
+        let issued = self.now();
         let mut last = self.take_file_lock(inode, lock, Queueing::Join(lock.serial)).await?;
         if last == Standing::Granted {
             return Ok(Left::Merged);
@@ -81,7 +82,7 @@ impl Client {
                 return Ok(Left::OutOfTouch);
             };
             let may_take = match standing {
-                Standing::Granted if self.adopt(inode, lock).await => return Ok(Left::Adopted),
+                Standing::Granted if self.adopt(inode, lock, issued).await => return Ok(Left::Adopted),
                 Standing::Granted | Standing::Reserved => true,
                 // The waiter ahead has not moved for a whole period. Its holder may be waiting for this caller, through
                 // another file or a pipe. Linux would grant the lock, so to go on waiting could be a deadlock of our making.
@@ -112,12 +113,12 @@ impl Client {
     }
 
     /// Makes a granted record the owner's at no cost, unless the owner has locks with which it must be merged.
-    async fn adopt(&self, inode: InodeId, lock: &FileLock) -> bool {
+    async fn adopt(&self, inode: InodeId, lock: &FileLock, issued: Instant) -> bool {
         let turn = self.take_turn(inode, lock.owner).await;
         let belief = &mut *turn.state.belief.lock();
         let is_first = belief.bytes.is_empty();
         if is_first {
-            (belief.token, belief.serial) = (lock.serial, lock.serial);
+            (belief.token, belief.serial, belief.issued) = (lock.serial, lock.serial, issued);
             belief.bytes.insert(lock.bytes.clone());
         }
         is_first

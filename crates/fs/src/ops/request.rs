@@ -42,6 +42,9 @@ pub struct Request {
     pub verdicts: Vec<(OpId, bool)>,
     /// The client can pause a directory, and so would rather hear [`Conflict::Busy`] than have a `stat` wait again and again.
     pub may_pause: bool,
+    /// It is a change that its [program](crate::Program) must not make once it has lost a lock on any other file.
+    #[serde(skip)]
+    pub(crate) is_guarded: bool,
     /// For a read, the intents that it must wait for.
     #[serde(skip)]
     earlier: Option<Earlier>,
@@ -53,7 +56,7 @@ pub struct Request {
 sixfold_format::forms! {
     struct RequestForm for Request {
         0 op: OpForm, 1 identity: forms::Identity, 2 lock_tokens: Vec<wire::forms::AdvisoryLockId>,
-        3 verdicts: Vec<(wire::forms::OpId, bool)>, 4 may_pause: bool; without earlier, extra_waits
+        3 verdicts: Vec<(wire::forms::OpId, bool)>, 4 may_pause: bool; without is_guarded, earlier, extra_waits
     }
 }
 sixfold_protocol::encoded!(Request => RequestForm);
@@ -62,7 +65,16 @@ impl Request {
     /// A request with no conditions.
     pub fn new(op: impl Into<Op>, identity: Identity) -> Self {
         let (lock_tokens, verdicts, may_pause) = Default::default();
-        Self { op: op.into(), identity, lock_tokens, verdicts, may_pause, earlier: None, extra_waits: 0 }
+        Self {
+            op: op.into(),
+            identity,
+            lock_tokens,
+            verdicts,
+            may_pause,
+            is_guarded: false,
+            earlier: None,
+            extra_waits: 0,
+        }
     }
 
     /// Encodes the request to be forwarded.
@@ -76,7 +88,16 @@ impl Request {
     }
 
     pub(crate) fn validate(&self, inode: InodeId, sender: Sender) -> Checked {
-        let Self { op, identity, lock_tokens, verdicts, may_pause: _, earlier: _, extra_waits: _ } = self;
+        let Self {
+            op,
+            identity,
+            lock_tokens,
+            verdicts,
+            may_pause: _,
+            is_guarded: _,
+            earlier: _,
+            extra_waits: _,
+        } = self;
         if op.properties().is_write {
             sender.needs(Role::Client)?;
         }

@@ -28,6 +28,7 @@ use super::{Journals, Place, shared_memory};
 use crate::failure::{Failure, Result};
 use crate::handles::Handles;
 use crate::meter::Meter;
+use crate::programs::{Lockers, Process};
 use crate::quirks::{KernelAttrs, KernelTree};
 
 pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
@@ -43,6 +44,7 @@ pub(crate) struct FileLocks {
     attrs: Arc<KernelAttrs>,
     handles: Arc<Handles>,
     journals: Arc<Journals>,
+    lockers: Lockers,
     meter: Meter,
     local: Mutex<Local>,
 }
@@ -111,9 +113,10 @@ impl FileLocks {
         attrs: Arc<KernelAttrs>,
         handles: Arc<Handles>,
         journals: Arc<Journals>,
+        lockers: Lockers,
         meter: Meter,
     ) -> Self {
-        Self { client, tree, attrs, handles, journals, meter, local: Mutex::default() }
+        Self { client, tree, attrs, handles, journals, lockers, meter, local: Mutex::default() }
     }
 
     pub(crate) fn interrupt(&self, request: RequestId) {
@@ -174,10 +177,13 @@ impl FileLocks {
     /// A release takes one of the kernel's few background requests, as a write-back does, so it must not wait for one.
     pub(crate) async fn release(self: Arc<Self>, inode: InodeId, handle: FileHandle) -> Result<()> {
         let owners = self.local.lock().owners_through(inode, handle);
-        if !owners.into_iter().any(|owner| self.may_guard_stores(inode, owner))
+        if !owners.iter().any(|&owner| self.may_guard_stores(inode, owner))
             || self.attrs.pages().writably_mapped().is_empty()
         {
             return self.close(inode, handle).await;
+        }
+        for owner in owners.into_iter().filter(|owner| self.local.lock().owners[&inode][owner].len() == 1) {
+            self.lockers.note_closed(inode, owner);
         }
         self.local.lock().closing.insert(handle, inode);
         self.client.clone().spawn(async move {
@@ -369,14 +375,18 @@ impl FileLocks {
         let bytes = request.bytes.clone();
         let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid, serial: 0 };
         let _waiting = wait.map(|_| self.meter.note_wait(inode, pid));
+        let opener = self.handles.opener(handle).filter(|_| owner.flock);
+        let note_owner = || {
+            self.local.lock().note(inode, owner, handle);
+            self.local.lock().shares.add((inode, owner), user);
+            self.lockers.add(inode, owner, Process { id: pid, user }, opener);
+        };
         // From here on, a late release of the owner's earlier file leaves its locks alone.
-        self.local.lock().note(inode, owner, handle);
-        self.local.lock().shares.add((inode, owner), user);
+        note_owner();
         // This always runs to its end. If it were dropped halfway, it might take a lock that nobody frees.
         let result = self.acquire(inode, handle, lock, interrupt).await;
         // The owner is noted again, because another thread's close may have removed the owner meanwhile.
-        self.local.lock().note(inode, owner, handle);
-        self.local.lock().shares.add((inode, owner), user);
+        note_owner();
         self.return_share_if_unused(inode, owner);
         result
     }
@@ -384,6 +394,7 @@ impl FileLocks {
     fn return_share_if_unused(&self, inode: InodeId, owner: FileLockOwner) {
         if !self.client.holds_file_lock(inode, owner) {
             self.local.lock().shares.remove((inode, owner));
+            self.lockers.remove(inode, owner);
         }
     }
 

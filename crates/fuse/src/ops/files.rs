@@ -16,6 +16,7 @@ use crate::failure::Result;
 use crate::handles::Handles;
 use crate::kernel;
 use crate::meter::Meter;
+use crate::programs::Lockers;
 use crate::quirks::{KernelAttrs, KernelTree, Landing, Truncation, page_bytes, uses_size};
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of a program that is to be run.
@@ -55,11 +56,12 @@ impl Files {
         attrs: Arc<KernelAttrs>,
         handles: Arc<Handles>,
         journals: Arc<Journals>,
+        lockers: Lockers,
         meter: Meter,
     ) -> Self {
-        let callers = Callers::new(client.clone(), attrs.clone());
+        let callers = Callers::new(client.clone(), attrs.clone(), lockers.clone());
         let write_backs =
-            WriteBacks::new(client.clone(), attrs.pages().clone(), handles.clone(), meter.clone());
+            WriteBacks::new(client.clone(), attrs.pages().clone(), handles.clone(), lockers, meter.clone());
         Self { client, callers, tree, attrs, handles, journals, meter, write_backs }
     }
 
@@ -319,7 +321,7 @@ impl Files {
                 Err(error) => return Err(error.into()),
             }
             self.tree.open_directory(node, caller.thread)?;
-            return Ok((self.handles.open(inode, following), FopenFlags::empty()));
+            return Ok((self.handles.open(inode, flags, caller.into(), following), FopenFlags::empty()));
         }
         // This keeps the file while the checks take their time. After `ESTALE`, the kernel looks the name up again.
         let _open = self.client.open_found(inode, self.tree.age_of_lookup(caller.thread, node)).await?;
@@ -329,7 +331,7 @@ impl Files {
         self.attrs.wait_for_copier(inode, node).await;
         let prepared = self.prepare_open(inode, node, flags, caller).await;
         prepared.inspect_err(|_| self.attrs.pages().note_release(node, flags))?;
-        Ok((self.handles.open(inode, following), kernel::OPEN_FLAGS))
+        Ok((self.handles.open(inode, flags, caller.into(), following), kernel::OPEN_FLAGS))
     }
 
     /// Checks that the caller may open the inode. Later reads and writes rest on this check.

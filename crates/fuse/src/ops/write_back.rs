@@ -15,12 +15,14 @@ use sixfold_protocol::{InodeId, SetId};
 use super::Position;
 use crate::handles::Handles;
 use crate::meter::Meter;
+use crate::programs::Lockers;
 use crate::quirks::{MappedRead, Pages};
 
 pub(super) struct WriteBacks {
     client: Client,
     pages: Arc<Pages>,
     handles: Arc<Handles>,
+    lockers: Lockers,
     meter: Meter,
     /// The kernel may send a mapping's pages one by one, so the time for retries is counted by the outage.
     outages: Mutex<HashMap<SetId, Outage>>,
@@ -33,8 +35,14 @@ struct Outage {
 }
 
 impl WriteBacks {
-    pub(super) fn new(client: Client, pages: Arc<Pages>, handles: Arc<Handles>, meter: Meter) -> Self {
-        Self { client, pages, handles, meter, outages: Mutex::default() }
+    pub(super) fn new(
+        client: Client,
+        pages: Arc<Pages>,
+        handles: Arc<Handles>,
+        lockers: Lockers,
+        meter: Meter,
+    ) -> Self {
+        Self { client, pages, handles, lockers, meter, outages: Mutex::default() }
     }
 
     /// Commits the stores in pages that were mapped through `handle`, and returns whether there were any.
@@ -68,9 +76,10 @@ impl WriteBacks {
     /// servers that are away.
     async fn persist(&self, inode: InodeId, patch: Patch, is_allowed: impl Fn() -> bool) -> Result<()> {
         let set = inode.set();
+        let client = self.lockers.guard_stores(self.client.clone(), || self.handles.storers(inode));
         // The pages may have been changed under a file lock that has since been lost.
         while is_allowed() {
-            match self.client.patch(inode, patch.clone()).await {
+            match client.patch(inode, patch.clone()).await {
                 Ok(()) => {
                     self.outages.lock().remove(&set);
                     self.meter.note(|usage| usage.written_bytes += patch.data.len() as u64);

@@ -64,7 +64,7 @@ pub(super) fn run<S: StateMachine>(
         let is_allowed =
             !call.is_write() || limits.may_write && call.is_clear_of_leases || object.is_deleted();
         let has_room = results.len() + deferrable.len() < limits.calls && bytes < BATCH_BYTES;
-        if !(is_allowed && has_room && call.serial < limits.cutoff) {
+        if !(is_allowed && has_room && call.serial < limits.cutoff && call.is_permitted(object.now())) {
             return Some(call);
         }
         let remote = call.remote_caller().map(|remote| remote.caller);

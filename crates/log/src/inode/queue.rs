@@ -247,7 +247,7 @@ impl<S: StateMachine> Queue<S> {
         });
     }
 
-    /// Fails this client's own calls that have waited too long, or for which the set has too few servers.
+    /// Fails this client's own calls that have waited too long, have lost their permit, or for which the set has too few servers.
     ///
     /// A call does not fail while a home may still start a copy of it. Otherwise a write could appear after
     /// its caller had been told that it failed, and had read that it was absent.
@@ -275,7 +275,9 @@ impl<S: StateMachine> Queue<S> {
             let error = match self.outage(cx, &call) {
                 _ if call.in_doubt => LogError::Unknown { inode, down },
                 Some(error) => error,
-                None if disks_hang || cx.now >= call.deadline => LogError::Stalled(inode),
+                None if disks_hang || cx.now >= call.deadline || call.is_withdrawn() => {
+                    LogError::Stalled(inode)
+                }
                 None => LogError::Undecided { inode, down },
             };
             call.answer(cx, Err(error.into()), None, &[]);
@@ -283,7 +285,7 @@ impl<S: StateMachine> Queue<S> {
     }
 
     fn must_fail(&self, cx: &Context, call: &Call<S>) -> bool {
-        (cx.now >= self.deadline(call, cx.now) || self.outage(cx, call).is_some())
+        (cx.now >= self.deadline(call, cx.now) || self.outage(cx, call).is_some() || call.is_withdrawn())
             && cx.now >= call.forwarded_until
     }
 

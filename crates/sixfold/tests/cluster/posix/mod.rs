@@ -11,6 +11,7 @@ mod hot;
 mod in_use;
 mod late_stats;
 mod lost_creates;
+mod lost_locks;
 mod mappings;
 mod moves;
 mod outages;

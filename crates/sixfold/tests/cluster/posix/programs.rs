@@ -260,6 +260,52 @@ fn sqlite_writers_on_several_machines_take_turns_at_each_kind_of_journal() {
 }
 
 #[test]
+fn sqlite_with_a_rollback_journal_undoes_no_commit_of_the_machine_that_has_taken_over() {
+    // With so small a cache, the update spills pages into the database before its commit.
+    const STEPS: [&str; 3] =
+        ["begin exclusive;", "insert into takes values (2);", "update frames set data = randomblob(3000);"];
+    const CHECK: &str = "pragma integrity_check; select sum(number), count(*) from takes;
+                         select count(*) from frames where data = zeroblob(3000);";
+    const CASES: usize = 3 * 2 * STEPS.len() * 2;
+    let cluster = Cluster::up("");
+    let cases = together(CASES, |case| {
+        let journal = ["delete", "truncate", "persist"][case % 3];
+        let locking = ["normal", "exclusive"][case / 3 % 2];
+        let ((before, after), end) = (STEPS.split_at(1 + case / 6 % 3), ["commit", "rollback"][case / 18]);
+        let name = format!("{journal}-{locking}-{}-{end}", before.len());
+        fs::create_dir(cluster.path(0, &name)).unwrap();
+        let [mut here, mut there] = [0, 1].map(|mount| Sqlite::open_in(&cluster.path(mount, &name)));
+        there.run(&format!("pragma journal_mode = {journal}; pragma cache_size = 2;"));
+        here.run(&format!(
+            "pragma journal_mode = {journal}; pragma locking_mode = {locking}; pragma cache_size = 2;
+             create table takes (number);
+             create table frames as select zeroblob(3000) as data from generate_series(1, 8);"
+        ));
+        assert_eq!(here.run(&before.join("\n")), "", "{name}");
+        Mutex::new(Some((name, here, there, format!("{}\n{end};", after.join("\n")))))
+    });
+    cluster.pause(Node::Client(0));
+    let cases = together(CASES, |case| {
+        let (name, here, mut there, rest) = cases[case].lock().unwrap().take().unwrap();
+        eventually("the other machine can commit", || there.run(ADD_TAKE) == "1");
+        // Half of them go on to a transaction whose journal they are going to need.
+        if name.ends_with("rollback") {
+            assert_eq!(there.run(&format!("begin;\n{}", STEPS[2])), "", "{name}");
+        }
+        Mutex::new(Some((name, here, there, rest)))
+    });
+    cluster.signal(Node::Client(0), Signal::CONT);
+    together(CASES, |case| {
+        let (name, mut here, mut there, rest) = cases[case].lock().unwrap().take().unwrap();
+        here.run(&rest);
+        drop(here);
+        there.run("rollback;");
+        drop(there);
+        assert_eq!(Sqlite::open_in(&cluster.path(0, &name)).run(CHECK), "ok\n1|1\n8", "{name}");
+    });
+}
+
+#[test]
 fn fio_verifies_what_it_wrote_through_another_mount() {
     let cluster = Cluster::up("");
     for engine in ["psync", "libaio --iodepth 16", "mmap"] {

@@ -1,0 +1,184 @@
+//! Which processes count on which file locks, so that a lost lock stops their changes and nobody else's.
+//!
+//! A lock counts for the process that took it, and for all that descend from it. A `flock` counts for the process that opened
+//! its file too, since a shell has a child take the lock. If those have exited, it counts for whoever has the file open, such as a
+//! daemon. Where `/proc` does not tell, it counts for every process of the same user.
+
+use std::sync::{Arc, OnceLock};
+use std::{fs, iter};
+
+use parking_lot::Mutex;
+use sixfold_fs::inode::FileLockOwner;
+use sixfold_fs::{Client, Program};
+use sixfold_protocol::InodeId;
+use sixfold_protocol::hash::{HashMap, HashSet};
+
+use crate::caller::Caller;
+use crate::quirks::IS_PROC_OURS;
+
+/// Processes come and go while their parents are read, so the walk could otherwise go round.
+const GENERATIONS_MAX: usize = 256;
+
+/// A process, by its own id or that of any of its threads.
+#[derive(Clone, Copy)]
+pub(crate) struct Process {
+    /// Zero if it is hidden from us.
+    pub(crate) id: u32,
+    pub(crate) user: u32,
+}
+
+impl From<Caller> for Process {
+    fn from(caller: Caller) -> Self {
+        Self { id: caller.thread, user: caller.uid }
+    }
+}
+
+impl Process {
+    /// The same by the process's own id, which outlasts the thread.
+    pub(crate) fn lasting(self) -> Self {
+        Self { id: Status::of(self.id).map_or(0, |status| status.process), ..self }
+    }
+}
+
+/// Who is behind an owner's locks.
+#[derive(Clone, Copy)]
+struct Locker {
+    process: Process,
+    opener: Option<Process>,
+    /// The program has let go, and the locks last only until its stores have been committed.
+    is_closed: bool,
+}
+
+/// Those that hold a lock, or are asking for one.
+#[derive(Clone, Default)]
+pub(crate) struct Lockers(Arc<Mutex<HashMap<(InodeId, FileLockOwner), Locker>>>);
+
+impl Lockers {
+    pub(crate) fn add(
+        &self,
+        inode: InodeId,
+        owner: FileLockOwner,
+        process: Process,
+        opener: Option<Process>,
+    ) {
+        self.0.lock().entry((inode, owner)).or_insert(Locker { process, opener, is_closed: false });
+    }
+
+    pub(crate) fn note_closed(&self, inode: InodeId, owner: FileLockOwner) {
+        self.0.lock().entry((inode, owner)).and_modify(|locker| locker.is_closed = true);
+    }
+
+    pub(crate) fn remove(&self, inode: InodeId, owner: FileLockOwner) {
+        self.0.lock().remove(&(inode, owner));
+    }
+
+    /// A client whose changes fail while the caller has a lock that is lost.
+    pub(crate) fn guard_call(&self, client: Client, caller: Caller) -> Client {
+        self.guard(client, || vec![caller.into()], false)
+    }
+
+    /// The same for a write-back, whose stores any of the `storers` may have made.
+    pub(crate) fn guard_stores(&self, client: Client, storers: impl FnOnce() -> Vec<Process>) -> Client {
+        self.guard(client, storers, true)
+    }
+
+    fn guard(&self, client: Client, authors: impl FnOnce() -> Vec<Process>, is_write_back: bool) -> Client {
+        if self.0.lock().is_empty() {
+            return client;
+        }
+        let (statuses, open_files) = Default::default();
+        client.for_program(Arc::new(Authors {
+            lockers: self.clone(),
+            authors: authors(),
+            is_write_back,
+            statuses,
+            open_files,
+        }))
+    }
+}
+
+/// The processes behind one change, and what has been read from `/proc` for it.
+struct Authors {
+    lockers: Lockers,
+    authors: Vec<Process>,
+    is_write_back: bool,
+    statuses: Mutex<HashMap<u32, Option<Status>>>,
+    open_files: OnceLock<Option<HashSet<u64>>>,
+}
+
+impl Program for Authors {
+    fn counts_on(&self, inode: InodeId, owner: FileLockOwner) -> bool {
+        let locker = self.lockers.0.lock().get(&(inode, owner)).copied();
+        let Some(Locker { process, opener, .. }) = locker.filter(|it| self.is_write_back || !it.is_closed)
+        else {
+            return false;
+        };
+        let heads = || iter::once(process).chain(opener);
+        let living =
+            Vec::from_iter(heads().filter_map(|head| self.status(head.id)).filter(|it| !it.has_exited));
+        let is_head = |id| heads().any(|head| head.id == id) || living.iter().any(|head| head.process == id);
+        self.authors.iter().any(|author| {
+            let is_same_user = author.user == process.user;
+            if author.id == 0 || process.id == 0 || !*IS_PROC_OURS {
+                return is_same_user;
+            }
+            self.lineage(author.id).any(is_head)
+                || living.is_empty() && self.open_files().map_or(is_same_user, |open| open.contains(&inode.0))
+        })
+    }
+}
+
+impl Authors {
+    fn status(&self, id: u32) -> Option<Status> {
+        *self.statuses.lock().entry(id).or_insert_with(|| Status::of(id))
+    }
+
+    /// A thread's process, and its ancestors. The mount may descend from a program with a lock, but does not work for it.
+    fn lineage(&self, thread: u32) -> impl Iterator<Item = u32> {
+        let process = self.status(thread).map_or(thread, |status| status.process);
+        let line = iter::successors(Some(process), |&id| Some(self.status(id)?.parent));
+        line.take_while(|&id| id != 0 && id != std::process::id()).take(GENERATIONS_MAX)
+    }
+
+    /// The inode numbers of the files that the authors and their ancestors have open, unless an author's are hidden.
+    fn open_files(&self) -> Option<&HashSet<u64>> {
+        let read = || {
+            let mut open = HashSet::default();
+            for author in &self.authors {
+                open.extend(files_open_in(author.id)?);
+                open.extend(self.lineage(author.id).skip(1).filter_map(files_open_in).flatten());
+            }
+            Some(open)
+        };
+        self.open_files.get_or_init(read).as_ref()
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Status {
+    process: u32,
+    parent: u32,
+    has_exited: bool,
+}
+
+impl Status {
+    fn of(thread: u32) -> Option<Self> {
+        let status = IS_PROC_OURS.then(|| fs::read(format!("/proc/{thread}/status")).ok())??;
+        let status = String::from_utf8_lossy(&status);
+        let (process, parent) =
+            (field(&status, "Tgid:")?.parse().ok()?, field(&status, "PPid:")?.parse().ok()?);
+        Some(Self { process, parent, has_exited: field(&status, "State:")?.starts_with(['Z', 'X']) })
+    }
+}
+
+/// Unlike a `stat` of each descriptor, this makes no request to the mount. Linux gives the numbers from 5.14 on.
+fn files_open_in(process: u32) -> Option<Vec<u64>> {
+    let descriptors = fs::read_dir(format!("/proc/{process}/fdinfo")).ok()?;
+    let number = |path| field(&fs::read_to_string(path).ok()?, "ino:")?.parse().ok();
+    let numbers = Vec::from_iter(descriptors.filter_map(|descriptor| number(descriptor.ok()?.path())));
+    (!numbers.is_empty()).then_some(numbers)
+}
+
+fn field<'a>(text: &'a str, name: &str) -> Option<&'a str> {
+    text.lines().find_map(|line| line.strip_prefix(name)).map(str::trim)
+}

@@ -1,0 +1,148 @@
+//! A program changes other files under a file lock. None of its changes may land once another machine has that lock.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::time::Duration;
+
+use fastrand::Rng;
+use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
+use sixfold_fs::{Client, Error, Locking, Open, Program, Rename, Result};
+use sixfold_protocol::{InodeId, SET_SIZE};
+
+use crate::fault::Fault;
+use crate::scene::{ROOT, SECOND, Scene, new};
+use crate::world::{NodeId, Stop};
+
+/// A program that counts on all of its machine's locks, or on none.
+struct CountsOnLocks(bool);
+
+impl Program for CountsOnLocks {
+    fn counts_on(&self, _: InodeId, _: FileLockOwner) -> bool {
+        self.0
+    }
+}
+
+fn lock(client: &Client) -> FileLock {
+    let owner = FileLockOwner { client: client.id(), token: 1, flock: true };
+    FileLock { owner, bytes: 0..u64::MAX, exclusive: true, pid: 0, serial: 0 }
+}
+
+/// A machine that holds the lock on a file.
+struct Holder {
+    node: NodeId,
+    locked: InodeId,
+    _open: Open,
+}
+
+impl Holder {
+    fn new(scene: &mut Scene, seed: u64) -> Self {
+        let node = scene.0.add_node(None, [Locking::Home, Locking::Eager, Locking::PerOp][seed as usize % 3]);
+        let locked = scene.create(node, ROOT, "lock", new(Kind::File));
+        let take = async move |client: Client| client.try_file_lock(locked, lock(&client)).await;
+        assert_eq!(scene.call(node, take), Ok(None));
+        Self { node, locked, _open: scene.0.client(node).unwrap().open(locked) }
+    }
+
+    /// Makes every kind of change in a new directory, until one fails.
+    fn keep_changing(&self, scene: &mut Scene, name: &'static str, is_guarded: bool) -> Changes {
+        let dir = scene.create(self.node, ROOT, name, new(Kind::Directory));
+        let journal = scene.create(self.node, dir, "journal", new(Kind::File));
+        let failure = scene.start(self.node, async move |client| {
+            let client = client.for_program(Arc::new(CountsOnLocks(is_guarded)));
+            loop {
+                let round = async {
+                    client.append(journal, "x".into()).await?;
+                    client.create(dir, "draft".into(), new(Kind::File)).await?;
+                    client.append(journal, "x".into()).await?;
+                    client.rename(dir, "draft".into(), dir, "final".into(), Rename::Replace).await?;
+                    client.unlink(dir, "final".into()).await
+                };
+                match round.await {
+                    Ok(()) => client.sleep(SECOND / 10).await,
+                    Err(error) => return error,
+                }
+            }
+        });
+        Changes { dir, journal, failure }
+    }
+}
+
+struct Changes {
+    dir: InodeId,
+    journal: InodeId,
+    failure: Receiver<Error>,
+}
+
+async fn look(client: &Client, dir: InodeId, journal: InodeId) -> Result<(String, u64)> {
+    Ok((format!("{:?}", client.list(dir, 0).await?), client.stat(journal).await?.size))
+}
+
+#[test]
+fn no_change_lands_under_the_next_holder_wherever_a_pause_or_a_cut_finds_it() {
+    let mut losses = 0;
+    for seed in 0..90 {
+        let (mut scene, mut rng) = (Scene::new(seed), Rng::with_seed(seed).fork());
+        let (holder, next) = (Holder::new(&mut scene, seed), scene.mount());
+        scene.pass(Duration::from_millis(rng.u64(..3000)));
+        let Changes { dir, journal, failure } = holder.keep_changing(&mut scene, "guarded", true);
+        let bystander = holder.keep_changing(&mut scene, "other", false);
+        let locked = holder.locked;
+        let found = scene.start(next, async move |client| {
+            assert_eq!(client.wait_for_file_lock(locked, lock(&client), pending::<()>()).await, Ok(true));
+            look(&client, dir, journal).await
+        });
+        scene.pass(Duration::from_micros(rng.u64(..40_000)));
+
+        // A cut just before a pause leaves calls that have begun, but have reached no server.
+        let faults =
+            [&[Fault::Pause][..], &[Fault::Isolate], &[Fault::Isolate, Fault::Pause]][seed as usize / 3 % 3];
+        let mut remedies = Vec::new();
+        for fault in faults {
+            remedies.extend(fault.strike(holder.node, &mut scene.0, &mut rng));
+            scene.pass(SECOND / 4);
+        }
+        // The servers decide to revoke at about this time, so the holder often comes back just before or after.
+        scene.pass(Duration::from_millis(rng.u64(5500..10_500)));
+        remedies.into_iter().for_each(|remedy| remedy.apply(&mut scene.0));
+        scene.pass(6 * SECOND);
+        if let Ok(found) = found.try_recv() {
+            losses += 1;
+            let now = scene.call(next, async move |client| look(&client, dir, journal).await);
+            assert_eq!(now.unwrap(), found.unwrap(), "seed {seed}");
+            assert!(failure.try_recv().is_ok(), "seed {seed}");
+        } else if faults == [Fault::Pause] {
+            assert_eq!(failure.try_recv().ok(), None, "seed {seed}: the lock still stands");
+        }
+        if faults == [Fault::Pause] {
+            assert_eq!(bystander.failure.try_recv().ok(), None, "seed {seed}");
+        }
+    }
+    assert!((20..85).contains(&losses), "both outcomes must be tried, but {losses} runs lost the lock");
+}
+
+#[test]
+fn a_holder_goes_on_through_a_short_pause_and_a_slow_restart_of_every_server() {
+    for seed in 0..3 {
+        let mut scene = Scene::new(seed);
+        let holder = Holder::new(&mut scene, seed);
+        let Changes { journal, failure, .. } = holder.keep_changing(&mut scene, "guarded", true);
+        scene.pass(SECOND);
+        scene.0.pause(holder.node);
+        scene.pass(11 * SECOND / 2);
+        scene.0.resume(holder.node);
+        for server in 0..SET_SIZE {
+            scene.pass(8 * SECOND);
+            scene.0.stop(server, Stop::Crash);
+            for _ in 0..4 {
+                let mut size = |time| {
+                    scene.pass(time);
+                    scene.call(holder.node, async move |client| client.stat(journal).await).unwrap().size
+                };
+                assert!(size(Duration::ZERO) < size(2 * SECOND), "seed {seed}: the changes stall");
+            }
+            scene.0.start(server);
+        }
+        assert_eq!(failure.try_recv().ok(), None, "seed {seed}");
+    }
+}

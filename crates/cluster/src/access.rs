@@ -1,6 +1,7 @@
 //! What a node needs to take part in a volume: where the servers are, and a credential.
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -12,7 +13,7 @@ use sixfold_transport::{Channel, Fault, Outgoing, Policy, connect};
 
 use crate::credential::{is_revoked, principal_named};
 use crate::hearsay::Hearsay;
-use crate::policy::Packet;
+use crate::policy::{Packet, is_unsaved_volume};
 use crate::{Credential, CredentialError, Volume, VolumeError};
 
 /// A volume, and a credential that belongs to it.
@@ -21,6 +22,8 @@ pub struct Access {
     volume: Volume,
     credential: Credential,
     hearsay: Arc<Mutex<Hearsay>>,
+    /// Whether this node is a server that has its newest description only in memory. All its clones share this.
+    is_unsaved: Arc<AtomicBool>,
 }
 
 /// Why a node cannot take part in a volume.
@@ -54,7 +57,7 @@ impl Access {
         if volume.is_insecure() {
             credential.allow_cleartext();
         }
-        Ok(Self { volume, credential, hearsay: Arc::default() })
+        Ok(Self { volume, credential, hearsay: Arc::default(), is_unsaved: Arc::default() })
     }
 
     /// Reads a volume file, and the credential for a role that is kept beside it.
@@ -70,7 +73,12 @@ impl Access {
         for (address, answer) in answers {
             let fault = match answer {
                 Ok((server, volume)) if hearsay.confirms(server, &volume) => {
-                    return Ok(Self { volume, credential, hearsay: Arc::default() });
+                    return Ok(Self {
+                        volume,
+                        credential,
+                        hearsay: Arc::default(),
+                        is_unsaved: Arc::default(),
+                    });
                 }
                 Ok(_) => "its description is not signed; `sixfold volume show` hands out one that is".into(),
                 Err(fault) => fault.to_string(),
@@ -82,7 +90,17 @@ impl Access {
 
     /// The same credential, with another description of the volume.
     pub fn with_volume(&self, volume: Volume) -> Self {
-        Self { volume, credential: self.credential.clone(), hearsay: self.hearsay.clone() }
+        let (hearsay, is_unsaved) = (self.hearsay.clone(), self.is_unsaved.clone());
+        Self { volume, credential: self.credential.clone(), hearsay, is_unsaved }
+    }
+
+    /// Notes whether a server has its newest description on disk. It says so whenever it shows the description.
+    pub fn note_saved(&self, is_saved: bool) {
+        self.is_unsaved.store(!is_saved, Ordering::SeqCst);
+    }
+
+    pub(crate) fn is_unsaved(&self) -> bool {
+        self.is_unsaved.load(Ordering::SeqCst)
     }
 
     /// What to go by after a peer has shown a description, if that is a later one and is to be [believed](crate::hearsay).
@@ -139,7 +157,19 @@ impl Access {
 
     /// Offers this description to one server, and returns the one that the server then holds.
     pub fn offer(&self, server: ServerId) -> Result<Volume, Fault> {
-        describe(self.call(server)?, &self.credential, Some(self))
+        Ok(describe(self.call(server)?, &self.credential, Some(self))?.volume)
+    }
+
+    /// Those of `servers` that have this description on disk, and so will still go by it after a restart.
+    pub fn saved_on(&self, servers: &[ServerId]) -> Vec<ServerId> {
+        let has_saved = |server| {
+            let shown = self.call(server).and_then(|channel| describe(channel, &self.credential, Some(self)));
+            shown.is_ok_and(|shown| shown.is_saved && shown.volume == self.volume).then_some(server)
+        };
+        thread::scope(|scope| {
+            let offers = Vec::from_iter(servers.iter().map(|&server| scope.spawn(move || has_saved(server))));
+            offers.into_iter().filter_map(|offer| offer.join().expect("an offer does not panic")).collect()
+        })
     }
 }
 
@@ -155,7 +185,7 @@ fn inquire(addresses: &[String], credential: &Credential, answers: Sender<Answer
             let answer = connect(&address, credential.endpoint()).and_then(|channel| {
                 let role = principal_named(channel.peer()).map(|principal| principal.role);
                 let Some(Role::Server(server)) = role else { return Err(Fault::UnknownProtocol) };
-                Ok((server, describe(channel, &credential, None)?))
+                Ok((server, describe(channel, &credential, None)?.volume))
             });
             if let Ok((_, volume)) = &answer
                 && may_follow
@@ -168,9 +198,15 @@ fn inquire(addresses: &[String], credential: &Credential, answers: Sender<Answer
     }
 }
 
+/// A description as a server has shown it.
+struct Shown {
+    volume: Volume,
+    is_saved: bool,
+}
+
 /// Waits for a server's description of the volume. A server sends its own to every caller at once, and again if it
 /// adopts the caller's. So after a signed `offer`, an older description is not yet the answer.
-fn describe(channel: Channel, credential: &Credential, offer: Option<&Access>) -> Result<Volume, Fault> {
+fn describe(channel: Channel, credential: &Credential, offer: Option<&Access>) -> Result<Shown, Fault> {
     let (server, mut request) = (channel.peer().to_owned(), Vec::new());
     offer.inspect(|access| access.encode(Outgoing::Membership, &mut request));
     let signed = offer.map(Access::volume).filter(|ours| credential.verifies(ours));
@@ -179,7 +215,10 @@ fn describe(channel: Channel, credential: &Credential, offer: Option<&Access>) -
         Packet::Volume(theirs) if is_revoked(&server, &theirs) => {
             Err(Fault::Refused("it has been replaced".into()))
         }
-        Packet::Volume(theirs) => Ok(Some(credential.strip_false_signature(theirs))),
+        Packet::Volume(theirs) => Ok(Some(Shown {
+            volume: credential.strip_false_signature(theirs),
+            is_saved: !is_unsaved_volume(frame),
+        })),
         Packet::Message(Reply::Rejected(reason)) => Err(Fault::Refused(reason)),
         Packet::Message(_) => Ok(None),
     })

@@ -13,7 +13,7 @@ use crate::inventory::{Page, Scope};
 use crate::message::{Data, Participation, Space, Surrender, Want};
 use crate::metadata::{AdvisoryLockId, Metadata};
 use crate::salvage::{Plan, Step};
-use crate::timing::OPEN_REPORTED_WITHIN;
+use crate::timing::{HANGS_AFTER, OPEN_REPORTED_WITHIN};
 use crate::{BootId, ClientId, GroupId, InodeId, ServerId, Version};
 
 /// A set's inodes fall into this many buckets, so that two servers can find where they differ.
@@ -202,6 +202,8 @@ pub struct Health {
     pub salvage: Option<Step>,
     /// Inodes that its home has leased, and for which it may yet have to ask a server that was away for a new grant.
     pub short_of_grants: u64,
+    /// For how many whole seconds its oldest sync, of log entries or of the superblock, has been under way.
+    pub sync_seconds: u64,
 }
 
 impl Health {
@@ -211,6 +213,12 @@ impl Health {
             && self.loss.is_none()
             && self.finished_pass > 0
             && self.behind == 0
+            && !self.disk_hangs()
+    }
+
+    /// Whether its disk has stopped. The server still answers, but can accept no write.
+    pub fn disk_hangs(&self) -> bool {
+        self.sync_seconds >= HANGS_AFTER.as_secs()
     }
 
     /// Whether it has any trouble that a salvage could end.

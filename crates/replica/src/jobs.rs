@@ -97,6 +97,8 @@ pub(crate) struct DiskJobs {
     disk_time: Peak,
     /// When each running group commit began, oldest first.
     syncs: Vec<Instant>,
+    /// When the running write of the superblock began. It may be the only sync that shows a hung disk.
+    superblock: Option<Instant>,
     /// The reads for healing that have not been handed out yet.
     healing: VecDeque<Work>,
     inventories: usize,
@@ -126,6 +128,9 @@ impl DiskJobs {
         };
         let began = job.is_urgent().then_some(now);
         self.syncs.extend(began);
+        if job.is_superblock() {
+            self.superblock = Some(now);
+        }
         Some(Job(Work::Store(job, began)))
     }
 
@@ -137,7 +142,10 @@ impl DiskJobs {
         done: Done,
     ) -> Result<()> {
         match done.0 {
-            Finished::Store(done, None) => cx.store.handle_done(done),
+            Finished::Store(done, None) => {
+                self.superblock.take_if(|_| done.is_superblock());
+                cx.store.handle_done(done)
+            }
             Finished::Store(done, Some(began)) => {
                 let took = cx.now - began;
                 self.syncs.extract_if(.., |at| *at == began).next();
@@ -171,6 +179,11 @@ impl DiskJobs {
 
     pub(crate) fn disk_time(&self, now: Instant) -> Duration {
         self.disk_time.at(now)
+    }
+
+    /// Like [`sync_age`](Self::sync_age), but counts a write of the superblock too.
+    pub(crate) fn any_sync_age(&self, now: Instant) -> Duration {
+        self.sync_age(now).max(self.superblock.map_or(Duration::ZERO, |began| now - began))
     }
 
     /// How long the oldest running group commit has lasted.

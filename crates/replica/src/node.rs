@@ -258,7 +258,10 @@ impl Node {
                 return self.reads.copy(&mut context!(self), link, serial, inode, oldest, want);
             }
             Query::Health => Answer::Health(self.health()),
-            Query::Activity => operator::activity(&context!(self), &self.backlog, &self.locks),
+            Query::Activity => {
+                let health = self.health();
+                operator::activity(&context!(self), health, &self.locks)
+            }
             Query::Claims(inode) => Answer::Claims(self.locks.claims(inode, self.now)),
             Query::Report(usage) => self.sessions.keep_report(link, usage, self.now),
             Query::AntiEntropy => Answer::AntiEntropy(self.backlog.request_pass()),
@@ -633,7 +636,8 @@ impl Node {
     }
 
     pub(crate) fn health(&mut self) -> Health {
-        operator::health(&context!(self), &self.backlog)
+        let sync_age = self.jobs.any_sync_age(self.now);
+        operator::health(&context!(self), &self.backlog, sync_age)
     }
 
     pub(crate) fn footprint(&self) -> Footprint {

@@ -1,6 +1,7 @@
 //! What `sixfold status`, `sixfold top` and `sixfold heal` ask of a server.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use sixfold_protocol::activity::Activity;
 use sixfold_protocol::query::{Answer, Health};
@@ -13,7 +14,7 @@ use crate::locks::LockTable;
 use crate::peering::Peering;
 use crate::queries::as_many_as_fit;
 
-pub(crate) fn health(cx: &Context, backlog: &Backlog) -> Health {
+pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Health {
     let held = cx.store.stats().held;
     Health {
         participation: cx.peering.participation(),
@@ -38,14 +39,15 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog) -> Health {
         sessions: cx.sessions.open_links().len() as u64,
         salvage: cx.peering.salvage().map(|(step, _)| step),
         short_of_grants: backlog.short_of_grants().load(Ordering::Relaxed),
+        sync_seconds: sync_age.as_secs(),
         space: cx.room.space(cx.store, cx.now),
     }
 }
 
-pub(crate) fn activity(cx: &Context, backlog: &Backlog, locks: &LockTable) -> Answer {
+pub(crate) fn activity(cx: &Context, health: Health, locks: &LockTable) -> Answer {
     let waits = locks.waits(cx.now);
     Answer::Activity(Box::new(Activity {
-        health: health(cx, backlog),
+        health,
         entries: cx.stats.entries_accepted,
         recalls: cx.stats.recalls,
         flushes: cx.stats.flushes.clone(),

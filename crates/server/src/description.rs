@@ -50,6 +50,8 @@ impl Keeper {
 
     /// Syncs a newer description before the server announces it. An administrator who has been told that this server has
     /// a revocation relies on that, also after a restart. Changes are rare, so the server may stand still for the sync.
+    ///
+    /// If the disk refuses, the server goes by the description all the same, and announces it as unsaved.
     pub(crate) fn keep(&self, access: &Access) {
         let mut kept = self.lock();
         (kept.access, kept.is_saved) = (access.clone(), false);
@@ -69,6 +71,7 @@ impl Kept {
                 .inspect_err(|error| tracing::error!(%error, "cannot keep the volume's description yet"))
                 .is_ok();
         }
+        self.access.note_saved(self.is_saved);
     }
 }
 

@@ -40,10 +40,10 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     // Check before changing anything. A client that only some servers evict gets errors, yet may keep all its locks.
     let healths = survey.health_within(2 * LEASE_MAX);
     let servers = survey.servers();
-    check_enough_answer(&servers, &healths).context("nothing has been changed")?;
+    check_enough_answer(&survey, &servers, &healths).context("nothing has been changed")?;
     let told = survey
         .ask_patiently(&servers, &Query::Evict(client), |answer| (answer == Answer::Done).then_some(()));
-    let untold = check_enough_answer(&servers, &told)?;
+    let untold = check_enough_answer(&survey, &servers, &told)?;
 
     let (started, mut progress) = (Instant::now(), Progress::start());
     while Callers::new(&survey.activity()).get(client).is_some() {
@@ -54,12 +54,18 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     process::report(&Report { client: client.to_string(), name, silent_servers: untold }, args.inquiry.json)
 }
 
-/// Returns the servers that have not answered, or fails if they alone would give the client a read quorum.
-fn check_enough_answer<T>(servers: &[ServerId], answers: &[Heard<T>]) -> Result<Vec<ServerId>> {
+/// Returns the servers that have not answered, or fails if they alone would give the client a read quorum in an open set.
+fn check_enough_answer<T>(
+    survey: &Survey,
+    servers: &[ServerId],
+    answers: &[Heard<T>],
+) -> Result<Vec<ServerId>> {
     let silent = servers.iter().zip(answers).filter(|(_, answer)| answer.is_err()).map(|(id, _)| *id);
     let silent: Vec<ServerId> = silent.collect();
     ensure!(
-        silent.chunk_by(|a, b| a.set() == b.set()).all(|silent| silent.len() < READ_QUORUM),
+        silent
+            .chunk_by(|a, b| a.set() == b.set())
+            .all(|silent| silent.len() < READ_QUORUM || !survey.is_open(silent[0].set())),
         "{} cannot be told, and the client needs only {READ_QUORUM} of a set's {SET_SIZE}; try again",
         name_servers(silent)
     );

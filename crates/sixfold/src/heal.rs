@@ -9,9 +9,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use sixfold_protocol::ServerId;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::Health;
+use sixfold_protocol::timing::LEASE_MAX;
+use sixfold_protocol::{ServerId, SetId};
 
 use crate::process::{Progress, say};
 use crate::salvage;
@@ -39,7 +40,11 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let (mut progress, mut passes) = (Progress::start(), AntiEntropyPasses::request(&survey));
     loop {
         let health = passes.poll();
-        let (waiting, seconds) = (&awaited(passes.unfinished(), &health), started.elapsed().as_secs_f64());
+        // A server that has just started is silent at first.
+        let is_late = started.elapsed() >= wait.min(2 * LEASE_MAX);
+        let (unstarted, unfinished): (Vec<_>, Vec<_>) =
+            passes.unfinished().iter().partition(|it| is_late && is_unstarted(&survey, it.set(), &health));
+        let (waiting, seconds) = (&awaited(&unfinished, &health), started.elapsed().as_secs_f64());
         let healed = waiting.is_empty();
         if healed {
             salvage.finish(&survey)?;
@@ -52,6 +57,9 @@ pub(crate) fn run(args: &Args) -> Result<()> {
                     "Healed in {seconds:.1} s: every server holds everything{}.",
                     describe_rest(&health)
                 ));
+                if !unstarted.is_empty() {
+                    say(format_args!("No answer from {}, which hold no files yet.", name_servers(unstarted)));
+                }
             }
             ensure!(healed, "not healed after {} s: {}", args.wait, describe_wait(waiting, &health));
             return Ok(());
@@ -59,6 +67,11 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         progress.tell(|| describe_wait(waiting, &health));
         thread::sleep(POLL_EVERY);
     }
+}
+
+/// Whether a set has been added, is not open yet, and has no server that answers.
+fn is_unstarted(survey: &Survey, set: SetId, health: &[Heard<Health>]) -> bool {
+    !survey.is_open(set) && set.servers().all(|server| health[usize::from(server.0)].is_err())
 }
 
 /// The servers whose passes are `unfinished`, or else those whose homes still lack grants.

@@ -1,5 +1,6 @@
 //! Resolves paths and lists directories, for commands that have no mount.
 
+use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
@@ -24,12 +25,33 @@ pub(crate) async fn list_all(client: &Client, dir: InodeId) -> Result<Vec<Listed
 /// be so already.
 pub(crate) fn in_volume(path: &Path) -> PathBuf {
     let absolute = std::path::absolute(path).unwrap_or_else(|_| path.into());
-    let mounts = fs::read_to_string("/proc/self/mounts").unwrap_or_default();
-    let under_mount = mounts.lines().find_map(|line| match line.split(' ').collect::<Vec<_>>()[..] {
-        ["sixfold", at, ..] => absolute.strip_prefix(at.replace("\\040", " ")).ok(),
-        _ => None,
+    let mounts = fs::read("/proc/self/mountinfo").unwrap_or_default();
+    Path::new("/").join(through_mount(&absolute, &mounts).as_deref().unwrap_or(path))
+}
+
+/// Where a path leads in the volume, if the innermost of `mounts` that it passes is Sixfold's. A bind mount may show any
+/// directory or file of the volume.
+fn through_mount(absolute: &Path, mounts: &[u8]) -> Option<PathBuf> {
+    let passed = mounts.split(|&byte| byte == b'\n').filter_map(|line| {
+        let fields = Vec::from_iter(line.split(|&byte| byte == b' '));
+        let [_, _, _, shown, at, .., _, source, _] = fields[..] else { return None };
+        let (at, mut inside) = (unescape(at), unescape(shown));
+        inside.extend(absolute.strip_prefix(&at).ok()?);
+        Some((at.components().count(), (source == b"sixfold").then_some(inside)))
     });
-    Path::new("/").join(under_mount.unwrap_or(path))
+    // Of several mounts in one place, the last is on top.
+    passed.max_by_key(|(depth, _)| *depth)?.1
+}
+
+/// The kernel writes white space and backslashes in a mount's paths as a backslash and three octal digits.
+fn unescape(field: &[u8]) -> PathBuf {
+    let mut parts = field.split(|&byte| byte == b'\\');
+    let mut bytes = parts.next().unwrap_or_default().to_vec();
+    for (digits, rest) in parts.filter_map(<[u8]>::split_first_chunk::<3>) {
+        bytes.push(digits.iter().fold(0, |byte, digit| byte << 3 | digit & 7));
+        bytes.extend(rest);
+    }
+    OsStr::from_bytes(&bytes).into()
 }
 
 /// Finds the inode at a path, without following symlinks and without taking that inode's lock from its holder.
@@ -45,4 +67,29 @@ pub(crate) async fn resolve(client: Client, path: PathBuf) -> Result<InodeId> {
         };
     }
     Ok(inode)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_is_resolved_through_the_innermost_mount_and_from_the_directory_that_it_shows() {
+        let mounts = br"20 1 8:1 / / rw shared:1 - ext4 /dev/sda1 rw
+31 20 0:50 / /studio rw - fuse.sixfold sixfold rw
+32 20 0:50 /shows/old /my\040shot rw - fuse.sixfold sixfold rw
+33 32 0:50 /shows/shot\0117 /my\040shot rw shared:2 master:3 - fuse.sixfold sixfold rw
+34 31 0:50 /shows/notes /studio/notes rw - fuse.sixfold sixfold rw
+35 31 0:51 / /studio/scratch rw - tmpfs tmpfs rw
+";
+        for (path, expected) in [
+            ("/studio/file", Some("/file")),
+            ("/my shot/file", Some("/shows/shot\t7/file")),
+            ("/studio/notes", Some("/shows/notes")),
+            ("/studio/scratch/file", None),
+            ("/studios", None),
+        ] {
+            assert_eq!(through_mount(Path::new(path), mounts), expected.map(PathBuf::from), "{path}");
+        }
+    }
 }

@@ -118,15 +118,25 @@ impl Report {
     }
 }
 
+fn votes(health: &Health) -> bool {
+    health.participation == Participation::Voting && !health.disk_hangs()
+}
+
+/// A store that is being rebuilt votes only on the inodes that it has repaired, and it takes four others to repair one.
+fn is_complete(health: &Health) -> bool {
+    votes(health) && health.loss.is_none()
+}
+
 impl Set {
     fn new(id: SetId, servers: Vec<Server>) -> Self {
         let up = || servers.iter().filter_map(|server| server.health.as_ref());
-        let voters = up().filter(|health| health.participation == Participation::Voting).count();
+        let (voters, complete) =
+            (up().filter(|it| votes(it)).count(), up().filter(|it| is_complete(it)).count());
         let condition = match voters {
             _ if up().filter(|health| health.loss.is_some()).count() > SET_SIZE - READ_QUORUM => {
                 Condition::Stopped
             }
-            ..READ_QUORUM => Condition::Unavailable,
+            _ if complete < READ_QUORUM => Condition::Unavailable,
             READ_QUORUM => Condition::ReadOnly,
             _ if up().any(|health| health.unrepairable + health.disputed + health.ruined > 0) => {
                 Condition::Damaged
@@ -213,7 +223,13 @@ fn advice(sets: &[Set]) -> Vec<String> {
         advice.push(format!("start {down}, or repair the network. Keep each data folder if you can."));
         advice.push("if a machine is gone for good, use `sixfold volume replace`.".into());
     }
-    if !needs_operator && servers().any(|server| server.health.is_some() && !server.in_sync) {
+    let hung = Vec::from_iter(sets.iter().flat_map(|set| set.servers_that(Health::disk_hangs)));
+    if !hung.is_empty() {
+        advice.push(format!("check the disk of {}. Keep each data folder if you can.", name_servers(hung)));
+    }
+    if !needs_operator
+        && servers().flat_map(|server| &server.health).any(|it| !it.is_in_sync() && !it.disk_hangs())
+    {
         advice.push("let the servers catch up; `sixfold heal` shows their progress.".into());
     }
     for set in sets.iter().filter(|set| set.free_bytes == Some(0)) {
@@ -238,10 +254,16 @@ impl fmt::Display for Set {
         if let Some(free_bytes) = self.free_bytes {
             write!(f, ", {} free", size(free_bytes))?;
         }
+        if self.condition == Condition::Degraded && self.servers_that(is_complete).len() == READ_QUORUM {
+            write!(f, "\n    until the rebuild ends, one more failure would stop reads too")?;
+        }
         for server in self.servers.iter().filter(|server| !server.in_sync) {
             write!(f, "\n    server {} at {}: ", server.id, server.address)?;
             match &server.health {
                 None => write!(f, "down: {}", server.fault.as_deref().unwrap_or_default())?,
+                Some(health) if health.disk_hangs() => {
+                    write!(f, "its disk hangs: a sync has lasted {} s", health.sync_seconds)?
+                }
                 Some(Health { loss: Some(loss), participation: Participation::Voting, behind, .. }) => {
                     write!(f, "rebuilding, because {loss}; behind on at least {behind} inodes")?
                 }
@@ -313,6 +335,21 @@ mod tests {
                 (report.condition, report.to_string().contains("--salvage 0")),
                 (expected, names_salvage)
             );
+        }
+    }
+
+    #[test]
+    fn a_server_that_is_being_rebuilt_does_not_count_towards_reads() {
+        let addresses: Vec<_> = (1..=SET_SIZE).map(|port| format!("a:{port}")).collect();
+        let volume = Volume::new(VolumeId(1), &addresses).unwrap();
+        for (down, expected) in
+            [(0, Condition::Healing), (1, Condition::Degraded), (2, Condition::Unavailable)]
+        {
+            let mut health = vec![Err(Absence::Silent); down];
+            health.push(Ok(Health { loss: Some(Loss::Empty), ..Health::default() }));
+            health.resize(SET_SIZE, Ok(Health { finished_pass: 1, ..Health::default() }));
+            let report = Report::new(&volume, health);
+            assert_eq!((report.condition, report.to_string().contains("stop reads")), (expected, down == 1));
         }
     }
 

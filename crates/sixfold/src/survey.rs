@@ -12,7 +12,7 @@ use sixfold_fs::LogError;
 use sixfold_protocol::activity::Activity;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::{Answer, Health, Query};
-use sixfold_protocol::timing::LEASE_MAX;
+use sixfold_protocol::timing::{HANGS_AFTER, LEASE_MAX};
 use sixfold_protocol::{ServerId, SetId};
 
 /// How often to ask again while waiting for servers to change.
@@ -66,6 +66,8 @@ impl Survey {
 
     /// Like [`health`](Self::health), but a server is in sync only if it shows so by a fresh anti-entropy pass, within
     /// `patience`. One that has been paused or cut off believes that it is in sync until its next pass.
+    ///
+    /// It takes longer if that will tell a slow disk from one that hangs.
     pub(crate) fn proven_health(&self, patience: Duration) -> Vec<Heard<Health>> {
         let (mut passes, started) = (AntiEntropyPasses::request(self), Instant::now());
         loop {
@@ -76,7 +78,8 @@ impl Survey {
                 is_any_awaited |= unproven.participation == Participation::Voting && unproven.loss.is_none();
                 unproven.finished_pass = 0;
             }
-            if !is_any_awaited || started.elapsed() >= patience {
+            let may_hang = health.iter().flatten().any(|it| it.sync_seconds > 0 && !it.disk_hangs());
+            if !is_any_awaited || started.elapsed() >= patience + HANGS_AFTER * u32::from(may_hang) {
                 return health;
             }
             thread::sleep(POLL_EVERY);
@@ -106,6 +109,11 @@ impl Survey {
     pub(crate) fn sets(&self) -> impl Iterator<Item = SetId> {
         // A server that answers only after the survey has started may reveal more sets.
         (0..).take_while(|&set| usize::from(set) < self.volume().sets()).map(SetId)
+    }
+
+    /// Whether a set is open. One that has only been added holds no files, and its servers need not be running.
+    pub(crate) fn is_open(&self, set: SetId) -> bool {
+        usize::from(set.0) < self.volume().open_sets()
     }
 
     /// Runs a task that uses the volume as any client would, and waits for its result.

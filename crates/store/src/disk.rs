@@ -2,6 +2,7 @@
 
 mod edit_log;
 mod folder;
+mod last_commit;
 mod lsm;
 
 use std::collections::BTreeMap;

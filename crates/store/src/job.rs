@@ -45,6 +45,13 @@ pub(crate) enum Work {
     Discard,
 }
 
+impl Done {
+    /// See [`Job::is_superblock`].
+    pub fn is_superblock(&self) -> bool {
+        matches!(self.work, Work::Superblock(_))
+    }
+}
+
 impl Job {
     pub(crate) fn new(storage: Arc<Storage>, work: Work) -> Self {
         Self { storage, work }
@@ -53,6 +60,11 @@ impl Job {
     /// Whether this job is a WAL batch or bulk fragments, which a writer is waiting for.
     pub fn is_urgent(&self) -> bool {
         matches!(self.work, Work::WalBatch(_) | Work::Pack(_))
+    }
+
+    /// Whether this job writes the superblock. At most one such job is out at a time.
+    pub fn is_superblock(&self) -> bool {
+        matches!(self.work, Work::Superblock(_))
     }
 
     /// Does the work.

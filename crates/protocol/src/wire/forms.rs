@@ -150,6 +150,7 @@ forms! {
         4 unrepairable: u64, 5 disputed: u64, 6 quarantined: u64, 7 repaired_inodes: u64, 8 repaired_bytes: u64,
         9 inodes: u64, 10 files: u64, 11 sessions: u64, 12 space: Space, 13 salvage: Option<Step>,
         14 repairable: u64, 15 short_of_grants: u64, 16 ruined: u64, 17 beyond_repair: Vec<InodeId>, 18 forgotten: u64,
+        19 sync_seconds: u64,
     }
 
     struct VolumeId(u64) for id::VolumeId;

@@ -71,7 +71,7 @@ impl Census {
     pub(super) fn refresh(&mut self, survey: &Survey, progress: &mut Progress) -> Result<()> {
         let mut before = std::mem::take(self).inodes;
         let is_first = before.is_empty();
-        for set in survey.sets() {
+        for set in survey.sets().filter(|&set| survey.is_open(set)) {
             let mut stale = Vec::new();
             for (inode, replica_states) in inventory(survey, set, progress)? {
                 let stored = before.remove(&inode).filter(|stored| stored.replica_states == replica_states);

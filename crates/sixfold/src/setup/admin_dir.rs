@@ -21,6 +21,7 @@ use sixfold_protocol::{CredentialId, READ_QUORUM, ServerId, SetId};
 use crate::access::{load_credential, load_volume};
 use crate::process::say;
 use crate::trust;
+use crate::words::name_servers;
 
 const AUTHORITY: &str = "authority";
 /// The volume file while the volume is being made. As long as it exists, nobody can have used the credentials
@@ -195,18 +196,25 @@ impl AdminDir {
         Ok(())
     }
 
-    /// Succeeds once four servers of each of `sets` have the description. Every quorum then includes one of those
+    /// Succeeds once four servers of each of `sets` have the description on disk. Every quorum then includes one of those
     /// servers, which refuses a revoked client and tells any other client of the change.
     pub(crate) fn publish(&mut self, sets: &[SetId]) -> Result<()> {
         let (held, version) = (self.synchronize()?, self.volume.version());
         let is_informed = |server: &ServerId| held[usize::from(server.0)].as_ref() == Ok(&self.volume);
-        let informed = self.volume.servers().filter(is_informed).count();
-        say(format_args!("Version {version} is on {informed} of {} servers.", held.len()));
+        let informed = Vec::from_iter(self.volume.servers().filter(is_informed));
+        let saved = self.access()?.saved_on(&informed);
+        say(format_args!("Version {version} is on {} of {} servers.", saved.len(), held.len()));
         for set in sets {
             ensure!(
                 set.servers().filter(is_informed).count() >= READ_QUORUM,
                 "too few servers of set {set} have version {version}. It will spread to them when they are \
                  back; `sixfold volume show` says who has it"
+            );
+            ensure!(
+                set.servers().filter(|server| saved.contains(server)).count() >= READ_QUORUM,
+                "too few servers of set {set} have saved version {version}, so a restart could undo it. Check that \
+                 the disks of {} have room, and run this command again",
+                name_servers(set.servers().filter(|server| is_informed(server) && !saved.contains(server)))
             );
         }
         Ok(())

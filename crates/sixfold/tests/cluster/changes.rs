@@ -205,3 +205,33 @@ fn a_set_that_was_formatted_as_replacements_is_not_opened() {
     cluster.tool("volume open").failed_with(&["server 6 is not ready", "formatted empty", "--format=new"]);
     assert!(papers(&cluster) == before);
 }
+
+#[test]
+fn a_revocation_succeeds_only_once_four_servers_have_saved_it() {
+    let cluster = Cluster::up("--sets 1 --mounts 0");
+    // No file can be renamed over a directory, so these servers fail to save as they would on a full disk.
+    let obstacles = [0, 1, 2].map(|server| cluster.data(server).join("sixfold-volume.toml"));
+    obstacles.iter().for_each(|obstacle| fs::create_dir(obstacle).unwrap());
+    let revoke = || cluster.tool("credential revoke client");
+    revoke().failed_with(&["is on 3 of 6 servers", "have saved version 2", "servers 0, 1, 2"]);
+    let line = format!("mount --server {}:{BASE_PORT} --credential {{}} /nowhere", cluster.host);
+    sixfold(&line, &[&cluster.credential("client")]).failed_with(&["is revoked"]);
+
+    fs::remove_dir(&obstacles[0]).unwrap();
+    eventually("the revocation succeeds", || revoke().output.status.success());
+    assert_eq!(Volume::load(&obstacles[0]).unwrap().version(), 2);
+}
+
+#[test]
+fn a_set_that_has_been_added_and_not_started_holds_up_no_command() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    fs::write(cluster.path(0, "file"), "text").unwrap();
+    let absent: Vec<_> = (1..=6).map(|port| format!("{}:{port}", cluster.host)).collect();
+    cluster.tool(&format!("volume add-set {}", absent.join(" "))).succeeded();
+    assert!(cluster.tool("heal --wait 30").succeeded().contains("No answer from servers 6, 7"));
+    assert!(cluster.tool("fsck").succeeded().contains("Files: 1"));
+    let host = fs::read_to_string("/proc/sys/kernel/hostname").unwrap();
+    let pid = cluster.pid(Node::Client(0)).unwrap().as_raw_nonzero();
+    cluster.tool(&format!("evict {}:{pid}", host.trim())).succeeded();
+    assert!(fs::write(cluster.path(0, "file"), "evicted").is_err());
+}

@@ -123,3 +123,31 @@ fn a_write_whose_sync_fails_is_not_acknowledged_and_the_store_is_kept() {
     assert_server_0_has_its_share(&cluster, &[""]);
     assert_eq!(cluster.data(0).read_dir().unwrap().count(), 1, "the store has been set aside");
 }
+
+#[test]
+fn status_calls_a_set_with_two_hung_disks_read_only() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    cluster.tool("heal --wait 120").succeeded();
+    let hang = |server| {
+        let pid = cluster.pid(Node::Server(server)).unwrap().as_raw_nonzero().to_string();
+        let hung_sync = ["-f", "--inject=fsync,fdatasync:delay_enter=100s", "--output=/dev/null", "-p", &pid];
+        let mut strace = Command::new("strace").args(hung_sync).stderr(Stdio::piped()).spawn().unwrap();
+        let mut messages = BufReader::new(strace.stderr.take().unwrap()).lines();
+        assert!(messages.next().unwrap().unwrap().contains("attached"));
+        (strace, messages)
+    };
+    let hung = [0, 1].map(hang);
+    let path = cluster.path(0, "file");
+    let writer = thread::spawn(move || fs::write(path, "text"));
+    eventually("the write reaches the disks", || !cluster.tool("status").output.status.success());
+    let status = cluster.tool("status");
+    for (mut strace, _messages) in hung {
+        strace.kill().and_then(|()| strace.wait()).unwrap();
+    }
+    _ = writer.join().unwrap();
+    status.failed_with(&["is read-only", "its disk hangs", "check the disk of servers 0, 1"]);
+    eventually("the set is healthy", || cluster.tool("status").output.status.success());
+}

@@ -11,7 +11,7 @@ use sixfold_protocol::access::Role;
 use sixfold_protocol::query::Query;
 use sixfold_protocol::{ClientId, InodeId, ServerId};
 
-use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, sixfold};
+use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, sixfold, unshare};
 
 fn json(ran: Ran) -> Value {
     serde_json::from_str(&ran.succeeded()).unwrap()
@@ -78,6 +78,18 @@ fn locks_shows_the_holder_without_disturbing_it() {
     });
     cluster.tool("locks /file/below").failed_with(&["cannot find /file/below", "not a directory"]);
     cluster.tool("locks missing").failed_with(&["cannot find /missing"]);
+}
+
+#[test]
+fn locks_finds_a_file_under_a_bind_mount_of_a_subdirectory() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let (shot, bound) = (cluster.path(0, "shot"), cluster.dir.join("bound"));
+    [&shot, &bound].into_iter().for_each(|folder| fs::create_dir(folder).unwrap());
+    ["file", "shot/file"].into_iter().for_each(|name| fs::write(cluster.path(0, name), "").unwrap());
+    let script = r#"mount --bind "$1" "$2" && "$0" locks --json "$2/file" --volume "$3""#;
+    let mut command = unshare("--mount sh -c");
+    command.args([script, PROGRAM]).args([shot, bound, cluster.volume_file()]);
+    assert_eq!(json(Ran::new(&mut command))["path"], "/shot/file");
 }
 
 #[test]

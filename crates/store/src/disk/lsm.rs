@@ -27,6 +27,7 @@ use lsm_tree::verify::{IntegrityError, verify_integrity};
 use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Guard, SeqNo, SequenceNumberCounter, Table, TableId};
 use parking_lot::Mutex;
 
+use super::last_commit::LastCommit;
 use super::{Batch, Index, Scan, edit_log};
 use crate::error::{Result, StoreError};
 
@@ -52,6 +53,7 @@ type Reads = (mpsc::Sender<()>, mpsc::Receiver<()>);
 pub(super) struct LsmIndex {
     tree: AnyTree,
     sequence: SequenceNumberCounter,
+    last_commit: LastCommit,
     compacting: Mutex<()>,
     /// About this many bytes of rows have been deleted since the last purge.
     deleted_bytes: AtomicU64,
@@ -67,6 +69,11 @@ impl LsmIndex {
     }
 
     fn open_on(fs: Arc<dyn Fs>, folder: &Path) -> Result<Self> {
+        let index = Self::open_or_mend(fs, folder)?;
+        index.last_commit.check(index.tree.get_highest_seqno()).map(|()| index)
+    }
+
+    fn open_or_mend(fs: Arc<dyn Fs>, folder: &Path) -> Result<Self> {
         match Self::try_open(fs.clone(), folder) {
             Err(error) if blames_the_files(&error) => read_every_file(&*fs, folder)?,
             opened => return opened.map_err(failure),
@@ -102,7 +109,17 @@ impl LsmIndex {
         let deleted_bytes = (2 * tree.tombstone_count() * row_bytes).into();
         let (compacting, is_purging, too_little_room) = Default::default();
         let reads = Mutex::new(mpsc::channel());
-        Ok(Self { tree, sequence, compacting, deleted_bytes, is_purging, too_little_room, reads })
+        let last_commit = LastCommit::new(folder);
+        Ok(Self {
+            tree,
+            sequence,
+            last_commit,
+            compacting,
+            deleted_bytes,
+            is_purging,
+            too_little_room,
+            reads,
+        })
     }
 
     /// Returns what a read must keep until it ends.
@@ -256,7 +273,14 @@ impl LsmIndex {
         self.tree.current_version().iter_tables().map(Table::id).collect()
     }
 
-    fn ingest(&self, batch: Batch) -> lsm_tree::Result<()> {
+    fn ingest(&self, batch: Batch) -> Result<()> {
+        self.last_commit.begin()?;
+        self.add_run(batch).map_err(failure)?;
+        self.last_commit.end(self.tree.get_highest_seqno().unwrap_or_default());
+        Ok(())
+    }
+
+    fn add_run(&self, batch: Batch) -> lsm_tree::Result<()> {
         let mut ingestion = self.tree.ingestion()?;
         for (key, value) in batch {
             match value {
@@ -301,7 +325,7 @@ impl Index for LsmIndex {
     fn commit(&self, mut batch: Batch) -> Result<()> {
         self.make_way_for_a_run()?;
         let deleted_bytes = self.drop_needless_deletions(&mut batch).map_err(|error| self.diagnose(error))?;
-        self.ingest(batch).map_err(failure)?;
+        self.ingest(batch)?;
         self.deleted_bytes.fetch_add(deleted_bytes, Relaxed);
         self.is_purging.fetch_or(self.is_purge_due(), Relaxed);
         Ok(())

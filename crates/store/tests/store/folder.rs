@@ -67,6 +67,30 @@ fn a_folder_in_use_or_of_another_server_is_refused_and_left_alone() {
 }
 
 #[test]
+fn a_backup_that_is_copied_over_a_newer_store_is_refused() {
+    for is_restarted in [false, true] {
+        let (folder, mut now) = (filled(), Instant(0));
+        let mut store = open(&folder);
+        let backup = contents(&folder);
+        if is_restarted {
+            drop(store);
+            store = open(&folder);
+        }
+        sync(&mut store, FILE, WalRecord::Learn(write(2, 0..1)));
+        rest(&mut store, &mut now);
+        drop(store);
+        let restore = || backup.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        restore();
+        (0..2).for_each(|_| assert!(matches!(open_as(&folder, IDENTITY), Err(StoreError::Mixed))));
+
+        files(folder.path()).into_iter().for_each(|path| fs::remove_file(path).unwrap());
+        restore();
+        let mut store = open(&folder);
+        assert_eq!((store.superblock().loss, committed(&mut store, FILE)), (None, version(1)));
+    }
+}
+
+#[test]
 fn a_folder_with_other_files_is_refused_and_left_alone() {
     let folder = tempdir().unwrap();
     fs::write(folder.path().join("thesis.tex"), "precious").unwrap();

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
@@ -13,7 +14,7 @@ use sixfold_fs::ops::{Ballot, Edit, Link, Move, SetName, Unlink, Vote};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::{InodeId, OpId, SetId, WallTime};
 
-use crate::support::{Cluster, Node};
+use crate::support::{Cluster, Node, Ran};
 
 /// Makes halves of transactions, as no honest client would.
 pub(crate) struct Vandal(Connection);
@@ -89,6 +90,11 @@ fn a_name_that_leads_nowhere_can_be_removed_on_a_mount() {
         let is_honest = |error: &_| matches!(error, Some(libc::EIO | libc::ESTALE));
         assert!(errors.iter().all(|it| is_honest(&it.as_ref().unwrap().raw_os_error())), "{errors:?}");
     }
+    vandal.point(dir, "tree", None, Some(InodeId::new(9, SetId(0), true)));
+    for name in ["file/below", "tree/below"] {
+        assert_eq!(fs::remove_file(path(name)).unwrap_err().raw_os_error(), Some(libc::ESTALE));
+    }
+    Ran::new(Command::new("rm").arg("-rf").arg(path("tree"))).succeeded();
     fs::remove_file(path("file")).unwrap();
     ["subdirectory", "undecodable", ""].iter().for_each(|name| fs::remove_dir(path(name)).unwrap());
     assert_eq!(report(&cluster, "")["clean"], true);

@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use sixfold_disk::Snapshot;
@@ -314,7 +313,7 @@ fn two_disks_that_are_lost_with_writes_that_a_third_has_missed_are_rebuilt_with_
 
 #[test]
 fn two_disks_that_are_lost_under_load_are_rebuilt_with_no_salvage() {
-    let waiting = AtomicUsize::new(0);
+    let waiting = AtomicU64::new(0);
     on_cases(24, |seed| {
         let mut farm = Farm::new(seed);
         let sizes = lose_two_disks_under_load(&mut farm, None);

@@ -33,6 +33,7 @@ mod per_op;
 mod permit;
 mod queries;
 pub mod recovery;
+mod relays;
 mod reply_cache;
 mod session;
 mod slow;

@@ -78,6 +78,8 @@ pub(crate) struct Session {
     /// When the latest connection that was lost before it could open had been made.
     failed_call: Option<Instant>,
     lease_until: Instant,
+    /// The last pong gave no lease.
+    is_lease_refused: bool,
     releases: Releases,
     /// When the latest ping went out that has been answered. All that was sent before it has arrived.
     arrived_through: Instant,
@@ -418,6 +420,12 @@ impl Sessions {
         self.short_since.get(usize::from(set.0)).is_none_or(|since| since[mode as usize].is_none())
     }
 
+    /// Whether so many servers refuse this client a lease that it cannot use a lock in this mode. They do that to the laggard's
+    /// home, which cannot tell otherwise if it is cut off from the servers that report it.
+    pub(crate) fn is_refused_leases(&self, set: SetId, mode: Mode) -> bool {
+        self.answering(set).filter(|session| !session.is_lease_refused).count() < QUORUMS[mode as usize]
+    }
+
     pub(crate) fn is_home_overloaded(&self, inode: InodeId) -> bool {
         let home = inode.set().server(inode.group().homes()[0]);
         self.sessions.get(usize::from(home.0)).is_some_and(|home| home.latency.is_overloaded())
@@ -690,6 +698,7 @@ impl Sessions {
                 let was_leased = session.is_leased(now);
                 session.arrived_through = lease.from.min(now);
                 session.presence.note_pong(session.arrived_through, now);
+                session.is_lease_refused = lease.lasts.is_zero();
                 if session.releases.note_pong(session.arrived_through) {
                     session.lease_until = session.lease_until.max(session.arrived_through + lease.lasts);
                 }

@@ -195,6 +195,25 @@ pub enum InodeRequest {
     Notify(Notify),
     /// Answers [`InodeReply::Changed`].
     Heeded(OpId),
+    /// Offers a server that is behind to read for it from peers that it may be unable to reach.
+    OfferRelay(Box<RelayOffer>),
+    /// Answers the [`InodeReply::Relay`] with this number.
+    Relayed(u64, Option<Data>),
+}
+
+/// All that a server needs to repair its copy through the leader, without hearing from any peer.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct RelayOffer {
+    /// The leader's write grant from this server.
+    pub grant: GrantId,
+    /// The version that the leader's next log entry will build on.
+    pub version: Version,
+    /// If not, the version is a recovery entry that four servers have.
+    pub is_committed: bool,
+    /// The metadata at that version.
+    pub metadata: Metadata,
+    /// By slot, the servers that have the version, and that the leader reaches.
+    pub sources: [bool; crate::SET_SIZE],
 }
 
 /// A writer's word that it has changed an inode.
@@ -466,6 +485,17 @@ pub enum InodeReply {
     Changed(OpId),
     /// The server's watchers have heeded the notice with this serial, or have let it run out.
     Notified(u64),
+    /// Takes up a [`RelayOffer`]: asks the client to fetch from another server. The answer is [`InodeRequest::Relayed`].
+    Relay {
+        /// A number for the answer.
+        serial: u64,
+        /// The server to fetch from.
+        source: ServerId,
+        /// The version.
+        at: Version,
+        /// The part of the inode to read.
+        want: Want,
+    },
 }
 
 /// How the oldest ticket that waits for a grant compares with the holder's own.

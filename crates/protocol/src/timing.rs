@@ -252,6 +252,10 @@ pub const WAIT_MAX: Duration = secs(100);
 pub const HEDGE_AFTER: Timeout = Timeout::new(50, 2);
 /// A server that lags is told so again and again, because it may have been busy repairing to an older version.
 pub const PROMPT_EVERY: Timeout = Timeout::new(100, 1);
+/// Once writes have waited this long for such a server, their leader offers to relay its repair.
+pub const RELAY_AFTER: Duration = millis(300);
+/// After this long, a mount that misses another server sends the writes to the home, which may reach that one.
+pub const TRY_HOME_AFTER: Duration = secs(2);
 /// How long a client may keep some grants from others while it cannot get enough. A writer that reaches only four
 /// servers would otherwise keep readers out.
 pub const PARTIAL_LOCK_MAX: Timeout = Timeout::new(200, 3);

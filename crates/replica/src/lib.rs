@@ -24,6 +24,7 @@ mod peering;
 mod queries;
 mod quota;
 mod reads;
+mod relays;
 mod room;
 mod sessions;
 mod stalls;

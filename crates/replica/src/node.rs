@@ -47,6 +47,7 @@ use crate::parked::{Parked, Waiting};
 use crate::peering::Peering;
 use crate::quota::{Footprint, Quotas, Resource};
 use crate::reads::Reads;
+use crate::relays::Relays;
 use crate::room::Room;
 use crate::sessions::{OpenSessions, Sessions};
 use crate::stalls::Stalls;
@@ -80,6 +81,7 @@ pub(crate) struct Node {
     /// The queueing delay that pongs tell of.
     queue: Duration,
     surrenders: Surrenders,
+    relays: Relays,
     stats: Stats,
     outbox: Outbox,
     /// An error of the store that a healing task has met.
@@ -112,6 +114,7 @@ impl Node {
             findings: Findings::default(),
             queue: Duration::ZERO,
             surrenders: Surrenders::default(),
+            relays: Relays::default(),
             stats: Stats::default(),
             outbox: Outbox::default(),
             failure: None,
@@ -234,6 +237,13 @@ impl Node {
             InodeRequest::Notify(notify) => self.notices.send(&mut context!(self), link, inode, notify),
             InodeRequest::Heeded(id) => self.notices.handle_heeded(&mut context!(self), link, id),
             InodeRequest::CatchUp => self.backlog.want_if_room(inode, true),
+            InodeRequest::OfferRelay(offer) => {
+                if self.locks.writer(inode, Some(offer.grant)) == Some(link) {
+                    self.relays.add_offer(inode, link, *offer, self.now);
+                    self.backlog.want_if_room(inode, true);
+                }
+            }
+            InodeRequest::Relayed(serial, data) => self.relays.handle_relayed(link, serial, data),
             InodeRequest::Forward(_) | InodeRequest::ReturnLease(..) => self.reject(link, NO_HOME.into()),
         }
         Ok(())
@@ -351,6 +361,7 @@ impl Node {
         self.ticked_at = self.now;
         self.store.tick(self.now);
         self.reads.tick();
+        self.relays.tick(self.now);
         if self.peering.end_loss_if_synced(&self.store) {
             self.locks.note_all_caught_up();
         }
@@ -528,6 +539,7 @@ impl Node {
     pub(crate) fn handle_closed(&mut self, link: LinkId) {
         self.sessions.close(link);
         self.locks.stop_waiting_for_all(link);
+        self.relays.handle_closed(link);
         self.end_watches(link);
     }
 

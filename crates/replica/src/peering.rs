@@ -242,6 +242,17 @@ impl Peering {
         self.peers[peer.slot()].is_intact()
     }
 
+    /// Whether a peer was intact and voted when it last greeted, so that a repair can copy any inode from it.
+    pub(crate) fn is_source(&self, peer: ServerId) -> bool {
+        self.is_intact(peer) && self.peers[peer.slot()].greeting.as_ref().is_some_and(|it| it.votes)
+    }
+
+    /// Whether a peer has greeted this server from a store that is older than one which it had before.
+    pub(crate) fn is_old(&self, peer: ServerId) -> bool {
+        let Peer { greeting, is_current, .. } = &self.peers[peer.slot()];
+        greeting.is_some() && !is_current
+    }
+
     /// Whether all five peers are there and intact, so that nothing that is kept aside here can be needed.
     pub(crate) fn are_all_peers_intact(&self) -> bool {
         self.count_intact_in_reach() == SET_SIZE - 1

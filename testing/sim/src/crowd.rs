@@ -20,7 +20,7 @@ use sixfold_protocol::{InodeId, SET_SIZE};
 
 use crate::plan::{Plan, Scenario};
 use crate::trace::{Detail, Trace};
-use crate::world::{NodeId, Stop, World};
+use crate::world::{Damage, NodeId, Stop, World};
 
 const SECOND: Duration = Duration::from_secs(1);
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -365,7 +365,7 @@ fn a_call_ends_even_if_its_servers_answer_and_their_disks_hang() {
 }
 
 #[test]
-fn a_change_fails_in_20_seconds_if_its_fifth_server_cannot_catch_up() {
+fn a_change_goes_on_if_its_fifth_server_is_behind_and_reaches_no_peer() {
     let (mut crowd, laggard) = (Crowd::new(1, &[Routine::Append]), 0);
     let to_laggard = Vec::from_iter((1..crowd.world.nodes()).map(|node| (node, laggard)));
     crowd.world.network.block(&to_laggard);
@@ -377,6 +377,24 @@ fn a_change_fails_in_20_seconds_if_its_fifth_server_cannot_catch_up() {
     crowd.world.network.block(&Vec::from_iter((1..SET_SIZE).map(|peer| (laggard, peer))));
     crowd.world.network.unblock(&to_laggard);
     crowd.world.stop(1, Stop::Crash);
+    crowd.rest();
+    crowd.work(SECOND / 10);
+    crowd.finish();
+}
+
+/// A store that has lost data copies only from its peers, and this one reaches three.
+#[test]
+fn a_change_fails_in_20_seconds_if_its_fifth_server_cannot_catch_up() {
+    let (mut crowd, laggard, lonely) = (Crowd::new(1, &[Routine::Append]), 0, 2);
+    crowd.work(SECOND / 10);
+    crowd.finish();
+    crowd.rest();
+    let others = (0..SET_SIZE).filter(|&peer| peer != lonely);
+    crowd.world.network.block(&Vec::from_iter(others.flat_map(|peer| [(lonely, peer), (peer, lonely)])));
+    crowd.world.stop(1, Stop::Crash);
+    crowd.world.damage(laggard, Damage::Empty);
+    crowd.world.stop(laggard, Stop::PowerCut);
+    crowd.world.start(laggard);
     crowd.rest();
     let (error, took) = crowd.fail_to_append();
     assert!(matches!(error, Error::Log(LogError::Undecided { .. })), "{error}");

@@ -249,9 +249,14 @@ impl Lock {
     }
 
     /// Prompts the servers that lag, if a write cannot do without them. Returns whether any was prompted.
-    pub(super) fn prompt_laggards(&mut self, cx: &mut Context, committed: Version) -> bool {
+    pub(super) fn prompt_laggards(
+        &mut self,
+        cx: &mut Context,
+        committed: Version,
+        relay: Option<(Version, &Metadata)>,
+    ) -> bool {
         let is_short = self.writing().is_some_and(|grants| count(&grants.members(cx)) < WRITE_QUORUM);
-        is_short && self.term.as_mut().is_some_and(|term| term.grants.prompt_laggards(cx, committed))
+        is_short && self.term.as_mut().is_some_and(|term| term.grants.prompt_laggards(cx, committed, relay))
     }
 
     /// Whether the cache may be shown to a reader at this moment.

@@ -148,8 +148,12 @@ impl<S: StateMachine> Queue<S> {
     }
 
     pub(super) fn back_off(&mut self, now: Instant) {
-        let failing_for = self.recent_failures(now).map_or(Duration::ZERO, |run| run.end - run.start);
-        self.paused_until = now + (failing_for / 32).clamp(BACK_OFF.start, BACK_OFF.end);
+        self.paused_until = now + (self.failing_for(now) / 32).clamp(BACK_OFF.start, BACK_OFF.end);
+    }
+
+    /// The length of the present run of failed attempts.
+    pub(super) fn failing_for(&self, now: Instant) -> Duration {
+        self.recent_failures(now).map_or(Duration::ZERO, |run| run.end - run.start)
     }
 
     pub(super) fn note_commit(&mut self, now: Instant) {
@@ -207,7 +211,9 @@ impl<S: StateMachine> Queue<S> {
             if call.is_own() {
                 return true;
             }
-            let reply = match (!lags && cx.has_quorum(self.inode, call.mode()), cx.now >= call.deadline) {
+            let has_servers = cx.has_quorum(self.inode, call.mode())
+                && !cx.sessions.is_refused_leases(self.inode.set(), call.mode());
+            let reply = match (!lags && has_servers, cx.now >= call.deadline) {
                 (true, false) => return true,
                 (true, true) if !is_failing => {
                     Forwarded::Late { in_doubt: call.in_doubt, has_moved: self.moved_at > call.arrived_at }

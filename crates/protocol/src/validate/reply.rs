@@ -5,7 +5,7 @@
 //! and counts may have any value, and the arithmetic on them saturates.
 
 use super::entry::{entry, extents, fragment_range, item_key, key, metadata, runs, stripes};
-use super::request::{buckets, chronicle, greeting, lease, part, usage};
+use super::request::{buckets, chronicle, greeting, lease, part, usage, want};
 use super::{Checked, Payloads, TEXT_BYTES_MAX, count, ensure, in_set};
 use crate::SetId;
 use crate::activity::{Activity, Caller, Claim};
@@ -41,7 +41,7 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
         Reply::Lineage(given) => given.chronicle.as_deref().map_or(Ok(()), chronicle),
         Reply::Renewal(given) => lease(given),
         Reply::Lagging(peer) => ensure(peer.is_none_or(|peer| peer.set() == set), "a peer is of another set"),
-        Reply::Inode(inode, about) => in_set(set, *inode).and_then(|()| inode_reply::<P>(about)),
+        Reply::Inode(inode, about) => in_set(set, *inode).and_then(|()| inode_reply::<P>(set, about)),
         Reply::Answer(_, given) => answer::<P>(set, given),
     }
 }
@@ -50,7 +50,7 @@ fn text(text: &str) -> Checked {
     count("the length of a text", text.len(), TEXT_BYTES_MAX)
 }
 
-fn inode_reply<P: Payloads>(reply: &InodeReply) -> Checked {
+fn inode_reply<P: Payloads>(set: SetId, reply: &InodeReply) -> Checked {
     match reply {
         InodeReply::Granted(_, given) | InodeReply::CaughtUp(given) => grant::<P>(given),
         InodeReply::Leased(given) => read_lease::<P>(given),
@@ -66,6 +66,9 @@ fn inode_reply<P: Payloads>(reply: &InodeReply) -> Checked {
         InodeReply::Forwarded(_, given) => forwarded(given),
         InodeReply::Promised(_, given) => promise::<P>(given),
         InodeReply::Fetched(_, given) => given.iter().try_for_each(data),
+        InodeReply::Relay { serial: _, source, at: _, want: wanted } => {
+            ensure(source.set() == set, "a peer is of another set").and_then(|()| want(wanted))
+        }
     }
 }
 
@@ -116,7 +119,7 @@ fn page(Page { items, end }: &Page) -> Checked {
     items.iter().try_for_each(|(item, _)| item_key(item))
 }
 
-fn data(data: &Data) -> Checked {
+pub(super) fn data(data: &Data) -> Checked {
     match data {
         Data::Items(items) => page(items),
         Data::Fragments(fragments) => fragment_range(fragments),

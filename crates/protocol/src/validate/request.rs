@@ -1,8 +1,10 @@
 //! What a client may say to a server.
 
-use super::entry::{entry, is_within_bounds, key, stripes};
+use super::entry::{entry, is_within_bounds, key, metadata, stripes};
+use super::reply::data;
 use super::{
-    Checked, Invalid, OPEN_REFS_MAX, Payloads, Sender, TEXT_BYTES_MAX, count, ensure, in_set, range,
+    Checked, ITEM_BYTES_MAX, Invalid, METADATA_BYTES_MAX, OPEN_REFS_MAX, Payloads, Sender, TEXT_BYTES_MAX,
+    count, ensure, in_set, range,
 };
 use crate::access::{Principal, Role};
 use crate::activity::{FileLockWait, FileUsage, Usage};
@@ -10,13 +12,14 @@ use crate::chronicle::Chronicle;
 use crate::generation::{Greeting, History, Superblock};
 use crate::inventory::{SCOPE_BUCKETS_MAX, Scope};
 use crate::message::{
-    BulkFetch, Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Notify, Request,
-    Want,
+    BulkFetch, Data, Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Notify,
+    RelayOffer, Request, Want,
 };
+use crate::metadata::Life;
 use crate::query::{BUCKETS, INSPECT_MAX, Query, bucket_of};
 use crate::read_lease::Part;
 use crate::timing::LEASE_MAX;
-use crate::{ClientId, InodeId, SetId};
+use crate::{ClientId, InodeId, SetId, wire};
 
 /// What to do with a request.
 #[derive(Debug, PartialEq, Eq)]
@@ -130,6 +133,24 @@ fn inode_request<P: Payloads>(
         InodeRequest::ReturnLease(returned, _) => part(returned)?,
         InodeRequest::Forward(forwarded) => forward::<P>(sender, inode, forwarded)?,
         InodeRequest::Fetch { serial: _, at: _, want: wanted } => want(wanted)?,
+        // What a leader relays is stored, so it has the limits of a log entry.
+        InodeRequest::OfferRelay(offer) => {
+            sender.needs(Role::Client)?;
+            let RelayOffer { grant: _, version, is_committed: _, metadata: offered, sources: _ } = &**offer;
+            let fits = metadata::<P>(offered)? <= version.seq && wire::size(offered) <= METADATA_BYTES_MAX;
+            if !fits || offered.life == Life::Gone {
+                return Ok(Verdict::Ignore);
+            }
+        }
+        InodeRequest::Relayed(_, relayed) => {
+            sender.needs(Role::Client)?;
+            relayed.iter().try_for_each(data)?;
+            if let Some(Data::Items(page)) = relayed
+                && page.items.iter().any(|(_, value)| value.len() > ITEM_BYTES_MAX)
+            {
+                return Ok(Verdict::Ignore);
+            }
+        }
     }
     Ok(Verdict::Allow)
 }
@@ -175,7 +196,7 @@ pub(super) fn part(part: &Part) -> Checked {
     }
 }
 
-fn want(want: &Want) -> Checked {
+pub(super) fn want(want: &Want) -> Checked {
     match want {
         // A bound may be the successor of a key, which is one byte longer. The server finds nothing in a
         // range that runs backwards.

@@ -47,6 +47,10 @@ forms! {
         7 Forward(0 forward: Box<Forward>), 8 Fetch { 0 serial: u64, 1 at: Version, 2 want: Want },
         9 ReturnLease(0 part: Part, 1 serial: u64),
         15 Watch(0 serial: u64, 1 interest: Interest), 16 Unwatch, 17 Notify(0 notify: Notify), 18 Heeded(0 id: OpId),
+        19 OfferRelay(0 offer: Box<RelayOffer>), 20 Relayed(0 serial: u64, 1 data: Option<Data>),
+    }
+    struct RelayOffer for message::RelayOffer {
+        0 grant: GrantId, 1 version: Version, 2 is_committed: bool, 3 metadata: Metadata, 4 sources: [bool; 6],
     }
     enum Interest for watch::Interest { 0 Attributes, 1 Contents, 2 SizeAmongFew, 3 Size }
     struct Watcher for watch::Watcher { 0 client: ClientId, 1 interest: Interest }
@@ -106,6 +110,7 @@ forms! {
         12 WritersFirst(0 term: TermId),
         13 CannotPromise(0 grant: GrantId), 21 MovedUp(0 term: TermId),
         17 Watching(0 serial: u64), 18 Watched(0 watchers: Vec<Watcher>), 19 Changed(0 id: OpId), 20 Notified(0 serial: u64),
+        22 Relay { 0 serial: u64, 1 source: ServerId, 2 at: Version, 3 want: Want },
     }
     enum Waiter for message::Waiter { 0 Older, 1 Younger }
     struct Grant for message::Grant {

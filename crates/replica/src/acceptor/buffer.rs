@@ -83,7 +83,7 @@ impl Buffer {
         self.committed.iter().copied()
     }
 
-    pub(super) fn get(&self, version: Version) -> Option<&Arc<LogEntry>> {
+    pub(crate) fn get(&self, version: Version) -> Option<&Arc<LogEntry>> {
         self.entries.get(&version)
     }
 

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use futures::future::join_all;
 use rangemap::{RangeMap, RangeSet};
 use sixfold_protocol::entry::{Extent, FragmentRange};
 use sixfold_protocol::item::{Key, Page};
+use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Data, Want};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::runs::Stripes;
@@ -28,6 +30,8 @@ pub(super) struct Copier<'a> {
     horizon: Version,
     /// In a salvage, a source that does not answer is not waited for.
     is_salvage: bool,
+    /// The leader through which the sources are read, if they are not asked directly.
+    relay: Option<LinkId>,
 }
 
 impl<'a> Copier<'a> {
@@ -40,11 +44,15 @@ impl<'a> Copier<'a> {
         // Listings come from the first source, which should not be the same for every inode.
         let first = inode.scatter() as usize % sources.len();
         sources.rotate_left(first);
-        Self { healer, inode, target, sources, horizon: target, is_salvage: false }
+        Self { healer, inode, target, sources, horizon: target, is_salvage: false, relay: None }
     }
 
     pub(super) fn salvaging(self, is_salvage: bool) -> Self {
         Self { is_salvage, ..self }
+    }
+
+    pub(super) fn through(self, leader: LinkId) -> Self {
+        Self { relay: Some(leader), ..self }
     }
 
     /// Returns the target, which may have moved on, and the horizon. The copy then equals the target in all that no log
@@ -180,9 +188,9 @@ impl<'a> Copier<'a> {
     /// What each source has of these stripes, by the index of its fragments.
     async fn gather(&mut self, stripes: Range<u64>) -> [Option<FragmentRange>; SET_SIZE] {
         let mut fragment_ranges: [Option<FragmentRange>; SET_SIZE] = Default::default();
-        let query = Query::Copy(self.inode, self.target, Want::Fragments(stripes));
-        for (server, answer) in self.healer.ask_each(&self.sources, query).await {
-            if let Answer::Copied(at, Data::Fragments(fragment_range)) = answer {
+        let reads = self.sources.iter().map(|&source| self.read(source, Want::Fragments(stripes.clone())));
+        for (server, answer) in self.sources.iter().zip(join_all(reads).await) {
+            if let Some((at, Data::Fragments(fragment_range))) = answer {
                 self.horizon = self.horizon.max(at);
                 fragment_ranges[self.inode.fragment_index(server.slot())] = Some(fragment_range);
             }
@@ -237,14 +245,25 @@ impl<'a> Copier<'a> {
 
     async fn ask_one(&mut self, want: Want) -> Result<Data> {
         for _ in 0..self.sources.len() {
-            let query = Query::Copy(self.inode, self.target, want.clone());
-            if let Some((_, Answer::Copied(at, data))) = self.healer.ask(self.sources[0], query).await {
+            if let Some((at, data)) = self.read(self.sources[0], want.clone()).await {
                 self.horizon = self.horizon.max(at);
                 return Ok(data);
             }
             self.sources.rotate_left(1);
         }
         Err(RetryReason::TooFewSources)
+    }
+
+    /// Reads at the target or later, and says at which version.
+    async fn read(&self, source: ServerId, want: Want) -> Option<(Version, Data)> {
+        let Self { healer, inode, target, .. } = *self;
+        match self.relay {
+            Some(leader) => Some((target, healer.read_through(leader, inode, source, (target, want)).await?)),
+            None => match healer.ask(source, Query::Copy(inode, target, want)).await? {
+                (_, Answer::Copied(at, data)) => Some((at, data)),
+                _ => None,
+            },
+        }
     }
 
     async fn apply(&self, patch: Patch) -> Result<()> {

@@ -1,7 +1,7 @@
 //! Healing: everything that a server does of its own accord.
 //!
-//! `anti_entropy` finds the inodes on which this server is behind, and `repair` copies what it has missed. `unsettled`
-//! finds what dead clients began, `tombstones` erases what is left of deleted inodes, and `quarantine` keeps aside what
+//! `anti_entropy` finds the inodes on which this server is behind, and `repair` copies what it has missed, if need be
+//! by a leader's `relay`. `unsettled` finds what dead clients began, `tombstones` erases what is left of deleted inodes, and `quarantine` keeps aside what
 //! the peers have forgotten. `ruins` says when to give up on an inode. All are async tasks, which reach their own server
 //! through [`Local`] and the other five through [`Peers`].
 
@@ -9,6 +9,7 @@ mod anti_entropy;
 mod backlog;
 mod copy;
 mod quarantine;
+mod relay;
 mod repair;
 mod ruins;
 mod salvage;

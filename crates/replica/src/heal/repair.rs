@@ -118,6 +118,9 @@ impl Healer {
     }
 
     async fn repair_once(&self, inode: InodeId) -> Result<Found> {
+        if let Some((link, offer)) = self.relay_offer(inode) {
+            return self.repair_by_relay(inode, link, offer).await;
+        }
         // Our own state is read first. What is committed here has reached five servers by now, so if the peers then
         // lack it, that cannot be because it is still on its way to them.
         let (ours, heard_of, is_salvage) = self.with_local(|local| {
@@ -318,7 +321,7 @@ fn discard_if_false(
     Ok(is_false)
 }
 
-fn is_behind(local: &mut Local, inode: InodeId, target: Version) -> crate::Result<bool> {
+pub(super) fn is_behind(local: &mut Local, inode: InodeId, target: Version) -> crate::Result<bool> {
     let replica = local.copy(inode)?;
     let ReplicaState { committed, last, recovery_entry, partial, .. } = replica.replica_state;
     // A later recovery entry does all that the target did, and may be decided only thanks to this copy.
@@ -327,7 +330,11 @@ fn is_behind(local: &mut Local, inode: InodeId, target: Version) -> crate::Resul
 }
 
 /// Returns whether the copy has reached the recovery entry.
-fn learn_recovery_entry(local: &mut Local, inode: InodeId, recovery_entry: LogEntry) -> crate::Result<bool> {
+pub(super) fn learn_recovery_entry(
+    local: &mut Local,
+    inode: InodeId,
+    recovery_entry: LogEntry,
+) -> crate::Result<bool> {
     local.note_committed(inode, recovery_entry.prev)?;
     let ReplicaState { committed, partial, .. } = local.copy(inode)?.replica_state;
     let may_be_on_another_chain = committed > recovery_entry.prev && !local.peering().votes_on(inode);
@@ -343,7 +350,7 @@ fn learn_recovery_entry(local: &mut Local, inode: InodeId, recovery_entry: LogEn
 }
 
 /// Returns false, and keeps the copy, if it has caught up by itself meanwhile.
-fn begin_repair(local: &mut Local, inode: InodeId, target: Version) -> crate::Result<bool> {
+pub(super) fn begin_repair(local: &mut Local, inode: InodeId, target: Version) -> crate::Result<bool> {
     let behind = is_behind(local, inode, target)?;
     if behind {
         local.restate(inode, WalRecord::Partial)?;
@@ -352,7 +359,7 @@ fn begin_repair(local: &mut Local, inode: InodeId, target: Version) -> crate::Re
 }
 
 /// Makes a blend of versions from `reached` to `horizon` whole, if the log entries between are buffered.
-fn finish_repair(
+pub(super) fn finish_repair(
     local: &mut Local,
     inode: InodeId,
     (target, mut metadata): (Version, Metadata),

@@ -1,7 +1,7 @@
 //! All that a healing task may do to its own server.
 //!
 //! A task can read the store, and can change it only by WAL records that go through the
-//! [`invariants`](crate::invariants). It cannot grant a lock, accept a log entry, or reply to a client.
+//! [`invariants`](crate::invariants). It cannot grant a lock, accept a log entry, or answer a client.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -11,6 +11,8 @@ use parking_lot::{Mutex, MutexGuard};
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::inventory;
 use sixfold_protocol::item::{Key, Page};
+use sixfold_protocol::machine::LinkId;
+use sixfold_protocol::message::{Data, InodeReply, RelayOffer, Want};
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Inspected;
 use sixfold_protocol::salvage::{Plan, Step};
@@ -137,6 +139,26 @@ impl<'a> Local<'a> {
 
     pub(crate) fn drop_buffer(&mut self, inode: InodeId) {
         self.0.acceptor.drop_buffer(inode);
+    }
+
+    // Reading from peers through an inode's leader.
+
+    pub(crate) fn take_relay_offer(&mut self, inode: InodeId) -> Option<(LinkId, RelayOffer)> {
+        self.0.relays.take_offer(inode)
+    }
+
+    /// Asks the leader on `link` to fetch from `source`, unless its session has ended.
+    pub(crate) fn ask_relay(
+        &mut self,
+        link: LinkId,
+        inode: InodeId,
+        source: ServerId,
+        (at, want): (Version, Want),
+    ) -> Option<Receiver<Option<Data>>> {
+        let Node { sessions, relays, outbox, .. } = &mut *self.0;
+        let (serial, answer) = sessions.is_open(link).then(|| relays.add_read(link))?;
+        outbox.reply_about(link, inode, InodeReply::Relay { serial, source, at, want });
+        Some(answer)
     }
 
     // Peering.

@@ -14,6 +14,7 @@ mod rebuilds;
 mod recalls;
 mod recoveries;
 mod refusals;
+mod relays;
 mod removals;
 mod repairs;
 mod reverts;

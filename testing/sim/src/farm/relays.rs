@@ -1,0 +1,126 @@
+//! A write needs a server that is behind, and that reaches too few of its peers to catch up from them.
+
+use super::*;
+
+const LARGE: usize = 300_000;
+
+fn cut(farm: &mut Farm, pairs: impl IntoIterator<Item = (NodeId, NodeId)>) {
+    farm.world.network.block(&both_ways(pairs.into_iter().filter(|(one, other)| one != other)));
+}
+
+fn append(farm: &mut Farm, mount: NodeId, file: InodeId, all: &mut Vec<u8>, length: usize) -> Duration {
+    let data = Bytes::from_iter((0..length).map(|_| farm.rng.u8(..)));
+    all.extend(&data);
+    farm.call(mount, async move |client| client.append(file, data).await).1
+}
+
+/// Reads the file on a new mount that misses the servers in `without`.
+fn assert_holds(farm: &mut Farm, file: InodeId, all: &[u8], without: &[NodeId]) {
+    let reader = farm.world.add_node(None, Locking::Eager);
+    cut(farm, without.iter().map(|&server| (reader, server)));
+    for (offset, written) in (0..).step_by(LARGE).zip(all.chunks(LARGE)) {
+        let read = farm.call(reader, async move |client| client.read(file, offset, LARGE).await).0;
+        assert!(read == written, "the file has other contents from {offset} on");
+    }
+}
+
+#[test]
+fn a_write_goes_on_when_a_server_dies_after_the_home_has_lost_its_link_to_another() {
+    on_cases(20, |case| {
+        let (mut farm, mut all) = (Farm::new(case), Vec::new());
+        let (file, mount) = (farm.make_file(), farm.mount());
+        let [home, mut others @ ..] = file.group().homes();
+        farm.rng.shuffle(&mut others);
+        let [behind, dead, spare, ..] = others;
+        append(&mut farm, mount, file, &mut all, 10_000);
+        cut(&mut farm, [(home, behind)]);
+        farm.pass(3 * SECOND);
+        append(&mut farm, mount, file, &mut all, 100_000);
+        farm.world.stop(dead, Stop::Crash);
+        let took = append(&mut farm, mount, file, &mut all, 100);
+        assert_holds(&mut farm, file, &all, &[spare]);
+        (took < 3 * SECOND).then_some(()).ok_or(format!("the write took {took:.1?}"))
+    });
+}
+
+#[test]
+fn a_mount_brings_a_server_that_has_no_peers_up_to_date() {
+    on_cases(24, |case| {
+        let (mut farm, mut all) = (Farm::new(case), Vec::new());
+        let (file, first, second) = (farm.make_file(), farm.mount(), farm.mount());
+        let mut servers = file.group().homes();
+        farm.rng.shuffle(&mut servers);
+        let [lonely, missed, spare, ..] = servers;
+        cut(&mut farm, (0..SET_SIZE).chain([first]).map(|other| (lonely, other)));
+        farm.pass(3 * SECOND);
+        append(&mut farm, first, file, &mut all, 3 * LARGE);
+        farm.call(first, async move |client| create(&client, InodeId::ROOT, "one", Kind::File).await);
+        match case % 2 {
+            0 => farm.world.stop(missed, Stop::Crash),
+            _ => cut(&mut farm, [(second, missed)]),
+        }
+        let took = append(&mut farm, second, file, &mut all, if case % 4 < 2 { LARGE } else { 100 });
+        farm.call(second, async move |client| create(&client, InodeId::ROOT, "two", Kind::File).await);
+        farm.call(second, async move |client| client.unlink(InodeId::ROOT, "one".into()).await);
+        assert_holds(&mut farm, file, &all, &[if case % 2 == 0 { spare } else { missed }]);
+        (took < 5 * SECOND).then_some(()).ok_or(format!("the write took {took:.1?}"))
+    });
+}
+
+#[test]
+fn a_large_write_goes_to_the_home_rather_than_wait_for_a_long_relay() {
+    let (mut farm, mut all) = (Farm::new(0), Vec::new());
+    let (file, first, second) = (farm.make_file(), farm.mount(), farm.mount());
+    let [.., lonely, missed] = file.group().homes();
+    cut(&mut farm, (0..SET_SIZE).chain([first]).map(|other| (lonely, other)).chain([(second, missed)]));
+    farm.pass(3 * SECOND);
+    (0..40).for_each(|_| _ = append(&mut farm, first, file, &mut all, 1 << 20));
+    farm.world.network.limit_uplink(second, 1 << 20);
+    let took = append(&mut farm, second, file, &mut all, LARGE);
+    assert!(took < 6 * SECOND, "the write took {took:.1?}");
+}
+
+/// The mount hears only one of the two reports against the home, and the home hears neither.
+#[test]
+fn a_home_that_does_not_know_that_it_is_the_laggard_passes_calls_on() {
+    on_cases(5, |case| {
+        let mut farm = Farm::new(case);
+        let (file, mount) = (farm.make_file(), farm.mounts(1)[0]);
+        let [home, .., one, other] = file.group().homes();
+        cut(&mut farm, [(home, one), (home, other), (mount, one)]);
+        farm.pass(SECOND);
+        let took = farm.call(mount, async move |client| client.stat(file).await).1;
+        (took < SECOND).then_some(()).ok_or(format!("a stat took {took:.1?}"))
+    });
+}
+
+/// Any links between the servers break, and each mount misses one server. In half the cases that one has died.
+#[test]
+fn mounts_that_reach_five_servers_write_whichever_links_between_those_are_broken() {
+    on_cases(60, |case| {
+        let (mut farm, mut all) = (Farm::new(case), Vec::new());
+        let (file, mounts) = (farm.make_file(), farm.mounts(3));
+        let (links, odds) =
+            ((0..SET_SIZE).flat_map(|one| (0..one).map(move |other| (one, other))), farm.rng.u8(1..=10));
+        let broken = Vec::from_iter(links.filter(|_| farm.rng.u8(..10) < odds));
+        let missed = Vec::from_iter(mounts.iter().map(|&mount| (mount, farm.rng.usize(..SET_SIZE))));
+        cut(&mut farm, broken.into_iter().chain(missed.clone()));
+        for round in 0..8 {
+            if round == 4 && case % 2 == 0 {
+                farm.world.network.unblock(&both_ways(missed.iter().copied()));
+                farm.world.stop(farm.rng.usize(..SET_SIZE), Stop::Crash);
+            }
+            let (mount, length) = (mounts[farm.rng.usize(..3)], if farm.rng.bool() { LARGE } else { 100 });
+            let (other, name) = (mounts[farm.rng.usize(..3)], round.to_string());
+            let creating =
+                farm.begin(other, async move |client| create(&client, InodeId::ROOT, name, Kind::File).await);
+            append(&mut farm, mount, file, &mut all, length);
+            let limit = farm.world.now() + 60 * SECOND;
+            while creating.times().next().is_none() {
+                assert!(farm.world.step(limit), "a create hangs");
+            }
+        }
+        assert_holds(&mut farm, file, &all, &[]);
+        Ok(())
+    });
+}

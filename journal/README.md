@@ -264,6 +264,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-overlay-copies-an-old-time](bug-overlay-copies-an-old-time.md) | Overlayfs was given an old time for a directory that had been busy |
 | [bug-laggard-cut-off-from-a-source](bug-laggard-cut-off-from-a-source.md) | A write failed because its fifth server reached too few peers to catch up |
 | [bug-home-unaware-that-it-lags](bug-home-unaware-that-it-lags.md) | A home that was refused all leases kept its callers waiting for ever |
+| [bug-restored-name-deletes-a-file](bug-restored-name-deletes-a-file.md) | Removing a name that a restore had brought back deleted a file that had another |
 | [bug-local-locks](bug-local-locks.md) | A lock on a directory or special file binds only one machine (open) |
 | [bug-new-owner-refused](bug-new-owner-refused.md) | After another machine's `chown`, the kernel refused the new owner's `fchmod` |
 | [bug-refresher-lost-the-path](bug-refresher-lost-the-path.md) | A mount without privilege stopped following a file that had been renamed |

@@ -5,7 +5,9 @@ use std::ops::Range;
 use serde::Deserialize;
 use sixfold_log::{ExpiredReplies, Properties};
 use sixfold_protocol::WallTime;
+use sixfold_protocol::access::Role;
 use sixfold_protocol::read_lease::Part;
+use sixfold_protocol::validate::{Checked, Sender};
 
 use super::transaction::clear_vote_slots;
 use super::{Operation, Step, View};
@@ -86,6 +88,40 @@ impl Operation for CollectOrphan {
             inode.end_life();
         }
         Ok(())
+    }
+}
+
+/// Raises a file's link count to the number of its names, if it is still what it was when those were counted. Says whether it was.
+///
+/// A count that is too low would let the file be deleted while it has a name. One that is too high only keeps it for too long.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct RaiseLinks {
+    pub from: u32,
+    pub to: u32,
+}
+
+impl Operation for RaiseLinks {
+    type Output = bool;
+    const PROPERTIES: Properties = Properties::WRITE;
+
+    fn validate(&self, sender: Sender) -> Checked {
+        let Self { from: _, to: _ } = self;
+        sender.needs(Role::Admin)
+    }
+
+    fn changes(&self) -> Vec<Part> {
+        vec![Part::Stable]
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<bool> {
+        inode.wait_for_intents(|_| true)?;
+        let attrs = inode.attrs()?;
+        let is_too_low =
+            !inode.id().is_directory() && attrs.links == self.from && (1..self.to).contains(&self.from);
+        if is_too_low {
+            inode.store_attrs(Attrs { links: self.to, ..attrs });
+        }
+        Ok(is_too_low)
     }
 }
 

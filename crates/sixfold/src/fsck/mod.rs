@@ -1,4 +1,4 @@
-//! `sixfold fsck`: compares the tree with what the servers store. It repairs nothing.
+//! `sixfold fsck`: compares the tree with what the servers store. All that it can repair is a link count that is too low.
 //!
 //! A `census` is not a snapshot, and the servers need a few seconds to clean up after a dead client. So the
 //! census is taken again and again, until the problems have gone or cannot be expected to.
@@ -11,8 +11,9 @@ use std::fmt;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use serde::Serialize;
+use sixfold_fs::Error;
 
 use self::census::{Census, Totals};
 use self::problems::Problem;
@@ -29,6 +30,11 @@ pub(crate) struct Args {
     /// How long to wait for the servers to collect garbage, before it counts as a problem.
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u32,
+    /// Raise the link count of each file that has more names than it counts, as after the restore of one set.
+    // Gains that such a file survives the removal of a name; nothing was measured. Off because a check should change nothing
+    // unasked. Turn it on after a restore, before anybody mounts the volume. See journal/bug-restored-name-deletes-a-file.md.
+    #[arg(long)]
+    raise_link_counts: bool,
 }
 
 #[derive(Serialize)]
@@ -43,8 +49,14 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let survey = Survey::start(&args.inquiry.access.as_admin()?)?;
     let (mut census, mut progress) = (Census::default(), Progress::start());
     census.refresh(&survey, &mut progress)?;
-    let deadline = Instant::now() + Duration::from_secs(args.wait.into());
+    let mut deadline = Instant::now() + Duration::from_secs(args.wait.into());
     let mut problems = lasting_problems(&mut census, &survey, &mut progress, deadline)?;
+    if args.raise_link_counts {
+        raise_link_counts(&survey, &problems)?;
+        census.refresh(&survey, &mut progress)?;
+        deadline = Instant::now() + Duration::from_secs(args.wait.into());
+        problems = lasting_problems(&mut census, &survey, &mut progress, deadline)?;
+    }
     if problems.is_empty() && !census.is_still() {
         // Garbage that the servers have collected meanwhile may have hidden another problem, so look once more.
         thread::sleep(CENSUS_EVERY);
@@ -54,6 +66,19 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let clean = problems.is_empty();
     report(&Report { clean, totals: census.totals(), problems }, args.inquiry.json)?;
     ensure!(clean, "the volume is not clean");
+    Ok(())
+}
+
+fn raise_link_counts(survey: &Survey, problems: &[Problem]) -> Result<()> {
+    for (inode, raise) in problems.iter().filter_map(Problem::raise) {
+        let links = raise.to;
+        match survey.run(async move |client| client.apply(inode, raise).await) {
+            Ok(true) => eprintln!("sixfold: inode {inode} now counts {links} links"),
+            // It has changed meanwhile, and the next census shows how.
+            Ok(false) | Err(Error::Gone(_)) => {}
+            Err(error) => bail!("cannot raise the link count of inode {inode}: {error}"),
+        }
+    }
     Ok(())
 }
 

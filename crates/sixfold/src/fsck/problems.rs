@@ -6,6 +6,7 @@ use std::fmt;
 use serde::Serialize;
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::item::Name;
+use sixfold_fs::ops::RaiseLinks;
 use sixfold_protocol::{InodeId, Version};
 
 use super::census::{Census, Stored};
@@ -19,6 +20,9 @@ pub(super) struct Problem {
     /// One of its names, if any leads to it from the root.
     path: Option<String>,
     detail: String,
+    /// What mends it, if it is a file with more names than it counts.
+    #[serde(skip)]
+    raise: Option<RaiseLinks>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
@@ -39,6 +43,10 @@ pub(super) enum Kind {
 }
 
 impl Problem {
+    pub(super) fn raise(&self) -> Option<(InodeId, RaiseLinks)> {
+        Some((self.inode, self.raise.clone()?))
+    }
+
     /// Whether the servers repair this kind of problem by themselves.
     pub(super) fn may_pass(&self) -> bool {
         self.kind >= Kind::Unreadable
@@ -66,7 +74,13 @@ impl Problem {
 impl fmt::Display for Problem {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let path = self.path.as_ref().map_or(String::new(), |path| format!(" ({path})"));
-        write!(f, "{}: inode {}{path} {}", self.kind, self.inode, self.detail)
+        write!(f, "{}: inode {}{path} {}", self.kind, self.inode, self.detail)?;
+        match self.raise {
+            Some(_) => {
+                write!(f, "; removing a name can delete it, so first run `sixfold fsck --raise-link-counts`")
+            }
+            None => Ok(()),
+        }
     }
 }
 
@@ -79,7 +93,13 @@ pub(super) fn find(census: &Census) -> Vec<Problem> {
             found.extend(tree.check_place(inode, attrs));
             found.extend(tree.check_counts(inode, stored, attrs));
         }
-        let problem = |(kind, detail)| Problem { kind, inode, path: tree.path(inode), detail };
+        let problem = |(kind, detail)| {
+            let raise = stored
+                .attrs()
+                .filter(|_| kind == Kind::WrongLinkCount)
+                .and_then(|attrs| tree.raise(inode, attrs));
+            Problem { kind, inode, path: tree.path(inode), detail, raise }
+        };
         problems.extend(found.into_iter().map(problem));
     }
     problems
@@ -186,6 +206,12 @@ impl<'a> Tree<'a> {
             }
         }
         seen.contains(&dir)
+    }
+
+    /// A set that has gone back to a backup has the names that files of other sets have lost since.
+    fn raise(&self, inode: InodeId, attrs: &Attrs) -> Option<RaiseLinks> {
+        let (from, to) = (attrs.links, u32::try_from(self.named_in(inode).len()).ok()?);
+        (!inode.is_directory() && (1..to).contains(&from)).then_some(RaiseLinks { from, to })
     }
 
     fn check_counts(&self, inode: InodeId, stored: &Stored, attrs: &Attrs) -> Vec<(Kind, String)> {

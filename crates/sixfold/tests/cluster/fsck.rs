@@ -100,6 +100,22 @@ fn a_name_that_leads_nowhere_can_be_removed_on_a_mount() {
     assert_eq!(report(&cluster, "")["clean"], true);
 }
 
+/// A restore of one set brings back the old name of a file that has been moved, and that lives on another set.
+#[test]
+fn a_file_outlasts_a_name_that_it_did_not_count_once_its_count_is_raised() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let (file, vandal) = (make(&cluster, "new"), Vandal::new(&cluster));
+    let links = || cluster.path(0, "new").metadata().unwrap().nlink();
+    vandal.point(InodeId::ROOT, "old", None, Some(file));
+    cluster.tool("fsck").failed_with(&["counts 1 links, but has 2", "--raise-link-counts"]);
+    assert_eq!(links(), 1);
+    assert_eq!(report(&cluster, "--raise-link-counts")["clean"], true);
+    assert_eq!(links(), 2);
+    fs::remove_file(cluster.path(0, "old")).unwrap();
+    assert_eq!(links(), 1);
+    assert_eq!(report(&cluster, "")["clean"], true);
+}
+
 #[test]
 fn every_planted_fault_is_reported_and_nothing_else() {
     let cluster = Cluster::up("--mounts 1");

@@ -1,0 +1,17 @@
+# Removing a name that a restore had brought back deleted a live file
+
+**Found by** an independent tester, with real processes.
+
+**How it showed.** A file of set 0 was moved out of a directory of set 1, and written. Set 1 then went back to a backup from before the move. The file had both names, and a link count of 1.
+Removing the old name deleted the file, with its newest bytes. `fsck` reported the wrong count, but no command could mend it.
+
+**Cause.** A name is stored with its directory, and the count with the file. A restore of one set takes back only one of the two.
+
+**Fix.** `sixfold fsck --raise-link-counts` raises each file's count to the number of its names, and the runbook makes that a step of such a restore. A plain `fsck` names the danger and the command.
+The count is never lowered, and is raised only if it has not changed since the census. So a race can at worst leave it too high, which loses nothing.
+
+**What stays.** The operator must run it before anybody removes such a name. Nothing enforces that: a file does not know its names, so only a walk of the whole tree can tell.
+
+**Cost.** A new operation in wire version 18, for administrators only.
+
+**Test.** `fsck::a_file_outlasts_a_name_that_it_did_not_count_once_its_count_is_raised`.

@@ -11,7 +11,7 @@ before each commit, and filled in after it, so no crash leaves it too low. The r
 
 The superblock could not serve instead. The index is rightly newer than it after a checkpoint, or after a start that was cut short.
 
-**What is left.** A backup has no number to offer if it is from before format 9, or was taken during a commit. Laying such a backup over a store still goes unnoticed.
+**What is left.** A backup has no number to offer if it is from before format 9, or was taken during a commit. Laying such a backup over a store still goes unnoticed, which is the known issue `overlaid-backup`.
 
 **Cost.** One more sync for each checkpoint. No write waits for it. A folder that is copied file by file under a running server may now be refused, since it too is from two times.
 

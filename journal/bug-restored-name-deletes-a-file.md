@@ -10,7 +10,7 @@ Removing the old name deleted the file, with its newest bytes. `fsck` reported t
 **Fix.** `sixfold fsck --raise-link-counts` raises each file's count to the number of its names, and the runbook makes that a step of such a restore. A plain `fsck` names the danger and the command.
 The count is never lowered, and is raised only if it has not changed since the census. So a race can at worst leave it too high, which loses nothing.
 
-**What stays.** The operator must run it before anybody removes such a name. Nothing enforces that: a file does not know its names, so only a walk of the whole tree can tell.
+**What stays.** The operator must run it before anybody removes such a name. Nothing enforces that: a file does not know its names, so only a walk of the whole tree can tell. That is the known issue `partial-restore`.
 
 **Cost.** A new operation in wire version 18, for administrators only.
 

@@ -4,8 +4,9 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::thread;
+use std::time::Duration;
 
 use rustix::process::Signal;
 
@@ -124,6 +125,30 @@ fn a_write_whose_sync_fails_is_not_acknowledged_and_the_store_is_kept() {
     assert_eq!(cluster.data(0).read_dir().unwrap().count(), 1, "the store has been set aside");
 }
 
+/// Until the tracer is killed. It needs its messages to stay open.
+fn hang_syncs(cluster: &Cluster, server: usize) -> (Child, impl Sized + use<>) {
+    let pid = cluster.pid(Node::Server(server)).unwrap().as_raw_nonzero().to_string();
+    let hung_sync = ["-f", "--inject=fsync,fdatasync:delay_enter=100s", "--output=/dev/null", "-p", &pid];
+    let mut strace = Command::new("strace").args(hung_sync).stderr(Stdio::piped()).spawn().unwrap();
+    let mut messages = BufReader::new(strace.stderr.take().unwrap()).lines();
+    assert!(messages.next().unwrap().unwrap().contains("attached"));
+    (strace, messages)
+}
+
+#[test]
+#[ignore = "known issue: idle-hung-disk"]
+fn status_notices_hung_disks_in_an_idle_set() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    cluster.tool("heal --wait 120").succeeded();
+    thread::sleep(Duration::from_secs(3));
+    let hung = [0, 1].map(|server| hang_syncs(&cluster, server));
+    let status = cluster.tool("status");
+    for (mut strace, _messages) in hung {
+        strace.kill().and_then(|()| strace.wait()).unwrap();
+    }
+    assert!(!status.output.status.success(), "a set that cannot write is called healthy");
+}
+
 #[test]
 fn status_calls_a_set_with_two_hung_disks_read_only() {
     if !may_switch_user() {
@@ -131,15 +156,7 @@ fn status_calls_a_set_with_two_hung_disks_read_only() {
     }
     let cluster = Cluster::up("--sets 1 --mounts 1");
     cluster.tool("heal --wait 120").succeeded();
-    let hang = |server| {
-        let pid = cluster.pid(Node::Server(server)).unwrap().as_raw_nonzero().to_string();
-        let hung_sync = ["-f", "--inject=fsync,fdatasync:delay_enter=100s", "--output=/dev/null", "-p", &pid];
-        let mut strace = Command::new("strace").args(hung_sync).stderr(Stdio::piped()).spawn().unwrap();
-        let mut messages = BufReader::new(strace.stderr.take().unwrap()).lines();
-        assert!(messages.next().unwrap().unwrap().contains("attached"));
-        (strace, messages)
-    };
-    let hung = [0, 1].map(hang);
+    let hung = [0, 1].map(|server| hang_syncs(&cluster, server));
     let path = cluster.path(0, "file");
     let writer = thread::spawn(move || fs::write(path, "text"));
     eventually("the write reaches the disks", || !cluster.tool("status").output.status.success());

@@ -100,6 +100,17 @@ fn a_name_that_leads_nowhere_can_be_removed_on_a_mount() {
     assert_eq!(report(&cluster, "")["clean"], true);
 }
 
+#[test]
+#[ignore = "known issue: partial-restore"]
+fn a_file_outlasts_a_name_that_it_did_not_count() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let (file, vandal) = (make(&cluster, "new"), Vandal::new(&cluster));
+    vandal.point(InodeId::ROOT, "old", None, Some(file));
+    fs::remove_file(cluster.path(0, "old")).unwrap();
+    let links = cluster.path(0, "new").metadata().map(|it| it.nlink());
+    assert!(matches!(links, Ok(1)), "a file that has a name is being deleted: {links:?}");
+}
+
 /// A restore of one set brings back the old name of a file that has been moved, and that lives on another set.
 #[test]
 fn a_file_outlasts_a_name_that_it_did_not_count_once_its_count_is_raised() {

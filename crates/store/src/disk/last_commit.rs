@@ -11,11 +11,9 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use lsm_tree::SeqNo;
-
 use crate::error::{Result, StoreError};
 
-/// A file of two words: the highest sequence number in the index, and that number's complement.
+/// A file of two words: the number of commits that the index has had, and that number's complement.
 pub(super) struct LastCommit(PathBuf);
 
 impl LastCommit {
@@ -23,14 +21,14 @@ impl LastCommit {
         Self(index_folder.join("last-commit"))
     }
 
-    /// Fails if an index whose rows go up to `highest` is newer than the file allows.
-    pub(super) fn check(&self, highest: Option<SeqNo>) -> Result<()> {
+    /// Fails if an index that has had so many `commits` is newer than the file allows.
+    pub(super) fn check(&self, commits: u64) -> Result<()> {
         let bytes = match fs::read(&self.0) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             read => read?,
         };
         match bytes.as_chunks().0.first_chunk().map(|words| words.map(u64::from_le_bytes)) {
-            Some([last, complement]) if last == !complement && highest > Some(last) => Err(StoreError::Mixed),
+            Some([last, complement]) if last == !complement && commits > last => Err(StoreError::Mixed),
             _ => Ok(()),
         }
     }
@@ -41,8 +39,8 @@ impl LastCommit {
     }
 
     /// The commit has happened whether or not this is written, so it is not synced and cannot fail.
-    pub(super) fn end(&self, highest: SeqNo) {
-        _ = self.write([highest, !highest]);
+    pub(super) fn end(&self, commits: u64) {
+        _ = self.write([commits, !commits]);
     }
 
     /// Writes in place, so that only the first commit needs room.

@@ -47,6 +47,9 @@ const PURGED_BYTES_MIN: u64 = 1 << 20;
 /// A purge in slices that reads have stopped this often waits for more rows to be deleted.
 const SLICED_PASSES_MAX: usize = 16;
 
+/// The row that counts the index's commits. It lies beyond all that a store scans.
+const COMMITS_KEY: &[u8] = &[u8::MAX; 2];
+
 /// The reads that have begun since some moment. Each holds a sender, and nothing is ever sent.
 type Reads = (mpsc::Sender<()>, mpsc::Receiver<()>);
 
@@ -70,7 +73,7 @@ impl LsmIndex {
 
     fn open_on(fs: Arc<dyn Fs>, folder: &Path) -> Result<Self> {
         let index = Self::open_or_mend(fs, folder)?;
-        index.last_commit.check(index.tree.get_highest_seqno()).map(|()| index)
+        index.last_commit.check(index.commits()?).map(|()| index)
     }
 
     fn open_or_mend(fs: Arc<dyn Fs>, folder: &Path) -> Result<Self> {
@@ -273,10 +276,18 @@ impl LsmIndex {
         self.tree.current_version().iter_tables().map(Table::id).collect()
     }
 
-    fn ingest(&self, batch: Batch) -> Result<()> {
+    /// The library's sequence numbers would not do, since a compaction may set them back to zero.
+    fn commits(&self) -> Result<u64> {
+        let row = self.get(COMMITS_KEY)?;
+        Ok(row.and_then(|row| row.first_chunk().copied()).map_or(0, u64::from_le_bytes))
+    }
+
+    fn ingest(&self, mut batch: Batch) -> Result<()> {
+        let commits = self.commits()? + 1;
+        batch.insert(COMMITS_KEY.to_vec(), Some(Bytes::copy_from_slice(&commits.to_le_bytes())));
         self.last_commit.begin()?;
         self.add_run(batch).map_err(failure)?;
-        self.last_commit.end(self.tree.get_highest_seqno().unwrap_or_default());
+        self.last_commit.end(commits);
         Ok(())
     }
 
@@ -461,6 +472,19 @@ mod tests {
             assert!(index.tree.disk_space() < 100_000 && !index.is_purging());
             assert_eq!(index.scan(vec![0]..vec![1]).count(), 1);
         }
+    }
+
+    #[test]
+    fn an_older_note_of_the_last_commit_is_noticed_after_a_purge_and_a_restart() {
+        let folder = tempfile::tempdir().unwrap();
+        let (index, note) = (LsmIndex::open(folder.path()).unwrap(), folder.path().join("last-commit"));
+        (0..10).for_each(|_| index.commit(numbered(0..100, Some(&[7; 6000]))).unwrap());
+        let older = fs::read(&note).unwrap();
+        index.commit(numbered(1..100, None)).and_then(|()| index.merge_all()).unwrap();
+        drop(index);
+        LsmIndex::open(folder.path()).unwrap().commit(numbered(0..1, Some(b"new"))).unwrap();
+        fs::write(note, older).unwrap();
+        assert!(matches!(LsmIndex::open(folder.path()), Err(StoreError::Mixed)));
     }
 
     /// As when large attributes are set to nothing.

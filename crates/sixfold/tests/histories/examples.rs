@@ -376,6 +376,18 @@ fn a_mount_that_has_lost_a_lock_cannot_change_the_file_until_it_unlocks() {
 }
 
 #[test]
+fn only_a_process_that_may_have_lost_a_lock_is_refused_changes_to_other_files() {
+    let (range, mkdir) = (|mode| lock(LockApi::Fcntl, mode, 0..4), || Call::Mkdir(path("b"), 0o777));
+    let locked = History::new().then(HERE, range(LockMode::Exclusive), Done);
+    locked.next_gives(HERE, mkdir(), Done, Failed(EIO));
+    let silent = locked.then(HERE, Call::LoseLocks, Done);
+    silent.next_gives(NEIGHBOUR, mkdir(), Done, Failed(EIO));
+    let refused = silent.then(HERE, mkdir(), Failed(EIO));
+    refused.next_gives(THERE, mkdir(), Done, Failed(libc::EEXIST));
+    refused.then(HERE, range(LockMode::Unlock), Done).next_gives(HERE, mkdir(), Done, Failed(EIO));
+}
+
+#[test]
 fn a_write_that_a_long_pause_cut_short_stays_as_first_seen() {
     let failed =
         History::new().then(HERE, Call::LoseLocks, Done).during(1, HERE, Call::Append(FD), Failed(EIO));

@@ -194,3 +194,21 @@ fn a_rest_ends_soon_after_the_queue_does() {
     gate.delay = Duration::ZERO..Duration::ZERO;
     gate.assert_all_end_within(calls, 6 * SECOND);
 }
+
+/// Its calls come back late, behind pongs that have been held up twice in a row.
+#[test]
+fn a_mount_that_has_been_cut_off_does_not_rest() {
+    for (first, second) in [(1000, 2500), (2500, 2500), (1500, 2700), (2700, 1000)] {
+        let mut gate = Gate::far(Duration::ZERO);
+        let to_servers = Vec::from_iter((0..SET_SIZE).map(|server| (gate.mount, server)));
+        let mut calls = Vec::new();
+        for cut in [first, second] {
+            gate.scene.0.network.block(&to_servers);
+            calls.extend(gate.start_appends(Duration::ZERO));
+            gate.pass(cut * MILLISECOND);
+            gate.scene.0.network.unblock(&to_servers);
+            gate.scene.pass(200 * MILLISECOND);
+        }
+        gate.assert_all_end_within(calls, 2 * SECOND);
+    }
+}

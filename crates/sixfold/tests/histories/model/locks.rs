@@ -8,7 +8,7 @@ use std::fmt;
 use std::ops::Range;
 
 use super::{Flow, Id, Inode, Step, Stop};
-use crate::call::{Call, HEAD, LockApi, LockMode, LockRequest, Outcome};
+use crate::call::{Call, HEAD, LockApi, LockMode, LockRequest, Opening, Outcome};
 
 /// `flock` locks never meet range locks, so the model keeps them on a byte that no range includes.
 const FLOCK_BYTE: u8 = HEAD as u8 + 1;
@@ -202,6 +202,28 @@ impl Step<'_> {
             }
         }
         self.succeed()
+    }
+
+    /// A process that may have lost a lock may be refused any change, which then does not happen. The mount cannot tell whose
+    /// stores a page holds, so those of its other processes may be refused too.
+    pub(super) fn excuse_stopped_program(&self) -> Flow {
+        use Call::*;
+        let (call, Owner { mount, process, .. }) = (&self.record.call, self.owner(None));
+        let is_change = match call {
+            Open(_, _, opening, _) => *opening != Opening::Existing,
+            Mkdir(..) | Symlink(..) | Link(..) | Unlink(_) | Rmdir(_) | Rename(..) => true,
+            Chmod(..) | Chown(..) | Chgrp(..) | SetXattr(..) => true,
+            Truncate(..) | Pwrite(..) | Append(_) | Store(..) | CopyRange(..) => true,
+            _ => false,
+        };
+        let may_be_lost = |lock: &self::Lock| {
+            lock.owner.mount == mount
+                && (lock.owner.process == process || matches!(call, Store(..)))
+                && lock.standing != Standing::Held
+                && self.tree.get(lock.inode).fenced & self.mount_bit() != 0
+        };
+        let is_excused = is_change && self.failed_with(libc::EIO) && self.tree.locks.iter().any(may_be_lost);
+        if is_excused { Err(Stop::Returned) } else { Ok(()) }
     }
 
     /// A mount that has lost a lock on a file must not change the file's bytes, attributes or names.

@@ -319,6 +319,7 @@ impl Step<'_> {
     fn take(&mut self) -> Flow {
         use Call::*;
         self.excuse_stale_descriptor()?;
+        self.excuse_stopped_program()?;
         if let Some(directory) = self.progress.awaits_move {
             return self.excuse_moved_directory(directory);
         }

@@ -8,9 +8,9 @@ Removing the old name deleted the file, with its newest bytes. `fsck` reported t
 **Cause.** A name is stored with its directory, and the count with the file. A restore of one set takes back only one of the two.
 
 **Fix.** `sixfold fsck --raise-link-counts` raises each file's count to the number of its names, and the runbook makes that a step of such a restore. A plain `fsck` names the danger and the command.
-The count is never lowered, and is raised only if it has not changed since the census. So a race can at worst leave it too high, which loses nothing.
+The count is never lowered, and is raised only if it has not changed since the census. A second tester still had it raise the count of a file that was being moved, so it now refuses unless two censuses in a row were alike.
 
-**What stays.** The operator must run it before anybody removes such a name. Nothing enforces that: a file does not know its names, so only a walk of the whole tree can tell. That is the known issue `partial-restore`.
+**What stays.** The operator must run it before anybody removes such a name. Nothing enforces that: a file does not know its names, so only a walk of the whole tree can tell. The second tester also found that a moved directory gets its old name back, and that is not mended. Its `parent` says which name is true, so `fsck` could drop the other; we have not tried that yet. Both are the known issue `partial-restore`.
 
 **Cost.** A new operation in wire version 18, for administrators only.
 

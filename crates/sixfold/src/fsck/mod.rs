@@ -52,6 +52,11 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let mut deadline = Instant::now() + Duration::from_secs(args.wait.into());
     let mut problems = lasting_problems(&mut census, &survey, &mut progress, deadline)?;
     if args.raise_link_counts {
+        // A file that is being moved can show under two names, and no command lowers a count again.
+        ensure!(
+            census.is_still() || problems.iter().all(|problem| problem.raise().is_none()),
+            "the volume is changing, so no link count has been raised; stop its users, and run this again"
+        );
         raise_link_counts(&survey, &problems)?;
         census.refresh(&survey, &mut progress)?;
         deadline = Instant::now() + Duration::from_secs(args.wait.into());

@@ -111,6 +111,16 @@ fn a_file_outlasts_a_name_that_it_did_not_count() {
     assert!(matches!(links, Ok(1)), "a file that has a name is being deleted: {links:?}");
 }
 
+#[test]
+#[ignore = "known issue: partial-restore"]
+fn a_directory_is_left_with_one_name_once_link_counts_are_raised() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let ([inbox, dir], vandal) = (["inbox/", "new/"].map(|name| make(&cluster, name)), Vandal::new(&cluster));
+    vandal.point(inbox, "old", None, Some(dir));
+    cluster.tool("fsck --raise-link-counts");
+    assert!(!cluster.path(0, "inbox/old").exists(), "a second name leads to a live directory");
+}
+
 /// A restore of one set brings back the old name of a file that has been moved, and that lives on another set.
 #[test]
 fn a_file_outlasts_a_name_that_it_did_not_count_once_its_count_is_raised() {

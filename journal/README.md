@@ -280,6 +280,9 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-status-forgets-damage](bug-status-forgets-damage.md) | `status` forgot the files beyond repair at a restart |
 | [bug-beyond-a-salvage](bug-beyond-a-salvage.md) | Two lost folders, orphans, undecodable items and stopped clocks: what each does, and why it stays |
 | [bug-lost-lock-guards-nothing-else](bug-lost-lock-guards-nothing-else.md) | A machine that had lost its lock wrote SQLite's journal, and undid others' commits |
+| [bug-lost-lock-wrong-processes](bug-lost-lock-wrong-processes.md) | A lost lock stopped the wrong processes, and gave the wrong error |
+| [bug-gaps-in-the-journal-fence](bug-gaps-in-the-journal-fence.md) | Two gaps in the fence on SQLite's journals, and a false error |
+| [bug-futile-refresh](bug-futile-refresh.md) | Two kinds of call wait for a refresh that cannot come |
 | [bug-unsaved-revocation](bug-unsaved-revocation.md) | `credential revoke` succeeded although no server had saved the revocation |
 | [bug-backup-over-a-store](bug-backup-over-a-store.md) | A backup that was copied over the data folders restored nothing |
 | [bug-status-too-hopeful](bug-status-too-hopeful.md) | `status` counted a server with an empty or hung disk as a full voter |

@@ -1,11 +1,11 @@
 //! Which processes count on which file locks, so that a lost lock stops their changes and nobody else's.
 //!
 //! A lock counts for the process that took it, and for all that descend from it. A `flock` counts for the process that opened
-//! its file too, since a shell has a child take the lock. If those have exited, it counts for whoever has the file open, such as a
-//! daemon. Where `/proc` does not tell, it counts for every process of the same user.
+//! its file too, while that has it open, since a shell has a child take the lock. If those have exited, it counts for whoever has
+//! the file open, such as a daemon. Where `/proc` does not tell, it counts for every process of the same user.
 
 use std::sync::{Arc, OnceLock};
-use std::{fs, iter};
+use std::{fs, iter, vec};
 
 use parking_lot::Mutex;
 use sixfold_fs::inode::FileLockOwner;
@@ -61,7 +61,12 @@ impl Lockers {
         process: Process,
         opener: Option<Process>,
     ) {
-        self.0.lock().entry((inode, owner)).or_insert(Locker { process, opener, is_closed: false });
+        let (lockers, new) = (&mut *self.0.lock(), Locker { process, opener, is_closed: false });
+        let locker = lockers.entry((inode, owner)).or_insert(new);
+        // The kernel can give a closed file's token to the next file that is opened.
+        if locker.is_closed {
+            *locker = new;
+        }
     }
 
     pub(crate) fn note_closed(&self, inode: InodeId, owner: FileLockOwner) {
@@ -74,15 +79,25 @@ impl Lockers {
 
     /// A client whose changes fail while the caller has a lock that is lost.
     pub(crate) fn guard_call(&self, client: Client, caller: Caller) -> Client {
-        self.guard(client, || vec![caller.into()], false)
+        self.guard(client, || vec![caller.into()], None)
     }
 
-    /// The same for a write-back, whose stores any of the `storers` may have made.
-    pub(crate) fn guard_stores(&self, client: Client, storers: impl FnOnce() -> Vec<Process>) -> Client {
-        self.guard(client, storers, true)
+    /// The same for a write-back to a `file`, whose stores any of its `openers` may have made, or a process that inherited it.
+    pub(crate) fn guard_stores(
+        &self,
+        client: Client,
+        file: InodeId,
+        openers: impl FnOnce() -> Vec<Process>,
+    ) -> Client {
+        self.guard(client, openers, Some(file))
     }
 
-    fn guard(&self, client: Client, authors: impl FnOnce() -> Vec<Process>, is_write_back: bool) -> Client {
+    fn guard(
+        &self,
+        client: Client,
+        authors: impl FnOnce() -> Vec<Process>,
+        mapped: Option<InodeId>,
+    ) -> Client {
         if self.0.lock().is_empty() {
             return client;
         }
@@ -90,7 +105,7 @@ impl Lockers {
         client.for_program(Arc::new(Authors {
             lockers: self.clone(),
             authors: authors(),
-            is_write_back,
+            mapped,
             statuses,
             open_files,
         }))
@@ -101,7 +116,8 @@ impl Lockers {
 struct Authors {
     lockers: Lockers,
     authors: Vec<Process>,
-    is_write_back: bool,
+    /// The file, if the change is a write-back.
+    mapped: Option<InodeId>,
     statuses: Mutex<HashMap<u32, Option<Status>>>,
     open_files: OnceLock<Option<HashSet<u64>>>,
 }
@@ -109,13 +125,18 @@ struct Authors {
 impl Program for Authors {
     fn counts_on(&self, inode: InodeId, owner: FileLockOwner) -> bool {
         let locker = self.lockers.0.lock().get(&(inode, owner)).copied();
-        let Some(Locker { process, opener, .. }) = locker.filter(|it| self.is_write_back || !it.is_closed)
+        let Some(Locker { process, opener, .. }) = locker.filter(|it| self.mapped.is_some() || !it.is_closed)
         else {
             return false;
         };
+        let opener = opener
+            .filter(|it| files_open_in(it.id).is_none_or(|mut open| open.any(|it| it.number == inode.0)));
         let heads = || iter::once(process).chain(opener);
         let living =
             Vec::from_iter(heads().filter_map(|head| self.status(head.id)).filter(|it| !it.has_exited));
+        if self.mapped.is_some_and(|file| living.iter().any(|head| may_store(head.process, file))) {
+            return true;
+        }
         let is_head = |id| heads().any(|head| head.id == id) || living.iter().any(|head| head.process == id);
         self.authors.iter().any(|author| {
             let is_same_user = author.user == process.user;
@@ -145,12 +166,23 @@ impl Authors {
         let read = || {
             let mut open = HashSet::default();
             for author in &self.authors {
-                open.extend(files_open_in(author.id)?);
-                open.extend(self.lineage(author.id).skip(1).filter_map(files_open_in).flatten());
+                for id in self.self_or_heirs(author.id)? {
+                    let ancestors = self.lineage(id).skip(1).filter_map(files_open_in).flatten();
+                    open.extend(files_open_in(id)?.chain(ancestors).map(|file| file.number));
+                }
             }
             Some(open)
         };
         self.open_files.get_or_init(read).as_ref()
+    }
+
+    /// If the opener of a mapped file has exited, the stores are by those that have the file now. Gives nothing if none is found.
+    fn self_or_heirs(&self, author: u32) -> Option<Vec<u32>> {
+        let has_exited = self.status(author).is_none_or(|status| status.has_exited);
+        let Some(file) = self.mapped.filter(|_| has_exited) else { return Some(vec![author]) };
+        let all = fs::read_dir("/proc").ok()?.filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok());
+        let heirs = Vec::from_iter(all.filter(|&process| may_store(process, file)));
+        (!heirs.is_empty()).then_some(heirs)
     }
 }
 
@@ -171,12 +203,28 @@ impl Status {
     }
 }
 
+struct OpenFile {
+    number: u64,
+    flags: i32,
+}
+
 /// Unlike a `stat` of each descriptor, this makes no request to the mount. Linux gives the numbers from 5.14 on.
-fn files_open_in(process: u32) -> Option<Vec<u64>> {
-    let descriptors = fs::read_dir(format!("/proc/{process}/fdinfo")).ok()?;
-    let number = |path| field(&fs::read_to_string(path).ok()?, "ino:")?.parse().ok();
-    let numbers = Vec::from_iter(descriptors.filter_map(|descriptor| number(descriptor.ok()?.path())));
-    (!numbers.is_empty()).then_some(numbers)
+fn files_open_in(process: u32) -> Option<vec::IntoIter<OpenFile>> {
+    let descriptors = IS_PROC_OURS.then(|| fs::read_dir(format!("/proc/{process}/fdinfo")).ok())??;
+    let read = |path| {
+        let info = fs::read_to_string(path).ok()?;
+        let flags = i32::from_str_radix(field(&info, "flags:")?, 8).ok()?;
+        Some(OpenFile { number: field(&info, "ino:")?.parse().ok()?, flags })
+    };
+    let files = Vec::from_iter(descriptors.filter_map(|descriptor| read(descriptor.ok()?.path())));
+    (!files.is_empty()).then(|| files.into_iter())
+}
+
+/// Whether a process has a file open to read and write. Its list of mappings would say more, but a read of that list can wait
+/// for an `munmap` that is waiting for this very write-back.
+fn may_store(process: u32, file: InodeId) -> bool {
+    let mut open = files_open_in(process).into_iter().flatten();
+    open.any(|it| it.number == file.0 && it.flags & libc::O_ACCMODE == libc::O_RDWR)
 }
 
 fn field<'a>(text: &'a str, name: &str) -> Option<&'a str> {

@@ -8,9 +8,10 @@ use std::time::Duration;
 use fastrand::Rng;
 use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
 use sixfold_fs::{Client, Error, Locking, Open, Program, Rename, Result};
-use sixfold_protocol::{InodeId, SET_SIZE};
+use sixfold_protocol::{InodeId, SET_SIZE, SetId};
 
 use crate::fault::Fault;
+use crate::plan::Plan;
 use crate::scene::{ROOT, SECOND, Scene, new};
 use crate::world::{NodeId, Stop};
 
@@ -145,4 +146,44 @@ fn a_holder_goes_on_through_a_short_pause_and_a_slow_restart_of_every_server() {
         }
         assert_eq!(failure.try_recv().ok(), None, "seed {seed}");
     }
+}
+
+/// As when SQLite's database and journal are in two sets. The journal's lock still stands, and so is no fence.
+#[test]
+fn a_holder_that_is_cut_off_from_one_locks_set_cannot_change_a_file_that_it_has_locked_in_another() {
+    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
+    let (Holder { node, locked, _open }, next) = (Holder::new(&mut scene, 0), scene.mount());
+    let mkdir = |name: u32| {
+        let mkdir = async move |client: Client| {
+            client.create(ROOT, name.to_string().into(), new(Kind::Directory)).await
+        };
+        scene.call(node, mkdir).unwrap().0
+    };
+    let dir = (0..).map(mkdir).find(|dir| dir.set() == SetId(1)).unwrap();
+    let journal = scene.create(node, dir, "journal", new(Kind::File));
+    let _journal_open = scene.0.client(node).unwrap().open(journal);
+    assert_eq!(
+        scene.call(node, async move |client| client.try_file_lock(journal, lock(&client)).await),
+        Ok(None)
+    );
+
+    let cut = Vec::from_iter((0..SET_SIZE).flat_map(|server| [(node, server), (server, node)]));
+    scene.0.network.block(&cut);
+    scene.pass(12 * SECOND);
+    assert_eq!(
+        scene.call(next, async move |client| client.try_file_lock(locked, lock(&client)).await),
+        Ok(None)
+    );
+    scene.0.network.unblock(&cut);
+    scene.pass(5 * SECOND);
+    let mut append = |is_guarded| {
+        scene.call(node, async move |client| {
+            client
+                .for_program(Arc::new(CountsOnLocks(is_guarded)))
+                .append(journal, "x".into())
+                .await
+                .map(drop)
+        })
+    };
+    assert_eq!((append(true), append(false)), (Err(Error::FileLockLost(locked)), Ok(())));
 }

@@ -99,8 +99,15 @@ impl Client {
                 let turn = Turn { client: self, inode, state: state.clone(), _guard: guard };
                 state.belief.lock().recent_serials = 0;
                 match turn.free(0..0).await {
-                    Err(error) if !state.is_lost() => return Err(error),
-                    _ => {}
+                    // The silence has cost this client its hold on a file that had no name.
+                    Err(Error::Gone(_)) => turn.lose(),
+                    Ok(()) => {}
+                    Err(_) if state.is_lost() => {}
+                    Err(error @ Error::Log(LogError::Unreachable { .. } | LogError::ReadOnly { .. })) => {
+                        return Err(error);
+                    }
+                    // The caller would take any other error for an answer about the inode that it is changing.
+                    Err(_) => return Err(LogError::Stalled(inode).into()),
                 }
             }
             self.sleep(RECHECK_AFTER).await;

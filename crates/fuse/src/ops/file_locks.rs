@@ -175,15 +175,31 @@ impl FileLocks {
     /// Closes an open file or directory, and frees the locks that were taken through it.
     ///
     /// A release takes one of the kernel's few background requests, as a write-back does, so it must not wait for one.
-    pub(crate) async fn release(self: Arc<Self>, inode: InodeId, handle: FileHandle) -> Result<()> {
-        let owners = self.local.lock().owners_through(inode, handle);
+    /// This is not `async` itself, so that the close is on record before the program's next change is read.
+    pub(crate) fn release(
+        self: Arc<Self>,
+        inode: InodeId,
+        handle: FileHandle,
+    ) -> impl Future<Output = Result<()>> {
+        let local = self.local.lock();
+        let owners = local.owners_through(inode, handle);
+        for owner in owners.iter().filter(|owner| local.owners[&inode][owner].len() == 1) {
+            self.lockers.note_closed(inode, *owner);
+        }
+        drop(local);
+        self.close_after_stores(inode, handle, owners)
+    }
+
+    async fn close_after_stores(
+        self: Arc<Self>,
+        inode: InodeId,
+        handle: FileHandle,
+        owners: Vec<FileLockOwner>,
+    ) -> Result<()> {
         if !owners.iter().any(|&owner| self.may_guard_stores(inode, owner))
             || self.attrs.pages().writably_mapped().is_empty()
         {
             return self.close(inode, handle).await;
-        }
-        for owner in owners.into_iter().filter(|owner| self.local.lock().owners[&inode][owner].len() == 1) {
-            self.lockers.note_closed(inode, owner);
         }
         self.local.lock().closing.insert(handle, inode);
         self.client.clone().spawn(async move {

@@ -121,8 +121,8 @@ impl Journals {
 
     async fn lock(&self, writer: &Arc<Writer>, journal: InodeId) -> Result<()> {
         let _turn = writer.turn.lock().await;
-        let has_ended = !self.writers.lock().iter().any(|other| Arc::ptr_eq(other, writer));
-        if has_ended || writer.has(journal) {
+        let has_ended = || !self.writers.lock().iter().any(|other| Arc::ptr_eq(other, writer));
+        if has_ended() || writer.has(journal) {
             return Ok(());
         }
         self.free(writer).await;
@@ -144,7 +144,8 @@ impl Journals {
         if locked.is_err() {
             self.free(writer).await;
         }
-        locked
+        // The change may be another program's. A writer that has unlocked meanwhile has nothing left to confirm.
+        if has_ended() { Ok(()) } else { locked }
     }
 
     async fn free(&self, writer: &Writer) {

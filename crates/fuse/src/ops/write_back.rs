@@ -76,7 +76,7 @@ impl WriteBacks {
     /// servers that are away.
     async fn persist(&self, inode: InodeId, patch: Patch, is_allowed: impl Fn() -> bool) -> Result<()> {
         let set = inode.set();
-        let client = self.lockers.guard_stores(self.client.clone(), || self.handles.storers(inode));
+        let client = self.lockers.guard_stores(self.client.clone(), inode, || self.handles.storers(inode));
         // The pages may have been changed under a file lock that has since been lost.
         while is_allowed() {
             match client.patch(inode, patch.clone()).await {

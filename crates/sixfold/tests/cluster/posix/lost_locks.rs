@@ -1,15 +1,19 @@
 //! What a lost file lock does to the other files that its program changes.
 
-use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::FileExt;
 use std::process::{Child, ChildStdout, Command, Stdio};
+use std::sync::Barrier;
+use std::time::Duration;
+use std::{fs, thread};
 
 use memmap2::MmapMut;
 use rustix::fs::{FlockOperation, flock};
 use rustix::process::Signal;
 
-use super::{open_named, shell};
+use super::file_locks::try_range;
+use super::programs::{ADD_TAKE, Sqlite};
+use super::{open_named, shell, together};
 use crate::support::{Cluster, Node, eventually};
 
 const TRY: FlockOperation = FlockOperation::NonBlockingLockExclusive;
@@ -36,6 +40,23 @@ impl Script {
         let mut child = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let output = BufReader::new(child.stdout.take().unwrap());
         Self(child, output)
+    }
+
+    /// A Python program that maps `file` and then runs `setup`. For each line, it stores into the mapping and calls `msync`.
+    fn mapping(cluster: &Cluster, file: &str, setup: &str) -> Self {
+        let program = format!(
+            "import ctypes, fcntl, mmap, os, sys
+libc, data = ctypes.CDLL(None), os.open('{file}', os.O_RDWR)
+pages = mmap.mmap(data, 0)
+{setup}
+for line in sys.stdin:
+    pages[0] += 1
+    print(-libc.msync(ctypes.byref(ctypes.c_char.from_buffer(pages)), 1, {}), flush=True)",
+            libc::MS_SYNC
+        );
+        let mut script = Self::start(cluster, &format!("exec python3 -c \"{program}\""));
+        assert!(script.succeeds("store"));
+        script
     }
 
     fn succeeds(&mut self, line: &str) -> bool {
@@ -111,4 +132,122 @@ fn stores_that_were_made_under_a_lost_lock_on_another_file_are_never_committed()
     _ = map.flush();
     drop((map, data));
     assert_eq!(fs::read(cluster.path(1, "data")).unwrap(), b"theirs");
+}
+
+#[test]
+fn a_lost_lock_on_a_removed_file_is_not_taken_for_news_of_another_file() {
+    let cluster = Cluster::up("--sets 1");
+    let mut script = Script::start(&cluster, "exec 9> removed; flock 9; rm removed; touch data; exec bash");
+    let mut witness = Script::start(&cluster, "exec flock witness bash");
+    assert!(script.succeeds("true") && witness.succeeds("true"));
+    // The servers collect the removed file meanwhile.
+    lose(&cluster, &["witness"], || thread::sleep(Duration::from_secs(7)));
+    assert!(script.succeeds("rm --force data 2>&1 | grep --quiet Input/output"));
+    assert!(script.succeeds("mkdir folder 2>&1 | grep --quiet Input/output"));
+    assert!(script.succeeds("exec 9>&-; rm data && mkdir folder"));
+}
+
+const AS_WORKER: &str = "if os.fork(): os.wait(); os._exit(0)";
+const AS_DAEMON: &str = "if os.fork(): os._exit(0)";
+
+fn take_lock(name: &str) -> String {
+    format!("fcntl.flock(os.open('{name}', os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)")
+}
+
+#[test]
+fn a_lost_lock_stops_the_stores_into_a_mapping_that_its_holder_has_inherited() {
+    let cluster = Cluster::up("--sets 1");
+    let mut scripts = [("worker", AS_WORKER), ("daemon", AS_DAEMON)].map(|(name, fork)| {
+        fs::write(cluster.path(0, name), "before").unwrap();
+        (name, Script::mapping(&cluster, name, &format!("{fork}\n{}", take_lock(&format!("{name}.lock")))))
+    });
+    lose(&cluster, &["worker.lock", "daemon.lock"], || {
+        for (name, _) in &scripts {
+            open_named(&cluster, 1, name).write_all_at(b"theirs", 0).unwrap();
+        }
+    });
+    for (name, script) in &mut scripts {
+        assert!(!script.succeeds("store"), "{name}");
+        assert_eq!(fs::read(cluster.path(1, name)).unwrap(), b"theirs");
+    }
+}
+
+#[test]
+fn a_lost_lock_stops_neither_an_unrelated_daemon_nor_an_opener_that_has_closed_its_file() {
+    let cluster = Cluster::up("--sets 1");
+    fs::write(cluster.path(0, "mapped"), "0").unwrap();
+    let mut daemon = Script::mapping(&cluster, "mapped", AS_DAEMON);
+    // The job ends when the shell does.
+    let mut supervisor =
+        Script::start(&cluster, "exec 9> lock; flock 9; exec 7> >(cat); exec 9>&-; exec bash");
+    assert!(supervisor.succeeds("true"));
+    lose(&cluster, &["lock"], || {});
+    let outcomes = [daemon.succeeds("store"), supervisor.succeeds("echo ours > data")];
+    assert_eq!(outcomes, [true; 2]);
+    assert_eq!(fs::read(cluster.path(1, "mapped")).unwrap(), b"2");
+}
+
+#[test]
+fn a_write_to_sqlites_log_does_not_fail_because_another_owner_unlocks_the_database() {
+    let cluster = Cluster::up("--sets 1");
+    let [database, log] = ["db", "db-wal"].map(|name| open_named(&cluster, 0, name));
+    let start = Barrier::new(2);
+    let failures = together(2, |thread| {
+        let round = |round: &u64| {
+            assert!(thread == 1 || try_range(&database, libc::F_WRLCK, 1 << 30, 2));
+            start.wait();
+            if thread == 1 {
+                return log.write_all_at(b"frame", 0).is_err();
+            }
+            thread::sleep(Duration::from_micros(round * 5));
+            !try_range(&database, libc::F_UNLCK, 0, 0)
+        };
+        (0..100).filter(round).count()
+    });
+    assert_eq!(failures, [0, 0]);
+}
+
+#[test]
+fn sqlite_that_is_paused_while_it_waits_for_its_turn_commits_into_no_removed_log() {
+    let cluster = Cluster::up("--sets 1");
+    let [mut waiter, mut user] = [0, 1].map(|mount| Sqlite::open_in(&cluster.path(mount, "")));
+    let mut witness = Script::start(&cluster, "exec flock witness bash");
+    assert!(witness.succeeds("true"));
+    assert_eq!(user.run("pragma journal_mode = wal; create table takes (number);"), "wal");
+    let answer = thread::scope(|scope| {
+        let answer = scope.spawn(move || waiter.run(ADD_TAKE));
+        thread::sleep(Duration::from_secs(1));
+        lose(&cluster, &["witness"], || {
+            thread::sleep(Duration::from_secs(2));
+            drop(user);
+        });
+        answer.join().unwrap()
+    });
+    let count = Sqlite::open_in(&cluster.path(1, "")).run("select count(*) from takes;");
+    assert!(answer != "1" || count == "1", "a confirmed commit is lost: {count}");
+}
+
+#[test]
+#[ignore = "known issue: lost-lock-helpers"]
+fn a_lost_lock_stops_an_orphan_that_works_for_its_holder() {
+    let cluster = Cluster::up("--sets 1");
+    let mut orphan = Script::start(&cluster, "exec 9> lock 7<&0; flock 9; (bash <&7 &) | cat; true");
+    assert!(orphan.succeeds("true"));
+    lose(&cluster, &["lock"], || fs::write(cluster.path(1, "data"), "theirs").unwrap());
+    assert!(!orphan.succeeds("echo ours > data"), "the next holder's data is overwritten");
+}
+
+#[test]
+#[ignore = "known issue: lost-lock-bystanders"]
+fn a_lost_lock_does_not_stop_a_process_that_has_left_it_to_a_child() {
+    let cluster = Cluster::up("--sets 1");
+    fs::write(cluster.path(0, "mapped"), "0").unwrap();
+    // The child ends when its parent does.
+    let setup = "lock, (wait, end) = os.open('lock', os.O_RDWR | os.O_CREAT), os.pipe()
+fcntl.flock(lock, fcntl.LOCK_EX)
+if not os.fork(): os.close(end); os.read(wait, 1); os._exit(0)
+os.close(lock)";
+    let mut parent = Script::mapping(&cluster, "mapped", setup);
+    lose(&cluster, &["lock"], || {});
+    assert!(parent.succeeds("store"), "a process without the lock is stopped");
 }

@@ -23,6 +23,7 @@ mod scenarios;
 mod setters;
 mod stale_copies;
 mod stale_ends;
+mod stalls;
 mod two_nodes;
 mod unlinked;
 mod unprivileged;

@@ -1,7 +1,26 @@
 # What the fixes of the review's bugs cost
 
 Each [bug's entry](README.md#bugs) has its own costs. These are the fixes together, timed in turn against 4a7cdd4 on an idle virtual machine with 32 cores:
-three runs of each of `scripts/time-all target/release/sixfold lone manifest frames`. The later build is 9b2ac25, which has most of the fixes, among them the ring on every entry and credit for writes.
+three runs of each of `scripts/time-all target/release/sixfold lone manifest frames log rename`.
+
+| | 4a7cdd4: median, range | f163b65: median, range | Change |
+|---|---|---|---|
+| `lone`, p50 of a write | 0.85 ms, 0.84 to 0.91 | 1.00 ms, 0.89 to 1.02 | 17% longer |
+| `lone`, with `open` and `close` | 1.18 ms, 1.18 to 1.27 | 1.56 ms, 1.36 to 1.59 | 32% longer |
+| `manifest`, writes a second | 10,260, 9,780 to 10,850 | 8,530, 8,320 to 9,340 | 17% fewer |
+| `manifest`, p99 | 6.0 ms, 5.7 to 6.5 | 8.1 ms, 7.4 to 8.5 | 36% longer |
+| `log`, writes a second | 10,010, 9,660 to 10,070 | 3,600, 3,040 to 3,760 | **64% fewer** |
+| `log`, p99 | 8.1 ms, 7.8 to 9.9 | 16 ms, 16 to 20 | Twice as long |
+| `rename`, renames a second | 3,680, 3,590 to 3,990 | 2,470, 1,940 to 2,820 | 33% fewer |
+| `frames`, written | 224 MB/s, 178 to 238 | 181 MB/s, 166 to 190 | 19% less |
+| `frames`, read | 1,720 MB/s, 1,560 to 1,780 | 1,490 MB/s, 1,400 to 1,620 | 14% less |
+
+The ranges overlap only for `frames` and the lone write. We did not time the fixes one by one. The likely causes are that each append now [waits for the machines that follow the log](bug-watchers-slow-a-hot-file.md),
+and that a rename [takes two syncs](bug-refusal-moves-times.md).
+
+## The first fixes alone
+
+9b2ac25 has the ring on every entry and credit for writes, but no watches.
 
 | | 4a7cdd4: median, range | 9b2ac25: median, range |
 |---|---|---|

@@ -6,14 +6,15 @@
 
 **Cause.** The index's files are numbered, and the highest manifest wins. So the copy replaced the WAL, the superblock and the segments, but not the index. A store noticed only an index that was older than its WAL.
 
-**Fix.** The index has one file with a fixed name, `last-commit`, which holds the number of its commits, as one of its rows does. A copy replaces that too. A store whose index is newer refuses to open, and says what to do. The file is cleared and synced
+**Fix.** The index has one file with a fixed name, `last-commit`, which holds the number of its commits, as one of its rows does. A copy replaces that too. A store whose index is newer is set aside as damaged, and its server starts empty. The file is cleared and synced
 before each commit, and filled in after it, so no crash leaves it too low. The runbook now says to restore only into an empty folder.
 
 The first fix used the library's highest sequence number. Another tester found that a compaction sets that back to zero, so that the copy went unnoticed again.
+That fix also had the server refuse to start. The recorded check of the promises then put one old `last-commit` back on one server, which never healed, as a damaged store must.
 The superblock could not serve instead. The index is rightly newer than it after a checkpoint, or after a start that was cut short.
 
 **What is left.** A backup has no number to offer if it is from before format 9, or was taken during a commit. Laying such a backup over a store still goes unnoticed, which is the known issue `overlaid-backup`.
 
-**Cost.** One more sync for each checkpoint. No write waits for it. A folder that is copied file by file under a running server may now be refused, since it too is from two times.
+**Cost.** One more sync for each checkpoint. No write waits for it. A folder that is copied file by file under a running server may now count as damaged, since it too is from two times.
 
-**Test.** `a_backup_that_is_copied_over_a_newer_store_is_refused` and `an_older_note_of_the_last_commit_is_noticed_after_a_purge_and_a_restart`, in the store's tests.
+**Test.** `a_backup_that_is_copied_over_a_newer_store_is_set_aside` and `an_older_note_of_the_last_commit_is_noticed_after_a_purge_and_a_restart`, in the store's tests.

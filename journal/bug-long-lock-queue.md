@@ -1,6 +1,8 @@
 # A call failed in a lock's queue that was moving
 
-**How it showed.** In the simulator, to the author of [the gate](bug-overload-fails-calls.md). With `--locking eager`, 550 mounts that were 0.2 s from the servers appended to one file. Those at the end of the queue got `EIO` after 100 s.
+**Found by** an independent attempt to break [the gate](bug-overload-fails-calls.md).
+
+**How it showed.** In the simulator. With `--locking eager`, 550 mounts that were 0.2 s from the servers appended to one file. Those at the end of the queue got `EIO` after 100 s.
 This was the known issue `long-lock-queue`. We found a relative while mending it: so did the last of 400 appends on one distant mount with `--locking per-op`.
 
 **Cause.** A call fails after 100 s with no sign that its queue moves. The only signs were slow servers and a home's commits. A waiter for a lock heard nothing until its grant.

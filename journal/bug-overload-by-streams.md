@@ -1,6 +1,8 @@
 # Nothing held back an overload by mounts that were streaming
 
-**How it showed.** In the simulator, to the author of [the gate](bug-overload-fails-calls.md). Sixty mounts with 64 programs each also kept writing 140 KB at a time. Their calls still hung five minutes after the load had stopped.
+**Found by** an independent attempt to break [the gate](bug-overload-fails-calls.md).
+
+**How it showed.** In the simulator. Sixty mounts with 64 programs each also kept writing 140 KB at a time. Their calls still hung five minutes after the load had stopped.
 This was the known issue `overload-by-streams`.
 
 **Cause.** A streaming mount's pongs wait behind its own data. It could not tell that from a queue at the servers, so its calls passed no gate.

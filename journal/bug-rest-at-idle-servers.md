@@ -1,6 +1,8 @@
 # A mount rested although its servers were idle
 
-**How it showed.** In the simulator, to the author of [the gate](bug-overload-fails-calls.md), which had never been released. Other traffic made a mount's round trips take 0.5 to 0.75 s. It then paused for seconds between two calls to one idle server.
+**Found by** an independent attempt to break [the gate](bug-overload-fails-calls.md).
+
+**How it showed.** In the simulator. Other traffic made a mount's round trips take 0.5 to 0.75 s. It then paused for seconds between two calls to one idle server.
 This was the known issue `congested-link`. We found a relative while mending it: after a real queue of a second had gone, a call waited 29 s more.
 
 **Causes.** A round trip does not say where it was queued, so the mount blamed the servers. And a rest, once begun, ran to its end, which could be a minute away. The rest after a late answer even kept the call from the next home.

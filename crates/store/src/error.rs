@@ -28,12 +28,6 @@ pub enum StoreError {
         /// Who opened it.
         expected: Identity,
     },
-    /// The index is newer than the rest of the folder.
-    #[error(
-        "the data folder has files from two different times, as when a backup is copied over a newer store; \
-         empty the folder, and restore the backup again"
-    )]
-    Mixed,
     /// The folder has this version of the format, which is too old to migrate or is newer than the program.
     #[error(
         "the data folder has format {0}, and has been left as it is; {advice}",

@@ -28,7 +28,10 @@ impl LastCommit {
             read => read?,
         };
         match bytes.as_chunks().0.first_chunk().map(|words| words.map(u64::from_le_bytes)) {
-            Some([last, complement]) if last == !complement && commits > last => Err(StoreError::Mixed),
+            Some([last, complement]) if last == !complement && commits > last => Err(StoreError::Damaged(
+                "its files are from two different times, as when a backup is copied over a newer store"
+                    .into(),
+            )),
             _ => Ok(()),
         }
     }

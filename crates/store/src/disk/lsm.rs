@@ -484,7 +484,7 @@ mod tests {
         drop(index);
         LsmIndex::open(folder.path()).unwrap().commit(numbered(0..1, Some(b"new"))).unwrap();
         fs::write(note, older).unwrap();
-        assert!(matches!(LsmIndex::open(folder.path()), Err(StoreError::Mixed)));
+        assert!(matches!(LsmIndex::open(folder.path()), Err(StoreError::Damaged(_))));
     }
 
     /// As when large attributes are set to nothing.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use sixfold_disk::{LoopDisk, MemoryDisk};
 use sixfold_protocol::entry::{Change, LogEntry, Redundancy};
+use sixfold_protocol::generation::Loss;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::{InodeId, Instant, ServerId, Version, VolumeId};
 use sixfold_store::{FolderDisk, Identity, Options, Store, StoreError, WalRecord};
@@ -67,7 +68,7 @@ fn a_folder_in_use_or_of_another_server_is_refused_and_left_alone() {
 }
 
 #[test]
-fn a_backup_that_is_copied_over_a_newer_store_is_refused() {
+fn a_backup_that_is_copied_over_a_newer_store_is_set_aside() {
     for is_restarted in [false, true] {
         let (folder, mut now) = (filled(), Instant(0));
         let mut store = open(&folder);
@@ -81,7 +82,9 @@ fn a_backup_that_is_copied_over_a_newer_store_is_refused() {
         drop(store);
         let restore = || backup.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
         restore();
-        (0..2).for_each(|_| assert!(matches!(open_as(&folder, IDENTITY), Err(StoreError::Mixed))));
+        (0..2).for_each(|_| assert_eq!(open(&folder).superblock().loss, Some(Loss::Damaged)));
+        assert!(folder.path().join("sixfold-damaged.1/index/last-commit").exists());
+        fs::remove_dir_all(folder.path().join("sixfold-damaged.1")).unwrap();
 
         files(folder.path()).into_iter().for_each(|path| fs::remove_file(path).unwrap());
         restore();
@@ -92,7 +95,7 @@ fn a_backup_that_is_copied_over_a_newer_store_is_refused() {
 
 #[test]
 #[ignore = "known issue: overlaid-backup"]
-fn a_backup_without_a_note_of_its_last_commit_is_refused_over_a_newer_store() {
+fn a_backup_without_a_note_of_its_last_commit_is_noticed_over_a_newer_store() {
     let (folder, mut now) = (filled(), Instant(0));
     let mut store = open(&folder);
     let backup = contents(&folder);
@@ -102,7 +105,7 @@ fn a_backup_without_a_note_of_its_last_commit_is_refused_over_a_newer_store() {
     for (path, bytes) in backup.iter().filter(|(path, _)| !path.ends_with("last-commit")) {
         fs::write(path, bytes).unwrap();
     }
-    assert!(open_as(&folder, IDENTITY).is_err(), "a folder from two times has opened");
+    assert!(open(&folder).superblock().loss.is_some(), "a folder from two times has opened");
 }
 
 #[test]

@@ -17,3 +17,7 @@
 - The kernel holds releases back when many are under way. Of 50 programs that closed lost locks at once, up to 30 still got `EIO` for their next write. That is `lost-lock-bystanders` too.
 
 **Tests.** In `posix/lost_locks.rs`: `a_lost_lock_on_a_removed_file_is_not_taken_for_news_of_another_file`, `a_lost_lock_stops_the_stores_into_a_mapping_that_its_holder_has_inherited` and `a_lost_lock_stops_neither_an_unrelated_daemon_nor_an_opener_that_has_closed_its_file`.
+
+**A second tester broke these fixes.** With 1,000 lost locks, every other program's change read the holder's descriptors once for each lock, and took 10 s. Each process's are now read once for a change.
+The search of all processes for the heirs of a mapping made one `msync` take 49 s, and still dropped the stores of a daemon that had closed its descriptor. It is gone: an opener that has exited no longer counts.
+The test of the unrelated daemon has that case now. The two stalls have only the tester's scripts. A parent's stores are still dropped when a child with the same descriptor loses a lock, which is part of `lost-lock-bystanders`.

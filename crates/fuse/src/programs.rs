@@ -4,14 +4,14 @@
 //! its file too, while that has it open, since a shell has a child take the lock. If those have exited, it counts for whoever has
 //! the file open, such as a daemon. Where `/proc` does not tell, it counts for every process of the same user.
 
-use std::sync::{Arc, OnceLock};
-use std::{fs, iter, vec};
+use std::sync::Arc;
+use std::{fs, iter};
 
 use parking_lot::Mutex;
 use sixfold_fs::inode::FileLockOwner;
 use sixfold_fs::{Client, Program};
 use sixfold_protocol::InodeId;
-use sixfold_protocol::hash::{HashMap, HashSet};
+use sixfold_protocol::hash::HashMap;
 
 use crate::caller::Caller;
 use crate::quirks::IS_PROC_OURS;
@@ -119,7 +119,8 @@ struct Authors {
     /// The file, if the change is a write-back.
     mapped: Option<InodeId>,
     statuses: Mutex<HashMap<u32, Option<Status>>>,
-    open_files: OnceLock<Option<HashSet<u64>>>,
+    /// By process. A change asks about every lock that is in doubt, and one program may have thousands.
+    open_files: Mutex<HashMap<u32, Option<Arc<OpenFiles>>>>,
 }
 
 impl Program for Authors {
@@ -129,12 +130,11 @@ impl Program for Authors {
         else {
             return false;
         };
-        let opener = opener
-            .filter(|it| files_open_in(it.id).is_none_or(|mut open| open.any(|it| it.number == inode.0)));
+        let opener = opener.filter(|it| self.has_open(it.id, inode) != Some(false));
         let heads = || iter::once(process).chain(opener);
         let living =
             Vec::from_iter(heads().filter_map(|head| self.status(head.id)).filter(|it| !it.has_exited));
-        if self.mapped.is_some_and(|file| living.iter().any(|head| may_store(head.process, file))) {
+        if self.mapped.is_some_and(|file| living.iter().any(|head| self.may_store(head.process, file))) {
             return true;
         }
         let is_head = |id| heads().any(|head| head.id == id) || living.iter().any(|head| head.process == id);
@@ -144,7 +144,7 @@ impl Program for Authors {
                 return is_same_user;
             }
             self.lineage(author.id).any(is_head)
-                || living.is_empty() && self.open_files().map_or(is_same_user, |open| open.contains(&inode.0))
+                || living.is_empty() && self.works_with(author.id, inode).unwrap_or(is_same_user)
         })
     }
 }
@@ -161,28 +161,29 @@ impl Authors {
         line.take_while(|&id| id != 0 && id != std::process::id()).take(GENERATIONS_MAX)
     }
 
-    /// The inode numbers of the files that the authors and their ancestors have open, unless an author's are hidden.
-    fn open_files(&self) -> Option<&HashSet<u64>> {
-        let read = || {
-            let mut open = HashSet::default();
-            for author in &self.authors {
-                for id in self.self_or_heirs(author.id)? {
-                    let ancestors = self.lineage(id).skip(1).filter_map(files_open_in).flatten();
-                    open.extend(files_open_in(id)?.chain(ancestors).map(|file| file.number));
-                }
-            }
-            Some(open)
-        };
-        self.open_files.get_or_init(read).as_ref()
+    fn open_files(&self, process: u32) -> Option<Arc<OpenFiles>> {
+        self.open_files.lock().entry(process).or_insert_with(|| files_open_in(process).map(Arc::new)).clone()
     }
 
-    /// If the opener of a mapped file has exited, the stores are by those that have the file now. Gives nothing if none is found.
-    fn self_or_heirs(&self, author: u32) -> Option<Vec<u32>> {
-        let has_exited = self.status(author).is_none_or(|status| status.has_exited);
-        let Some(file) = self.mapped.filter(|_| has_exited) else { return Some(vec![author]) };
-        let all = fs::read_dir("/proc").ok()?.filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok());
-        let heirs = Vec::from_iter(all.filter(|&process| may_store(process, file)));
-        (!heirs.is_empty()).then_some(heirs)
+    /// Gives nothing if the process's files are hidden.
+    fn has_open(&self, process: u32, file: InodeId) -> Option<bool> {
+        Some(self.open_files(process)?.contains_key(&file.0))
+    }
+
+    /// Whether an author or one of its ancestors has a file open. The opener of a mapped file may have exited long ago. It
+    /// then says nothing of who has made the stores, and to guess would drop those of a daemon that has no lock.
+    fn works_with(&self, author: u32, file: InodeId) -> Option<bool> {
+        if self.mapped.is_some() && self.status(author).is_none_or(|status| status.has_exited) {
+            return Some(false);
+        }
+        let mut ancestors = self.lineage(author).skip(1);
+        Some(self.has_open(author, file)? || ancestors.any(|id| self.has_open(id, file) == Some(true)))
+    }
+
+    /// Whether a process has a file open to read and write. Its list of mappings would say more, but a read of that list can wait
+    /// for an `munmap` that is waiting for this very write-back.
+    fn may_store(&self, process: u32, file: InodeId) -> bool {
+        self.open_files(process).is_some_and(|open| open.get(&file.0) == Some(&true))
     }
 }
 
@@ -203,28 +204,22 @@ impl Status {
     }
 }
 
-struct OpenFile {
-    number: u64,
-    flags: i32,
-}
+/// By inode number, whether some descriptor is open to read and write.
+type OpenFiles = HashMap<u64, bool>;
 
 /// Unlike a `stat` of each descriptor, this makes no request to the mount. Linux gives the numbers from 5.14 on.
-fn files_open_in(process: u32) -> Option<vec::IntoIter<OpenFile>> {
+fn files_open_in(process: u32) -> Option<OpenFiles> {
     let descriptors = IS_PROC_OURS.then(|| fs::read_dir(format!("/proc/{process}/fdinfo")).ok())??;
     let read = |path| {
         let info = fs::read_to_string(path).ok()?;
         let flags = i32::from_str_radix(field(&info, "flags:")?, 8).ok()?;
-        Some(OpenFile { number: field(&info, "ino:")?.parse().ok()?, flags })
+        Some((field(&info, "ino:")?.parse().ok()?, flags & libc::O_ACCMODE == libc::O_RDWR))
     };
-    let files = Vec::from_iter(descriptors.filter_map(|descriptor| read(descriptor.ok()?.path())));
-    (!files.is_empty()).then(|| files.into_iter())
-}
-
-/// Whether a process has a file open to read and write. Its list of mappings would say more, but a read of that list can wait
-/// for an `munmap` that is waiting for this very write-back.
-fn may_store(process: u32, file: InodeId) -> bool {
-    let mut open = files_open_in(process).into_iter().flatten();
-    open.any(|it| it.number == file.0 && it.flags & libc::O_ACCMODE == libc::O_RDWR)
+    let mut files = OpenFiles::default();
+    for (number, may_store) in descriptors.filter_map(|descriptor| read(descriptor.ok()?.path())) {
+        *files.entry(number).or_default() |= may_store;
+    }
+    (!files.is_empty()).then_some(files)
 }
 
 fn field<'a>(text: &'a str, name: &str) -> Option<&'a str> {

@@ -177,13 +177,16 @@ fn a_lost_lock_stops_neither_an_unrelated_daemon_nor_an_opener_that_has_closed_i
     let cluster = Cluster::up("--sets 1");
     fs::write(cluster.path(0, "mapped"), "0").unwrap();
     let mut daemon = Script::mapping(&cluster, "mapped", AS_DAEMON);
+    fs::write(cluster.path(0, "closed"), "0").unwrap();
+    let mut tidy_daemon = Script::mapping(&cluster, "closed", &format!("os.closerange(3, 99)\n{AS_DAEMON}"));
     // The job ends when the shell does.
     let mut supervisor =
         Script::start(&cluster, "exec 9> lock; flock 9; exec 7> >(cat); exec 9>&-; exec bash");
     assert!(supervisor.succeeds("true"));
     lose(&cluster, &["lock"], || {});
-    let outcomes = [daemon.succeeds("store"), supervisor.succeeds("echo ours > data")];
-    assert_eq!(outcomes, [true; 2]);
+    let outcomes =
+        [daemon.succeeds("store"), tidy_daemon.succeeds("store"), supervisor.succeeds("echo ours > data")];
+    assert_eq!(outcomes, [true; 3]);
     assert_eq!(fs::read(cluster.path(1, "mapped")).unwrap(), b"2");
 }
 

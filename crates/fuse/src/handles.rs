@@ -12,7 +12,7 @@ use sixfold_protocol::hash::HashMap;
 use crate::ops::Place;
 use crate::paths::Paths;
 use crate::programs::Process;
-use crate::quirks::Following;
+use crate::quirks::{Following, ShortReads};
 
 pub(crate) struct Handles {
     client: Client,
@@ -38,6 +38,7 @@ pub(crate) struct Handle {
     caught_up_at: Instant,
     /// Whether `sendfile` or `splice` has read through this handle, once it has had a read for the page cache.
     splices: Option<bool>,
+    short_reads: Arc<ShortReads>,
     _open: Open,
     following: Following,
 }
@@ -66,6 +67,7 @@ impl Handles {
             outlived_a_lock: false,
             caught_up_at: Instant::now(),
             splices: None,
+            short_reads: Arc::default(),
             _open,
             following,
         };
@@ -133,6 +135,10 @@ impl Handles {
         if let Some(handle) = self.table.lock().open.get_mut(&id) {
             *handle.splices.get_or_insert_default() |= is_splice;
         }
+    }
+
+    pub(crate) fn short_reads(&self, id: FileHandle) -> Arc<ShortReads> {
+        self.table.lock().open.get(&id).map(|handle| handle.short_reads.clone()).unwrap_or_default()
     }
 
     pub(crate) fn note_name(&self, place: &Place, inode: InodeId) {

@@ -15,6 +15,7 @@ mod notifications;
 mod pages;
 mod permissions;
 mod refresher;
+mod short_reads;
 mod sizes;
 mod source;
 mod submission;
@@ -28,5 +29,6 @@ mod working_directories;
 
 pub(crate) use attributes::{BY_NUMBER, Following, KernelAttrs, Landing, MappedRead, Truncation, uses_size};
 pub(crate) use pages::{Pages, page_bytes};
+pub(crate) use short_reads::ShortReads;
 pub(crate) use syscall::{IS_PROC_OURS, is_opening_to_read, is_removing};
 pub(crate) use tree::KernelTree;

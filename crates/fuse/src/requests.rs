@@ -263,7 +263,7 @@ impl Filesystem for Mount {
         // Only a read on behalf of one process names an owner.
         match owner {
             Some(_) => self.serve.on_inode("read", request, ino, DirectRead(reply), |inode| {
-                files.read(from(inode), length, request.pid())
+                files.read(from(inode), length, (handle, request.pid()))
             }),
             None => self.serve.on_inode("read", request, ino, reply, |inode| {
                 files.read_pages(from(inode), length, (handle, request.pid()))
@@ -313,6 +313,13 @@ impl Filesystem for Mount {
     fn fsync(&self, request: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
         self.attrs.note_lock_holder(ino);
         self.serve.on_inode("fsync", request, ino, reply, |inode| self.attrs.clone().wait_for_watchers(inode));
+    }
+
+    fn poll(
+        &self, _: &Request, _: INodeNo, handle: FileHandle, events: PollEvents, _: Option<PollNotifier>,
+        reply: ReplyPoll,
+    ) {
+        reply.poll(self.files.poll(handle, events));
     }
 
     fn ioctl(

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::{Errno, FallocateFlags, FileAttr, FileHandle, FopenFlags, INodeNo, OpenFlags};
+use fuser::{Errno, FallocateFlags, FileAttr, FileHandle, FopenFlags, INodeNo, OpenFlags, PollEvents};
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::ops::{Allocate, EmptyInTurn, SetAttrs};
 use sixfold_fs::{Capacity, Client, Error, Rights, Write};
@@ -142,14 +142,29 @@ impl Files {
     }
 
     /// Reads into a thread's buffer.
-    pub(crate) async fn read(self: Arc<Self>, from: Position, length: u32, thread: u32) -> Result<Bytes> {
+    pub(crate) async fn read(
+        self: Arc<Self>,
+        from: Position,
+        length: u32,
+        (handle, thread): (FileHandle, u32),
+    ) -> Result<Bytes> {
         self.attrs.follow_read(from).await?;
-        let data = self.fetch(from, length).await?;
+        let short_reads = self.handles.short_reads(handle);
+        let asked = from.offset..from.offset.saturating_add(length.into());
+        let start = short_reads.start(&asked);
+        let whole = self.fetch(Position { offset: start, ..from }, (asked.end - start) as u32).await?;
+        let data = short_reads.reply(&asked, start, &whole).ok_or(Errno::EINTR)?;
         self.attrs.pages().drop_if_unlike(from.inode, from.offset, &data).await;
         for mapped in self.attrs.mapped_reads(from, &data, thread).await {
             self.write_backs.commit_read(mapped).await?;
         }
         Ok(data)
+    }
+
+    /// A file is always ready. The kernel would assume that, but the question shows who reads through `io_uring`.
+    pub(crate) fn poll(&self, handle: FileHandle, events: PollEvents) -> PollEvents {
+        self.handles.short_reads(handle).note_poll(events);
+        PollEvents::POLLIN | PollEvents::POLLRDNORM | PollEvents::POLLOUT | PollEvents::POLLWRNORM
     }
 
     async fn fetch(&self, from: Position, length: u32) -> Result<Bytes> {

@@ -14,7 +14,7 @@ use rustix::io::{Errno, Result};
 pub(crate) enum Interface {
     /// `io_submit`, which runs the call on the caller's thread.
     Native,
-    /// `io_uring`, which runs it on a worker thread.
+    /// `io_uring`, which may run it on a worker thread.
     Ring,
 }
 
@@ -31,7 +31,7 @@ struct Transfer {
 impl Interface {
     /// Those that this kernel lets us use.
     pub(crate) fn all() -> Vec<Self> {
-        let has_rings = new_ring().inspect_err(|error| eprintln!("skipped io_uring: {error}")).is_ok();
+        let has_rings = new_ring(0).inspect_err(|error| eprintln!("skipped io_uring: {error}")).is_ok();
         [Self::Native].into_iter().chain(has_rings.then_some(Self::Ring)).collect()
     }
 
@@ -68,6 +68,15 @@ pub(crate) fn truncate_through_ring(file: impl AsFd, size: u64) -> Result<usize>
     enter([55 | (file.as_fd().as_raw_fd() as u64) << 32, size, 0, 0, 0, 0, 0, 0])
 }
 
+/// A read through `io_uring`, with `meanwhile` between its submission and the wait for it. The ring puts off all that
+/// it cannot do at once until the wait, which needs Linux 6.1.
+pub(crate) fn read_around(file: impl AsFd, buffer: &mut [u8], meanwhile: impl FnOnce()) -> Result<usize> {
+    const SINGLE_ISSUER_AND_DEFER_TASKRUN: u32 = 3 << 12;
+    let (fd, address) = (file.as_fd().as_raw_fd() as u64, buffer.as_mut_ptr().expose_provenance() as u64);
+    let request = [22 | fd << 32, 0, address, buffer.len() as u64, 0, 0, 0, 0];
+    enter_with(SINGLE_ISSUER_AND_DEFER_TASKRUN, request, meanwhile)
+}
+
 /// Runs an `iocb`. Each thread keeps its context, because destroying one takes tens of milliseconds.
 fn submit(request: [u64; 8]) -> Result<usize> {
     thread_local!(static CONTEXT: LazyLock<u64> = LazyLock::new(|| {
@@ -88,8 +97,9 @@ fn submit(request: [u64; 8]) -> Result<usize> {
 }
 
 /// Gives a ring of one entry, and its `io_uring_params`.
-fn new_ring() -> Result<(File, [u32; 30])> {
+fn new_ring(flags: u32) -> Result<(File, [u32; 30])> {
     let mut parameters = [0; 30];
+    parameters[2] = flags;
     // SAFETY: the array is as large as the parameters, and the descriptor has no other owner.
     unsafe {
         let ring = checked(syscall(libc::SYS_io_uring_setup, 1, &raw mut parameters))?;
@@ -99,9 +109,13 @@ fn new_ring() -> Result<(File, [u32; 30])> {
 
 /// Runs an `io_uring_sqe` on a new ring.
 fn enter(request: [u64; 8]) -> Result<usize> {
+    enter_with(0, request, || ())
+}
+
+fn enter_with(flags: u32, request: [u64; 8], meanwhile: impl FnOnce()) -> Result<usize> {
     const REQUESTS_AT: u64 = 0x1000_0000;
     const WAIT: u32 = 1;
-    let (ring, parameters) = new_ring()?;
+    let (ring, parameters) = new_ring(flags)?;
     let [submitted_at, completed_at, first_completion_at] =
         [11, 21, 25].map(|word| parameters[word] as usize);
     let map = |offset| MmapOptions::new().offset(offset).len(4096).map_raw(&ring).unwrap();
@@ -111,8 +125,9 @@ fn enter(request: [u64; 8]) -> Result<usize> {
         requests.as_mut_ptr().cast::<[u64; 8]>().write_volatile(request);
         queues.as_mut_ptr().add(submitted_at).cast::<u32>().write_volatile(1);
         fence(Ordering::SeqCst);
-        checked(syscall(libc::SYS_io_uring_enter, ring.as_raw_fd(), 1, 1, WAIT, 0_u64, 0_u64))?;
-        // A signal ends the wait, and the call still reports its submission.
+        checked(syscall(libc::SYS_io_uring_enter, ring.as_raw_fd(), 1, 0, 0, 0_u64, 0_u64))?;
+        meanwhile();
+        // A signal ends the wait.
         while queues.as_ptr().add(completed_at).cast::<u32>().read_volatile() == 0 {
             syscall(libc::SYS_io_uring_enter, ring.as_raw_fd(), 0, 1, WAIT, 0_u64, 0_u64);
         }

@@ -6,12 +6,13 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use memmap2::MmapMut;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 use sixfold_protocol::STRIPE;
 
 use super::stale_ends::BlindMount;
 use super::{may_switch_user, open, shell, together};
-use crate::asynchronous_io::Interface;
+use crate::asynchronous_io::{Interface, read_around};
 use crate::support::{Cluster, noise};
 
 const MEBIBYTE: usize = 1 << 20;
@@ -175,4 +176,41 @@ fn a_file_shows_exactly_the_blocks_that_hold_data() {
         let expected = holds_data.iter().filter(|holds| **holds).count() as u64 * BLOCK / 512;
         assert_eq!(file.metadata().unwrap().blocks(), expected, "step {step}");
     }
+}
+
+#[test]
+fn a_short_read_through_a_ring_is_not_completed_from_a_newer_file() {
+    let cluster = Cluster::up("--sets 1");
+    let (writer, blind) = (open(&cluster, 1), may_switch_user().then(|| BlindMount::new(&cluster)));
+    for path in
+        [Some(cluster.path(0, "file")), blind.as_ref().map(|blind| blind.0.join("file"))].iter().flatten()
+    {
+        for (change, offset) in [("new.+", 0), ("+", 4)] {
+            writer.set_len(0).unwrap();
+            writer.write_all_at(b"old.", 0).unwrap();
+            let (reader, mut buffer) = (File::open(path).unwrap(), [0; 64]);
+            match read_around(&reader, &mut buffer, || {
+                writer.write_all_at(change.as_bytes(), offset).unwrap()
+            }) {
+                Err(Errno::INVAL | Errno::NOSYS | Errno::PERM) => return eprintln!("skipped: no such ring"),
+                length => {
+                    let read = String::from_utf8_lossy(&buffer[..length.unwrap()]);
+                    assert!(["old.", &fs::read_to_string(path).unwrap()].contains(&&*read), "{read}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_plain_read_of_the_rest_of_a_buffer_sees_the_newest_bytes() {
+    let cluster = Cluster::up("--sets 1");
+    let (reader, writer, mut buffer) = (open(&cluster, 0), open(&cluster, 1), [0; 64]);
+    writer.write_all_at(b"old.", 0).unwrap();
+    assert_eq!(reader.read_at(&mut buffer, 0).unwrap(), 4);
+    let mut polled = [PollFd::new(&reader, PollFlags::IN | PollFlags::OUT)];
+    assert_eq!(poll(&mut polled, Some(&Timespec::default())), Ok(1));
+    assert_eq!(polled[0].revents(), PollFlags::IN | PollFlags::OUT);
+    writer.write_all_at(b"new.+", 0).unwrap();
+    assert_eq!(reader.read_at(&mut buffer[4..], 4).unwrap(), 1);
 }

@@ -17,6 +17,8 @@ pub struct Permit(Arc<Mutex<Terms>>);
 struct Terms {
     /// Absent once the permit has been withdrawn.
     until: Option<Instant>,
+    /// No try that has been allowed so far can start after this.
+    tries_end: Instant,
     lapses: mpsc::Sender<()>,
 }
 
@@ -24,7 +26,7 @@ impl Permit {
     /// A permit to start before `until`, and a channel that says when a call waits for a later limit.
     pub fn new(until: Instant) -> (Self, mpsc::Receiver<()>) {
         let (lapses, lapsed) = mpsc::channel(0);
-        (Self(Arc::new(Mutex::new(Terms { until: Some(until), lapses }))), lapsed)
+        (Self(Arc::new(Mutex::new(Terms { until: Some(until), tries_end: Instant(0), lapses }))), lapsed)
     }
 
     /// Whether a try that is made `now` can start only before `until`, even if it is forwarded.
@@ -35,6 +37,13 @@ impl Permit {
     /// Sets a new limit.
     pub fn renew(&self, until: Instant) {
         self.0.lock().until = Some(until);
+    }
+
+    /// Allows no further try until it is renewed. Returns the time after which no earlier try can start either.
+    pub fn suspend(&self) -> Instant {
+        let terms = &mut *self.0.lock();
+        terms.until = terms.until.and(Some(Instant(0)));
+        terms.tries_end
     }
 
     /// Has the call fail, unless a try that is under way succeeds.
@@ -50,7 +59,9 @@ impl Permit {
     pub(crate) fn allows_try(&self, now: Instant) -> bool {
         let terms = &mut *self.0.lock();
         let is_allowed = terms.until.is_some_and(|until| Self::is_in_time(now, until));
-        if !is_allowed {
+        if is_allowed {
+            terms.tries_end = now + FORWARD_OVER_AFTER;
+        } else {
             _ = terms.lapses.try_send(());
         }
         is_allowed

@@ -148,11 +148,8 @@ fn a_holder_goes_on_through_a_short_pause_and_a_slow_restart_of_every_server() {
     }
 }
 
-/// As when SQLite's database and journal are in two sets. The journal's lock still stands, and so is no fence.
-#[test]
-fn a_holder_that_is_cut_off_from_one_locks_set_cannot_change_a_file_that_it_has_locked_in_another() {
-    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
-    let (Holder { node, locked, _open }, next) = (Holder::new(&mut scene, 0), scene.mount());
+/// A new file in the second set.
+fn file_in_another_set(scene: &mut Scene, node: NodeId) -> InodeId {
     let mkdir = |name: u32| {
         let mkdir = async move |client: Client| {
             client.create(ROOT, name.to_string().into(), new(Kind::Directory)).await
@@ -160,7 +157,15 @@ fn a_holder_that_is_cut_off_from_one_locks_set_cannot_change_a_file_that_it_has_
         scene.call(node, mkdir).unwrap().0
     };
     let dir = (0..).map(mkdir).find(|dir| dir.set() == SetId(1)).unwrap();
-    let journal = scene.create(node, dir, "journal", new(Kind::File));
+    scene.create(node, dir, "journal", new(Kind::File))
+}
+
+/// As when SQLite's database and journal are in two sets. The journal's lock still stands, and so is no fence.
+#[test]
+fn a_holder_that_is_cut_off_from_one_locks_set_cannot_change_a_file_that_it_has_locked_in_another() {
+    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
+    let (Holder { node, locked, _open }, next) = (Holder::new(&mut scene, 0), scene.mount());
+    let journal = file_in_another_set(&mut scene, node);
     let _journal_open = scene.0.client(node).unwrap().open(journal);
     assert_eq!(
         scene.call(node, async move |client| client.try_file_lock(journal, lock(&client)).await),
@@ -186,4 +191,33 @@ fn a_holder_that_is_cut_off_from_one_locks_set_cannot_change_a_file_that_it_has_
         })
     };
     assert_eq!((append(true), append(false)), (Err(Error::FileLockLost(locked)), Ok(())));
+}
+
+/// The holder reaches four servers of each set, so it is never silent, and can commit nothing.
+#[test]
+fn a_change_that_is_under_way_does_not_land_after_a_failed_unlock_has_cost_the_whole_lock() {
+    for seed in 0..6 {
+        let mut scene = Scene::with(seed, |plan| Plan { sets: 2, ..plan });
+        let (Holder { node, locked, _open }, next) = (Holder::new(&mut scene, seed), scene.mount());
+        let journal = file_in_another_set(&mut scene, node);
+        scene.pass(8 * SECOND);
+        let cut = [0, 1, SET_SIZE, SET_SIZE + 1].map(|server| [(node, server), (server, node)]).concat();
+        scene.0.network.block(&cut);
+        scene.start(node, async move |client| client.free_file_lock(locked, lock(&client).owner, 0..1).await);
+        scene.pass(19 * SECOND / 10);
+        let appended = scene.start(node, async move |client| {
+            client.for_program(Arc::new(CountsOnLocks(true))).append(journal, "x".into()).await
+        });
+        let size = async move |client: Client| client.stat(journal).await.unwrap().size;
+        let found = scene.start(next, async move |client| {
+            while client.try_file_lock(locked, lock(&client)).await != Ok(None) {
+                client.sleep(SECOND / 50).await;
+            }
+            size(client).await
+        });
+        let found = scene.wait(found, 8 * SECOND).expect("the lock is free within 10 s of the unlock");
+        scene.0.network.unblock(&cut);
+        scene.wait(appended, 20 * SECOND).expect("the call ends").ok();
+        assert_eq!(scene.call(next, size), found, "seed {seed}: a change has landed under the next holder");
+    }
 }

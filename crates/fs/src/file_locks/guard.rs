@@ -6,6 +6,8 @@
 //!
 //! After a longer silence an order to revoke may be on its way, so it is not enough to find the locks still in place. They must
 //! get a new serial, which voids that order. If they cannot, they are lost.
+//!
+//! Locks are also revoked when this client gives them up. It first [stops](Client::stop_changes) the changes that are under way.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -17,7 +19,7 @@ use sixfold_log::Permit;
 use sixfold_protocol::timing::{OUTAGE_GRACE, RECHECK_AFTER, WAIT_MAX};
 use sixfold_protocol::{InodeId, Instant, LogError};
 
-use super::{Belief, LockState, Turn};
+use super::{Belief, FileLocks, LockState, Turn};
 use crate::inode::FileLockOwner;
 use crate::ops::{Output, Request};
 use crate::{Client, Error, Result};
@@ -30,6 +32,15 @@ pub trait Program: Send + Sync {
     fn counts_on(&self, inode: InodeId, owner: FileLockOwner) -> bool;
 }
 
+/// While this lives, an owner's locks are in doubt.
+pub(super) struct Stop<'a>(&'a LockState);
+
+impl Drop for Stop<'_> {
+    fn drop(&mut self) {
+        self.0.belief.lock().stops -= 1;
+    }
+}
+
 impl Client {
     /// Runs a change, provided that it starts while the locks that `program` has on other files still stand.
     pub(crate) async fn call_guarded(
@@ -39,7 +50,8 @@ impl Client {
         request: Request,
     ) -> Result<Output> {
         let (permit, mut lapses) = Permit::new(self.confirm_locks(program, inode).await?);
-        let mut answer = pin!(self.call_with(inode, request, Some(permit.clone())));
+        let permit = self.file_locks().note_permit(inode, permit);
+        let mut answer = pin!(self.call_with(inode, request, Some(Permit::clone(&permit))));
         let refusal = loop {
             if let Either::Left((answer, _)) = select(&mut answer, lapses.next()).await {
                 return answer;
@@ -56,11 +68,48 @@ impl Client {
         }
     }
 
+    /// Must come before locks are given up that their program may count on. Returns once none of its changes can start.
+    ///
+    /// Nothing says which changes are that program's, so all permits are suspended. The others are renewed at once.
+    pub(super) async fn stop_changes<'a>(&self, inode: InodeId, state: &'a LockState) -> Stop<'a> {
+        state.belief.lock().stops += 1;
+        let stop = Stop(state);
+        if state.is_relied_on() {
+            self.note_change_of_locks(inode, state);
+            let permits = self.file_locks().permits.lock().clone();
+            // The token fences the changes to the locked file.
+            let others = permits.iter().filter(|(changed, _)| *changed != inode);
+            let suspended = Vec::from_iter(others.filter_map(|(_, it)| Some((it, it.upgrade()?.suspend()))));
+            for (permit, tries_end) in suspended {
+                while permit.strong_count() > 0 && self.now() < tries_end {
+                    self.sleep(RECHECK_AFTER).await;
+                }
+            }
+        }
+        stop
+    }
+
     /// Until when a program's locks are sure to stand, apart from those on the file that is to be `changed`.
     async fn confirm_locks(&self, program: &dyn Program, changed: InodeId) -> Result<Instant> {
+        loop {
+            let (sure_until, mut doubtful) = self.sort_locks();
+            doubtful.retain(|(inode, state)| {
+                *inode != changed && state.is_relied_on() && program.counts_on(*inode, state.owner)
+            });
+            if doubtful.is_empty() {
+                return Ok(sure_until);
+            }
+            // Other locks may come into doubt meanwhile.
+            let confirmed = join_all(doubtful.iter().map(|(inode, state)| self.confirm(*inode, state))).await;
+            confirmed.into_iter().collect::<Result<()>>()?;
+        }
+    }
+
+    /// Gives the locks that are in doubt, and the time until which all the others are sure to stand.
+    fn sort_locks(&self) -> (Instant, Vec<(InodeId, Arc<LockState>)>) {
         let (now, all_sure_until) = (self.now(), *self.file_locks().all_sure_until.lock());
         if Permit::is_in_time(now, all_sure_until) {
-            return Ok(all_sure_until);
+            return (all_sure_until, Vec::new());
         }
         let (mut sure_until, mut doubtful) = (FOR_EVER, Vec::new());
         for (&inode, states) in self.file_locks().states.lock().iter() {
@@ -74,22 +123,18 @@ impl Client {
         if doubtful.is_empty() {
             *self.file_locks().all_sure_until.lock() = sure_until;
         }
-        doubtful.retain(|(inode, state)| {
-            *inode != changed && state.is_relied_on() && program.counts_on(*inode, state.owner)
-        });
-        let confirmed = join_all(doubtful.iter().map(|(inode, state)| self.confirm(*inode, state))).await;
-        confirmed.into_iter().try_fold(sure_until, |earliest, until| Ok(earliest.min(until?)))
+        (sure_until, doubtful)
     }
 
     /// Waits for pongs, and gives the locks a new serial if the pongs come too late for the old one.
-    async fn confirm(&self, inode: InodeId, state: &Arc<LockState>) -> Result<Instant> {
+    async fn confirm(&self, inode: InodeId, state: &Arc<LockState>) -> Result<()> {
         let (set, mut waited) = (inode.set(), Duration::ZERO);
         loop {
             let (now, until) = (self.now(), self.sure_until(inode, state));
             if state.is_lost() {
                 return Err(Error::FileLockLost(inode));
             } else if Permit::is_in_time(now, until) {
-                return Ok(until);
+                return Ok(());
             } else if waited >= WAIT_MAX || waited >= OUTAGE_GRACE && self.is_out_of_reach(set) {
                 return Err(LogError::Unreachable { set, down: self.down(set) }.into());
             }
@@ -124,14 +169,24 @@ impl Client {
 
     /// Until when an owner's locks cannot have been revoked.
     fn sure_until(&self, inode: InodeId, state: &LockState) -> Instant {
-        let Belief { serial, issued, is_lost, .. } = *state.belief.lock();
+        let Belief { serial, issued, is_lost, stops, .. } = *state.belief.lock();
         if !state.is_relied_on() {
             FOR_EVER
-        } else if is_lost || self.with_held_locks(|held| held.has_dropped(serial)) {
+        } else if is_lost || stops > 0 || self.with_held_locks(|held| held.has_dropped(serial)) {
             Instant(0)
         } else {
             self.present_until(inode.set(), issued)
         }
+    }
+}
+
+impl FileLocks {
+    /// The change counts as under way for as long as the result lives.
+    fn note_permit(&self, changed: InodeId, permit: Permit) -> Arc<Permit> {
+        let (permit, permits) = (Arc::new(permit), &mut *self.permits.lock());
+        permits.retain(|(_, other)| other.strong_count() > 0);
+        permits.push((changed, Arc::downgrade(&permit)));
+        permit
     }
 }
 

@@ -281,6 +281,9 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-beyond-a-salvage](bug-beyond-a-salvage.md) | Two lost folders, orphans, undecodable items and stopped clocks: what each does, and why it stays |
 | [bug-lost-lock-guards-nothing-else](bug-lost-lock-guards-nothing-else.md) | A machine that had lost its lock wrote SQLite's journal, and undid others' commits |
 | [bug-lost-lock-wrong-processes](bug-lost-lock-wrong-processes.md) | A lost lock stopped the wrong processes, and gave the wrong error |
+| [bug-lost-lock-heirs](bug-lost-lock-heirs.md) | A lost lock missed those who had inherited it, and stopped those who had left it |
+| [bug-late-release](bug-late-release.md) | A lock still counted after its last `close`, when many files were closed at once |
+| [bug-change-outlives-its-lock](bug-change-outlives-its-lock.md) | A change that was under way landed after a failed unlock had cost the lock |
 | [bug-gaps-in-the-journal-fence](bug-gaps-in-the-journal-fence.md) | Two gaps in the fence on SQLite's journals, and a false error |
 | [bug-futile-refresh](bug-futile-refresh.md) | Two kinds of call wait for a refresh that cannot come |
 | [bug-unsaved-revocation](bug-unsaved-revocation.md) | `credential revoke` succeeded although no server had saved the revocation |

@@ -21,10 +21,8 @@ of its old pages. The next reader played that back, and none of B's rows was lef
 **Cost.** A program that has lost any lock, even on a pid file, gets `EIO` for all its changes until it unlocks or closes that file. So do its children. While a locked file's set is out of reach, the holder's changes in other sets fail too.
 An `open` with `O_RDWR` reads one file in `/proc`. While some lock on the mount is lost or in doubt, every change reads a few. A lock is in doubt once five of its servers have each been out of touch for 6 s, as after a slow rolling restart. Its program's next change ends that with one write.
 
-**What is left.** [Four mistakes in this fix](bug-lost-lock-wrong-processes.md) have been mended since.
-- A process that works for the holder without descending from it is not stopped. Nor is an orphan, while the process that took the lock is alive. This is the known issue `lost-lock-helpers`.
-  Nothing tells the mount who works for whom. To stop whoever has the locked file open would stop those that only wait for the lock, and still miss a server.
-- A lock is given up at once when an unlock of a part of it fails, or a further lock ends as unknown. A change that another thread has under way at that moment can still start, within 7 s.
+**What is left.** [Four mistakes in this fix](bug-lost-lock-wrong-processes.md) have been mended since. So have [orphans](bug-lost-lock-heirs.md), and [a change that is under way when a lock is given up](bug-change-outlives-its-lock.md).
+A server that the holder calls is not stopped, since nothing tells the mount who works for whom. This is the known issue `lost-lock-helpers`.
 
 **Tests.** `posix/lost_locks.rs` and `sqlite_with_a_rollback_journal_undoes_no_commit_of_the_machine_that_has_taken_over` failed before. The simulator's `guarded_changes.rs` pauses or cuts off a holder in the middle of its calls, and fails if the lock is checked only when a call begins.
 By hand, SQLite was stopped before each system call of a transaction, in three journal modes and both locking modes, and its mount was paused or cut off.

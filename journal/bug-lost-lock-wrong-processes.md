@@ -11,7 +11,7 @@
 
 **Cost.** While a lock is in doubt, changes read more of `/proc`. If both the lock's taker and a mapped file's opener have exited, each write-back of that file reads every process's descriptors.
 
-**What is left.**
+**What was left.** The last two [have been](bug-lost-lock-heirs.md) [mended](bug-late-release.md) since.
 - A mapping that was inherited without its descriptor is not seen (`lost-lock-helpers`). `/proc/PID/maps` would show it, but a read of that file can wait for an `munmap` that is waiting for the write-back.
 - The lock's taker is stopped even if it has closed the file, and so is a process that gets its id (`lost-lock-bystanders`). A mapping can keep a `flock` with no descriptor, so to go by descriptors would let a true holder write on.
 - The kernel holds releases back when many are under way. Of 50 programs that closed lost locks at once, up to 30 still got `EIO` for their next write. That is `lost-lock-bystanders` too.

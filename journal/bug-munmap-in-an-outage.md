@@ -9,8 +9,8 @@
 **Fix.** A write-back that fails for want of servers is tried again, until the outage has lasted 60 s. After that, or on a full set, the mount logs the loss, and the kernel reports it to the next `msync`, `fsync` or `close` of the file on this machine.
 The limit is there because a caller that waits for a write-back cannot be killed.
 
-**Cost.** In an outage `msync`, `munmap`, `close` and an unlock of a file with such stores wait for up to 60 s, where they failed after 5. Write-backs share the kernel's 16 background requests with read-ahead,
-so many of them can hold up mappings of other files for as long. A try that was cut short may have landed, and then the same stores are committed twice.
+**Cost.** In an outage `msync`, `munmap`, `close` and an unlock of a file with such stores wait for up to 60 s, where they failed after 5. The mount commits 16 write-backs at a time,
+so many of them can hold up those of other files for as long. A try that was cut short may have landed, and then the same stores are committed twice.
 
 **Attacks.** In an outage that did not end, `munmap` returned after 68 s. The mount logged the loss, and `fsync` failed with `EROFS` on each open descriptor.
 

@@ -30,10 +30,13 @@ pub(crate) struct Handle {
     inode: InodeId,
     path: Arc<str>,
     opener: Process,
+    opened_at: Instant,
     /// Whether stores can be made through a shared mapping of it.
     may_store: bool,
     /// A file lock on the inode was lost while this was open, so pages mapped through this handle must not be committed.
     outlived_a_lock: bool,
+    /// Stores that its opener may have made have been refused, and the opener may not have been told.
+    owes_report: bool,
     /// When the kernel was last given the size on this handle's behalf: as it was opened, or as it took a file lock.
     caught_up_at: Instant,
     /// Whether `sendfile` or `splice` has read through this handle, once it has had a read for the page cache.
@@ -63,8 +66,10 @@ impl Handles {
             inode,
             path: table.paths.of(inode),
             opener,
+            opened_at: Instant::now(),
             may_store,
             outlived_a_lock: false,
+            owes_report: false,
             caught_up_at: Instant::now(),
             splices: None,
             short_reads: Arc::default(),
@@ -91,11 +96,37 @@ impl Handles {
         self.table.lock().open.get(&id).map(|handle| handle.opener)
     }
 
-    /// Who may have made the stores into a file's mapped pages. A write-back does not say.
-    pub(crate) fn storers(&self, inode: InodeId) -> Vec<Process> {
+    /// The openers of a file's other handles.
+    pub(crate) fn other_openers(&self, inode: InodeId, id: FileHandle) -> Vec<Process> {
+        let table = self.table.lock();
+        let others = table.open.iter().filter(|(other, handle)| handle.inode == inode && **other != id);
+        others.map(|(_, handle)| handle.opener).collect()
+    }
+
+    /// Who may have made the stores into a file's mapped pages, and from when on. A write-back does not say.
+    pub(crate) fn storers(&self, inode: InodeId) -> (Vec<Process>, Instant) {
         let table = self.table.lock();
         let handles = table.open.values().filter(|handle| handle.inode == inode && handle.may_store);
-        handles.map(|handle| handle.opener).collect()
+        let since = handles.clone().map(|handle| handle.opened_at).min();
+        (handles.map(|handle| handle.opener).collect(), since.unwrap_or_else(Instant::now))
+    }
+
+    /// Notes that a write-back has been refused for a lock that `takers` have lost.
+    ///
+    /// The kernel tells only the first to ask of those that share an open file, and of those that close the file. That may be
+    /// the lock's holder, while the stores were another's.
+    pub(crate) fn note_refused_stores(&self, inode: InodeId, takers: &[u32]) {
+        for handle in self.table.lock().open.values_mut().filter(|it| it.inode == inode && it.may_store) {
+            handle.owes_report |= !takers.contains(&handle.opener.id);
+        }
+    }
+
+    /// Whether a caller of `fsync` or `close` is to be told of such a refusal now.
+    pub(crate) fn take_report(&self, id: FileHandle, caller: Process) -> bool {
+        let table = &mut *self.table.lock();
+        let owing =
+            table.open.get_mut(&id).filter(|it| it.owes_report && it.opener.id == caller.lasting().id);
+        owing.map(|handle| handle.owes_report = false).is_some()
     }
 
     /// Makes the write-back of mapped pages fail for every handle that `inode` has now.

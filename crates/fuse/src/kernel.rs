@@ -29,10 +29,16 @@ const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
 /// has been moved during the lookup. Older kernels do so only after `EINTR` or `ENOMEM` (`fuse_dentry_revalidate`).
 pub(crate) static SPARES_MOUNTS: LazyLock<bool> = LazyLock::new(|| is_at_least([7, 3]));
 
+/// The kernel reads no further ahead while it has this many background requests.
+const CONGESTED_FROM: u16 = 12;
+
 /// Agrees terms with the kernel.
 pub(crate) fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
     let too_old = |lack| io::Error::other(format!("this kernel's FUSE is too old: it lacks {lack}"));
     config.set_max_write(IO_BYTES_MAX as u32).map_err(|_| too_old("large writes".into()))?;
+    // A release is a background request. If it were held back, a program's next call would find its closed file still locked.
+    _ = config.set_max_background(u16::MAX);
+    _ = config.set_congestion_threshold(CONGESTED_FROM);
     // The pieces of a large append must come one after another.
     config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
     let flags = NEEDED | (WANTED & config.capabilities());

@@ -1,23 +1,32 @@
 //! Which processes count on which file locks, so that a lost lock stops their changes and nobody else's.
 //!
-//! A lock counts for the process that took it, and for all that descend from it. A `flock` counts for the process that opened
-//! its file too, while that has it open, since a shell has a child take the lock. If those have exited, it counts for whoever has
-//! the file open, such as a daemon. Where `/proc` does not tell, it counts for every process of the same user.
+//! A lock counts for the process that took it, until that has let go of the file, and for all that descend from it. A `flock`
+//! belongs to an open file, so it also counts for whoever has that: its opener, since a shell has a child take the lock, and those
+//! that have inherited it, such as a daemon. Where `/proc` does not tell, it counts for every process of the same user.
 
+mod proc;
+
+use std::iter;
 use std::sync::Arc;
-use std::{fs, iter};
+use std::time::Instant;
 
+use fuser::FileHandle;
 use parking_lot::Mutex;
 use sixfold_fs::inode::FileLockOwner;
 use sixfold_fs::{Client, Program};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
+use sixfold_protocol::timing::DESCRIPTORS_TRUSTED_FOR;
 
+use self::proc::{OpenFiles, Stage, Status};
 use crate::caller::Caller;
-use crate::quirks::IS_PROC_OURS;
+use crate::handles::Handles;
+use crate::quirks::{IS_PROC_OURS, KernelAttrs, KernelTree};
 
 /// Processes come and go while their parents are read, so the walk could otherwise go round.
 const GENERATIONS_MAX: usize = 256;
+/// A `close` reads no more descriptors than this, or a program with thousands of locks would take minutes to close them.
+const DESCRIPTORS_AT_CLOSE_MAX: usize = 256;
 
 /// A process, by its own id or that of any of its threads.
 #[derive(Clone, Copy)]
@@ -41,110 +50,187 @@ impl Process {
 }
 
 /// Who is behind an owner's locks.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Locker {
-    process: Process,
-    opener: Option<Process>,
+    taker: Process,
+    /// For a `flock`, the open file that has it.
+    handle: Option<FileHandle>,
+    /// When the taker was seen to have neither a descriptor nor a mapping of the file.
+    left_at: Option<Instant>,
+    /// The threads that are closing a descriptor of that open file, until their stores have been committed.
+    closers: Vec<Process>,
     /// The program has let go, and the locks last only until its stores have been committed.
     is_closed: bool,
 }
 
 /// Those that hold a lock, or are asking for one.
-#[derive(Clone, Default)]
-pub(crate) struct Lockers(Arc<Mutex<HashMap<(InodeId, FileLockOwner), Locker>>>);
+#[derive(Clone)]
+pub(crate) struct Lockers(Arc<Shared>);
+
+struct Shared {
+    all: Mutex<HashMap<(InodeId, FileLockOwner), Locker>>,
+    tree: Arc<KernelTree>,
+    handles: Arc<Handles>,
+    /// What has been read since that time. A lost lock can last for days, and meanwhile every change asks after its heirs.
+    recent: Mutex<(Instant, Descriptors)>,
+}
+
+/// By process. It has nothing for one whose files are hidden.
+type Descriptors = HashMap<u32, Option<Arc<OpenFiles>>>;
 
 impl Lockers {
-    pub(crate) fn add(
-        &self,
-        inode: InodeId,
-        owner: FileLockOwner,
-        process: Process,
-        opener: Option<Process>,
-    ) {
-        let (lockers, new) = (&mut *self.0.lock(), Locker { process, opener, is_closed: false });
-        let locker = lockers.entry((inode, owner)).or_insert(new);
+    pub(crate) fn new(tree: Arc<KernelTree>, handles: Arc<Handles>) -> Self {
+        let recent = Mutex::new((Instant::now(), Descriptors::default()));
+        Self(Arc::new(Shared { all: Mutex::default(), tree, handles, recent }))
+    }
+
+    pub(crate) fn add(&self, inode: InodeId, owner: FileLockOwner, taker: Process, handle: FileHandle) {
+        let handle = owner.flock.then_some(handle);
+        let new = Locker { taker, handle, left_at: None, closers: Vec::new(), is_closed: false };
+        let all = &mut *self.0.all.lock();
+        let locker = all.entry((inode, owner)).or_insert(new.clone());
         // The kernel can give a closed file's token to the next file that is opened.
         if locker.is_closed {
             *locker = new;
+        } else if locker.taker.id == taker.id {
+            locker.left_at = None;
+        }
+    }
+
+    /// Follows the `close` of one descriptor of an open file whose locks belong to these `owners`. Others may keep the locks.
+    ///
+    /// A taker that has let go of the file no longer counts. Any other closer counted only by its descriptor, which has
+    /// gone already. So its stores are committed now, or refused if the locks are lost.
+    pub(crate) async fn follow_close(
+        &self,
+        (inode, owners): (InodeId, Vec<FileLockOwner>),
+        closer: Process,
+        attrs: &KernelAttrs,
+        commit_stores: impl Future<Output = ()>,
+    ) {
+        let Some(status) = Status::of(closer.id) else { return };
+        let edit = |change: &dyn Fn(&mut Locker)| {
+            let all = &mut *self.0.all.lock();
+            owners.iter().for_each(|owner| all.get_mut(&(inode, *owner)).into_iter().for_each(change));
+        };
+        let takers = Vec::from_iter(owners.iter().filter_map(|owner| {
+            self.0.all.lock().get(&(inode, *owner)).filter(|it| it.left_at.is_none()).map(|it| it.taker.id)
+        }));
+        if takers.contains(&status.process) {
+            if self.has_let_go(closer.id, status.stage, inode, attrs).await {
+                edit(&|it| it.left_at = it.left_at.or((it.taker.id == status.process).then(Instant::now)));
+            }
+        } else if status.stage == Stage::Running
+            && !attrs.pages().writably_mapped().is_empty()
+            && !lineage(closer.id, Status::of).any(|id| takers.contains(&id))
+        {
+            edit(&|locker| locker.closers.push(closer));
+            commit_stores.await;
+            edit(&|locker| locker.closers.retain(|other| other.id != closer.id));
+        }
+    }
+
+    /// Whether a thread that is waiting in a `close` is seen to have no descriptor of a file, and no mapping. Either keeps a lock.
+    async fn has_let_go(&self, thread: u32, stage: Stage, file: InodeId, attrs: &KernelAttrs) -> bool {
+        let tree = self.0.tree.clone();
+        let look = move || {
+            proc::files_open_in(thread, DESCRIPTORS_AT_CLOSE_MAX, &tree)
+                .is_some_and(|open| open.find(file, &tree).is_none())
+                && proc::has_mapped(thread, file, &tree) == Some(false)
+        };
+        match stage {
+            Stage::Running => attrs.look_briefly(look).await == Some(true),
+            // A read of its mappings would wait for this very `close`.
+            Stage::Starting => false,
+            Stage::Exiting | Stage::Exited => true,
         }
     }
 
     pub(crate) fn note_closed(&self, inode: InodeId, owner: FileLockOwner) {
-        self.0.lock().entry((inode, owner)).and_modify(|locker| locker.is_closed = true);
+        self.0.all.lock().entry((inode, owner)).and_modify(|locker| locker.is_closed = true);
     }
 
     pub(crate) fn remove(&self, inode: InodeId, owner: FileLockOwner) {
-        self.0.lock().remove(&(inode, owner));
+        self.0.all.lock().remove(&(inode, owner));
+    }
+
+    /// The processes that have taken locks on a file, and have not left them to others.
+    pub(crate) fn takers(&self, file: InodeId) -> Vec<u32> {
+        let all = self.0.all.lock();
+        let lockers = all.iter().filter(|((inode, _), it)| *inode == file && it.left_at.is_none());
+        lockers.map(|(_, locker)| locker.taker.id).collect()
     }
 
     /// A client whose changes fail while the caller has a lock that is lost.
     pub(crate) fn guard_call(&self, client: Client, caller: Caller) -> Client {
-        self.guard(client, || vec![caller.into()], None)
+        self.guard(client, || (vec![caller.into()], Instant::now()), None)
     }
 
-    /// The same for a write-back to a `file`, whose stores any of its `openers` may have made, or a process that inherited it.
-    pub(crate) fn guard_stores(
-        &self,
-        client: Client,
-        file: InodeId,
-        openers: impl FnOnce() -> Vec<Process>,
-    ) -> Client {
-        self.guard(client, openers, Some(file))
+    /// The same for a write-back to a `file`, whose stores any of its openers may have made, or a process that inherited it.
+    pub(crate) fn guard_stores(&self, client: Client, file: InodeId) -> Client {
+        self.guard(client, || self.0.handles.storers(file), Some(file))
     }
 
     fn guard(
         &self,
         client: Client,
-        authors: impl FnOnce() -> Vec<Process>,
+        authors: impl FnOnce() -> (Vec<Process>, Instant),
         mapped: Option<InodeId>,
     ) -> Client {
-        if self.0.lock().is_empty() {
+        if self.0.all.lock().is_empty() {
             return client;
         }
-        let (statuses, open_files) = Default::default();
-        client.for_program(Arc::new(Authors {
-            lockers: self.clone(),
-            authors: authors(),
-            mapped,
-            statuses,
-            open_files,
-        }))
+        let ((authors, since), (statuses, open_files)) = (authors(), Default::default());
+        let shared = self.0.clone();
+        client.for_program(Arc::new(Authors { shared, authors, since, mapped, statuses, open_files }))
     }
 }
 
 /// The processes behind one change, and what has been read from `/proc` for it.
 struct Authors {
-    lockers: Lockers,
+    shared: Arc<Shared>,
     authors: Vec<Process>,
+    /// When the call began, or the mapped file was opened. A taker that left later may have made the stores under its lock, or
+    /// have passed on the mapping together with the lock.
+    since: Instant,
     /// The file, if the change is a write-back.
     mapped: Option<InodeId>,
     statuses: Mutex<HashMap<u32, Option<Status>>>,
-    /// By process. A change asks about every lock that is in doubt, and one program may have thousands.
-    open_files: Mutex<HashMap<u32, Option<Arc<OpenFiles>>>>,
+    /// A change asks about every lock that is in doubt, and one program may have thousands.
+    open_files: Mutex<Descriptors>,
 }
 
 impl Program for Authors {
     fn counts_on(&self, inode: InodeId, owner: FileLockOwner) -> bool {
-        let locker = self.lockers.0.lock().get(&(inode, owner)).copied();
-        let Some(Locker { process, opener, .. }) = locker.filter(|it| self.mapped.is_some() || !it.is_closed)
+        let locker = self.shared.all.lock().get(&(inode, owner)).cloned();
+        let Some(Locker { taker, handle, left_at, closers, .. }) =
+            locker.filter(|it| self.mapped.is_some() || !it.is_closed)
         else {
             return false;
         };
+        let opener = handle.and_then(|handle| self.shared.handles.opener(handle));
         let opener = opener.filter(|it| self.has_open(it.id, inode) != Some(false));
-        let heads = || iter::once(process).chain(opener);
-        let living =
-            Vec::from_iter(heads().filter_map(|head| self.status(head.id)).filter(|it| !it.has_exited));
-        if self.mapped.is_some_and(|file| living.iter().any(|head| self.may_store(head.process, file))) {
+        let is_orphaned = iter::once(taker).chain(opener).all(|head| self.living(head).is_none());
+
+        let has_left = left_at.is_some_and(|at| at < self.since);
+        let closers = closers.into_iter().filter(|_| self.mapped.is_some());
+        let heads = Vec::from_iter((!has_left).then_some(taker).into_iter().chain(opener).chain(closers));
+        let living = Vec::from_iter(heads.iter().filter_map(|head| self.living(*head)));
+        if self.mapped.is_some_and(|file| living.iter().any(|head| self.may_store(*head, file))) {
             return true;
         }
-        let is_head = |id| heads().any(|head| head.id == id) || living.iter().any(|head| head.process == id);
+        let is_head = |id| heads.iter().any(|head| head.id == id) || living.contains(&id);
         self.authors.iter().any(|author| {
-            let is_same_user = author.user == process.user;
-            if author.id == 0 || process.id == 0 || !*IS_PROC_OURS {
-                return is_same_user;
+            let is_same_user = author.user == taker.user;
+            if author.id == 0 || taker.id == 0 || !*IS_PROC_OURS {
+                is_same_user
+            } else if self.lineage(author.id).any(is_head) {
+                true
+            } else if is_orphaned || self.lineage(author.id).any(|id| id == taker.id) {
+                self.works_with(author.id, inode).unwrap_or(is_same_user)
+            } else {
+                handle.is_some_and(|handle| self.has_inherited(author.id, inode, handle))
             }
-            self.lineage(author.id).any(is_head)
-                || living.is_empty() && self.works_with(author.id, inode).unwrap_or(is_same_user)
         })
     }
 }
@@ -154,74 +240,70 @@ impl Authors {
         *self.statuses.lock().entry(id).or_insert_with(|| Status::of(id))
     }
 
-    /// A thread's process, and its ancestors. The mount may descend from a program with a lock, but does not work for it.
+    /// The process's own id, unless it has exited.
+    fn living(&self, process: Process) -> Option<u32> {
+        self.status(process.id).filter(|status| status.stage != Stage::Exited).map(|status| status.process)
+    }
+
     fn lineage(&self, thread: u32) -> impl Iterator<Item = u32> {
-        let process = self.status(thread).map_or(thread, |status| status.process);
-        let line = iter::successors(Some(process), |&id| Some(self.status(id)?.parent));
-        line.take_while(|&id| id != 0 && id != std::process::id()).take(GENERATIONS_MAX)
+        lineage(thread, |id| self.status(id))
     }
 
     fn open_files(&self, process: u32) -> Option<Arc<OpenFiles>> {
-        self.open_files.lock().entry(process).or_insert_with(|| files_open_in(process).map(Arc::new)).clone()
+        let read = || proc::files_open_in(process, usize::MAX, &self.shared.tree).map(Arc::new);
+        self.open_files.lock().entry(process).or_insert_with(read).clone()
     }
 
     /// Gives nothing if the process's files are hidden.
     fn has_open(&self, process: u32, file: InodeId) -> Option<bool> {
-        Some(self.open_files(process)?.contains_key(&file.0))
+        Some(self.open_files(process)?.find(file, &self.shared.tree).is_some())
     }
 
     /// Whether an author or one of its ancestors has a file open. The opener of a mapped file may have exited long ago. It
     /// then says nothing of who has made the stores, and to guess would drop those of a daemon that has no lock.
     fn works_with(&self, author: u32, file: InodeId) -> Option<bool> {
-        if self.mapped.is_some() && self.status(author).is_none_or(|status| status.has_exited) {
+        if self.mapped.is_some() && self.status(author).is_none_or(|status| status.stage == Stage::Exited) {
             return Some(false);
         }
         let mut ancestors = self.lineage(author).skip(1);
         Some(self.has_open(author, file)? || ancestors.any(|id| self.has_open(id, file) == Some(true)))
     }
 
+    /// Whether an author or an ancestor has a descriptor of a file that seems to be of the `locked` open file.
+    ///
+    /// `/proc` does not say which open file a descriptor is of. So it is put down to any other whose opener is in the same line,
+    /// as a waiter's is, or has passed that file on.
+    fn has_inherited(&self, author: u32, file: InodeId, locked: FileHandle) -> bool {
+        let has_it = |id| self.had_open_lately(id, file) && self.has_open(id, file) == Some(true);
+        let Some(heir) = self.lineage(author).find(|&id| has_it(id)) else { return false };
+        let may_be_source = |opener: Process| {
+            self.living(opener).is_none_or(|opener| {
+                self.lineage(heir).any(|id| id == opener) || !self.had_open_lately(opener, file)
+            })
+        };
+        !self.shared.handles.other_openers(file, locked).into_iter().any(may_be_source)
+    }
+
+    /// Like `has_open`, from a recent reading. An heir has had its descriptor from its start.
+    fn had_open_lately(&self, process: u32, file: InodeId) -> bool {
+        let (read_from, all) = &mut *self.shared.recent.lock();
+        if read_from.elapsed() >= DESCRIPTORS_TRUSTED_FOR {
+            (*read_from, *all) = (Instant::now(), Descriptors::default());
+        }
+        let open = all.entry(process).or_insert_with(|| self.open_files(process));
+        open.as_ref().is_some_and(|open| open.find(file, &self.shared.tree).is_some())
+    }
+
     /// Whether a process has a file open to read and write. Its list of mappings would say more, but a read of that list can wait
     /// for an `munmap` that is waiting for this very write-back.
     fn may_store(&self, process: u32, file: InodeId) -> bool {
-        self.open_files(process).is_some_and(|open| open.get(&file.0) == Some(&true))
+        self.open_files(process).is_some_and(|open| open.find(file, &self.shared.tree) == Some(true))
     }
 }
 
-#[derive(Clone, Copy)]
-struct Status {
-    process: u32,
-    parent: u32,
-    has_exited: bool,
-}
-
-impl Status {
-    fn of(thread: u32) -> Option<Self> {
-        let status = IS_PROC_OURS.then(|| fs::read(format!("/proc/{thread}/status")).ok())??;
-        let status = String::from_utf8_lossy(&status);
-        let (process, parent) =
-            (field(&status, "Tgid:")?.parse().ok()?, field(&status, "PPid:")?.parse().ok()?);
-        Some(Self { process, parent, has_exited: field(&status, "State:")?.starts_with(['Z', 'X']) })
-    }
-}
-
-/// By inode number, whether some descriptor is open to read and write.
-type OpenFiles = HashMap<u64, bool>;
-
-/// Unlike a `stat` of each descriptor, this makes no request to the mount. Linux gives the numbers from 5.14 on.
-fn files_open_in(process: u32) -> Option<OpenFiles> {
-    let descriptors = IS_PROC_OURS.then(|| fs::read_dir(format!("/proc/{process}/fdinfo")).ok())??;
-    let read = |path| {
-        let info = fs::read_to_string(path).ok()?;
-        let flags = i32::from_str_radix(field(&info, "flags:")?, 8).ok()?;
-        Some((field(&info, "ino:")?.parse().ok()?, flags & libc::O_ACCMODE == libc::O_RDWR))
-    };
-    let mut files = OpenFiles::default();
-    for (number, may_store) in descriptors.filter_map(|descriptor| read(descriptor.ok()?.path())) {
-        *files.entry(number).or_default() |= may_store;
-    }
-    (!files.is_empty()).then_some(files)
-}
-
-fn field<'a>(text: &'a str, name: &str) -> Option<&'a str> {
-    text.lines().find_map(|line| line.strip_prefix(name)).map(str::trim)
+/// A thread's process, and its ancestors. The mount may descend from a program with a lock, but does not work for it.
+fn lineage(thread: u32, status: impl Fn(u32) -> Option<Status>) -> impl Iterator<Item = u32> {
+    let process = status(thread).map_or(thread, |status| status.process);
+    let line = iter::successors(Some(process), move |&id| Some(status(id)?.parent));
+    line.take_while(|&id| id != 0 && id != std::process::id()).take(GENERATIONS_MAX)
 }

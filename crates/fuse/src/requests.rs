@@ -49,7 +49,7 @@ impl Mount {
         connection.spawn(meter.clone().report_for_ever(client(), handles.clone()));
         connection.spawn(attrs.clone().follow_changes_for_ever());
         let journals = Arc::new(Journals::new(client()));
-        let lockers = Lockers::default();
+        let lockers = Lockers::new(tree.clone(), handles.clone());
         Self {
             names: Names::new(
                 client(),
@@ -310,9 +310,11 @@ impl Filesystem for Mount {
     }
 
     /// Every write is committed before it is answered, and the kernel has written its pages back by now.
-    fn fsync(&self, request: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+    fn fsync(&self, request: &Request, ino: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
         self.attrs.note_lock_holder(ino);
-        self.serve.on_inode("fsync", request, ino, reply, |inode| self.attrs.clone().wait_for_watchers(inode));
+        self.serve.on_inode("fsync", request, ino, reply, |inode| {
+            self.locks.clone().fsync((inode, handle), Caller::of(request).into())
+        });
     }
 
     fn poll(
@@ -329,9 +331,11 @@ impl Filesystem for Mount {
         reply.error(Errno::ENOTTY);
     }
 
-    fn flush(&self, request: &Request, ino: INodeNo, _: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+    fn flush(&self, request: &Request, ino: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
         let process = self.locks.owner(owner, false);
-        self.serve.on_inode("close", request, ino, reply, |inode| self.locks.clone().flush(inode, process));
+        self.serve.on_inode("close", request, ino, reply, |inode| {
+            self.locks.clone().flush((inode, handle), process, Caller::of(request).into())
+        });
     }
 
     fn release(

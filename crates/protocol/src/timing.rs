@@ -459,6 +459,8 @@ pub const SPLICED_PAGES_KEPT_FOR: Duration = millis(20);
 pub const WRITE_BACK_RETRY_FOR: Duration = secs(60);
 /// The pause between two tries to commit them.
 pub const WRITE_BACK_RETRY_AFTER: Duration = millis(200);
+/// For how long a process that had no descriptor of a locked file is taken not to have inherited one.
+pub const DESCRIPTORS_TRUSTED_FOR: Duration = secs(1);
 /// How long a database waits for another machine's claim on its shared memory to end, before it is refused.
 pub const CLAIM_RETRY_FOR: Duration = secs(1);
 /// The pause between two tries to claim that memory.

@@ -164,17 +164,41 @@ impl FileLocks {
         }
     }
 
-    pub(crate) async fn flush(self: Arc<Self>, inode: InodeId, process: FileLockOwner) -> Result<()> {
+    pub(crate) async fn flush(
+        self: Arc<Self>,
+        (inode, handle): (InodeId, FileHandle),
+        process: FileLockOwner,
+        closer: Process,
+    ) -> Result<()> {
+        let mut kept = self.local.lock().owners_through(inode, handle);
+        kept.retain(|&owner| owner != process && self.client.holds_file_lock(inode, owner));
+        if !kept.is_empty() {
+            self.lockers.follow_close((inode, kept), closer, &self.attrs, self.commit_stores()).await;
+        }
         if self.may_guard_stores(inode, process) {
             self.commit_stores().await;
         }
         let owners = self.local.lock().extract(inode, |owner, _| *owner == process);
-        self.free_all(inode, owners).await
+        self.free_all(inode, owners).await?;
+        self.report_refused_stores(handle, closer)
+    }
+
+    pub(crate) async fn fsync(
+        self: Arc<Self>,
+        (inode, handle): (InodeId, FileHandle),
+        caller: Process,
+    ) -> Result<()> {
+        self.attrs.clone().wait_for_watchers(inode).await?;
+        self.report_refused_stores(handle, caller)
+    }
+
+    fn report_refused_stores(&self, handle: FileHandle, caller: Process) -> Result<()> {
+        if self.handles.take_report(handle, caller) { Err(Errno::EIO.into()) } else { Ok(()) }
     }
 
     /// Closes an open file or directory, and frees the locks that were taken through it.
     ///
-    /// A release takes one of the kernel's few background requests, as a write-back does, so it must not wait for one.
+    /// A release takes one of the kernel's limited background requests, as a write-back does, so it must not wait for one.
     /// This is not `async` itself, so that the close is on record before the program's next change is read.
     pub(crate) fn release(
         self: Arc<Self>,
@@ -391,11 +415,10 @@ impl FileLocks {
         let bytes = request.bytes.clone();
         let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid, serial: 0 };
         let _waiting = wait.map(|_| self.meter.note_wait(inode, pid));
-        let opener = self.handles.opener(handle).filter(|_| owner.flock);
         let note_owner = || {
             self.local.lock().note(inode, owner, handle);
             self.local.lock().shares.add((inode, owner), user);
-            self.lockers.add(inode, owner, Process { id: pid, user }, opener);
+            self.lockers.add(inode, owner, Process { id: pid, user }, handle);
         };
         // From here on, a late release of the owner's earlier file leaves its locks alone.
         note_owner();

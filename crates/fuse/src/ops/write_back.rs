@@ -11,12 +11,16 @@ use sixfold_fs::{Client, Error, LogError, Result};
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::{WRITE_BACK_RETRY_AFTER, WRITE_BACK_RETRY_FOR};
 use sixfold_protocol::{InodeId, SetId};
+use tokio::sync::Semaphore;
 
 use super::Position;
 use crate::handles::Handles;
 use crate::meter::Meter;
 use crate::programs::Lockers;
 use crate::quirks::{MappedRead, Pages};
+
+/// The kernel sends all of a mapping's pages at once, and this many write-backs are committed at a time.
+const AT_ONCE_MAX: usize = 16;
 
 pub(super) struct WriteBacks {
     client: Client,
@@ -26,6 +30,7 @@ pub(super) struct WriteBacks {
     meter: Meter,
     /// The kernel may send a mapping's pages one by one, so the time for retries is counted by the outage.
     outages: Mutex<HashMap<SetId, Outage>>,
+    turns: Semaphore,
 }
 
 /// When the first and the last of an unbroken series of write-backs failed.
@@ -42,11 +47,20 @@ impl WriteBacks {
         lockers: Lockers,
         meter: Meter,
     ) -> Self {
-        Self { client, pages, handles, lockers, meter, outages: Mutex::default() }
+        Self {
+            client,
+            pages,
+            handles,
+            lockers,
+            meter,
+            outages: Mutex::default(),
+            turns: Semaphore::new(AT_ONCE_MAX),
+        }
     }
 
     /// Commits the stores in pages that were mapped through `handle`, and returns whether there were any.
     pub(super) async fn commit(&self, to: Position, handle: FileHandle, data: Bytes) -> Result<bool> {
+        let _turn = self.turns.acquire().await;
         let stored = self.pages.stored(to.node, to.offset, &data);
         for (stored, start) in stored.chunks(PATCH_BYTES_MAX).zip((0..).step_by(PATCH_BYTES_MAX)) {
             let (offset, piece) = (to.offset + start as u64, data.slice(start..start + stored.len()));
@@ -76,7 +90,7 @@ impl WriteBacks {
     /// servers that are away.
     async fn persist(&self, inode: InodeId, patch: Patch, is_allowed: impl Fn() -> bool) -> Result<()> {
         let set = inode.set();
-        let client = self.lockers.guard_stores(self.client.clone(), inode, || self.handles.storers(inode));
+        let client = self.lockers.guard_stores(self.client.clone(), inode);
         // The pages may have been changed under a file lock that has since been lost.
         while is_allowed() {
             match client.patch(inode, patch.clone()).await {
@@ -87,6 +101,10 @@ impl WriteBacks {
                 }
                 Err(error) if may_pass(&error) && self.has_time_to_retry(set) => {
                     self.client.sleep(WRITE_BACK_RETRY_AFTER).await;
+                }
+                Err(Error::FileLockLost(locked)) if locked != inode => {
+                    self.handles.note_refused_stores(inode, &self.lockers.takers(locked));
+                    return Err(Error::FileLockLost(locked));
                 }
                 Err(error) => return Err(error),
             }

@@ -125,6 +125,13 @@ impl Reader {
     }
 }
 
+/// The numbers of the files on a device that a thread has mapped in any way, unless its mappings are hidden.
+pub(crate) fn files_mapped_by(thread: u32, device: Device) -> Option<Vec<INodeNo>> {
+    let maps = fs::read(format!("/proc/{thread}/maps")).ok()?;
+    let maps = String::from_utf8_lossy(&maps);
+    Some(maps.lines().filter_map(Mapping::parse).filter(|it| it.device == device).map(|it| it.file).collect())
+}
+
 impl Span {
     fn offset_of(&self, address: u64) -> u64 {
         self.offset.saturating_add(address - self.addresses.start)

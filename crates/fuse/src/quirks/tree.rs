@@ -57,7 +57,7 @@ impl KernelTree {
         _ = self.searchers.set(Waiters::new("searcher", SEARCHERS_MAX, None, connection));
     }
 
-    pub(super) fn device(&self) -> Option<Device> {
+    pub(crate) fn device(&self) -> Option<Device> {
         self.device.get().copied()
     }
 

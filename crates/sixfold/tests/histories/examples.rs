@@ -388,6 +388,37 @@ fn only_a_process_that_may_have_lost_a_lock_is_refused_changes_to_other_files() 
 }
 
 #[test]
+fn a_lost_lock_excuses_no_open_of_an_existing_file_and_nothing_after_its_close() {
+    let create = |name| Call::Open(path(name), Access::Read, Opening::Create(0o666), FD + 1);
+    let locked = History::new().then(HERE, lock(LockApi::Flock, LockMode::Exclusive, 0..0), Done);
+    let silent = locked.then(HERE, Call::LoseLocks, Done);
+    silent.clone().then(HERE, create("b"), Failed(EIO)).is_accepted();
+    silent.next_gives(HERE, create("a"), Opened(FILE), Failed(EIO));
+    silent.then(HERE, Call::Close(FD), Done).next_gives(HERE, create("b"), Opened(FILE + 1), Failed(EIO));
+}
+
+#[test]
+fn a_lost_lock_excuses_anothers_store_only_into_a_file_that_its_holder_has_open_to_read_and_write() {
+    const OTHER: Description = Description { serial: FD as u32 + 1, number: FILE + 1 };
+    let on_other = |history: History, caller, call: Call, outcome| {
+        let mut history = history.then(caller, call, outcome);
+        let record = history.0.last_mut().unwrap();
+        record.used.iter_mut().chain(&mut record.released).for_each(|description| *description = OTHER);
+        history
+    };
+    let open = |access| Call::Open(path("b"), access, Opening::Create(0o666), FD + 1);
+    let made = History::new().then(NEIGHBOUR, open(Access::ReadWrite), Opened(OTHER.number));
+    let locked = on_other(made, NEIGHBOUR, Call::Append(FD + 1), Done)
+        .then(HERE, lock(LockApi::Flock, LockMode::Exclusive, 0..0), Done)
+        .then(HERE, Call::LoseLocks, Done);
+    let opened = |access| locked.clone().then(HERE, open(access), Opened(OTHER.number));
+    let refused = |history| on_other(history, NEIGHBOUR, Call::Store(FD + 1, 0, b'S'), Failed(EIO));
+    refused(opened(Access::ReadWrite)).is_accepted();
+    refused(opened(Access::Read)).is_rejected();
+    refused(on_other(opened(Access::ReadWrite), HERE, Call::Close(FD + 1), Done)).is_rejected();
+}
+
+#[test]
 fn a_write_that_a_long_pause_cut_short_stays_as_first_seen() {
     let failed =
         History::new().then(HERE, Call::LoseLocks, Done).during(1, HERE, Call::Append(FD), Failed(EIO));

@@ -59,6 +59,26 @@ for line in sys.stdin:
         script
     }
 
+    /// A Python program that runs `setup`, and then one line after another.
+    fn python(cluster: &Cluster, setup: &str) -> Self {
+        let program = format!(
+            "import ctypes, fcntl, mmap, os, sys
+def mapped(name): return mmap.mmap(os.open(name, os.O_RDWR), 0)
+def locked(name): lock = os.open(name, os.O_RDWR | os.O_CREAT); fcntl.flock(lock, fcntl.LOCK_EX); return lock
+def change(): os.utime('.')
+def fork_idler():
+    wait, end = os.pipe()
+    if not os.fork(): os.close(end); os.read(wait, 1); os._exit(0)
+{setup}
+for line in sys.stdin:
+    try: exec(line.rpartition(';')[0]); print(0, flush=True)
+    except OSError: print(1, flush=True)"
+        );
+        let mut script = Self::start(cluster, &format!("exec python3 -c \"{program}\""));
+        assert!(script.succeeds("change()"));
+        script
+    }
+
     fn succeeds(&mut self, line: &str) -> bool {
         writeln!(self.0.stdin.as_ref().unwrap(), "{line}; echo $?").unwrap();
         let mut status = String::new();
@@ -231,13 +251,93 @@ fn sqlite_that_is_paused_while_it_waits_for_its_turn_commits_into_no_removed_log
 }
 
 #[test]
-#[ignore = "known issue: lost-lock-helpers"]
 fn a_lost_lock_stops_an_orphan_that_works_for_its_holder() {
     let cluster = Cluster::up("--sets 1");
     let mut orphan = Script::start(&cluster, "exec 9> lock 7<&0; flock 9; (bash <&7 &) | cat; true");
     assert!(orphan.succeeds("true"));
-    lose(&cluster, &["lock"], || fs::write(cluster.path(1, "data"), "theirs").unwrap());
+    let mut rival = Script::start(&cluster, "exec 9> lock; exec bash");
+    assert!(rival.succeeds("! flock --nonblock 9"));
+    let mut daemon = Script::start(&cluster, "exec 9> daemon; flock 9; bash <&0 &");
+    assert!(daemon.succeeds("true"));
+    let mut on_another_mount = Script::start(&cluster, "exec 8< ../1/daemon 9< ../1/lock; exec bash");
+    assert!(on_another_mount.succeeds("true"));
+    lose(&cluster, &["lock", "daemon"], || fs::write(cluster.path(1, "data"), "theirs").unwrap());
+    assert!(on_another_mount.succeeds("touch other"));
     assert!(!orphan.succeeds("echo ours > data"), "the next holder's data is overwritten");
+    assert!(rival.succeeds("touch other"));
+}
+
+#[test]
+fn a_lost_lock_passes_from_its_taker_to_whoever_keeps_the_file_open_or_mapped() {
+    let cluster = Cluster::up("--sets 1");
+    shell(&cluster.path(0, ""), "echo 0 | tee later inherited kept unsynced");
+    let mut supervisor = Script::python(&cluster, "lock = locked('left'); fork_idler(); os.close(lock)");
+    // The child gets both the lock and the mapping, and does the work.
+    let mut child = Script::python(
+        &cluster,
+        "lock, pages, (wait, end) = locked('passed'), mapped('inherited'), os.pipe()
+if os.fork(): os.close(lock); os.write(end, b'.'); os.wait(); os._exit(0)
+os.read(wait, 1)",
+    );
+    let mut mapper = Script::python(
+        &cluster,
+        "lock = locked('kept'); ctypes.CDLL(None).mmap(None, 1, mmap.PROT_READ, mmap.MAP_SHARED, lock, None); os.close(lock)",
+    );
+    let mut daemon = Script::python(&cluster, &format!("lock = locked('daemon')\n{AS_DAEMON}"));
+    assert!(daemon.succeeds("pages = mapped('unsynced')"));
+    lose(&cluster, &["left", "passed", "kept", "daemon"], || {});
+    assert!(daemon.succeeds("pages[0] += 1; os.close(lock); change()") && !daemon.succeeds("pages.flush()"));
+    assert!(supervisor.succeeds("change(); pages = mapped('later'); pages[0] += 1; pages.flush()"));
+    assert!(!child.succeeds("change()") && !child.succeeds("pages[0] += 1; pages.flush()"));
+    assert!(!mapper.succeeds("change()"));
+    assert_eq!(shell(&cluster.path(1, ""), "cat later inherited unsynced"), "1\n0\n0\n");
+}
+
+#[test]
+fn a_parent_is_told_of_its_refused_stores_although_its_child_has_had_the_kernels_report() {
+    let cluster = Cluster::up("--sets 1");
+    let mut parents = ["synced", "closed"].map(|name| {
+        fs::write(cluster.path(0, name), "0").unwrap();
+        let setup = format!(
+            "pages, (ready, say), (wait, end) = mapped('{name}'), os.pipe(), os.pipe()
+if not os.fork():
+    os.close(end); locked('{name}.lock'); os.write(say, b'.'); os.read(wait, 1)
+    try: pages.flush()
+    finally: os._exit(0)
+os.read(ready, 1)"
+        );
+        Script::python(&cluster, &setup)
+    });
+    lose(&cluster, &["synced.lock", "closed.lock"], || {});
+    for (parent, call) in parents.iter_mut().zip(["pages.flush()", "os.close(3)"]) {
+        assert!(parent.succeeds("pages[0] += 1; os.close(end); os.wait()"));
+        assert!(!parent.succeeds(call), "{call} does not report the loss");
+        assert!(parent.succeeds("pages[0] = ord('2'); pages.flush()"));
+    }
+    assert_eq!(shell(&cluster.path(1, ""), "cat synced closed"), "22");
+}
+
+/// The file stays open a second time, so only the kernel's report of the last `close` tells that its lock has gone.
+#[test]
+fn a_program_goes_on_as_soon_as_it_has_closed_its_lost_locks_however_many_they_are() {
+    let cluster = Cluster::up("--sets 1");
+    let setup =
+        "locks = [locked(f'lock{n}') for n in range(100)]; again = [open(f'lock{n}') for n in range(100)]";
+    let mut program = Script::python(&cluster, setup);
+    lose(&cluster, &["lock0", "lock99"], || {});
+    assert!(!program.succeeds("change()"));
+    assert!(program.succeeds("os.closerange(locks[0], locks[-1] + 1); change()"));
+}
+
+#[test]
+#[ignore = "known issue: lost-lock-helpers"]
+fn a_lost_lock_stops_the_stores_into_a_mapping_that_was_inherited_without_its_descriptor() {
+    let cluster = Cluster::up("--sets 1");
+    fs::write(cluster.path(0, "data"), "before").unwrap();
+    let setup = format!("os.closerange(3, 99)\n{AS_WORKER}\n{}", take_lock("lock"));
+    let mut worker = Script::mapping(&cluster, "data", &setup);
+    lose(&cluster, &["lock"], || fs::write(cluster.path(1, "data"), "theirs").unwrap());
+    assert!(!worker.succeeds("store"), "the next holder's data is overwritten");
 }
 
 #[test]

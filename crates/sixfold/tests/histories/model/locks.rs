@@ -8,7 +8,7 @@ use std::fmt;
 use std::ops::Range;
 
 use super::{Flow, Id, Inode, Step, Stop};
-use crate::call::{Call, HEAD, LockApi, LockMode, LockRequest, Opening, Outcome};
+use crate::call::{Call, HEAD, LockApi, LockMode, LockRequest, Outcome};
 
 /// `flock` locks never meet range locks, so the model keeps them on a byte that no range includes.
 const FLOCK_BYTE: u8 = HEAD as u8 + 1;
@@ -204,25 +204,23 @@ impl Step<'_> {
         self.succeed()
     }
 
-    /// A process that may have lost a lock may be refused any change, which then does not happen. The mount cannot tell whose
-    /// stores a page holds, so those of its other processes may be refused too.
+    /// Until it has unlocked or closed the file, a process that may have lost a lock may be refused any change, which then does
+    /// not happen. So may anybody's stores into a file that it has open to read and write.
     pub(super) fn excuse_stopped_program(&self) -> Flow {
-        use Call::*;
-        let (call, Owner { mount, process, .. }) = (&self.record.call, self.owner(None));
-        let is_change = match call {
-            Open(_, _, opening, _) => *opening != Opening::Existing,
-            Mkdir(..) | Symlink(..) | Link(..) | Unlink(_) | Rmdir(_) | Rename(..) => true,
-            Chmod(..) | Chown(..) | Chgrp(..) | SetXattr(..) => true,
-            Truncate(..) | Pwrite(..) | Append(_) | Store(..) | CopyRange(..) => true,
-            _ => false,
+        let Owner { mount, process, .. } = self.owner(None);
+        // The kernel can keep a file for a moment after an asynchronous call, and only then reports its last `close`.
+        let may_linger = self.record.caller.is_asynchronous();
+        let stands = |lock: &Lock| match lock.standing {
+            Standing::Held => false,
+            Standing::InDoubt | Standing::Lost => true,
+            Standing::Closed => may_linger && self.tree.get(lock.inode).fenced & self.mount_bit() != 0,
         };
-        let may_be_lost = |lock: &self::Lock| {
+        let may_be_lost = |lock: &Lock| {
             lock.owner.mount == mount
-                && (lock.owner.process == process || matches!(call, Store(..)))
-                && lock.standing != Standing::Held
-                && self.tree.get(lock.inode).fenced & self.mount_bit() != 0
+                && (lock.owner.process == process || self.entry.fellow_storers.contains(&lock.owner.process))
+                && stands(lock)
         };
-        let is_excused = is_change && self.failed_with(libc::EIO) && self.tree.locks.iter().any(may_be_lost);
+        let is_excused = self.failed_with(libc::EIO) && self.tree.locks.iter().any(may_be_lost);
         if is_excused { Err(Stop::Returned) } else { Ok(()) }
     }
 

@@ -274,7 +274,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-database-name-forgotten](bug-database-name-forgotten.md) | A second machine got into an SQLite database while `find` ran |
 | [bug-own-write-drops-set-id](bug-own-write-drops-set-id.md) | A hidden caller's `fchmod` was refused after a write had dropped a set-id bit |
 | [bug-running-program](bug-running-program.md) | Open: another machine can overwrite a running program |
-| [bug-hidden-truncation](bug-hidden-truncation.md) | Open: a hidden caller's `ftruncate` can be refused on one machine |
+| [bug-hidden-truncation](bug-hidden-truncation.md) | A hidden caller's `ftruncate` was refused on one machine |
 | [bug-created-file-stays-empty](bug-created-file-stays-empty.md) | A file that was opened by a create could stay empty for the kernel |
 | [bug-unchanged-store](bug-unchanged-store.md) | A store of the value that an old page showed was dropped |
 | [bug-status-forgets-damage](bug-status-forgets-damage.md) | `status` forgot the files beyond repair at a restart |
@@ -285,7 +285,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-late-release](bug-late-release.md) | A lock still counted after its last `close`, when many files were closed at once |
 | [bug-change-outlives-its-lock](bug-change-outlives-its-lock.md) | A change that was under way landed after a failed unlock had cost the lock |
 | [bug-gaps-in-the-journal-fence](bug-gaps-in-the-journal-fence.md) | Two gaps in the fence on SQLite's journals, and a false error |
-| [bug-futile-refresh](bug-futile-refresh.md) | Two kinds of call wait for a refresh that cannot come |
+| [bug-futile-refresh](bug-futile-refresh.md) | Two kinds of call waited for a refresh that could not come |
 | [bug-unsaved-revocation](bug-unsaved-revocation.md) | `credential revoke` succeeded although no server had saved the revocation |
 | [bug-backup-over-a-store](bug-backup-over-a-store.md) | A backup that was copied over the data folders restored nothing |
 | [bug-status-too-hopeful](bug-status-too-hopeful.md) | `status` counted a server with an empty or hung disk as a full voter |

@@ -1,14 +1,14 @@
-# A hidden caller's `ftruncate` can be refused on one machine
+# A hidden caller's `ftruncate` was refused on one machine
 
 **Found by** an independent tester.
 
-**Open.**
+**How it showed.** A caller that `/proc` hides wrote at the end of a file, and truncated it back. While other programs on the same machine called `stat`, up to one truncation in ten got `EINTR`, and changed nothing.
 
-**How it shows.** A caller that `/proc` hides writes at the end of a file, and truncates it back. While other programs on the same machine call `stat`, about one truncation in ten gets `EINTR`, and changes nothing.
+**Cause.** The mount [refuses](bug-failed-write-truncates.md) a hidden truncation to any size that the kernel may have taken for the end. A `stat` raises the kernel's size to what it has found.
+If the write overtook that raise, the old size went back on the list.
 
-**Cause,** by reading. The mount [refuses](bug-failed-write-truncates.md) a hidden truncation to any size that the kernel may have taken for the end. A `stat` that overlaps the write reports the old size, which then counts as such a size again.
+**Fix.** A raise cannot lower the size. So a truncation below the end of this machine's own writes is a program's, unless a reply has told the kernel of less since. Writes had that rule already. The tester's case went from 34 refusals in 3,000 to none in 13,000.
 
-The kernel discards that reply, so the mount could ignore it. But the old size also reaches the kernel by a raise, and by the next lookup, which repeats the last size told. To ignore one size too many would let a failed write
-truncate another machine's append. We kept the refusal.
+**Cost.** None.
 
-**Test.** `a_hidden_caller_can_take_back_its_write_while_others_call_stat` is expected to fail.
+**Test.** `a_hidden_caller_can_take_back_its_write_while_others_call_stat`.

@@ -16,6 +16,12 @@ The helper now puts each generic option in one of three classes, which [the guid
 
 The package also installs the helper as `mount.fuse.sixfold`, the type by which mount(8) knows a volume that is not in fstab.
 
+## Which option wins
+
+A reviewer suspected that `rw` could override `ro`, and `allow-suid` override `nosuid`, in ways that mount(8) does not. We tried over 30 mounts and remounts with util-linux 2.38, and found no such case.
+mount(8) settles `ro` against `rw` before it calls the helper, and the helper lets a restriction win over each of our second names. Two things do lift a restriction, and do so on any file system.
+A remount starts again from fstab, and one that names a source as well as the directory goes straight to the kernel with mount(8)'s defaults. The guide now warns of both.
+
 ## Why the checks missed it
 
 The helper was run only by the test that follows the deployment guide, with the guide's own options. `mount_options.rs` now runs the real mount(8) against an fstab of its own, and tries

@@ -293,7 +293,7 @@ impl Filesystem for Mount {
         offset: u64, length: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
     ) {
         let from = Position { inode: self.tree.inode(from), node: from, offset: from_offset };
-        self.attrs.note_lock_holder(to);
+        self.attrs.note_write_request(to);
         self.serve.on_inode("copy", request, to, reply, |inode| {
             self.files.clone().copy(from, Position { inode, node: to, offset }, length, Caller::of(request))
         });
@@ -303,7 +303,11 @@ impl Filesystem for Mount {
         &self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u64, mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        self.attrs.note_lock_holder(ino);
+        // Before Linux 6.1, an allocation that keeps the size may come without the inode's lock.
+        match mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
+            true => self.attrs.note_lock_holder(ino),
+            false => self.attrs.note_write_request(ino),
+        }
         self.serve.on_inode("fallocate", request, ino, reply, |inode| {
             self.files.clone().allocate(Position { inode, node: ino, offset }, length, mode, Caller::of(request))
         });

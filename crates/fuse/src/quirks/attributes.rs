@@ -112,9 +112,17 @@ impl KernelAttrs {
     }
 
     /// Supplies what exists only once the volume is mounted. This must come before the first request is read.
-    pub(crate) fn attach(&self, mount_point: &MountPoint, device: OwnedFd, connection: Connection) {
+    pub(crate) fn attach(
+        self: &Arc<Self>,
+        mount_point: &MountPoint,
+        device: OwnedFd,
+        connection: Connection,
+    ) {
         self.tree.attach(mount_point.device, connection.clone());
-        _ = self.refresher.set(Refresher::new(mount_point, connection.clone()));
+        let this = Arc::downgrade(self);
+        let note_finished =
+            move |node, thread| _ = this.upgrade().map(|it| it.sizes.note_finished(node, thread));
+        _ = self.refresher.set(Refresher::new(mount_point, connection.clone(), note_finished));
         _ = self.memory_readers.set(Watchers::new(connection.clone()));
         let watchers = Arc::new(Watchers::new(connection.clone()));
         let notifications = Arc::new(Notifications::new(device, connection));
@@ -497,12 +505,12 @@ impl KernelAttrs {
         Some(self.refresh_within(THREAD_WAIT_MAX, inode, node, Goal::SizeAtMost(end)).await?.is_none())
     }
 
-    /// Notes that a program's write has arrived. This must be called in the order of the kernel's requests.
+    /// Notes that a program's write, copy or allocation has arrived. This must be called in the order of the kernel's requests.
     pub(crate) fn note_write_request(&self, node: INodeNo) {
         self.sizes.note_next_request(node);
     }
 
-    /// The same for an `fsync`, a copy or an allocation. Each can keep the inode's lock for long, and must not pass for a truncation.
+    /// The same for an `fsync`, or an allocation that keeps the size. Each can keep the inode's lock for long, and must not pass for a truncation.
     pub(crate) fn note_lock_holder(&self, node: INodeNo) {
         self.sizes.note_lock_holder(node);
     }
@@ -641,9 +649,7 @@ impl KernelAttrs {
         };
         let wait = wait_in_steps(limit, |step| self.client.sleep(step));
         let Either::Left((taken, _)) = select(pin!(refresh), pin!(wait)).await else { return None };
-        let Some((thread, permissions)) = taken else { return Some(None) };
-        self.sizes.note_finished(node, thread);
-        Some(Some(permissions))
+        Some(taken)
     }
 }
 

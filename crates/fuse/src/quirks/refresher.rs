@@ -25,8 +25,8 @@ use sixfold_protocol::hash::HashSet;
 use sixfold_protocol::timing::THREAD_POLL;
 use sixfold_transport::Pool;
 
-use super::descriptors;
 use super::waiters::give_up_descriptors;
+use super::{descriptors, submounts};
 use crate::mount_point::{Device, MountPoint};
 
 const THREADS_MAX: usize = 64;
@@ -97,11 +97,16 @@ struct Job {
     node: INodeNo,
     route: Route,
     goal: Goal,
-    done: oneshot::Sender<Result<(u32, Permissions), Miss>>,
+    done: oneshot::Sender<Result<Permissions, Miss>>,
 }
 
 impl Refresher {
-    pub(super) fn new(MountPoint { path, device, .. }: &MountPoint, connection: Connection) -> Self {
+    /// `note_finished` is told of each thread that has refreshed a node, even if nobody waits for it any longer.
+    pub(super) fn new(
+        MountPoint { path, device, .. }: &MountPoint,
+        connection: Connection,
+        note_finished: impl Fn(INodeNo, u32) + Send + Sync + 'static,
+    ) -> Self {
         let shared =
             Arc::new(Shared { mount_point: path.clone(), device: *device, threads: Mutex::default() });
         let own = shared.clone();
@@ -113,23 +118,27 @@ impl Refresher {
                 let apart = thread::Builder::new().spawn_scoped(scope, || own.run_apart(&job));
                 apart.ok().and_then(|apart| apart.join().ok()).unwrap_or(Err(Miss::Failed))
             });
-            if let Err(miss) = &taken {
-                tracing::debug!(?miss, inode = %job.inode, "cannot refresh the kernel's copy of attributes");
+            match &taken {
+                Ok((thread, _)) => note_finished(job.node, *thread),
+                Err(miss) => {
+                    tracing::debug!(?miss, inode = %job.inode, "cannot refresh the kernel's copy of attributes")
+                }
             }
+            let taken = taken.map(|(_, permissions)| permissions);
             // A task that is woken from outside the client would not be run.
             connection.spawn(async move { _ = job.done.send(taken) });
         });
         Self { pool: Mutex::new(pool), shared }
     }
 
-    /// Gives the thread that has done the work, and the permissions that the kernel has afterwards.
+    /// Gives the permissions that the kernel has afterwards.
     pub(super) async fn refresh(
         &self,
         inode: InodeId,
         node: INodeNo,
         route: Route,
         goal: Goal,
-    ) -> Result<(u32, Permissions), Miss> {
+    ) -> Result<Permissions, Miss> {
         let (done, finished) = oneshot::channel();
         self.pool.lock().submit(Job { inode, node, route, goal, done });
         finished.await.unwrap_or(Err(Miss::Failed))
@@ -158,8 +167,11 @@ impl Shared {
     fn reach(&self, &Job { inode, node, ref route, .. }: &Job) -> Option<OwnedFd> {
         let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let top = || {
-            let top = openat(CWD, &self.mount_point, flags, Mode::empty()).ok();
-            top.filter(|top| self.is_of(top, InodeId::ROOT, INodeNo::ROOT))
+            let top_at = |path: &PathBuf| {
+                let top = openat(CWD, path, flags, Mode::empty()).ok();
+                top.filter(|top| self.is_of(top, InodeId::ROOT, INodeNo::ROOT))
+            };
+            top_at(&self.mount_point).or_else(|| submounts::tops(self.device).iter().find_map(top_at))
         };
         let open = |path: &[u8]| openat(top()?, path, flags, Mode::empty()).ok();
         let by_handle = || OPENS_HANDLES.then(|| open_node(&top()?, node).ok())?;

@@ -315,9 +315,11 @@ impl Sizes {
         self.with(node, |told| told.lowering.strong_count() > 0) == Some(true)
     }
 
-    /// The request has the inode's lock, so the last setter has finished.
+    /// The request has the inode's lock, so the last setter and the last writer have finished.
     pub(super) fn begin_setattr(&self, node: INodeNo) -> Setattr<'_> {
-        self.with(node, |told| (told.is_being_set, told.setter, told.zeroer) = (true, None, None));
+        self.with(node, |told| {
+            (told.is_being_set, told.setter, told.zeroer, told.writer) = (true, None, None, None)
+        });
         Setattr(self, node)
     }
 
@@ -347,7 +349,7 @@ impl Sizes {
         self.with(node, |told| told.zeroer = None);
     }
 
-    /// Notes a program's write or an `lseek`. Those need the inode's lock, so the last setter has finished. A write-back
+    /// Notes a program's write, copy, allocation or `lseek`. Those need the inode's lock, so the last setter has finished. A write-back
     /// needs no such lock, and proves nothing.
     pub(super) fn note_next_request(&self, node: INodeNo) {
         self.with(node, |told| {

@@ -4,21 +4,38 @@
 
 use std::collections::HashSet;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use crate::mount_point::Device;
+
+/// The letters for which `mountinfo` has a code.
+const ESCAPED: &str = "\\ \t\n";
 
 /// Whether there is a mount at or beneath this absolute path within the volume.
 pub(super) fn exist_at((major, minor): Device, path: &[u8]) -> bool {
     let (device, mut namespaces) = (format!("{major}:{minor}"), HashSet::new());
-    let escape = |path: String, letter: char| path.replace(letter, &format!("\\{:03o}", letter as u8));
-    let path = "\\ \t\n".chars().fold(String::from_utf8_lossy(path).into_owned(), escape);
+    let escape = |path: String, letter: char| path.replace(letter, &code(letter));
+    let path = ESCAPED.chars().fold(String::from_utf8_lossy(path).into_owned(), escape);
     let processes = fs::read_dir("/proc").into_iter().flatten().flatten().map(|entry| entry.path());
     // Only root is shown the namespaces of other users' processes, but anybody may read their mounts.
     processes
         .filter(|process| fs::read_link(process.join("ns/mnt")).map_or(true, |it| namespaces.insert(it)))
         .filter_map(|process| fs::read(process.join("mountinfo")).ok())
         .any(|table| has_mount_at(&String::from_utf8_lossy(&table), &device, &path))
+}
+
+/// Where this mount namespace shows the top of the volume, which may have been moved since it was mounted.
+pub(super) fn tops((major, minor): Device) -> Vec<PathBuf> {
+    let (device, table) = (format!("{major}:{minor}"), fs::read("/proc/self/mountinfo").unwrap_or_default());
+    let table = String::from_utf8_lossy(&table);
+    let unescape = |path: String, letter: char| path.replace(&code(letter), &letter.to_string());
+    let tops = table.lines().filter_map(Mount::parse).filter(|it| it.device == device && it.root == "/");
+    tops.map(|top| ESCAPED.chars().rev().fold(top.at.to_string_lossy().into_owned(), unescape).into())
+        .collect()
+}
+
+fn code(letter: char) -> String {
+    format!("\\{:03o}", letter as u8)
 }
 
 /// The start of a line of `mountinfo`.

@@ -117,7 +117,7 @@ impl KernelAttrs {
         size: u64,
         thread: u32,
     ) -> Truncation {
-        if !self.may_be_kernels_end(node, handle, size) {
+        if self.sizes.is_surely_inside(node, size) || !self.may_be_kernels_end(node, handle, size) {
             return Truncation::Programs;
         }
         match Syscall::of(thread, &self.client).await {

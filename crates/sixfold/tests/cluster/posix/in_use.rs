@@ -505,7 +505,6 @@ fn a_running_program_cannot_be_opened_for_writing_on_another_machine() {
 }
 
 #[test]
-#[ignore = "known issue: hidden-truncation"]
 fn a_hidden_caller_can_take_back_its_write_while_others_call_stat() {
     if !may_switch_user() {
         return;

@@ -328,6 +328,29 @@ fn an_interrupted_upgrade_may_have_held_the_lock_only_if_its_mount_then_lost_its
 }
 
 #[test]
+fn a_waiter_that_has_met_a_holder_may_be_handed_the_lock_later_without_hearing_of_it() {
+    let range = |mode| LockRequest { api: LockApi::Fcntl, mode, bytes: 0..2 };
+    let (take, free) = (Call::Lock(FD, range(LockMode::Exclusive)), Call::Lock(FD, range(LockMode::Unlock)));
+    let refused =
+        History::new().then(HERE, take.clone(), Done).then(HERE, free, Done).then(HERE, take, Failed(EAGAIN));
+    let waited = |history: History, calls| {
+        history.during(calls, THERE, Call::LockWait(FD, range(LockMode::Exclusive)), Failed(EINTR))
+    };
+    waited(refused.clone(), 2).is_rejected();
+    waited(refused.then(THERE, Call::LoseLocks, Done), 3).is_accepted();
+}
+
+#[test]
+fn a_lost_lock_need_not_stop_a_change_that_began_before_it_was_granted() {
+    let take = || lock(LockApi::Fcntl, LockMode::Exclusive, 0..4);
+    let lost = History::new().then(HERE, take(), Done).then(HERE, Call::LoseLocks, Done);
+    let seen = lost.then(THERE, take(), Done).then(THERE, Call::Pread(FD), bytes(b""));
+    let landed = seen.then(THERE, Call::Pread(FD), bytes(b"+"));
+    landed.clone().during(5, NEIGHBOUR, Call::Append(FD), Done).is_accepted();
+    landed.during(4, NEIGHBOUR, Call::Append(FD), Done).is_rejected();
+}
+
+#[test]
 fn range_locks_conflict_by_the_byte_and_go_with_any_close() {
     let exclusive = |bytes| lock(LockApi::Fcntl, LockMode::Exclusive, bytes);
     let locked = History::new().then(HERE, exclusive(0..2), Done);

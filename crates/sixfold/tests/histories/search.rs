@@ -163,7 +163,7 @@ impl<'a> Search<'a> {
                 _ => {}
             }
         }
-        if running.may_return && entry.record.is_look() {
+        if running.may_return && entry.record.is_look() && !entry.may_hold_unaware() {
             running.points.clear();
         }
     }

@@ -8,7 +8,7 @@ use std::fmt;
 use std::ops::Range;
 
 use super::{Flow, Id, Inode, Step, Stop};
-use crate::call::{Call, HEAD, LockApi, LockMode, LockRequest, Outcome};
+use crate::call::{Call, HEAD, LockApi, LockMode, LockRequest, Outcome, Time};
 
 /// `flock` locks never meet range locks, so the model keeps them on a byte that no range includes.
 const FLOCK_BYTE: u8 = HEAD as u8 + 1;
@@ -41,6 +41,8 @@ pub(super) struct Lock {
     byte: u8,
     is_exclusive: bool,
     standing: Standing,
+    /// When its owner was first told that it had a lock on the file.
+    known_from: Time,
 }
 
 impl fmt::Display for Lock {
@@ -106,10 +108,9 @@ impl Step<'_> {
             self.end_fence_if_unlocked(inode.id);
             return self.succeed();
         }
-        // A waiter on a silent mount may be handed the lock, lose it without hearing of either, and then be interrupted.
-        // It holds that lock apart from any that its owner had before.
+        // A waiter that is unaware of its lock holds it apart from any that its owner had before.
         let waiter = self.owner(Some(WAITING));
-        let may_hold_unaware = self.entry.spans_silence && self.failed_with(libc::EINTR);
+        let may_hold_unaware = self.entry.may_hold_unaware();
         if self.progress.stage == 1 {
             let is_held =
                 self.tree.locks.iter().any(|it| (it.owner, it.standing) == (waiter, Standing::Held));
@@ -139,9 +140,17 @@ impl Step<'_> {
             lock.standing = Standing::Lost;
         }
         let owner = if may_hold_unaware { waiter } else { owner };
+        let earlier = self.tree.locks.iter().find(|lock| (lock.inode, lock.owner) == (inode.id, owner));
+        let known_from = earlier.map_or(self.record.end, |lock| lock.known_from);
         self.unlock(inode.id, owner, bytes.clone());
-        let taken =
-            bytes.map(|byte| Lock { inode: inode.id, owner, byte, is_exclusive, standing: Standing::Held });
+        let taken = bytes.map(|byte| Lock {
+            inode: inode.id,
+            owner,
+            byte,
+            is_exclusive,
+            standing: Standing::Held,
+            known_from,
+        });
         self.tree.locks.extend(taken);
         self.tree.locks.sort();
         if may_hold_unaware { self.next_stage() } else { self.succeed() }
@@ -224,12 +233,14 @@ impl Step<'_> {
         if is_excused { Err(Stop::Returned) } else { Ok(()) }
     }
 
-    /// A mount that has lost a lock on a file must not change the file's bytes, attributes or names.
+    /// A mount that has lost a lock on a file must not change the file's bytes, attributes or names. A call that began
+    /// before the lock was known to be held cannot be counting on it.
     pub(super) fn check_fence(&self, file: Inode) -> Flow {
         self.excuse_fenced(file)?;
         let lost = (file.id, self.record.caller.mount, Standing::Lost);
-        let has_lost =
-            self.tree.locks.iter().any(|lock| (lock.inode, lock.owner.mount, lock.standing) == lost);
+        let has_lost = self.tree.locks.iter().any(|lock| {
+            (lock.inode, lock.owner.mount, lock.standing) == lost && lock.known_from <= self.record.start
+        });
         if has_lost { Err(Stop::Disagrees) } else { Ok(()) }
     }
 }

@@ -201,6 +201,15 @@ pub(crate) struct Entry<'a> {
     pub(crate) is_cut_short: bool,
 }
 
+impl Entry<'_> {
+    /// A waiter on a silent mount may be handed the lock, lose it without hearing of either, and then be interrupted.
+    pub(crate) fn may_hold_unaware(&self) -> bool {
+        matches!(self.record.call, Call::LockWait(..))
+            && self.record.outcome == Outcome::Failed(EINTR)
+            && self.spans_silence
+    }
+}
+
 /// A change waits a little longer than this for a mount that has its file open.
 pub(crate) const BEHIND_AFTER: Time = 500 * MILLISECOND;
 

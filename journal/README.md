@@ -263,6 +263,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-link-refused-by-a-double-count](bug-link-refused-by-a-double-count.md) | The kernel subtracted one `unlink` twice, and refused a `link` |
 | [bug-overlay-copies-an-old-time](bug-overlay-copies-an-old-time.md) | Overlayfs was given an old time for a directory that had been busy |
 | [bug-laggard-cut-off-from-a-source](bug-laggard-cut-off-from-a-source.md) | A write failed because its fifth server reached too few peers to catch up |
+| [bug-forged-relay](bug-forged-relay.md) | A writer could give any contents to a server whose repair it relayed |
 | [bug-home-unaware-that-it-lags](bug-home-unaware-that-it-lags.md) | A home that was refused all leases kept its callers waiting for ever |
 | [bug-restored-name-deletes-a-file](bug-restored-name-deletes-a-file.md) | Removing a name that a restore had brought back deleted a file that had another |
 | [bug-local-locks](bug-local-locks.md) | A lock on a directory or special file binds only one machine (open) |

@@ -14,7 +14,7 @@ the one that is behind may have no peers at all. The copying is the ordinary rep
 A relay can be long, and the home may not need it. So after 2 s a mount that misses a server also forwards its large writes.
 
 **Cost.** Three new messages in wire version 18. None is sent until a write has waited for 0.3 s. The first write to such a file takes that long, plus the copying, which passes the leader's link twice.
-A writer can now make a copy partial, but only on a server that reaches fewer than four peers.
+At first the server believed the leader, which was [a bug of its own](bug-forged-relay.md).
 
 **What stays.** A write still waits only 20 s for a server that is catching up, by either way. A store that has lost data needs its peers, and so does a server that has just started.
 `sixfold heal` does not return while a link is broken.

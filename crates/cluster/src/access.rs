@@ -8,6 +8,7 @@ use std::thread;
 
 use sixfold_protocol::access::{Principal, Role};
 use sixfold_protocol::message::Reply;
+use sixfold_protocol::relay::Signer;
 use sixfold_protocol::{SET_SIZE, ServerId, VolumeId};
 use sixfold_transport::{Channel, Fault, Outgoing, Policy, connect};
 
@@ -170,6 +171,17 @@ impl Access {
             let offers = Vec::from_iter(servers.iter().map(|&server| scope.spawn(move || has_saved(server))));
             offers.into_iter().filter_map(|offer| offer.join().expect("an offer does not panic")).collect()
         })
+    }
+}
+
+impl Signer for Access {
+    fn sign(&self, statement: &[u8]) -> Vec<u8> {
+        self.credential.endpoint().sign(statement)
+    }
+
+    fn is_signed_by(&self, server: ServerId, statement: &[u8], signature: &[u8]) -> bool {
+        let signer = self.credential.endpoint().signer_of(statement, signature);
+        signer.is_some_and(|name| self.authorize(&name, Some(server)).is_ok())
     }
 }
 

@@ -6,6 +6,7 @@ use std::path::Path;
 use sixfold_cluster::{Access, Authority, Credential, Volume};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::message::Reply;
+use sixfold_protocol::relay::Signer;
 use sixfold_protocol::{CredentialId, ServerId, VolumeId};
 use sixfold_transport::{Fault, Incoming, Outgoing, Policy};
 
@@ -116,4 +117,27 @@ fn an_appointment_shuts_out_every_earlier_credential_and_no_later_one() {
     let (third, second_appointed) = appoint(&second);
     let refused = |volume| [&unrecorded, &first_appointed, &second_appointed].map(|it| it.is_revoked(volume));
     assert_eq!((refused(&second), refused(&third)), ([true, false, false], [true, true, false]));
+}
+
+#[test]
+fn a_signature_counts_only_from_the_named_server_and_only_until_that_is_revoked() {
+    let (authority, server) = (Authority::generate(ID), ServerId(3));
+    let node =
+        |authority: &Authority, role| Access::new(first_version(), authority.issue_in_memory(role)).unwrap();
+    let (asker, source) =
+        (node(&authority, Role::Server(ServerId(0))), node(&authority, Role::Server(server)));
+    let signature = source.sign(b"said");
+    assert!(asker.is_signed_by(server, b"said", &signature));
+    assert!(!asker.is_signed_by(server, b"never said", &signature));
+    assert!((0..signature.len()).all(|length| !asker.is_signed_by(server, b"said", &signature[..length])));
+    for forger in [
+        node(&authority, Role::Client),
+        node(&authority, Role::Admin),
+        node(&authority, Role::Server(ServerId(2))),
+        node(&Authority::generate(ID), Role::Server(server)),
+    ] {
+        assert!(!asker.is_signed_by(server, b"said", &forger.sign(b"said")), "{:?}", forger.principal());
+    }
+    let informed = asker.with_volume(first_version().with_revoked(source.principal().credential));
+    assert!(!informed.is_signed_by(server, b"said", &signature));
 }

@@ -1,19 +1,20 @@
-//! Fetches that a leader makes for a server which must catch up, and reaches too few of its peers for that.
+//! Questions that a leader passes on for a server which must catch up, and reaches too few of its peers for that.
 //!
-//! They need no lock, since each names its version. So a repair goes on after the lock term that offered it has ended.
+//! They need no lock, and their answers are signed. So a repair goes on after the lock term that offered it has ended.
 
 use std::collections::BTreeMap;
 
-use sixfold_protocol::message::{Data, InodeRequest, Want};
-use sixfold_protocol::{InodeId, ServerId, Version};
+use sixfold_protocol::message::InodeRequest;
+use sixfold_protocol::relay::{Question, Signed};
+use sixfold_protocol::{InodeId, ServerId};
 
 use crate::session::Sessions;
 
-/// The fetches under way, by their serials.
+/// The questions under way, by their serials.
 #[derive(Default)]
 pub(crate) struct Relays(BTreeMap<u64, Sent>);
 
-/// The server's request that a fetch will answer.
+/// The server that waits for an answer.
 #[derive(Clone, Copy)]
 pub(crate) struct Asker {
     pub(crate) inode: InodeId,
@@ -30,34 +31,35 @@ struct Sent {
 
 impl Relays {
     /// Without credit the answer is no, and the server tries again.
-    pub(crate) fn fetch(
+    pub(crate) fn pass_on(
         &mut self,
         sessions: &mut Sessions,
         asker: Asker,
         serial: u64,
         source: ServerId,
-        (at, want): (Version, Want),
+        question: Box<Question>,
     ) {
         if !sessions[source].is_answering()
-            || want.credit().is_some_and(|bytes| !sessions.spend_credit(source, serial, bytes))
+            || question.credit().is_some_and(|bytes| !sessions.spend_credit(source, serial, bytes))
         {
             return asker.answer(sessions, None);
         }
-        sessions.send_about(asker.inode, source.slot(), InodeRequest::Fetch { serial, at, want });
+        sessions.send_about(asker.inode, source.slot(), InodeRequest::Attest(serial, question));
         self.0.insert(serial, Sent { asker, source, session: sessions[source].serial() });
     }
 
-    pub(crate) fn awaits(&self, serial: u64) -> bool {
-        self.0.contains_key(&serial)
-    }
-
-    pub(crate) fn handle_fetched(&mut self, sessions: &mut Sessions, serial: u64, data: Option<Data>) {
+    pub(crate) fn handle_attested(
+        &mut self,
+        sessions: &mut Sessions,
+        serial: u64,
+        signed: Option<Box<Signed>>,
+    ) {
         if let Some(sent) = self.0.remove(&serial) {
-            sent.asker.answer(sessions, data);
+            sent.asker.answer(sessions, signed);
         }
     }
 
-    /// Fails the fetches whose sources have stopped answering.
+    /// Fails the questions whose sources have stopped answering.
     pub(crate) fn run(&mut self, sessions: &mut Sessions) {
         let is_lost = |_: &u64, sent: &mut Sent| {
             !sessions[sent.source].is_answering() || sessions[sent.source].serial() != sent.session
@@ -70,9 +72,9 @@ impl Relays {
 
 impl Asker {
     /// In a later session the server may have restarted, and the serial may be that of another request.
-    fn answer(self, sessions: &mut Sessions, data: Option<Data>) {
+    fn answer(self, sessions: &mut Sessions, signed: Option<Box<Signed>>) {
         if sessions[self.server].serial() == self.session {
-            sessions.send_about(self.inode, self.server.slot(), InodeRequest::Relayed(self.serial, data));
+            sessions.send_about(self.inode, self.server.slot(), InodeRequest::Relayed(self.serial, signed));
         }
     }
 }

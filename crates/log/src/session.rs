@@ -669,7 +669,7 @@ impl Sessions {
     /// Notes a message, which shows that the server is alive. Returns it if it concerns others too.
     pub(crate) fn handle_reply(&mut self, server: ServerId, reply: Reply, now: Instant) -> Option<Reply> {
         // A stream's fragments may have come on the bulk connection, while the session's own is dead.
-        if let Reply::Inode(_, InodeReply::Fetched(serial, _)) = reply
+        if let Reply::Inode(_, InodeReply::Fetched(serial, _) | InodeReply::Attested(serial, _)) = reply
             && self.get(server).credit.refund(serial) == Some(Class::Stream)
         {
             return Some(reply);

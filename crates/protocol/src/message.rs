@@ -17,6 +17,7 @@ use crate::item::{Key, Page};
 use crate::metadata::Metadata;
 use crate::query::{Answer, Query};
 use crate::read_lease::{Part, ReadLease};
+use crate::relay::{Offer, Question, Signed};
 use crate::watch::{Interest, Watcher};
 use crate::{
     BootId, ClientId, FRAGMENT, GrantId, InodeId, Instant, OpId, ServerId, TermId, Ticket, Version, VolumeId,
@@ -196,24 +197,11 @@ pub enum InodeRequest {
     /// Answers [`InodeReply::Changed`].
     Heeded(OpId),
     /// Offers a server that is behind to read for it from peers that it may be unable to reach.
-    OfferRelay(Box<RelayOffer>),
-    /// Answers the [`InodeReply::Relay`] with this number.
-    Relayed(u64, Option<Data>),
-}
-
-/// All that a server needs to repair its copy through the leader, without hearing from any peer.
-#[derive(Clone, Debug, PartialEq, Deserialize)]
-pub struct RelayOffer {
-    /// The leader's write grant from this server.
-    pub grant: GrantId,
-    /// The version that the leader's next log entry will build on.
-    pub version: Version,
-    /// If not, the version is a recovery entry that four servers have.
-    pub is_committed: bool,
-    /// The metadata at that version.
-    pub metadata: Metadata,
-    /// By slot, the servers that have the version, and that the leader reaches.
-    pub sources: [bool; crate::SET_SIZE],
+    OfferRelay(Offer),
+    /// Passes on the question of an [`InodeReply::Relay`]. The answer is [`InodeReply::Attested`] with this number.
+    Attest(u64, Box<Question>),
+    /// Brings back the answer to the [`Question`] with this number, if there is one.
+    Relayed(u64, Option<Box<Signed>>),
 }
 
 /// A writer's word that it has changed an inode.
@@ -485,17 +473,10 @@ pub enum InodeReply {
     Changed(OpId),
     /// The server's watchers have heeded the notice with this serial, or have let it run out.
     Notified(u64),
-    /// Takes up a [`RelayOffer`]: asks the client to fetch from another server. The answer is [`InodeRequest::Relayed`].
-    Relay {
-        /// A number for the answer.
-        serial: u64,
-        /// The server to fetch from.
-        source: ServerId,
-        /// The version.
-        at: Version,
-        /// The part of the inode to read.
-        want: Want,
-    },
+    /// Takes up an [`Offer`]: has the client put a question to another server. The answer is [`InodeRequest::Relayed`].
+    Relay(ServerId, Box<Question>),
+    /// Answers the [`InodeRequest::Attest`] with this number; `None` if the server cannot.
+    Attested(u64, Option<Box<Signed>>),
 }
 
 /// How the oldest ticket that waits for a grant compares with the holder's own.

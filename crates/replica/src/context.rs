@@ -3,6 +3,7 @@
 use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::{InodeReply, Reply};
+use sixfold_protocol::relay::Signer;
 use sixfold_protocol::{InodeId, Instant};
 use sixfold_store::Store;
 
@@ -16,6 +17,7 @@ pub(crate) struct Context<'a> {
     pub now: Instant,
     pub peering: &'a Peering,
     pub sessions: &'a Sessions,
+    pub signer: &'a dyn Signer,
     pub store: &'a mut Store,
     pub room: &'a mut Room,
     pub stats: &'a mut Stats,

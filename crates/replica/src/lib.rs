@@ -40,6 +40,7 @@ use sixfold_protocol::histogram::Histogram;
 use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::Request;
 use sixfold_protocol::query::Health;
+use sixfold_protocol::relay::Signer;
 use sixfold_protocol::{BootId, Clock, Instant, ServerId, Ticket, VolumeId};
 use sixfold_store::{Store, StoreError};
 
@@ -55,7 +56,7 @@ pub use crate::sessions::OpenSessions;
 type Result<T> = std::result::Result<T, StoreError>;
 
 /// A replica server's settings.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Config {
     /// The volume that it belongs to.
     pub volume: VolumeId,
@@ -65,6 +66,8 @@ pub struct Config {
     pub boot: BootId,
     /// How much memory and work its clients may take.
     pub limits: Limits,
+    /// Signs what leaders relay to its peers, and checks what they relay to it.
+    pub signer: Arc<dyn Signer>,
 }
 
 /// Counts since the server started.
@@ -133,9 +136,10 @@ impl ReplicaServer {
         peers: Arc<dyn Peers>,
         collector: Arc<dyn Collector>,
     ) -> Self {
+        let id = config.id;
         let node = Arc::new(Mutex::new(Node::new(config, store, clock)));
-        let prober = Prober::start(config.id, node.clone(), peers.clone());
-        Self { healer: Healer::start(config.id, node.clone(), peers, collector), prober, node, failure: None }
+        let prober = Prober::start(id, node.clone(), peers.clone());
+        Self { healer: Healer::start(id, node.clone(), peers, collector), prober, node, failure: None }
     }
 
     /// Takes a client's request. The replies come out of the next [`run`](Self::run).

@@ -10,6 +10,7 @@ macro_rules! context {
             now: $node.now,
             peering: &$node.peering,
             sessions: &$node.sessions,
+            signer: &*$node.signer,
             store: &mut $node.store,
             room: &mut $node.room,
             stats: &mut $node.stats,
@@ -30,6 +31,7 @@ use sixfold_protocol::inventory::Scope;
 use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::{Hello, InodeReply, InodeRequest, Lease, Reply, Request, Surrender};
 use sixfold_protocol::query::{Answer, Health, Query, probe_padding};
+use sixfold_protocol::relay::Signer;
 use sixfold_protocol::timing::{REPLICA_IDLE_TICK, REPLICA_TICK};
 use sixfold_protocol::{ClientId, Clock, InodeId, Instant, ServerId, Ticket, Version};
 use sixfold_store::{Store, StoreError};
@@ -82,6 +84,7 @@ pub(crate) struct Node {
     queue: Duration,
     surrenders: Surrenders,
     relays: Relays,
+    signer: Arc<dyn Signer>,
     stats: Stats,
     outbox: Outbox,
     /// An error of the store that a healing task has met.
@@ -90,7 +93,7 @@ pub(crate) struct Node {
 
 impl Node {
     pub(crate) fn new(config: Config, store: Store, clock: Arc<dyn Clock>) -> Self {
-        let (Config { volume, id, boot, limits }, now) = (config, clock.now());
+        let (Config { volume, id, boot, limits, signer }, now) = (config, clock.now());
         let peering = Peering::new(id, boot, store.superblock().clone()).begin_at(store.next_batch());
         Self {
             clock,
@@ -115,6 +118,7 @@ impl Node {
             queue: Duration::ZERO,
             surrenders: Surrenders::default(),
             relays: Relays::default(),
+            signer,
             stats: Stats::default(),
             outbox: Outbox::default(),
             failure: None,
@@ -239,11 +243,14 @@ impl Node {
             InodeRequest::CatchUp => self.backlog.want_if_room(inode, true),
             InodeRequest::OfferRelay(offer) => {
                 if self.locks.writer(inode, Some(offer.grant)) == Some(link) {
-                    self.relays.add_offer(inode, link, *offer, self.now);
+                    self.relays.add_offer(inode, link, offer, self.now);
                     self.backlog.want_if_room(inode, true);
                 }
             }
-            InodeRequest::Relayed(serial, data) => self.relays.handle_relayed(link, serial, data),
+            InodeRequest::Attest(serial, question) => {
+                self.reads.attest(&mut context!(self), link, serial, inode, question)?;
+            }
+            InodeRequest::Relayed(serial, signed) => self.relays.handle_relayed(link, serial, signed),
             InodeRequest::Forward(_) | InodeRequest::ReturnLease(..) => self.reject(link, NO_HOME.into()),
         }
         Ok(())

@@ -73,9 +73,12 @@ impl Parked {
 
 /// The inodes whose rows the server reads when it serves a request. A request for a lock waits in the lock's queue instead.
 fn needed_rows(request: &Request) -> &[InodeId] {
-    use InodeRequest::{Append, Committed, Fetch, RequestPromise};
+    use InodeRequest::{Append, Attest, Committed, Fetch, RequestPromise};
     match request {
-        Request::Inode(inode, Append { .. } | Committed(_) | RequestPromise { .. } | Fetch { .. })
+        Request::Inode(
+            inode,
+            Append { .. } | Committed(_) | RequestPromise { .. } | Fetch { .. } | Attest(..),
+        )
         | Request::Query(_, Query::Copy(inode, ..) | Query::RecoveryEntry(inode)) => {
             std::slice::from_ref(inode)
         }

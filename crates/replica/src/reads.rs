@@ -15,13 +15,14 @@ use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{BulkFetch, Data, InodeReply, Reply, Want};
 use sixfold_protocol::query::Answer;
+use sixfold_protocol::relay::{Finding, Question};
 use sixfold_protocol::{ClientId, InodeId, Instant, Version, wire};
 use sixfold_store::Deferred;
 
 use crate::context::Context;
 use crate::jobs::JobQueue;
 use crate::sync_point::SyncPoint;
-use crate::{Limits, Result, invariants};
+use crate::{Limits, Result, invariants, queries};
 
 /// Bounds the work for answers that wait while the disk is stuck. [`Limits::answer_bytes`] bounds their memory.
 const HELD_ANSWERS_MAX: usize = 512;
@@ -59,15 +60,22 @@ pub(crate) struct Queued {
 }
 
 /// The request that some data will answer.
-#[derive(Clone, Copy)]
 pub(crate) struct Reader {
     link: LinkId,
     client: ClientId,
     serial: u64,
     inode: InodeId,
     at: Version,
+    purpose: Purpose,
+}
+
+#[derive(PartialEq)]
+enum Purpose {
+    Fetch,
     /// A peer is asking, for a repair.
-    is_copy: bool,
+    Copy,
+    /// A leader is asking for a peer.
+    Relay(Box<Question>),
 }
 
 impl Reader {
@@ -101,13 +109,17 @@ impl Reads {
         want: Want,
     ) -> Result<()> {
         let client = cx.sessions.client(link);
-        self.read(cx, Reader { link, client, serial, inode, at, is_copy: false }, want)
+        self.read(cx, Reader { link, client, serial, inode, at, purpose: Purpose::Fetch }, want)
     }
 
     /// The same on a connection that may have no session.
     pub(crate) fn fetch_bulk(&mut self, cx: &mut Context, link: LinkId, fetch: BulkFetch) -> Result<()> {
         let BulkFetch { client, inode, serial, at, stripes } = fetch;
-        self.read(cx, Reader { link, client, serial, inode, at, is_copy: false }, Want::Fragments(stripes))
+        self.read(
+            cx,
+            Reader { link, client, serial, inode, at, purpose: Purpose::Fetch },
+            Want::Fragments(stripes),
+        )
     }
 
     /// Reads for a peer's repair, at `oldest` or at a later committed version. A server that does not vote on the inode
@@ -123,11 +135,40 @@ impl Reads {
     ) -> Result<()> {
         let (state, client) = (cx.replica_state(inode)?, cx.sessions.client(link));
         let at = if state.partial { oldest } else { oldest.max(state.committed) };
-        self.read(cx, Reader { link, client, serial, inode, at, is_copy: true }, want)
+        self.read(cx, Reader { link, client, serial, inode, at, purpose: Purpose::Copy }, want)
+    }
+
+    /// Signs the answer to a peer's question, which a leader has brought.
+    pub(crate) fn attest(
+        &mut self,
+        cx: &mut Context,
+        link: LinkId,
+        serial: u64,
+        inode: InodeId,
+        question: Box<Question>,
+    ) -> Result<()> {
+        let client = cx.sessions.client(link);
+        if let Some((at, want)) = question.read.clone() {
+            return self.read(
+                cx,
+                Reader { link, client, serial, inode, at, purpose: Purpose::Relay(question) },
+                want,
+            );
+        }
+        let reply = |signed| Reply::Inode(inode, InodeReply::Attested(serial, signed));
+        if !self.may_answer(client.credential()) || !cx.peering.knows_revocations() {
+            cx.outbox.reply(link, reply(None));
+            return Ok(());
+        }
+        let state = Finding::State(Box::new(queries::inspect(cx, inode)?));
+        let answer = reply(Some(question.answer(inode, state, cx.signer)));
+        *self.answer_bytes.entry(client.credential()).or_default() += wire::size(&answer);
+        self.hold_until_synced(cx, link, (answer, reply(None)), SyncPoint::of(cx.store, &[inode]));
+        Ok(())
     }
 
     fn read(&mut self, cx: &mut Context, reader: Reader, want: Want) -> Result<()> {
-        let (Reader { inode, at, .. }, credential) = (reader, reader.client.credential());
+        let (inode, at, credential) = (reader.inode, reader.at, reader.client.credential());
         let (mut queue, is_page) = (JobQueue::Other, matches!(want, Want::Items(_)));
         let read = match want {
             _ if !self.may_answer(credential) || !cx.peering.knows_revocations() => None,
@@ -154,7 +195,7 @@ impl Reads {
         match read.filter(|read| !read.needs_disk() || *on_disk < self.limits.reads) {
             Some(read) if read.needs_disk() => {
                 *on_disk += 1;
-                let queue = if reader.is_copy { JobQueue::Healing } else { queue };
+                let queue = if reader.purpose == Purpose::Copy { JobQueue::Healing } else { queue };
                 let queued = Queued { reader, read, queue, asked_at: cx.now };
                 if is_page {
                     self.pages.entry(inode).or_default().waiting.push_back(queued);
@@ -212,11 +253,16 @@ impl Reads {
             }
             None => {}
         }
-        if reader.is_copy {
-            let answer = data.map_or(Answer::Unable, |data| Answer::Copied(at, data));
-            self.send_when_synced(cx, link, serial, answer, SyncPoint::of(cx.store, &[inode]));
-        } else {
-            cx.outbox.reply_about(link, inode, InodeReply::Fetched(serial, data));
+        match reader.purpose {
+            Purpose::Fetch => cx.outbox.reply_about(link, inode, InodeReply::Fetched(serial, data)),
+            Purpose::Copy => {
+                let answer = data.map_or(Answer::Unable, |data| Answer::Copied(at, data));
+                self.send_when_synced(cx, link, serial, answer, SyncPoint::of(cx.store, &[inode]));
+            }
+            Purpose::Relay(question) => {
+                let signed = data.map(|data| question.answer(inode, Finding::Data(data), cx.signer));
+                cx.outbox.reply_about(link, inode, InodeReply::Attested(serial, signed));
+            }
         }
     }
 
@@ -248,16 +294,28 @@ impl Reads {
         link: LinkId,
         serial: u64,
         answer: Answer,
+        shown: SyncPoint,
+    ) {
+        let replies = (Reply::Answer(serial, answer), Reply::Answer(serial, Answer::Unable));
+        self.hold_until_synced(cx, link, replies, shown);
+    }
+
+    /// Sends the `refusal` instead if too much is held already.
+    fn hold_until_synced(
+        &mut self,
+        cx: &mut Context,
+        link: LinkId,
+        (reply, refusal): (Reply, Reply),
         mut shown: SyncPoint,
     ) {
         if shown.is_synced(cx.store) {
-            cx.outbox.reply(link, Reply::Answer(serial, answer));
+            cx.outbox.reply(link, reply);
         } else if self.held.len() < HELD_ANSWERS_MAX && self.held_bytes < self.limits.answer_bytes {
-            let bytes = wire::size(&answer);
+            let bytes = wire::size(&reply);
             self.held_bytes += bytes;
-            self.held.push(HeldAnswer { link, reply: Reply::Answer(serial, answer), bytes, shown });
+            self.held.push(HeldAnswer { link, reply, bytes, shown });
         } else {
-            cx.outbox.reply(link, Reply::Answer(serial, Answer::Unable));
+            cx.outbox.reply(link, refusal);
         }
     }
 

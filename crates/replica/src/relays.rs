@@ -1,67 +1,57 @@
-//! Leaders' offers to relay a repair, and the reads that this server has asked of them.
+//! Leaders' offers to relay a repair, and the questions that this server has asked of them.
 
 use std::collections::BTreeMap;
 
 use futures::channel::oneshot::{self, Receiver, Sender};
 use sixfold_protocol::machine::LinkId;
-use sixfold_protocol::message::{Data, RelayOffer};
+use sixfold_protocol::relay::{Offer, Signed};
 use sixfold_protocol::timing::BUFFERED_MAX;
 use sixfold_protocol::{InodeId, Instant};
 
 /// Bounds the memory of the offers. A leader repeats one that has been dropped.
-const OFFERED_BYTES_MAX: usize = 16 << 20;
+const OFFERS_MAX: usize = 1 << 16;
 
 #[derive(Default)]
 pub(crate) struct Relays {
     /// The latest offer for each inode, and when it came.
-    offers: BTreeMap<InodeId, (LinkId, RelayOffer, Instant)>,
-    offered_bytes: usize,
-    reads: BTreeMap<(LinkId, u64), Sender<Option<Data>>>,
+    offers: BTreeMap<InodeId, (LinkId, Offer, Instant)>,
+    questions: BTreeMap<(LinkId, u64), Sender<Option<Box<Signed>>>>,
     last_serial: u64,
 }
 
 impl Relays {
-    pub(crate) fn add_offer(&mut self, inode: InodeId, link: LinkId, offer: RelayOffer, now: Instant) {
-        self.take_offer(inode);
-        if self.offered_bytes < OFFERED_BYTES_MAX {
-            self.offered_bytes += weight(&offer);
+    pub(crate) fn add_offer(&mut self, inode: InodeId, link: LinkId, offer: Offer, now: Instant) {
+        if self.offers.len() < OFFERS_MAX {
             self.offers.insert(inode, (link, offer, now));
         }
     }
 
-    pub(crate) fn take_offer(&mut self, inode: InodeId) -> Option<(LinkId, RelayOffer)> {
+    pub(crate) fn take_offer(&mut self, inode: InodeId) -> Option<(LinkId, Offer)> {
         let (link, offer, _) = self.offers.remove(&inode)?;
-        self.offered_bytes -= weight(&offer);
         Some((link, offer))
     }
 
-    /// The serial for a read, and where its answer will arrive.
-    pub(crate) fn add_read(&mut self, link: LinkId) -> (u64, Receiver<Option<Data>>) {
+    /// The serial for a question, and where its answer will arrive.
+    pub(crate) fn add_question(&mut self, link: LinkId) -> (u64, Receiver<Option<Box<Signed>>>) {
         let (sender, answer) = oneshot::channel();
         self.last_serial += 1;
-        self.reads.insert((link, self.last_serial), sender);
+        self.questions.insert((link, self.last_serial), sender);
         (self.last_serial, answer)
     }
 
-    pub(crate) fn handle_relayed(&mut self, link: LinkId, serial: u64, data: Option<Data>) {
-        if let Some(sender) = self.reads.remove(&(link, serial)) {
+    pub(crate) fn handle_relayed(&mut self, link: LinkId, serial: u64, signed: Option<Box<Signed>>) {
+        if let Some(sender) = self.questions.remove(&(link, serial)) {
             // A repair that has given up needs no answer.
-            let _ = sender.send(data);
+            let _ = sender.send(signed);
         }
     }
 
     pub(crate) fn handle_closed(&mut self, link: LinkId) {
-        self.reads.retain(|(asked, _), _| *asked != link);
+        self.questions.retain(|(asked, _), _| *asked != link);
     }
 
     pub(crate) fn tick(&mut self, now: Instant) {
-        self.reads.retain(|_, sender| !sender.is_canceled());
-        for (_, (_, offer, _)) in self.offers.extract_if(.., |_, (_, _, at)| now - *at >= BUFFERED_MAX) {
-            self.offered_bytes -= weight(&offer);
-        }
+        self.questions.retain(|_, sender| !sender.is_canceled());
+        self.offers.retain(|_, (_, _, at)| now - *at < BUFFERED_MAX);
     }
-}
-
-fn weight(offer: &RelayOffer) -> usize {
-    2 * size_of::<RelayOffer>() + offer.metadata.weight()
 }

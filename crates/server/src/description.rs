@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::thread;
 
 use sixfold_cluster::{Access, Volume};
+use sixfold_protocol::relay::Signer;
 use sixfold_protocol::timing::GOSSIP_EVERY;
 use sixfold_protocol::{ServerId, SetId};
 use sixfold_transport::random;
@@ -25,9 +26,10 @@ pub fn with_kept_volume(access: &Access, folder: &Path) -> Access {
 }
 
 /// Keeps the newest description in the data folder, and passes it on, until the last clone is dropped.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub(crate) struct Keeper(Arc<Mutex<Kept>>);
 
+#[derive(Debug)]
 struct Kept {
     access: Access,
     file: PathBuf,
@@ -60,6 +62,17 @@ impl Keeper {
 
     fn lock(&self) -> MutexGuard<'_, Kept> {
         self.0.lock().expect("the server has panicked")
+    }
+}
+
+/// The newest description says whose signatures no longer count.
+impl Signer for Keeper {
+    fn sign(&self, statement: &[u8]) -> Vec<u8> {
+        self.lock().access.sign(statement)
+    }
+
+    fn is_signed_by(&self, server: ServerId, statement: &[u8], signature: &[u8]) -> bool {
+        self.lock().access.is_signed_by(server, statement, signature)
     }
 }
 

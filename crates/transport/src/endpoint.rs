@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
+use rustls::sign::Signer;
 use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection};
 
 /// The host name that every server's certificate must carry, after the name that says which server it is.
@@ -18,6 +20,9 @@ pub struct Endpoint {
     name: String,
     version: u32,
     authority: CertificateDer<'static>,
+    certificate: CertificateDer<'static>,
+    signer: Arc<dyn Signer>,
+    verifier: Arc<dyn ClientCertVerifier>,
     calling: Arc<ClientConfig>,
     answering: Arc<ServerConfig>,
 }
@@ -35,17 +40,23 @@ impl Endpoint {
         let mut roots = RootCertStore::empty();
         roots.add(authority.clone())?;
         let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let schemes = provider.signature_verification_algorithms.supported_schemes();
+        let signer = provider.key_provider.load_private_key(key.clone_key())?.choose_scheme(&schemes);
+        let signer = signer.ok_or("its key cannot sign")?.into();
 
         let calling = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots.clone())
+            .with_root_certificates(roots)
             .with_client_auth_cert(vec![own.clone()], key.clone_key())?;
-        let mut answering = ServerConfig::builder_with_provider(provider.clone())
+        let mut answering = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
-            .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
-            .with_single_cert(vec![own], key)?;
+            .with_client_cert_verifier(verifier.clone())
+            .with_single_cert(vec![own.clone()], key)?;
         answering.send_tls13_tickets = 0;
-        Ok(Self { name, version, authority, calling: Arc::new(calling), answering: Arc::new(answering) })
+        let (calling, answering) = (Arc::new(calling), Arc::new(answering));
+        Ok(Self { name, version, authority, certificate: own, signer, verifier, calling, answering })
     }
 
     /// The name by which peers will know this node.
@@ -55,9 +66,28 @@ impl Endpoint {
 
     /// Whether `signature` is one of `message` by the authority's key.
     pub fn is_signed_by_authority(&self, message: &[u8], signature: &[u8]) -> bool {
-        let Ok(authority) = webpki::EndEntityCert::try_from(&self.authority) else { return false };
+        self.is_signed_by(&self.authority, message, signature)
+    }
+
+    /// Signs `message` for a node that has no connection with this one. The result has this node's certificate in it.
+    pub fn sign(&self, message: &[u8]) -> Vec<u8> {
+        let signature = self.signer.sign(message).expect("a valid key can sign");
+        [&(self.certificate.len() as u32).to_be_bytes()[..], &self.certificate, &signature].concat()
+    }
+
+    /// The name of the node that has [signed](Self::sign) `message`, if its certificate is from the authority.
+    pub fn signer_of(&self, message: &[u8], signed: &[u8]) -> Option<String> {
+        let (length, rest) = signed.split_first_chunk()?;
+        let (certificate, signature) = rest.split_at_checked(u32::from_be_bytes(*length) as usize)?;
+        let certificate = CertificateDer::from(certificate);
+        self.verifier.verify_client_cert(&certificate, &[], UnixTime::now()).ok()?;
+        first_name(&certificate).filter(|_| self.is_signed_by(&certificate, message, signature))
+    }
+
+    fn is_signed_by(&self, certificate: &CertificateDer, message: &[u8], signature: &[u8]) -> bool {
+        let Ok(holder) = webpki::EndEntityCert::try_from(certificate) else { return false };
         let algorithms = self.calling.crypto_provider().signature_verification_algorithms.all;
-        algorithms.iter().any(|algorithm| authority.verify_signature(*algorithm, message, signature).is_ok())
+        algorithms.iter().any(|algorithm| holder.verify_signature(*algorithm, message, signature).is_ok())
     }
 
     /// Offers to go on unencrypted after each handshake. A connection does so only if both ends offer it.

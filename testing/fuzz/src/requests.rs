@@ -14,6 +14,7 @@ use sixfold_protocol::validate::{Validator, Verdict};
 use sixfold_protocol::{BootId, ClientId, CredentialId, SET_SIZE, ServerId, SetId, VolumeId};
 use sixfold_server::{Config, Home, Limits, Server};
 use sixfold_sim::hostile::{Attacker, Choose, Forge};
+use sixfold_sim::signer::SimulatedSigner;
 use sixfold_store::{FolderDisk, Identity, Options, Store};
 use tempfile::TempDir;
 
@@ -99,7 +100,12 @@ impl Set {
             .unwrap();
             let id = principal(server.slot(), Role::Server(server)).client_id(0);
             let client = sixfold_fs::Config { host: Some(server), ..sixfold_fs::Config::new(VOLUME, 1, id) };
-            Server::new(Config { client, boot: BootId(0), limits: Limits::tiny() }, store, clock.clone())
+            let signer = Arc::new(SimulatedSigner(server));
+            Server::new(
+                Config { client, boot: BootId(0), limits: Limits::tiny(), signer },
+                store,
+                clock.clone(),
+            )
         });
         let (servers, homes) = servers.collect();
         let attacker = Attacker::new(principal(ATTACKER, role), Limits::tiny());

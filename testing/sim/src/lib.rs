@@ -33,6 +33,7 @@ mod ruined_inodes;
 mod run;
 #[cfg(test)]
 mod scene;
+pub mod signer;
 #[cfg(test)]
 mod stuck_garbage;
 #[cfg(test)]

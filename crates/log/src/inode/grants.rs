@@ -5,8 +5,8 @@
 //! nothing to a later recovery. Only such a server can be a member of the next log entry.
 
 use sixfold_protocol::entry::ReplicaState;
-use sixfold_protocol::message::{InodeReply, InodeRequest, Lock, Mode, RelayOffer, Waiter};
-use sixfold_protocol::metadata::Metadata;
+use sixfold_protocol::message::{InodeReply, InodeRequest, Lock, Mode, Waiter};
+use sixfold_protocol::relay::Offer;
 use sixfold_protocol::timing::PROMPT_EVERY;
 use sixfold_protocol::{GrantId, InodeId, Instant, SET_SIZE, TermId, Ticket, Version, WRITE_QUORUM};
 
@@ -147,12 +147,12 @@ impl Grants {
     /// Tells the servers that lag to catch up, and returns whether any was told. They usually hear what is
     /// `committed` with each log entry, but without them no entry can be sent.
     ///
-    /// They are also offered a `relay` of this version and metadata, in case they reach too few peers.
+    /// They may also be offered a relay, in case they reach too few peers.
     pub(super) fn prompt_laggards(
         &mut self,
         cx: &mut Context,
         committed: Version,
-        relay: Option<(Version, &Metadata)>,
+        offers_relay: bool,
     ) -> bool {
         let mut prompted = false;
         for slot in 0..SET_SIZE {
@@ -172,13 +172,9 @@ impl Grants {
             if committed < self.start || is_partial {
                 cx.sessions.send_about(self.inode, slot, InodeRequest::CatchUp);
             }
-            // Abandoned log entries leave the cache ahead of what is decided.
-            if let Some((version, metadata)) =
-                relay.filter(|(version, _)| *version == committed.max(self.start))
-            {
-                let (is_committed, sources) = (version == committed, self.members(cx).map(|it| it.is_some()));
-                let offer = RelayOffer { grant, version, is_committed, metadata: metadata.clone(), sources };
-                cx.sessions.send_about(self.inode, slot, InodeRequest::OfferRelay(Box::new(offer)));
+            if offers_relay {
+                let offer = Offer { grant, sources: self.members(cx).map(|it| it.is_some()) };
+                cx.sessions.send_about(self.inode, slot, InodeRequest::OfferRelay(offer));
             }
         }
         prompted

@@ -253,10 +253,11 @@ impl Lock {
         &mut self,
         cx: &mut Context,
         committed: Version,
-        relay: Option<(Version, &Metadata)>,
+        offers_relay: bool,
     ) -> bool {
         let is_short = self.writing().is_some_and(|grants| count(&grants.members(cx)) < WRITE_QUORUM);
-        is_short && self.term.as_mut().is_some_and(|term| term.grants.prompt_laggards(cx, committed, relay))
+        is_short
+            && self.term.as_mut().is_some_and(|term| term.grants.prompt_laggards(cx, committed, offers_relay))
     }
 
     /// Whether the cache may be shown to a reader at this moment.

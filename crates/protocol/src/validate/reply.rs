@@ -5,7 +5,7 @@
 //! and counts may have any value, and the arithmetic on them saturates.
 
 use super::entry::{entry, extents, fragment_range, item_key, key, metadata, runs, stripes};
-use super::request::{buckets, chronicle, greeting, lease, part, usage, want};
+use super::request::{buckets, chronicle, greeting, lease, part, question, usage};
 use super::{Checked, Payloads, TEXT_BYTES_MAX, count, ensure, in_set};
 use crate::SetId;
 use crate::activity::{Activity, Caller, Claim};
@@ -16,7 +16,11 @@ use crate::query::{Answer, INSPECT_MAX, Inspected};
 use crate::timing::LAG_MAX;
 
 use crate::read_lease::{Covered, ReadLease};
+use crate::relay::{Finding, Signed};
 use crate::watch::WATCHERS_NAMED_MAX;
+
+/// A signature comes with its maker's certificate.
+const SIGNATURE_BYTES_MAX: usize = 4096;
 
 /// Checks a reply from a server of `set`.
 pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
@@ -66,9 +70,19 @@ fn inode_reply<P: Payloads>(set: SetId, reply: &InodeReply) -> Checked {
         InodeReply::Forwarded(_, given) => forwarded(given),
         InodeReply::Promised(_, given) => promise::<P>(given),
         InodeReply::Fetched(_, given) => given.iter().try_for_each(data),
-        InodeReply::Relay { serial: _, source, at: _, want: wanted } => {
-            ensure(source.set() == set, "a peer is of another set").and_then(|()| want(wanted))
+        InodeReply::Relay(source, asked) => {
+            ensure(source.set() == set, "a peer is of another set").and_then(|()| question(asked))
         }
+        InodeReply::Attested(_, given) => given.iter().try_for_each(|given| signed::<P>(given)),
+    }
+}
+
+/// The server that has asked checks the signature.
+pub(super) fn signed<P: Payloads>(Signed { finding, signature }: &Signed) -> Checked {
+    count("the length of a signature", signature.len(), SIGNATURE_BYTES_MAX)?;
+    match finding {
+        Finding::State(state) => inspected::<P>(state),
+        Finding::Data(read) => data(read),
     }
 }
 
@@ -119,7 +133,7 @@ fn page(Page { items, end }: &Page) -> Checked {
     items.iter().try_for_each(|(item, _)| item_key(item))
 }
 
-pub(super) fn data(data: &Data) -> Checked {
+fn data(data: &Data) -> Checked {
     match data {
         Data::Items(items) => page(items),
         Data::Fragments(fragments) => fragment_range(fragments),

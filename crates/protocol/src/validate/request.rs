@@ -1,10 +1,9 @@
 //! What a client may say to a server.
 
-use super::entry::{entry, is_within_bounds, key, metadata, stripes};
-use super::reply::data;
+use super::entry::{entry, is_within_bounds, key, stripes};
+use super::reply::signed;
 use super::{
-    Checked, ITEM_BYTES_MAX, Invalid, METADATA_BYTES_MAX, OPEN_REFS_MAX, Payloads, Sender, TEXT_BYTES_MAX,
-    count, ensure, in_set, range,
+    Checked, Invalid, OPEN_REFS_MAX, Payloads, Sender, TEXT_BYTES_MAX, count, ensure, in_set, range,
 };
 use crate::access::{Principal, Role};
 use crate::activity::{FileLockWait, FileUsage, Usage};
@@ -12,14 +11,14 @@ use crate::chronicle::Chronicle;
 use crate::generation::{Greeting, History, Superblock};
 use crate::inventory::{SCOPE_BUCKETS_MAX, Scope};
 use crate::message::{
-    BulkFetch, Data, Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Notify,
-    RelayOffer, Request, Want,
+    BulkFetch, Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Notify, Request,
+    Want,
 };
-use crate::metadata::Life;
 use crate::query::{BUCKETS, INSPECT_MAX, Query, bucket_of};
 use crate::read_lease::Part;
+use crate::relay::{Offer, Question};
 use crate::timing::LEASE_MAX;
-use crate::{ClientId, InodeId, SetId, wire};
+use crate::{ClientId, InodeId, SetId};
 
 /// What to do with a request.
 #[derive(Debug, PartialEq, Eq)]
@@ -133,23 +132,11 @@ fn inode_request<P: Payloads>(
         InodeRequest::ReturnLease(returned, _) => part(returned)?,
         InodeRequest::Forward(forwarded) => forward::<P>(sender, inode, forwarded)?,
         InodeRequest::Fetch { serial: _, at: _, want: wanted } => want(wanted)?,
-        // What a leader relays is stored, so it has the limits of a log entry.
-        InodeRequest::OfferRelay(offer) => {
-            sender.needs(Role::Client)?;
-            let RelayOffer { grant: _, version, is_committed: _, metadata: offered, sources: _ } = &**offer;
-            let fits = metadata::<P>(offered)? <= version.seq && wire::size(offered) <= METADATA_BYTES_MAX;
-            if !fits || offered.life == Life::Gone {
-                return Ok(Verdict::Ignore);
-            }
-        }
+        InodeRequest::OfferRelay(Offer { grant: _, sources: _ }) => sender.needs(Role::Client)?,
+        InodeRequest::Attest(_, asked) => sender.needs(Role::Client).and_then(|()| question(asked))?,
         InodeRequest::Relayed(_, relayed) => {
             sender.needs(Role::Client)?;
-            relayed.iter().try_for_each(data)?;
-            if let Some(Data::Items(page)) = relayed
-                && page.items.iter().any(|(_, value)| value.len() > ITEM_BYTES_MAX)
-            {
-                return Ok(Verdict::Ignore);
-            }
+            relayed.iter().try_for_each(|relayed| signed::<P>(relayed))?;
         }
     }
     Ok(Verdict::Allow)
@@ -196,7 +183,11 @@ pub(super) fn part(part: &Part) -> Checked {
     }
 }
 
-pub(super) fn want(want: &Want) -> Checked {
+pub(super) fn question(Question { boot: _, serial: _, read }: &Question) -> Checked {
+    read.iter().try_for_each(|(_, wanted)| want(wanted))
+}
+
+fn want(want: &Want) -> Checked {
     match want {
         // A bound may be the successor of a key, which is one byte longer. The server finds nothing in a
         // range that runs backwards.

@@ -11,7 +11,7 @@ use sixfold_format::{Blob, Flaw, Form, Map, Reader, Set, Shared, Sink, Wide, for
 
 use crate::{
     FRAGMENT, STRIPE, activity, chronicle, entry, error, generation, histogram, id, inventory, item, message,
-    metadata, query, read_lease, runs, salvage, time, watch,
+    metadata, query, read_lease, relay, runs, salvage, time, watch,
 };
 
 crate::encoded! {
@@ -20,6 +20,8 @@ crate::encoded! {
     message::Forward => Forward, message::Data => Data, message::InodeReply => InodeReply, query::Answer => Answer,
     query::Inspected => Inspected, activity::Caller => Caller,
     metadata::Metadata => Metadata, entry::LogEntry => LogEntry, Arc<entry::LogEntry> => Shared<LogEntry>,
+    // These are signed.
+    relay::Question => Question, relay::Finding => Finding,
 }
 
 forms! {
@@ -47,11 +49,13 @@ forms! {
         7 Forward(0 forward: Box<Forward>), 8 Fetch { 0 serial: u64, 1 at: Version, 2 want: Want },
         9 ReturnLease(0 part: Part, 1 serial: u64),
         15 Watch(0 serial: u64, 1 interest: Interest), 16 Unwatch, 17 Notify(0 notify: Notify), 18 Heeded(0 id: OpId),
-        19 OfferRelay(0 offer: Box<RelayOffer>), 20 Relayed(0 serial: u64, 1 data: Option<Data>),
+        19 OfferRelay(0 offer: Offer), 20 Relayed(0 serial: u64, 1 signed: Option<Box<Signed>>),
+        21 Attest(0 serial: u64, 1 question: Box<Question>),
     }
-    struct RelayOffer for message::RelayOffer {
-        0 grant: GrantId, 1 version: Version, 2 is_committed: bool, 3 metadata: Metadata, 4 sources: [bool; 6],
-    }
+    struct Offer for relay::Offer { 0 grant: GrantId, 1 sources: [bool; 6] }
+    struct Question for relay::Question { 0 boot: BootId, 1 serial: u64, 2 read: Option<(Version, Want)> }
+    enum Finding for relay::Finding { 0 State(0 state: Box<Inspected>), 1 Data(0 data: Data) }
+    struct Signed for relay::Signed { 0 finding: Finding, 1 signature: Blob }
     enum Interest for watch::Interest { 0 Attributes, 1 Contents, 2 SizeAmongFew, 3 Size }
     struct Watcher for watch::Watcher { 0 client: ClientId, 1 interest: Interest }
     struct Notify for message::Notify { 0 serial: u64, 1 interest: Interest, 2 patience: Duration }
@@ -110,7 +114,7 @@ forms! {
         12 WritersFirst(0 term: TermId),
         13 CannotPromise(0 grant: GrantId), 21 MovedUp(0 term: TermId),
         17 Watching(0 serial: u64), 18 Watched(0 watchers: Vec<Watcher>), 19 Changed(0 id: OpId), 20 Notified(0 serial: u64),
-        22 Relay { 0 serial: u64, 1 source: ServerId, 2 at: Version, 3 want: Want },
+        22 Relay(0 source: ServerId, 1 question: Box<Question>), 23 Attested(0 serial: u64, 1 signed: Option<Box<Signed>>),
     }
     enum Waiter for message::Waiter { 0 Older, 1 Younger }
     struct Grant for message::Grant {

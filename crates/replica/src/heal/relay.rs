@@ -1,26 +1,29 @@
 //! Repairing a copy through the inode's leader, when too few peers are in reach.
 //!
 //! A leader that reaches five servers reaches four that have the latest version. If the fifth is behind, writes wait for
-//! it, and it may be cut off from some of those four. So the leader names the version, and passes the server's reads on.
+//! it, and it may be cut off from some of those four. So the leader passes the server's questions on.
 //!
-//! A writer is believed about what is committed in any case. But it is no witness to the state of the stores, so a relay
-//! never confirms, restores, discards or deletes a copy.
+//! The peers sign their answers, and the leader is believed in nothing. But it chooses whom the server hears, and when. So a
+//! relay never confirms, restores, discards or deletes a copy.
 
 use futures::FutureExt;
-use futures::future::select;
+use futures::future::{join_all, select};
 use sixfold_protocol::machine::LinkId;
-use sixfold_protocol::message::{Data, RelayOffer, Want};
-use sixfold_protocol::validate::STEP_MAX;
+use sixfold_protocol::message::Want;
+use sixfold_protocol::metadata::Life;
+use sixfold_protocol::relay::{Finding, Offer};
 use sixfold_protocol::{DATA_FRAGMENTS, InodeId, ServerId, Version};
 
 use super::copy::Copier;
-use super::repair::{Found, begin_repair, finish_repair, is_behind, learn_recovery_entry};
-use super::{Healer, Result, RetryReason};
+use super::repair::{
+    Found, begin_repair, decided_version, finish_repair, is_behind, learn_recovery_entry, whole,
+};
+use super::{Healer, Result, RetryReason, View};
 use crate::node::Local;
 
 impl Healer {
     /// The offer to take up for an inode, if there is one and the peers in reach will not do.
-    pub(super) fn relay_offer(&self, inode: InodeId) -> Option<(LinkId, RelayOffer)> {
+    pub(super) fn relay_offer(&self, inode: InodeId) -> Option<(LinkId, Offer)> {
         let offer = self.local().take_relay_offer(inode);
         offer.filter(|_| self.needs_relay())
     }
@@ -36,19 +39,19 @@ impl Healer {
             && peering.salvage().is_none()
     }
 
-    pub(super) async fn repair_by_relay(
-        &self,
-        inode: InodeId,
-        link: LinkId,
-        offer: RelayOffer,
-    ) -> Result<Found> {
-        let RelayOffer { grant: _, version: target, is_committed, metadata, sources } = offer;
-        let is_source = |peer: &ServerId| sources[peer.slot()] && !self.local().peering().is_old(*peer);
-        let sources = Vec::from_iter(self.others().into_iter().filter(is_source));
+    pub(super) async fn repair_by_relay(&self, inode: InodeId, link: LinkId, offer: Offer) -> Result<Found> {
+        let views = self.inspect_through(link, inode, offer).await;
+        let (target, metadata) = decided_version(&views, false).ok_or(RetryReason::TooFewSources)?;
+        let is_committed = whole(&views).any(|(_, view)| view.replica_state.committed == target);
+        let sources = whole(&views).filter(|(_, view)| view.replica_state.last.seq >= target.seq);
+        let sources = Vec::from_iter(sources.map(|(server, _)| *server));
+        if sources.len() < DATA_FRAGMENTS || metadata.life == Life::Gone {
+            return Err(RetryReason::TooFewSources);
+        }
         if !self.with_local(|local| is_behind(local, inode, target))? {
             return Ok(Found::InSync);
         }
-        if sources.len() < DATA_FRAGMENTS || !self.with_local(|local| may_follow(local, inode, target))? {
+        if !self.with_local(|local| may_follow(local, inode, target))? {
             return Err(RetryReason::TooFewSources);
         }
         let now = self.now();
@@ -66,6 +69,18 @@ impl Healer {
             .ok_or(RetryReason::Moved)
     }
 
+    /// Where the offered sources stand, as far as they vote on the inode.
+    async fn inspect_through(&self, link: LinkId, inode: InodeId, offer: Offer) -> Vec<View> {
+        let inspect = async |peer: ServerId| match self.ask_through(link, inode, peer, None).await? {
+            Finding::State(view) if view.voter.is_some() && !self.local().peering().is_old(peer) => {
+                Some((peer, *view))
+            }
+            _ => None,
+        };
+        let sources = self.others().into_iter().filter(|peer| offer.sources[peer.slot()]);
+        join_all(sources.map(inspect)).await.into_iter().flatten().collect()
+    }
+
     /// A whole copy may be one of only five of the version that a recovery entry builds on, and must then stay whole. The
     /// leader has sent it the entry, which shows whether that is so.
     fn learn_buffered_recovery_entry(&self, inode: InodeId, version: Version) -> Result<bool> {
@@ -78,28 +93,27 @@ impl Healer {
         self.with_local(|local| learn_recovery_entry(local, inode, (*entry).clone()))
     }
 
-    /// Reads exactly the version `at`. A relay is given up as soon as the peers will do again.
-    pub(super) async fn read_through(
+    /// A `read` is of exactly its version. A relay is given up as soon as the peers will do again.
+    pub(super) async fn ask_through(
         &self,
         link: LinkId,
         inode: InodeId,
         source: ServerId,
-        (at, want): (Version, Want),
-    ) -> Option<Data> {
-        let answer =
-            self.needs_relay().then(|| self.local().ask_relay(link, inode, source, (at, want)))??;
+        read: Option<(Version, Want)>,
+    ) -> Option<Finding> {
+        let (question, answer) =
+            self.needs_relay().then(|| self.local().ask_relay(link, inode, source, read))??;
         let timeout = self.peers.sleep(self.peers.grace_period()).map(|()| None);
-        select(answer.map(|answer| answer.ok().flatten()), timeout).await.factor_first().0
+        let signed = select(answer.map(|answer| answer.ok().flatten()), timeout).await.factor_first().0?;
+        self.local().verify_relayed(link, inode, source, (&question, *signed))
     }
 }
 
-/// Whether a leader's word is enough to bring the copy to `target`. One offer must not use up the epochs or the sequence numbers.
+/// Whether the copy can be brought to `target` without discarding or restoring anything.
 fn may_follow(local: &mut Local, inode: InodeId, target: Version) -> crate::Result<bool> {
     let copy = local.copy(inode)?;
-    let (committed, promised) = (copy.replica_state.committed, copy.replica_state.promised);
+    let committed = copy.replica_state.committed;
     let is_later =
         target > committed && target.seq > committed.seq || target == committed && target != Version::ZERO;
-    let is_near = target.seq <= committed.seq.saturating_add(STEP_MAX)
-        && target.epoch <= promised.saturating_add(STEP_MAX);
-    Ok(is_later && is_near && copy.quarantined.is_none() && !copy.is_tombstone())
+    Ok(is_later && copy.quarantined.is_none() && !copy.is_tombstone())
 }

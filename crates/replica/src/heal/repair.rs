@@ -280,7 +280,7 @@ fn four_agree(views: &[View]) -> bool {
 }
 
 /// The newest version that the others show to be final: a committed one, or a recovery entry on four of them.
-fn decided_version(views: &[View], is_salvage: bool) -> Option<(Version, Metadata)> {
+pub(super) fn decided_version(views: &[View], is_salvage: bool) -> Option<(Version, Metadata)> {
     let whole = || whole(views).map(|(_, view)| view);
     let committed = whole().map(|view| (view.replica_state.committed, &view.metadata));
     // Deletion is final, and nobody will ever commit a recovery entry that follows it.

@@ -12,9 +12,10 @@ use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::inventory;
 use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::machine::LinkId;
-use sixfold_protocol::message::{Data, InodeReply, RelayOffer, Want};
+use sixfold_protocol::message::{InodeReply, Want};
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Inspected;
+use sixfold_protocol::relay::{Finding, Offer, Question, Signed};
 use sixfold_protocol::salvage::{Plan, Step};
 use sixfold_protocol::{BootId, ClientId, InodeId, Instant, SET_SIZE, ServerId, Version};
 use sixfold_store::{Deferred, Extents, InventoryRows, Replica, Store, TombstoneBatch, WalRecord};
@@ -143,22 +144,38 @@ impl<'a> Local<'a> {
 
     // Reading from peers through an inode's leader.
 
-    pub(crate) fn take_relay_offer(&mut self, inode: InodeId) -> Option<(LinkId, RelayOffer)> {
+    pub(crate) fn take_relay_offer(&mut self, inode: InodeId) -> Option<(LinkId, Offer)> {
         self.0.relays.take_offer(inode)
     }
 
-    /// Asks the leader on `link` to fetch from `source`, unless its session has ended.
+    /// Has the leader on `link` put a question to `source`, unless its session has ended.
     pub(crate) fn ask_relay(
         &mut self,
         link: LinkId,
         inode: InodeId,
         source: ServerId,
-        (at, want): (Version, Want),
-    ) -> Option<Receiver<Option<Data>>> {
-        let Node { sessions, relays, outbox, .. } = &mut *self.0;
-        let (serial, answer) = sessions.is_open(link).then(|| relays.add_read(link))?;
-        outbox.reply_about(link, inode, InodeReply::Relay { serial, source, at, want });
-        Some(answer)
+        read: Option<(Version, Want)>,
+    ) -> Option<(Question, Receiver<Option<Box<Signed>>>)> {
+        let Node { sessions, relays, outbox, peering, .. } = &mut *self.0;
+        let (serial, answer) = sessions.is_open(link).then(|| relays.add_question(link))?;
+        let question = Question { boot: peering.boot(), serial, read };
+        outbox.reply_about(link, inode, InodeReply::Relay(source, Box::new(question.clone())));
+        Some((question, answer))
+    }
+
+    /// What `source` has answered, unless the leader on `link` has brought back something else.
+    pub(crate) fn verify_relayed(
+        &self,
+        link: LinkId,
+        inode: InodeId,
+        source: ServerId,
+        (question, signed): (&Question, Signed),
+    ) -> Option<Finding> {
+        let finding = question.verify(inode, source, signed, &*self.0.signer);
+        if finding.is_none() {
+            tracing::warn!(%inode, "{} has relayed what server {source} did not sign", self.0.sessions.name(link));
+        }
+        finding
     }
 
     // Peering.

@@ -6,8 +6,9 @@ use sixfold_fs::ops::{self, SetAttrs};
 use sixfold_protocol::machine::{Event, LinkId, Machine};
 use sixfold_protocol::message::{BulkFetch, Forward, InodeReply, InodeRequest, Reply, Request, Want};
 use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::relay::Question;
 use sixfold_protocol::timing::REVOCATIONS_KNOWN_FOR;
-use sixfold_protocol::{ClientId, Instant, OpId, ServerId, Version};
+use sixfold_protocol::{BootId, ClientId, Instant, OpId, ServerId, Version};
 
 use crate::rig::{INODE, Rig, answers, entry, granted, lock};
 
@@ -57,6 +58,18 @@ fn a_server_that_may_lack_a_revocation_hands_out_no_data() {
         assert_needs_peers(|rig| {
             let mut replies = [rig.send(1, request.clone()), rig.sync()].into_iter().flatten();
             replies.any(|(_, reply)| matches!(reply, Reply::Inode(_, InodeReply::Fetched(_, Some(_)))))
+        });
+    }
+}
+
+#[test]
+fn a_server_that_may_lack_a_revocation_signs_nothing() {
+    for read in [None, Some((Version::ZERO, Want::Extents(0)))] {
+        let attest = InodeRequest::Attest(0, Box::new(Question { boot: BootId(2), serial: 0, read }));
+        assert_needs_peers(|rig| {
+            let mut replies =
+                [rig.send(1, Request::Inode(INODE, attest.clone())), rig.sync()].into_iter().flatten();
+            replies.any(|(_, reply)| matches!(reply, Reply::Inode(_, InodeReply::Attested(_, Some(_)))))
         });
     }
 }

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use sixfold_cluster::{Access, Authority, Volume};
 use sixfold_disk::MemoryDisk;
+use sixfold_protocol::access::Role;
 use sixfold_protocol::entry::{Change, LogEntry, Redundancy, ReplicaState};
 use sixfold_protocol::generation::{Greeting, Superblock};
 use sixfold_protocol::machine::{Action, Event, LinkId, Machine};
@@ -69,7 +71,12 @@ impl Rig {
         let mut client = sixfold_fs::Config::new(SERVER.volume, 1, ClientId(0));
         client.host = Some(SERVER.server);
         let clock = Arc::new(ManualClock::default());
-        let (server, home) = Server::new(Config { client, boot: BootId(1), limits }, store, clock.clone());
+        let volume =
+            Volume::new(SERVER.volume, &Vec::from_iter((1..=6).map(|port| format!("host:{port}")))).unwrap();
+        let credential = Authority::generate(SERVER.volume).issue_in_memory(Role::Server(SERVER.server));
+        let signer = Arc::new(Access::new(volume, credential).unwrap());
+        let (server, home) =
+            Server::new(Config { client, boot: BootId(1), limits, signer }, store, clock.clone());
         let mut rig = Self {
             server,
             home,

@@ -1,5 +1,11 @@
 //! A write needs a server that is behind, and that reaches too few of its peers to catch up from them.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use sixfold_protocol::message::{Data, InodeRequest, Request};
+use sixfold_protocol::relay::{Finding, Signed};
+
 use super::*;
 
 const LARGE: usize = 300_000;
@@ -64,6 +70,65 @@ fn a_mount_brings_a_server_that_has_no_peers_up_to_date() {
         farm.call(second, async move |client| client.unlink(InodeId::ROOT, "one".into()).await);
         assert_holds(&mut farm, file, &all, &[if case % 2 == 0 { spare } else { missed }]);
         (took < 5 * SECOND).then_some(()).ok_or(format!("the write took {took:.1?}"))
+    });
+}
+
+/// Changes one kind of answer, given the `earlier` true ones with fragments. Returns whether this was of that kind.
+fn forge(kind: u64, signed: &mut Signed, earlier: &[Signed]) -> bool {
+    match (kind, &mut signed.finding) {
+        (0, Finding::Data(Data::Fragments(range))) => {
+            let zeros = range.fragments.iter().map(|(first, run)| (first, vec![0; run.len()].into()));
+            range.fragments = zeros.collect();
+        }
+        (1, Finding::Data(Data::Extents(extents, _))) => extents.clear(),
+        (2, Finding::Data(Data::Items(page))) => page.items.clear(),
+        (3, Finding::State(state)) => state.metadata.low_water_mark += 1,
+        // These are a true answer of another source, or to another question.
+        (4 | 5, Finding::Data(Data::Fragments(_))) => {
+            let other = earlier.iter().rev().nth(if kind == 4 { 0 } else { 3 });
+            return other.inspect(|&other| signed.clone_from(other)).is_some();
+        }
+        _ => return false,
+    }
+    true
+}
+
+/// The forger's own write needs the server that it misleads, and so must fail. An honest mount then needs that server too.
+#[test]
+fn a_server_takes_nothing_from_a_relay_that_its_peers_have_not_signed() {
+    on_cases(6, |kind| {
+        let (mut farm, mut all) = (Farm::new(kind), Vec::new());
+        let (file, first, forger) = (farm.make_file(), farm.mount(), farm.mount());
+        let [.., spare, lonely, dead] = file.group().homes();
+        cut(&mut farm, (0..SET_SIZE).chain([first]).map(|other| (lonely, other)));
+        farm.pass(3 * SECOND);
+        (0..4).for_each(|_| _ = append(&mut farm, first, file, &mut all, LARGE));
+        farm.world.stop(dead, Stop::Crash);
+        let (forgeries, mut earlier) = (Arc::new(AtomicUsize::new(0)), Vec::new());
+        let counted = forgeries.clone();
+        farm.world.tamper(forger, move |request| {
+            if let Request::Inode(_, InodeRequest::Relayed(_, Some(signed))) = request {
+                let true_one = (**signed).clone();
+                counted.fetch_add(forge(kind, signed, &earlier).into(), Ordering::Relaxed);
+                earlier.extend(
+                    matches!(true_one.finding, Finding::Data(Data::Fragments(_))).then_some(true_one),
+                );
+                earlier.drain(..earlier.len().saturating_sub(4));
+            }
+        });
+        let before = farm.world.server(lonely).stats().replica.repaired_inodes;
+        let _writing =
+            farm.begin(forger, async move |client| client.append(file, vec![0; LARGE].into()).await);
+        farm.pass(3 * SECOND);
+        assert!(forgeries.load(Ordering::Relaxed) > 0, "nothing of kind {kind} has been forged");
+        if farm.world.server(lonely).stats().replica.repaired_inodes > before {
+            return Err("the server has taken a forgery".into());
+        }
+        farm.world.stop(forger, Stop::Crash);
+        let honest = farm.mount();
+        append(&mut farm, honest, file, &mut all, 100);
+        assert_holds(&mut farm, file, &all, &[spare]);
+        Ok(())
     });
 }
 

@@ -319,6 +319,12 @@ impl World {
         self.nodes[node].false_ticket = Some(ticket);
     }
 
+    /// Lets a test change each request of a node as it leaves.
+    #[cfg(test)]
+    pub(crate) fn tamper(&mut self, node: NodeId, tamper: impl FnMut(&mut Request) + Send + 'static) {
+        self.nodes[node].tamperer = Some(Box::new(tamper));
+    }
+
     /// Makes a client seem to ignore every recall of a read lease, while it goes on renewing.
     pub(crate) fn lose_returned_leases(&mut self, node: NodeId) {
         self.nodes[node].loses_returned_leases = true;
@@ -397,6 +403,9 @@ impl World {
         while let Some(mut action) = self.nodes[id].unsent.pop_front() {
             if let Action::Send(_, Request::Inode(_, InodeRequest::Lock(lock))) = &mut action {
                 lock.ticket = self.nodes[id].false_ticket.unwrap_or(lock.ticket);
+            }
+            if let (Action::Send(_, request), Some(tamper)) = (&mut action, &mut self.nodes[id].tamperer) {
+                tamper(request);
             }
             if self.trap.take_if(|trap| trap.is_sprung_by(&action)).is_some() {
                 self.nodes[id].unsent.push_front(action);

@@ -8,6 +8,7 @@ use fastrand::Rng;
 use sixfold_fs::{Client, Config};
 use sixfold_protocol::access::{Principal, Role};
 use sixfold_protocol::machine::{Action, Event, Machine};
+use sixfold_protocol::message::Request;
 use sixfold_protocol::{BootId, ClientId, CredentialId, Instant, ServerId, Ticket};
 use sixfold_server::{Home, Limits, Server};
 use sixfold_store::{Format, Identity, Store};
@@ -19,6 +20,7 @@ use super::leases::Leases;
 use super::network::SocketId;
 use super::votes::Votes;
 use super::{NodeId, Stop};
+use crate::signer::SimulatedSigner;
 use crate::tally::Tally;
 
 pub(super) enum Process {
@@ -91,6 +93,8 @@ impl Process {
     }
 }
 
+type Tamperer = Box<dyn FnMut(&mut Request) + Send>;
+
 pub(super) struct Node {
     /// It is a server's if it names a host.
     pub(super) config: Config,
@@ -115,6 +119,8 @@ pub(super) struct Node {
     pub(super) heard: Duration,
     /// What every request for a lock says as it leaves, whatever the client chose.
     pub(super) false_ticket: Option<Ticket>,
+    /// Changes each request as it leaves.
+    pub(super) tamperer: Option<Tamperer>,
     /// Its answers to the recalls of read leases never leave.
     pub(super) loses_returned_leases: bool,
     pub(super) leases: Leases,
@@ -141,6 +147,7 @@ impl Node {
             unsent: VecDeque::new(),
             heard: Duration::ZERO,
             false_ticket: None,
+            tamperer: None,
             loses_returned_leases: false,
             leases: Leases::default(),
             forwards: Forwards::default(),
@@ -169,8 +176,8 @@ impl Node {
         let identity = Identity { volume: config.volume, server };
         let format = std::mem::replace(&mut self.drive.format, Format::Replacement);
         let store = Store::open_or_format(self.drive.disk.clone(), identity, self.drive.options, format);
-        let config =
-            sixfold_server::Config { client: config, boot: BootId(rng.u32(..)), limits: self.limits };
+        let (boot, signer) = (BootId(rng.u32(..)), Arc::new(SimulatedSigner(server)));
+        let config = sixfold_server::Config { client: config, boot, limits: self.limits, signer };
         let (server, home) =
             Server::new(config, store.map_err(|error| error.to_string())?, self.clock.clone());
         self.process = Some(Process::Server(Box::new(server), Box::new(home)));

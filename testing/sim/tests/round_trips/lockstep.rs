@@ -22,6 +22,7 @@ use sixfold_protocol::{
     BootId, ClientId, InodeId, SET_SIZE, STRIPE, ServerId, SetId, Ticket, VolumeId, wire,
 };
 use sixfold_server::{Home, Limits, Server};
+use sixfold_sim::signer::SimulatedSigner;
 use sixfold_store::{Identity, Options, Store};
 
 pub(crate) const VOLUME: VolumeId = VolumeId(1);
@@ -93,7 +94,12 @@ impl Lockstep {
             )
             .unwrap();
             let client = Config { host: Some(server), ..config(healer(server).0) };
-            Server::new(sixfold_server::Config { client, boot: BootId(1), limits }, store, time.clone())
+            let signer = Arc::new(SimulatedSigner(server));
+            Server::new(
+                sixfold_server::Config { client, boot: BootId(1), limits, signer },
+                store,
+                time.clone(),
+            )
         };
         let (servers, homes) = (0..SET_SIZE as u16).map(ServerId).map(server).collect();
         let clients = [1, 2].map(|id| Client::new(config(id), time.clone()));

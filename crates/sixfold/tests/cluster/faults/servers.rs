@@ -1,13 +1,14 @@
 //! Losing servers may cost time, or writes for a while, but never a right answer.
 
 use std::fs;
+use std::io::Write;
 
 use rustix::io::Errno;
 use rustix::process::Signal;
 
 use super::load::{BUSY, COLD, Load};
 use super::{cluster_for_load, revive};
-use crate::support::Node;
+use crate::support::{BASE_PORT, Cluster, Node, eventually, noise};
 
 /// Going round the set also hits the home of every hot file.
 #[test]
@@ -80,4 +81,29 @@ fn three_servers_give_an_error_and_never_a_hang_or_a_false_absence() {
     revive(&cluster);
     load.await_progress(&BUSY);
     load.check();
+}
+
+/// Server 5 starts with false addresses for two peers, so the write that needs it has to relay their signed answers.
+#[test]
+fn a_server_that_reaches_too_few_peers_catches_up_through_a_writer() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let (path, mut contents) = (cluster.path(0, "file"), noise(1, 3 << 20));
+    cluster.kill([Node::Server(5)]);
+    fs::write(&path, &contents).unwrap();
+    let described = fs::read_to_string(cluster.volume_file()).unwrap();
+    let misdirect = |text: String, port| text.replace(&format!(":{port}\""), &format!(":{}\"", port + 100));
+    fs::write(
+        cluster.volume_file(),
+        [BASE_PORT, BASE_PORT + 1].into_iter().fold(described.clone(), misdirect),
+    )
+    .unwrap();
+    cluster.dev("start --servers").succeeded();
+    fs::write(cluster.volume_file(), described).unwrap();
+    eventually("server 5 votes", || cluster.log(Node::Server(5)).matches("participation=Voting").count() > 1);
+    cluster.kill([Node::Server(4)]);
+    fs::File::options().append(true).open(&path).unwrap().write_all(b"more").unwrap();
+    contents.extend(b"more");
+    cluster.kill([Node::Server(3)]);
+    cluster.crash_and_remount(0);
+    assert!(fs::read(&path).unwrap() == contents);
 }

@@ -183,6 +183,10 @@ impl Signer for Access {
         let signer = self.credential.endpoint().signer_of(statement, signature);
         signer.is_some_and(|name| self.authorize(&name, Some(server)).is_ok())
     }
+
+    fn description_version(&self) -> u64 {
+        self.volume.version()
+    }
 }
 
 /// An address, and which server is there and what it holds.

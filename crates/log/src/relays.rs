@@ -1,4 +1,4 @@
-//! Questions that a leader passes on for a server which must catch up, and reaches too few of its peers for that.
+//! Questions that a client passes on for a server which reaches too few of its peers.
 //!
 //! They need no lock, and their answers are signed. So a repair goes on after the lock term that offered it has ended.
 
@@ -39,7 +39,7 @@ impl Relays {
         source: ServerId,
         question: Box<Question>,
     ) {
-        if !sessions[source].is_answering()
+        if !sessions[source].is_reachable()
             || question.credit().is_some_and(|bytes| !sessions.spend_credit(source, serial, bytes))
         {
             return asker.answer(sessions, None);
@@ -62,7 +62,7 @@ impl Relays {
     /// Fails the questions whose sources have stopped answering.
     pub(crate) fn run(&mut self, sessions: &mut Sessions) {
         let is_lost = |_: &u64, sent: &mut Sent| {
-            !sessions[sent.source].is_answering() || sessions[sent.source].serial() != sent.session
+            !sessions[sent.source].is_reachable() || sessions[sent.source].serial() != sent.session
         };
         for (_, sent) in Vec::from_iter(self.0.extract_if(.., is_lost)) {
             sent.asker.answer(sessions, None);

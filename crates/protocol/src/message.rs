@@ -473,7 +473,7 @@ pub enum InodeReply {
     Changed(OpId),
     /// The server's watchers have heeded the notice with this serial, or have let it run out.
     Notified(u64),
-    /// Takes up an [`Offer`]: has the client put a question to another server. The answer is [`InodeRequest::Relayed`].
+    /// Has the client put a question to another server. The answer is [`InodeRequest::Relayed`].
     Relay(ServerId, Box<Question>),
     /// Answers the [`InodeRequest::Attest`] with this number; `None` if the server cannot.
     Attested(u64, Option<Box<Signed>>),

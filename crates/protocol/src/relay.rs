@@ -1,6 +1,6 @@
-//! What a leader carries between a server that must catch up and the peers which that server cannot reach.
+//! What a client carries between a server and the peers which that server cannot reach.
 //!
-//! The leader is not believed. Each peer signs its finding together with the question, so the leader can withhold an
+//! The client is not believed. Each peer signs its finding together with the question, so the client can withhold an
 //! answer, but cannot make one up, change one, or pass it off as another peer's or as the answer to another question.
 
 use std::fmt::Debug;
@@ -29,8 +29,19 @@ pub struct Question {
     pub boot: BootId,
     /// A number for the answer.
     pub serial: u64,
-    /// A version and the part of it to read. With none, the peer says where its copy stands.
-    pub read: Option<(Version, Want)>,
+    /// What it asks about.
+    pub subject: Subject,
+}
+
+/// Each of these has its kind of [`Finding`].
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub enum Subject {
+    /// The peer's copy of the inode.
+    State,
+    /// A part of exactly this version of the inode.
+    Data(Version, Want),
+    /// How much the peer knows of revoked credentials. The inode does not matter.
+    Revocations,
 }
 
 /// What the peer answers.
@@ -40,6 +51,15 @@ pub enum Finding {
     State(Box<Inspected>),
     /// What it has read.
     Data(Data),
+    /// How much it knows of revoked credentials.
+    Revocations {
+        /// The peer.
+        server: ServerId,
+        /// As [`Signer::description_version`] gives it.
+        version: u64,
+        /// If it does not vote, it may have lost a revocation with its disk.
+        votes: bool,
+    },
 }
 
 /// A finding, and its peer's signature.
@@ -58,12 +78,15 @@ pub trait Signer: Debug + Send + Sync {
 
     /// Whether `server` has made this signature, with a credential that is still good.
     fn is_signed_by(&self, server: ServerId, statement: &[u8], signature: &[u8]) -> bool;
+
+    /// The version of the volume's description by which this server tells good credentials from revoked ones.
+    fn description_version(&self) -> u64;
 }
 
 impl Question {
     /// As [`Want::credit`].
     pub fn credit(&self) -> Option<usize> {
-        self.read.as_ref()?.1.credit()
+        if let Subject::Data(_, want) = &self.subject { want.credit() } else { None }
     }
 
     /// Answers the question about an inode.

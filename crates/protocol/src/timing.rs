@@ -329,6 +329,12 @@ pub const GREET_EVERY: Duration = secs(2);
 /// A server that has heard too few peers for this long may have missed a revocation, and serves nobody. Mounts may
 /// still reach it, so this outlasts the reboot of a switch.
 pub const REVOCATIONS_KNOWN_FOR: Duration = secs(300);
+/// This long before that runs out, the server begins to ask its peers through its clients.
+pub const ROLL_CALL_AHEAD: Duration = secs(60);
+/// It turns to other clients this often.
+pub const ROLL_CALL_EVERY: Duration = millis(500);
+/// It then asks a new question, since an answer is news only as of the first time that its question was asked.
+pub const ROLL_CALL_LASTS: Duration = secs(10);
 /// The pause after a greeting that failed.
 pub const GREET_AGAIN_AFTER: Duration = millis(100);
 /// Long enough for an unlink to be resolved and its file collected as an orphan, or for the news that a log entry is

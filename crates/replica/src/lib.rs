@@ -25,6 +25,7 @@ mod queries;
 mod quota;
 mod reads;
 mod relays;
+mod roll_call;
 mod room;
 mod sessions;
 mod stalls;

@@ -50,6 +50,7 @@ use crate::peering::Peering;
 use crate::quota::{Footprint, Quotas, Resource};
 use crate::reads::Reads;
 use crate::relays::Relays;
+use crate::roll_call::RollCall;
 use crate::room::Room;
 use crate::sessions::{OpenSessions, Sessions};
 use crate::stalls::Stalls;
@@ -84,6 +85,7 @@ pub(crate) struct Node {
     queue: Duration,
     surrenders: Surrenders,
     relays: Relays,
+    roll_call: RollCall,
     signer: Arc<dyn Signer>,
     stats: Stats,
     outbox: Outbox,
@@ -118,6 +120,7 @@ impl Node {
             queue: Duration::ZERO,
             surrenders: Surrenders::default(),
             relays: Relays::default(),
+            roll_call: RollCall::default(),
             signer,
             stats: Stats::default(),
             outbox: Outbox::default(),
@@ -250,6 +253,11 @@ impl Node {
             InodeRequest::Attest(serial, question) => {
                 self.reads.attest(&mut context!(self), link, serial, inode, question)?;
             }
+            InodeRequest::Relayed(serial, Some(signed)) if self.roll_call.awaits(serial) => {
+                if let Some(heard) = self.roll_call.handle_answer(&context!(self), *signed) {
+                    self.peering.note_heard_through_client(heard);
+                }
+            }
             InodeRequest::Relayed(serial, signed) => self.relays.handle_relayed(link, serial, signed),
             InodeRequest::Forward(_) | InodeRequest::ReturnLease(..) => self.reject(link, NO_HOME.into()),
         }
@@ -369,6 +377,7 @@ impl Node {
         self.store.tick(self.now);
         self.reads.tick();
         self.relays.tick(self.now);
+        self.roll_call.tick(&mut context!(self));
         if self.peering.end_loss_if_synced(&self.store) {
             self.locks.note_all_caught_up();
         }

@@ -25,6 +25,8 @@ use sixfold_protocol::timing::{ADVANCE_EVERY, GREET_AGAIN_AFTER, GREET_EVERY, RE
 use sixfold_protocol::{BootId, FORGETFUL_MAX, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId};
 use sixfold_store::Store;
 
+use crate::roll_call::Heard;
+
 /// Any quorum that this server was part of has three other members, and so shares one with this many peers.
 pub(crate) const WITNESSES_MIN: usize = 3;
 const _: () = assert!(WITNESSES_MIN + (READ_QUORUM - 1) > SET_SIZE - 1);
@@ -90,6 +92,8 @@ struct Peer {
     is_reachable: bool,
     /// Until then, the peer's last answer counts as news of which credentials are revoked.
     heard_until: Instant,
+    /// The same for its last answer through a client, and whether it voted then.
+    relayed: Option<(Instant, bool)>,
     /// The last anti-entropy pass relied on the peer, which has been intact and on the same folder ever since.
     is_witness: bool,
     is_being_greeted: bool,
@@ -103,6 +107,13 @@ impl Peer {
 
     fn is_intact(&self) -> bool {
         self.is_current && !self.admits_loss()
+    }
+
+    /// Whether the peer votes, if its news of revocations still counts.
+    fn news(&self, now: Instant) -> Option<bool> {
+        let direct = (self.heard_until, self.greeting.as_ref().is_some_and(|it| it.votes));
+        let (until, votes) = self.relayed.filter(|(until, _)| *until > self.heard_until).unwrap_or(direct);
+        (now < until).then_some(votes)
     }
 }
 
@@ -198,6 +209,12 @@ impl Peering {
         }
     }
 
+    pub(crate) fn note_heard_through_client(&mut self, Heard { peer, votes, since }: Heard) {
+        if self.is_peer(peer) {
+            self.peers[peer.slot()].relayed = Some((since + REVOCATIONS_KNOWN_FOR, votes));
+        }
+    }
+
     pub(crate) fn is_cut_off(&self) -> bool {
         self.is_cut_off
     }
@@ -205,8 +222,8 @@ impl Peering {
     /// Whether so few peers have been heard lately that all of them may lack a revocation. One that does not vote may have
     /// lost it with its disk, so it then takes three.
     pub(crate) fn hears_too_few(&self, now: Instant) -> bool {
-        let heard = || self.peers.iter().filter(|peer| now < peer.heard_until);
-        let voters = || heard().filter(|peer| peer.greeting.as_ref().is_some_and(|it| it.votes));
+        let heard = || self.peers.iter().filter_map(|peer| peer.news(now));
+        let voters = || heard().filter(|votes| *votes);
         heard().count() < WITNESSES_MIN && voters().count() < COMPANIONS_MIN && self.has_met_witnesses()
     }
 

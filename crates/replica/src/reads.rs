@@ -15,7 +15,7 @@ use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{BulkFetch, Data, InodeReply, Reply, Want};
 use sixfold_protocol::query::Answer;
-use sixfold_protocol::relay::{Finding, Question};
+use sixfold_protocol::relay::{Finding, Question, Subject};
 use sixfold_protocol::{ClientId, InodeId, Instant, Version, wire};
 use sixfold_store::Deferred;
 
@@ -138,7 +138,7 @@ impl Reads {
         self.read(cx, Reader { link, client, serial, inode, at, purpose: Purpose::Copy }, want)
     }
 
-    /// Signs the answer to a peer's question, which a leader has brought.
+    /// Signs the answer to a peer's question, which a client has brought.
     pub(crate) fn attest(
         &mut self,
         cx: &mut Context,
@@ -148,22 +148,30 @@ impl Reads {
         question: Box<Question>,
     ) -> Result<()> {
         let client = cx.sessions.client(link);
-        if let Some((at, want)) = question.read.clone() {
-            return self.read(
-                cx,
-                Reader { link, client, serial, inode, at, purpose: Purpose::Relay(question) },
-                want,
-            );
-        }
         let reply = |signed| Reply::Inode(inode, InodeReply::Attested(serial, signed));
-        if !self.may_answer(client.credential()) || !cx.peering.knows_revocations() {
-            cx.outbox.reply(link, reply(None));
-            return Ok(());
-        }
-        let state = Finding::State(Box::new(queries::inspect(cx, inode)?));
-        let answer = reply(Some(question.answer(inode, state, cx.signer)));
+        let (finding, shown) = match question.subject.clone() {
+            Subject::Data(at, want) => {
+                return self.read(
+                    cx,
+                    Reader { link, client, serial, inode, at, purpose: Purpose::Relay(question) },
+                    want,
+                );
+            }
+            _ if !self.may_answer(client.credential()) => (None, SyncPoint::default()),
+            Subject::State => {
+                let state =
+                    cx.peering.knows_revocations().then(|| queries::inspect(cx, inode)).transpose()?;
+                (state.map(|state| Finding::State(Box::new(state))), SyncPoint::of(cx.store, &[inode]))
+            }
+            Subject::Revocations => {
+                let (server, version, votes) =
+                    (cx.peering.id(), cx.signer.description_version(), cx.peering.votes());
+                (Some(Finding::Revocations { server, version, votes }), SyncPoint::default())
+            }
+        };
+        let answer = reply(finding.map(|finding| question.answer(inode, finding, cx.signer)));
         *self.answer_bytes.entry(client.credential()).or_default() += wire::size(&answer);
-        self.hold_until_synced(cx, link, (answer, reply(None)), SyncPoint::of(cx.store, &[inode]));
+        self.hold_until_synced(cx, link, (answer, reply(None)), shown);
         Ok(())
     }
 

@@ -74,6 +74,10 @@ impl Signer for Keeper {
     fn is_signed_by(&self, server: ServerId, statement: &[u8], signature: &[u8]) -> bool {
         self.lock().access.is_signed_by(server, statement, signature)
     }
+
+    fn description_version(&self) -> u64 {
+        self.lock().access.description_version()
+    }
 }
 
 impl Kept {

@@ -19,4 +19,8 @@ impl Signer for SimulatedSigner {
     fn is_signed_by(&self, server: ServerId, statement: &[u8], signature: &[u8]) -> bool {
         Self(server).sign(statement) == signature
     }
+
+    fn description_version(&self) -> u64 {
+        1
+    }
 }

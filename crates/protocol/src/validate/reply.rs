@@ -83,6 +83,7 @@ pub(super) fn signed<P: Payloads>(Signed { finding, signature }: &Signed) -> Che
     match finding {
         Finding::State(state) => inspected::<P>(state),
         Finding::Data(read) => data(read),
+        Finding::Revocations { server: _, version: _, votes: _ } => Ok(()),
     }
 }
 

@@ -16,7 +16,7 @@ use crate::message::{
 };
 use crate::query::{BUCKETS, INSPECT_MAX, Query, bucket_of};
 use crate::read_lease::Part;
-use crate::relay::{Offer, Question};
+use crate::relay::{Offer, Question, Subject};
 use crate::timing::LEASE_MAX;
 use crate::{ClientId, InodeId, SetId};
 
@@ -133,11 +133,15 @@ fn inode_request<P: Payloads>(
         InodeRequest::Forward(forwarded) => forward::<P>(sender, inode, forwarded)?,
         InodeRequest::Fetch { serial: _, at: _, want: wanted } => want(wanted)?,
         InodeRequest::OfferRelay(Offer { grant: _, sources: _ }) => sender.needs(Role::Client)?,
-        InodeRequest::Attest(_, asked) => sender.needs(Role::Client).and_then(|()| question(asked))?,
-        InodeRequest::Relayed(_, relayed) => {
-            sender.needs(Role::Client)?;
-            relayed.iter().try_for_each(|relayed| signed::<P>(relayed))?;
+        InodeRequest::Attest(_, asked) => {
+            sender.needs(if asked.subject == Subject::Revocations {
+                Role::ReadOnly
+            } else {
+                Role::Client
+            })?;
+            question(asked)?;
         }
+        InodeRequest::Relayed(_, relayed) => relayed.iter().try_for_each(|relayed| signed::<P>(relayed))?,
     }
     Ok(Verdict::Allow)
 }
@@ -183,8 +187,11 @@ pub(super) fn part(part: &Part) -> Checked {
     }
 }
 
-pub(super) fn question(Question { boot: _, serial: _, read }: &Question) -> Checked {
-    read.iter().try_for_each(|(_, wanted)| want(wanted))
+pub(super) fn question(Question { boot: _, serial: _, subject }: &Question) -> Checked {
+    match subject {
+        Subject::Data(_, wanted) => want(wanted),
+        Subject::State | Subject::Revocations => Ok(()),
+    }
 }
 
 fn want(want: &Want) -> Checked {

@@ -53,8 +53,11 @@ forms! {
         21 Attest(0 serial: u64, 1 question: Box<Question>),
     }
     struct Offer for relay::Offer { 0 grant: GrantId, 1 sources: [bool; 6] }
-    struct Question for relay::Question { 0 boot: BootId, 1 serial: u64, 2 read: Option<(Version, Want)> }
-    enum Finding for relay::Finding { 0 State(0 state: Box<Inspected>), 1 Data(0 data: Data) }
+    struct Question for relay::Question { 0 boot: BootId, 1 serial: u64, 2 subject: Subject }
+    enum Subject for relay::Subject { 0 State, 1 Data(0 at: Version, 1 want: Want), 2 Revocations }
+    enum Finding for relay::Finding {
+        0 State(0 state: Box<Inspected>), 1 Data(0 data: Data), 2 Revocations { 0 server: ServerId, 1 version: u64, 2 votes: bool },
+    }
     struct Signed for relay::Signed { 0 finding: Finding, 1 signature: Blob }
     enum Interest for watch::Interest { 0 Attributes, 1 Contents, 2 SizeAmongFew, 3 Size }
     struct Watcher for watch::Watcher { 0 client: ClientId, 1 interest: Interest }

@@ -10,7 +10,7 @@ use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Data, Want};
 use sixfold_protocol::query::{Answer, Query};
-use sixfold_protocol::relay::Finding;
+use sixfold_protocol::relay::{Finding, Subject};
 use sixfold_protocol::runs::Stripes;
 use sixfold_protocol::{DATA_FRAGMENTS, FRAGMENT, InodeId, SET_SIZE, ServerId, Version, code};
 use sixfold_store::{Extents, Patch, WalRecord};
@@ -259,10 +259,12 @@ impl<'a> Copier<'a> {
     async fn read(&self, source: ServerId, want: Want) -> Option<(Version, Data)> {
         let Self { healer, inode, target, .. } = *self;
         match self.relay {
-            Some(leader) => match healer.ask_through(leader, inode, source, Some((target, want))).await? {
-                Finding::Data(data) => Some((target, data)),
-                Finding::State(_) => None,
-            },
+            Some(leader) => {
+                match healer.ask_through(leader, inode, source, Subject::Data(target, want)).await? {
+                    Finding::Data(data) => Some((target, data)),
+                    _ => None,
+                }
+            }
             None => match healer.ask(source, Query::Copy(inode, target, want)).await? {
                 (_, Answer::Copied(at, data)) => Some((at, data)),
                 _ => None,

@@ -9,9 +9,8 @@
 use futures::FutureExt;
 use futures::future::{join_all, select};
 use sixfold_protocol::machine::LinkId;
-use sixfold_protocol::message::Want;
 use sixfold_protocol::metadata::Life;
-use sixfold_protocol::relay::{Finding, Offer};
+use sixfold_protocol::relay::{Finding, Offer, Subject};
 use sixfold_protocol::{DATA_FRAGMENTS, InodeId, ServerId, Version};
 
 use super::copy::Copier;
@@ -71,7 +70,8 @@ impl Healer {
 
     /// Where the offered sources stand, as far as they vote on the inode.
     async fn inspect_through(&self, link: LinkId, inode: InodeId, offer: Offer) -> Vec<View> {
-        let inspect = async |peer: ServerId| match self.ask_through(link, inode, peer, None).await? {
+        let inspect = async |peer: ServerId| match self.ask_through(link, inode, peer, Subject::State).await?
+        {
             Finding::State(view) if view.voter.is_some() && !self.local().peering().is_old(peer) => {
                 Some((peer, *view))
             }
@@ -93,16 +93,16 @@ impl Healer {
         self.with_local(|local| learn_recovery_entry(local, inode, (*entry).clone()))
     }
 
-    /// A `read` is of exactly its version. A relay is given up as soon as the peers will do again.
+    /// A relay is given up as soon as the peers will do again.
     pub(super) async fn ask_through(
         &self,
         link: LinkId,
         inode: InodeId,
         source: ServerId,
-        read: Option<(Version, Want)>,
+        subject: Subject,
     ) -> Option<Finding> {
         let (question, answer) =
-            self.needs_relay().then(|| self.local().ask_relay(link, inode, source, read))??;
+            self.needs_relay().then(|| self.local().ask_relay(link, inode, source, subject))??;
         let timeout = self.peers.sleep(self.peers.grace_period()).map(|()| None);
         let signed = select(answer.map(|answer| answer.ok().flatten()), timeout).await.factor_first().0?;
         self.local().verify_relayed(link, inode, source, (&question, *signed))

@@ -12,10 +12,10 @@ use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::inventory;
 use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::machine::LinkId;
-use sixfold_protocol::message::{InodeReply, Want};
+use sixfold_protocol::message::InodeReply;
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Inspected;
-use sixfold_protocol::relay::{Finding, Offer, Question, Signed};
+use sixfold_protocol::relay::{Finding, Offer, Question, Signed, Subject};
 use sixfold_protocol::salvage::{Plan, Step};
 use sixfold_protocol::{BootId, ClientId, InodeId, Instant, SET_SIZE, ServerId, Version};
 use sixfold_store::{Deferred, Extents, InventoryRows, Replica, Store, TombstoneBatch, WalRecord};
@@ -154,11 +154,11 @@ impl<'a> Local<'a> {
         link: LinkId,
         inode: InodeId,
         source: ServerId,
-        read: Option<(Version, Want)>,
+        subject: Subject,
     ) -> Option<(Question, Receiver<Option<Box<Signed>>>)> {
         let Node { sessions, relays, outbox, peering, .. } = &mut *self.0;
         let (serial, answer) = sessions.is_open(link).then(|| relays.add_question(link))?;
-        let question = Question { boot: peering.boot(), serial, read };
+        let question = Question { boot: peering.boot(), serial, subject };
         outbox.reply_about(link, inode, InodeReply::Relay(source, Box::new(question.clone())));
         Some((question, answer))
     }

@@ -6,11 +6,11 @@ use sixfold_fs::ops::{self, SetAttrs};
 use sixfold_protocol::machine::{Event, LinkId, Machine};
 use sixfold_protocol::message::{BulkFetch, Forward, InodeReply, InodeRequest, Reply, Request, Want};
 use sixfold_protocol::query::{Answer, Query};
-use sixfold_protocol::relay::Question;
+use sixfold_protocol::relay::{Finding, Question, Subject};
 use sixfold_protocol::timing::REVOCATIONS_KNOWN_FOR;
 use sixfold_protocol::{BootId, ClientId, Instant, OpId, ServerId, Version};
 
-use crate::rig::{INODE, Rig, answers, entry, granted, lock};
+use crate::rig::{INODE, Rig, access, answers, entry, granted, lock};
 
 /// Checks that a caller is refused while two peers have greeted the server, and served once a third has.
 #[track_caller]
@@ -63,9 +63,9 @@ fn a_server_that_may_lack_a_revocation_hands_out_no_data() {
 }
 
 #[test]
-fn a_server_that_may_lack_a_revocation_signs_nothing() {
-    for read in [None, Some((Version::ZERO, Want::Extents(0)))] {
-        let attest = InodeRequest::Attest(0, Box::new(Question { boot: BootId(2), serial: 0, read }));
+fn a_server_that_may_lack_a_revocation_relays_no_repair() {
+    for subject in [Subject::State, Subject::Data(Version::ZERO, Want::Extents(0))] {
+        let attest = InodeRequest::Attest(0, Box::new(Question { boot: BootId(2), serial: 0, subject }));
         assert_needs_peers(|rig| {
             let mut replies =
                 [rig.send(1, Request::Inode(INODE, attest.clone())), rig.sync()].into_iter().flatten();
@@ -139,4 +139,42 @@ fn a_server_that_was_cut_off_serves_again_when_its_peers_are_back() {
     }
     rig.hello(1, 1);
     assert!(granted(&rig.send(1, lock(1))).is_some());
+}
+
+/// The server has heard no peer for too long. A client answers for so many `peers`, and may `spoil` their answers.
+fn serves_after_roll_call(
+    peers: u16,
+    version: u64,
+    votes: bool,
+    spoil: fn(&mut Question, &mut ServerId),
+) -> bool {
+    let mut rig = Rig::new();
+    rig.silent = (1..6).map(ServerId).collect();
+    (0..3 * REVOCATIONS_KNOWN_FOR.as_secs()).for_each(|_| drop(rig.pass(Duration::from_millis(500))));
+    rig.hello(1, 1);
+    for (_, reply) in rig.pass(Duration::from_millis(900)) {
+        if let Reply::Inode(inode, InodeReply::Relay(server, mut question)) = reply
+            && server.0 <= peers
+        {
+            let (serial, mut signer) = (question.serial, server);
+            spoil(&mut question, &mut signer);
+            let finding = Finding::Revocations { server, version, votes };
+            let signed = question.answer(inode, finding, &access(&rig.authority, signer));
+            rig.send(1, Request::Inode(inode, InodeRequest::Relayed(serial, Some(signed))));
+        }
+    }
+    granted(&rig.send(1, lock(1))).is_some()
+}
+
+#[test]
+fn a_server_that_is_cut_off_serves_on_the_signed_word_of_enough_peers_with_no_newer_description() {
+    let honest = |_: &mut Question, _: &mut ServerId| ();
+    assert!(serves_after_roll_call(2, 1, true, honest) && serves_after_roll_call(3, 1, false, honest));
+    assert!(!serves_after_roll_call(1, 1, true, honest) && !serves_after_roll_call(2, 1, false, honest));
+    assert!(!serves_after_roll_call(5, 2, true, honest), "the peers know of a revocation");
+    assert!(!serves_after_roll_call(5, 1, true, |question, _| question.serial ^= 1), "the answers are old");
+    assert!(
+        !serves_after_roll_call(5, 1, true, |_, signer| *signer = ServerId(1)),
+        "one peer speaks for all"
+    );
 }

@@ -33,6 +33,7 @@ pub(crate) type Replies = Vec<(LinkId, Reply)>;
 pub(crate) struct Rig {
     pub(crate) server: Server,
     pub(crate) home: Home,
+    pub(crate) authority: Authority,
     clock: Arc<ManualClock>,
     disk: MemoryDisk,
     rows_read_in_jobs: u64,
@@ -71,15 +72,14 @@ impl Rig {
         let mut client = sixfold_fs::Config::new(SERVER.volume, 1, ClientId(0));
         client.host = Some(SERVER.server);
         let clock = Arc::new(ManualClock::default());
-        let volume =
-            Volume::new(SERVER.volume, &Vec::from_iter((1..=6).map(|port| format!("host:{port}")))).unwrap();
-        let credential = Authority::generate(SERVER.volume).issue_in_memory(Role::Server(SERVER.server));
-        let signer = Arc::new(Access::new(volume, credential).unwrap());
+        let authority = Authority::generate(SERVER.volume);
+        let signer = Arc::new(access(&authority, SERVER.server));
         let (server, home) =
             Server::new(Config { client, boot: BootId(1), limits, signer }, store, clock.clone());
         let mut rig = Self {
             server,
             home,
+            authority,
             clock,
             disk,
             rows_read_in_jobs: 0,
@@ -251,6 +251,12 @@ impl Rig {
         }
         replies
     }
+}
+
+pub(crate) fn access(authority: &Authority, server: ServerId) -> Access {
+    let volume =
+        Volume::new(SERVER.volume, &Vec::from_iter((1..=6).map(|port| format!("host:{port}")))).unwrap();
+    Access::new(volume, authority.issue_in_memory(Role::Server(server))).unwrap()
 }
 
 pub(crate) fn lock(client: u64) -> Request {

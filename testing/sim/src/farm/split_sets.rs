@@ -5,7 +5,7 @@ use sixfold_fs::{Client, Locking};
 use sixfold_protocol::timing::REVOCATIONS_KNOWN_FOR;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
-use super::{Farm, LINE, SECOND, both_ways, create};
+use super::{Farm, LINE, SECOND, both_ways, create, on_cases};
 use crate::world::Stop;
 
 impl Farm {
@@ -32,7 +32,6 @@ fn a_mount_creates_and_writes_although_no_home_can_for_minutes() {
 }
 
 #[test]
-#[ignore = "known issue: cut-off-servers"]
 fn a_mount_that_reaches_all_six_writes_however_long_two_are_cut_off_from_the_rest() {
     let mut farm = Farm::new(1);
     let (file, mount) = (farm.make_file(), farm.mount());
@@ -40,4 +39,18 @@ fn a_mount_that_reaches_all_six_writes_however_long_two_are_cut_off_from_the_res
     farm.pass(REVOCATIONS_KNOWN_FOR + 10 * SECOND);
     let appended = farm.attempt(mount, async move |client| client.append(file, LINE).await);
     assert!(appended.is_ok(), "a write has failed with six servers in reach: {appended:?}");
+}
+
+/// The mount is there from the start, or comes only when all the servers have stopped serving.
+#[test]
+fn a_mount_writes_however_long_five_servers_have_heard_no_peer() {
+    on_cases(2, |case| {
+        let mut farm = Farm::new(case);
+        let (file, early) = (farm.make_file(), (case == 0).then(|| farm.mount()));
+        farm.world.stop(SET_SIZE - 1, Stop::Crash);
+        (1..SET_SIZE).for_each(|boundary| farm.split_at(boundary));
+        farm.pass(2 * REVOCATIONS_KNOWN_FOR + 10 * SECOND);
+        let mount = early.unwrap_or_else(|| farm.mount());
+        farm.attempt(mount, async move |client| client.append(file, LINE).await).map(drop)
+    });
 }

@@ -13,7 +13,7 @@ other servers had missed. The test is `a_salvage_after_two_disks_are_lost_under_
 **A salvage can leave orphans** (`salvaged-orphans`). With fewer than two complete stores, nothing shows that an inode on the old ones has been deleted. It comes back without a name, takes room, and `fsck` lists it. No name leads to it. It looks just like a file
 whose directory is on the lost disks, and may be the last copy of that, so the servers must not remove it unasked. A command that does is not built.
 
-**An item that cannot be decoded blocked its directory.** It [can now be removed](bug-names-that-lead-nowhere.md), unless its key is false too (`undecodable-entry`).
+**An item that cannot be decoded blocked its directory.** It [can now be removed](bug-names-that-lead-nowhere.md), also [if its key is false](bug-entry-under-a-false-key.md).
 
 **A virtual machine whose clocks stop while it is paused trusts old leases** (`stopped-clock`). It does so for the rest of a lease or until it reads the recall that waits in its socket. Its writes are still fenced.
 The promises assume that monotonic clocks run. Sixfold's clock counts a suspend, so suspend such a guest instead of freezing it.

@@ -40,7 +40,7 @@ impl Directories {
         if after < ABOVE {
             lines.push(dot(ABOVE, b"..", self.client.stat(dir).await?.parent));
         }
-        lines.extend(self.client.list(dir, after).await?);
+        lines.extend(self.client.list_mending(dir, after).await?);
         Ok(lines)
     }
 }

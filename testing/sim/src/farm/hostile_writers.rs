@@ -6,6 +6,7 @@ use sixfold_fs::{Client, Error, Locking};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::entry::Change;
 use sixfold_protocol::item::Key;
+use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::validate::ITEM_BYTES_MAX;
 use sixfold_protocol::{InodeId, SET_SIZE, SetId, Ticket, WallTime};
 
@@ -39,26 +40,52 @@ fn no_server_takes_an_item_that_is_over_the_limit() {
 
 #[test]
 fn a_directory_entry_that_does_not_decode_can_be_removed() {
-    remove_planted_entry(entry_key(b"bad"));
-}
-
-#[test]
-#[ignore = "known issue: undecodable-entry"]
-fn a_directory_entry_under_a_false_key_can_be_removed() {
-    remove_planted_entry(Family::DirEntry.key(b"positionbad"));
-}
-
-fn remove_planted_entry(key: Key) {
     let mut farm = Farm::new(0);
-    let dir = InodeId::new(1 << 41, SetId(0), true);
-    let attrs = Attrs { links: 2, size: 1, ..Attrs::new(Kind::Directory, 0o777, WallTime(0)) };
-    let metadata = InodeState { life: Life::Alive(attrs), ..InodeState::default() }.encode();
-    let change = Change { metadata, items: [(key, Some(LINE))].into(), ..Change::default() };
-    farm.world.attack_with(Role::Client, |attacker, _| attacker.plant_change(dir, 1, 0..SET_SIZE, change));
-    farm.pass(SECOND);
-    let admin = farm.admin();
+    let (dir, admin) = (plant_directory(&mut farm, [entry_key(b"bad")], 1), farm.admin());
     farm.attempt(admin, async move |client| client.unlink(dir, "bad".into()).await).expect("the entry stays");
     assert_eq!(farm.call(admin, async move |client| client.list(dir, 0).await).0, []);
+}
+
+/// There is one such entry or several pages of them, and their writer has counted them all or not.
+#[test]
+fn a_directory_entry_under_a_false_key_can_be_removed() {
+    for (count, size) in [(1, 1), (2, 1), (600, 600)] {
+        let mut farm = Farm::new(0);
+        let keys = (0..count).map(|index| {
+            Family::DirEntry.key(format!("{}ositionbad{index}", ["p", "\x01"][index % 2]).as_bytes())
+        });
+        let (dir, mount) = (plant_directory(&mut farm, keys, size), farm.admin());
+        farm.call(mount, async move |client| create(&client, dir, "sound", Kind::File).await);
+        assert!(farm.attempt(mount, async move |client| client.list(dir, 0).await).is_err());
+        let listed = farm
+            .attempt(mount, async move |client| client.list_mending(dir, 0).await)
+            .expect("the entry stays");
+        assert_eq!(Vec::from_iter(listed.into_iter().map(|line| line.name)), ["sound"]);
+        farm.pass(SECOND);
+        let copy = farm
+            .call(mount, async move |client| {
+                Ok(client.ask(SetId(0).server(0), Query::Inspect(vec![dir])).await)
+            })
+            .0;
+        let Ok(Answer::Inspected(copies)) = copy else { panic!("{copy:?}") };
+        assert_eq!(InodeState::decode(dir, &copies[0].metadata).unwrap().attrs().unwrap().size, 1);
+        farm.call(mount, async move |client| client.unlink(dir, "sound".into()).await);
+        assert_eq!(farm.call(mount, async move |client| client.list(dir, 0).await).0, []);
+    }
+}
+
+fn plant_directory(farm: &mut Farm, keys: impl IntoIterator<Item = Key>, size: u64) -> InodeId {
+    let dir = InodeId::new(1 << 41, SetId(0), true);
+    let attrs = Attrs { links: 2, size, ..Attrs::new(Kind::Directory, 0o777, WallTime(0)) };
+    let metadata = InodeState { life: Life::Alive(attrs), ..InodeState::default() }.encode();
+    let change = Change {
+        metadata,
+        items: keys.into_iter().map(|key| (key, Some(LINE))).collect(),
+        ..Change::default()
+    };
+    farm.world.attack_with(Role::Client, |attacker, _| attacker.plant_change(dir, 1, 0..SET_SIZE, change));
+    farm.pass(SECOND);
+    dir
 }
 
 #[test]

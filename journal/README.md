@@ -250,6 +250,8 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-racing-truncations](bug-racing-truncations.md) | Truncations on several machines stalled a mapped file, and `sendfile` sent zeroes |
 | [bug-lmdb-across-machines](bug-lmdb-across-machines.md) | Two machines could use one LMDB database at once |
 | [bug-root-trusts-a-named-folder](bug-root-trusts-a-named-folder.md) | Root's commands obeyed folders and links that another user controlled |
+| [bug-cut-off-server-stops-serving](bug-cut-off-server-stops-serving.md) | Servers that had been cut off from their peers for 5 minutes refused a mount that reached all six |
+| [bug-lying-server](bug-lying-server.md) | Open: one server's credential can stop its set. Two attempts, and why they failed |
 | [bug-revoked-caller-at-a-cut-off-server](bug-revoked-caller-at-a-cut-off-server.md) | A server that was cut off from its peers, or had only unsigned news, served a revoked credential |
 | [bug-writer-tampers-with-the-counter](bug-writer-tampers-with-the-counter.md) | A writer could delete or set a set's counter of inode numbers |
 | [bug-limits-beyond-the-memory](bug-limits-beyond-the-memory.md) | One credential could take 20 GB of a server that had less |

@@ -13,4 +13,10 @@ We also tried an open reference for the length of each change. No staging failed
 came before that, and others may have seen its effect, so `EIO` is the true answer. To know more, the servers would have to keep the replies of every deleted inode for as long as any mount might come back. A paused mount looks like a dead one, so that is for ever, and any shorter time only moves the limit.
 Nor can the mount guess: in one history its change was made, and in another it came too late, and the servers store nothing in either.
 
-**The test.** `a_change_does_not_fail_when_its_inode_is_removed_before_its_answer_comes` cuts a mount off from one, two or six servers, makes it deaf to them, or pauses it while they restart. Its neighbour pauses for 9 and 60 s in place of 4.5 s, and shows the `EIO`: that is the known issue `deleted-answer`.
+**Two more attempts.** We had garbage collection wait 30 s for a silent mount. One of the two pauses of 60 s still gave `EIO`, and every dead mount would have held up all deletions for that long.
+We also had the retry take a deleted inode to mean that the change never ran. A `link` and a `chmod` that another machine had seen were then reported as failed for want of their file, which is a wrong answer in place of an unknown one. Neither was kept.
+
+**A relative.** The reply cache keeps the 1,024 latest writers of an inode, and whoever has written in the last 8,192 log entries. A retry whose reply has been pruned gives the same `EIO`, for the same reason.
+We suspected that it could run twice. It does not, because of the [low-water mark](../docs/PROTOCOL.md#exactly-once): `a_retried_append_happens_once_whether_or_not_its_cached_reply_has_been_pruned` has 1,100 mounts write meanwhile, and appends twice only with the mark taken out.
+
+**The test.** `a_change_does_not_fail_when_its_inode_is_removed_before_its_answer_comes` cuts a mount off from one, two or six servers, makes it deaf to them, or pauses it while they restart. Its neighbour pauses for 9 and 60 s in place of 4.5 s, and shows the `EIO` after the longer: that is the known issue `deleted-answer`.

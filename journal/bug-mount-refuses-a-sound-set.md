@@ -15,7 +15,8 @@ At first we had the mount refuse only on evidence that the losses came together.
 
 - A mount that had missed 18 restarts refused for good. Any one of the missed runs may be the one whose end shows a loss, so no record of bounded size will do. Each store now keeps a row for each run, and the mount asks it. A rebuilt store has no such
   rows, so two new disks in the same sleep still make it refuse (`overslept-mount`). Going on without proof would give older bytes after a restore.
-  Nor is the word of the four other stores enough. Two disks may have gone back unnoticed while a third server had missed the write, a recovery may have dropped it, and the two may have been replaced since. Those four would say just the same.
+  We built the obvious remedy, to go by the word of the four other stores, and the known issue's test passed. But two disks may have gone back unnoticed while a third server had missed the write, a recovery may have dropped it, and the two may have been replaced since.
+  Those four then say just the same. `a_writer_that_slept_refuses_although_the_two_disks_that_lost_its_write_have_been_replaced` stages that, and with the remedy its mount read older bytes with no error. So it was taken out.
   Only a chronicle without a bound, which each rebuild copied from the peers, could tell. That is not built.
 - While one server was down, a connected mount forgot having accepted that server's last chronicle, after 144 restarts of two others. It now forgets the chronicle first.
 - In 2 of 100 storms, `heal` returned and the power failed before any disk had the news that a store had caught up. The next lost disk then seemed to have had company. A server now reports a pass only once that news is on its disk.

@@ -13,10 +13,12 @@ that hears fewer stops voting, and serves nobody, until it hears them again. It 
 **A relative.** After an upgrade, and until `sixfold volume show` has signed the description, a server believes a description only from three peers. A new disk with an old volume file could hear of a
 revocation from two peers, ignore it, and still count their greetings. It now breaks off with such a peer until a third confirms the description, or a signed one comes. A false description thus cuts off only its sender.
 
-**The cost.** Two servers that are cut off from the other four stop serving after that time, even for a mount that reaches all six and could lock for itself. So does a whole set whose servers all lose each other. One that is split three and three goes on.
+**The cost.** Two servers that are cut off from the other four stopped serving after that time, even for a mount that reaches all six and could lock for itself. So does a whole set whose servers all lose each other. One that is split three and three goes on.
 The time was first 20 s. Thirteen kinds of outage and partition were then tried, each with all three modes of locking, and three of the partitions failed calls that used to succeed. Five minutes outlast the usual faults of a network.
 
-**What is left** is the known issue `cut-off-servers`: a thief is served for those minutes, and an honest mount is not served after them. No choice of the time ends both. Mounts would have to carry fresh proofs from server to server, which was not built.
+That cost [has since gone](bug-cut-off-server-stops-serving.md) wherever a mount reaches the peers.
+
+**What is left** is the known issue `cut-off-servers`: a thief is served for those minutes.
 A description that is not signed is [another matter](bug-unsigned-description.md).
 
-**The tests.** The server's `revocations` tests, and `a_server_counts_on_no_peer_whose_unsigned_revocations_it_cannot_confirm`. `a_mount_creates_and_writes_although_no_home_can_for_minutes` in the simulator guards the time, and the known issue has a test for each of its halves.
+**The tests.** The server's `revocations` tests, and `a_server_counts_on_no_peer_whose_unsigned_revocations_it_cannot_confirm`. `a_mount_creates_and_writes_although_no_home_can_for_minutes` in the simulator guards the time, and the known issue has a test too.

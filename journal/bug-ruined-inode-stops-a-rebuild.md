@@ -19,7 +19,10 @@ that a pass has found not to be behind it. If three of those runs lack a later c
 If three peers restart in the ten seconds before that pass, or the store itself loses data, no rule can tell. The six disks are then the same as after a true commit and a rollback of four disks, when this copy must be kept for the day that the right folders return. The server
 disputes the inode, `status` names it, and a salvage or an empty folder ends that (`disputed-commit`). `a_salvage_mends_or_removes_an_inode_whose_commit_too_few_servers_have` now stages its dispute with such a restart.
 
-We looked at going by two peers that have kept running, since a true commit misses only one server. But a pass counts as matched although two peers lack an entry, so the commit may be older than the pass, and one of the two may have lost it before.
+We built two bolder rules, and kept neither. To discard any commit that three peers lack made the known issue's test pass. But in `a_true_commit_is_kept_by_the_one_server_that_has_not_lost_it`, which stages that rollback,
+it erased the last trace of an acknowledged write, and the server called itself healthy.
+
+The other rule went by two peers that have kept running, since a true commit misses only one server. It still left the dispute in 3 of the test's 12 cases. Besides, a pass counts as matched although two peers lack an entry, so the commit may be older than the pass, and one of the two may have lost it before.
 A stricter pass would seldom end under load, and a power cut would still leave the dispute. The rule discards data, so it stays as it is.
 
 The first form of this fix [took sound inodes for ruined](bug-sound-inode-called-ruined.md).

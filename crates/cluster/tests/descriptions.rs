@@ -93,6 +93,21 @@ fn three_stolen_credentials_do_not_keep_a_node_with_an_unsigned_file_from_the_si
     assert!(believes(&node, 3, &signed), "the node goes by a forged description");
 }
 
+/// A copy of the administrator's folder from before a revocation can sign a description that lacks it.
+#[test]
+fn a_signature_undoes_no_revocation_that_three_servers_have_shown() {
+    let authority = Authority::generate(ID);
+    let node = Access::new(first_version(), authority.issue_in_memory(Role::Client)).unwrap();
+    let revoking = first_version().with_revoked(CredentialId(7));
+    let Some(Ok(Incoming::Membership(node))) =
+        [0, 1, 2].map(|server| show(&node, server, &revoking)).into_iter().next_back()
+    else {
+        panic!("the node is deaf to a revocation")
+    };
+    let signed = authority.sign(first_version().with_revoked(CredentialId(8)));
+    assert!(!believes(&node, 3, &signed), "a revoked credential is good again");
+}
+
 /// Two such peers and one that has missed the revocation would otherwise be the three that a new disk waits for.
 #[test]
 fn a_server_counts_on_no_peer_whose_unsigned_revocations_it_cannot_confirm() {

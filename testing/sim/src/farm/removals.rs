@@ -10,7 +10,7 @@ use sixfold_fs::ops::SetAttrs;
 use sixfold_protocol::timing::OPEN_REF_LEASE;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
-use super::{Farm, PROMPT, SECOND, both_ways, create, home_of, on_cases, outcome};
+use super::{Farm, LINE, PROMPT, SECOND, both_ways, create, home_of, on_cases, outcome};
 use crate::Verdict;
 use crate::world::Stop;
 
@@ -95,4 +95,47 @@ fn a_change_does_not_fail_when_its_inode_is_removed_during_a_long_pause() {
     on_cases(4, |case| {
         change_during(Hiccup::PausedDuringRestartOf(1), [9, 60][case as usize / 2] * SECOND, case % 2 == 0)
     });
+}
+
+/// A mount sleeps on the lost answer to an append, while so many `others` write. Gives the outcome of its retry.
+fn retry_after_writes_of(others: u64) -> Verdict {
+    let mut farm = Farm::new(0);
+    let (file, sleeper) = (farm.make_file(), farm.mount());
+    farm.call(sleeper, async move |client| client.append(file, LINE).await);
+    let answers = [(home_of(file), sleeper)];
+    farm.world.network.block(&answers);
+    let retried = farm.begin(sleeper, async move |client| client.append(file, LINE).await);
+    farm.pass(PROMPT);
+    farm.world.pause(sleeper);
+    farm.restart(home_of(file)..home_of(file) + 1);
+    for _ in 0..others {
+        let other = farm.mount();
+        farm.call(other, async move |client| client.append(file, LINE).await);
+        farm.world.stop(other, Stop::Crash);
+    }
+    let busy = farm.mount();
+    farm.call(busy, async move |client| {
+        for _ in 0..2 * 8192 {
+            client.write(file, 0, LINE).await?;
+        }
+        Ok(())
+    });
+    farm.world.network.unblock(&answers);
+    farm.world.resume(sleeper);
+    let answer = outcome(&mut farm, retried);
+    let size = farm.call(busy, async move |client| client.stat(file).await).0.size;
+    assert_eq!(size, (others + 2) * LINE.len() as u64, "the append has not happened once");
+    answer
+}
+
+#[test]
+fn a_retried_append_happens_once_whether_or_not_its_cached_reply_has_been_pruned() {
+    retry_after_writes_of(1000).unwrap();
+    _ = retry_after_writes_of(1100);
+}
+
+#[test]
+#[ignore = "known issue: deleted-answer"]
+fn a_retried_append_succeeds_however_many_mounts_have_written_since() {
+    retry_after_writes_of(1100).unwrap();
 }

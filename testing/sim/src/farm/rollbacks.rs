@@ -116,6 +116,39 @@ fn a_writer_notices_disks_that_go_back_to_when_their_peers_last_heard_them() {
     writer.assert_refuses();
 }
 
+/// The other five hear just what they hear in the known issue `lying-server`, but here it is true.
+#[test]
+fn five_old_disks_serve_nobody_even_after_the_only_server_that_knew_better_has_gone() {
+    let mut writer = Writer::new(Locking::Home, |_| (), 5 * SECOND);
+    writer.swap(0..5, 0..SET_SIZE);
+    writer.farm.world.stop(5, Stop::Crash);
+    writer.farm.pass(60 * SECOND);
+    writer.mount = writer.farm.mount();
+    let read = writer.read();
+    assert!(read.is_err(), "a new mount has read older bytes: {read:?}");
+}
+
+/// Server 4 sees just what it sees in the known issue `disputed-commit`, but here the commit is true. With three of the right
+/// disks back, its fragment is the fourth.
+#[test]
+fn a_true_commit_is_kept_by_the_one_server_that_has_not_lost_it() {
+    let cuts = both_ways((0..SET_SIZE).flat_map(|one| (0..one).map(move |other| (one, other))));
+    let split = |farm: &mut Farm| {
+        farm.world.network.block(&cuts);
+        farm.world.stop(5, Stop::PowerCut);
+    };
+    let mut writer = Writer::new(Locking::Eager, split, 10 * SECOND);
+    writer.farm.world.stop(writer.mount, Stop::Crash);
+    writer.farm.world.network.unblock(&cuts);
+    writer.swap(0..4, 0..SET_SIZE);
+    writer.farm.pass(30 * SECOND);
+    let health = writer.farm.world.server(4).health();
+    assert!(
+        health.disputed + health.ruined == 1,
+        "the last copy of an acknowledged write is gone: {health:?}"
+    );
+}
+
 #[test]
 fn a_writer_refuses_four_old_disks_that_serve_alone_until_the_right_ones_are_back() {
     let mut writer = Writer::new(Locking::Home, |_| (), 5 * SECOND);
@@ -193,6 +226,25 @@ fn a_writer_that_slept_refuses_however_many_restarts_and_new_disks_have_followed
         writer.assert_refuses();
         Ok(())
     });
+}
+
+/// The four stores that are left have lost nothing, and show the mount just what they show in the known issue `overslept-mount`.
+#[test]
+fn a_writer_that_slept_refuses_although_the_two_disks_that_lost_its_write_have_been_replaced() {
+    let mut writer = Writer::new(Locking::Home, |farm| farm.world.stop(5, Stop::PowerCut), Duration::ZERO);
+    let cuts = writer.cut_off_from(0..SET_SIZE);
+    writer.swap(0..2, [0, 1, 2, 3, 5]);
+    let (file, other) = (writer.file, writer.farm.mount());
+    let read = writer.farm.call(other, async move |client| client.read(file, 0, NEW.len()).await).0;
+    assert_ne!(read, NEW, "the recovery has kept the write");
+    writer.swap(0..0, [4]);
+    for server in 0..2 {
+        writer.old[server] = Snapshot::default();
+        writer.swap(server..server + 1, [server]);
+    }
+    (0..Chronicle::STINTS_MAX + 2).for_each(|_| writer.restart(&Vec::from_iter(0..SET_SIZE)));
+    writer.wake(&cuts);
+    writer.assert_refuses();
 }
 
 #[test]

@@ -283,6 +283,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-unchanged-store](bug-unchanged-store.md) | A store of the value that an old page showed was dropped |
 | [bug-status-forgets-damage](bug-status-forgets-damage.md) | `status` forgot the files beyond repair at a restart |
 | [bug-beyond-a-salvage](bug-beyond-a-salvage.md) | Two lost folders, orphans, undecodable items and stopped clocks: what each does, and why it stays |
+| [bug-salvaged-orphans](bug-salvaged-orphans.md) | Files that a salvage brought back had no name, and could not be removed |
 | [bug-lost-lock-guards-nothing-else](bug-lost-lock-guards-nothing-else.md) | A machine that had lost its lock wrote SQLite's journal, and undid others' commits |
 | [bug-lost-lock-wrong-processes](bug-lost-lock-wrong-processes.md) | A lost lock stopped the wrong processes, and gave the wrong error |
 | [bug-lost-lock-heirs](bug-lost-lock-heirs.md) | A lost lock missed those who had inherited it, and stopped those who had left it |

@@ -7,11 +7,15 @@ Removing the old name deleted the file, with its newest bytes. `fsck` reported t
 
 **Cause.** A name is stored with its directory, and the count with the file. A restore of one set takes back only one of the two.
 
-**Fix.** `sixfold fsck --raise-link-counts` raises each file's count to the number of its names, and the runbook makes that a step of such a restore. A plain `fsck` names the danger and the command.
+**Fix.** `sixfold fsck --repair` raises each file's count to the number of its names, and the runbook makes that a step of such a restore. A plain `fsck` names the danger and the command.
 The count is never lowered, and is raised only if it has not changed since the census. A second tester still had it raise the count of a file that was being moved, so it now refuses unless two censuses in a row were alike.
 
-**What stays.** The operator must run it before anybody removes such a name. Nothing enforces that: a file does not know its names, so only a walk of the whole tree can tell. The second tester also found that a moved directory gets its old name back, and that is not mended. Its `parent` says which name is true, so `fsck` could drop the other; we have not tried that yet. Both are the known issue `partial-restore`.
+That tester also found that a moved directory gets its old name back. The repair now walks down from the root, and keeps the first name by which it reaches each directory. It prefers the name that the directory's own `parent` confirms.
+It cannot go by `parent` alone, since that directory may itself be out of reach. One transaction checks the name that stays, removes the other, and sets `parent`.
+
+**What stays** (`partial-restore`). The operator must run the repair before anybody removes such a name. Nothing enforces that. A file does not know its names, so only a walk of the whole tree can tell.
+A set whose six folders have all gone back looks as if it had been switched off, so its servers cannot ask for that walk either.
 
 **Cost.** A new operation in wire version 18, for administrators only.
 
-**Test.** `fsck::a_file_outlasts_a_name_that_it_did_not_count_once_its_count_is_raised`.
+**Tests,** in the cluster tests of `fsck`: `a_file_outlasts_a_name_that_it_did_not_count_once_its_count_is_raised`, `a_repair_leaves_each_directory_one_name_and_every_file_within_reach` and `nothing_is_mended_while_the_volume_changes`.

@@ -1,9 +1,10 @@
-//! The handle through which programs use a volume. Its calls are in `file`, `lookup`, `names` and `rename`.
+//! The handle through which programs use a volume. Its calls are in `file`, `lookup`, `names`, `rename` and `repair`.
 
 mod file;
 mod lookup;
 mod names;
 mod rename;
+mod repair;
 
 use std::ops::Deref;
 use std::sync::Arc;

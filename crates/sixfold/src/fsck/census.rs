@@ -48,6 +48,12 @@ impl Stored {
         if let Life::Alive(attrs) = &self.state.life { Some(attrs) } else { None }
     }
 
+    /// Whether no change is half made, which could make the link count and the names disagree for now.
+    pub(super) fn is_at_rest(&self) -> bool {
+        let committed = self.replica_states.iter().map(|at| at.committed).max();
+        self.state.intents.is_empty() && self.replica_states.iter().map(|at| at.last).max() == committed
+    }
+
     pub(super) fn entries(&self) -> &[Listed] {
         self.listing.as_deref().unwrap_or_default()
     }

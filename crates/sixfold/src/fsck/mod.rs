@@ -1,19 +1,19 @@
-//! `sixfold fsck`: compares the tree with what the servers store. All that it can repair is a link count that is too low.
+//! `sixfold fsck`: compares the tree with what the servers store. If asked, it first [mends](repair) the names.
 //!
 //! A `census` is not a snapshot, and the servers need a few seconds to clean up after a dead client. So the
 //! census is taken again and again, until the problems have gone or cannot be expected to.
 
 mod census;
 mod problems;
+mod repair;
 
 use std::collections::BTreeSet;
 use std::fmt;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use serde::Serialize;
-use sixfold_fs::Error;
 
 use self::census::{Census, Totals};
 use self::problems::Problem;
@@ -30,11 +30,12 @@ pub(crate) struct Args {
     /// How long to wait for the servers to collect garbage, before it counts as a problem.
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u32,
-    /// Raise the link count of each file that has more names than it counts, as after the restore of one set.
-    // Gains that such a file survives the removal of a name; nothing was measured. Off because a check should change nothing
+    /// Mend what a salvage or the restore of one set leaves: raise link counts that are too low, leave each directory one
+    /// name, and put what has no name in /lost+found. Nothing is deleted.
+    // Gains that no file is lost with a stale name; nothing was measured. Off because a check should change nothing
     // unasked. Turn it on after a restore, before anybody mounts the volume. See journal/bug-restored-name-deletes-a-file.md.
-    #[arg(long)]
-    raise_link_counts: bool,
+    #[arg(long, alias = "raise-link-counts")]
+    repair: bool,
 }
 
 #[derive(Serialize)]
@@ -49,19 +50,12 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let survey = Survey::start(&args.inquiry.access.as_admin()?)?;
     let (mut census, mut progress) = (Census::default(), Progress::start());
     census.refresh(&survey, &mut progress)?;
-    let mut deadline = Instant::now() + Duration::from_secs(args.wait.into());
-    let mut problems = lasting_problems(&mut census, &survey, &mut progress, deadline)?;
-    if args.raise_link_counts {
-        // A file that is being moved can show under two names, and no command lowers a count again.
-        ensure!(
-            census.is_still() || problems.iter().all(|problem| problem.raise().is_none()),
-            "the volume is changing, so no link count has been raised; stop its users, and run this again"
-        );
-        raise_link_counts(&survey, &problems)?;
-        census.refresh(&survey, &mut progress)?;
-        deadline = Instant::now() + Duration::from_secs(args.wait.into());
-        problems = lasting_problems(&mut census, &survey, &mut progress, deadline)?;
+    let wait = Duration::from_secs(args.wait.into());
+    if args.repair {
+        repair::run(&mut census, &survey, &mut progress, wait)?;
     }
+    let deadline = Instant::now() + wait;
+    let mut problems = lasting_problems(&mut census, &survey, &mut progress, deadline)?;
     if problems.is_empty() && !census.is_still() {
         // Garbage that the servers have collected meanwhile may have hidden another problem, so look once more.
         thread::sleep(CENSUS_EVERY);
@@ -71,19 +65,6 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let clean = problems.is_empty();
     report(&Report { clean, totals: census.totals(), problems }, args.inquiry.json)?;
     ensure!(clean, "the volume is not clean");
-    Ok(())
-}
-
-fn raise_link_counts(survey: &Survey, problems: &[Problem]) -> Result<()> {
-    for (inode, raise) in problems.iter().filter_map(Problem::raise) {
-        let links = raise.to;
-        match survey.run(async move |client| client.apply(inode, raise).await) {
-            Ok(true) => eprintln!("sixfold: inode {inode} now counts {links} links"),
-            // It has changed meanwhile, and the next census shows how.
-            Ok(false) | Err(Error::Gone(_)) => {}
-            Err(error) => bail!("cannot raise the link count of inode {inode}: {error}"),
-        }
-    }
     Ok(())
 }
 

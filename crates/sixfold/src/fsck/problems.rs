@@ -20,9 +20,9 @@ pub(super) struct Problem {
     /// One of its names, if any leads to it from the root.
     path: Option<String>,
     detail: String,
-    /// What mends it, if it is a file with more names than it counts.
+    /// Whether it has more names than it counts.
     #[serde(skip)]
-    raise: Option<RaiseLinks>,
+    is_in_danger: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
@@ -43,10 +43,6 @@ pub(super) enum Kind {
 }
 
 impl Problem {
-    pub(super) fn raise(&self) -> Option<(InodeId, RaiseLinks)> {
-        Some((self.inode, self.raise.clone()?))
-    }
-
     /// Whether the servers repair this kind of problem by themselves.
     pub(super) fn may_pass(&self) -> bool {
         self.kind >= Kind::Unreadable
@@ -75,11 +71,12 @@ impl fmt::Display for Problem {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let path = self.path.as_ref().map_or(String::new(), |path| format!(" ({path})"));
         write!(f, "{}: inode {}{path} {}", self.kind, self.inode, self.detail)?;
-        match self.raise {
-            Some(_) => {
-                write!(f, "; removing a name can delete it, so first run `sixfold fsck --raise-link-counts`")
+        match self.kind {
+            _ if self.is_in_danger => {
+                write!(f, "; removing a name can delete it, so first run `sixfold fsck --repair`")
             }
-            None => Ok(()),
+            Kind::Orphan | Kind::Loop | Kind::WrongParent => write!(f, "; try `sixfold fsck --repair`"),
+            _ => Ok(()),
         }
     }
 }
@@ -94,11 +91,12 @@ pub(super) fn find(census: &Census) -> Vec<Problem> {
             found.extend(tree.check_counts(inode, stored, attrs));
         }
         let problem = |(kind, detail)| {
-            let raise = stored
-                .attrs()
-                .filter(|_| kind == Kind::WrongLinkCount)
-                .and_then(|attrs| tree.raise(inode, attrs));
-            Problem { kind, inode, path: tree.path(inode), detail, raise }
+            let is_in_danger = match kind {
+                Kind::WrongLinkCount => stored.attrs().and_then(|attrs| tree.raise(inode, attrs)).is_some(),
+                Kind::WrongParent => tree.named_in(inode).len() > 1,
+                _ => false,
+            };
+            Problem { kind, inode, path: tree.path(inode), detail, is_in_danger }
         };
         problems.extend(found.into_iter().map(problem));
     }
@@ -139,7 +137,7 @@ fn leftovers(inode: InodeId, stored: &Stored) -> Vec<(Kind, String)> {
     found
 }
 
-struct Tree<'a> {
+pub(super) struct Tree<'a> {
     census: &'a Census,
     /// For each inode, the directory of every name that leads to it.
     named_in: BTreeMap<InodeId, Vec<InodeId>>,
@@ -148,7 +146,7 @@ struct Tree<'a> {
 }
 
 impl<'a> Tree<'a> {
-    fn new(census: &'a Census) -> Self {
+    pub(super) fn new(census: &'a Census) -> Self {
         let mut tree = Self { census, named_in: BTreeMap::new(), reached_by: BTreeMap::new() };
         for (&dir, stored) in census.inodes() {
             stored.entries().iter().for_each(|to| tree.named_in.entry(to.entry.inode).or_default().push(dir));
@@ -166,11 +164,11 @@ impl<'a> Tree<'a> {
         tree
     }
 
-    fn is_reached(&self, inode: InodeId) -> bool {
+    pub(super) fn is_reached(&self, inode: InodeId) -> bool {
         inode == InodeId::ROOT || self.reached_by.contains_key(&inode)
     }
 
-    fn named_in(&self, inode: InodeId) -> &[InodeId] {
+    pub(super) fn named_in(&self, inode: InodeId) -> &[InodeId] {
         self.named_in.get(&inode).map_or(&[], Vec::as_slice)
     }
 
@@ -198,7 +196,7 @@ impl<'a> Tree<'a> {
         }
     }
 
-    fn is_own_ancestor(&self, dir: InodeId) -> bool {
+    pub(super) fn is_own_ancestor(&self, dir: InodeId) -> bool {
         let (mut seen, mut above) = (BTreeSet::new(), self.named_in(dir).to_vec());
         while let Some(ancestor) = above.pop() {
             if seen.insert(ancestor) {
@@ -209,7 +207,7 @@ impl<'a> Tree<'a> {
     }
 
     /// A set that has gone back to a backup has the names that files of other sets have lost since.
-    fn raise(&self, inode: InodeId, attrs: &Attrs) -> Option<RaiseLinks> {
+    pub(super) fn raise(&self, inode: InodeId, attrs: &Attrs) -> Option<RaiseLinks> {
         let (from, to) = (attrs.links, u32::try_from(self.named_in(inode).len()).ok()?);
         (!inode.is_directory() && (1..to).contains(&from)).then_some(RaiseLinks { from, to })
     }

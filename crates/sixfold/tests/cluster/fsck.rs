@@ -1,18 +1,21 @@
 //! `fsck` passes a sound volume, and finds each kind of fault that is planted in one.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use serde_json::Value;
 use sixfold_cluster::{Connection, Options};
 use sixfold_fs::inode::{self, Decider, Intent, Kind};
 use sixfold_fs::item::DirEntry;
-use sixfold_fs::ops::{Ballot, Edit, Link, Move, SetName, Unlink, Vote};
+use sixfold_fs::ops::{Ballot, Edit, Link, Move, SetAttrs, SetName, Unlink, Vote};
 use sixfold_protocol::access::Role;
-use sixfold_protocol::{InodeId, OpId, SetId, WallTime};
+use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::{InodeId, OpId, ServerId, SetId, Version, WallTime};
 
 use crate::support::{Cluster, Node, Ran};
 
@@ -31,6 +34,13 @@ impl Vandal {
 
     pub(crate) fn intend_to_link(&self, inode: InodeId, decider: InodeId) {
         self.vote(inode, Link.into(), decider, None);
+    }
+
+    /// Whether a server has not even a tombstone of an inode.
+    pub(crate) fn finds_no_trace(&self, server: ServerId, inode: InodeId) -> bool {
+        let client = self.0.client().clone();
+        let answer = self.0.block_on(async move { client.ask(server, Query::Inspect(vec![inode])).await });
+        matches!(answer, Ok(Answer::Inspected(copies)) if copies[0].replica_state.last == Version::ZERO)
     }
 
     fn vote(&self, inode: InodeId, edit: Edit, decider: InodeId, decides: Option<Vec<InodeId>>) {
@@ -112,13 +122,111 @@ fn a_file_outlasts_a_name_that_it_did_not_count() {
 }
 
 #[test]
-#[ignore = "known issue: partial-restore"]
 fn a_directory_is_left_with_one_name_once_link_counts_are_raised() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     let ([inbox, dir], vandal) = (["inbox/", "new/"].map(|name| make(&cluster, name)), Vandal::new(&cluster));
     vandal.point(inbox, "old", None, Some(dir));
     cluster.tool("fsck --raise-link-counts");
     assert!(!cluster.path(0, "inbox/old").exists(), "a second name leads to a live directory");
+}
+
+/// The path of each file below the top of the volume, with what it holds.
+fn files_below(cluster: &Cluster, dir: &str) -> BTreeMap<String, String> {
+    let mut files = BTreeMap::new();
+    for entry in fs::read_dir(cluster.path(0, dir)).unwrap().map(Result::unwrap) {
+        let path = format!("{dir}{}", entry.file_name().to_string_lossy());
+        match entry.file_type().unwrap().is_dir() {
+            true => files.extend(files_below(cluster, &format!("{path}/"))),
+            false => _ = files.insert(path, fs::read_to_string(entry.path()).unwrap()),
+        }
+    }
+    files
+}
+
+#[test]
+fn a_repair_leaves_each_directory_one_name_and_every_file_within_reach() {
+    let cluster = Cluster::up("--mounts 1");
+    let dirs = ["inbox/", "twice/", "twice/below/", "stray/", "lost/", "lost/back/", "ring/", "ring/link/"];
+    let [inbox, twice, below, stray, lost, back, ring, link] = dirs.map(|name| make(&cluster, name));
+    dirs.iter().for_each(|dir| _ = make(&cluster, &format!("{dir}file")));
+    let (orphan, vandal) = (make(&cluster, "orphan"), Vandal::new(&cluster));
+    vandal.point(inbox, "old", None, Some(twice));
+    vandal.point(below, "above", None, Some(twice));
+    vandal.edit(stray, Move(inbox));
+    // The name that this directory's parent confirms is out of reach, so the other one must stay.
+    vandal.point(InodeId::ROOT, "lost", Some(lost), None);
+    vandal.point(inbox, "back", None, Some(back));
+    vandal.point(InodeId::ROOT, "ring", Some(ring), None);
+    vandal.point(link, "ring", None, Some(ring));
+    vandal.edit(ring, Move(link));
+    vandal.point(InodeId::ROOT, "orphan", Some(orphan), None);
+    vandal.edit(orphan, Link);
+
+    assert_eq!(report(&cluster, "--repair")["clean"], true);
+    let (first, second) = if ring < link { ("ring/", "link/") } else { ("ring/link/", "ring/") };
+    let other = if ring < link { "ring/link/" } else { "ring/" };
+    let expected = [
+        ("inbox/file".into(), "inbox/file".into()),
+        ("inbox/back/file".into(), "lost/back/file".into()),
+        ("twice/file".into(), "twice/file".into()),
+        ("twice/below/file".into(), "twice/below/file".into()),
+        ("stray/file".into(), "stray/file".into()),
+        (format!("lost+found/{lost}/file"), "lost/file".into()),
+        (format!("lost+found/{}/file", ring.min(link)), format!("{first}file")),
+        (format!("lost+found/{}/{second}file", ring.min(link)), format!("{other}file")),
+        (format!("lost+found/{orphan}"), "orphan".into()),
+        (format!("lost+found/{orphan}.2"), "orphan".into()),
+    ];
+    assert_eq!(files_below(&cluster, ""), expected.into());
+    assert_eq!(cluster.path(0, "lost+found").metadata().unwrap().mode() & 0o777, 0o700);
+    fs::remove_dir_all(cluster.path(0, "lost+found")).unwrap();
+    let report = report(&cluster, "");
+    assert_eq!((&report["clean"], &report["files"]), (&true.into(), &5.into()), "{report}");
+}
+
+#[test]
+fn an_orphan_is_not_put_where_others_can_see_it_nor_while_it_may_have_a_name() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let [open, dir, file] = ["lost+found/", "dir/", "dir/file"].map(|name| make(&cluster, name));
+    let (vandal, found) = (Vandal::new(&cluster), cluster.path(0, &format!("lost+found/{file}")));
+    cluster.tool("fsck").succeeded();
+    vandal.point(dir, "undecodable", None, Some(InodeId::VOLUME));
+    fs::set_permissions(cluster.path(0, "lost+found"), PermissionsExt::from_mode(0o700)).unwrap();
+    let give_to_root = SetAttrs { uid: Some(0), ..SetAttrs::default() };
+    let client = vandal.0.client().clone();
+    vandal.0.block_on(async move { client.apply(open, give_to_root).await }).unwrap();
+    cluster.tool("fsck --repair --wait 0").failed_with(&["orphan", "cannot be listed"]);
+    assert!(!found.exists());
+
+    fs::remove_dir(cluster.path(0, "dir/undecodable")).unwrap();
+    vandal.point(dir, "file", Some(file), None);
+    fs::set_permissions(cluster.path(0, "lost+found"), PermissionsExt::from_mode(0o755)).unwrap();
+    cluster.tool("fsck --repair --wait 0").failed_with(&["only root may enter", "orphan"]);
+    assert!(!found.exists());
+}
+
+/// A name that is moving can show twice in a census, or not at all.
+#[test]
+fn nothing_is_mended_while_the_volume_changes() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let (file, vandal) = (make(&cluster, "new"), Vandal::new(&cluster));
+    vandal.point(InodeId::ROOT, "old", None, Some(file));
+    cluster.tool("fsck").failed_with(&["counts 1 links, but has 2"]);
+    let busy = File::create(cluster.path(0, "busy")).unwrap();
+    let (repair, slowest) = thread::scope(|scope| {
+        let repair = scope.spawn(|| cluster.tool("fsck --repair --wait 0"));
+        let (mut slowest, mut written_at) = (Duration::ZERO, Instant::now());
+        while !repair.is_finished() {
+            busy.write_all_at(b"text", 0).unwrap();
+            slowest = slowest.max(std::mem::replace(&mut written_at, Instant::now()).elapsed());
+        }
+        (repair.join().unwrap(), slowest)
+    });
+    // Censuses are half a second apart. If the writer has stalled, the volume may really have kept still.
+    if slowest < Duration::from_millis(250) {
+        repair.failed_with(&["the volume is changing"]);
+        assert_eq!(cluster.path(0, "new").metadata().unwrap().nlink(), 1);
+    }
 }
 
 /// A restore of one set brings back the old name of a file that has been moved, and that lives on another set.
@@ -128,9 +236,9 @@ fn a_file_outlasts_a_name_that_it_did_not_count_once_its_count_is_raised() {
     let (file, vandal) = (make(&cluster, "new"), Vandal::new(&cluster));
     let links = || cluster.path(0, "new").metadata().unwrap().nlink();
     vandal.point(InodeId::ROOT, "old", None, Some(file));
-    cluster.tool("fsck").failed_with(&["counts 1 links, but has 2", "--raise-link-counts"]);
+    cluster.tool("fsck").failed_with(&["counts 1 links, but has 2", "--repair"]);
     assert_eq!(links(), 1);
-    assert_eq!(report(&cluster, "--raise-link-counts")["clean"], true);
+    assert_eq!(report(&cluster, "--repair")["clean"], true);
     assert_eq!(links(), 2);
     fs::remove_file(cluster.path(0, "old")).unwrap();
     assert_eq!(links(), 1);

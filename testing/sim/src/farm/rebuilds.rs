@@ -354,24 +354,6 @@ fn a_salvage_after_two_disks_are_lost_under_load_ends_the_wait_and_hides_no_loss
     });
 }
 
-/// Only server 5 knows of the deletion, and it has erased its tombstone.
-#[test]
-#[ignore = "known issue: salvaged-orphans"]
-fn a_salvage_beside_one_complete_store_leaves_no_file_without_a_name() {
-    let mut farm = Farm::new(0);
-    let (file, mut folders) = (farm.make_file(), farm.folders());
-    farm.make(async |client| client.unlink(InodeId::ROOT, "file".into()).await);
-    farm.pass(30 * SECOND);
-    folders[5] = farm.folders().remove(5);
-    farm.restore(&folders);
-    farm.salvage();
-    let reader = farm.mount();
-    let has_name =
-        farm.attempt(reader, async |client| client.lookup(InodeId::ROOT, "file".into()).await).is_ok();
-    let is_alive = farm.attempt(reader, async move |client| client.stat(file).await).is_ok();
-    assert_eq!(is_alive, has_name, "the deleted file is back, without a name");
-}
-
 /// Five stores have a copy in quarantine, which would be a quorum if the salvage restored them.
 #[test]
 fn a_salvage_soon_after_five_restores_brings_no_deleted_file_back() {

@@ -2,13 +2,15 @@
 
 use std::fs;
 use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use rustix::io::Errno;
+use sixfold_protocol::{InodeId, ServerId};
 
+use crate::fsck::Vandal;
 use crate::support::{BASE_PORT, Cluster, Node, PROGRAM, Ran, eventually, noise, sixfold};
 
 const FILES: u64 = 20;
@@ -172,6 +174,35 @@ fn a_salvage_can_use_what_homes_wrote_just_before_the_servers_were_stopped_and_c
         fs::set_permissions(cluster.path(0, &name), fs::Permissions::from_mode(0o600)).unwrap();
     }
     assert_old_files_survive_a_salvage(&cluster);
+}
+
+/// Only server 5 knows of the deletion, and it has erased its tombstone.
+#[test]
+fn a_deleted_file_that_a_salvage_brings_back_gets_a_name_and_can_be_removed() {
+    let (cluster, old) = (Cluster::up("--sets 1 --mounts 1"), [0, 1, 2, 3, 4]);
+    fs::write(cluster.path(0, "file"), "text").unwrap();
+    let file = InodeId(cluster.path(0, "file").metadata().unwrap().ino());
+    let found = cluster.path(0, &format!("lost+found/{file}"));
+    cluster.dev("down").succeeded();
+    for server in old {
+        Ran::new(Command::new("cp").arg("-a").args([cluster.data(server), shelf(&cluster, server, "old")]))
+            .succeeded();
+    }
+    cluster.dev("up").succeeded();
+    fs::remove_file(cluster.path(0, "file")).unwrap();
+    let vandal = Vandal::new(&cluster);
+    eventually("the tombstone is erased", || vandal.finds_no_trace(ServerId(5), file));
+    drop(vandal);
+    swap(&cluster, &old, "lost", "old");
+    await_stop(&cluster);
+    cluster.tool("heal --salvage 0 --force --wait 120").succeeded();
+    cluster.tool("fsck").failed_with(&["orphan", "--repair"]);
+
+    cluster.tool("fsck --repair").succeeded();
+    cluster.crash_and_remount(0);
+    assert_eq!(fs::read(&found).unwrap(), b"text");
+    fs::remove_file(found).unwrap();
+    assert!(cluster.tool("fsck").succeeded().contains("Files: 0,"));
 }
 
 #[test]

@@ -1,0 +1,211 @@
+//! Mends a tree whose inodes are from different times, as after a salvage or the restore of one set.
+//!
+//! No step deletes an inode, lowers a count, or takes a name that anything needs to be reached. Each is one transaction, so a
+//! repair that is cut short can be run again. But a census can miss a name that is moving, or show it twice. So steps are taken only
+//! from a census that the next one has confirmed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use sixfold_fs::inode::Kind;
+use sixfold_fs::item::{DirEntry, Name};
+use sixfold_fs::ops::RaiseLinks;
+use sixfold_fs::{Client, Error, NewInode};
+use sixfold_protocol::InodeId;
+
+use super::CENSUS_EVERY;
+use super::census::{Census, Stored};
+use super::problems::Tree;
+use crate::process::Progress;
+use crate::survey::Survey;
+use crate::words::printable;
+
+const LOST_AND_FOUND: &str = "lost+found";
+/// What is inside a lost directory is mended in the round after the one that finds it, and each loop takes a round.
+const ROUNDS_MAX: usize = 64;
+/// The servers take a moment to finish the steps of the round before, however short `--wait` is.
+const PATIENCE_MIN: Duration = Duration::from_secs(5);
+/// A faulty writer can store any link count.
+const FOUND_NAMES_MAX: u32 = 1000;
+
+type Place = (InodeId, Name);
+
+#[derive(Clone)]
+enum Step {
+    Raise(RaiseLinks),
+    Reparent(Place),
+    DropName {
+        second: Place,
+        kept: Place,
+    },
+    /// Gives the inode as many names in `/lost+found` as it counts, so that removing them deletes it.
+    Adopt {
+        names: u32,
+    },
+}
+
+pub(super) fn run(
+    census: &mut Census,
+    survey: &Survey,
+    progress: &mut Progress,
+    wait: Duration,
+) -> Result<()> {
+    for _ in 0..ROUNDS_MAX {
+        let steps = confirmed_steps(census, survey, progress, Instant::now() + wait.max(PATIENCE_MIN))?;
+        let mut has_mended = false;
+        for (entry, step) in steps {
+            let place = |(dir, name): &Place| {
+                format!("{:?} in directory {dir}", printable(&String::from_utf8_lossy(name)))
+            };
+            let deed = match &step {
+                Step::Raise(raise) => format!("now counts {} links", raise.to),
+                Step::Reparent((dir, _)) => format!("now has the parent {dir}"),
+                Step::DropName { second, kept } => {
+                    format!("is no longer {}, but only {}", place(second), place(kept))
+                }
+                Step::Adopt { .. } => format!("is now /{LOST_AND_FOUND}/{}", entry.inode),
+            };
+            match survey.run(|client| take(client, entry, step)) {
+                Ok(()) => {
+                    has_mended = true;
+                    eprintln!("sixfold: inode {} {deed}", entry.inode);
+                }
+                Err(error) => eprintln!("sixfold: warning: cannot mend inode {}: {error:#}", entry.inode),
+            }
+        }
+        if !has_mended {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn confirmed_steps(
+    census: &mut Census,
+    survey: &Survey,
+    progress: &mut Progress,
+    deadline: Instant,
+) -> Result<Vec<(DirEntry, Step)>> {
+    loop {
+        thread::sleep(CENSUS_EVERY);
+        census.refresh(survey, progress)?;
+        let is_quiet = census.is_still() && census.inodes().values().all(Stored::is_at_rest);
+        if is_quiet || Instant::now() >= deadline {
+            break;
+        }
+        progress.tell(|| "waiting for the volume to keep still".into());
+    }
+    let mut steps = plan(census);
+    ensure!(
+        steps.is_empty() || census.is_still(),
+        "the volume is changing, so it cannot be mended; stop its users, and run this again"
+    );
+    steps.retain(|(entry, _)| census.inodes()[&entry.inode].is_at_rest());
+    Ok(steps)
+}
+
+fn plan(census: &Census) -> Vec<(DirEntry, Step)> {
+    let (tree, mut steps) = (Tree::new(census), choose_names_of_directories(census));
+    // A directory that cannot be listed may have the name of any inode that seems to have none.
+    let knows_all_names = census.inodes().values().all(|stored| stored.listing.is_ok());
+    let mut has_opened_a_loop = false;
+    for (&inode, stored) in census.inodes() {
+        let Some(attrs) = stored.attrs().filter(|attrs| attrs.links > 0 && !inode.is_counter()) else {
+            continue;
+        };
+        let entry = DirEntry { inode, kind: attrs.kind };
+        steps.extend(tree.raise(inode, attrs).map(|raise| (entry, Step::Raise(raise))));
+        if knows_all_names && !tree.is_reached(inode) {
+            let opens_a_loop = !has_opened_a_loop && inode.is_directory() && tree.is_own_ancestor(inode);
+            has_opened_a_loop |= opens_a_loop;
+            if opens_a_loop || tree.named_in(inode).is_empty() {
+                let names = if inode.is_directory() { 1 } else { attrs.links.min(FOUND_NAMES_MAX) };
+                steps.push((entry, Step::Adopt { names }));
+            }
+        }
+    }
+    steps
+}
+
+/// Walks down from the root, and leaves each directory the first name by which it is reached. So all stay within reach, and
+/// no loop is left. A name in the directory's own `parent` goes before any other.
+///
+/// A directory's steps come after those of its ancestors, because a change of parent checks the parents above it.
+fn choose_names_of_directories(census: &Census) -> Vec<(DirEntry, Step)> {
+    let parent_of = |inode: InodeId| {
+        let attrs = census.inodes().get(&inode)?.attrs()?;
+        (inode.is_directory() && attrs.links > 0).then_some(attrs.parent)
+    };
+    let entries = |dir| census.inodes().get(&dir).map_or(&[][..], Stored::entries);
+    let mut names = BTreeMap::<InodeId, Vec<Place>>::new();
+    for &dir in census.inodes().keys() {
+        for listed in entries(dir).iter().filter(|listed| parent_of(listed.entry.inode).is_some()) {
+            names.entry(listed.entry.inode).or_default().push((dir, listed.name.clone()));
+        }
+    }
+    let (mut steps, mut unwalked) = (Vec::new(), BTreeSet::new());
+    let mut reached = Some(InodeId::ROOT);
+    loop {
+        for (dir, listed) in
+            reached.take().into_iter().flat_map(|dir| entries(dir).iter().map(move |it| (dir, it)))
+        {
+            let (inode, parent) = (listed.entry.inode, parent_of(listed.entry.inode));
+            let Some(places) = names.get(&inode) else { continue };
+            // The walk may yet come to that parent, so such a name is tried last of all.
+            let is_named_in_parent = places.iter().any(|place| Some(place.0) == parent);
+            unwalked.insert((Some(dir) != parent, is_named_in_parent, inode, (dir, listed.name.clone())));
+        }
+        let Some((is_disowned, _, inode, kept)) = unwalked.pop_first() else { return steps };
+        let Some(places) = names.remove(&inode) else { continue };
+        let entry = DirEntry { inode, kind: Kind::Directory };
+        steps.extend(is_disowned.then(|| (entry, Step::Reparent(kept.clone()))));
+        for second in places.into_iter().filter(|place| *place != kept) {
+            steps.push((entry, Step::DropName { second, kept: kept.clone() }));
+        }
+        reached = Some(inode);
+    }
+}
+
+async fn take(client: Client, entry: DirEntry, step: Step) -> Result<()> {
+    match step {
+        Step::Raise(raise) => ensure!(client.apply(entry.inode, raise).await?, "it has changed meanwhile"),
+        Step::Reparent(place) => client.reparent(place, entry).await?,
+        Step::DropName { second, kept } => client.drop_second_name(second, kept, entry).await?,
+        Step::Adopt { names } => {
+            let dir = lost_and_found(&client).await?;
+            for number in 1..=names {
+                let suffix = if number == 1 { String::new() } else { format!(".{number}") };
+                let name = format!("{}{suffix}", entry.inode);
+                let adopted = client.name_orphan((dir, name.clone().into()), entry).await;
+                adopted.with_context(|| format!("cannot make /{LOST_AND_FOUND}/{name}"))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// What is found may have lain in a private directory, so only root may see it.
+async fn lost_and_found(client: &Client) -> Result<InodeId> {
+    let (inode, attrs) = match client.lookup(InodeId::ROOT, LOST_AND_FOUND.into()).await {
+        Err(Error::NotFound) => {
+            let new = NewInode {
+                kind: Kind::Directory,
+                mode: 0o700,
+                uid: 0,
+                gid: 0,
+                device: 0,
+                target: Name::new(),
+            };
+            client.create(InodeId::ROOT, LOST_AND_FOUND.into(), new).await
+        }
+        found => found,
+    }
+    .with_context(|| format!("cannot open /{LOST_AND_FOUND}"))?;
+    ensure!(
+        attrs.kind == Kind::Directory && attrs.uid == 0 && attrs.mode & 0o077 == 0,
+        "/{LOST_AND_FOUND} is not a directory that only root may enter; rename it, and run this again"
+    );
+    Ok(inode)
+}

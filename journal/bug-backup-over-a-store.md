@@ -6,15 +6,20 @@
 
 **Cause.** The index's files are numbered, and the highest manifest wins. So the copy replaced the WAL, the superblock and the segments, but not the index. A store noticed only an index that was older than its WAL.
 
-**Fix.** The index has one file with a fixed name, `last-commit`, which holds the number of its commits, as one of its rows does. A copy replaces that too. A store whose index is newer is set aside as damaged, and its server starts empty. The file is cleared and synced
-before each commit, and filled in after it, so no crash leaves it too low. The runbook now says to restore only into an empty folder.
+**Fix.** The index has one file with a fixed name, `last-commit`, which holds the number of its commits, as one of its rows does. A copy replaces that too. A store whose index is newer is set aside as damaged, and its server starts empty. The file is raised and synced
+before each commit, so no crash leaves it too low. The runbook now says to restore only into an empty folder.
 
 The first fix used the library's highest sequence number. Another tester found that a compaction sets that back to zero, so that the copy went unnoticed again.
 That fix also had the server refuse to start. The recorded check of the promises then put one old `last-commit` back on one server, which never healed, as a damaged store must.
 The superblock could not serve instead. The index is rightly newer than it after a checkpoint, or after a start that was cut short.
 
-**What is left.** A backup has no number to offer if it is from before format 9, or was taken during a commit. Laying such a backup over a store still goes unnoticed, which is the known issue `overlaid-backup`.
+**Two more backups went unnoticed** (`overlaid-backup`). We found them by reading. The file used to be cleared during a commit, so a backup from that moment had no number. Now it has the number of that commit.
+And a backup from before format 9 has no such file. But it takes the identity back to its own format. Each checkpoint now records its format in the index, and a migration that finds a newer one there sets the store aside.
+The count of commits could not show this, since a migration that was cut short has made commits too.
 
-**Cost.** One more sync for each checkpoint. No write waits for it. A folder that is copied file by file under a running server may now count as damaged, since it too is from two times.
+A copy that was laid over a folder while that still had format 7 or 8 has left no sign. Nor has one from which `last-commit` was left out.
 
-**Test.** `a_backup_that_is_copied_over_a_newer_store_is_set_aside` and `an_older_note_of_the_last_commit_is_noticed_after_a_purge_and_a_restart`, in the store's tests.
+**Cost.** One more sync for each checkpoint. No write waits for it. A new field in format 9. A folder that is copied file by file under a running server may now count as damaged, since it too is from two times.
+
+**Test.** `a_backup_that_is_copied_over_a_newer_store_is_set_aside`, `an_older_note_of_the_last_commit_is_noticed_after_a_purge_and_a_restart` and `a_note_from_during_a_commit_allows_that_commit_and_no_later_one`, in the store's tests.
+`a_backup_of_an_older_format_is_noticed_over_the_store_that_has_been_migrated`, in the cluster tests, uses the stored volumes of formats 7 and 8.

@@ -61,6 +61,8 @@ pub(crate) struct Mark {
     pub carried_holes: Vec<Hole>,
     /// Likewise, the inodes that have been deleted or erased, and of which the index still has items.
     pub carried_inodes: Vec<InodeId>,
+    /// The format that the store had. It is 0 if that was before format 9.
+    pub format: u32,
 }
 
 /// Stripes of an inode that have been deleted.

@@ -56,6 +56,12 @@ pub enum StoreError {
 }
 
 impl StoreError {
+    pub(crate) fn of_two_times() -> Self {
+        Self::Damaged(
+            "its files are from two different times, as when a backup is copied over a newer store".into(),
+        )
+    }
+
     /// Whether the same write may succeed once there is room.
     pub(crate) fn is_full(&self) -> bool {
         use io::ErrorKind::{QuotaExceeded, StorageFull};

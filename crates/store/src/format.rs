@@ -86,6 +86,7 @@ forms! {
         0 start: Start, 1 serial: u64, 2 extent_store_end: u64, 3 freed: Vec<Range<u64>>, 4 stranded_bytes: u64,
         5 counts: Counts, 6 queued_tombstones: Range<u64>, 7 scrub_cursor: Vec<u8>, 8 wal_secret: Option<u64>,
         #[default] 9 carried_holes: Vec<(InodeId, Range<u64>)>, #[default] 10 carried_inodes: Vec<InodeId>,
+        #[default] 11 format: u32,
     }
     pub(crate) struct SegmentRow for segments::SegmentRow { 0 number: u64, 1 live_bytes: u64, 2 length: u64 }
     struct Start for wal_batch::Start { 0 file: bool, 1 number: u64 }

@@ -7,7 +7,7 @@ use sixfold_protocol::InodeId;
 use crate::Identity;
 use crate::checkpoint::span_rows;
 use crate::disk::{BLOCK, Batch, Disk};
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::format::{self, row};
 use crate::lock_keys;
 use crate::segments::SegmentChanges;
@@ -20,7 +20,7 @@ const BATCH_ROWS: usize = 100_000;
 /// Cuts long spans into parts, and makes the rows of segments and of locks' keys.
 /// The WAL needs nothing: the store's first checkpoint seals it.
 pub(crate) fn to_format_8(disk: &Arc<dyn Disk>, identity: Identity) -> Result<()> {
-    let storage = Storage::open(disk.clone(), identity.seed())?;
+    let storage = open_index_of_format(7, disk, identity)?;
     forget_earlier_attempt(&storage)?;
     let (mut batch, mut segments, mut keys) =
         (Batch::new(), SegmentChanges::default(), row::all(row::Kind::Span));
@@ -53,10 +53,21 @@ pub(crate) fn to_format_8(disk: &Arc<dyn Disk>, identity: Identity) -> Result<()
 /// Copies the superblock, whose slots were one block each, to the second of the larger slots. That lies beyond both old
 /// ones, so the folder is still sound in format 8 if this is cut short.
 pub(crate) fn to_format_9(disk: &Arc<dyn Disk>, identity: Identity) -> Result<()> {
+    open_index_of_format(8, disk, identity)?;
     let Some(newest) = NumberedSuperblock::read_newest(&**disk, identity.seed(), BLOCK)? else {
         return Ok(());
     };
     NumberedSuperblock { number: newest.number | 1, ..newest }.write(&**disk, identity.seed())
+}
+
+/// A backup from before a migration that is copied over the folder takes the identity back, but leaves the newer index in
+/// force. A migration that was cut short looks different: no checkpoint comes before the identity has the new format.
+fn open_index_of_format(format: u32, disk: &Arc<dyn Disk>, identity: Identity) -> Result<Storage> {
+    let storage = Storage::open(disk.clone(), identity.seed())?;
+    match storage.get::<format::Mark>(&row::mark())? {
+        Some(mark) if mark.format > format => Err(StoreError::of_two_times()),
+        _ => Ok(storage),
+    }
 }
 
 /// Removes the rows that a migration has made before it was cut short. The folder was still of format 7 then, so the old

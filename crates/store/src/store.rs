@@ -583,6 +583,7 @@ impl Store {
             wal_secret: Some(self.wal.secret()),
             carried_holes: Vec::new(),
             carried_inodes: Vec::new(),
+            format: crate::FORMAT,
         };
         self.timer.handle_checkpoint_begun();
         Checkpoint::new(

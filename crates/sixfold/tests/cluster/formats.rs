@@ -145,6 +145,21 @@ fn a_stored_volume_of_each_format_is_served_in_full_and_takes_new_writes() {
 }
 
 #[test]
+fn a_backup_of_an_older_format_is_noticed_over_the_store_that_has_been_migrated() {
+    for format in OLDEST_FORMAT..FORMAT {
+        let cluster = unpack(format);
+        let backup = contents(&cluster.data(0));
+        assert_eq!(open_store(&cluster, 0).superblock().loss, None);
+        for (path, bytes) in backup.iter().filter(|(path, _)| !path.is_dir()) {
+            fs::write(path, bytes).unwrap();
+        }
+        let loss = open_store(&cluster, 0).superblock().loss;
+        assert!(loss.is_some(), "a folder from two times has opened, format {format}");
+        assert!(cluster.data(0).join("sixfold-damaged.1").exists());
+    }
+}
+
+#[test]
 fn a_folder_of_an_older_format_is_refused_clearly_and_left_alone() {
     for format in 4..OLDEST_FORMAT {
         let cluster = unpack(format);

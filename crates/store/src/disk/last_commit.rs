@@ -4,7 +4,7 @@
 //! superblock and the segments, but leaves the newer index in force. It also replaces this file, whose name never changes,
 //! and which says how new the index can be.
 //!
-//! The file makes no claim while a commit is under way. One that is missing or garbled makes none either.
+//! The file is raised before each commit, so no crash leaves it too low. One that is missing or garbled makes no claim.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 
 use crate::error::{Result, StoreError};
 
-/// A file of two words: the number of commits that the index has had, and that number's complement.
+/// A file of two words: the number of the last commit that was begun, and that number's complement.
 pub(super) struct LastCommit(PathBuf);
 
 impl LastCommit {
@@ -28,27 +28,17 @@ impl LastCommit {
             read => read?,
         };
         match bytes.as_chunks().0.first_chunk().map(|words| words.map(u64::from_le_bytes)) {
-            Some([last, complement]) if last == !complement && commits > last => Err(StoreError::Damaged(
-                "its files are from two different times, as when a backup is copied over a newer store"
-                    .into(),
-            )),
+            Some([last, complement]) if last == !complement && commits > last => {
+                Err(StoreError::of_two_times())
+            }
             _ => Ok(()),
         }
     }
 
-    /// Withdraws the claim, durably.
-    pub(super) fn begin(&self) -> io::Result<()> {
-        self.write([0, 0])?.sync_data()
-    }
-
-    /// The commit has happened whether or not this is written, so it is not synced and cannot fail.
-    pub(super) fn end(&self, commits: u64) {
-        _ = self.write([commits, !commits]);
-    }
-
-    /// Writes in place, so that only the first commit needs room.
-    fn write(&self, words: [u64; 2]) -> io::Result<File> {
+    /// Durably allows the index so many `commits`. It writes in place, so that only the first commit needs room.
+    pub(super) fn allow(&self, commits: u64) -> io::Result<()> {
         let file = File::options().write(true).create(true).truncate(false).open(&self.0)?;
-        file.write_all_at(words.map(u64::to_le_bytes).as_flattened(), 0).map(|()| file)
+        file.write_all_at([commits, !commits].map(u64::to_le_bytes).as_flattened(), 0)?;
+        file.sync_data()
     }
 }

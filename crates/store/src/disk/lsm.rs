@@ -285,10 +285,8 @@ impl LsmIndex {
     fn ingest(&self, mut batch: Batch) -> Result<()> {
         let commits = self.commits()? + 1;
         batch.insert(COMMITS_KEY.to_vec(), Some(Bytes::copy_from_slice(&commits.to_le_bytes())));
-        self.last_commit.begin()?;
-        self.add_run(batch).map_err(failure)?;
-        self.last_commit.end(commits);
-        Ok(())
+        self.last_commit.allow(commits)?;
+        self.add_run(batch).map_err(failure)
     }
 
     fn add_run(&self, batch: Batch) -> lsm_tree::Result<()> {
@@ -485,6 +483,23 @@ mod tests {
         LsmIndex::open(folder.path()).unwrap().commit(numbered(0..1, Some(b"new"))).unwrap();
         fs::write(note, older).unwrap();
         assert!(matches!(LsmIndex::open(folder.path()), Err(StoreError::Damaged(_))));
+    }
+
+    /// A commit that fails leaves the note as a backup finds it that is taken during a commit.
+    #[test]
+    fn a_note_from_during_a_commit_allows_that_commit_and_no_later_one() {
+        let (folder, faulty) = (tempfile::tempdir().unwrap(), FaultFs::new(StdFs));
+        let (faults, note) = (faulty.injector(), folder.path().join("last-commit"));
+        let index = LsmIndex::open_on(Arc::new(faulty), folder.path()).unwrap();
+        faults.arm(FaultRule::new(FaultOp::Write, Fault::Error(ErrorKind::StorageFull)));
+        index.commit(numbered(0..1, Some(b"new"))).unwrap_err();
+        let during = fs::read(&note).unwrap();
+        drop(index);
+        for is_noticed in [false, true] {
+            LsmIndex::open(folder.path()).unwrap().commit(numbered(0..1, Some(b"new"))).unwrap();
+            fs::write(&note, &during).unwrap();
+            assert_eq!(matches!(LsmIndex::open(folder.path()), Err(StoreError::Damaged(_))), is_noticed);
+        }
     }
 
     /// As when large attributes are set to nothing.

@@ -151,6 +151,7 @@ fn list_rows(listing: &mut Listing) {
         wal_secret: Some(17),
         carried_holes: vec![(INODE, 18..19)],
         carried_inodes: vec![INODE],
+        format: 21,
     };
     listing.value::<format::Mark>("mark", &mark);
     listing.value::<format::InodeRow>("inode", &inode_row());

@@ -289,7 +289,7 @@ impl Node {
             }
             Query::Claims(inode) => Answer::Claims(self.locks.claims(inode, self.now)),
             Query::Report(usage) => self.sessions.keep_report(link, usage, self.now),
-            Query::AntiEntropy => Answer::AntiEntropy(self.backlog.request_pass()),
+            Query::AntiEntropy => operator::request_pass(&mut self.backlog, &mut self.store),
             Query::Superblock => Answer::Greeting(Box::new(self.peering.greeting())),
             Query::Holdings(scope) => {
                 return self.list(Lister { link, serial, with_quarantined: true }, scope);

@@ -22,6 +22,7 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Hea
         // A pass compares only versions, so it vouches for no fragment.
         finished_pass: match cx.store.is_unverified() || cx.peering.awaits_record_of_pass(cx.store) {
             true => 0,
+            false if cx.store.is_probing() => backlog.finished_pass().min(backlog.last_pass_before_probe),
             false => backlog.finished_pass(),
         },
         behind: backlog.size(),
@@ -42,6 +43,16 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Hea
         sync_seconds: sync_age.as_secs(),
         space: cx.room.space(cx.store, cx.now),
     }
+}
+
+/// In an idle set a pass writes nothing, and would finish on a disk that hangs. So this one counts only after a sync.
+pub(crate) fn request_pass(backlog: &mut Backlog, store: &mut Store) -> Answer {
+    let pass = backlog.request_pass();
+    if !store.is_probing() {
+        backlog.last_pass_before_probe = pass - 1;
+        store.probe();
+    }
+    Answer::AntiEntropy(pass)
 }
 
 pub(crate) fn activity(cx: &Context, health: Health, locks: &LockTable) -> Answer {

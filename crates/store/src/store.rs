@@ -422,6 +422,16 @@ impl Store {
         }
     }
 
+    /// Has the next [superblock](Self::write_superblock) written even if the disk has it already, to see whether the disk still syncs.
+    pub fn probe(&mut self) {
+        self.superblock.is_probing = true;
+    }
+
+    /// Whether no write of the superblock has ended since the last [`probe`](Self::probe).
+    pub fn is_probing(&self) -> bool {
+        self.superblock.is_probing
+    }
+
     /// Deletes the damaged files that were set aside, for the sake of their room.
     pub fn discard_aside(&mut self) {
         if !std::mem::replace(&mut self.has_discarded_aside, true) {

@@ -20,6 +20,8 @@ const CHECKSUM: usize = size_of::<u64>();
 pub(crate) struct SuperblockFile {
     synced: NumberedSuperblock,
     is_writing: bool,
+    /// A write is wanted even if it changes nothing.
+    pub is_probing: bool,
 }
 
 /// A superblock, and how many were written before it.
@@ -50,7 +52,7 @@ impl SuperblockFile {
     pub(crate) fn read(storage: &Storage, fallback: Superblock) -> Result<Self> {
         let newest = NumberedSuperblock::read_newest(storage.disk(), storage.seed(), SLOT)?;
         let synced = newest.unwrap_or(NumberedSuperblock { number: 0, superblock: fallback, notes: None });
-        Ok(Self { synced, is_writing: false })
+        Ok(Self { synced, is_writing: false, is_probing: false })
     }
 
     pub(crate) fn synced(&self) -> &Superblock {
@@ -67,7 +69,8 @@ impl SuperblockFile {
         superblock: &Superblock,
         notes: Notes,
     ) -> Option<NumberedSuperblock> {
-        if self.is_writing || superblock == self.synced() && Some(&notes) == self.synced.notes.as_ref() {
+        let is_on_disk = superblock == self.synced() && Some(&notes) == self.synced.notes.as_ref();
+        if self.is_writing || is_on_disk && !self.is_probing {
             return None;
         }
         self.is_writing = true;
@@ -79,7 +82,7 @@ impl SuperblockFile {
     }
 
     pub(crate) fn handle_written(&mut self, written: NumberedSuperblock) {
-        (self.synced, self.is_writing) = (written, false);
+        (self.synced, self.is_writing, self.is_probing) = (written, false, false);
     }
 
     /// Writes on the caller's thread, while the store is being opened.

@@ -74,6 +74,8 @@ pub(crate) struct Backlog {
     requested: u64,
     begun: u64,
     finished: u64,
+    /// While the store probes its disk, no later pass is reported as finished.
+    pub(crate) last_pass_before_probe: u64,
     /// How many of the home's leased inodes may lack a grant. The home sets this from its own thread.
     short_of_grants: Arc<AtomicU64>,
 }

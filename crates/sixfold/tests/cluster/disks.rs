@@ -136,8 +136,10 @@ fn hang_syncs(cluster: &Cluster, server: usize) -> (Child, impl Sized + use<>) {
 }
 
 #[test]
-#[ignore = "known issue: idle-hung-disk"]
 fn status_notices_hung_disks_in_an_idle_set() {
+    if !may_switch_user() {
+        return;
+    }
     let cluster = Cluster::up("--sets 1 --mounts 1");
     cluster.tool("heal --wait 120").succeeded();
     thread::sleep(Duration::from_secs(3));
@@ -147,6 +149,7 @@ fn status_notices_hung_disks_in_an_idle_set() {
         strace.kill().and_then(|()| strace.wait()).unwrap();
     }
     assert!(!status.output.status.success(), "a set that cannot write is called healthy");
+    status.failed_with(&["is read-only", "check the disk of servers 0, 1"]);
 }
 
 #[test]

@@ -7,7 +7,7 @@
 **Cause.** A server that failed to save a description logged that, and announced the description like any other. The command counted announcements.
 
 **Fix.** A server still goes by the description at once, but announces it as unsaved until a retry succeeds. The command counts only servers that have saved it. It fails if a set has fewer than four, and names the others.
-`volume replace`, `add-set` and `open` count in the same way.
+`volume replace`, `add-set` and `open` count in the same way. `volume show` at first still said "has version 2" of such a server, and now adds that it has not saved it.
 
 **Cost.** One more call to each server for each change, and a new kind of frame in wire version 18. With three full disks in a set, these commands fail until there is room.
 

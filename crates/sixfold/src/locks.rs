@@ -84,7 +84,8 @@ struct Used {
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    let (survey, path) = (Survey::start(&args.inquiry.access.as_admin()?)?, paths::in_volume(&args.path));
+    let access = args.inquiry.access.as_admin()?;
+    let (path, survey) = (paths::in_volume(&args.path, access.volume().id())?, Survey::start(&access)?);
     let inode = survey.run(|client| paths::resolve(client, path.clone()));
     let inode = inode.with_context(|| format!("cannot find {} in the volume", path.display()))?;
     let servers: Vec<_> = inode.set().servers().collect();

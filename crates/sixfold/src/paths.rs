@@ -5,9 +5,10 @@ use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
+use anyhow::ensure;
 use sixfold_fs::ops::Listed;
 use sixfold_fs::{Client, Error, Result};
-use sixfold_protocol::InodeId;
+use sixfold_protocol::{InodeId, VolumeId};
 
 /// Every entry of a directory.
 pub(crate) async fn list_all(client: &Client, dir: InodeId) -> Result<Vec<Listed>> {
@@ -22,22 +23,31 @@ pub(crate) async fn list_all(client: &Client, dir: InodeId) -> Result<Vec<Listed
 }
 
 /// Turns a path under a mount on this machine into one from the top of the volume. Any other path is taken to
-/// be so already.
-pub(crate) fn in_volume(path: &Path) -> PathBuf {
+/// be so already. One under a mount of another volume is an error.
+pub(crate) fn in_volume(path: &Path, volume: VolumeId) -> anyhow::Result<PathBuf> {
     let absolute = std::path::absolute(path).unwrap_or_else(|_| path.into());
     let mounts = fs::read("/proc/self/mountinfo").unwrap_or_default();
-    Path::new("/").join(through_mount(&absolute, &mounts).as_deref().unwrap_or(path))
+    let Some((mounted, inside)) = through_mount(&absolute, &mounts) else {
+        return Ok(Path::new("/").join(path));
+    };
+    ensure!(
+        mounted == volume.to_string(),
+        "{} is on a mount of volume {mounted}, but this command was given volume {volume}",
+        path.display()
+    );
+    Ok(inside)
 }
 
-/// Where a path leads in the volume, if the innermost of `mounts` that it passes is Sixfold's. A bind mount may show any
+/// The volume that a path leads into, and where, if the innermost of `mounts` that it passes is Sixfold's. A bind mount may show any
 /// directory or file of the volume.
-fn through_mount(absolute: &Path, mounts: &[u8]) -> Option<PathBuf> {
+fn through_mount(absolute: &Path, mounts: &[u8]) -> Option<(String, PathBuf)> {
     let passed = mounts.split(|&byte| byte == b'\n').filter_map(|line| {
         let fields = Vec::from_iter(line.split(|&byte| byte == b' '));
         let [_, _, _, shown, at, .., _, source, _] = fields[..] else { return None };
         let (at, mut inside) = (unescape(at), unescape(shown));
         inside.extend(absolute.strip_prefix(&at).ok()?);
-        Some((at.components().count(), (source == b"sixfold").then_some(inside)))
+        let volume = source.strip_prefix(b"sixfold:").map(String::from_utf8_lossy);
+        Some((at.components().count(), volume.map(|volume| (volume.into(), inside))))
     });
     // Of several mounts in one place, the last is on top.
     passed.max_by_key(|(depth, _)| *depth)?.1
@@ -76,10 +86,10 @@ mod tests {
     #[test]
     fn a_path_is_resolved_through_the_innermost_mount_and_from_the_directory_that_it_shows() {
         let mounts = br"20 1 8:1 / / rw shared:1 - ext4 /dev/sda1 rw
-31 20 0:50 / /studio rw - fuse.sixfold sixfold rw
-32 20 0:50 /shows/old /my\040shot rw - fuse.sixfold sixfold rw
-33 32 0:50 /shows/shot\0117 /my\040shot rw shared:2 master:3 - fuse.sixfold sixfold rw
-34 31 0:50 /shows/notes /studio/notes rw - fuse.sixfold sixfold rw
+31 20 0:50 / /studio rw - fuse.sixfold sixfold:7f rw
+32 20 0:50 /shows/old /my\040shot rw - fuse.sixfold sixfold:7f rw
+33 32 0:50 /shows/shot\0117 /my\040shot rw shared:2 master:3 - fuse.sixfold sixfold:7f rw
+34 31 0:50 /shows/notes /studio/notes rw - fuse.sixfold sixfold:7f rw
 35 31 0:51 / /studio/scratch rw - tmpfs tmpfs rw
 ";
         for (path, expected) in [
@@ -89,7 +99,8 @@ mod tests {
             ("/studio/scratch/file", None),
             ("/studios", None),
         ] {
-            assert_eq!(through_mount(Path::new(path), mounts), expected.map(PathBuf::from), "{path}");
+            let expected = expected.map(|inside| ("7f".into(), inside.into()));
+            assert_eq!(through_mount(Path::new(path), mounts), expected, "{path}");
         }
     }
 }

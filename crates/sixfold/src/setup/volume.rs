@@ -80,8 +80,14 @@ fn create(file: &Path, addresses: &[String]) -> Result<()> {
 fn show(mut admin_dir: AdminDir) -> Result<()> {
     let (held, volume) = (admin_dir.synchronize()?, admin_dir.volume());
     say(format_args!("Volume {}, version {}.", volume.id(), volume.version()));
+    let informed =
+        Vec::from_iter(volume.servers().filter(|it| held[usize::from(it.0)].as_ref() == Ok(volume)));
+    let saved = admin_dir.access()?.saved_on(&informed);
     for ((server, address), held) in volume.servers().zip(volume.addresses()).zip(held) {
-        let state = held.map_or_else(|cause| cause, |theirs| format!("has version {}", theirs.version()));
+        let mut state = held.map_or_else(|cause| cause, |theirs| format!("has version {}", theirs.version()));
+        if informed.contains(&server) && !saved.contains(&server) {
+            state += ", but has not saved it; check that its disk has room";
+        }
         let note = if usize::from(server.set().0) < volume.open_sets() { "" } else { " (not open yet)" };
         say(format_args!("  set {}{note}, server {server} at {address}: {state}", server.set()));
     }

@@ -214,6 +214,10 @@ fn a_revocation_succeeds_only_once_four_servers_have_saved_it() {
     obstacles.iter().for_each(|obstacle| fs::create_dir(obstacle).unwrap());
     let revoke = || cluster.tool("credential revoke client");
     revoke().failed_with(&["is on 3 of 6 servers", "have saved version 2", "servers 0, 1, 2"]);
+    assert_eq!(
+        cluster.tool("volume show").succeeded().matches("has version 2, but has not saved it").count(),
+        3
+    );
     let line = format!("mount --server {}:{BASE_PORT} --credential {{}} /nowhere", cluster.host);
     sixfold(&line, &[&cluster.credential("client")]).failed_with(&["is revoked"]);
 

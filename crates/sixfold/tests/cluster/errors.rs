@@ -39,7 +39,7 @@ fn altered_volume(cluster: &Cluster, from: &str, to: &str) -> PathBuf {
 }
 
 /// Another volume with the cluster's addresses, and credentials of its own.
-fn other_volume(cluster: &Cluster) -> PathBuf {
+pub(crate) fn other_volume(cluster: &Cluster) -> PathBuf {
     let (path, addresses) =
         (cluster.dir.join("other/volume.toml"), cluster.access(Role::Admin).volume().addresses().join(" "));
     sixfold(&format!("volume create --volume {{}} {addresses}"), &[&path]).succeeded();

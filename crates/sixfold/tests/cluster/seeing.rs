@@ -93,6 +93,14 @@ fn locks_finds_a_file_under_a_bind_mount_of_a_subdirectory() {
 }
 
 #[test]
+fn locks_refuses_a_path_on_a_mount_of_another_volume() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let locks =
+        sixfold("locks {} --volume {}", &[&cluster.path(0, ""), &crate::errors::other_volume(&cluster)]);
+    locks.failed_with(&["is on a mount of volume"]);
+}
+
+#[test]
 fn locks_says_so_if_a_mount_has_too_many_waiters_to_report() {
     let cluster = Cluster::up("--sets 1");
     let holder = File::create(cluster.path(0, "queue")).unwrap();

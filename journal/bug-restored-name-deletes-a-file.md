@@ -16,6 +16,12 @@ It cannot go by `parent` alone, since that directory may itself be out of reach.
 **What stays** (`partial-restore`). The operator must run the repair before anybody removes such a name. Nothing enforces that. A file does not know its names, so only a walk of the whole tree can tell.
 A set whose six folders have all gone back looks as if it had been switched off, so its servers cannot ask for that walk either.
 
+**An attempt that failed.** We had the mount's lookup give `EIO` for a directory's name if its `parent` has another name for it. Then we moved forty directories, restored one of two sets, and ran `rm -r` on each old name that had come back.
+All nine were deleted with their contents. A first subdirectory is usually placed on its parent's set, so its `parent` had gone back too, and confirmed the old name. The check refused only the new one. We left it out.
+
+**What might work,** and has not been tried: each inode could keep a checksum of its names, and refuse to lose its last link through another name. That changes every link, rename and removal, and needs a migration that walks the tree.
+It too would trust an inode that has gone back with the old name.
+
 **Cost.** A new operation in wire version 18, for administrators only.
 
 **Tests,** in the cluster tests of `fsck`: `a_file_outlasts_a_name_that_it_did_not_count_once_its_count_is_raised`, `a_repair_leaves_each_directory_one_name_and_every_file_within_reach` and `nothing_is_mended_while_the_volume_changes`.

@@ -93,6 +93,8 @@ pub const PING_SKIPPED_WITHIN: Duration = millis(1500);
 pub const SILENT_CLIENT_MAX: Duration = secs(6);
 /// How long those last after a server has last heard from their client.
 pub const OPEN_REF_LEASE: Duration = outlasting(SILENT_CLIENT_MAX.saturating_add(PING_GAP_MAX));
+/// A client that has not run for this long was paused, since even an idle one wakes to ping.
+pub const CLIENT_PAUSE_MIN: Duration = PING_GAP_MAX.saturating_add(secs(1));
 /// A server that has not run for this long was paused, and could not have heard its clients.
 pub const SERVER_PAUSE_MIN: Duration = secs(1);
 /// A file that is opened this soon after a lookup has found it is kept, even if it has lost its name in between.

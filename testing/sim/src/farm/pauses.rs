@@ -1,8 +1,8 @@
-//! Pauses that must cost a mount neither its open files nor its file locks.
+//! Pauses that must cost a mount none of its open files, file locks or calls.
 
 use std::ops::Range;
 
-use sixfold_protocol::timing::{OPEN_REF_LEASE, SILENT_CLIENT_MAX};
+use sixfold_protocol::timing::{OPEN_REF_LEASE, SILENT_CLIENT_MAX, WAIT_MAX};
 
 use super::*;
 
@@ -118,4 +118,30 @@ fn a_machine_whose_clocks_stood_still_sees_what_was_written_meanwhile() {
     farm.call(writer, async move |client| client.append(file, LINE).await);
     farm.world.thaw(reader);
     assert_ne!(farm.attempt(reader, size), Ok(0), "the read went by an old lease");
+}
+
+#[test]
+fn no_call_fails_because_its_own_machine_was_paused_for_minutes() {
+    on_cases(48, |case| {
+        let mut farm = Farm::new(case);
+        let (file, mount) = (farm.make_file(), farm.mount());
+        farm.call(mount, async move |client| client.stat(InodeId::ROOT).await);
+        let answers = Vec::from_iter((0..SET_SIZE).map(|server| (server, mount)));
+        farm.world.network.block(&answers);
+        let call = farm.begin(mount, async move |client| match case % 4 {
+            0 => client.append(file, LINE).await.map(drop),
+            1 => client.write(file, 0, vec![1; 300_000].into()).await.map(drop),
+            2 => client.read(file, 0, LINE.len()).await.map(drop),
+            _ => client.space().await.map(drop),
+        });
+        farm.pass(SECOND / 100);
+        farm.world.pause(mount);
+        farm.world.network.unblock(&answers);
+        farm.pass(2 * WAIT_MAX);
+        farm.world.resume(mount);
+        outcome(&mut farm, call)?;
+        let size = farm.call(mount, async move |client| client.stat(file).await).0.size;
+        assert_eq!(size as usize, [LINE.len(), 300_000, 0, 0][case as usize % 4]);
+        Ok(())
+    });
 }

@@ -1,0 +1,15 @@
+# A long pause of a mount failed the calls that were under way
+
+**Found by** an independent tester. The `statfs` case was found by reading, as its relative.
+
+**How it showed.** Four mounts were stopped for 103 s, with every server sound. 15 of the 22 reads and writes that spanned the pause got `EIO`, and the log blamed the servers.
+
+**Cause.** A call's last-resort deadline of 100 s runs on a clock that counts suspension. So the call failed at the first step after the pause, before it could ask for its cached reply.
+`statfs` likewise counted the pause as part of the 5 s for which it rides out an outage.
+
+**Fix.** A client knows that it was paused when it has missed a ping by a second. Its own calls' deadlines then start anew, and so do their 5 s of patience with a set that is short of servers. Leases, and the deadlines that a home has promised to others, do not move.
+`statfs` counts from its first failed try.
+
+**Cost.** In an outage in which servers fall silent, `statfs` can take 5 s longer to fail.
+
+**Test.** `no_call_fails_because_its_own_machine_was_paused_for_minutes`, in the simulator.

@@ -1,6 +1,6 @@
 //! What `mount -t sixfold` makes of the options that mount(8) has for every file system.
 
-use crate::support::{Cluster, PROGRAM, Ran, unshare};
+use crate::support::{Cluster, Node, PROGRAM, Ran, unshare};
 
 /// It runs in a mount namespace of its own, where it installs the helper and writes an fstab.
 const SCRIPT: &str = r#"
@@ -19,7 +19,10 @@ const SCRIPT: &str = r#"
 "#;
 
 fn run(options: &str, steps: &str) -> String {
-    let cluster = Cluster::up("--sets 1 --mounts 1");
+    run_on(&Cluster::up("--sets 1 --mounts 1"), options, steps)
+}
+
+fn run_on(cluster: &Cluster, options: &str, steps: &str) -> String {
     let mut bash = unshare("--mount bash -euo pipefail -c");
     bash.arg(format!("{SCRIPT}{steps}"))
         .current_dir(&cluster.dir)
@@ -51,6 +54,31 @@ fn a_second_mount_succeeds_only_if_it_asks_for_what_is_there() {
         works mount -t sixfold "$PWD/volume.toml" "$PWD/at"
         grep -c " $PWD/at " /proc/mounts"#;
     assert_eq!(run("defaults", steps), "yes yes no no no 1\n");
+}
+
+#[test]
+fn a_second_mount_does_not_cover_the_first_while_a_set_is_down() {
+    let cluster = Cluster::up("--sets 2 --mounts 1");
+    let pids = (6..9).map(|server| format!(" {}", cluster.pid(Node::Server(server)).unwrap().as_raw_pid()));
+    let steps = r#"
+        works stat -f --printf= at
+        works mount "$PWD/at"
+        grep -c " $PWD/at " /proc/mounts"#;
+    assert_eq!(
+        run_on(&cluster, "defaults", &format!("kill -9{}{steps}", String::from_iter(pids))),
+        "no yes 1\n"
+    );
+}
+
+#[test]
+fn a_second_mount_replaces_a_dead_one() {
+    let steps = r#"
+        kill -9 $(grep -lszxF "$PWD/at" /proc/[0-9]*/cmdline | while read -r line; do
+            if grep -qszxF -- --cache=32 "$line"; then echo "${line//[^0-9]/}"; fi
+        done)
+        while stat -f at >/dev/null 2>&1; do sleep 0.1; done
+        works mount "$PWD/at"; works at/program"#;
+    assert_eq!(run("defaults", steps), "yes yes ");
 }
 
 #[test]

@@ -301,3 +301,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-locks-of-another-volume](bug-locks-of-another-volume.md) | `locks` took a path on a mount of another volume for one of its own |
 | [bug-long-pause](bug-long-pause.md) | A long pause of a mount failed the calls that were under way |
 | [bug-mounted-over-in-an-outage](bug-mounted-over-in-an-outage.md) | `mount -a` laid a second mount over a live one while a set was down |
+| [bug-unnamed-losses](bug-unnamed-losses.md) | The logs named only the first of the files that a salvage left unreadable |

@@ -357,6 +357,8 @@ pub const ANTI_ENTROPY_EVERY: Duration = secs(10);
 pub const ANTI_ENTROPY_POLL: Duration = millis(100);
 /// How often the healer checks whether what it has logged is synced.
 pub const SYNC_POLL: Duration = millis(1);
+/// The pause between two lines of the list of files that cannot be rebuilt. The log takes any line this often.
+pub const NAME_LOSSES_EVERY: Duration = secs(1);
 /// A wall clock that has moved so far against the steady clock has been set.
 pub const CLOCK_STEP_MIN: Duration = secs(1);
 /// How often quarantined copies are checked.

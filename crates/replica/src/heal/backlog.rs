@@ -20,6 +20,8 @@ use crate::sync_point::SyncPoint;
 pub(super) const REPAIRS_MAX: usize = 8;
 /// The search for bad fragments pauses while this many inodes wait for theirs to be rebuilt.
 const DAMAGED_AHEAD_MAX: u64 = 4096;
+/// So many inode numbers fit into a line of the log.
+const NAMED_IN_A_LINE: usize = 180;
 
 /// Inodes in the order of their arrival, so that those which keep coming back cannot keep the others waiting.
 #[derive(Default)]
@@ -63,6 +65,9 @@ pub(crate) struct Backlog {
     damaged: BTreeMap<InodeId, RangeSet<u64>>,
     /// Damaged inodes that all five peers together could not rebuild. Each anti-entropy pass gives them one more try.
     unrepairable: BTreeSet<InodeId>,
+    /// Those of them that the log has yet to name, and whether a task is naming them.
+    unnamed: BTreeSet<InodeId>,
+    is_naming: bool,
     /// The copies that the last anti-entropy pass left alone, although the peers show that they should not be here.
     disputed: Vec<InodeId>,
     ruins: Ruins,
@@ -138,16 +143,35 @@ impl Backlog {
 
     fn forget_damage(&mut self, inode: InodeId) {
         self.damaged.remove(&inode);
-        self.unrepairable.remove(&inode);
+        self.note_repairable(inode, true);
         self.failing.remove(&inode);
     }
 
     pub(super) fn note_repairable(&mut self, inode: InodeId, is_repairable: bool) {
         if is_repairable {
             self.unrepairable.remove(&inode);
+            self.unnamed.remove(&inode);
         } else if self.unrepairable.insert(inode) {
-            tracing::error!(%inode, "too few fragments are left to rebuild some stripes of this file, and reading them fails");
+            self.unnamed.insert(inode);
         }
+    }
+
+    /// Whether a task must be started that calls [`name_unrepairable`](Self::name_unrepairable) until it returns false.
+    pub(super) fn begin_naming(&mut self) -> bool {
+        !self.unnamed.is_empty() && !std::mem::replace(&mut self.is_naming, true)
+    }
+
+    /// Logs the next line of the operator's list of files to restore. A line for each would be cut as a flood.
+    pub(super) fn name_unrepairable(&mut self) -> bool {
+        let next = std::iter::from_fn(|| self.unnamed.pop_first()).take(NAMED_IN_A_LINE);
+        let inodes = Vec::from_iter(next.map(|inode| inode.to_string())).join(" ");
+        self.is_naming = !inodes.is_empty();
+        if self.is_naming {
+            tracing::error!(
+                "too few fragments are left to rebuild some stripes of these files, and reading them fails: {inodes}"
+            );
+        }
+        self.is_naming
     }
 
     /// Whether the inode's buffered entries may yet be of use to a repair.

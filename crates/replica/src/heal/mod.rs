@@ -27,7 +27,7 @@ use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::inventory::{Page, Scope};
 use sixfold_protocol::message::Surrender;
 use sixfold_protocol::query::{Answer, Inspected, Query};
-use sixfold_protocol::timing::SYNC_POLL;
+use sixfold_protocol::timing::{NAME_LOSSES_EVERY, SYNC_POLL};
 use sixfold_protocol::{InodeId, Instant, ServerId};
 use sixfold_store::Deferred;
 
@@ -125,6 +125,15 @@ impl Healer {
             && let Some(inode) = local.backlog().start_next()
         {
             self.spawn(self.clone().repair_wanted(inode));
+        }
+        if local.backlog().begin_naming() {
+            self.spawn(self.clone().name_unrepairable());
+        }
+    }
+
+    async fn name_unrepairable(self) {
+        while self.local().backlog().name_unrepairable() {
+            self.peers.sleep(NAME_LOSSES_EVERY).await;
         }
     }
 

@@ -137,6 +137,24 @@ fn a_salvage_keeps_all_that_is_on_four_servers_and_names_the_rest() {
     assert_files(&cluster, &["old"]);
 }
 
+#[test]
+fn the_logs_name_every_file_that_a_salvage_leaves_unreadable() {
+    let cluster = cluster_with_old_copies(&[0, 1, 2]);
+    let inodes = Vec::from_iter((0..400).map(|seed| {
+        let path = cluster.path(0, &format!("many{seed}"));
+        fs::write(&path, noise(seed, 30_000)).unwrap();
+        rustix::fs::stat(path).unwrap().st_ino.to_string()
+    }));
+    swap(&cluster, &[0, 1, 2], "lost", "old");
+    await_stop(&cluster);
+    cluster.tool("heal --salvage 0 --force --wait 120").succeeded();
+    eventually("all are named", || {
+        let logs = String::from_iter((0..6).map(|server| cluster.log(Node::Server(server))));
+        let list = String::from_iter(logs.lines().filter(|line| line.contains("too few fragments")));
+        inodes.iter().all(|inode| list.contains(inode))
+    });
+}
+
 /// The old files can be decoded only if the fragments in the three old copies still count.
 fn assert_old_files_survive_a_salvage(cluster: &Cluster) {
     swap(cluster, &[0, 1, 2], "lost", "old");

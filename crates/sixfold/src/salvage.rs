@@ -126,10 +126,18 @@ impl Set<'_> {
             let is_one_side = sides(&servers).iter().any(|side| kept.iter().all(|slot| side.contains(slot)));
             (Plan::keeping(&kept, &servers), !is_one_side)
         };
+        let set_aside = servers.each_ref().map(|server| server.superblock.loss == Some(Loss::Damaged));
         let damaged = (self.health()?)
             .map(|health| health.loss == Some(Loss::Damaged) || health.repairable + health.unrepairable > 0);
-        let mut forecast =
-            Forecast { set: self.id, plan, mixes_sides, damaged, whole: 0, losses: Losses::default() };
+        let mut forecast = Forecast {
+            set: self.id,
+            plan,
+            mixes_sides,
+            damaged,
+            set_aside,
+            whole: 0,
+            losses: Losses::default(),
+        };
         let mut cursor = Cursor::over_all_buckets();
         while let Some(scope) = cursor.scope() {
             let mut held = self.ask(&Query::Holdings(scope), |answer| match answer {
@@ -247,6 +255,8 @@ struct Forecast {
     mixes_sides: bool,
     /// By slot, the stores that have found damage. Versions do not show which fragments they lack.
     damaged: [bool; SET_SIZE],
+    /// By slot, the stores that may have started empty beside a folder with their data.
+    set_aside: [bool; SET_SIZE],
     /// How many files and directories lose nothing that the kept stores have.
     whole: u64,
     losses: Losses,
@@ -352,6 +362,26 @@ impl fmt::Display for Forecast {
                  unreadable, in any part.",
                 name_servers(damaged)
             )?;
+        }
+        let set_aside = Vec::from_iter(self.set.servers().filter(|server| self.set_aside[server.slot()]));
+        if !set_aside.is_empty() {
+            writeln!(
+                f,
+                "A salvage uses nothing in a folder sixfold-damaged.N. Look for one on {}, whose logs say what was \
+                 wrong. If a backup was copied over a store, empty the data folder and restore it again instead.",
+                name_servers(set_aside)
+            )?;
+        }
+        // A change is on all stores but one.
+        if self.plan.roles.iter().filter(|&&role| role == Role::Complete).count() < 2 {
+            writeln!(
+                f,
+                "Warning: fewer than two stores have nothing missing. Files and writes that no store has any more \
+                 are lost, and cannot be counted below."
+            )?;
+        }
+        if self.whole == 0 && short_of_fragments.count == 0 {
+            writeln!(f, "Warning: the kept stores have no file or directory. The set would be EMPTY.")?;
         }
         writeln!(f, "Files and directories that come back as the kept stores have them: {}.", self.whole)?;
         writeln!(

@@ -224,6 +224,23 @@ fn a_deleted_file_that_a_salvage_brings_back_gets_a_name_and_can_be_removed() {
 }
 
 #[test]
+fn a_forecast_says_so_if_the_set_would_be_empty_after_a_backup_was_copied_over_it() {
+    let cluster = cluster_with_old_copies(&[0, 1, 2, 3, 4, 5]);
+    cluster.dev("down").succeeded();
+    for server in 0..6 {
+        let backup = shelf(&cluster, server, "old").join(".");
+        Ran::new(Command::new("cp").arg("-a").args([backup, cluster.data(server)])).succeeded();
+    }
+    cluster.dev("start --servers");
+    await_stop(&cluster);
+    cluster.tool("heal --salvage 0").failed_with(&[
+        "sixfold-damaged.N",
+        "cannot be counted",
+        "would be EMPTY",
+    ]);
+}
+
+#[test]
 fn a_server_refuses_an_empty_folder_and_leaves_it_empty() {
     let cluster = Cluster::up("--sets 1 --mounts 0");
     cluster.kill([Node::Server(0)]);

@@ -303,3 +303,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-mounted-over-in-an-outage](bug-mounted-over-in-an-outage.md) | `mount -a` laid a second mount over a live one while a set was down |
 | [bug-unnamed-losses](bug-unnamed-losses.md) | The logs named only the first of the files that a salvage left unreadable |
 | [bug-forecast-of-an-empty-set](bug-forecast-of-an-empty-set.md) | A salvage that left a set empty forecast no loss |
+| [bug-created-file-deleted](bug-created-file-deleted.md) | A file that had just been created was deleted under its descriptor |

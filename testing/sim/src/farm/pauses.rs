@@ -34,6 +34,33 @@ fn a_file_that_has_just_been_opened_outlives_its_name_and_a_pause_of_five_second
     }
 }
 
+/// The pause begins at each moment of the create, and ends while the servers still wait for the mount.
+#[test]
+fn a_file_that_is_being_created_outlives_its_name_and_a_pause_of_five_seconds() {
+    on_cases(200, |case| {
+        let mut farm = Farm::new(case);
+        let [maker, remover] = farm.mounts(2)[..] else { unreachable!() };
+        farm.call(maker, async |client| create(&client, InodeId::ROOT, "first", Kind::File).await);
+        farm.pass_some_of(SECOND);
+        let program = farm.begin(maker, async |client| {
+            let new = crate::scene::new(Kind::File);
+            let (open, _) = client.create_open(InodeId::ROOT, "file".into(), new).await?;
+            client.sleep(10 * SECOND).await;
+            client.append(open.inode(), LINE).await
+        });
+        farm.pass(Duration::from_micros(100) * (case % 50) as u32);
+        farm.world.pause(maker);
+        let _removal = farm.begin(remover, async |client| {
+            client.sleep(PROMPT).await;
+            client.unlink(InodeId::ROOT, "file".into()).await
+        });
+        farm.pass(5 * SECOND + SECOND / 4 * (case / 50) as u32);
+        farm.world.resume(maker);
+        farm.pass(10 * SECOND);
+        outcome(&mut farm, program)
+    });
+}
+
 /// The `open` is told of behind a write that takes 20 s to send.
 #[test]
 fn a_file_that_is_opened_behind_a_slow_write_outlives_its_name() {

@@ -107,6 +107,17 @@ fn the_directories_of_a_full_set_take_some_new_files_and_can_always_be_emptied()
 }
 
 #[test]
+fn new_files_go_to_the_set_with_room_while_their_directorys_set_has_a_little_left() {
+    let (mut scene, mount, _) = with_full_set(2);
+    (0..SET_SIZE).for_each(|server| scene.0.drive(server).leave_only(4 << 20));
+    scene.pass(2 * SECOND);
+    scene.create(mount, ROOT, "first", new(Kind::File));
+    scene.pass(SECOND);
+    assert!(!scene.0.client(mount).unwrap().is_full(SetId(0)));
+    assert_eq!(scene.create(mount, ROOT, "next", new(Kind::File)).set(), SetId(1));
+}
+
+#[test]
 fn a_write_waits_for_the_room_of_a_nameless_file_that_its_machine_has_just_closed() {
     for phase in 0..7 {
         let mut scene = Scene::new(0);

@@ -305,3 +305,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-forecast-of-an-empty-set](bug-forecast-of-an-empty-set.md) | A salvage that left a set empty forecast no loss |
 | [bug-created-file-deleted](bug-created-file-deleted.md) | A file that had just been created was deleted under its descriptor |
 | [bug-cramped-set](bug-cramped-set.md) | New files went to a nearly full set, beside an empty one |
+| [bug-locks-lags](bug-locks-lags.md) | `locks` missed a file lock that had just been granted |

@@ -1,8 +1,9 @@
 //! `sixfold locks`: who holds a file, who waits for it, and for how long. It takes no lock on the file.
 
-use std::fmt;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::time::Instant;
+use std::{fmt, thread};
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
@@ -15,7 +16,7 @@ use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{ClientId, FILE_BYTES_MAX, InodeId, ServerId, Version, wire};
 
 use crate::callers::Callers;
-use crate::survey::Survey;
+use crate::survey::{POLL_EVERY, Survey};
 use crate::words::{name_servers, seconds};
 use crate::{paths, process};
 
@@ -94,15 +95,8 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         _ => None,
     });
     ensure!(claims.iter().any(Result::is_ok), "no server of set {} will say", inode.set());
-    let copies = survey.ask(&servers, &Query::Inspect(vec![inode]), |answer| match answer {
-        Answer::Inspected(mut copies) => copies.pop(),
-        _ => None,
-    });
-    let copies = servers
-        .iter()
-        .zip(copies)
-        .filter_map(|(server, copy)| Some((copy.ok()?.replica_state.committed, *server)));
-    let held = copies.max().map(|(version, server)| held_file_locks(&survey, server, inode, version));
+    let newest = newest_copy(&survey, &servers, inode);
+    let held = newest.map(|(version, server)| held_file_locks(&survey, server, inode, version));
     let callers = Callers::new(&survey.activity());
 
     let silent = servers.into_iter().zip(&claims).filter(|(_, claims)| claims.is_err());
@@ -132,6 +126,26 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         }
     }
     process::report(&report, args.inquiry.json)
+}
+
+/// The newest committed version of an inode, and a server that has it. Servers hear of a commit only with the leader's
+/// next message, so this waits a lease for that of the entries which they have prepared already.
+fn newest_copy(survey: &Survey, servers: &[ServerId], inode: InodeId) -> Option<(Version, ServerId)> {
+    let (began, mut prepared) = (Instant::now(), None);
+    loop {
+        let copies = survey.ask(servers, &Query::Inspect(vec![inode]), |answer| match answer {
+            Answer::Inspected(mut copies) => Some(copies.pop()?.replica_state),
+            _ => None,
+        });
+        let copies =
+            || copies.iter().zip(servers).filter_map(|(copy, server)| Some((copy.as_ref().ok()?, *server)));
+        prepared = prepared.or(copies().map(|(copy, _)| copy.last).max());
+        let newest = copies().map(|(copy, server)| (copy.committed, server)).max()?;
+        if Some(newest.0) >= prepared || began.elapsed() >= LEASE_MAX {
+            return Some(newest);
+        }
+        thread::sleep(POLL_EVERY);
+    }
 }
 
 /// The file locks in one server's copy of an inode, as far as that server answers.

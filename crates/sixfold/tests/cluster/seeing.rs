@@ -81,6 +81,16 @@ fn locks_shows_the_holder_without_disturbing_it() {
 }
 
 #[test]
+fn locks_shows_a_file_lock_as_soon_as_it_has_been_granted() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    for name in 0..10 {
+        let file = fs::File::create(cluster.path(0, &name.to_string())).unwrap();
+        file.lock().unwrap();
+        assert!(cluster.tool(&format!("locks /{name}")).succeeded().contains("holds flock to write"));
+    }
+}
+
+#[test]
 fn locks_finds_a_file_under_a_bind_mount_of_a_subdirectory() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     let (shot, bound) = (cluster.path(0, "shot"), cluster.dir.join("bound"));

@@ -306,3 +306,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-created-file-deleted](bug-created-file-deleted.md) | A file that had just been created was deleted under its descriptor |
 | [bug-cramped-set](bug-cramped-set.md) | New files went to a nearly full set, beside an empty one |
 | [bug-locks-lags](bug-locks-lags.md) | `locks` missed a file lock that had just been granted |
+| [bug-restart-and-pause](bug-restart-and-pause.md) | A restart and a short pause together deleted open files |

@@ -53,6 +53,8 @@ pub(crate) struct Sessions {
     ran_at: Instant,
     /// By then the clients from before a restart have had their time to come back.
     knows_all_at: Instant,
+    /// And by then they have had as long to tell of their open files, which they can do only once they are welcomed.
+    knows_open_files_at: Instant,
     /// At the last tick, the earliest of the present clients' [`Session::pinged_at`].
     reported_through: Instant,
     by_link: BTreeMap<LinkId, Session>,
@@ -130,6 +132,7 @@ impl Sessions {
             started_at,
             ran_at,
             knows_all_at,
+            knows_open_files_at: knows_all_at + outlasting(LEASE_MAX),
             reported_through,
             by_link,
             open,
@@ -148,8 +151,10 @@ impl Sessions {
         let pause = now - ran_at;
         if pause >= SERVER_PAUSE_MIN {
             self.by_link.values_mut().for_each(|session| session.heard_at = session.heard_at + pause);
-            if ran_at < self.knows_all_at {
-                self.knows_all_at = self.knows_all_at + pause;
+            for at in [&mut self.knows_all_at, &mut self.knows_open_files_at] {
+                if ran_at < *at {
+                    *at = *at + pause;
+                }
             }
         }
     }
@@ -455,7 +460,7 @@ impl Sessions {
     }
 
     pub(crate) fn may_be_referenced(&self, inode: InodeId, now: Instant) -> bool {
-        !self.knows_all_clients(now) || self.openers(inode, now).next().is_some()
+        now < self.knows_open_files_at || self.openers(inode, now).next().is_some()
     }
 
     /// See [`Inspected::report_lag`](sixfold_protocol::query::Inspected::report_lag).

@@ -61,6 +61,28 @@ fn a_file_that_is_being_created_outlives_its_name_and_a_pause_of_five_seconds() 
     });
 }
 
+/// The pause begins while the restarted servers are keeping the mount waiting, or just after.
+#[test]
+fn a_file_without_a_name_outlives_a_restart_and_a_pause_of_nearly_six_seconds() {
+    on_cases(64, |case| {
+        let mut farm = Farm::new(case);
+        let (file, mount) = (farm.make_file(), farm.mount());
+        farm.call(mount, async move |client| client.append(file, LINE).await);
+        let _open = farm.client(mount).open(file);
+        farm.unlink_file(mount);
+        farm.pass(5 * SECOND + SECOND / 12 * (case % 8) as u32);
+        (0..SET_SIZE).for_each(|server| farm.world.stop(server, Stop::Crash));
+        (0..SET_SIZE).for_each(|server| farm.world.start(server));
+        farm.pass(SECOND * 9 / 5 + SECOND / 20 * (case / 8) as u32);
+        farm.world.pause(mount);
+        farm.pass(SILENT_CLIENT_MAX - SECOND / 20);
+        farm.world.resume(mount);
+        farm.pass(5 * SECOND);
+        let append = farm.begin(mount, async move |client| client.append(file, LINE).await);
+        outcome(&mut farm, append)
+    });
+}
+
 /// The `open` is told of behind a write that takes 20 s to send.
 #[test]
 fn a_file_that_is_opened_behind_a_slow_write_outlives_its_name() {

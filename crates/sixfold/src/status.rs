@@ -233,7 +233,14 @@ fn advice(sets: &[Set]) -> Vec<String> {
         advice.push("let the servers catch up; `sixfold heal` shows their progress.".into());
     }
     for set in sets.iter().filter(|set| set.free_bytes == Some(0)) {
-        advice.push(format!("delete some files or add a set, for a server of set {} is full.", set.id));
+        let crowded = set.servers_that(|it| it.space.free_bytes == 0 && it.loss == Some(Loss::Damaged));
+        advice.push(match crowded.is_empty() {
+            true => format!("delete some files or add a set, for a server of set {} is full.", set.id),
+            false => format!(
+                "move any folder sixfold-damaged.N off the disk of {}, where the rebuild has run out of room.",
+                name_servers(crowded)
+            ),
+        });
     }
     advice
 }
@@ -336,6 +343,22 @@ mod tests {
                 (expected, names_salvage)
             );
         }
+    }
+
+    #[test]
+    fn a_rebuild_that_has_no_room_points_to_what_was_set_aside() {
+        let addresses: Vec<_> = (1..=SET_SIZE).map(|port| format!("a:{port}")).collect();
+        let mut in_sync = Health { finished_pass: 1, ..Health::default() };
+        let crowded =
+            Health { loss: Some(Loss::Damaged), participation: Participation::LostData, ..in_sync.clone() };
+        in_sync.space.free_bytes = 1;
+        let mut health = vec![Ok(crowded); 2];
+        health.resize(SET_SIZE, Ok(in_sync));
+        let report = Report::new(&Volume::new(VolumeId(1), &addresses).unwrap(), health).to_string();
+        assert!(
+            report.contains("sixfold-damaged.N off the disk of servers 0, 1")
+                && !report.contains("delete some")
+        );
     }
 
     #[test]

@@ -308,3 +308,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-locks-lags](bug-locks-lags.md) | `locks` missed a file lock that had just been granted |
 | [bug-restart-and-pause](bug-restart-and-pause.md) | A restart and a short pause together deleted open files |
 | [bug-no-room-beside-a-damaged-store](bug-no-room-beside-a-damaged-store.md) | Two damaged stores on disks over half full never healed, and `status` gave advice that could not work |
+| [bug-second-salvage](bug-second-salvage.md) | A second salvage brought back what the first had found deleted |

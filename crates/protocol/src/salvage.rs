@@ -128,11 +128,20 @@ impl Copies {
         }
     }
 
-    /// Whether the inode does not exist after the salvage. A committed inode can have missed one complete store, but
-    /// not two.
+    /// Whether the inode does not exist after the salvage.
     pub fn is_gone(&self) -> bool {
+        self.is_shown_deleted() || self.kept().all(|copy| copy.last == Version::ZERO)
+    }
+
+    /// Whether it is gone, and not through a choice of side that a later salvage might take back.
+    pub fn is_gone_on_every_side(&self) -> bool {
+        self.is_shown_deleted() && self.0.iter().all(|(role, _)| *role != Role::Rejected)
+    }
+
+    /// A committed inode can have missed one complete store, but not two.
+    fn is_shown_deleted(&self) -> bool {
         let lacking = self.whole(|role| role == Role::Complete).filter(|copy| copy.last == Version::ZERO);
-        lacking.count() > SET_SIZE - WRITE_QUORUM || self.kept().all(|copy| copy.last == Version::ZERO)
+        lacking.count() > SET_SIZE - WRITE_QUORUM
     }
 
     /// Whether the version that the salvage keeps is on so few stores that its latest stripes cannot be decoded. The stores

@@ -13,7 +13,8 @@
 //!
 //! A salvage restores all that an earlier one wrote off, since that may have kept the wrong side. But stores that went back
 //! in turn have each **forgotten** the same deleted inodes, and those copies would add up to a quorum. So they are no evidence
-//! that an inode exists, and are restored only if it outlives the salvage without them.
+//! that an inode exists, and are restored only if it outlives the salvage without them. A salvage that rejects no store
+//! has chosen no side, and so forgets too.
 
 use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::query::INSPECT_MAX;

@@ -105,6 +105,7 @@ fn settle_copy(local: &mut Local, inode: InodeId, copies: &Copies, slot: usize) 
         Fate::WrittenOff if votes && listed.committed == Version::ZERO && !listed.partial => {
             return Ok(false);
         }
+        Fate::WrittenOff if copies.is_gone_on_every_side() => WalRecord::Forget,
         Fate::WrittenOff => WalRecord::WriteOff,
         Fate::Discarded => WalRecord::Discard,
         Fate::Committed(version) if ours.holds(version) => {

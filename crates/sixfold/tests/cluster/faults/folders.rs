@@ -194,6 +194,29 @@ fn a_salvage_can_use_what_homes_wrote_just_before_the_servers_were_stopped_and_c
     assert_old_files_survive_a_salvage(&cluster);
 }
 
+#[test]
+fn a_second_salvage_does_not_bring_back_what_the_first_found_deleted() {
+    let (cluster, old) = (Cluster::up("--sets 1 --mounts 1"), [0, 1, 2, 3]);
+    fs::write(cluster.path(0, "file"), "text").unwrap();
+    let file = InodeId(cluster.path(0, "file").metadata().unwrap().ino());
+    copy_folders_and_go_on(&cluster, &old);
+    fs::remove_file(cluster.path(0, "file")).unwrap();
+    (0..FILES).for_each(|seed| fs::remove_file(cluster.path(0, &format!("new{seed}"))).unwrap());
+    let vandal = Vandal::new(&cluster);
+    eventually("the tombstones are erased", || {
+        [4, 5].iter().all(|&it| vandal.finds_no_trace(ServerId(it), file))
+    });
+    drop(vandal);
+    swap(&cluster, &old, "lost", "old");
+    await_stop(&cluster);
+    cluster.tool("heal --salvage 0 --force --wait 120").succeeded();
+    // Two empty stores would catch up by themselves, but the third stops the set.
+    swap(&cluster, &[3, 4, 5], "gone", "none");
+    await_stop(&cluster);
+    cluster.tool("heal --salvage 0 --force --wait 120").succeeded();
+    assert!(cluster.tool("fsck").succeeded().contains("Files: 0,"));
+}
+
 /// Only server 5 knows of the deletion, and it has erased its tombstone.
 #[test]
 fn a_deleted_file_that_a_salvage_brings_back_gets_a_name_and_can_be_removed() {

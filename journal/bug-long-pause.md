@@ -2,7 +2,7 @@
 
 **Found by** an independent tester. The `statfs` case was found by reading, as its relative.
 
-**How it showed.** Four mounts were stopped for 103 s, with every server sound. 15 of the 22 reads and writes that spanned the pause got `EIO`, and the log blamed the servers.
+**How it showed.** Four mounts were stopped for 103 s, with every server sound. 15 of the 22 reads and writes that spanned the pause got `EIO`, and the log blamed the servers. So did calls whose mount was paused for 5.3 s across a quick restart of the servers.
 
 **Cause.** A call's last-resort deadline of 100 s runs on a clock that counts suspension. So the call failed at the first step after the pause, before it could ask for its cached reply.
 `statfs` likewise counted the pause as part of the 5 s for which it rides out an outage.

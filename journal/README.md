@@ -174,6 +174,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-cache-outgrows-its-limit](bug-cache-outgrows-its-limit.md) | The cache held up to 256 times what it counted |
 | [bug-readers-starve-truncation](bug-readers-starve-truncation.md) | Readers starved the truncation of a large sparse file |
 | [bug-hung-disk-stops-reads](bug-hung-disk-stops-reads.md) | One hung disk made reads of a busy file hang for 100 s |
+| [bug-server-waits-for-its-index](bug-server-waits-for-its-index.md) | A server answered nothing while its index committed, so slow disks gave `EIO` |
 | [bug-recovery-awaits-dropped-promise](bug-recovery-awaits-dropped-promise.md) | A recovery held the lock for 3 s, waiting for a promise that had been dropped |
 | [bug-bad-disk-stalls-first-entry](bug-bad-disk-stalls-first-entry.md) | One slow, hung or full disk made creates and renames take 3 s |
 | [bug-large-entry-on-three-servers](bug-large-entry-on-three-servers.md) | With five servers back, a file that was getting large writes stayed unreadable |

@@ -107,7 +107,8 @@ pub trait Index: Send + Sync {
     fn compact(&self) -> Result<()>;
     /// Whether a compaction that is due or under way will free the room of deleted rows.
     fn is_purging(&self) -> bool;
-    /// The most room that such a compaction would take before it frees any, less what one has taken already.
+    /// The most room that such a compaction would take before it frees any, less what one has taken already. The
+    /// server asks at every tick, so this must wait neither for the disk nor for a commit.
     fn purge_bytes(&self) -> u64;
 }
 

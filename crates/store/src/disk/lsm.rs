@@ -1,7 +1,8 @@
 //! The index in a folder: an LSM tree that only ever takes whole batches, each as one new file.
 //!
-//! The library checks its manifest and every block that it reads. Its reads take no lock that a commit holds while
-//! syncing, which matters because the server waits for them. It compacts only when asked, so that can be a job.
+//! The library checks its manifest and every block that it reads. Its reads of rows take no lock that a commit holds
+//! while syncing, which matters because the server waits for them. Its sizes and counts do take that lock, so only jobs may
+//! ask for those. It compacts only when asked, so that can be a job.
 //!
 //! A deleted row leaves a marker, which every scan has to pass, and keeps its room until a compaction brings the two
 //! together. Markers are too small to set one off. So once there are many, a **purge** rewrites the whole index.
@@ -17,6 +18,8 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
 
 use bytes::Bytes;
 use lsm_tree::compaction::{CompactionAction, CompactionResult, Leveled};
@@ -46,6 +49,8 @@ const PURGED_MARKERS_MIN: u64 = 16_384;
 const PURGED_BYTES_MIN: u64 = 1 << 20;
 /// A purge in slices that reads have stopped this often waits for more rows to be deleted.
 const SLICED_PASSES_MAX: usize = 16;
+/// How often a purge measures the room that it has taken.
+const MEASURE_EVERY: Duration = Duration::from_millis(20);
 
 /// The row that counts the index's commits. It lies beyond all that a store scans.
 const COMMITS_KEY: &[u8] = &[u8::MAX; 2];
@@ -63,6 +68,10 @@ pub(super) struct LsmIndex {
     is_purging: AtomicBool,
     /// The free and the deleted bytes together when a purge began that then found no room, or 0.
     too_little_room: AtomicU64,
+    /// The answer to [`Index::purge_bytes`], as a job has last measured it.
+    purge_bytes: AtomicU64,
+    /// Keeps an older measurement from replacing a newer one.
+    measuring: Mutex<()>,
     reads: Mutex<Reads>,
 }
 
@@ -110,7 +119,8 @@ impl LsmIndex {
         // All that is known of earlier deletions is their markers. Each is taken to hide one row of average size.
         let row_bytes = tree.disk_space() / (tree.approximate_len() as u64).max(1);
         let deleted_bytes = (2 * tree.tombstone_count() * row_bytes).into();
-        let (compacting, is_purging, too_little_room) = Default::default();
+        let (compacting, is_purging, too_little_room, measuring) = Default::default();
+        let purge_bytes = tree.disk_space().into();
         let reads = Mutex::new(mpsc::channel());
         let last_commit = LastCommit::new(folder);
         Ok(Self {
@@ -121,6 +131,8 @@ impl LsmIndex {
             deleted_bytes,
             is_purging,
             too_little_room,
+            purge_bytes,
+            measuring,
             reads,
         })
     }
@@ -223,6 +235,27 @@ impl LsmIndex {
             }
         }
         Ok(false)
+    }
+
+    /// This can wait for the syncs of a commit or a compaction, and for the file system's journal.
+    fn measure(&self) {
+        let (_measuring, bytes) = (self.measuring.lock(), self.tree.disk_space());
+        let in_folder = if self.is_purging() { self.bytes_in_folder().unwrap_or(bytes) } else { bytes };
+        self.purge_bytes.store(bytes.saturating_sub(in_folder.saturating_sub(bytes)), Relaxed);
+    }
+
+    /// The library does not report its progress, and the room that a purge has taken must not be held back a second time.
+    fn purge_and_keep_measuring(&self) -> Result<()> {
+        thread::scope(|threads| {
+            let (_purging, has_ended) = mpsc::channel::<()>();
+            // Without this thread, the disk only seems fuller until the purge ends.
+            _ = thread::Builder::new().spawn_scoped(threads, move || {
+                while has_ended.recv_timeout(MEASURE_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
+                    self.measure();
+                }
+            });
+            self.purge()
+        })
     }
 
     /// The bytes of the files in the index's folder, including those that a compaction has not finished with.
@@ -337,16 +370,20 @@ impl Index for LsmIndex {
         self.ingest(batch)?;
         self.deleted_bytes.fetch_add(deleted_bytes, Relaxed);
         self.is_purging.fetch_or(self.is_purge_due(), Relaxed);
+        self.measure();
         Ok(())
     }
 
     fn compact(&self) -> Result<()> {
         if self.is_purge_due() {
             self.is_purging.store(true, Relaxed);
-            self.purge()?;
+            self.purge_and_keep_measuring()?;
         }
         self.is_purging.store(false, Relaxed);
-        while self.compact_once()? {}
+        self.measure();
+        while self.compact_once()? {
+            self.measure();
+        }
         Ok(())
     }
 
@@ -355,9 +392,7 @@ impl Index for LsmIndex {
     }
 
     fn purge_bytes(&self) -> u64 {
-        let bytes = self.tree.disk_space();
-        let in_folder = if self.is_purging() { self.bytes_in_folder().unwrap_or(bytes) } else { bytes };
-        bytes.saturating_sub(in_folder.saturating_sub(bytes))
+        self.purge_bytes.load(Relaxed)
     }
 }
 
@@ -404,7 +439,6 @@ fn read_every_file(fs: &dyn Fs, folder: &Path) -> io::Result<()> {
 mod tests {
     use std::fs;
     use std::os::unix::fs::FileExt;
-    use std::time::Duration;
 
     use lsm_tree::fs::{Fault, FaultFs, FaultOp, FaultRule};
     use sixfold_disk::LoopDisk;
@@ -574,6 +608,47 @@ mod tests {
         drop(purge);
         index.compact().unwrap();
         assert!(index.tree.l0_run_count() < RUNS_MAX);
+    }
+
+    /// The library holds this lock through the syncs of its manifest.
+    #[test]
+    fn nothing_that_the_server_waits_for_waits_for_a_commit() {
+        let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+        let index = &LsmIndex::open(folder.path()).unwrap();
+        index.commit([(vec![1], Some(Bytes::from("row")))].into()).unwrap();
+        let (bytes, (answer, answered)) = (index.tree.disk_space(), mpsc::channel());
+        thread::scope(|threads| {
+            let _committing = index.tree.get_version_history_lock();
+            threads.spawn(move || {
+                _ = answer.send((rows(index, 1..2).unwrap().len(), index.is_purging(), index.purge_bytes()));
+            });
+            assert_eq!(answered.recv_timeout(Duration::from_secs(30)), Ok((2, false, bytes)));
+        });
+    }
+
+    #[test]
+    fn the_room_for_a_purge_follows_the_index_and_what_the_purge_has_taken() {
+        let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+        let index = LsmIndex::open(folder.path()).unwrap();
+        index.commit(numbered(0..100, Some(&[7; 60_000]))).unwrap();
+        index.commit(numbered(50..100, None)).unwrap();
+        let bytes = index.purge_bytes();
+        assert!(bytes > 99 * 60_000);
+        let copy = folder.path().join("tables/copy");
+        thread::scope(|threads| {
+            let _holds_the_purge_up = index.compacting.lock();
+            fs::write(&copy, [0; 1000]).unwrap();
+            threads.spawn(|| index.compact().unwrap());
+            let is_measured = |_| {
+                thread::sleep(MEASURE_EVERY);
+                index.purge_bytes() == bytes - 1000
+            };
+            assert!((0..1500).any(is_measured));
+            fs::remove_file(&copy).unwrap();
+        });
+        assert!(index.purge_bytes() == index.tree.disk_space() && index.purge_bytes() < bytes);
+        drop(index);
+        assert!(LsmIndex::open(folder.path()).unwrap().purge_bytes() > 50 * 60_000);
     }
 
     #[test]

@@ -139,7 +139,7 @@ impl Lockers {
                 && proc::has_mapped(thread, file, &tree) == Some(false)
         };
         match stage {
-            Stage::Running => attrs.look_briefly(look).await == Some(true),
+            Stage::Running => attrs.read_memory(look).await == Some(true),
             // A read of its mappings would wait for this very `close`.
             Stage::Starting => false,
             Stage::Exiting | Stage::Exited => true,

@@ -47,7 +47,7 @@ use super::notifications::Notifications;
 use super::permissions::{KernelPermissions, ReplyKind};
 use super::refresher::{Goal, Miss, OPENS_HANDLES, Refresher, Route};
 use super::sizes::Sizes;
-use super::syscall::{MAY_READ_PROC, Syscall};
+use super::syscall::Syscall;
 use super::waking::Watchers;
 use super::{KernelTree, Pages};
 use crate::attrs::file_attr;
@@ -133,14 +133,6 @@ impl KernelAttrs {
 
     pub(crate) fn pages(&self) -> &Arc<Pages> {
         &self.pages
-    }
-
-    /// Runs `read`, which looks at a caller's mappings and may wait for the mount. Gives nothing if that is slow.
-    pub(crate) async fn look_briefly<T: Send + 'static>(
-        &self,
-        read: impl FnOnce() -> T + Send + 'static,
-    ) -> Option<T> {
-        self.memory_readers.get().filter(|_| *MAY_READ_PROC)?.look(THREAD_WAIT_MAX, read).await
     }
 
     pub(crate) fn forget(&self, node: INodeNo, lookups: u64) {

@@ -148,7 +148,7 @@ impl KernelAttrs {
     }
 
     /// Runs `read`, which looks at a caller's memory.
-    pub(super) async fn read_memory<T: Send + 'static>(
+    pub(crate) async fn read_memory<T: Send + 'static>(
         &self,
         read: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {

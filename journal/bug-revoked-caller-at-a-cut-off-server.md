@@ -19,6 +19,9 @@ The time was first 20 s. Thirteen kinds of outage and partition were then tried,
 That cost [has since gone](bug-cut-off-server-stops-serving.md) wherever a mount reaches the peers.
 
 **What is left** is the known issue `cut-off-servers`: a thief is served for those minutes.
+With the roll call in place we tried 8 s again. The known issue's test, which waits 10 s, then passed, and so did 99 of the simulator's tests of outages, pauses and overload. We did not keep it.
+A thief would still be served for 8 s after `credential revoke` had returned, and a server would lose its grants whenever its peers were silent for that long, which has not been tried on real processes or on the simulator's batches of seeds.
+No time closes the gap by itself, since a revocation can complete just after a peer has answered. A short time, which `credential revoke` waits out when it has missed a server, might. That is not built.
 A description that is not signed is [another matter](bug-unsigned-description.md).
 
 **The tests.** The server's `revocations` tests, and `a_server_counts_on_no_peer_whose_unsigned_revocations_it_cannot_confirm`. `a_mount_creates_and_writes_although_no_home_can_for_minutes` in the simulator guards the time, and the known issue has a test too.

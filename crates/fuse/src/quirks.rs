@@ -30,6 +30,6 @@ mod working_directories;
 pub(crate) use attributes::{BY_NUMBER, Following, KernelAttrs, Landing, MappedRead, Truncation, uses_size};
 pub(crate) use buffers::files_mapped_by;
 pub(crate) use pages::{Pages, page_bytes};
-pub(crate) use short_reads::ShortReads;
+pub(crate) use short_reads::{Rings, ShortReads};
 pub(crate) use syscall::{IS_PROC_OURS, is_opening_to_read, is_removing};
 pub(crate) use tree::KernelTree;

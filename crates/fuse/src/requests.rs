@@ -322,10 +322,13 @@ impl Filesystem for Mount {
     }
 
     fn poll(
-        &self, _: &Request, _: INodeNo, handle: FileHandle, events: PollEvents, _: Option<PollNotifier>,
+        &self, _: &Request, _: INodeNo, _: FileHandle, events: PollEvents, _: Option<PollNotifier>,
         reply: ReplyPoll,
     ) {
-        reply.poll(self.files.poll(handle, events));
+        match self.files.poll(events) {
+            Ok(ready) => reply.poll(ready),
+            Err(errno) => reply.error(errno),
+        }
     }
 
     fn ioctl(

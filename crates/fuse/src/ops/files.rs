@@ -17,7 +17,7 @@ use crate::handles::Handles;
 use crate::kernel;
 use crate::meter::Meter;
 use crate::programs::Lockers;
-use crate::quirks::{KernelAttrs, KernelTree, Landing, Truncation, page_bytes, uses_size};
+use crate::quirks::{KernelAttrs, KernelTree, Landing, Rings, Truncation, page_bytes, uses_size};
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of a program that is to be run.
 const OPEN_TO_RUN: i32 = 0x20;
@@ -47,6 +47,7 @@ pub(crate) struct Files {
     journals: Arc<Journals>,
     meter: Meter,
     write_backs: WriteBacks,
+    rings: Rings,
 }
 
 impl Files {
@@ -62,7 +63,7 @@ impl Files {
         let callers = Callers::new(client.clone(), attrs.clone(), lockers.clone());
         let write_backs =
             WriteBacks::new(client.clone(), attrs.pages().clone(), handles.clone(), lockers, meter.clone());
-        Self { client, callers, tree, attrs, handles, journals, meter, write_backs }
+        Self { client, callers, tree, attrs, handles, journals, meter, write_backs, rings: Rings::default() }
     }
 
     pub(crate) async fn write(
@@ -149,11 +150,7 @@ impl Files {
         (handle, thread): (FileHandle, u32),
     ) -> Result<Bytes> {
         self.attrs.follow_read(from).await?;
-        let short_reads = self.handles.short_reads(handle);
-        let asked = from.offset..from.offset.saturating_add(length.into());
-        let start = short_reads.start(&asked);
-        let whole = self.fetch(Position { offset: start, ..from }, (asked.end - start) as u32).await?;
-        let data = short_reads.reply(&asked, start, &whole).ok_or(Errno::EINTR)?;
+        let data = self.fetch_for(from, length, (handle, thread)).await?;
         self.attrs.pages().drop_if_unlike(from.inode, from.offset, &data).await;
         for mapped in self.attrs.mapped_reads(from, &data, thread).await {
             self.write_backs.commit_read(mapped).await?;
@@ -161,10 +158,41 @@ impl Files {
         Ok(data)
     }
 
-    /// A file is always ready. The kernel would assume that, but the question shows who reads through `io_uring`.
-    pub(crate) fn poll(&self, handle: FileHandle, events: PollEvents) -> PollEvents {
-        self.handles.short_reads(handle).note_poll(events);
-        PollEvents::POLLIN | PollEvents::POLLRDNORM | PollEvents::POLLOUT | PollEvents::POLLWRNORM
+    /// Like `fetch`, but gives no bytes that `io_uring` might join to older ones.
+    async fn fetch_for(
+        &self,
+        from: Position,
+        length: u32,
+        (handle, thread): (FileHandle, u32),
+    ) -> Result<Bytes> {
+        let (data, short_reads) = (self.fetch(from, length).await?, self.handles.short_reads(handle));
+        let asked = from.offset..from.offset.saturating_add(length.into());
+        if !data.is_empty()
+            && let Some(start) = short_reads.start(&asked)
+            && self.rings.may_read(thread, length, &self.client).await
+        {
+            let whole = self.fetch(Position { offset: start, ..from }, (asked.end - start) as u32).await?;
+            let rest = short_reads.rest(&asked, start, &whole).ok_or(Errno::EINTR)?;
+            // Over one request's worth is not atomic anyway, and a short reply would pass for the end of the file.
+            if whole.len() == IO_BYTES_MAX && start + (IO_BYTES_MAX as u64) < asked.end {
+                return Ok(data);
+            }
+            if !rest.is_empty() {
+                short_reads.note(start..asked.end, &whole, &self.rings);
+            }
+            return Ok(rest);
+        }
+        short_reads.note(asked, &data, &self.rings);
+        Ok(data)
+    }
+
+    /// A file is always ready. The kernel assumes that after `ENOSYS`, and asks no more. Until then its questions show
+    /// whether anybody uses `io_uring`, which polls hundreds of times for one write.
+    pub(crate) fn poll(&self, events: PollEvents) -> std::result::Result<PollEvents, Errno> {
+        self.rings.note_poll(events);
+        let ready =
+            PollEvents::POLLIN | PollEvents::POLLRDNORM | PollEvents::POLLOUT | PollEvents::POLLWRNORM;
+        if self.rings.are_used() { Err(Errno::ENOSYS) } else { Ok(ready) }
     }
 
     async fn fetch(&self, from: Position, length: u32) -> Result<Bytes> {

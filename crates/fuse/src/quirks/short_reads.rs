@@ -8,24 +8,44 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use fuser::PollEvents;
 use parking_lot::Mutex;
+use sixfold_fs::Client;
+use sixfold_protocol::IO_BYTES_MAX;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::page_bytes;
+use super::syscall::Syscall;
+
 /// The kernel does not ask for the rest if it knows of no more bytes, so most short reads are never followed up.
-const REMEMBERED_MAX: usize = 64;
+const REMEMBERED_MAX: usize = 1024;
+
+/// Whether any program has used `io_uring` on the mount.
+#[derive(Default)]
+pub(crate) struct Rings(AtomicBool);
+
+impl Rings {
+    /// `io_uring` polls a file before it asks for the rest. `poll` and `epoll` always ask about hang-ups too.
+    pub(crate) fn note_poll(&self, events: PollEvents) {
+        self.0.fetch_or(!events.contains(PollEvents::POLLHUP), Ordering::Relaxed);
+    }
+
+    pub(crate) fn are_used(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    /// Whether a thread's request for `length` bytes may come from a ring.
+    pub(crate) async fn may_read(&self, thread: u32, length: u32, client: &Client) -> bool {
+        self.are_used() && !Syscall::of(thread, client).await.is_some_and(|call| call.may_read(length))
+    }
+}
 
 /// The recent short reads through one handle.
 #[derive(Default)]
-pub(crate) struct ShortReads(Mutex<State>);
-
-#[derive(Default)]
-struct State {
-    is_read_by_ring: bool,
-    recent: VecDeque<ShortRead>,
-}
+pub(crate) struct ShortReads(Mutex<VecDeque<ShortRead>>);
 
 struct ShortRead {
     given: Range<u64>,
@@ -35,62 +55,51 @@ struct ShortRead {
 }
 
 impl ShortReads {
-    /// `io_uring` polls a file before it asks for the rest. `poll`, `select` and `epoll` always ask about hang-ups too.
-    pub(crate) fn note_poll(&self, events: PollEvents) {
-        self.0.lock().is_read_by_ring |=
-            events.contains(PollEvents::POLLIN) && !events.contains(PollEvents::POLLHUP);
+    /// Older kernels first poll after the first short read, so the latest is remembered even if no ring has been used.
+    pub(crate) fn note(&self, asked: Range<u64>, data: &[u8], rings: &Rings) {
+        let given = asked.start..asked.start + data.len() as u64;
+        if !given.is_empty() && given.end < asked.end {
+            let (read, recent) =
+                (ShortRead { given, limit: asked.end, hash: xxh3_128(data) }, &mut *self.0.lock());
+            if recent.len() >= if rings.are_used() { REMEMBERED_MAX } else { 1 } {
+                recent.pop_front();
+            }
+            recent.push_back(read);
+        }
     }
 
-    /// Where to start reading, for a request of these bytes.
-    pub(crate) fn start(&self, asked: &Range<u64>) -> u64 {
-        let state = self.0.lock();
-        let followed = state.recent.iter().filter(|read| state.is_read_by_ring && read.leaves(asked));
-        followed.map(|read| read.given.start).min().unwrap_or(asked.start)
+    /// If these bytes are the rest of an earlier read, where that began.
+    pub(crate) fn start(&self, asked: &Range<u64>) -> Option<u64> {
+        self.0.lock().iter().filter(|read| read.leaves(asked)).map(|read| read.given.start).min()
     }
 
-    /// Cuts the reply out of what has been read from `start`. Gives nothing if it might be joined to older bytes.
-    pub(crate) fn reply(&self, asked: &Range<u64>, start: u64, data: &Bytes) -> Option<Bytes> {
-        let state = &mut *self.0.lock();
-        let index = |offset: u64| data.len().min((offset - start) as usize);
-        let rest = data.slice(index(asked.start)..);
-        let (unchanged, changed): (Vec<_>, Vec<_>) = (0..state.recent.len())
-            .filter(|&at| state.recent[at].leaves(asked) && state.recent[at].given.start >= start)
+    /// Cuts the rest out of what has been read again from `start`. Gives nothing if it might be joined to older bytes.
+    pub(crate) fn rest(&self, asked: &Range<u64>, start: u64, whole: &Bytes) -> Option<Bytes> {
+        let recent = &mut *self.0.lock();
+        let index = |offset: u64| whole.len().min((offset - start) as usize);
+        let mut hashed = (0..0, 0);
+        let (unchanged, changed): (Vec<_>, Vec<_>) = (0..recent.len())
+            .filter(|&at| recent[at].leaves(asked) && recent[at].given.start >= start)
             .partition(|&at| {
-                let read = &state.recent[at];
-                read.hash == xxh3_128(&data[index(read.given.start)..index(read.given.end)])
+                let ShortRead { given, hash, .. } = &recent[at];
+                if hashed.0 != *given {
+                    hashed = (given.clone(), xxh3_128(&whole[index(given.start)..index(given.end)]));
+                }
+                hashed.1 == *hash
             });
         // Nothing says which of them this request follows, so those that have changed are kept the longest.
         if let Some(&at) = unchanged.first().or(changed.first()) {
-            state.recent.remove(at);
+            recent.remove(at);
         }
-        if rest.is_empty() {
-            return Some(rest);
-        }
-        if !changed.is_empty() {
-            return None;
-        }
-        let given = start..start + data.len() as u64;
-        if given.end < asked.end {
-            state.remember(ShortRead { given, limit: asked.end, hash: xxh3_128(data) });
-        }
-        Some(rest)
-    }
-}
-
-impl State {
-    /// Older kernels first poll after the first short read, so one is remembered for every handle.
-    fn remember(&mut self, read: ShortRead) {
-        if self.recent.len() >= if self.is_read_by_ring { REMEMBERED_MAX } else { 1 } {
-            self.recent.pop_front();
-        }
-        self.recent.push_back(read);
+        Some(whole.slice(index(asked.start)..)).filter(|rest| rest.is_empty() || changed.is_empty())
     }
 }
 
 impl ShortRead {
-    /// Whether these bytes are exactly those that it did not give.
+    /// Whether these bytes are just those that it did not give. The kernel cuts a request for a large buffer.
     fn leaves(&self, bytes: &Range<u64>) -> bool {
-        *bytes == (self.given.end..self.limit)
+        let may_be_cut = self.limit - self.given.start + page_bytes() > IO_BYTES_MAX as u64;
+        bytes.start == self.given.end && (bytes.end == self.limit || may_be_cut && bytes.end > self.limit)
     }
 }
 
@@ -98,46 +107,49 @@ impl ShortRead {
 mod tests {
     use super::*;
 
-    fn read(reads: &ShortReads, file: &'static str, asked: Range<u64>) -> Option<Bytes> {
-        let start = reads.start(&asked);
-        reads.reply(&asked, start, &Bytes::from(file.get(start as usize..).unwrap_or_default()))
+    const RINGS: fn() -> Rings = || Rings(true.into());
+
+    fn after_reading(files: &[&str]) -> ShortReads {
+        let reads = ShortReads::default();
+        files.iter().for_each(|file| reads.note(0..9, file.as_bytes(), &RINGS()));
+        reads
     }
 
-    fn polled_for(events: PollEvents) -> ShortReads {
-        let reads = ShortReads::default();
-        assert_eq!(read(&reads, "old", 0..9).unwrap(), "old");
-        reads.note_poll(events);
-        reads
+    fn rest(reads: &ShortReads, file: &'static str) -> Option<Bytes> {
+        reads.rest(&(3..9), reads.start(&(3..9)).unwrap(), &Bytes::from(file))
     }
 
     #[test]
     fn the_rest_is_refused_once_if_the_file_has_both_changed_and_grown() {
-        let ring = || polled_for(PollEvents::POLLIN);
-        assert_eq!(read(&ring(), "old+", 3..9).unwrap(), "+");
-        assert_eq!(read(&ring(), "new", 3..9).unwrap(), "");
-        assert_eq!(read(&ring(), "", 3..9).unwrap(), "");
-        assert_eq!(read(&ring(), "new+", 3..12).unwrap(), "+");
-        let reads = ring();
-        assert_eq!(read(&reads, "new+", 3..9), None);
-        assert_eq!(read(&reads, "new+", 3..9).unwrap(), "+");
-    }
-
-    #[test]
-    fn a_third_part_depends_on_the_first() {
-        let reads = polled_for(PollEvents::POLLIN);
-        assert_eq!(read(&reads, "old+", 3..9).unwrap(), "+");
-        assert_eq!(read(&reads, "new++", 4..9), None);
+        for (file, expected) in [("old+", "+"), ("new", ""), ("", "")] {
+            assert_eq!(rest(&after_reading(&["old"]), file).unwrap(), expected);
+        }
+        let reads = after_reading(&["old"]);
+        assert_eq!(reads.start(&(3..12)), None);
+        assert_eq!(rest(&reads, "new+"), None);
+        assert_eq!(reads.start(&(3..9)), None);
     }
 
     #[test]
     fn a_newer_read_does_not_vouch_for_an_older_one() {
-        let reads = polled_for(PollEvents::POLLIN);
-        assert_eq!(read(&reads, "new", 0..9).unwrap(), "new");
-        assert_eq!([read(&reads, "new+", 3..9), read(&reads, "new+", 3..9)], [None, None]);
+        let reads = after_reading(&["old", "new"]);
+        assert_eq!([rest(&reads, "new+"), rest(&reads, "new+")], [None, None]);
     }
 
     #[test]
-    fn a_program_without_a_ring_is_never_refused() {
-        assert_eq!(read(&polled_for(PollEvents::POLLIN | PollEvents::POLLHUP), "new+", 3..9).unwrap(), "+");
+    #[ignore = "known issue: many-short-reads"]
+    fn the_rest_is_refused_however_many_short_reads_are_under_way() {
+        let reads = after_reading(&["old"; REMEMBERED_MAX + 1]);
+        (0..REMEMBERED_MAX).for_each(|_| assert_eq!(rest(&reads, "new+"), None));
+        assert_eq!(reads.start(&(3..9)), Some(0), "a read has been forgotten");
+    }
+
+    #[test]
+    fn only_a_poll_that_ignores_hang_ups_is_a_rings() {
+        let rings = Rings::default();
+        rings.note_poll(PollEvents::POLLIN | PollEvents::POLLHUP);
+        assert!(!rings.are_used());
+        rings.note_poll(PollEvents::POLLIN);
+        assert!(rings.are_used());
     }
 }

@@ -13,7 +13,7 @@ use sixfold_protocol::STRIPE;
 use super::stale_ends::BlindMount;
 use super::{may_switch_user, open, shell, together};
 use crate::asynchronous_io::{Interface, read_around};
-use crate::support::{Cluster, noise};
+use crate::support::{Cluster, Node, noise};
 
 const MEBIBYTE: usize = 1 << 20;
 
@@ -185,20 +185,33 @@ fn a_short_read_through_a_ring_is_not_completed_from_a_newer_file() {
     for path in
         [Some(cluster.path(0, "file")), blind.as_ref().map(|blind| blind.0.join("file"))].iter().flatten()
     {
-        for (change, offset) in [("new.+", 0), ("+", 4)] {
+        for (written, room) in [(0..5001, 8000), (5000..5001, 8000), (0..5001, 2 * MEBIBYTE)] {
             writer.set_len(0).unwrap();
-            writer.write_all_at(b"old.", 0).unwrap();
-            let (reader, mut buffer) = (File::open(path).unwrap(), [0; 64]);
-            match read_around(&reader, &mut buffer, || {
-                writer.write_all_at(change.as_bytes(), offset).unwrap()
-            }) {
+            writer.write_all_at(&[1; 5000], 0).unwrap();
+            let (reader, mut buffer) = (File::open(path).unwrap(), vec![0; room]);
+            let change = || writer.write_all_at(&vec![2; written.len()], written.start as u64).unwrap();
+            match read_around(&reader, &mut buffer, change) {
                 Err(Errno::INVAL | Errno::NOSYS | Errno::PERM) => return eprintln!("skipped: no such ring"),
-                length => {
-                    let read = String::from_utf8_lossy(&buffer[..length.unwrap()]);
-                    assert!(["old.", &fs::read_to_string(path).unwrap()].contains(&&*read), "{read}");
-                }
+                length => buffer.truncate(length.unwrap()),
             }
+            assert!(buffer == [1; 5000] || buffer == fs::read(path).unwrap(), "{written:?}, {room}");
         }
+    }
+}
+
+/// The count is of the mount's `read` calls, each of which takes one request from the kernel.
+#[test]
+fn a_write_through_a_ring_does_not_poll_the_mount_hundreds_of_times() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let (file, mount) = (open(&cluster, 0), cluster.pid(Node::Client(0)).unwrap().as_raw_pid());
+    let reads = || {
+        let counts = fs::read_to_string(format!("/proc/{mount}/io")).unwrap_or_default();
+        counts.lines().find_map(|line| line.strip_prefix("syscr: ")?.parse::<u64>().ok()).unwrap_or(0)
+    };
+    for interface in Interface::all() {
+        let before = reads();
+        (0..100).for_each(|offset| assert_eq!(interface.write(&file, b"x", offset, 0), Ok(1)));
+        assert!(reads() - before < 100 * 100, "{interface:?}");
     }
 }
 
@@ -211,6 +224,7 @@ fn a_plain_read_of_the_rest_of_a_buffer_sees_the_newest_bytes() {
     let mut polled = [PollFd::new(&reader, PollFlags::IN | PollFlags::OUT)];
     assert_eq!(poll(&mut polled, Some(&Timespec::default())), Ok(1));
     assert_eq!(polled[0].revents(), PollFlags::IN | PollFlags::OUT);
+    Interface::all().into_iter().for_each(|it| assert_eq!(it.read(&reader, &mut [0], 0), Ok(1)));
     writer.write_all_at(b"new.+", 0).unwrap();
     assert_eq!(reader.read_at(&mut buffer[4..], 4).unwrap(), 1);
 }

@@ -7,7 +7,8 @@ use sixfold_cluster::{Access, Authority, Credential, Volume};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::message::Reply;
 use sixfold_protocol::relay::Signer;
-use sixfold_protocol::{CredentialId, ServerId, VolumeId};
+use sixfold_protocol::validate::Validator;
+use sixfold_protocol::{CredentialId, ServerId, SetId, VolumeId};
 use sixfold_transport::{Fault, Incoming, Outgoing, Policy};
 
 const ID: VolumeId = VolumeId(1);
@@ -91,6 +92,24 @@ fn three_stolen_credentials_do_not_keep_a_node_with_an_unsigned_file_from_the_si
     }
     let signed = authority.sign(first_version().with_revoked(CredentialId(8)));
     assert!(believes(&node, 3, &signed), "the node goes by a forged description");
+}
+
+/// A server that is cut off serves only while its description is as new as its peers'.
+#[test]
+#[ignore = "known issue: cut-off-servers"]
+fn a_server_that_only_mounts_reach_learns_of_a_revocation_from_them() {
+    let authority = Authority::generate(ID);
+    let revoking = authority.sign(first_version().with_revoked(CredentialId(7)));
+    let server = Access::new(first_version(), authority.issue_in_memory(Role::Server(ServerId(5)))).unwrap();
+    let learns_from = |role| {
+        let caller = Access::new(revoking.clone(), authority.issue_in_memory(role)).unwrap();
+        let (mut frame, principal) = (Vec::new(), caller.principal());
+        caller.encode(Outgoing::Membership, &mut frame);
+        let heard = server.decode_request(&mut (principal, Validator::new(principal, SetId(0))), &frame);
+        caller.announces_membership() && matches!(heard, Ok(Incoming::Membership(_)))
+    };
+    assert!(learns_from(Role::Admin));
+    assert!(learns_from(Role::Client), "the server stays behind its peers");
 }
 
 /// A copy of the administrator's folder from before a revocation can sign a description that lacks it.

@@ -5,6 +5,7 @@
 //! from a census that the next one has confirmed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -40,10 +41,24 @@ enum Step {
         second: Place,
         kept: Place,
     },
-    /// Gives the inode as many names in `/lost+found` as it counts, so that removing them deletes it.
+    /// Makes in `/lost+found` the names that the inode counts and lacks, so that removing all its names deletes it.
     Adopt {
-        names: u32,
+        numbers: RangeInclusive<u32>,
     },
+}
+
+/// How good a name of a directory is. The best comes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    InParent,
+    /// The parent has no name for it, or only one that a repair has made.
+    Unrivalled,
+    /// A repair has made it, and there is no other.
+    FoundOnly,
+    /// A repair has made it, and another has turned up.
+    Found,
+    /// The parent has a name for it too, which may be better protected.
+    Stale,
 }
 
 pub(super) fn run(
@@ -65,7 +80,12 @@ pub(super) fn run(
                 Step::DropName { second, kept } => {
                     format!("is no longer {}, but only {}", place(second), place(kept))
                 }
-                Step::Adopt { .. } => format!("is now /{LOST_AND_FOUND}/{}", entry.inode),
+                Step::Adopt { numbers } => {
+                    format!(
+                        "now has the name /{LOST_AND_FOUND}/{}",
+                        found_name(entry.inode, *numbers.start())
+                    )
+                }
             };
             match survey.run(|client| take(client, entry, step)) {
                 Ok(()) => {
@@ -107,7 +127,8 @@ fn confirmed_steps(
 }
 
 fn plan(census: &Census) -> Vec<(DirEntry, Step)> {
-    let (tree, mut steps) = (Tree::new(census), choose_names_of_directories(census));
+    let tree = Tree::new(census);
+    let mut steps = choose_names_of_directories(census, &tree);
     // A directory that cannot be listed may have the name of any inode that seems to have none.
     let knows_all_names = census.inodes().values().all(|stored| stored.listing.is_ok());
     let mut has_opened_a_loop = false;
@@ -117,12 +138,17 @@ fn plan(census: &Census) -> Vec<(DirEntry, Step)> {
         };
         let entry = DirEntry { inode, kind: attrs.kind };
         steps.extend(tree.raise(inode, attrs).map(|raise| (entry, Step::Raise(raise))));
-        if knows_all_names && !tree.is_reached(inode) {
-            let opens_a_loop = !has_opened_a_loop && inode.is_directory() && tree.is_own_ancestor(inode);
+        if !knows_all_names {
+            continue;
+        }
+        let (names, counted) = (tree.named_in(inode).len(), attrs.links.min(FOUND_NAMES_MAX));
+        if !inode.is_directory() && names < counted as usize {
+            steps.push((entry, Step::Adopt { numbers: names as u32 + 1..=counted }));
+        } else if inode.is_directory() && !tree.is_reached(inode) {
+            let opens_a_loop = !has_opened_a_loop && tree.is_own_ancestor(inode);
             has_opened_a_loop |= opens_a_loop;
-            if opens_a_loop || tree.named_in(inode).is_empty() {
-                let names = if inode.is_directory() { 1 } else { attrs.links.min(FOUND_NAMES_MAX) };
-                steps.push((entry, Step::Adopt { names }));
+            if opens_a_loop || names == 0 {
+                steps.push((entry, Step::Adopt { numbers: 1..=1 }));
             }
         }
     }
@@ -130,10 +156,10 @@ fn plan(census: &Census) -> Vec<(DirEntry, Step)> {
 }
 
 /// Walks down from the root, and leaves each directory the first name by which it is reached. So all stay within reach, and
-/// no loop is left. A name in the directory's own `parent` goes before any other.
+/// no loop is left. Of the names that the walk has come to, it takes the one with the best [`Rank`] next.
 ///
 /// A directory's steps come after those of its ancestors, because a change of parent checks the parents above it.
-fn choose_names_of_directories(census: &Census) -> Vec<(DirEntry, Step)> {
+fn choose_names_of_directories(census: &Census, tree: &Tree) -> Vec<(DirEntry, Step)> {
     let parent_of = |inode: InodeId| {
         let attrs = census.inodes().get(&inode)?.attrs()?;
         (inode.is_directory() && attrs.links > 0).then_some(attrs.parent)
@@ -145,6 +171,11 @@ fn choose_names_of_directories(census: &Census) -> Vec<(DirEntry, Step)> {
             names.entry(listed.entry.inode).or_default().push((dir, listed.name.clone()));
         }
     }
+    let lost_and_found = entries(InodeId::ROOT).iter().find(|listed| listed.name == LOST_AND_FOUND);
+    let is_found = |inode, (dir, name): &Place| {
+        lost_and_found.is_some_and(|listed| listed.entry.inode == *dir) && *name == found_name(inode, 1)
+    };
+    let is_any_lost = census.inodes().keys().any(|&dir| parent_of(dir).is_some() && !tree.is_reached(dir));
     let (mut steps, mut unwalked) = (Vec::new(), BTreeSet::new());
     let mut reached = Some(InodeId::ROOT);
     loop {
@@ -153,12 +184,23 @@ fn choose_names_of_directories(census: &Census) -> Vec<(DirEntry, Step)> {
         {
             let (inode, parent) = (listed.entry.inode, parent_of(listed.entry.inode));
             let Some(places) = names.get(&inode) else { continue };
-            // The walk may yet come to that parent, so such a name is tried last of all.
-            let is_named_in_parent = places.iter().any(|place| Some(place.0) == parent);
-            unwalked.insert((Some(dir) != parent, is_named_in_parent, inode, (dir, listed.name.clone())));
+            let place = (dir, listed.name.clone());
+            let rank = match is_found(inode, &place) {
+                true if places.len() == 1 => Rank::FoundOnly,
+                true => Rank::Found,
+                false if Some(dir) == parent => Rank::InParent,
+                false if places.iter().any(|it| Some(it.0) == parent && !is_found(inode, it)) => Rank::Stale,
+                false => Rank::Unrivalled,
+            };
+            unwalked.insert((rank, inode, place));
         }
-        let Some((is_disowned, _, inode, kept)) = unwalked.pop_first() else { return steps };
+        let Some((rank, inode, kept)) = unwalked.pop_first() else { return steps };
         let Some(places) = names.remove(&inode) else { continue };
+        // A better name may be in a lost directory, which the next round can walk.
+        if rank >= Rank::Found && is_any_lost {
+            return steps;
+        }
+        let is_disowned = Some(kept.0) != parent_of(inode);
         let entry = DirEntry { inode, kind: Kind::Directory };
         steps.extend(is_disowned.then(|| (entry, Step::Reparent(kept.clone()))));
         for second in places.into_iter().filter(|place| *place != kept) {
@@ -173,17 +215,20 @@ async fn take(client: Client, entry: DirEntry, step: Step) -> Result<()> {
         Step::Raise(raise) => ensure!(client.apply(entry.inode, raise).await?, "it has changed meanwhile"),
         Step::Reparent(place) => client.reparent(place, entry).await?,
         Step::DropName { second, kept } => client.drop_second_name(second, kept, entry).await?,
-        Step::Adopt { names } => {
+        Step::Adopt { numbers } => {
             let dir = lost_and_found(&client).await?;
-            for number in 1..=names {
-                let suffix = if number == 1 { String::new() } else { format!(".{number}") };
-                let name = format!("{}{suffix}", entry.inode);
+            for number in numbers {
+                let name = found_name(entry.inode, number);
                 let adopted = client.name_orphan((dir, name.clone().into()), entry).await;
                 adopted.with_context(|| format!("cannot make /{LOST_AND_FOUND}/{name}"))?;
             }
         }
     }
     Ok(())
+}
+
+fn found_name(inode: InodeId, number: u32) -> String {
+    if number == 1 { inode.to_string() } else { format!("{inode}.{number}") }
 }
 
 /// What is found may have lain in a private directory, so only root may see it.

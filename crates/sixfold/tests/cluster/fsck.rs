@@ -153,7 +153,7 @@ fn a_repair_leaves_each_directory_one_name_and_every_file_within_reach() {
     vandal.point(inbox, "old", None, Some(twice));
     vandal.point(below, "above", None, Some(twice));
     vandal.edit(stray, Move(inbox));
-    // The name that this directory's parent confirms is out of reach, so the other one must stay.
+    // The name that this directory's parent confirms is in a lost directory, which may have been private.
     vandal.point(InodeId::ROOT, "lost", Some(lost), None);
     vandal.point(inbox, "back", None, Some(back));
     vandal.point(InodeId::ROOT, "ring", Some(ring), None);
@@ -167,7 +167,7 @@ fn a_repair_leaves_each_directory_one_name_and_every_file_within_reach() {
     let other = if ring < link { "ring/link/" } else { "ring/" };
     let expected = [
         ("inbox/file".into(), "inbox/file".into()),
-        ("inbox/back/file".into(), "lost/back/file".into()),
+        (format!("lost+found/{lost}/back/file"), "lost/back/file".into()),
         ("twice/file".into(), "twice/file".into()),
         ("twice/below/file".into(), "twice/below/file".into()),
         ("stray/file".into(), "stray/file".into()),
@@ -181,7 +181,50 @@ fn a_repair_leaves_each_directory_one_name_and_every_file_within_reach() {
     assert_eq!(cluster.path(0, "lost+found").metadata().unwrap().mode() & 0o777, 0o700);
     fs::remove_dir_all(cluster.path(0, "lost+found")).unwrap();
     let report = report(&cluster, "");
-    assert_eq!((&report["clean"], &report["files"]), (&true.into(), &5.into()), "{report}");
+    assert_eq!((&report["clean"], &report["files"]), (&true.into(), &4.into()), "{report}");
+}
+
+/// The right folders can turn up after a salvage, and bring back the names that a repair has had to replace.
+#[test]
+fn a_name_that_turns_up_replaces_the_one_in_lost_and_found() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let [show, shot, take, _] =
+        ["show/", "show/shot/", "show/shot/take/", "show/shot/take/file"].map(|name| make(&cluster, name));
+    let vandal = Vandal::new(&cluster);
+    vandal.point(show, "shot", Some(shot), None);
+    vandal.point(shot, "take", Some(take), None);
+    assert_eq!(report(&cluster, "--repair")["clean"], true);
+    vandal.point(show, "shot", None, Some(shot));
+    vandal.point(shot, "take", None, Some(take));
+    assert_eq!(report(&cluster, "--repair")["clean"], true);
+    assert_eq!(Vec::from_iter(files_below(&cluster, "").into_keys()), ["show/shot/take/file"]);
+}
+
+#[test]
+fn a_repair_takes_nothing_out_of_a_private_directory_that_is_lost() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let [private, deal, pay, _] = ["private/", "private/deal/", "private/deal/pay/", "private/deal/pay/file"]
+        .map(|name| make(&cluster, name));
+    let vandal = Vandal::new(&cluster);
+    vandal.point(InodeId::ROOT, "private", Some(private), None);
+    vandal.point(InodeId::ROOT, "deal", None, Some(deal));
+    vandal.point(InodeId::ROOT, "pay", None, Some(pay));
+    assert_eq!(report(&cluster, "--repair")["clean"], true);
+    let paths = Vec::from_iter(files_below(&cluster, "").into_keys());
+    assert_eq!(paths, [format!("lost+found/{private}/deal/pay/file")]);
+}
+
+#[test]
+fn a_file_that_has_lost_one_of_its_names_can_be_deleted_after_a_repair() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let (file, vandal) = (make(&cluster, "file"), Vandal::new(&cluster));
+    vandal.edit(file, Link);
+    assert_eq!(report(&cluster, "--repair")["clean"], true);
+    for name in ["file", &format!("lost+found/{file}.2")] {
+        fs::remove_file(cluster.path(0, name)).unwrap();
+    }
+    let report = report(&cluster, "");
+    assert_eq!((&report["clean"], &report["files"]), (&true.into(), &0.into()), "{report}");
 }
 
 #[test]

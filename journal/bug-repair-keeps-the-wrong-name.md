@@ -1,0 +1,17 @@
+# `fsck --repair` kept the wrong one of a directory's two names
+
+**Found by** an independent tester, with real salvages and restores.
+
+**How it showed.** In two ways, and `fsck` said "Clean" after both.
+
+- A repair put a directory in `/lost+found`. The right folders turned up, and brought its real name back. The next repair removed the real name.
+- A directory was moved into a new private one. A restore took the private directory's name, and brought the old public name back. The repair kept the public one, so that any user could read the files.
+
+**Cause.** The repair preferred the name that the directory's `parent` confirms, and an adoption makes `/lost+found` the parent. It also chose among names before it had adopted what was lost, so a name in a lost directory always lost.
+
+**Fix.** Names have ranks. One that a repair has made gives way to any other. One that competes with a name in the real parent comes last. Neither is chosen while any directory is still lost.
+
+**Cost.** If a lost directory cannot be adopted, such a directory keeps both names, and `fsck` says so. If the restore has taken the private name altogether, the public one stays. The runbook warns of that.
+
+**Tests.** `a_name_that_turns_up_replaces_the_one_in_lost_and_found` and `a_repair_takes_nothing_out_of_a_private_directory_that_is_lost`.
+`a_repair_leaves_each_directory_one_name_and_every_file_within_reach` expected the public name, and now expects the other.

@@ -1,0 +1,13 @@
+# A file that had lost one of its names could never be deleted
+
+**Found by** an independent tester.
+
+**How it showed.** A file got a second name on another set, and that set then went back to a backup. `fsck --repair` failed with a link count that was too high. Removing the file left an orphan.
+
+**Cause.** The repair never lowers a count, and made names only for files that had none.
+
+**Fix.** It makes the missing names of any file in `/lost+found`, with the same precautions as for [orphans](bug-salvaged-orphans.md). That also finishes an adoption that was cut short.
+
+**Cost.** The file takes room until the operator removes that name too.
+
+**Test.** `a_file_that_has_lost_one_of_its_names_can_be_deleted_after_a_repair`.

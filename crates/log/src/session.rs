@@ -491,6 +491,22 @@ impl Sessions {
         self.answering(set).filter(|session| !session.disk_hangs).count()
     }
 
+    /// Whether just five of a set's servers answer, and one of those is full, is the laggard or has a hung disk. Every write
+    /// of this client's then depends on that one, whereas a leader that reaches the sixth can do without it.
+    pub(crate) fn needs_unsound_server(&self, set: SetId) -> bool {
+        self.needs_any(set, |server| self.lags_or_is_full(server) || self[server].disk_hangs)
+    }
+
+    /// The same, except for a laggard that may be only slow.
+    pub(crate) fn needs_full_or_hung_server(&self, set: SetId) -> bool {
+        self.needs_any(set, |server| !self[server].has_room(Growth::Data) || self[server].disk_hangs)
+    }
+
+    fn needs_any(&self, set: SetId, is_unsound: impl Fn(ServerId) -> bool) -> bool {
+        self.answering(set).count() == WRITE_QUORUM
+            && set.servers().any(|server| self[server].is_answering() && is_unsound(server))
+    }
+
     /// Which of its peers each server of a set finds much slower than the rest.
     pub(crate) fn reports(&self, set: SetId) -> [Option<ServerId>; SET_SIZE] {
         std::array::from_fn(|slot| {

@@ -266,6 +266,7 @@ pub struct Forward {
     /// If the client wants a read lease, the time on its own clock from which the lease's renewal counts.
     pub lease_from: Option<Instant>,
     /// Whether the client reaches enough servers to write. If not, no other home is likely to reach more than this one.
+    /// For a write, five do not count as enough if one of them is full, lags or has a hung disk.
     pub reaches_five: bool,
     /// For how much longer a read may be parked until an item changes. The time does not start again at another home.
     pub park_for: Duration,

@@ -178,6 +178,14 @@ impl<S: StateMachine> Queue<S> {
         }
     }
 
+    /// Whether there are writes that need a server which is unlikely to take them. A laggard gets one attempt.
+    pub(super) fn lacks_sound_fifth(&self, cx: &Context) -> bool {
+        let set = self.inode.set();
+        cx.sessions.needs_unsound_server(set)
+            && (self.recent_failures(cx.now).is_some() || cx.sessions.needs_full_or_hung_server(set))
+            && self.iter().any(Call::is_write)
+    }
+
     pub(super) fn note_undecided(&mut self, cx: &Context) {
         let rested = self.undecided.as_ref().map_or(Duration::ZERO, |run| run.rested);
         let (rest, down) = (rest_after(rested).max(BACK_OFF.start), cx.sessions.down(self.inode.set()));
@@ -201,7 +209,7 @@ impl<S: StateMachine> Queue<S> {
         failing.map_or(call.deadline, |deadline| deadline.min(call.deadline))
     }
 
-    /// Hands back the remote callers' calls whose time is up, or for which this home reaches too few servers or is too slow.
+    /// Hands back the remote callers' calls whose time is up, or for which this home reaches too few sound servers or is too slow.
     /// Returns whether any was merely late, and so will be sent again.
     pub(super) fn decline_remote_callers(&mut self, cx: &mut Context) -> bool {
         let is_failing =
@@ -212,7 +220,8 @@ impl<S: StateMachine> Queue<S> {
                 return true;
             }
             let has_servers = cx.has_quorum(self.inode, call.mode())
-                && !cx.sessions.is_refused_leases(self.inode.set(), call.mode());
+                && !cx.sessions.is_refused_leases(self.inode.set(), call.mode())
+                && !(call.may_find_sounder_home() && cx.sessions.needs_unsound_server(self.inode.set()));
             let reply = match (!lags && has_servers, cx.now >= call.deadline) {
                 (true, false) => return true,
                 (true, true) if !is_failing => {

@@ -11,6 +11,7 @@ use futures::future::{join_all, select};
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::relay::{Finding, Offer, Subject};
+use sixfold_protocol::timing::REPAIR_RETRY_AFTER;
 use sixfold_protocol::{DATA_FRAGMENTS, InodeId, ServerId, Version};
 
 use super::copy::Copier;
@@ -21,17 +22,35 @@ use super::{Healer, Result, RetryReason, View};
 use crate::node::Local;
 
 impl Healer {
-    /// The offer to take up for an inode, if there is one and the peers in reach will not do.
+    /// The offer to take up for an inode, if there is one that can be used and the peers in reach will not do.
     pub(super) fn relay_offer(&self, inode: InodeId) -> Option<(LinkId, Offer)> {
         let offer = self.local().take_relay_offer(inode);
-        offer.filter(|_| self.needs_relay())
+        offer.filter(|(_, offer)| {
+            let is_in_use = |local: &mut Local| {
+                local.copy(inode).map(|copy| copy.quarantined.is_none() && !copy.is_tombstone())
+            };
+            self.needs_relay()
+                && self.others().iter().filter(|peer| offer.sources[peer.slot()]).count() >= DATA_FRAGMENTS
+                && self.with_local(is_in_use).unwrap_or(false)
+        })
     }
 
+    /// Ends once there is such an offer.
+    pub(super) async fn await_relay_offer(&self, inode: InodeId) -> (LinkId, Offer) {
+        loop {
+            self.peers.sleep(REPAIR_RETRY_AFTER).await;
+            if let Some(offer) = self.relay_offer(inode) {
+                return offer;
+            }
+        }
+    }
+
+    /// The laggard does not count as a source, since its disk may hang.
     fn needs_relay(&self) -> bool {
-        let (down, local) = (self.peers.down(), self.local());
+        let (down, laggard, local) = (self.peers.down(), self.peers.laggard(), self.local());
         let peering = local.peering();
-        let sources =
-            self.others().into_iter().filter(|peer| !down.contains(peer) && peering.is_source(*peer));
+        let is_source = |peer| !down.contains(&peer) && Some(peer) != laggard && peering.is_source(peer);
+        let sources = self.others().into_iter().filter(|&peer| is_source(peer));
         sources.count() < DATA_FRAGMENTS
             && peering.votes()
             && peering.loss().is_none()

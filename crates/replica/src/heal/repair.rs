@@ -4,8 +4,10 @@
 //! later log entries have touched it. Those entries are buffered here meanwhile, and learning them makes the blend
 //! whole, because a log entry only ever sets values. Until then the copy is marked partial, and counts for nothing.
 
+use std::pin::pin;
 use std::sync::Arc;
 
+use futures::future::{Either, select};
 use sixfold_protocol::entry::{LogEntry, Redundancy, ReplicaState};
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::query::{Answer, Query};
@@ -118,9 +120,22 @@ impl Healer {
     }
 
     async fn repair_once(&self, inode: InodeId) -> Result<Found> {
-        if let Some((link, offer)) = self.relay_offer(inode) {
-            return self.repair_by_relay(inode, link, offer).await;
-        }
+        let (link, offer) = match self.relay_offer(inode) {
+            Some(offer) => offer,
+            None if self.peers.down().is_empty() => return self.repair_from_peers(inode).await,
+            // With one peer down, a repair waits for each of the others, and so for a hung disk. It may be dropped at any
+            // step, as it would be by a crash.
+            None => {
+                match select(pin!(self.repair_from_peers(inode)), pin!(self.await_relay_offer(inode))).await {
+                    Either::Left((found, _)) => return found,
+                    Either::Right((offer, _)) => offer,
+                }
+            }
+        };
+        self.repair_by_relay(inode, link, offer).await
+    }
+
+    async fn repair_from_peers(&self, inode: InodeId) -> Result<Found> {
         // Our own state is read first. What is committed here has reached five servers by now, so if the peers then
         // lack it, that cannot be because it is still on its way to them.
         let (ours, heard_of, is_salvage) = self.with_local(|local| {

@@ -22,6 +22,7 @@ mod rollbacks;
 mod slowest_call;
 mod split_sets;
 mod streams;
+mod unsound_fifth;
 mod watches;
 
 use std::sync::mpsc::{self, Receiver};

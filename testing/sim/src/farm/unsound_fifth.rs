@@ -1,0 +1,130 @@
+//! A leader misses one server, and another has a bad disk. Other leaders reach five sound servers.
+
+use super::*;
+
+const LARGE: usize = 300_000;
+/// The first log entry of the file, and that of its directory, may each have to time out.
+const TWO_STALLS: Duration = Duration::from_secs(7);
+
+#[derive(Clone, Copy, Debug)]
+enum Disk {
+    /// It refuses only new data.
+    Full,
+    /// It refuses every log entry.
+    Overfull,
+    Hung,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Misses {
+    Home,
+    Mount,
+}
+
+fn spoil(farm: &mut Farm, server: NodeId, disk: Disk) {
+    let drive = farm.world.drive(server);
+    match disk {
+        Disk::Full => drive.leave_only(0),
+        Disk::Overfull => drive.overfill(),
+        Disk::Hung => drive.slow_down_syncs(1000 * SECOND),
+    }
+    farm.pass(SECOND);
+}
+
+async fn change(client: Client, file: InodeId, round: usize, data: Bytes) -> Result<()> {
+    let (root, name) = (InodeId::ROOT, Bytes::from(round.to_string()));
+    client.append(file, data).await?;
+    create(&client, root, name.clone(), Kind::File).await?;
+    client.unlink(root, name.clone()).await?;
+    create(&client, root, name, Kind::Directory).await.map(drop)
+}
+
+fn changes_go_on(misses: Misses, disk: Disk, limit: Duration) {
+    on_cases(24, |case| {
+        let (mut farm, mut all) = (Farm::new(case), Vec::new());
+        let (file, reader) = (farm.make_file(), farm.mount());
+        let writer = farm.world.add_node(None, [Locking::Home, Locking::Eager][case as usize % 2]);
+        let mut servers = file.group().homes();
+        farm.rng.shuffle(&mut servers[usize::from(misses == Misses::Home)..]);
+        let [home, missed, bad, ..] = servers;
+        let leader = if misses == Misses::Home { home } else { writer };
+        farm.world.network.block(&both_ways([(leader, missed)].into_iter()));
+        farm.pass(3 * SECOND);
+        let reads = (case % 4 < 2).then(|| farm.keep_reading(reader, 100 * MILLISECOND, file));
+        for round in 0..12 {
+            if round == 2 {
+                spoil(&mut farm, bad, disk);
+            }
+            let data = Bytes::from(vec![round as u8; if farm.rng.u8(..3) == 0 { LARGE } else { 100 }]);
+            all.extend(&data);
+            let began = farm.world.now();
+            farm.attempt(writer, |client| change(client, file, round, data))?;
+            let took = farm.world.now() - began;
+            if took > limit {
+                return Err(format!("round {round} took {took:.1?}"));
+            }
+            farm.pass_some_of(2 * SECOND);
+        }
+        for (offset, written) in (0..).step_by(LARGE).zip(all.chunks(LARGE)) {
+            let read = farm.call(reader, async move |client| client.read(file, offset, LARGE).await).0;
+            assert!(read == written, "the file has other contents from {offset} on");
+        }
+        let took = reads.map_or(Duration::ZERO, |reads| slowest([&reads]));
+        (took <= limit).then_some(()).ok_or(format!("a read took {took:.1?}"))
+    });
+}
+
+#[test]
+fn a_home_that_misses_a_server_passes_writes_on_while_a_disk_is_full() {
+    changes_go_on(Misses::Home, Disk::Full, SECOND);
+}
+
+#[test]
+fn a_home_that_misses_a_server_passes_writes_on_while_a_disk_is_overfull() {
+    changes_go_on(Misses::Home, Disk::Overfull, SECOND);
+}
+
+#[test]
+fn a_home_that_misses_a_server_passes_writes_on_while_a_disk_hangs() {
+    changes_go_on(Misses::Home, Disk::Hung, TWO_STALLS);
+}
+
+#[test]
+fn a_mount_that_misses_a_server_forwards_writes_while_a_disk_is_full() {
+    changes_go_on(Misses::Mount, Disk::Full, SECOND);
+}
+
+#[test]
+fn a_mount_that_misses_a_server_forwards_writes_while_a_disk_is_overfull() {
+    changes_go_on(Misses::Mount, Disk::Overfull, SECOND);
+}
+
+#[test]
+fn a_mount_that_misses_a_server_forwards_writes_while_a_disk_hangs() {
+    changes_go_on(Misses::Mount, Disk::Hung, TWO_STALLS);
+}
+
+#[test]
+#[ignore = "known issue: hung-fifth"]
+fn a_disk_that_hangs_while_a_home_misses_a_server_stalls_nothing() {
+    changes_go_on(Misses::Home, Disk::Hung, SECOND);
+}
+
+#[test]
+#[ignore = "known issue: hung-fifth"]
+fn a_disk_that_hangs_while_a_mount_misses_a_server_stalls_nothing() {
+    changes_go_on(Misses::Mount, Disk::Hung, SECOND);
+}
+
+/// No leader would do better, and the mounts would end up passing the lock round.
+#[test]
+fn a_home_keeps_its_callers_if_the_server_that_it_misses_is_dead() {
+    let mut farm = Farm::new(0);
+    let (file, mount) = (farm.make_file(), farm.mounts(1)[0]);
+    let [.., dead, full] = file.group().homes();
+    farm.world.stop(dead, Stop::Crash);
+    spoil(&mut farm, full, Disk::Full);
+    let error = farm.attempt(mount, async move |client| client.append(file, LINE).await).unwrap_err();
+    assert!(error.ends_with(&sixfold_protocol::LogError::Full(file.set()).to_string()), "{error}");
+    assert_eq!(farm.of_mounts(&[mount]).terms, 0);
+}

@@ -140,10 +140,12 @@ fn lmdb_does_not_inherit_the_table_of_a_machine_that_has_fallen_silent() {
     };
     eventually("the silent machine loses its locks", || is_free(&table));
     let joined = share_table(&table);
+    drop(table);
+    // Each file's locks lapse by themselves, and a machine that is back in time keeps its claim on the data.
+    eventually("a new attempt succeeds", || open_lmdb(&cluster, 1).is_ok());
     cluster.signal(Node::Client(0), Signal::CONT);
     assert_eq!(joined, Err(nix::Error::ENOLCK));
-    drop(table);
-    eventually("a new attempt succeeds", || open_lmdb(&cluster, 1).is_ok());
+    eventually("so does one after the machine is back", || open_lmdb(&cluster, 1).is_ok());
 }
 
 #[test]

@@ -293,6 +293,9 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-lost-lock-wrong-processes](bug-lost-lock-wrong-processes.md) | A lost lock stopped the wrong processes, and gave the wrong error |
 | [bug-lost-lock-heirs](bug-lost-lock-heirs.md) | A lost lock missed those who had inherited it, and stopped those who had left it |
 | [bug-late-release](bug-late-release.md) | A lock still counted after its last `close`, when many files were closed at once |
+| [bug-close-commits-for-all](bug-close-commits-for-all.md) | Each command of a script with a `flock` emptied other programs' mappings |
+| [bug-prefetch-flood](bug-prefetch-flood.md) | One program's prefetch stalled the whole mount |
+| [bug-worker-not-told](bug-worker-not-told.md) | A worker's store was refused for its sibling's lost lock, and its `msync` returned 0 |
 | [bug-model-false-alarms](bug-model-false-alarms.md) | The histories' model rejected two legal histories with a long pause |
 | [bug-change-outlives-its-lock](bug-change-outlives-its-lock.md) | A change that was under way landed after a failed unlock had cost the lock |
 | [bug-gaps-in-the-journal-fence](bug-gaps-in-the-journal-fence.md) | Two gaps in the fence on SQLite's journals, and a false error |

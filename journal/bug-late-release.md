@@ -6,7 +6,7 @@
 
 **Cause.** The kernel reports a last `close` in a background request. It had at most 16 of those under way, and held the rest back, so the program's next call overtook them.
 
-**Fix.** The mount lifts that limit, and the kernel queues a release before `close` returns. Read-ahead still stops at 12 requests, and the mount itself commits only 16 write-backs at a time.
+**Fix.** The mount lifts that limit, and the kernel queues a release before `close` returns. The kernel's own read-ahead still stops at 12 requests, [a prefetch takes turns](bug-prefetch-flood.md), and the mount itself commits only 16 write-backs at a time.
 A mount without privilege gets the limit in `/sys/module/fuse/parameters/max_user_bgreq`, which is some thousands.
 
 **Cost.** Write-backs that wait their turn are copied into the mount's memory. The kernel's limit on dirty pages bounds that.

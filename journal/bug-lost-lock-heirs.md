@@ -6,8 +6,8 @@
 |---|---|---|
 | An orphan with the lock's descriptor wrote over the next holder's data | Descriptors counted only once the lock's taker had exited | A descriptor of the locked file counts, unless another `open` on this machine can account for it |
 | A supervisor that had left its lock to a job got `EIO`, and its stores were dropped. So would a process that was given its id | The taker counted for ever | Each `close` sends a request that names its caller. If that is the taker, and it has no descriptor or mapping of the file left, it counts no longer |
-| A daemon stored under a lost lock that it had inherited, and closed the file. The stores were committed | It counted by its descriptor, which was gone by then | Such a `close` commits the stores first, with the closer counted |
-| A parent's stores were refused for its child's lock, and its `msync` and `close` returned 0 | The kernel reports a failed write-back once for each open file, and the child had shared that file | The mount also fails the opener's next `msync`, `fsync` or `close` |
+| A daemon stored under a lost lock that it had inherited, and closed the file. The stores were committed | It counted by its descriptor, which was gone by then | Such a `close` commits [the closer's stores](bug-close-commits-for-all.md) first, with the closer counted |
+| A parent's stores were refused for its child's lock, and its `msync` and `close` returned 0 | The kernel reports a failed write-back once for each open file, and the child had shared that file | The mount also fails [each process's](bug-worker-not-told.md) next `msync`, `fsync` or `close` |
 | A process was stopped because it had the locked file open through another mount | Inode numbers from `/proc` were compared alone | The descriptor's mount must be this one |
 
 **Simpler rules that we did not take.**

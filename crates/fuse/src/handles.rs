@@ -11,7 +11,7 @@ use sixfold_protocol::hash::HashMap;
 
 use crate::ops::Place;
 use crate::paths::Paths;
-use crate::programs::Process;
+use crate::programs::{Process, Uptime};
 use crate::quirks::{Following, ShortReads};
 
 pub(crate) struct Handles {
@@ -35,8 +35,7 @@ pub(crate) struct Handle {
     may_store: bool,
     /// A file lock on the inode was lost while this was open, so pages mapped through this handle must not be committed.
     outlived_a_lock: bool,
-    /// Stores that its opener may have made have been refused, and the opener may not have been told.
-    owes_report: bool,
+    refusal: Option<Refusal>,
     /// When the kernel was last given the size on this handle's behalf: as it was opened, or as it took a file lock.
     caught_up_at: Instant,
     /// Whether `sendfile` or `splice` has read through this handle, once it has had a read for the page cache.
@@ -44,6 +43,21 @@ pub(crate) struct Handle {
     short_reads: Arc<ShortReads>,
     _open: Open,
     following: Following,
+}
+
+/// The last refusal of stores that may have been made through a handle.
+struct Refusal {
+    at: Option<Uptime>,
+    /// The processes that have been told of it, or have caused it.
+    told: Vec<u32>,
+}
+
+impl Refusal {
+    /// A process that has started since has lost nothing.
+    fn is_news_to(&self, process: u32) -> bool {
+        !self.told.contains(&process)
+            && self.at.zip(Uptime::at_start_of(process)).is_none_or(|(at, started)| started <= at)
+    }
 }
 
 impl Handles {
@@ -69,7 +83,7 @@ impl Handles {
             opened_at: Instant::now(),
             may_store,
             outlived_a_lock: false,
-            owes_report: false,
+            refusal: None,
             caught_up_at: Instant::now(),
             splices: None,
             short_reads: Arc::default(),
@@ -116,17 +130,20 @@ impl Handles {
     /// The kernel tells only the first to ask of those that share an open file, and of those that close the file. That may be
     /// the lock's holder, while the stores were another's.
     pub(crate) fn note_refused_stores(&self, inode: InodeId, takers: &[u32]) {
+        let at = Uptime::now();
         for handle in self.table.lock().open.values_mut().filter(|it| it.inode == inode && it.may_store) {
-            handle.owes_report |= !takers.contains(&handle.opener.id);
+            let mut told = takers.to_vec();
+            told.retain(|&taker| !handle.refusal.as_ref().is_some_and(|earlier| earlier.is_news_to(taker)));
+            handle.refusal = Some(Refusal { at, told });
         }
     }
 
-    /// Whether a caller of `fsync` or `close` is to be told of such a refusal now.
+    /// Whether a caller of `fsync` or `close` is to be told of such a refusal now. Each process is told once.
     pub(crate) fn take_report(&self, id: FileHandle, caller: Process) -> bool {
         let table = &mut *self.table.lock();
-        let owing =
-            table.open.get_mut(&id).filter(|it| it.owes_report && it.opener.id == caller.lasting().id);
-        owing.map(|handle| handle.owes_report = false).is_some()
+        let Some(refusal) = table.open.get_mut(&id).and_then(|it| it.refusal.as_mut()) else { return false };
+        let process = caller.lasting().id;
+        refusal.is_news_to(process).then(|| refusal.told.push(process)).is_some()
     }
 
     /// Makes the write-back of mapped pages fail for every handle that `inode` has now.

@@ -29,7 +29,7 @@ const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
 /// has been moved during the lookup. Older kernels do so only after `EINTR` or `ENOMEM` (`fuse_dentry_revalidate`).
 pub(crate) static SPARES_MOUNTS: LazyLock<bool> = LazyLock::new(|| is_at_least([7, 3]));
 
-/// The kernel reads no further ahead while it has this many background requests.
+/// The kernel reads no further ahead of its own accord while it has this many background requests.
 const CONGESTED_FROM: u16 = 12;
 
 /// Agrees terms with the kernel.

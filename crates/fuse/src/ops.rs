@@ -6,6 +6,7 @@ mod files;
 mod journals;
 mod lock_shares;
 mod names;
+mod read_turns;
 mod shared_memory;
 mod write_back;
 mod xattrs;

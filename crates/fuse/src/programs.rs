@@ -10,7 +10,7 @@ use std::iter;
 use std::sync::Arc;
 use std::time::Instant;
 
-use fuser::FileHandle;
+use fuser::{FileHandle, INodeNo};
 use parking_lot::Mutex;
 use sixfold_fs::inode::FileLockOwner;
 use sixfold_fs::{Client, Program};
@@ -18,6 +18,7 @@ use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::DESCRIPTORS_TRUSTED_FOR;
 
+pub(crate) use self::proc::Uptime;
 use self::proc::{OpenFiles, Stage, Status};
 use crate::caller::Caller;
 use crate::handles::Handles;
@@ -99,14 +100,14 @@ impl Lockers {
 
     /// Follows the `close` of one descriptor of an open file whose locks belong to these `owners`. Others may keep the locks.
     ///
-    /// A taker that has let go of the file no longer counts. Any other closer counted only by its descriptor, which has
-    /// gone already. So its stores are committed now, or refused if the locks are lost.
-    pub(crate) async fn follow_close(
+    /// A taker that has let go of the file no longer counts. Any other closer may have counted only by its descriptor, which
+    /// has gone already. So its own stores are committed now, or refused if the locks are lost.
+    pub(crate) async fn follow_close<F: Future<Output = ()>>(
         &self,
         (inode, owners): (InodeId, Vec<FileLockOwner>),
         closer: Process,
         attrs: &KernelAttrs,
-        commit_stores: impl Future<Output = ()>,
+        commit_stores: impl FnOnce(Vec<(INodeNo, InodeId)>) -> F,
     ) {
         let Some(status) = Status::of(closer.id) else { return };
         let edit = |change: &dyn Fn(&mut Locker)| {
@@ -124,10 +125,36 @@ impl Lockers {
             && !attrs.pages().writably_mapped().is_empty()
             && !lineage(closer.id, Status::of).any(|id| takers.contains(&id))
         {
+            let files = self.mapped_by(status.process, attrs.pages().writably_mapped());
+            // A child that tidies its descriptors before `exec` still counts through its parent.
+            let has_lock = |open: OpenFiles| open.find(inode, &self.0.tree).is_some();
+            if files.is_empty() || self.files_at_close(status.parent).is_some_and(has_lock) {
+                return;
+            }
             edit(&|locker| locker.closers.push(closer));
-            commit_stores.await;
+            commit_stores(files).await;
             edit(&|locker| locker.closers.retain(|other| other.id != closer.id));
         }
+    }
+
+    /// Those of the `files` whose stores would be put down to a process. It has them open, or it or a descendant has opened them.
+    fn mapped_by(&self, process: u32, mut files: Vec<(INodeNo, InodeId)>) -> Vec<(INodeNo, InodeId)> {
+        let (open, mut descends) = (self.files_at_close(process), HashMap::default());
+        let mut is_in_line = |opener: &Process| {
+            let look = || lineage(opener.id, Status::of).any(|id| id == process);
+            *descends.entry(opener.id).or_insert_with(look)
+        };
+        files.retain(|&(_, file)| {
+            open.as_ref().is_some_and(|open| open.find(file, &self.0.tree) == Some(true))
+                || self.0.handles.storers(file).0.iter().any(&mut is_in_line)
+        });
+        files
+    }
+
+    /// The mount may be a process's parent, but its descriptors are nobody's.
+    fn files_at_close(&self, process: u32) -> Option<OpenFiles> {
+        let read = || proc::files_open_in(process, DESCRIPTORS_AT_CLOSE_MAX, &self.0.tree);
+        (process != std::process::id()).then(read)?
     }
 
     /// Whether a thread that is waiting in a `close` is seen to have no descriptor of a file, and no mapping. Either keeps a lock.

@@ -173,7 +173,8 @@ impl FileLocks {
         let mut kept = self.local.lock().owners_through(inode, handle);
         kept.retain(|&owner| owner != process && self.client.holds_file_lock(inode, owner));
         if !kept.is_empty() {
-            self.lockers.follow_close((inode, kept), closer, &self.attrs, self.commit_stores()).await;
+            let commit = |files| self.commit_stores_in(files);
+            self.lockers.follow_close((inode, kept), closer, &self.attrs, commit).await;
         }
         if self.may_guard_stores(inode, process) {
             self.commit_stores().await;
@@ -312,9 +313,12 @@ impl FileLocks {
     }
 
     async fn commit_stores(&self) {
-        let pages = self.attrs.pages();
-        let files = pages.writably_mapped().into_iter().filter(|(_, inode)| !self.is_claimed(*inode));
-        join_all(files.map(|(node, _)| pages.drop_all(node))).await;
+        self.commit_stores_in(self.attrs.pages().writably_mapped()).await;
+    }
+
+    async fn commit_stores_in(&self, files: Vec<(INodeNo, InodeId)>) {
+        let files = files.into_iter().filter(|(_, inode)| !self.is_claimed(*inode));
+        join_all(files.map(|(node, _)| self.attrs.pages().drop_all(node))).await;
     }
 
     /// Lets a thread that has locked a file see all that the earlier holders wrote, to that file or any other.

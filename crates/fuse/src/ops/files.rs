@@ -10,6 +10,7 @@ use sixfold_fs::{Capacity, Client, Error, Rights, Write};
 use sixfold_protocol::{IO_BYTES_MAX, InodeId, STRIPE};
 
 use super::Journals;
+use super::read_turns::ReadTurns;
 use super::write_back::WriteBacks;
 use crate::caller::{Caller, Callers};
 use crate::failure::Result;
@@ -48,6 +49,7 @@ pub(crate) struct Files {
     meter: Meter,
     write_backs: WriteBacks,
     rings: Rings,
+    read_turns: ReadTurns,
 }
 
 impl Files {
@@ -63,7 +65,18 @@ impl Files {
         let callers = Callers::new(client.clone(), attrs.clone(), lockers.clone());
         let write_backs =
             WriteBacks::new(client.clone(), attrs.pages().clone(), handles.clone(), lockers, meter.clone());
-        Self { client, callers, tree, attrs, handles, journals, meter, write_backs, rings: Rings::default() }
+        Self {
+            client,
+            callers,
+            tree,
+            attrs,
+            handles,
+            journals,
+            meter,
+            write_backs,
+            read_turns: ReadTurns::default(),
+            rings: Rings::default(),
+        }
     }
 
     pub(crate) async fn write(
@@ -208,6 +221,7 @@ impl Files {
         length: u32,
         reader: (FileHandle, u32),
     ) -> Result<Bytes> {
+        let _turn = self.read_turns.take(reader.1).await;
         self.attrs.read_pages(from, length, reader, || self.fetch(from, length)).await
     }
 

@@ -43,6 +43,24 @@ impl Status {
     }
 }
 
+/// Hundredths of a second since the machine started.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) struct Uptime(u64);
+
+impl Uptime {
+    pub(crate) fn now() -> Option<Self> {
+        let text = fs::read_to_string("/proc/uptime").ok()?;
+        text.split(' ').next()?.replace('.', "").parse().ok().map(Self)
+    }
+
+    pub(crate) fn at_start_of(process: u32) -> Option<Self> {
+        let stat = IS_PROC_OURS.then(|| fs::read(format!("/proc/{process}/stat")).ok())??;
+        // It is the twentieth field after the name, which may have any bytes.
+        let stat = String::from_utf8_lossy(&stat);
+        stat.rsplit_once(')')?.1.split_whitespace().nth(19)?.parse().ok().map(Self)
+    }
+}
+
 /// A process's descriptors.
 pub(super) struct OpenFiles {
     process: u32,

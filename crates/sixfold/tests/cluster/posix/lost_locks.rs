@@ -317,6 +317,55 @@ os.read(ready, 1)"
     assert_eq!(shell(&cluster.path(1, ""), "cat synced closed"), "22");
 }
 
+#[test]
+fn each_worker_that_shares_a_mapping_is_told_of_its_refused_stores() {
+    let cluster = Cluster::up("--sets 1");
+    fs::write(cluster.path(0, "data"), "0").unwrap();
+    let setup = format!(
+        "import time
+pages, (ready, say), (wait, end) = mapped('data'), os.pipe(), os.pipe()
+if not os.fork():
+    os.close(end); locked('lock'); os.write(say, b'.'); os.read(wait, 1)
+    try: pages.flush()
+    finally: os._exit(0)
+os.read(ready, 1)
+if os.fork(): os.close(end); os.close(say); os.wait(); os.wait(); os._exit(0)
+os.close(say)
+def replace_worker():
+    time.sleep(0.1)
+    {AS_WORKER}"
+    );
+    let mut worker = Script::python(&cluster, &setup);
+    lose(&cluster, &["lock"], || {});
+    assert!(worker.succeeds("pages[0] += 1; os.close(end); os.read(ready, 1)"));
+    assert!(!worker.succeeds("pages.flush()"), "the loss is not reported");
+    assert!(worker.succeeds("pages.flush()"));
+    assert!(worker.succeeds("replace_worker(); pages.flush()"), "a later process is told");
+}
+
+/// A commit of stores would also drop their pages, and the next access would be a major fault.
+#[test]
+fn a_command_that_closes_its_scripts_lock_leaves_the_mappings_of_others_alone() {
+    let cluster = Cluster::up("--sets 1");
+    fs::write(cluster.path(0, "data"), "0").unwrap();
+    let mut script = Script::start(&cluster, "exec 9> lock; flock 9; exec bash");
+    let program = "import mmap, os, resource
+pages = mmap.mmap(os.open('data', os.O_RDWR), 0)
+def faults(): return resource.getrusage(resource.RUSAGE_SELF).ru_majflt
+def is_dropped(close):
+    pages[0] += 1; close(); before = faults(); pages[0]
+    return faults() > before
+def in_child(start):
+    if not os.fork(): start(); os.close(9); os._exit(0)
+    os.wait()
+def as_stranger():
+    os.closerange(3, 9); wait, end = os.pipe()
+    if os.fork(): os.close(9); os.write(end, b'.'); os.wait(); os._exit(0)
+    os.read(wait, 1)
+exit(any(all(is_dropped(lambda: in_child(start)) for _ in range(20)) for start in (as_stranger, os.getpid)))";
+    assert!(script.succeeds(&format!("python3 -c \"{program}\"")));
+}
+
 /// The file stays open a second time, so only the kernel's report of the last `close` tells that its lock has gone.
 #[test]
 fn a_program_goes_on_as_soon_as_it_has_closed_its_lost_locks_however_many_they_are() {

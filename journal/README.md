@@ -294,6 +294,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-lost-lock-heirs](bug-lost-lock-heirs.md) | A lost lock missed those who had inherited it, and stopped those who had left it |
 | [bug-late-release](bug-late-release.md) | A lock still counted after its last `close`, when many files were closed at once |
 | [bug-close-commits-for-all](bug-close-commits-for-all.md) | Each command of a script with a `flock` emptied other programs' mappings |
+| [bug-zombie-first-thread](bug-zombie-first-thread.md) | A program with threads wrote its stores back as it exited, although it had lost its lock |
 | [bug-prefetch-flood](bug-prefetch-flood.md) | One program's prefetch stalled the whole mount |
 | [bug-worker-not-told](bug-worker-not-told.md) | A worker's store was refused for its sibling's lost lock, and its `msync` returned 0 |
 | [bug-model-false-alarms](bug-model-false-alarms.md) | The histories' model rejected two legal histories with a long pause |

@@ -33,8 +33,10 @@ impl Status {
         let status = String::from_utf8_lossy(&status);
         let (process, parent) =
             (field(&status, "Tgid:")?.parse().ok()?, field(&status, "PPid:")?.parse().ok()?);
+        // The first thread is a zombie while the others are still at work.
+        let is_alone = field(&status, "Threads:")?.parse::<u32>().ok()? <= 1;
         let stage = match field(&status, "VmExe:") {
-            _ if field(&status, "State:")?.starts_with(['Z', 'X']) => Stage::Exited,
+            _ if is_alone && field(&status, "State:")?.starts_with(['Z', 'X']) => Stage::Exited,
             None => Stage::Exiting,
             Some("0 kB") => Stage::Starting,
             Some(_) => Stage::Running,
@@ -92,7 +94,20 @@ impl OpenFiles {
 ///
 /// Unlike a `stat` of each descriptor, this makes no request to the mount. Linux gives the numbers from 5.14 on.
 pub(super) fn files_open_in(process: u32, most: usize, tree: &KernelTree) -> Option<OpenFiles> {
-    let listing = IS_PROC_OURS.then(|| fs::read_dir(format!("/proc/{process}/fdinfo")).ok())??;
+    IS_PROC_OURS.then_some(())?;
+    // A thread that exits lets go of the descriptors, and the last may still be writing pages back.
+    let through = |thread: u32| {
+        let open = files_seen_by(thread, most, tree);
+        fs::read_dir(format!("/proc/{thread}/fdinfo")).ok()?.next()?.ok().map(|_| open)
+    };
+    through(process).or_else(|| {
+        let threads = fs::read_dir(format!("/proc/{process}/task")).ok()?.flatten();
+        threads.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).find_map(through)
+    })?
+}
+
+fn files_seen_by(process: u32, most: usize, tree: &KernelTree) -> Option<OpenFiles> {
+    let listing = fs::read_dir(format!("/proc/{process}/fdinfo")).ok()?;
     let paths = Vec::from_iter(listing.flatten().take(most.saturating_add(1)).map(|entry| entry.path()));
     let read = |path| {
         let info = fs::read_to_string(path).ok()?;

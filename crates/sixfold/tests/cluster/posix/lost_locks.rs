@@ -343,6 +343,31 @@ def replace_worker():
     assert!(worker.succeeds("replace_worker(); pages.flush()"), "a later process is told");
 }
 
+#[test]
+fn a_lost_lock_stops_the_stores_of_a_daemon_whose_first_thread_has_exited() {
+    let cluster = Cluster::up("--sets 1");
+    fs::write(cluster.path(0, "data"), "0").unwrap();
+    let setup = format!(
+        "import threading, time
+lock = locked('lock')
+{AS_DAEMON}
+pages = mapped('data')
+def store():
+    while 'zombie' not in open('/proc/self/status').read(): time.sleep(0.01)
+    print(0, flush=True); sys.stdin.readline(); pages[0] += 1
+    try: pages.flush(); print(0, flush=True)
+    except OSError: print(1, flush=True)
+    finally: os._exit(0)
+def leave(): threading.Thread(target=store).start(); ctypes.CDLL(None).syscall({}, 0)",
+        libc::SYS_exit
+    );
+    let mut daemon = Script::python(&cluster, &setup);
+    assert!(daemon.succeeds("leave()"));
+    lose(&cluster, &["lock"], || fs::write(cluster.path(1, "data"), "theirs").unwrap());
+    assert!(!daemon.succeeds("store"), "the next holder's data is overwritten");
+    assert_eq!(fs::read(cluster.path(1, "data")).unwrap(), b"theirs");
+}
+
 /// A commit of stores would also drop their pages, and the next access would be a major fault.
 #[test]
 fn a_command_that_closes_its_scripts_lock_leaves_the_mappings_of_others_alone() {

@@ -600,13 +600,6 @@ impl Sessions {
         fit.count() < WRITE_QUORUM && set.servers().any(|server| !self[server].has_room(growth))
     }
 
-    /// The room on the fullest server that a write to the set needs, once five have told of theirs.
-    pub(crate) fn room(&self, set: SetId) -> Option<Space> {
-        let mut spaces = Vec::from_iter(set.servers().filter_map(|server| self[server].space));
-        spaces.sort_by_key(|space| std::cmp::Reverse(space.free_bytes));
-        spaces.get(WRITE_QUORUM - 1).copied()
-    }
-
     /// The error for such growth, if the set has no room for it.
     pub(crate) fn lack_of_room(&self, set: SetId, growth: Growth) -> Option<LogError> {
         let expects_room = |server: &ServerId| {

@@ -12,4 +12,6 @@
 
 **Cost.** In an outage in which servers fall silent, `statfs` can take 5 s longer to fail.
 
-**Test.** `no_call_fails_because_its_own_machine_was_paused_for_minutes`, in the simulator.
+**Tried against the fix.** An independent tester found that its first form left out the calls that wait at a home's gate: 56 of 60 writes still failed. The rule is now where every wait for a set is judged.
+
+**Tests.** `no_call_fails_because_its_own_machine_was_paused_for_minutes` and `no_call_fails_when_its_machine_is_paused_across_a_quick_restart`, in the simulator.

@@ -25,10 +25,10 @@ use sixfold_protocol::message::{
     Hello, InodeReply, InodeRequest, Lease, Mode, Participation, Reply, Request, Space,
 };
 use sixfold_protocol::timing::{
-    CLOSE_AFTER, CUT_OFF_AFTER, DRAINED_AFTER, FIRST_PONG_WITHIN, HANGS_AFTER, HOSTED_LEASE, LEASE_MAX,
-    LIMPS_FROM, LINK_FULL_FOR, OUTAGE_GRACE, PROBE_AFTER, QUEUE_MAX, REAPPLY_AFTER, RECHECK_AFTER,
-    RECONNECT_AFTER, SILENCE_MAX, SILENT_AFTER, SUSPECT_MORE_AFTER, SUSPECT_OVERLOADED_AFTER, Timeout,
-    WITNESS_AFTER, surely_within,
+    CLIENT_PAUSE_MIN, CLOSE_AFTER, CUT_OFF_AFTER, DRAINED_AFTER, FIRST_PONG_WITHIN, HANGS_AFTER,
+    HOSTED_LEASE, LEASE_MAX, LIMPS_FROM, LINK_FULL_FOR, OUTAGE_GRACE, PROBE_AFTER, QUEUE_MAX, REAPPLY_AFTER,
+    RECHECK_AFTER, RECONNECT_AFTER, SILENCE_MAX, SILENT_AFTER, SUSPECT_MORE_AFTER, SUSPECT_OVERLOADED_AFTER,
+    Timeout, WITNESS_AFTER, surely_within,
 };
 use sixfold_protocol::validate::Invalid;
 use sixfold_protocol::{
@@ -208,6 +208,8 @@ pub(crate) struct Sessions {
     verdicts: Vec<Verdict>,
     /// From the first message since this client was last cut off, to the latest.
     in_touch: Range<Instant>,
+    /// From the end of this client's last pause, to when it last ran.
+    running: Range<Instant>,
     /// A server or a lease has come or gone since the last [`run`](Self::run).
     changed: bool,
     /// When `run` next has something to do.
@@ -234,6 +236,7 @@ impl Sessions {
             verdicts: vec![Verdict::default(); config.sets],
             config,
             in_touch: Range::default(),
+            running: Range::default(),
             changed: false,
             wake_at: Instant(u64::MAX),
             turns: Turns::default(),
@@ -253,6 +256,17 @@ impl Sessions {
             self.rollbacks.resize_with(sets, Rollbacks::default);
             self.verdicts.resize(sets, Verdict::default());
         }
+    }
+
+    /// Call this whenever the client has read the clock.
+    pub(crate) fn note_running(&mut self, now: Instant) {
+        let was_paused = now - self.running.end >= CLIENT_PAUSE_MIN;
+        self.running = if was_paused { now } else { self.running.start }..now;
+    }
+
+    /// When the last pause of this client ended.
+    pub(crate) fn resumed_at(&self) -> Instant {
+        self.running.start
     }
 
     /// Connects to a set at its first use, so that a client pays only for the sets that it touches.
@@ -441,9 +455,9 @@ impl Sessions {
     /// The error for a call that began at `began`, if the set has been short of servers for too long since then.
     ///
     /// The length of the outage before the call counts for nothing. The servers may have come back a moment before the
-    /// call, and this client not have reconnected yet.
+    /// call, and this client not have reconnected yet. The same goes for the outage before a pause of this client's.
     pub(crate) fn outage(&self, set: SetId, mode: Mode, began: Instant, now: Instant) -> Option<LogError> {
-        let since = self.short_since[usize::from(set.0)][mode as usize]?.max(began);
+        let since = self.short_since[usize::from(set.0)][mode as usize]?.max(began).max(self.resumed_at());
         let down = self.down(set);
         let mut rejections =
             set.servers().filter_map(|server| Some((server, self[server].rejected.clone()?)));

@@ -279,7 +279,9 @@ impl<S: StateMachine> Queue<S> {
             self.note_failed_attempt(cx.now);
         }
         // A remote caller's deadline is a promise to that caller, and stands.
-        self.iter_mut().filter(|call| call.is_own()).for_each(|call| call.excuse_pause(cx.resumed_at));
+        self.iter_mut()
+            .filter(|call| call.is_own())
+            .for_each(|call| call.excuse_pause(cx.sessions.resumed_at()));
         if self.iter().any(Call::is_own) && cx.sessions.is_busy(set, cx.now) {
             self.iter_mut().filter(|call| call.is_own()).for_each(|call| call.renew_wait(cx.now));
         }
@@ -306,7 +308,7 @@ impl<S: StateMachine> Queue<S> {
     }
 
     fn outage(&self, cx: &Context, call: &Call<S>) -> Option<LogError> {
-        cx.sessions.outage(self.inode.set(), call.mode(), call.arrived_at.max(cx.resumed_at), cx.now)
+        cx.sessions.outage(self.inode.set(), call.mode(), call.arrived_at, cx.now)
     }
 
     /// What keeps the calls from even being tried, if anything does.

@@ -194,3 +194,23 @@ fn no_call_fails_because_its_own_machine_was_paused_for_minutes() {
         Ok(())
     });
 }
+
+/// Most of these calls wait at the home's gate.
+#[test]
+fn no_call_fails_when_its_machine_is_paused_across_a_quick_restart() {
+    on_cases(8, |case| {
+        let mut farm = Farm::new(case);
+        let (file, mount) = (farm.make_file(), farm.mount());
+        farm.call(mount, async move |client| client.stat(file).await);
+        (0..SET_SIZE).for_each(|server| farm.world.stop(server, Stop::Crash));
+        farm.pass(SECOND / 10);
+        let append = async move |client: Client| client.append(file, LINE).await;
+        let calls = Vec::from_iter((0..20).map(|_| farm.begin(mount, append)));
+        farm.pass(SECOND / 4);
+        farm.world.pause(mount);
+        (0..SET_SIZE).for_each(|server| farm.world.start(server));
+        farm.pass(5 * SECOND + SECOND / 3);
+        farm.world.resume(mount);
+        calls.into_iter().try_for_each(|call| outcome(&mut farm, call))
+    });
+}

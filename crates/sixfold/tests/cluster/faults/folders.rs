@@ -198,13 +198,15 @@ fn a_salvage_can_use_what_homes_wrote_just_before_the_servers_were_stopped_and_c
 fn a_second_salvage_does_not_bring_back_what_the_first_found_deleted() {
     let (cluster, old) = (Cluster::up("--sets 1 --mounts 1"), [0, 1, 2, 3]);
     fs::write(cluster.path(0, "file"), "text").unwrap();
-    let file = InodeId(cluster.path(0, "file").metadata().unwrap().ino());
     copy_folders_and_go_on(&cluster, &old);
-    fs::remove_file(cluster.path(0, "file")).unwrap();
-    (0..FILES).for_each(|seed| fs::remove_file(cluster.path(0, &format!("new{seed}"))).unwrap());
+    let files = Vec::from_iter(fs::read_dir(cluster.path(0, "")).unwrap().map(|entry| {
+        let path = entry.unwrap().path();
+        (InodeId(path.metadata().unwrap().ino()), path)
+    }));
+    files.iter().for_each(|(_, path)| fs::remove_file(path).unwrap());
     let vandal = Vandal::new(&cluster);
     eventually("the tombstones are erased", || {
-        [4, 5].iter().all(|&it| vandal.finds_no_trace(ServerId(it), file))
+        files.iter().all(|(file, _)| [4, 5].iter().all(|&it| vandal.finds_no_trace(ServerId(it), *file)))
     });
     drop(vandal);
     swap(&cluster, &old, "lost", "old");

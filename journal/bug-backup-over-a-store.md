@@ -17,7 +17,8 @@ The superblock could not serve instead. The index is rightly newer than it after
 And a backup from before format 9 has no such file. But it takes the identity back to its own format. Each checkpoint now records its format in the index, and a migration that finds a newer one there sets the store aside.
 The count of commits could not show this, since a migration that was cut short has made commits too.
 
-A copy that was laid over a folder while that still had format 7 or 8 has left no sign. Nor has one from which `last-commit` was left out.
+**What is left** is still the known issue `overlaid-backup`. A copy that was laid over a folder while that still had format 7 or 8 has left no sign. Nor has one from which `last-commit` was left out.
+`a_backup_without_a_note_of_its_last_commit_is_noticed_over_a_newer_store` shows the second case, and is expected to fail.
 
 **Cost.** One more sync for each checkpoint. No write waits for it. A new field in format 9. A folder that is copied file by file under a running server may now count as damaged, since it too is from two times.
 

@@ -94,6 +94,21 @@ fn a_backup_that_is_copied_over_a_newer_store_is_set_aside() {
 }
 
 #[test]
+#[ignore = "known issue: overlaid-backup"]
+fn a_backup_without_a_note_of_its_last_commit_is_noticed_over_a_newer_store() {
+    let (folder, mut now) = (filled(), Instant(0));
+    let mut store = open(&folder);
+    let backup = contents(&folder);
+    sync(&mut store, FILE, WalRecord::Learn(write(2, 0..1)));
+    rest(&mut store, &mut now);
+    drop(store);
+    for (path, bytes) in backup.iter().filter(|(path, _)| !path.ends_with("last-commit")) {
+        fs::write(path, bytes).unwrap();
+    }
+    assert!(open(&folder).superblock().loss.is_some(), "a folder from two times has opened");
+}
+
+#[test]
 fn a_folder_with_other_files_is_refused_and_left_alone() {
     let folder = tempdir().unwrap();
     fs::write(folder.path().join("thesis.tex"), "precious").unwrap();

@@ -11,3 +11,4 @@ The model demanded that it fail. But it began before anybody on that machine had
 **Cost.** None. The mount is unchanged.
 
 **Tests.** The examples `a_waiter_that_has_met_a_holder_may_be_handed_the_lock_later_without_hearing_of_it` and `a_lost_lock_need_not_stop_a_change_that_began_before_it_was_granted`. Each has a neighbour that must be rejected.
+`a_change_that_began_under_a_lock_is_not_exempted_by_a_later_lock` shows that only an owner's first lock counts.

@@ -351,6 +351,18 @@ fn a_lost_lock_need_not_stop_a_change_that_began_before_it_was_granted() {
 }
 
 #[test]
+fn a_change_that_began_under_a_lock_is_not_exempted_by_a_later_lock() {
+    let take = |bytes| lock(LockApi::Fcntl, LockMode::Exclusive, bytes);
+    for again in [0..2, 2..4] {
+        let held = History::new().then(HERE, take(0..2), Done).then(HERE, take(again), Done);
+        let lost = held.then(HERE, Call::LoseLocks, Done).then(THERE, take(0..4), Done);
+        let landed = lost.then(THERE, Call::Pread(FD), bytes(b"")).then(THERE, Call::Pread(FD), bytes(b"+"));
+        landed.clone().during(6, NEIGHBOUR, Call::Append(FD), Done).is_accepted();
+        landed.during(5, NEIGHBOUR, Call::Append(FD), Done).is_rejected();
+    }
+}
+
+#[test]
 fn range_locks_conflict_by_the_byte_and_go_with_any_close() {
     let exclusive = |bytes| lock(LockApi::Fcntl, LockMode::Exclusive, bytes);
     let locked = History::new().then(HERE, exclusive(0..2), Done);

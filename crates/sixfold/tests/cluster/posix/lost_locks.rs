@@ -1,7 +1,7 @@
 //! What a lost file lock does to the other files that its program changes.
 
 use std::io::{BufRead, BufReader, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::Barrier;
 use std::time::Duration;
@@ -10,9 +10,11 @@ use std::{fs, thread};
 use memmap2::MmapMut;
 use rustix::fs::{FlockOperation, flock};
 use rustix::process::Signal;
+use sixfold_protocol::InodeId;
 
 use super::file_locks::try_range;
 use super::programs::{ADD_TAKE, Sqlite};
+use super::unlinked::wait_until_deleted;
 use super::{open_named, shell, together};
 use crate::support::{Cluster, Node, eventually};
 
@@ -157,11 +159,12 @@ fn stores_that_were_made_under_a_lost_lock_on_another_file_are_never_committed()
 #[test]
 fn a_lost_lock_on_a_removed_file_is_not_taken_for_news_of_another_file() {
     let cluster = Cluster::up("--sets 1");
-    let mut script = Script::start(&cluster, "exec 9> removed; flock 9; rm removed; touch data; exec bash");
+    let mut script = Script::start(&cluster, "exec 9> removed; flock 9; touch data; exec bash");
     let mut witness = Script::start(&cluster, "exec flock witness bash");
     assert!(script.succeeds("true") && witness.succeeds("true"));
-    // The servers collect the removed file meanwhile.
-    lose(&cluster, &["witness"], || thread::sleep(Duration::from_secs(7)));
+    let removed = InodeId(cluster.path(0, "removed").metadata().unwrap().ino());
+    assert!(script.succeeds("rm removed"));
+    lose(&cluster, &["witness"], || wait_until_deleted(&cluster, removed));
     assert!(script.succeeds("rm --force data 2>&1 | grep --quiet Input/output"));
     assert!(script.succeeds("mkdir folder 2>&1 | grep --quiet Input/output"));
     assert!(script.succeeds("exec 9>&-; rm data && mkdir folder"));

@@ -10,7 +10,7 @@ use super::stale_ends::BlindMount;
 use super::{may_switch_user, shell, together};
 use crate::support::Cluster;
 
-/// Such a wait takes 0.4 s or more. A busy machine can hold up a call as long, but not one after another.
+/// Such a wait takes 0.4 s or more. A busy machine can hold up a call as long, so the tests count the stalls.
 fn stalls(call: impl FnOnce()) -> bool {
     let began = Instant::now();
     call();
@@ -53,8 +53,6 @@ fn a_moved_mount_runs_a_program_that_was_once_longer_without_a_stall() {
     mount.0 = cluster.dir.join("new place");
     shell(&mount.0, "cp /bin/bash program; ./program -c true");
     fs::write(cluster.path(1, "program"), fs::read("/bin/true").unwrap()).unwrap();
-    assert!(
-        !(0..10).all(|_| stalls(|| _ = shell(&mount.0, "./program"))),
-        "every run has waited for a refresh"
-    );
+    let prompt = (0..24).filter(|_| !stalls(|| _ = shell(&mount.0, "./program")));
+    assert_eq!(prompt.take(4).count(), 4, "the runs have waited for refreshes");
 }

@@ -20,7 +20,7 @@ use crate::support::{Cluster, Node, eventually, noise};
 
 const SIZE: usize = 48 << 20;
 
-fn wait_until_deleted(cluster: &Cluster, inode: InodeId) {
+pub(super) fn wait_until_deleted(cluster: &Cluster, inode: InodeId) {
     let connection = Connection::open(&cluster.access(Role::Admin), <_>::default()).unwrap();
     eventually("the file is deleted", || {
         let client = connection.client().clone();

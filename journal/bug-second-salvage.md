@@ -8,6 +8,6 @@
 
 **Fix.** If a salvage rejects no store, and two complete stores lack an inode, the other copies are marked as forgotten. They stay on disk just as long, but are restored only if other stores show that the inode exists.
 
-**Cost.** None in speed or format.
+**Cost.** None in speed or format. Such a salvage also forgets what an earlier one of the wrong side had written off, so that one must be [taken back](bug-salvage-not-taken-back.md) first.
 
 **Test.** `a_second_salvage_does_not_bring_back_what_the_first_found_deleted`, in the cluster tests.

@@ -85,7 +85,10 @@ pub(crate) fn begin(args: &Args, survey: &Survey, deadline: Instant) -> Result<B
     let Some(id) = args.salvage.map(SetId) else { return Ok(Begun::default()) };
     ensure!(survey.sets().any(|set| set == id), "the volume has no set {id}");
     let set = Set { survey, id };
-    if !set.health()?.iter().any(Health::may_need_salvage) {
+    // After a salvage of the wrong side the set is sound, and the other side's files are in quarantine.
+    let takes_back =
+        |server: ServerId, it: &Health| args.keep.contains(&server.0) && it.quarantined > it.forgotten;
+    if !id.servers().zip(set.health()?).any(|(server, it)| it.may_need_salvage() || takes_back(server, &it)) {
         eprintln!("No server of set {id} has lost data, so there is nothing to salvage.");
         return Ok(Begun::default());
     }

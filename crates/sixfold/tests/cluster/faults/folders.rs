@@ -386,6 +386,20 @@ fn what_a_salvage_of_the_wrong_side_takes_for_deleted_comes_back_from_quarantine
 }
 
 #[test]
+fn a_salvage_of_the_wrong_side_can_be_taken_back_with_no_change_of_folders() {
+    let cluster = cluster_salvaged_without_its_right_folders();
+    swap(&cluster, &[0, 1, 2, 3], "salvaged", "right");
+    await_stop(&cluster);
+    cluster.tool("heal --salvage 0 --keep 4,5 --force --wait 120").succeeded();
+    cluster.tool("heal --salvage 0 --keep 0,1,2,3 --force --wait 120").succeeded();
+    cluster.tool("fsck --repair").succeeded();
+    cluster.crash_and_remount(0);
+    let found = fs::read_dir(cluster.path(0, "lost+found")).expect("nothing has come back");
+    let found = Vec::from_iter(found.map(|entry| fs::read(entry.unwrap().path()).unwrap()));
+    assert!((0..FILES).all(|seed| found.contains(&noise(seed, 30_000))));
+}
+
+#[test]
 fn a_salvage_asks_first_and_does_only_what_was_agreed_to() {
     let cluster = cluster_with_old_copies(&[0, 1, 2]);
     swap(&cluster, &[0, 1, 2], "right", "old");

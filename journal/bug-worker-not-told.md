@@ -11,3 +11,6 @@
 **Cost.** A worker that had stored nothing is told as well. Processes that `/proc` hides from the mount count as one.
 
 **Test.** `each_worker_that_shares_a_mapping_is_told_of_its_refused_stores`.
+
+**Tried against the fix.** Another independent tester showed that its read of a start time brought back [an old deadlock](bug-reading-proc-deadlocks.md), on kernels that close files under `exec_update_lock`.
+It is now not read of a process that is seen to be in `execve`, and otherwise by a thread of a pool, with a deadline. The test is `an_exec_after_refused_stores_does_not_stop_the_mount`.

@@ -52,14 +52,6 @@ struct Refusal {
     told: Vec<u32>,
 }
 
-impl Refusal {
-    /// A process that has started since has lost nothing.
-    fn is_news_to(&self, process: u32) -> bool {
-        !self.told.contains(&process)
-            && self.at.zip(Uptime::at_start_of(process)).is_none_or(|(at, started)| started <= at)
-    }
-}
-
 impl Handles {
     pub(crate) fn new(client: Client) -> Self {
         Self { client, table: Mutex::new(Table { open: HashMap::default(), opened: 0, paths: Paths::new() }) }
@@ -133,17 +125,17 @@ impl Handles {
         let at = Uptime::now();
         for handle in self.table.lock().open.values_mut().filter(|it| it.inode == inode && it.may_store) {
             let mut told = takers.to_vec();
-            told.retain(|&taker| !handle.refusal.as_ref().is_some_and(|earlier| earlier.is_news_to(taker)));
+            told.retain(|&taker| handle.refusal.as_ref().is_none_or(|earlier| earlier.told.contains(&taker)));
             handle.refusal = Some(Refusal { at, told });
         }
     }
 
-    /// Whether a caller of `fsync` or `close` is to be told of such a refusal now. Each process is told once.
-    pub(crate) fn take_report(&self, id: FileHandle, caller: Process) -> bool {
+    /// If a caller of `fsync` or `close` has yet to hear of such a refusal, when that was. Each process hears once.
+    pub(crate) fn take_report(&self, id: FileHandle, caller: Process) -> Option<Option<Uptime>> {
         let table = &mut *self.table.lock();
-        let Some(refusal) = table.open.get_mut(&id).and_then(|it| it.refusal.as_mut()) else { return false };
+        let refusal = table.open.get_mut(&id)?.refusal.as_mut()?;
         let process = caller.lasting().id;
-        refusal.is_news_to(process).then(|| refusal.told.push(process)).is_some()
+        (!refusal.told.contains(&process)).then(|| refusal.told.push(process)).map(|()| refusal.at)
     }
 
     /// Makes the write-back of mapped pages fail for every handle that `inode` has now.

@@ -44,6 +44,10 @@ impl From<Caller> for Process {
 }
 
 impl Process {
+    pub(crate) fn is_starting(self) -> bool {
+        Status::of(self.id).is_some_and(|status| status.stage == Stage::Starting)
+    }
+
     /// The same by the process's own id, which outlasts the thread.
     pub(crate) fn lasting(self) -> Self {
         Self { id: Status::of(self.id).map_or(0, |status| status.process), ..self }
@@ -125,10 +129,12 @@ impl Lockers {
             && !attrs.pages().writably_mapped().is_empty()
             && !lineage(closer.id, Status::of).any(|id| takers.contains(&id))
         {
-            let files = self.mapped_by(status.process, attrs.pages().writably_mapped());
-            // A child that tidies its descriptors before `exec` still counts through its parent.
+            // A child that tidies its descriptors before `exec` has inherited its parent's files, and stored nothing.
             let has_lock = |open: OpenFiles| open.find(inode, &self.0.tree).is_some();
-            if files.is_empty() || self.files_at_close(status.parent).is_some_and(has_lock) {
+            let may_be_tidying = self.files_at_close(status.parent).is_some_and(has_lock);
+            let open = (!may_be_tidying).then(|| self.files_at_close(status.process)).flatten();
+            let files = self.mapped_by(status.process, open, attrs.pages().writably_mapped());
+            if files.is_empty() {
                 return;
             }
             edit(&|locker| locker.closers.push(closer));
@@ -137,9 +143,14 @@ impl Lockers {
         }
     }
 
-    /// Those of the `files` whose stores would be put down to a process. It has them open, or it or a descendant has opened them.
-    fn mapped_by(&self, process: u32, mut files: Vec<(INodeNo, InodeId)>) -> Vec<(INodeNo, InodeId)> {
-        let (open, mut descends) = (self.files_at_close(process), HashMap::default());
+    /// Those of the `files` whose stores would be put down to a process. It has them `open`, or it or a descendant has opened them.
+    fn mapped_by(
+        &self,
+        process: u32,
+        open: Option<OpenFiles>,
+        mut files: Vec<(INodeNo, InodeId)>,
+    ) -> Vec<(INodeNo, InodeId)> {
+        let mut descends = HashMap::default();
         let mut is_in_line = |opener: &Process| {
             let look = || lineage(opener.id, Status::of).any(|id| id == process);
             *descends.entry(opener.id).or_insert_with(look)

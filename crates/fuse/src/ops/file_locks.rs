@@ -28,7 +28,7 @@ use super::{Journals, Place, shared_memory};
 use crate::failure::{Failure, Result};
 use crate::handles::Handles;
 use crate::meter::Meter;
-use crate::programs::{Lockers, Process};
+use crate::programs::{Lockers, Process, Uptime};
 use crate::quirks::{KernelAttrs, KernelTree};
 
 pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
@@ -181,7 +181,7 @@ impl FileLocks {
         }
         let owners = self.local.lock().extract(inode, |owner, _| *owner == process);
         self.free_all(inode, owners).await?;
-        self.report_refused_stores(handle, closer)
+        self.report_refused_stores(handle, closer).await
     }
 
     pub(crate) async fn fsync(
@@ -190,11 +190,21 @@ impl FileLocks {
         caller: Process,
     ) -> Result<()> {
         self.attrs.clone().wait_for_watchers(inode).await?;
-        self.report_refused_stores(handle, caller)
+        self.report_refused_stores(handle, caller).await
     }
 
-    fn report_refused_stores(&self, handle: FileHandle, caller: Process) -> Result<()> {
-        if self.handles.take_report(handle, caller) { Err(Errno::EIO.into()) } else { Ok(()) }
+    /// A process that has started since the refusal has lost nothing. A read of its start time can wait for its `execve`,
+    /// and so for this very `close`.
+    async fn report_refused_stores(&self, handle: FileHandle, caller: Process) -> Result<()> {
+        let Some(refused_at) = self.handles.take_report(handle, caller) else { return Ok(()) };
+        // An `execve` ignores the answer.
+        if caller.is_starting() {
+            return Ok(());
+        }
+        let started_at =
+            self.attrs.read_memory(move || Uptime::at_start_of(caller.lasting().id)).await.flatten();
+        let is_newer = started_at.zip(refused_at).is_some_and(|(started, refused)| started > refused);
+        if is_newer { Ok(()) } else { Err(Errno::EIO.into()) }
     }
 
     /// Closes an open file or directory, and frees the locks that were taken through it.

@@ -1,9 +1,11 @@
 //! Opening, reading and writing. Every change is committed before it is answered.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileAttr, FileHandle, FopenFlags, INodeNo, OpenFlags, PollEvents};
+use futures::FutureExt;
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::ops::{Allocate, EmptyInTurn, SetAttrs};
 use sixfold_fs::{Capacity, Client, Error, Rights, Write};
@@ -188,6 +190,7 @@ impl Files {
             let rest = short_reads.rest(&asked, start, &whole).ok_or(Errno::EINTR)?;
             // Over one request's worth is not atomic anyway, and a short reply would pass for the end of the file.
             if whole.len() == IO_BYTES_MAX && start + (IO_BYTES_MAX as u64) < asked.end {
+                short_reads.note(asked, &data, &self.rings);
                 return Ok(data);
             }
             if !rest.is_empty() {
@@ -221,7 +224,17 @@ impl Files {
         length: u32,
         reader: (FileHandle, u32),
     ) -> Result<Bytes> {
-        let _turn = self.read_turns.take(reader.1).await;
+        let (set, mut turn) = (from.inode.set(), pin!(self.read_turns.take(reader)));
+        let at_once = turn.as_mut().now_or_never();
+        let has_waited = at_once.is_none();
+        let _turn = match at_once {
+            Some(turn) => turn,
+            None => turn.await,
+        };
+        // The reads ahead of it have waited the outage out. If each did so in turn, a prefetch would take minutes to fail.
+        if has_waited && self.client.is_out_of_reach(set) {
+            return Err(Errno::EIO.into());
+        }
         self.attrs.read_pages(from, length, reader, || self.fetch(from, length)).await
     }
 

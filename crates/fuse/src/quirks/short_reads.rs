@@ -28,9 +28,11 @@ const REMEMBERED_MAX: usize = 1024;
 pub(crate) struct Rings(AtomicBool);
 
 impl Rings {
-    /// `io_uring` polls a file before it asks for the rest. `poll` and `epoll` always ask about hang-ups too.
+    /// `io_uring` polls a file before it asks for the rest. `poll`, `epoll` and `select` ask about more than it does.
     pub(crate) fn note_poll(&self, events: PollEvents) {
-        self.0.fetch_or(!events.contains(PollEvents::POLLHUP), Ordering::Relaxed);
+        let is_a_rings = events.intersects(PollEvents::POLLIN | PollEvents::POLLOUT)
+            && !events.intersects(PollEvents::POLLHUP | PollEvents::POLLWRBAND);
+        self.0.fetch_or(is_a_rings, Ordering::Relaxed);
     }
 
     pub(crate) fn are_used(&self) -> bool {
@@ -145,9 +147,14 @@ mod tests {
     }
 
     #[test]
-    fn only_a_poll_that_ignores_hang_ups_is_a_rings() {
+    fn no_other_kind_of_poll_passes_for_a_rings() {
         let rings = Rings::default();
         rings.note_poll(PollEvents::POLLIN | PollEvents::POLLHUP);
+        // These come from a `select` for writing, and from one for exceptions.
+        rings.note_poll(
+            PollEvents::POLLOUT | PollEvents::POLLWRBAND | PollEvents::POLLERR | PollEvents::POLLPRI,
+        );
+        rings.note_poll(PollEvents::POLLPRI);
         assert!(!rings.are_used());
         rings.note_poll(PollEvents::POLLIN);
         assert!(rings.are_used());

@@ -70,10 +70,15 @@ pub(crate) fn truncate_through_ring(file: impl AsFd, size: u64) -> Result<usize>
 
 /// A read through `io_uring`, with `meanwhile` between its submission and the wait for it. The ring puts off all that
 /// it cannot do at once until the wait, which needs Linux 6.1.
-pub(crate) fn read_around(file: impl AsFd, buffer: &mut [u8], meanwhile: impl FnOnce()) -> Result<usize> {
+pub(crate) fn read_around(
+    file: impl AsFd,
+    buffer: &mut [u8],
+    offset: u64,
+    meanwhile: impl FnOnce(),
+) -> Result<usize> {
     const SINGLE_ISSUER_AND_DEFER_TASKRUN: u32 = 3 << 12;
     let (fd, address) = (file.as_fd().as_raw_fd() as u64, buffer.as_mut_ptr().expose_provenance() as u64);
-    let request = [22 | fd << 32, 0, address, buffer.len() as u64, 0, 0, 0, 0];
+    let request = [22 | fd << 32, offset, address, buffer.len() as u64, 0, 0, 0, 0];
     enter_with(SINGLE_ISSUER_AND_DEFER_TASKRUN, request, meanwhile)
 }
 

@@ -1,12 +1,13 @@
 //! Mapped files that a lock on another file guards, and those that nothing guards.
 
 use std::fs::{self, File};
+use std::num::NonZero;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 use memmap2::Mmap;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc::{F_RDLCK, F_UNLCK, F_WRLCK};
-use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::fs::{Advice, FlockOperation, fadvise, fcntl_lock};
 use rustix::io::Errno;
 use rustix::process::Signal;
 use sixfold_protocol::{InodeId, SetId};
@@ -68,18 +69,20 @@ fn a_lock_on_another_file_makes_a_read_only_mapping_current_even_after_a_pause()
     }
 }
 
+fn open_on_set(cluster: &Cluster, set: u16) -> File {
+    let files = (0..).map(|number| {
+        let folder = format!("{set}-{number}");
+        fs::create_dir(cluster.path(0, &folder)).unwrap();
+        open_named(cluster, 0, &format!("{folder}/file"))
+    });
+    { files }.find(|file| InodeId(file.metadata().unwrap().ino()).set() == SetId(set)).unwrap()
+}
+
 /// The lock may guard that file, so it cannot be granted. But a page that left the cache could not be read again.
 #[test]
 fn a_lock_takes_no_page_from_a_program_whose_file_is_out_of_reach() {
     let cluster = Cluster::up("--sets 2");
-    let [lock, library] = [0, 1].map(|set| {
-        let files = (0..).map(|number| {
-            let folder = format!("{set}-{number}");
-            fs::create_dir(cluster.path(0, &folder)).unwrap();
-            open_named(&cluster, 0, &format!("{folder}/file"))
-        });
-        { files }.find(|file| InodeId(file.metadata().unwrap().ino()).set() == SetId(set)).unwrap()
-    });
+    let [lock, library] = [0, 1].map(|set| open_on_set(&cluster, set));
     library.write_all_at(b"code", 0).unwrap();
     let code = map(&library);
     cluster.kill([6, 7, 8].map(Node::Server));
@@ -90,6 +93,35 @@ fn a_lock_takes_no_page_from_a_program_whose_file_is_out_of_reach() {
     assert_eq!(errno(locked), Errno::IO);
     drop((code, library));
     eventually("the lock can be taken", || lock.lock().is_ok());
+}
+
+/// Has the kernel ask for the first 128 MiB of a file, in a thousand requests.
+fn prefetch(file: &File) {
+    const PIECE: u64 = 128 << 10;
+    (0..1024).for_each(|piece| fadvise(file, piece * PIECE, NonZero::new(PIECE), Advice::WillNeed).unwrap());
+}
+
+#[test]
+fn a_prefetch_from_a_set_that_is_down_fails_soon_and_lets_go_of_its_file() {
+    let cluster = Cluster::up("--sets 2");
+    let [lock, large] = [0, 1].map(|set| open_on_set(&cluster, set));
+    large.set_len(1 << 30).unwrap();
+    cluster.kill([6, 7, 8].map(Node::Server));
+    prefetch(&large);
+    drop(large);
+    eventually("the lock can be taken", || lock.lock().is_ok());
+}
+
+#[test]
+#[ignore = "known issue: queued-prefetch"]
+fn a_flock_goes_with_its_last_close_although_a_prefetch_is_under_way() {
+    let cluster = Cluster::up("--sets 1");
+    let [file, again] = [(); 2].map(|()| open_named(&cluster, 0, "file"));
+    file.set_len(1 << 30).unwrap();
+    file.lock().unwrap();
+    prefetch(&file);
+    drop(file);
+    assert!(again.try_lock().is_ok(), "the lock has outlived its file");
 }
 
 /// There are more of these than the kernel has background requests.

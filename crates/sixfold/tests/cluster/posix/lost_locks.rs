@@ -15,7 +15,7 @@ use sixfold_protocol::InodeId;
 use super::file_locks::try_range;
 use super::programs::{ADD_TAKE, Sqlite};
 use super::unlinked::wait_until_deleted;
-use super::{open_named, shell, together};
+use super::{may_switch_user, open_named, shell, together};
 use crate::support::{Cluster, Node, eventually};
 
 const TRY: FlockOperation = FlockOperation::NonBlockingLockExclusive;
@@ -369,6 +369,54 @@ def leave(): threading.Thread(target=store).start(); ctypes.CDLL(None).syscall({
     lose(&cluster, &["lock"], || fs::write(cluster.path(1, "data"), "theirs").unwrap());
     assert!(!daemon.succeeds("store"), "the next holder's data is overwritten");
     assert_eq!(fs::read(cluster.path(1, "data")).unwrap(), b"theirs");
+}
+
+#[test]
+fn a_worker_that_closes_a_lost_lock_before_its_parent_exits_loses_the_stores_under_it() {
+    let cluster = Cluster::up("--sets 1");
+    fs::write(cluster.path(0, "data"), "0").unwrap();
+    // The lock's taker exits at once, as `flock 9` does.
+    let setup = "import time
+lock, parent, (wait, end) = os.open('lock', os.O_RDWR | os.O_CREAT), os.getpid(), os.pipe()
+if not os.fork(): fcntl.flock(lock, fcntl.LOCK_EX); os._exit(0)
+os.wait()
+if os.fork(): os.close(end); os.read(wait, 1); os._exit(0)
+def become_orphan():
+    os.close(end)
+    while os.getppid() == parent: time.sleep(0.01)";
+    let mut worker = Script::python(&cluster, setup);
+    assert!(worker.succeeds("pages = mapped('data'); pages[0]"));
+    lose(&cluster, &["lock"], || {});
+    assert!(worker.succeeds("pages[0] += 1; os.close(lock); become_orphan()"));
+    assert!(!worker.succeeds("pages.flush()"));
+    assert_eq!(shell(&cluster.path(1, ""), "cat data"), "0");
+}
+
+/// On some kernels a read of the program's `stat` would wait for its `execve`. Here a FIFO makes it wait.
+#[test]
+fn an_exec_after_refused_stores_does_not_stop_the_mount() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    shell(&cluster.dir, "mkfifo gate");
+    fs::write(cluster.path(0, "data"), "0").unwrap();
+    let setup = "import time
+pages, lock = mapped('data'), locked('lock')
+def run_behind(gate):
+    shut, child = os.open(gate, os.O_RDWR), os.fork()
+    if not child:
+        ctypes.CDLL(None).mount(gate.encode(), b'/proc/%d/stat' % os.getpid(), None, 4096, None)
+        os.execv('/bin/true', ['true'])
+    has_ended = any(os.waitpid(child, os.WNOHANG)[0] or time.sleep(0.1) for _ in range(300))
+    ctypes.CDLL(None).umount2(b'/proc/%d/stat' % child, 2); os.close(shut)
+    if not has_ended: raise OSError";
+    let mut program = Script::python(&cluster, setup);
+    lose(&cluster, &["lock"], || {});
+    assert!(!program.succeeds("pages[0] += 1; pages.flush()"));
+    assert!(
+        program.succeeds(&format!("os.close(lock); run_behind('{}')", cluster.dir.join("gate").display()))
+    );
 }
 
 /// A commit of stores would also drop their pages, and the next access would be a major fault.

@@ -190,13 +190,29 @@ fn a_short_read_through_a_ring_is_not_completed_from_a_newer_file() {
             writer.write_all_at(&[1; 5000], 0).unwrap();
             let (reader, mut buffer) = (File::open(path).unwrap(), vec![0; room]);
             let change = || writer.write_all_at(&vec![2; written.len()], written.start as u64).unwrap();
-            match read_around(&reader, &mut buffer, change) {
+            match read_around(&reader, &mut buffer, 0, change) {
                 Err(Errno::INVAL | Errno::NOSYS | Errno::PERM) => return eprintln!("skipped: no such ring"),
                 length => buffer.truncate(length.unwrap()),
             }
             assert!(buffer == [1; 5000] || buffer == fs::read(path).unwrap(), "{written:?}, {room}");
         }
     }
+}
+
+#[test]
+fn a_ring_that_follows_a_file_past_its_first_mebibyte_gets_whole_versions() {
+    let cluster = Cluster::up("--sets 1");
+    let (reader, writer, mut buffer) = (open(&cluster, 0), open(&cluster, 1), vec![0; 2 * MEBIBYTE]);
+    let end = MEBIBYTE as u64 - 9000;
+    writer.set_len(end).unwrap();
+    reader.metadata().unwrap();
+    if read_around(&reader, &mut buffer, 0, || ()) != Ok(end as usize) {
+        return eprintln!("skipped: no such ring");
+    }
+    writer.write_all_at(&[1; 10_000], end).unwrap();
+    let length = read_around(&reader, &mut buffer, end, || writer.write_all_at(&[2; 10_001], end).unwrap());
+    buffer.truncate(length.unwrap());
+    assert!(buffer == [1; 10_000] || buffer == [2; 10_001]);
 }
 
 /// The count is of the mount's `read` calls, each of which takes one request from the kernel.

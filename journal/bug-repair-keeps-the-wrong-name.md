@@ -11,7 +11,10 @@
 
 **Fix.** Names have ranks. One that a repair has made gives way to any other. One that competes with a name in the real parent comes last. Neither is chosen while any directory is still lost.
 
+**Tried against the fix.** Its first form preferred a name in any lost directory. Another independent tester moved a tree, removed its old parent and restored that set: the repair hid the live tree in `/lost+found`.
+Such a name now wins only if some directory above it denies search to its group or to others, by its mode, and is not above the other name too.
+
 **Cost.** If a lost directory cannot be adopted, such a directory keeps both names, and `fsck` says so. If the restore has taken the private name altogether, the public one stays. The runbook warns of that.
 
 **Tests.** `a_name_that_turns_up_replaces_the_one_in_lost_and_found` and `a_repair_takes_nothing_out_of_a_private_directory_that_is_lost`.
-`a_repair_leaves_each_directory_one_name_and_every_file_within_reach` expected the public name, and now expects the other.
+`a_repair_leaves_each_directory_one_name_and_every_file_within_reach` has the lost directory that is not private.

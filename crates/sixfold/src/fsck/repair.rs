@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{iter, thread};
 
 use anyhow::{Context, Result, ensure};
 use sixfold_fs::inode::Kind;
@@ -28,6 +28,8 @@ const LOST_AND_FOUND: &str = "lost+found";
 const ROUNDS_MAX: usize = 64;
 /// The servers take a moment to finish the steps of the round before, however short `--wait` is.
 const PATIENCE_MIN: Duration = Duration::from_secs(5);
+/// Directories' parents may form a loop.
+const DEPTH_MAX: usize = 256;
 /// A faulty writer can store any link count.
 const FOUND_NAMES_MAX: u32 = 1000;
 
@@ -51,7 +53,7 @@ enum Step {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
     InParent,
-    /// The parent has no name for it, or only one that a repair has made.
+    /// The parent has no name for it, or only one that a repair has made. Or it is lost, and was no more private.
     Unrivalled,
     /// A repair has made it, and there is no other.
     FoundOnly,
@@ -176,6 +178,15 @@ fn choose_names_of_directories(census: &Census, tree: &Tree) -> Vec<(DirEntry, S
         lost_and_found.is_some_and(|listed| listed.entry.inode == *dir) && *name == found_name(inode, 1)
     };
     let is_any_lost = census.inodes().keys().any(|&dir| parent_of(dir).is_some() && !tree.is_reached(dir));
+    let ancestors = |dir| Vec::from_iter(iter::successors(Some(dir), |&it| parent_of(it)).take(DEPTH_MAX));
+    // A lost directory may be one that was deleted, and nothing that users can reach should be hidden in it for no reason.
+    let is_preferred = |parent, other| {
+        let (shared, mode) =
+            (ancestors(other), |dir: InodeId| Some(census.inodes().get(&dir)?.attrs()?.mode));
+        let is_private =
+            |dir: &InodeId| !shared.contains(dir) && mode(*dir).is_some_and(|it| it & 0o011 != 0o011);
+        tree.is_reached(parent) || ancestors(parent).iter().any(is_private)
+    };
     let (mut steps, mut unwalked) = (Vec::new(), BTreeSet::new());
     let mut reached = Some(InodeId::ROOT);
     loop {
@@ -185,11 +196,13 @@ fn choose_names_of_directories(census: &Census, tree: &Tree) -> Vec<(DirEntry, S
             let (inode, parent) = (listed.entry.inode, parent_of(listed.entry.inode));
             let Some(places) = names.get(&inode) else { continue };
             let place = (dir, listed.name.clone());
+            let is_rival =
+                |it: &Place| Some(it.0) == parent && !is_found(inode, it) && is_preferred(it.0, dir);
             let rank = match is_found(inode, &place) {
                 true if places.len() == 1 => Rank::FoundOnly,
                 true => Rank::Found,
                 false if Some(dir) == parent => Rank::InParent,
-                false if places.iter().any(|it| Some(it.0) == parent && !is_found(inode, it)) => Rank::Stale,
+                false if places.iter().any(is_rival) => Rank::Stale,
                 false => Rank::Unrivalled,
             };
             unwalked.insert((rank, inode, place));

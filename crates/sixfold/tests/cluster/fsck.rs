@@ -153,7 +153,7 @@ fn a_repair_leaves_each_directory_one_name_and_every_file_within_reach() {
     vandal.point(inbox, "old", None, Some(twice));
     vandal.point(below, "above", None, Some(twice));
     vandal.edit(stray, Move(inbox));
-    // The name that this directory's parent confirms is in a lost directory, which may have been private.
+    // The name that this directory's parent confirms is out of reach, so the other one must stay.
     vandal.point(InodeId::ROOT, "lost", Some(lost), None);
     vandal.point(inbox, "back", None, Some(back));
     vandal.point(InodeId::ROOT, "ring", Some(ring), None);
@@ -167,7 +167,7 @@ fn a_repair_leaves_each_directory_one_name_and_every_file_within_reach() {
     let other = if ring < link { "ring/link/" } else { "ring/" };
     let expected = [
         ("inbox/file".into(), "inbox/file".into()),
-        (format!("lost+found/{lost}/back/file"), "lost/back/file".into()),
+        ("inbox/back/file".into(), "lost/back/file".into()),
         ("twice/file".into(), "twice/file".into()),
         ("twice/below/file".into(), "twice/below/file".into()),
         ("stray/file".into(), "stray/file".into()),
@@ -181,7 +181,7 @@ fn a_repair_leaves_each_directory_one_name_and_every_file_within_reach() {
     assert_eq!(cluster.path(0, "lost+found").metadata().unwrap().mode() & 0o777, 0o700);
     fs::remove_dir_all(cluster.path(0, "lost+found")).unwrap();
     let report = report(&cluster, "");
-    assert_eq!((&report["clean"], &report["files"]), (&true.into(), &4.into()), "{report}");
+    assert_eq!((&report["clean"], &report["files"]), (&true.into(), &5.into()), "{report}");
 }
 
 /// The right folders can turn up after a salvage, and bring back the names that a repair has had to replace.
@@ -205,6 +205,8 @@ fn a_repair_takes_nothing_out_of_a_private_directory_that_is_lost() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     let [private, deal, pay, _] = ["private/", "private/deal/", "private/deal/pay/", "private/deal/pay/file"]
         .map(|name| make(&cluster, name));
+    fs::set_permissions(cluster.path(0, "private"), std::os::unix::fs::PermissionsExt::from_mode(0o700))
+        .unwrap();
     let vandal = Vandal::new(&cluster);
     vandal.point(InodeId::ROOT, "private", Some(private), None);
     vandal.point(InodeId::ROOT, "deal", None, Some(deal));

@@ -160,9 +160,8 @@ fn a_mount_ends_even_if_its_fd_keeper_is_killed_with_it() {
     kill_with_fd_keeper(0);
 }
 
-/// The kernel holds a read back while 16 others are under way, so the mount has not seen this one when it dies.
+/// By default the kernel would hold a read back while 16 others are under way, and the mount would die without seeing it.
 #[test]
-#[ignore = "known issue: killed-keeper"]
 fn a_mount_that_is_killed_with_its_fd_keeper_waits_for_no_read_that_it_never_saw() {
     kill_with_fd_keeper(16);
 }

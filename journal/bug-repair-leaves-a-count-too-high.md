@@ -11,3 +11,6 @@
 **Cost.** The file takes room until the operator removes that name too.
 
 **Test.** `a_file_that_has_lost_one_of_its_names_can_be_deleted_after_a_repair`.
+
+**Tried against the fix.** Another independent tester found that a second repair asked for a name which the first had made, and so never finished. It now passes over those.
+The test is `a_second_repair_passes_over_the_names_that_the_first_has_made`.

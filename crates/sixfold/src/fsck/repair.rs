@@ -230,8 +230,16 @@ async fn take(client: Client, entry: DirEntry, step: Step) -> Result<()> {
         Step::DropName { second, kept } => client.drop_second_name(second, kept, entry).await?,
         Step::Adopt { numbers } => {
             let dir = lost_and_found(&client).await?;
-            for number in numbers {
-                let name = found_name(entry.inode, number);
+            let mut candidates = (*numbers.start()..).map(|number| found_name(entry.inode, number));
+            for _ in numbers {
+                // An earlier repair may have made some of them.
+                let name = loop {
+                    let name = candidates.next().context("every name is taken")?;
+                    if client.entry(dir, &name.clone().into()).await?.is_none_or(|it| it.inode != entry.inode)
+                    {
+                        break name;
+                    }
+                };
                 let adopted = client.name_orphan((dir, name.clone().into()), entry).await;
                 adopted.with_context(|| format!("cannot make /{LOST_AND_FOUND}/{name}"))?;
             }

@@ -217,6 +217,16 @@ fn a_repair_takes_nothing_out_of_a_private_directory_that_is_lost() {
 }
 
 #[test]
+fn a_second_repair_passes_over_the_names_that_the_first_has_made() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let (file, vandal) = (make(&cluster, "file"), Vandal::new(&cluster));
+    vandal.edit(file, Link);
+    assert_eq!(report(&cluster, "--repair")["clean"], true);
+    vandal.point(InodeId::ROOT, "file", Some(file), None);
+    assert_eq!(report(&cluster, "--repair")["clean"], true);
+}
+
+#[test]
 fn a_file_that_has_lost_one_of_its_names_can_be_deleted_after_a_repair() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     let (file, vandal) = (make(&cluster, "file"), Vandal::new(&cluster));

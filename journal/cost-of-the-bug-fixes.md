@@ -18,6 +18,19 @@ three runs of each of `scripts/time-all target/release/sixfold lone manifest fra
 The ranges overlap only for `frames` and the lone write. We did not time the fixes one by one. The likely causes are that each append now [waits for the machines that follow the log](bug-watchers-slow-a-hot-file.md),
 and that a rename [takes two syncs](bug-refusal-moves-times.md).
 
+## The later fixes
+
+The same runs, for the fixes from ba1026c to d4363e4. The ranges overlap in every row, so they show no further cost.
+
+| | ba1026c: median, range | d4363e4: median, range |
+|---|---|---|
+| `lone`, p50 of a write | 1.10 ms, 0.97 to 1.12 | 1.10 ms, 0.98 to 1.12 |
+| `manifest`, writes a second | 8,280, 6,660 to 9,260 | 8,350, 8,060 to 8,430 |
+| `log`, writes a second | 3,300, 3,070 to 3,510 | 3,450, 3,380 to 3,500 |
+| `rename`, renames a second | 2,280, 2,260 to 2,550 | 2,180, 1,730 to 2,590 |
+| `frames`, written | 155 MB/s, 103 to 188 | 168 MB/s, 155 to 182 |
+| `frames`, read | 1,430 MB/s, 1,410 to 1,440 | 1,360 MB/s, 1,280 to 1,680 |
+
 ## The first fixes alone
 
 9b2ac25 has the ring on every entry and credit for writes, but no watches.

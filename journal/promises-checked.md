@@ -84,6 +84,19 @@ The first two runs shared 32 cores with builds and other tests, at load averages
 - At f163b65, H3 was [a server that refused a folder with one old file](bug-backup-over-a-store.md), and so never healed. With the fix, that scenario holds on the same seed. One more change of code came after the run, in [who is stopped by a lost lock](bug-lost-lock-wrong-processes.md).
 - In both of those runs one scenario, of random faults beside read leases, could not be judged: its checker saw no packet come out of a delay that had lasted half a second or less. It held on f163b65 with seed 254482.
 
+## Later runs
+
+All three had the machine nearly to themselves, and four scenarios running at once.
+
+| Commit | Seed | Broken | Could not be judged |
+|---|---|---|---|
+| ba1026c | 291695 | None | The control of the power cuts |
+| ba1026c | 607914 | None | The control of the power cuts |
+| cc94aff | 323975 | **W4:** three calls took over 1 s during a rolling restart, the slowest 1.11 s | Random faults beside read leases: no packet came out of the checker's delay |
+
+W4 is open, and is in the README. The same scenario's slowest call had taken 0.99 s in the run before.
+The control makes disks skip their syncs, and expects to read that a write is missing. With seed 607914 a surviving mount noticed the loss and gave `EIO`, for which the control has no rule. We did not trace the other run.
+
 ## The rows that it leaves out
 
 These had 32 checks of their own on real processes, at 3b27ba0 with seed 676282. Two of the checks were wrong at first, and were corrected.
@@ -99,7 +112,7 @@ These had 32 checks of their own on real processes, at 3b27ba0 with seed 676282.
 
 ## The simulator
 
-4,000 new seeds from 9300000 passed at f163b65. The 100,000 that a release needs have not been run on these fixes, nor have all the planted bugs.
+4,000 new seeds from 9300000 passed at f163b65, and 15,000 from 9400000 at b4c5b2e. The 100,000 that a release needs have not been run on these fixes, nor have all the planted bugs.
 
 ## Other checks
 
@@ -107,3 +120,5 @@ These had 32 checks of their own on real processes, at 3b27ba0 with seed 676282.
 - pjdfstest's 8,798 checks pass with both changes that followed f163b65.
 - Three testers who had written none of the code attacked ea3d38f with checkers of their own: the core, the mount, and the operator's commands. The first recorded 1.97 million calls in 51 runs. They reported 17 finds.
   Six more attacked the fixes, and reported 15. Each has [an entry](README.md#bugs) or is among the README's known issues. So "held" above speaks only for those scenarios.
+- Three more testers attacked ba1026c in the same way, and reported 17 finds. The one who recorded 322,000 calls under faults judged ten promises broken, by five new bugs and four known issues. None of its runs lost an acknowledged write.
+  Five more attacked the fixes, and reported 22, of which most had been caused by those fixes. Nobody has attacked the fixes that followed 740bc9b, or that commit itself.

@@ -13,5 +13,5 @@ Each socket held 2 to 4 MiB throughout. TCP shares a link unevenly, and a call t
 **Cost.** On a faster link, a mount's first streams need two rounds of pings, or 1.3 s, to get from 4 MiB of credit to 16. Streams also slow down while pongs are late for other reasons.
 
 **Tests.** `slow_syncs_do_not_lengthen_the_queue_on_a_full_link` in the simulator, and `an_append_beside_six_hundred_written_streams_takes_under_a_second` with real processes. That one times busy processes, so it runs only with `--ignored`, on an idle machine.
-That one is run by hand, with `--ignored`: beside hundreds of other tests it measured 1.6 s. With over 100 runnable threads on 32 cores, the same load gave 2.2 s.
+Beside hundreds of other tests it measured 1.6 s. With over 100 runnable threads on 32 cores, the same load gave 2.2 s.
 `hundreds_of_writers_queue_little_on_their_connections_and_hold_no_small_write_up` has the same 600 streams, link and limit in the simulator.

@@ -11,6 +11,6 @@ A first version struck as soon as every peer had a ping outstanding, and ended h
 
 **Cost.** If all five peers pause together, a home's grants can be revoked sooner afterwards.
 
-**Still open.** Under a mixed load the slowest call is now about 1 s, and in some runs just over. `one_server_that_can_send_but_not_hear_stalls_nothing` shows that.
+**What was left.** Under a mixed load the slowest call still took about 1 s, and in some runs just over. [A later fix](bug-limping-server.md) ended that, and `one_server_that_can_send_but_not_hear_stalls_nothing` guards it.
 
 **Test.** `a_home_that_can_send_but_not_hear_loses_its_lock_within_a_second`, in the simulator.

@@ -23,7 +23,7 @@ The watch is kept by all six servers, and not by the home like a read lease. A h
 - A machine that keeps coming and going can do so again and again. The watchers of one read-only credential can add 50 ms to each write, and beyond that take a quarter of the time.
 - Ten new messages on the wire, and one operation.
 
-**What is left.**
+**What is left** is the known issue `kernel-size`.
 - A mount that is paused or cut off cannot reach its kernel, which goes on answering. A writer may not wait for it for more than a second, and the kernel has no timeout for its copy. So nothing can close this.
 - A descriptor that can only append hears only of truncations and attributes, or every append to a shared log would wait for all its other writers. Its file position after an append is therefore too low, as is any append's that races
   with another. The kernel computes the position before it sends the request, and the answer holds only a length.

@@ -17,7 +17,7 @@ or `splice` fails with `EINTR`, which frees the pages, and the call works when i
 **What is left.** An error would kill a program that has mapped the page, so a read for a mapping gets its pages, and so does one whose caller `/proc` hides. A `sendfile` that takes such a page before the truncation has dropped it sends
 zeroes up to the truncation's size. A request does not say which of the two it serves, and no reply both frees the page and leaves it unread without an error.
 
-Stalls remain too. For a hidden caller of `truncate`, the read still waits its half second. A mount that cannot open a file by its handle had calls of 3 s. [A later fix](bug-refresher-lost-the-path.md) removed its wait for the page, but on a very busy machine its calls still took over 1 s.
+Stalls remain too, as the known issue `truncated-mapping`. For a hidden caller of `truncate`, the read still waits its half second. A mount that cannot open a file by its handle had calls of 3 s. [A later fix](bug-refresher-lost-the-path.md) removed its wait for the page, but on a very busy machine its calls still took over 1 s.
 
 **Cost.** The `EINTR`. An independent reviewer found that it needs no second truncation. An append or a `chmod` here waits for the same page: beside those and another machine's truncations, 6 of 8,800 calls of `sendfile` got it,
 and beside a truncation here 25 of 6,000. With no change here, none of 11,000 did. `sendfile_is_not_interrupted_while_another_machine_shortens_the_file` is expected to fail. The random histories allow the error only in these cases.

@@ -183,6 +183,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-watchers-slow-a-hot-file](bug-watchers-slow-a-hot-file.md) | Forty machines that shared one file all waited for each other at every write |
 | [bug-kernels-size-and-owner](bug-kernels-size-and-owner.md) | Copies and asynchronous reads stop at the kernel's old size, and a new owner's `fchmod` is refused (left on a paused mount) |
 | [bug-large-write-tears-a-stripe](bug-large-write-tears-a-stripe.md) | The kernel cut a large write inside a stripe, and a reader saw the first part alone |
+| [bug-libaio-list-tears-a-stripe](bug-libaio-list-tears-a-stripe.md) | The same, for many small buffers through `libaio` |
 | [bug-false-parent](bug-false-parent.md) | A directory with a false parent hung every rename between directories on a mount |
 | [bug-false-cached-reply](bug-false-cached-reply.md) | A made-up cached reply crashed another machine's mount |
 | [bug-move-into-deep-tree](bug-move-into-deep-tree.md) | A move into a very deep tree never ended |

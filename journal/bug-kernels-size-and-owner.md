@@ -25,6 +25,7 @@ The watch is kept by all six servers, and not by the home like a read lease. A h
 
 **What is left** is the known issue `kernel-size`.
 - A mount that is paused or cut off cannot reach its kernel, which goes on answering. A writer may not wait for it for more than a second, and the kernel has no timeout for its copy. So nothing can close this.
+- A writer that dies between its commit and its notice tells nobody. That write was never acknowledged, but other machines can read it while the watcher's kernel has the size from before. The servers would have to send the notice themselves, and before any read. We have not built that.
 - A descriptor that can only append hears only of truncations and attributes, or every append to a shared log would wait for all its other writers. Its file position after an append is therefore too low, as is any append's that races
   with another. The kernel computes the position before it sends the request, and the answer holds only a length.
 
@@ -40,4 +41,4 @@ The watch is kept by all six servers, and not by the home like a read lease. A h
 So a recall cannot do it: the huge size trades two wrong answers for three, and any `stat` undoes it. The last row is what was built. No notification carries an owner, so that needs [a `stat` by the refresher](bug-new-owner-refused.md) as well.
 
 **Tests.** In the simulator, `farm::watches` and `hostile_watcher`. On mounts, `posix::stale_ends`, and `sendfile_through_a_kept_descriptor_follows_a_file_that_another_machine_keeps_growing`.
-Three tests in `stale_ends` show what is left, and are expected to fail.
+Four tests in `stale_ends` show what is left, and are expected to fail.

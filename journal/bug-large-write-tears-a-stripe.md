@@ -24,8 +24,6 @@ On a busy machine, the median overwrite of 4 KiB went from 1.8 ms to 2.2, an app
 - *Answer short,* at the stripe's edge. `fuse_direct_io` then ends the whole call. A program that does not check the count of a write to a regular file would lose the rest, which is worse.
 - *Keep the last bytes for the next piece.* If none comes, they have been acknowledged and not committed.
 
-A list of buffers through `libaio` could be read as well, and is not if its first piece is under 1020 KiB.
-
 A `max_write` of 1020 KiB would help such callers only at aligned offsets, and would take the atomic aligned mebibyte from them. It also needs a change to `fuser`, which derives the pages of a request from `max_write`.
 
 **Tried against the fix.** Writes of several mebibytes from a mapping of the same file and of another, from four threads through one descriptor, and under a signal every millisecond. Lists of 1,024 single bytes, and

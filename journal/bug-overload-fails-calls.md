@@ -32,3 +32,5 @@ silent for 5 s still gets that error. [Mounts that were streaming](bug-overload-
 With 960 programs that make and move files, the calls under way took 130 to 250 s to end on several seeds. The servers can do about ten such routines a second, so most of that is work.
 
 **Tests.** `crowd/overloads.rs` and `an_overload_ends_no_healthy_lease_wherever_the_directories_have_their_homes`, in the simulator.
+
+The review also saw 600 mounts get `EIO` from a quick restart of all servers, on a badly overloaded machine. `a_quick_restart_of_all_servers_under_600_clients_fails_no_call` has that load, in the simulator. We have not repeated it with 600 real mounts.

@@ -133,6 +133,14 @@ mod tests {
     }
 
     #[test]
+    fn a_third_part_depends_on_the_first() {
+        let reads = after_reading(&["old"]);
+        assert_eq!(rest(&reads, "old+").unwrap(), "+");
+        reads.note(0..9, b"old+", &RINGS());
+        assert_eq!(reads.rest(&(4..9), reads.start(&(4..9)).unwrap(), &Bytes::from("new++")), None);
+    }
+
+    #[test]
     fn a_newer_read_does_not_vouch_for_an_older_one() {
         let reads = after_reading(&["old", "new"]);
         assert_eq!([rest(&reads, "new+"), rest(&reads, "new+")], [None, None]);

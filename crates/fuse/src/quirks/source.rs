@@ -33,16 +33,22 @@ pub(super) fn request_pages() -> u64 {
 }
 
 impl Buffers {
-    /// Whether a call whose first request has so many bytes may have more. This needs no look at the caller's memory.
+    /// Whether a call whose first request has so many bytes may have more, as far as its arguments show.
     pub(super) fn may_exceed(self, request_bytes: u64) -> bool {
         match self {
-            // To look at every small write would take a pass over all the others in its list.
             Self::Submitted { .. } => request_bytes > IO_BYTES_MAX as u64 - page_bytes(),
             Self::One { length, .. } => length > request_bytes,
             Self::Listed { count, .. } => {
                 request_bytes / page_bytes() + count.saturating_mul(2) >= request_pages()
             }
         }
+    }
+
+    /// Whether an `io_submit` has a list of buffers that may fill a request with so few bytes. No task may call this.
+    pub(super) fn has_long_list(self, thread: u32, request_bytes: u64) -> bool {
+        let Self::Submitted { list_at, count } = self else { return false };
+        let writes = Submission { thread, list_at, count }.writes().unwrap_or_default();
+        writes.iter().any(|(_, it)| matches!(it, Self::Listed { .. }) && it.may_exceed(request_bytes))
     }
 }
 

@@ -12,7 +12,8 @@ use super::source::Buffers;
 /// A longer list is not read.
 const REQUESTS_MAX: u64 = 4096;
 /// `IOCB_CMD_PWRITE` and `IOCB_CMD_PWRITEV`.
-const WRITES: [u16; 2] = [1, VECTORED_WRITE];
+const WRITES: [u16; 2] = [WRITE, VECTORED_WRITE];
+const WRITE: u16 = 1;
 const VECTORED_WRITE: u16 = 8;
 /// `IOCB_CMD_PREAD` and `IOCB_CMD_PREADV`.
 const READ: u16 = 0;
@@ -70,20 +71,29 @@ impl Submission {
 
     /// The buffers of the only write, or else of the only one that starts at `offset`. No task may call this.
     pub(super) fn write_at(&self, offset: u64) -> Option<Buffers> {
-        let (memory, requests) = self.requests()?;
-        let opcode = |request_at| field(&memory, request_at, OPCODE_AT).map(u16::from_ne_bytes);
-        let word = |request_at, at| field(&memory, request_at, at).map(u64::from_ne_bytes);
-        let mut writes = requests;
-        writes.retain(|&it| opcode(it).is_some_and(|opcode| WRITES.contains(&opcode)));
+        let mut writes = self.writes()?;
         if writes.len() > 1 {
-            writes.retain(|&it| word(it, OFFSET_AT) == Some(offset));
+            writes.retain(|&(start, _)| start == offset);
         }
-        let [write] = writes[..] else { return None };
-        let (address, count) = (word(write, ADDRESS_AT)?, word(write, COUNT_AT)?);
-        Some(match opcode(write)? {
-            VECTORED_WRITE => Buffers::Listed { list_at: address, count },
-            _ => Buffers::One { address, length: count },
-        })
+        let [(_, buffers)] = writes[..] else { return None };
+        Some(buffers)
+    }
+
+    /// The offset and the buffers of each write. No task may call this.
+    pub(super) fn writes(&self) -> Option<Vec<(u64, Buffers)>> {
+        let (memory, requests) = self.requests()?;
+        let write = |request_at| {
+            let request: [u8; OFFSET_AT as usize + 8] = field(&memory, request_at, 0)?;
+            let word = |at: u64| request[at as usize..].first_chunk().copied().map(u64::from_ne_bytes);
+            let (address, count) = (word(ADDRESS_AT)?, word(COUNT_AT)?);
+            let buffers = match u16::from_ne_bytes(*request[OPCODE_AT as usize..].first_chunk()?) {
+                WRITE => Buffers::One { address, length: count },
+                VECTORED_WRITE => Buffers::Listed { list_at: address, count },
+                _ => return None,
+            };
+            Some((word(OFFSET_AT)?, buffers))
+        };
+        Some(requests.into_iter().filter_map(write).collect())
     }
 
     /// The thread's memory, and the address of each `iocb` in it.

@@ -63,6 +63,13 @@ impl Interface {
     }
 }
 
+/// Writes a list of buffers through `io_submit`.
+pub(crate) fn submit_list(file: impl AsFd, buffers: &[io::IoSlice], offset: u64) -> Result<usize> {
+    const VECTORED_WRITE: u64 = 8;
+    let (fd, list) = (file.as_fd().as_raw_fd() as u64, buffers.as_ptr().expose_provenance() as u64);
+    submit([0, 0, VECTORED_WRITE | fd << 32, list, buffers.len() as u64, offset, 0, 0])
+}
+
 /// `ftruncate` through `io_uring`, which Linux has had since 6.9.
 pub(crate) fn truncate_through_ring(file: impl AsFd, size: u64) -> Result<usize> {
     enter([55 | (file.as_fd().as_raw_fd() as u64) << 32, size, 0, 0, 0, 0, 0, 0])

@@ -83,12 +83,22 @@ impl KernelAttrs {
             may_be_inside: may_be_full,
         };
         let Some(seen) = seen else { return call };
-        let buffers = seen.write_buffers().filter(|buffers| may_be_full && buffers.may_exceed(length));
+        let buffers = match seen.write_buffers().filter(|_| may_be_full) {
+            Some(buffers) if self.may_exceed(buffers, thread, length).await => Some(buffers),
+            _ => None,
+        };
         call.may_be_inside = buffers.is_some();
         if let Some(buffers) = buffers.filter(|_| !follows_unseen) {
             self.find_rest(&mut call, seen, (thread, buffers), data.clone()).await;
         }
         call
+    }
+
+    /// Whether a call whose first piece has so many bytes may have more.
+    async fn may_exceed(&self, buffers: Buffers, thread: u32, length: u64) -> bool {
+        buffers.may_exceed(length)
+            || matches!(buffers, Buffers::Submitted { .. })
+                && self.read_memory(move || buffers.has_long_list(thread, length)).await == Some(true)
     }
 
     /// Extends a call from its first piece to all its bytes.

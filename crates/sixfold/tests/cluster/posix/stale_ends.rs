@@ -489,6 +489,29 @@ fn fionread_on_a_paused_mount_sees_what_another_machine_has_appended() {
     assert_eq!(size_in_a_pause(&Cluster::up("--sets 1")).0, 8, "the kernel went by its old size");
 }
 
+/// A writer that dies between its commit and its notice has told no watcher.
+#[test]
+#[ignore = "known issue: kernel-size"]
+fn fionread_sees_the_last_append_of_a_machine_that_has_died() {
+    const WRITERS: usize = 6;
+    let cluster = Cluster::up(&format!("--sets 1 --mounts {}", 2 + WRITERS));
+    together(WRITERS, |writer| {
+        let (name, mount) = (writer.to_string(), 2 + writer);
+        let log = File::create(cluster.path(mount, &name)).unwrap();
+        let watched = File::open(cluster.path(0, &name)).unwrap();
+        together(2, |role| {
+            if role == 0 {
+                while (&log).write_all(b"line").is_ok() {}
+            } else {
+                sleep(10 * WATCH_AFTER);
+                cluster.signal(Node::Client(mount), Signal::KILL);
+            }
+        });
+        let size = fs::metadata(cluster.path(1, &name)).unwrap().len();
+        assert_eq!(ioctl_fionread(&watched), Ok(size), "the kernel went by its old size");
+    });
+}
+
 #[test]
 fn every_machine_that_races_to_create_a_file_learns_its_size() {
     const MOUNTS: usize = 5;

@@ -12,7 +12,7 @@ use sixfold_protocol::STRIPE;
 
 use super::stale_ends::BlindMount;
 use super::{may_switch_user, open, shell, together};
-use crate::asynchronous_io::{Interface, read_around};
+use crate::asynchronous_io::{Interface, read_around, submit_list};
 use crate::support::{Cluster, Node, noise};
 
 const MEBIBYTE: usize = 1 << 20;
@@ -94,6 +94,20 @@ fn a_large_write_from_an_unaligned_buffer_tears_no_stripe() {
     overwrite_beside_a_reader(&writer, &reader, |file, memory| {
         let buffers = Vec::from_iter(memory[..3 * MEBIBYTE].chunks(4090).map(IoSlice::new));
         assert_eq!(pwritev2(file, &buffers, 0, ReadWriteFlags::empty()), Ok(3 * MEBIBYTE));
+    });
+}
+
+#[test]
+fn a_long_list_of_small_buffers_through_libaio_tears_no_stripe() {
+    const BUFFER: usize = 512;
+    let cluster = Cluster::up("--sets 1");
+    let [writer, reader] = [0, 1].map(|mount| open(&cluster, mount));
+    // A request holds 256 buffers, which end in the middle of the second stripe that the reader looks at.
+    let first_cut = MEBIBYTE + STRIPE / 2;
+    overwrite_beside_a_reader(&writer, &reader, |file, memory| {
+        let buffers =
+            Vec::from_iter(memory.chunks(2 * BUFFER).take(512).map(|it| IoSlice::new(&it[..BUFFER])));
+        assert_eq!(submit_list(file, &buffers, (first_cut - 256 * BUFFER) as u64), Ok(512 * BUFFER));
     });
 }
 

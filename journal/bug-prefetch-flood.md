@@ -15,7 +15,6 @@ The pages stay locked while their reads wait, so whatever needs them or drops th
 **Tried against the fix.** Another independent tester found that a prefetch from a set that was down failed 16 reads at a time, each after 5 s. For minutes it kept its file in use, and so every file lock on the mount failed.
 A read that has waited its turn now fails at once if its set is out of reach. Hidden callers shared one queue, and now have one for each open file.
 
-**Still open,** as `queued-prefetch`: the kernel releases a file only after its last read, so a `flock` outlives a prefetcher's `close`, by 3 s after 3 GB. It was 0.2 s under the kernel's old limit.
-That limit [let a new file inherit another's locks](bug-late-release.md), which lost data, so it stays lifted. We have not tried to drop the reads of a file that has been flushed.
+The prefetch also [kept a `flock` beyond its last `close`](bug-queued-prefetch.md).
 
 **Tests.** `a_prefetch_from_a_set_that_is_down_fails_soon_and_lets_go_of_its_file`. `a_prefetch_waits_for_its_own_reads_and_holds_up_no_other_thread` checks the queues. No test times a prefetch, since it would fail by luck.

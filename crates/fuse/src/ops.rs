@@ -16,6 +16,7 @@ pub(crate) use file_locks::{FileLocks, SetLock, WHOLE_FILE};
 pub(crate) use files::{Files, Position, WriteMode};
 pub(crate) use journals::Journals;
 pub(crate) use names::{Names, Place, new_inode};
+pub(crate) use read_turns::ReadTurns;
 pub(crate) use xattrs::{XattrReply, Xattrs};
 
 /// Whether a file of this name could be a database's journal or shared memory.

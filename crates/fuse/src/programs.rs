@@ -12,6 +12,8 @@ use std::time::Instant;
 
 use fuser::{FileHandle, INodeNo};
 use parking_lot::Mutex;
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
 use sixfold_fs::inode::FileLockOwner;
 use sixfold_fs::{Client, Program};
 use sixfold_protocol::InodeId;
@@ -46,6 +48,18 @@ impl From<Caller> for Process {
 impl Process {
     pub(crate) fn is_starting(self) -> bool {
         Status::of(self.id).is_some_and(|status| status.stage == Stage::Starting)
+    }
+
+    /// Whether this is the very `thread`, or that thread is seen to have exited. `/proc` may hide one that is alive.
+    pub(crate) fn is_or_outlasts(self, thread: u32) -> bool {
+        let Some(id) = Pid::from_raw(thread as i32) else { return false };
+        // A process's first thread stays until the last has gone. The kernel's own threads look as if they were exiting too.
+        let is_exiting = |status: Status| {
+            matches!(status.stage, Stage::Exiting | Stage::Exited) && status.process == self.lasting().id
+        };
+        thread == self.id
+            || test_kill_process(id) == Err(Errno::SRCH)
+            || Status::of(thread).is_some_and(is_exiting)
     }
 
     /// The same by the process's own id, which outlasts the thread.

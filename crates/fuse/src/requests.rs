@@ -341,7 +341,7 @@ impl Filesystem for Mount {
     fn flush(&self, request: &Request, ino: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
         let process = self.locks.owner(owner, false);
         self.serve.on_inode("close", request, ino, reply, |inode| {
-            self.locks.clone().flush((inode, handle), process, Caller::of(request).into())
+            self.locks.clone().flush((inode, handle), process, Caller::of(request).into(), self.files.read_turns())
         });
     }
 

@@ -20,11 +20,11 @@ use sixfold_fs::inode::{FileLock, FileLockOwner};
 use sixfold_fs::{Client, Error, Open, Unlocked};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::{HashMap, HashSet};
-use sixfold_protocol::timing::{CLAIM_RETRY_AFTER, CLAIM_RETRY_FOR, THREAD_POLL};
+use sixfold_protocol::timing::{CLAIM_RETRY_AFTER, CLAIM_RETRY_FOR, PREFETCH_END_WAIT_MAX, THREAD_POLL};
 
 use super::lock_shares::LockShares;
 use super::write_back::may_pass;
-use super::{Journals, Place, shared_memory};
+use super::{Journals, Place, ReadTurns, shared_memory};
 use crate::failure::{Failure, Result};
 use crate::handles::Handles;
 use crate::meter::Meter;
@@ -169,10 +169,12 @@ impl FileLocks {
         (inode, handle): (InodeId, FileHandle),
         process: FileLockOwner,
         closer: Process,
+        reads: Arc<ReadTurns>,
     ) -> Result<()> {
         let mut kept = self.local.lock().owners_through(inode, handle);
         kept.retain(|&owner| owner != process && self.client.holds_file_lock(inode, owner));
         if !kept.is_empty() {
+            self.end_prefetch(&reads, handle, closer).await;
             let commit = |files| self.commit_stores_in(files);
             self.lockers.follow_close((inode, kept), closer, &self.attrs, commit).await;
         }
@@ -182,6 +184,16 @@ impl FileLocks {
         let owners = self.local.lock().extract(inode, |owner, _| *owner == process);
         self.free_all(inode, owners).await?;
         self.report_refused_stores(handle, closer).await
+    }
+
+    /// The kernel holds a release back until the last read through its open file has been answered. A task answers a read for the
+    /// page cache as it ends, so those that have ended here cannot keep a lock beyond this `close`.
+    async fn end_prefetch(&self, reads: &ReadTurns, handle: FileHandle, closer: Process) {
+        let have_ended = reads.cancel(handle, |thread| closer.is_or_outlasts(thread));
+        let began = Instant::now();
+        while !have_ended() && began.elapsed() < PREFETCH_END_WAIT_MAX {
+            self.client.sleep(THREAD_POLL).await;
+        }
     }
 
     pub(crate) async fn fsync(

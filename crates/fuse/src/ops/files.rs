@@ -51,7 +51,7 @@ pub(crate) struct Files {
     meter: Meter,
     write_backs: WriteBacks,
     rings: Rings,
-    read_turns: ReadTurns,
+    read_turns: Arc<ReadTurns>,
 }
 
 impl Files {
@@ -76,9 +76,13 @@ impl Files {
             journals,
             meter,
             write_backs,
-            read_turns: ReadTurns::default(),
+            read_turns: Arc::default(),
             rings: Rings::default(),
         }
+    }
+
+    pub(crate) fn read_turns(&self) -> Arc<ReadTurns> {
+        self.read_turns.clone()
     }
 
     pub(crate) async fn write(
@@ -227,12 +231,12 @@ impl Files {
         let (set, mut turn) = (from.inode.set(), pin!(self.read_turns.take(reader)));
         let at_once = turn.as_mut().now_or_never();
         let has_waited = at_once.is_none();
-        let _turn = match at_once {
+        let turn = match at_once {
             Some(turn) => turn,
             None => turn.await,
         };
         // The reads ahead of it have waited the outage out. If each did so in turn, a prefetch would take minutes to fail.
-        if has_waited && self.client.is_out_of_reach(set) {
+        if turn.is_none() || has_waited && self.client.is_out_of_reach(set) {
             return Err(Errno::EIO.into());
         }
         self.attrs.read_pages(from, length, reader, || self.fetch(from, length)).await

@@ -14,7 +14,7 @@ use sixfold_protocol::{InodeId, SetId};
 
 use super::file_locks::{range, try_range};
 use super::mappings::{contents, map, shared_file};
-use super::{errno, open_named, together};
+use super::{errno, open_named, shell, together};
 use crate::support::{Cluster, Node, eventually};
 
 /// Two machines count in one mapped byte, each time inside `guard`.
@@ -112,16 +112,64 @@ fn a_prefetch_from_a_set_that_is_down_fails_soon_and_lets_go_of_its_file() {
     eventually("the lock can be taken", || lock.lock().is_ok());
 }
 
+/// Runs `steps` in a process of their own, since the children of other tests would inherit a descriptor from this one.
+fn run_with_prefetch(steps: &str) {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let program = format!(
+        "import fcntl, mmap, os, threading, time
+PIECE, PIECES = 128 << 10, 1024
+again = os.open('file', os.O_RDWR | os.O_CREAT)
+os.ftruncate(again, PIECE * PIECES)
+def locked(): file = os.open('file', os.O_RDONLY); fcntl.flock(file, fcntl.LOCK_EX); return file
+def prefetch(file): [os.posix_fadvise(file, n * PIECE, PIECE, os.POSIX_FADV_WILLNEED) for n in range(PIECES)]
+def assert_free():
+    try: fcntl.flock(again, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError: raise SystemExit('the lock has outlived' + ' its file')
+{steps}"
+    );
+    shell(&cluster.path(0, ""), &format!("python3 -c \"{program}\""));
+}
+
+#[test]
+fn a_flock_goes_with_its_last_close_although_a_prefetch_is_under_way() {
+    run_with_prefetch("file = locked(); prefetch(file); os.close(file); assert_free()");
+}
+
+#[test]
+fn a_flock_goes_with_its_process_although_several_threads_have_prefetched() {
+    run_with_prefetch(
+        "if not os.fork():
+    file, done = locked(), threading.Barrier(3)
+    for _ in range(2): threading.Thread(target=lambda: (prefetch(file), done.wait(), time.sleep(99))).start()
+    prefetch(file); done.wait(); os._exit(0)
+os.wait(); assert_free()",
+    );
+}
+
+#[test]
+fn a_close_that_ends_a_prefetch_leaves_the_bytes_and_the_lock_to_other_descriptors_and_mappings() {
+    run_with_prefetch(
+        "places = range(PIECE * PIECES - 4, 0, -PIECE * 16)
+for at in places: os.pwrite(again, b'text', at)
+file, (piped, pipe) = locked(), os.pipe()
+pages = mmap.mmap(file, 0, prot=mmap.PROT_READ); twin = os.dup(file)
+prefetch(file); os.close(file)
+for at in places[::2]: assert pages[at:at + 4] == b'text'
+for at in places[1::2]: assert os.sendfile(pipe, twin, at, 4) == 4 and os.read(piped, 4) == b'text'
+try: assert_free()
+except SystemExit: os._exit(0)
+exit('the lock has gone')",
+    );
+}
+
 #[test]
 #[ignore = "known issue: queued-prefetch"]
-fn a_flock_goes_with_its_last_close_although_a_prefetch_is_under_way() {
-    let cluster = Cluster::up("--sets 1");
-    let [file, again] = [(); 2].map(|()| open_named(&cluster, 0, "file"));
-    file.set_len(1 << 30).unwrap();
-    file.lock().unwrap();
-    prefetch(&file);
-    drop(file);
-    assert!(again.try_lock().is_ok(), "the lock has outlived its file");
+fn a_flock_goes_with_its_last_close_although_another_thread_has_prefetched() {
+    run_with_prefetch(
+        "file, done = locked(), threading.Event()
+threading.Thread(target=lambda: (prefetch(file), done.set(), time.sleep(99)), daemon=True).start()
+done.wait(); os.close(file); assert_free()",
+    );
 }
 
 /// There are more of these than the kernel has background requests.

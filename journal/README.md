@@ -317,6 +317,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-queued-prefetch](bug-queued-prefetch.md) | A prefetch kept a `flock` beyond its last `close` (partly open) |
 | [bug-cramped-set](bug-cramped-set.md) | New files go to a nearly full set, beside an empty one (open) |
 | [bug-locks-lags](bug-locks-lags.md) | `locks` missed a file lock that had just been granted |
+| [bug-late-mtime](bug-late-mtime.md) | `setxattr` moved a directory's mtime (partly open) |
 | [bug-restart-and-pause](bug-restart-and-pause.md) | A restart and a short pause together deleted open files |
 | [bug-no-room-beside-a-damaged-store](bug-no-room-beside-a-damaged-store.md) | Two damaged stores on disks over half full never healed, and `status` gave advice that could not work |
 | [bug-second-salvage](bug-second-salvage.md) | A second salvage brought back what the first had found deleted |

@@ -9,7 +9,7 @@ use sixfold_fs::inode::{Decider, FileLock, FileLockOwner, Intent, Kind, Role};
 use sixfold_fs::item::DirEntry;
 use sixfold_fs::ops::{SetAttrs, SetName, Vote};
 use sixfold_fs::{Client, Rename};
-use sixfold_protocol::{InodeId, SET_SIZE, SetId};
+use sixfold_protocol::{InodeId, SET_SIZE, SetId, WallTime};
 
 use crate::plan::Plan;
 use crate::scene::{ROOT, SECOND, Scene, new};
@@ -155,6 +155,44 @@ fn a_late_resolve_moves_a_directorys_times_to_the_call_and_never_back() {
         let is_late = after.mtime.0 - born.mtime.0 > (SECOND / 4).as_nanos() as i128;
         assert!(after.mtime > before.mtime && after.ctime == after.mtime && is_late == has_later_change);
     }
+}
+
+/// Half a second after a mount has made a file in a directory, and died before the resolve, another makes a `change` to the directory.
+fn assert_mtime_stays<F: Future<Output = sixfold_fs::Result<()>> + Send + 'static>(
+    change: impl FnOnce(Client, InodeId) -> F + Send + 'static,
+) {
+    let mut scene = Scene::new(0);
+    let (mount, other) = (scene.mount(), scene.mount());
+    let dir = scene.create(other, ROOT, "dir", new(Kind::Directory));
+    scene.create(other, dir, "first", new(Kind::File));
+    scene
+        .call(other, async move |client| client.set_xattr(dir, "user.a".into(), "a".into(), None).await)
+        .unwrap();
+    let (_, born) = scene
+        .call(mount, async move |client| client.create(dir, "second".into(), new(Kind::File)).await)
+        .unwrap();
+    scene.0.network.block(&Vec::from_iter((0..SET_SIZE).map(|server| (mount, server))));
+    scene.0.stop(mount, Stop::PowerCut);
+    scene.pass(SECOND / 2);
+    scene.call(other, async move |client| change(client, dir).await).unwrap();
+    let after = scene.call(other, async move |client| client.stat(dir).await).unwrap();
+    let is_late = |time: WallTime| time.0 - born.mtime.0 > (SECOND / 4).as_nanos() as i128;
+    assert!(is_late(after.ctime));
+    assert!(!is_late(after.mtime), "the mtime has moved with the ctime");
+}
+
+#[test]
+fn a_change_of_an_extended_attribute_leaves_a_directorys_mtime_alone() {
+    assert_mtime_stays(async |client, dir| client.set_xattr(dir, "user.b".into(), "b".into(), None).await);
+    assert_mtime_stays(async |client, dir| client.remove_xattr(dir, "user.a".into()).await);
+}
+
+#[test]
+#[ignore = "known issue: late-mtime"]
+fn a_rename_of_a_directory_leaves_its_mtime_alone() {
+    assert_mtime_stays(async |client, _| {
+        client.rename(ROOT, "dir".into(), ROOT, "new".into(), Rename::Replace).await.map(drop)
+    });
 }
 
 #[test]

@@ -390,15 +390,10 @@ impl SetAttrs {
 
     /// Waits for the edits of names that could change the times or the link count. A `chmod` or `chown` waits for all: a rename that this
     /// directory has let through may not have committed yet, and must not do so after a `chmod` that forbids it.
-    ///
-    /// It waits only once no others can begin, or it might wait for ever.
     fn wait_for_changes_of_names(&self, inode: &View) -> Step<()> {
-        let matters =
-            |edit: &Edit| edit.changes_name() || edit.name().is_some() && self.changes_permissions();
-        match inode.wait_for_intents(matters) {
-            Err(_) if !inode.state().is_paused() => refuse(Conflict::Busy),
-            waited => waited,
-        }
+        inode.wait_under_pause(|edit| {
+            edit.changes_name() || edit.name().is_some() && self.changes_permissions()
+        })
     }
 }
 

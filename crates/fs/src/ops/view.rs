@@ -42,6 +42,14 @@ impl<'a, 'b> View<'a, 'b> {
         wait_for(self.state().intents.iter().find(blocks))
     }
 
+    /// The same for edits of a directory's names. It waits only once no others can begin, or it might wait for ever.
+    pub(super) fn wait_under_pause(&self, in_the_way: impl Fn(&Edit) -> bool) -> Step<()> {
+        match self.wait_for_intents(in_the_way) {
+            Err(_) if !self.state().is_paused() => refuse(Conflict::Busy),
+            waited => waited,
+        }
+    }
+
     /// Holds a change up behind those of the inode's own names. A file with many names could always have another move under way, so
     /// new ones are kept back meanwhile.
     pub(super) fn wait_for_own_names(&mut self) -> Step<()> {

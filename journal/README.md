@@ -313,6 +313,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-mounted-over-in-an-outage](bug-mounted-over-in-an-outage.md) | `mount -a` laid a second mount over a live one while a set was down |
 | [bug-unnamed-losses](bug-unnamed-losses.md) | The logs named only the first of the files that a salvage left unreadable |
 | [bug-forecast-of-an-empty-set](bug-forecast-of-an-empty-set.md) | A salvage that left a set empty forecast no loss |
+| [bug-empty-chown](bug-empty-chown.md) | `chown(-1, -1)` kept the set-id bits |
 | [bug-created-file-deleted](bug-created-file-deleted.md) | A file that had just been created was deleted under its descriptor |
 | [bug-queued-prefetch](bug-queued-prefetch.md) | A prefetch kept a `flock` beyond its last `close` (partly open) |
 | [bug-cramped-set](bug-cramped-set.md) | New files go to a nearly full set, beside an empty one (open) |

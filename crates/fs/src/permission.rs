@@ -113,6 +113,7 @@ impl Check<'_> {
                 self.mode_for_group(mode & 0o7777, set.gid.unwrap_or(self.file.gid))
             }
             None if set.drop_set_id && (set.uid.is_some() || set.gid.is_some()) => self.mode_without_set_id(),
+            None if set.drop_set_id && set.size.is_none() => self.mode_after_empty_chown(),
             None if set.drop_set_id => self.mode_after_write(),
             None => Ok(self.file.mode),
         }
@@ -124,6 +125,12 @@ impl Check<'_> {
             return Ok(self.file.mode);
         }
         self.mode_without_set_id()
+    }
+
+    /// The mode after a `chown` that names neither owner nor group. Anybody can ask for that, and no kernel checks it.
+    fn mode_after_empty_chown(self) -> Result<u16> {
+        let drops = self.file.mode & (SET_UID | SET_GID) != 0 && self.keeps(self.acts_as_owner())?;
+        if drops { self.mode_without_set_id() } else { Ok(self.file.mode) }
     }
 
     /// Gives a new inode in this directory the group and set-group-id bit that the directory hands down.

@@ -313,10 +313,12 @@ impl Files {
         self: Arc<Self>,
         inode: InodeId,
         node: INodeNo,
-        changes: SetAttrs,
+        mut changes: SetAttrs,
         handle: Option<FileHandle>,
         caller: Caller,
     ) -> Result<FileAttr> {
+        // This is how `chown(-1, -1)` comes. The kernel sends the same before a write that must drop the bits too.
+        changes.drop_set_id |= changes == SetAttrs::default() && !inode.is_directory();
         if changes.size.is_some() {
             self.journals.guard(inode, || self.tree.database_name(node)).await?;
         }

@@ -90,6 +90,25 @@ fn a_program_that_an_ordinary_user_changes_is_no_longer_set_id() {
 }
 
 #[test]
+fn a_chown_that_names_nobody_drops_the_set_id_bits_but_not_for_a_stranger() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    for (user, setup, expected) in [
+        ("", "touch it; chown 1:1 it; chmod 6755 it", "755\n"),
+        ("", "touch it; chown 1:1 it; chmod 6745 it", "2745\n"),
+        ("", "mkdir it; chmod 6755 it", "6755\n"),
+        (AS_NOBODY, "touch it; chown 65534:65534 it; chmod 6755 it", "755\n"),
+        (AS_NOBODY, "touch it; chown 65534:1 it; chmod 2745 it", "745\n"),
+        (AS_NOBODY, "touch it; chmod 6777 it", "6777\n"),
+    ] {
+        let script = format!("rm -rf it; {setup}; {user} chown : it; stat -c %a {:?}", cluster.path(1, "it"));
+        assert_eq!(shell(&cluster.path(0, ""), &script), expected, "after {setup}; {user}");
+    }
+}
+
+#[test]
 fn an_ordinary_user_can_mount() {
     if !may_switch_user() {
         return;

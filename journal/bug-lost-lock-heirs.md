@@ -24,6 +24,8 @@ An opener that the kernel has told of refused stores is told a second time.
   No mount can tell the two apart. We refuse, and report it (`lost-lock-bystanders`).
 - Nothing shows whom a server works for. An orphan that has opened the locked file again looks like a rival that waits for the lock (`lost-lock-helpers`).
 - A mapping that was inherited without its descriptor is not seen (`lost-lock-helpers`). The list of mappings cannot settle that at a write-back: `munmap` takes a mapping off the list before it writes the pages back.
+- Nor is one whose descriptor is closed after the stores: the kernel takes the descriptor away, and only then writes the pages back. Nor is one whose opener and the lock's taker have both exited (both `lost-lock-helpers`).
+  We have not tried to note a program's files when its lock is found lost. That would still miss a mapping without a descriptor, and a `close` that comes before the mount has learnt of the loss.
 - If the kernel writes a daemon's pages back by itself during the pause, and the daemon has begun its `close` by the end of it, the write-back comes first and finds no descriptor. We have not seen that.
 
-**Tests.** In `posix/lost_locks.rs`, from `a_lost_lock_stops_an_orphan_that_works_for_its_holder` on. The two at the end are expected to fail.
+**Tests.** In `posix/lost_locks.rs`, from `a_lost_lock_stops_an_orphan_that_works_for_its_holder` on. The six at the end are expected to fail.

@@ -465,6 +465,58 @@ fn a_lost_lock_stops_the_stores_into_a_mapping_that_was_inherited_without_its_de
     assert!(!worker.succeeds("store"), "the next holder's data is overwritten");
 }
 
+/// A program maps `data`, and runs `setup`, which takes the lock. Once that is lost, it stores into the mapping and runs `end`.
+///
+/// Python's own mappings keep a descriptor.
+fn assert_stores_are_refused(setup: &str, end: &str) {
+    let cluster = Cluster::up("--sets 1");
+    fs::write(cluster.path(0, "data"), "before").unwrap();
+    let setup = format!(
+        "import time
+libc, data = ctypes.CDLL(None), os.open('data', os.O_RDWR)
+libc.mmap.restype = ctypes.c_void_p
+pages = ctypes.c_void_p(libc.mmap(None, ctypes.c_size_t(6), 3, mmap.MAP_SHARED, data, ctypes.c_long(0)))
+def sync(): libc.msync(pages, ctypes.c_size_t(6), {})
+def become_worker():
+    {AS_WORKER}
+def become_daemon():
+    parent = os.getpid()
+    {AS_DAEMON}
+    while os.getppid() == parent: time.sleep(0.01)
+{setup}",
+        libc::MS_SYNC
+    );
+    let mut program = Script::python(&cluster, &setup);
+    lose(&cluster, &["lock"], || fs::write(cluster.path(1, "data"), "theirs").unwrap());
+    assert!(program.succeeds(&format!("ctypes.memmove(pages, b'stale!', 6); {end}")));
+    let data = fs::read_to_string(cluster.path(1, "data")).unwrap();
+    assert_eq!(data, "theirs", "the next holder's data is overwritten");
+}
+
+#[test]
+#[ignore = "known issue: lost-lock-helpers"]
+fn a_lost_lock_stops_the_stores_of_a_worker_that_then_closes_the_inherited_file() {
+    assert_stores_are_refused("become_worker(); locked('lock')", "libc.close(data)");
+}
+
+#[test]
+#[ignore = "known issue: lost-lock-helpers"]
+fn a_lost_lock_stops_the_stores_of_a_daemon_that_then_closes_the_inherited_file() {
+    assert_stores_are_refused("become_daemon(); locked('lock')", "libc.close(data)");
+}
+
+#[test]
+#[ignore = "known issue: lost-lock-helpers"]
+fn a_lost_lock_stops_the_stores_of_a_daemon_that_has_inherited_only_the_mapping() {
+    assert_stores_are_refused("os.close(data); become_daemon(); locked('lock')", "sync()");
+}
+
+#[test]
+#[ignore = "known issue: lost-lock-helpers"]
+fn a_lost_lock_stops_the_stores_of_a_daemon_that_has_inherited_lock_and_mapping_from_two_processes() {
+    assert_stores_are_refused("become_daemon(); locked('lock'); become_daemon()", "sync()");
+}
+
 #[test]
 #[ignore = "known issue: lost-lock-bystanders"]
 fn a_lost_lock_does_not_stop_a_process_that_has_left_it_to_a_child() {

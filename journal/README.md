@@ -321,5 +321,6 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-late-mtime](bug-late-mtime.md) | `setxattr` moved a directory's mtime (partly open) |
 | [bug-restart-and-pause](bug-restart-and-pause.md) | A restart and a short pause together deleted open files |
 | [bug-no-room-beside-a-damaged-store](bug-no-room-beside-a-damaged-store.md) | Two damaged stores on disks over half full never healed, and `status` gave advice that could not work |
+| [bug-prefetch-and-exec](bug-prefetch-and-exec.md) | A prefetch and an `execve` could deadlock the mount |
 | [bug-second-salvage](bug-second-salvage.md) | A second salvage brought back what the first had found deleted |
 | [bug-salvage-not-taken-back](bug-salvage-not-taken-back.md) | A salvage of the wrong side could not be taken back |

@@ -20,7 +20,9 @@ use sixfold_fs::inode::{FileLock, FileLockOwner};
 use sixfold_fs::{Client, Error, Open, Unlocked};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::{HashMap, HashSet};
-use sixfold_protocol::timing::{CLAIM_RETRY_AFTER, CLAIM_RETRY_FOR, PREFETCH_END_WAIT_MAX, THREAD_POLL};
+use sixfold_protocol::timing::{
+    CLAIM_RETRY_AFTER, CLAIM_RETRY_FOR, PREFETCH_END_WAIT_MAX, THREAD_POLL, THREAD_WAIT_MAX,
+};
 
 use super::lock_shares::LockShares;
 use super::write_back::may_pass;
@@ -190,8 +192,10 @@ impl FileLocks {
     /// page cache as it ends, so those that have ended here cannot keep a lock beyond this `close`.
     async fn end_prefetch(&self, reads: &ReadTurns, handle: FileHandle, closer: Process) {
         let have_ended = reads.cancel(handle, |thread| closer.is_or_outlasts(thread));
+        // The reads may be waiting for an `execve` in their turn.
+        let limit = || if closer.is_starting() { THREAD_WAIT_MAX } else { PREFETCH_END_WAIT_MAX };
         let began = Instant::now();
-        while !have_ended() && began.elapsed() < PREFETCH_END_WAIT_MAX {
+        while !have_ended() && began.elapsed() < limit() {
             self.client.sleep(THREAD_POLL).await;
         }
     }

@@ -47,7 +47,7 @@ use super::notifications::Notifications;
 use super::permissions::{KernelPermissions, ReplyKind};
 use super::refresher::{Goal, Miss, OPENS_HANDLES, Refresher, Route};
 use super::sizes::Sizes;
-use super::syscall::Syscall;
+use super::syscall::{POLLS_MAX, Syscall};
 use super::waking::Watchers;
 use super::{KernelTree, Pages};
 use crate::attrs::file_attr;
@@ -76,6 +76,8 @@ pub(crate) struct KernelAttrs {
     watchers: OnceLock<Arc<Watchers>>,
     /// A caller can keep these waiting for good, so they are not the ones that watch setters.
     memory_readers: OnceLock<Watchers>,
+    /// For the callers of reads for the page cache, which the others may be waiting for.
+    reader_watchers: OnceLock<Watchers>,
     /// By thread, the file that its `CREATE` has made, until the `GETATTR` that follows in the same `open`.
     created: Mutex<HashMap<u32, FileAttr>>,
     long_writes: LongWrites,
@@ -102,6 +104,7 @@ impl KernelAttrs {
             refresher: OnceLock::new(),
             watchers: OnceLock::new(),
             memory_readers: OnceLock::new(),
+            reader_watchers: OnceLock::new(),
             created: Mutex::default(),
             long_writes: LongWrites::default(),
             entered: Entered::default(),
@@ -124,6 +127,7 @@ impl KernelAttrs {
             move |node, thread| _ = this.upgrade().map(|it| it.sizes.note_finished(node, thread));
         _ = self.refresher.set(Refresher::new(mount_point, connection.clone(), note_finished));
         _ = self.memory_readers.set(Watchers::new(connection.clone()));
+        _ = self.reader_watchers.set(Watchers::new(connection.clone()));
         let watchers = Arc::new(Watchers::new(connection.clone()));
         let notifications = Arc::new(Notifications::new(device, connection));
         _ = self.watchers.set(watchers.clone());
@@ -453,7 +457,7 @@ impl KernelAttrs {
                         self.client.sleep(THREAD_POLL * tries.start).await;
                         continue;
                     }
-                    if Syscall::of(thread, &self.client).await.is_some_and(|call| call.splices()) {
+                    if self.is_splicing(thread, POLLS_MAX).await {
                         return Err(Errno::EINTR.into());
                     }
                 }
@@ -474,14 +478,18 @@ impl KernelAttrs {
     /// time, or leaves the pages as stale as a mapping's.
     async fn is_for_splice(&self, handle: FileHandle, thread: u32) -> bool {
         // The thread waits for its first read, but may have gone on by the time that a read ahead arrives.
-        let call = match self.handles.splices(handle) {
+        let is_splice = match self.handles.splices(handle) {
             Some(true) => return true,
-            Some(false) => Syscall::at_once(thread),
-            None => Syscall::of(thread, &self.client).await,
+            Some(false) => self.is_splicing(thread, 1).await,
+            None => self.is_splicing(thread, POLLS_MAX).await,
         };
-        let is_splice = call.is_some_and(|call| call.splices());
         self.handles.note_page_read(handle, is_splice);
         is_splice
+    }
+
+    async fn is_splicing(&self, thread: u32, polls: usize) -> bool {
+        let Some(watchers) = self.reader_watchers.get() else { return false };
+        Syscall::of_reader(thread, polls, watchers, &self.client).await.is_some_and(|call| call.splices())
     }
 
     /// Whether a thread is seen to keep the kernel's lock on the inode.

@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::sync::mpsc;
 use std::thread;
 
-use rustix::fs::sendfile;
+use rustix::fs::{Advice, fadvise, sendfile};
 use rustix::mount::{UnmountFlags, mount_bind, unmount};
 use rustix::thread::gettid;
 
@@ -60,4 +60,24 @@ fn the_mount_goes_on_while_it_cannot_read_a_setters_state() {
     eventually("the stat returns", || stat.is_finished());
     unmount(&state, UnmountFlags::DETACH).unwrap();
     assert_eq!(stat.join().unwrap(), 4);
+}
+
+/// The same goes for a thread that has asked for pages ahead of need.
+#[test]
+fn the_mount_goes_on_while_it_cannot_read_a_prefetchers_call() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    shell(&cluster.dir, "mkfifo gate; echo text > mnt/0/file");
+    let (file, gate) = (open(&cluster, 0), cluster.dir.join("gate"));
+    let call = format!("/proc/{}/syscall", gettid().as_raw_nonzero());
+    let _shut = File::options().read(true).write(true).open(&gate).unwrap();
+    mount_bind(&gate, &call).unwrap();
+    fadvise(&file, 0, None, Advice::WillNeed).unwrap();
+    let path = cluster.path(0, "dir");
+    let mkdir = thread::spawn(move || fs::create_dir(path).unwrap());
+    eventually("the mkdir returns", || mkdir.is_finished());
+    unmount(&call, UnmountFlags::DETACH).unwrap();
+    mkdir.join().unwrap();
 }

@@ -33,8 +33,7 @@ pub(crate) struct Handle {
     opened_at: Instant,
     /// Whether stores can be made through a shared mapping of it.
     may_store: bool,
-    /// A file lock on the inode was lost while this was open, so pages mapped through this handle must not be committed.
-    outlived_a_lock: bool,
+    write_back: WriteBack,
     refusal: Option<Refusal>,
     /// When the kernel was last given the size on this handle's behalf: as it was opened, or as it took a file lock.
     caught_up_at: Instant,
@@ -43,6 +42,28 @@ pub(crate) struct Handle {
     short_reads: Arc<ShortReads>,
     _open: Open,
     following: Following,
+}
+
+/// Whether the pages that are mapped through a handle may be committed.
+#[derive(Clone, Copy, PartialEq)]
+enum WriteBack {
+    Allowed,
+    /// A lost file lock on the inode was let go at that time, and the pages may have stores that were made under it.
+    RefusedSince(Instant),
+    /// By that time the kernel had dropped all such pages.
+    AllowedFrom(Instant),
+    /// The mount has lost its claim on shared memory. A program that goes on using that memory knows nothing of the loss.
+    RefusedForGood,
+}
+
+impl WriteBack {
+    fn allows(self, began: Instant) -> bool {
+        match self {
+            Self::Allowed => true,
+            Self::AllowedFrom(from) => began > from,
+            Self::RefusedSince(_) | Self::RefusedForGood => false,
+        }
+    }
 }
 
 /// The last refusal of stores that may have been made through a handle.
@@ -74,7 +95,7 @@ impl Handles {
             opener,
             opened_at: Instant::now(),
             may_store,
-            outlived_a_lock: false,
+            write_back: WriteBack::Allowed,
             refusal: None,
             caught_up_at: Instant::now(),
             splices: None,
@@ -139,19 +160,33 @@ impl Handles {
     }
 
     /// Makes the write-back of mapped pages fail for every handle that `inode` has now.
-    pub(crate) fn refuse_write_back(&self, inode: InodeId) {
-        for handle in self.table.lock().open.values_mut() {
-            handle.outlived_a_lock |= handle.inode == inode;
+    pub(crate) fn refuse_write_back(&self, inode: InodeId, is_for_good: bool) {
+        for handle in self.table.lock().open.values_mut().filter(|handle| handle.inode == inode) {
+            let is_for_good = is_for_good || handle.write_back == WriteBack::RefusedForGood;
+            handle.write_back =
+                if is_for_good { WriteBack::RefusedForGood } else { WriteBack::RefusedSince(Instant::now()) };
         }
     }
 
-    pub(crate) fn may_write_back(&self, id: FileHandle) -> bool {
-        self.table.lock().open.get(&id).is_none_or(|handle| !handle.outlived_a_lock)
+    /// Ends that, once the kernel has dropped every page that `node` had at the time `dropped_from`.
+    pub(crate) fn allow_write_back(&self, node: INodeNo, dropped_from: Instant) {
+        for handle in self.table.lock().open.values_mut() {
+            if matches!(handle.write_back, WriteBack::RefusedSince(since) if since < dropped_from)
+                && handle.following.node() == node
+            {
+                handle.write_back = WriteBack::AllowedFrom(Instant::now());
+            }
+        }
+    }
+
+    /// Whether a write-back that `began` at that time may be committed.
+    pub(crate) fn may_write_back(&self, id: FileHandle, began: Instant) -> bool {
+        self.table.lock().open.get(&id).is_none_or(|handle| handle.write_back.allows(began))
     }
 
     /// The same, for pages that may have been mapped through any handle of `inode`.
-    pub(crate) fn may_all_write_back(&self, inode: InodeId) -> bool {
-        !self.table.lock().open.values().any(|handle| handle.inode == inode && handle.outlived_a_lock)
+    pub(crate) fn may_all_write_back(&self, inode: InodeId, began: Instant) -> bool {
+        self.table.lock().open.values().all(|handle| handle.inode != inode || handle.write_back.allows(began))
     }
 
     pub(crate) fn note_caught_up(&self, id: FileHandle) {

@@ -319,7 +319,9 @@ impl FileLocks {
     async fn prepare_use(&self, lock: &SetLock) -> Result<()> {
         let SetLock { inode, node, handle, owner, kind, .. } = *lock;
         if !self.is_within_claim(inode, owner) {
+            let began = Instant::now();
             self.catch_up(inode, node).await?;
+            self.handles.allow_write_back(node, began);
             self.handles.note_caught_up(handle);
         }
         let is_refused = kind == LockType::Read
@@ -523,7 +525,7 @@ impl FileLocks {
         // The client stops fencing the file once a lost lock is unlocked, but the kernel may still have mapped
         // pages that were changed under that lock.
         if !matches!(result, Ok(Unlocked::Cleanly) | Err(Error::TooManyFileLocks)) {
-            self.handles.refuse_write_back(inode);
+            self.handles.refuse_write_back(inode, owner == self.owner(WHOLE_MOUNT, false));
         }
         Ok(result.map(drop)?)
     }

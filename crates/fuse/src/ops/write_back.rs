@@ -60,12 +60,13 @@ impl WriteBacks {
 
     /// Commits the stores in pages that were mapped through `handle`, and returns whether there were any.
     pub(super) async fn commit(&self, to: Position, handle: FileHandle, data: Bytes) -> Result<bool> {
+        let began = Instant::now();
         let _turn = self.turns.acquire().await;
         let stored = self.pages.stored(to.node, to.offset, &data);
         for (stored, start) in stored.chunks(PATCH_BYTES_MAX).zip((0..).step_by(PATCH_BYTES_MAX)) {
             let (offset, piece) = (to.offset + start as u64, data.slice(start..start + stored.len()));
             if let Some(patch) = Patch::new(offset, &piece, stored) {
-                self.persist(to.inode, patch, || self.handles.may_write_back(handle)).await?;
+                self.persist(to.inode, patch, || self.handles.may_write_back(handle, began)).await?;
             }
             self.pages.note_committed(to.node, offset, &piece);
         }
@@ -74,12 +75,12 @@ impl WriteBacks {
 
     /// Commits the bytes that a read is about to put into a mapping, whose pages may have left the page cache.
     pub(super) async fn commit_read(&self, MappedRead { inode, offset, data }: MappedRead) -> Result<()> {
-        let bytes = offset..offset.saturating_add(data.len() as u64);
+        let (bytes, began) = (offset..offset.saturating_add(data.len() as u64), Instant::now());
         // Earlier stores to these bytes must be committed first.
         self.pages.drop_mapped(inode, bytes.clone()).await;
         for (piece, offset) in data.chunks(PATCH_BYTES_MAX).zip(bytes.clone().step_by(PATCH_BYTES_MAX)) {
             if let Some(patch) = Patch::new(offset, &data.slice_ref(piece), &vec![true; piece.len()]) {
-                self.persist(inode, patch, || self.handles.may_all_write_back(inode)).await?;
+                self.persist(inode, patch, || self.handles.may_all_write_back(inode, began)).await?;
             }
         }
         self.pages.drop_mapped(inode, bytes).await;

@@ -442,6 +442,30 @@ exit(any(all(is_dropped(lambda: in_child(start)) for _ in range(20)) for start i
     assert!(script.succeeds(&format!("python3 -c \"{program}\"")));
 }
 
+#[test]
+fn stores_under_a_new_lock_count_and_those_under_the_lost_one_do_not() {
+    let cluster = Cluster::up("--sets 1");
+    let mut programs = ["flock", "lockf"].map(|call| {
+        fs::write(cluster.path(0, call), "000").unwrap();
+        let setup = format!(
+            "data = os.open('{call}', os.O_RDWR); pages = mmap.mmap(data, 0); pages[0]
+def lock(): fcntl.{call}(data, fcntl.LOCK_EX)
+def unlock():
+    try: fcntl.{call}(data, fcntl.LOCK_UN)
+    except OSError: pass
+lock()"
+        );
+        (call, Script::python(&cluster, &setup))
+    });
+    lose(&cluster, &["flock"], || {
+        eventually("the lock is free", || try_range(&open_named(&cluster, 1, "lockf"), libc::F_WRLCK, 0, 0));
+    });
+    for (call, program) in &mut programs {
+        assert!(program.succeeds("pages[0] += 1; unlock(); pages[1] += 1; lock(); pages[2] += 1; unlock()"));
+        assert_eq!(fs::read_to_string(cluster.path(1, call)).unwrap(), "001", "under {call}");
+    }
+}
+
 /// The file stays open a second time, so only the kernel's report of the last `close` tells that its lock has gone.
 #[test]
 fn a_program_goes_on_as_soon_as_it_has_closed_its_lost_locks_however_many_they_are() {
@@ -515,6 +539,16 @@ fn a_lost_lock_stops_the_stores_of_a_daemon_that_has_inherited_only_the_mapping(
 #[ignore = "known issue: lost-lock-helpers"]
 fn a_lost_lock_stops_the_stores_of_a_daemon_that_has_inherited_lock_and_mapping_from_two_processes() {
     assert_stores_are_refused("become_daemon(); locked('lock'); become_daemon()", "sync()");
+}
+
+#[test]
+#[ignore = "known issue: silent-unlock"]
+fn an_unlock_fails_if_the_stores_under_its_lock_are_refused() {
+    let cluster = Cluster::up("--sets 1");
+    fs::write(cluster.path(0, "data"), "0").unwrap();
+    let mut program = Script::python(&cluster, "lock, pages = locked('data'), mapped('data'); pages[0]");
+    lose(&cluster, &["data"], || {});
+    assert!(!program.succeeds("pages[0] += 1; fcntl.flock(lock, fcntl.LOCK_UN)"), "the loss is not reported");
 }
 
 #[test]

@@ -69,7 +69,7 @@ impl WriteBack {
 /// The last refusal of stores that may have been made through a handle.
 struct Refusal {
     at: Option<Uptime>,
-    /// The processes that have been told of it, or have caused it.
+    /// The processes that have been told of it, or are left to the kernel.
     told: Vec<u32>,
 }
 
@@ -138,15 +138,16 @@ impl Handles {
         (handles.map(|handle| handle.opener).collect(), since.unwrap_or_else(Instant::now))
     }
 
-    /// Notes that a write-back has been refused for a lock that `takers` have lost.
+    /// Notes that a write-back has failed.
     ///
-    /// The kernel tells only the first to ask of those that share an open file, and of those that close the file. That may be
-    /// the lock's holder, while the stores were another's.
-    pub(crate) fn note_refused_stores(&self, inode: InodeId, takers: &[u32]) {
+    /// The kernel tells only the first to ask of those that share an open file, and of those that close the file. The stores may
+    /// have been another's. So the mount tells all of them, except an opener that `is_first`.
+    pub(crate) fn note_refused_stores(&self, inode: InodeId, is_first: impl Fn(u32) -> bool) {
         let at = Uptime::now();
         for handle in self.table.lock().open.values_mut().filter(|it| it.inode == inode && it.may_store) {
-            let mut told = takers.to_vec();
-            told.retain(|&taker| handle.refusal.as_ref().is_none_or(|earlier| earlier.told.contains(&taker)));
+            let opener = handle.opener.id;
+            let knows_earlier = handle.refusal.as_ref().is_none_or(|earlier| earlier.told.contains(&opener));
+            let told = Vec::from_iter((knows_earlier && is_first(opener)).then_some(opener));
             handle.refusal = Some(Refusal { at, told });
         }
     }

@@ -353,6 +353,10 @@ impl Authors {
     }
 }
 
+pub(crate) fn ancestors(process: u32) -> impl Iterator<Item = u32> {
+    lineage(process, Status::of).skip(1)
+}
+
 /// A thread's process, and its ancestors. The mount may descend from a program with a lock, but does not work for it.
 fn lineage(thread: u32, status: impl Fn(u32) -> Option<Status>) -> impl Iterator<Item = u32> {
     let process = status(thread).map_or(thread, |status| status.process);

@@ -16,7 +16,7 @@ use tokio::sync::Semaphore;
 use super::Position;
 use crate::handles::Handles;
 use crate::meter::Meter;
-use crate::programs::Lockers;
+use crate::programs::{Lockers, ancestors};
 use crate::quirks::{MappedRead, Pages};
 
 /// The kernel sends all of a mapping's pages at once, and this many write-backs are committed at a time.
@@ -66,7 +66,9 @@ impl WriteBacks {
         for (stored, start) in stored.chunks(PATCH_BYTES_MAX).zip((0..).step_by(PATCH_BYTES_MAX)) {
             let (offset, piece) = (to.offset + start as u64, data.slice(start..start + stored.len()));
             if let Some(patch) = Patch::new(offset, &piece, stored) {
-                self.persist(to.inode, patch, || self.handles.may_write_back(handle, began)).await?;
+                let persisted =
+                    self.persist(to.inode, patch, || self.handles.may_write_back(handle, began)).await;
+                persisted.inspect_err(|error| self.note_refusal(to.inode, error))?;
             }
             self.pages.note_committed(to.node, offset, &piece);
         }
@@ -103,14 +105,20 @@ impl WriteBacks {
                 Err(error) if may_pass(&error) && self.has_time_to_retry(set) => {
                     self.client.sleep(WRITE_BACK_RETRY_AFTER).await;
                 }
-                Err(Error::FileLockLost(locked)) if locked != inode => {
-                    self.handles.note_refused_stores(inode, &self.lockers.takers(locked));
-                    return Err(Error::FileLockLost(locked));
-                }
                 Err(error) => return Err(error),
             }
         }
         Err(Error::FileLockLost(inode))
+    }
+
+    /// A process that is alone with its open file hears of the failure from the kernel, and must not get a second error later.
+    /// An opener is taken to be alone unless a descendant has a lock on the file in question, or the lost lock is not its own.
+    fn note_refusal(&self, inode: InodeId, error: &Error) {
+        let locked = if let Error::FileLockLost(locked) = *error { locked } else { inode };
+        let takers = self.lockers.takers(locked);
+        let parents = Vec::from_iter(takers.iter().flat_map(|taker| ancestors(*taker)));
+        let is_alone = |opener| !parents.contains(&opener) && (locked == inode || takers.contains(&opener));
+        self.handles.note_refused_stores(inode, is_alone);
     }
 
     /// Notes a failure.

@@ -347,6 +347,38 @@ def replace_worker():
 }
 
 #[test]
+fn a_process_is_told_of_its_refused_stores_whichever_file_is_locked_and_although_it_has_a_lock_too() {
+    let cluster = Cluster::up("--sets 1");
+    let cases = [("a", "a", true), ("b", "b", false), ("c", "c.lock", true), ("d", "d.lock", false)];
+    let mut programs = cases.map(|(data, lock, is_worker)| {
+        fs::write(cluster.path(0, data), "0").unwrap();
+        let mut setup = format!(
+            "pages, (ready, say), (wait, end) = mapped('{data}'), os.pipe(), os.pipe()
+def lock(byte): fcntl.lockf(os.open('{lock}', os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX, 1, byte)
+if not os.fork():
+    os.close(end); lock(0); os.write(say, b'.'); os.read(wait, 1)
+    try: pages.flush()
+    except OSError: pass
+    os.write(say, b'.'); os.read(wait, 1); os._exit(0)
+os.read(ready, 1)\n"
+        );
+        if is_worker {
+            setup += "if os.fork(): os.close(end); os.wait(); os.wait(); os._exit(0)";
+        }
+        Script::python(&cluster, &setup)
+    });
+    lose(&cluster, &[], || {
+        for (_, lock, _) in cases {
+            eventually("the lock is free", || try_range(&open_named(&cluster, 1, lock), libc::F_WRLCK, 0, 0));
+        }
+    });
+    for (program, case) in programs.iter_mut().zip(cases) {
+        assert!(program.succeeds("lock(1); pages[0] += 1; os.write(end, b'.'); os.read(ready, 1)"));
+        assert!(!program.succeeds("pages.flush()"), "the loss is not reported in {case:?}");
+    }
+}
+
+#[test]
 fn a_lost_lock_stops_the_stores_of_a_daemon_whose_first_thread_has_exited() {
     let cluster = Cluster::up("--sets 1");
     fs::write(cluster.path(0, "data"), "0").unwrap();
@@ -549,6 +581,23 @@ fn an_unlock_fails_if_the_stores_under_its_lock_are_refused() {
     let mut program = Script::python(&cluster, "lock, pages = locked('data'), mapped('data'); pages[0]");
     lose(&cluster, &["data"], || {});
     assert!(!program.succeeds("pages[0] += 1; fcntl.flock(lock, fcntl.LOCK_UN)"), "the loss is not reported");
+}
+
+#[test]
+#[ignore = "known issue: silent-unlock"]
+fn a_parent_that_has_lost_its_lock_is_told_although_its_child_has_had_the_kernels_report() {
+    let cluster = Cluster::up("--sets 1");
+    fs::write(cluster.path(0, "data"), "0").unwrap();
+    let setup = "pages, (wait, end) = mapped('data'), os.pipe()
+if not os.fork():
+    os.close(end); os.read(wait, 1)
+    try: pages.flush()
+    finally: os._exit(0)
+locked('lock')";
+    let mut parent = Script::python(&cluster, setup);
+    lose(&cluster, &["lock"], || {});
+    assert!(parent.succeeds("pages[0] += 1; os.close(end); os.wait()"));
+    assert!(!parent.succeeds("pages.flush()"), "the loss is not reported");
 }
 
 #[test]

@@ -348,8 +348,14 @@ impl Authors {
 
     /// Whether a process has a file open to read and write. Its list of mappings would say more, but a read of that list can wait
     /// for an `munmap` that is waiting for this very write-back.
+    ///
+    /// A process whose files are hidden may have inherited whatever its ancestors have opened.
     fn may_store(&self, process: u32, file: InodeId) -> bool {
-        self.open_files(process).is_some_and(|open| open.find(file, &self.shared.tree) == Some(true))
+        let is_author = |id| self.authors.iter().any(|author| author.id == id);
+        match self.open_files(process) {
+            Some(open) => open.find(file, &self.shared.tree) == Some(true),
+            None => self.lineage(process).any(is_author) && proc::hides_files(process),
+        }
     }
 }
 

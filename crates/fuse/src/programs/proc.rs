@@ -1,7 +1,7 @@
 //! What `/proc` shows of a process's descent and of its files.
 
-use std::fs;
 use std::sync::OnceLock;
+use std::{fs, io};
 
 use fuser::INodeNo;
 use sixfold_protocol::InodeId;
@@ -104,6 +104,12 @@ pub(super) fn files_open_in(process: u32, most: usize, tree: &KernelTree) -> Opt
         let threads = fs::read_dir(format!("/proc/{process}/task")).ok()?.flatten();
         threads.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).find_map(through)
     })?
+}
+
+/// Whether the mount may not trace a process. One that has no files left is not hidden.
+pub(super) fn hides_files(process: u32) -> bool {
+    let listing = || fs::read_dir(format!("/proc/{process}/fdinfo"));
+    *IS_PROC_OURS && listing().is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied)
 }
 
 fn files_seen_by(process: u32, most: usize, tree: &KernelTree) -> Option<OpenFiles> {

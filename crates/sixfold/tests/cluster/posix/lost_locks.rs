@@ -14,6 +14,7 @@ use sixfold_protocol::InodeId;
 
 use super::file_locks::try_range;
 use super::programs::{ADD_TAKE, Sqlite};
+use super::stale_ends::BlindMount;
 use super::unlinked::wait_until_deleted;
 use super::{may_switch_user, open_named, shell, together};
 use crate::support::{Cluster, Node, eventually};
@@ -193,6 +194,34 @@ fn a_lost_lock_stops_the_stores_into_a_mapping_that_its_holder_has_inherited() {
         assert!(!script.succeeds("store"), "{name}");
         assert_eq!(fs::read(cluster.path(1, name)).unwrap(), b"theirs");
     }
+}
+
+#[test]
+fn a_lost_lock_stops_the_stores_into_an_inherited_mapping_on_a_mount_that_may_not_trace_its_holder() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let pid_file = cluster.dir.join("pid");
+    let mut command = Command::new("setpriv");
+    command
+        .args(["--bounding-set", "-sys_ptrace", "sh", "-c", r#"echo $$ > "$0"; exec "$@""#])
+        .arg(&pid_file);
+    let mount = BlindMount::under(command, &cluster, "user");
+    let signal = |name| shell(&cluster.dir, &format!("kill -{name} $(cat pid)"));
+    let [data, other, lock] = ["data", "other", "lock"].map(|name| {
+        fs::write(cluster.path(1, name), "before").unwrap();
+        mount.0.join(name).display().to_string()
+    });
+    let mut worker = Script::mapping(&cluster, &data, &format!("{AS_WORKER}\n{}", take_lock(&lock)));
+    let mut stranger = Script::mapping(&cluster, &other, "");
+    signal("STOP");
+    eventually("the lock is free", || flock(open_named(&cluster, 1, "lock"), TRY).is_ok());
+    open_named(&cluster, 1, "data").write_all_at(b"theirs", 0).unwrap();
+    signal("CONT");
+    assert!(!worker.succeeds("store"), "the next holder's data is overwritten");
+    assert_eq!(fs::read(cluster.path(1, "data")).unwrap(), b"theirs");
+    assert!(stranger.succeeds("store"));
 }
 
 #[test]

@@ -643,3 +643,26 @@ os.close(lock)";
     lose(&cluster, &["lock"], || {});
     assert!(parent.succeeds("store"), "a process without the lock is stopped");
 }
+
+#[test]
+#[ignore = "known issue: lost-lock-reads"]
+fn a_program_that_has_lost_its_lock_does_not_read_the_next_holders_changes() {
+    let cluster = Cluster::up("--sets 1");
+    fs::write(cluster.path(0, "data"), "before").unwrap();
+    let mut reader = Script::python(&cluster, "data = locked('data')");
+    lose(&cluster, &["data"], || fs::write(cluster.path(1, "data"), "theirs").unwrap());
+    assert!(!reader.succeeds("os.pread(data, 6, 0)"), "the file has changed under a lock");
+}
+
+#[test]
+#[ignore = "known issue: remounted-lock"]
+fn a_lock_that_is_lost_with_its_mount_stops_its_program_on_the_next_mount() {
+    let cluster = Cluster::up("--sets 1");
+    let mut script = Script::start(&cluster, "exec 9> lock; flock 9; exec bash");
+    assert!(script.succeeds("true"));
+    cluster.crash_and_remount(0);
+    eventually("the lock is free", || flock(open_named(&cluster, 1, "lock"), TRY).is_ok());
+    fs::write(cluster.path(1, "data"), "theirs").unwrap();
+    let change = format!("echo ours > {:?}", cluster.path(0, "data"));
+    assert!(!script.succeeds(&change), "the next holder's data is overwritten");
+}

@@ -489,6 +489,17 @@ fn fionread_on_a_paused_mount_sees_what_another_machine_has_appended() {
     assert_eq!(size_in_a_pause(&Cluster::up("--sets 1")).0, 8, "the kernel went by its old size");
 }
 
+#[test]
+#[ignore = "known issue: kernel-size"]
+fn fionread_on_a_dead_mount_fails() {
+    let cluster = Cluster::up("--sets 1");
+    fs::write(cluster.path(0, "file"), "old.").unwrap();
+    let file = File::open(cluster.path(0, "file")).unwrap();
+    cluster.crash_and_remount(0);
+    fs::write(cluster.path(1, "file"), "old.new.").unwrap();
+    assert_ne!(rustix::io::ioctl_fionread(&file), Ok(4), "the kernel went by its old size");
+}
+
 /// A writer that dies between its commit and its notice has told no watcher.
 #[test]
 #[ignore = "known issue: kernel-size"]

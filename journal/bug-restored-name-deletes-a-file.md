@@ -13,15 +13,39 @@ The count is never lowered, and is raised only if it has not changed since the c
 That tester also found that a moved directory gets its old name back. The repair now walks down from the root, and keeps the first name by which it reaches each directory. It prefers the name that the directory's own `parent` confirms.
 It cannot go by `parent` alone, since that directory may itself be out of reach. One transaction checks the name that stays, removes the other, and sets `parent`.
 
-**What stays** (`partial-restore`). The operator must run the repair before anybody removes such a name. Nothing enforces that. A file does not know its names, so only a walk of the whole tree can tell.
-A set whose six folders have all gone back looks as if it had been switched off, so its servers cannot ask for that walk either.
+That repair cost a new operation in wire version 18, for administrators only. But nothing made the operator run it before anybody removed such a name.
 
-**An attempt that failed.** We had the mount's lookup give `EIO` for a directory's name if its `parent` has another name for it. Then we moved forty directories, restored one of two sets, and ran `rm -r` on each old name that had come back.
+## Guards in the inode do not work
+
+**A directory's `parent`.** We had the mount's lookup give `EIO` for a directory's name if its `parent` has another name for it. Then we moved forty directories, restored one of two sets, and ran `rm -r` on each old name that had come back.
 All nine were deleted with their contents. A first subdirectory is usually placed on its parent's set, so its `parent` had gone back too, and confirmed the old name. The check refused only the new one. We left it out.
 
-**What might work,** and has not been tried: each inode could keep a checksum of its names, and refuse to lose its last link through another name. That changes every link, rename and removal, and needs a migration that walks the tree.
-It too would trust an inode that has gone back with the old name.
+**A checksum of the names in each inode** would fail in the same way, so we did not build it. A file is made on its directory's set. After a restore of that set, the file and its old name are exactly as they were before the move.
+No check that reads only those two can tell the removal of that name from an ordinary one. The evidence is on the set that did not go back.
 
-**Cost.** A new operation in wire version 18, for administrators only.
+## The sets vouch for each other
 
-**Tests,** in the cluster tests of `fsck`: `a_file_outlasts_a_name_that_it_did_not_count_once_its_count_is_raised`, `a_repair_leaves_each_directory_one_name_and_every_file_within_reach` and `nothing_is_mended_while_the_volume_changes`.
+Each set now keeps a [tally](../docs/PROTOCOL.md#sets-from-different-times) for each other set, which mounts advance after a change of names across the two. A set that has heard a higher number than its peer has shows that the peer has gone back.
+Mounts then refuse `unlink`, `rmdir` and `rename` with `EPERM`, and their logs name the command to run. `fsck --repair` lifts that.
+
+The guard is built to err on one side. Only the loss of a committed write can set it off, or a hostile writer. A tally that cannot be read or written fails no call.
+A repair lifts the guard even if it leaves problems, because some can only be solved by a removal.
+
+**Tried against the fix.** Three mounts moved and linked files across three sets for 150 s, while servers were killed and paused and mounts paused. No removal was refused.
+A mount that started before the restored set did still lost a file, because its one wait for the tallies had been used up during the outage. An outage no longer counts against it, and a removal also waits 0.5 s for its own set's fifth server.
+
+**Cost.** A new operation, in wire version 19. The tallies are extended attributes of the counters, so the disk format stays. A mount that changes names across two sets makes up to three small commits a second for that pair, which no call waits for.
+A mount that starts sends three requests for each pair of sets, and a removal or rename waits up to 0.5 s for them. On a mount that has started during an outage, a removal in that set fails 0.5 s later than it did. After a partial restore nobody can remove or rename anything until the repair has run, and that needs every server.
+
+## What stays
+
+`partial-restore` is still open where the tallies show nothing, or are not read:
+
+- A salvage can take back some inodes of a set and not others. A mount that runs on through it does not look at the tallies again until it changes names across the sets.
+- One of the two sets cannot write, or takes over 0.5 s to answer. To refuse then would make every set's removals depend on all the others.
+- No tally was advanced for any move since the backup. That takes a mount or a set that stops within a second of each such move, or a backup from before wire version 19 with all the moves from then too.
+- An old name lets its old users read and write the file, before and after the repair.
+
+**Tests.** In the cluster tests of `fsck`: `a_file_outlasts_a_name_that_it_did_not_count_once_its_count_is_raised`, `a_repair_leaves_each_directory_one_name_and_every_file_within_reach` and `nothing_is_mended_while_the_volume_changes`.
+With real restores: `names_that_a_restore_brings_back_cannot_be_removed_until_they_are_mended`, `a_link_that_a_restore_leaves_uncounted_keeps_its_file` and `sets_that_go_back_together_need_no_repair`.
+`a_file_outlasts_a_name_that_it_did_not_count` is expected to fail: it plants a name of which no tally knows.

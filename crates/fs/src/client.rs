@@ -30,6 +30,7 @@ use crate::listings::Listings;
 use crate::numbers::InodeNumbers;
 use crate::ops::{Op, Operation, Output, Request, Stat};
 use crate::retries::Retries;
+use crate::tallies::Tallies;
 use crate::transaction::{self, Coordinator};
 use crate::{Conflict, Error, InodeState, Result, Stats};
 
@@ -57,6 +58,7 @@ struct Shared {
     bookmarks: Bookmarks,
     closes: Closes,
     coordinator: Coordinator,
+    tallies: Tallies,
     stats: Mutex<Stats>,
 }
 
@@ -81,6 +83,11 @@ impl Client {
     /// The same client, whose changes to any file fail once `program` has lost a file lock.
     pub fn for_program(self, program: Arc<dyn Program>) -> Self {
         Self { program: Some(program), ..self }
+    }
+
+    /// A clone for work in the background, which belongs to no user, program or call.
+    pub(crate) fn for_itself(&self) -> Self {
+        Self { identity: Identity::default(), program: None, is_admitted: false, ..self.clone() }
     }
 
     /// Waits until the servers have room for a call of several steps on these `inodes`. Returns a clone to make the steps
@@ -199,6 +206,10 @@ impl Client {
 
     pub(crate) fn coordinator(&self) -> &Coordinator {
         &self.shared.coordinator
+    }
+
+    pub(crate) fn tallies(&self) -> &Tallies {
+        &self.shared.tallies
     }
 }
 

@@ -409,6 +409,10 @@ pub const SLOW_DECIDER_POLL: Duration = millis(250);
 /// A transaction whose intent has taken this long may be waiting for a lost reader. It has the leases on its later inodes
 /// recalled meanwhile.
 pub const RECALL_AHEAD_AFTER: Timeout = Timeout::new(100, 3);
+/// How often at most a mount advances the tallies of two sets, or looks at those that are not known to agree.
+pub const TALLY_EVERY: Duration = millis(1000);
+/// How long a removal or a rename waits for such a look.
+pub const TALLY_PATIENCE: Duration = millis(500);
 /// How long a create waits for a counter of inode numbers while its set can write. That outlasts a change of home.
 pub const RESERVE_WITHIN: Timeout = Timeout::new(2000, 10);
 /// The same, once every home has declined. None of them is asked again for [`SHUN_FOR`].

@@ -101,7 +101,7 @@ impl Request {
         if op.properties().is_write {
             sender.needs(Role::Client)?;
         }
-        if inode.is_counter() && !matches!(op, Op::ReserveNumbers(_)) {
+        if inode.is_counter() && !matches!(op, Op::ReserveNumbers(_) | Op::UpdateTally(_)) {
             sender.needs(Role::Admin)?;
         }
         ensure(verdicts.is_empty() || self.may_pass_intents(), "a change rests on supposed verdicts")?;

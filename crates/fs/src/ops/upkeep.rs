@@ -4,15 +4,17 @@ use std::ops::Range;
 
 use serde::Deserialize;
 use sixfold_log::{ExpiredReplies, Properties};
-use sixfold_protocol::WallTime;
 use sixfold_protocol::access::Role;
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::validate::{Checked, Sender};
+use sixfold_protocol::{SetId, WallTime, wire};
 
 use super::transaction::clear_vote_slots;
 use super::{Operation, Step, View};
 use crate::inode::{Attrs, Life};
+use crate::item::Family;
 use crate::numbers::Circumstances;
+use crate::{Error, Tally};
 
 /// Gives a block of inode numbers that nobody else will use. A set's counter has the end of the last block as its size,
 /// and an administrator can raise the count by raising that. The argument is the client's time.
@@ -33,6 +35,55 @@ impl Operation for ReserveNumbers {
         let block = inode.state_mut().numbering.get_or_insert_default().take_block(attrs.size, &leader);
         inode.store_attrs(Attrs { size: block.end, ..attrs });
         Ok(block)
+    }
+}
+
+/// Takes a step on the [`Tally`] that a counter keeps for the set `peer`, whose own is `theirs`. Gives the result.
+///
+/// A tally is an extended attribute of the counter. Advancing it twice does no harm.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct UpdateTally {
+    pub peer: SetId,
+    pub step: TallyStep,
+    pub theirs: Tally,
+}
+
+/// What to do with a [`Tally`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub enum TallyStep {
+    /// Nothing. This too counts as a write, so that no client gets a lease on the counter.
+    Look,
+    /// Counts one more, unless the set has gone back. The sign of that must stay.
+    Advance,
+    /// Counts on from what the peer has heard. The caller must have mended the tree.
+    Resume,
+}
+
+impl Operation for UpdateTally {
+    type Output = Tally;
+    const PROPERTIES: Properties =
+        Properties { prefers_home: true, is_step: true, ..Properties::IDEMPOTENT_WRITE };
+
+    fn validate(&self, sender: Sender) -> Checked {
+        let Self { peer: _, step, theirs: _ } = self;
+        if *step == TallyStep::Resume { sender.needs(Role::Admin) } else { Ok(()) }
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<Tally> {
+        if !inode.id().is_counter() {
+            return Err(Error::Invalid.into());
+        }
+        let (attrs, theirs) = (inode.attrs()?, self.theirs);
+        let key = Family::Xattr.key(format!("tally.{}", self.peer.0).as_bytes());
+        let tally: Tally = inode.item(&key)?.and_then(|value| wire::decode(&value).ok()).unwrap_or_default();
+        if self.step == TallyStep::Look || self.step == TallyStep::Advance && tally.own < theirs.heard {
+            return Ok(tally);
+        }
+        let tally =
+            Tally { own: tally.own.max(theirs.heard).saturating_add(1), heard: tally.heard.max(theirs.own) };
+        inode.store_item(key, Some(wire::encode(&tally).into()));
+        inode.store_attrs(attrs);
+        Ok(tally)
     }
 }
 

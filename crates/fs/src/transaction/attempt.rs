@@ -58,6 +58,10 @@ impl<'a> Attempt<'a> {
         let outcome = self.collect_votes().await;
         self.client.coordinator().under_way.lock().remove(&self.tx);
         let is_in_doubt = outcome.as_ref().is_err_and(Error::is_unknown);
+        if outcome.is_ok() || is_in_doubt {
+            let sets = self.parts.iter().filter(|(inode, edits)| matters_if_undone(**inode, edits));
+            self.client.note_crossing(sets.map(|(inode, _)| inode.set()));
+        }
         self.resolve_later((!is_in_doubt).then_some(outcome.is_ok()));
         outcome.map(|()| self.transaction)
     }
@@ -374,6 +378,16 @@ impl<'a> Attempt<'a> {
     fn intent(&self, edits: Vec<Edit>) -> Intent {
         let &Self { tx, slot, rank, .. } = self;
         Intent { tx, slot, rank, deciders: self.deciders.clone(), edits, time: self.client.wall() }
+    }
+}
+
+/// Whether a restore that took these edits back, and not the rest, could leave a live inode with wrong names. A birth, or the
+/// removal of a directory, leaves at worst an orphan or a name that leads nowhere.
+fn matters_if_undone(inode: InodeId, edits: &[Edit]) -> bool {
+    match edits {
+        [Edit::Birth(_) | Edit::Touch(_)] => false,
+        [Edit::Unlink(_)] => !inode.is_directory(),
+        _ => true,
     }
 }
 

@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
+use sixfold_fs::ops::TallyStep;
+use sixfold_protocol::SetId;
 
 use self::census::{Census, Totals};
 use self::problems::Problem;
@@ -62,10 +64,34 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         census.refresh(&survey, &mut progress)?;
         problems = lasting_problems(&mut census, &survey, &mut progress, deadline)?;
     }
+    // A repair lets the mounts go on even if problems are left, since it can take a removal to solve one.
+    problems.extend(disagreements(&survey, args.repair));
     let clean = problems.is_empty();
     report(&Report { clean, totals: census.totals(), problems }, args.inquiry.json)?;
     ensure!(clean, "the volume is not clean");
     Ok(())
+}
+
+/// Finds the sets that have gone back without their peers. If the tree `is_mended`, their tallies go on instead.
+fn disagreements(survey: &Survey, is_mended: bool) -> Vec<Problem> {
+    let sets = Vec::from_iter(survey.sets().filter(|&set| survey.is_open(set)));
+    let compare = |pair: [SetId; 2], step| {
+        let behind = survey.run(async move |client| client.compare_tallies(pair, step).await);
+        let warn = |error: &_| {
+            eprintln!("sixfold: warning: cannot compare sets {} and {}: {error}", pair[0], pair[1])
+        };
+        behind.inspect_err(warn)
+    };
+    let mut problems = Vec::new();
+    for pair in sets.iter().flat_map(|&other| (0..other.0).map(move |one| [SetId(one), other])) {
+        let Ok(Some(behind)) = compare(pair, TallyStep::Look) else { continue };
+        let ahead = if behind == pair[0] { pair[1] } else { pair[0] };
+        match is_mended && compare(pair, TallyStep::Resume) == Ok(None) {
+            true => eprintln!("sixfold: set {behind} had gone back, and now goes on with set {ahead}"),
+            false => problems.push(Problem::of_set_that_went_back(behind, ahead)),
+        }
+    }
+    problems
 }
 
 /// Returns the problems that persist. While the volume changes, a problem counts only if every census shows it.

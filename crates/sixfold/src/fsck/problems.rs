@@ -7,7 +7,7 @@ use serde::Serialize;
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::item::Name;
 use sixfold_fs::ops::RaiseLinks;
-use sixfold_protocol::{InodeId, Version};
+use sixfold_protocol::{InodeId, SetId, Version};
 
 use super::census::{Census, Stored};
 use crate::words::name_servers;
@@ -29,6 +29,7 @@ pub(super) struct Problem {
 #[serde(rename_all = "kebab-case")]
 #[strum(serialize_all = "kebab-case")]
 pub(super) enum Kind {
+    GoneBack,
     Orphan,
     Loop,
     DanglingName,
@@ -43,6 +44,20 @@ pub(super) enum Kind {
 }
 
 impl Problem {
+    pub(super) fn of_set_that_went_back(behind: SetId, ahead: SetId) -> Self {
+        let detail = format!(
+            "shows that set {behind} has gone back in time and set {ahead} has not; mounts remove and move no names \
+             until `sixfold fsck --repair` has run"
+        );
+        Self {
+            kind: Kind::GoneBack,
+            inode: InodeId::counter(behind),
+            path: None,
+            detail,
+            is_in_danger: false,
+        }
+    }
+
     /// Whether the servers repair this kind of problem by themselves.
     pub(super) fn may_pass(&self) -> bool {
         self.kind >= Kind::Unreadable

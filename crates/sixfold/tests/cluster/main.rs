@@ -20,6 +20,7 @@ mod lifetime;
 mod monitoring;
 mod mount_options;
 mod posix;
+mod restores;
 mod seeing;
 mod support;
 mod tree;

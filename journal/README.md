@@ -271,6 +271,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-forged-relay](bug-forged-relay.md) | A writer could give any contents to a server whose repair it relayed |
 | [bug-home-unaware-that-it-lags](bug-home-unaware-that-it-lags.md) | A home that was refused all leases kept its callers waiting for ever |
 | [bug-unsound-fifth-server](bug-unsound-fifth-server.md) | One broken link and one full or hung disk gave `ENOSPC` or `EIO` |
+| [bug-census-misses-a-move](bug-census-misses-a-move.md) | `fsck --repair` could take a file that was being moved for an orphan |
 | [bug-restored-name-deletes-a-file](bug-restored-name-deletes-a-file.md) | Removing a name that a restore had brought back deleted a file that had another |
 | [bug-local-locks](bug-local-locks.md) | A lock on a directory or special file binds only one machine (open) |
 | [bug-new-owner-refused](bug-new-owner-refused.md) | After another machine's `chown`, the kernel refused the new owner's `fchmod` |

@@ -54,6 +54,16 @@ impl Stored {
         self.state.intents.is_empty() && self.replica_states.iter().map(|at| at.last).max() == committed
     }
 
+    /// Whether two readings of an inode show the same state and the same names.
+    fn reads_like(&self, other: &Self) -> bool {
+        let names = |stored: &Self| {
+            let names =
+                |listing: &Vec<Listed>| Vec::from_iter(listing.iter().map(|it| (it.name.clone(), it.entry)));
+            stored.listing.as_ref().ok().map(names)
+        };
+        self.state == other.state && names(self) == names(other)
+    }
+
     pub(super) fn entries(&self) -> &[Listed] {
         self.listing.as_deref().unwrap_or_default()
     }
@@ -82,10 +92,10 @@ impl Census {
             for (inode, replica_states) in inventory(survey, set, progress)? {
                 let stored = before.remove(&inode).filter(|stored| stored.replica_states == replica_states);
                 self.changed.extend((stored.is_none() && !is_first).then_some(inode));
-                match stored.filter(|stored| stored.is_settled && stored.listing.is_ok()) {
-                    Some(stored) => _ = self.inodes.insert(inode, stored),
-                    None => stale.push((inode, replica_states)),
+                if stored.as_ref().is_none_or(|stored| !stored.is_settled || stored.listing.is_err()) {
+                    stale.push((inode, replica_states));
                 }
+                self.inodes.extend(stored.map(|stored| (inode, stored)));
             }
             for (index, batch) in stale.chunks(INSPECT_MAX).enumerate() {
                 progress
@@ -139,9 +149,18 @@ impl Census {
             let (state, is_settled) =
                 (InodeState::decode(inode, &newest.metadata)?, newest.metadata.is_settled);
             let open = copies().any(|copy| copy.referenced);
-            self.inodes.insert(inode, Stored { replica_states, state, is_settled, open, listing });
+            self.store(inode, Stored { replica_states, state, is_settled, open, listing });
         }
         Ok(())
+    }
+
+    /// An inode is read after the inventory, which therefore vouches only for the reading before. If the two differ, a name may
+    /// have left for a directory that is not read again, and its file would pass for an orphan.
+    fn store(&mut self, inode: InodeId, stored: Stored) {
+        if self.inodes.get(&inode).is_some_and(|before| !before.reads_like(&stored)) {
+            self.changed.insert(inode);
+        }
+        self.inodes.insert(inode, stored);
     }
 }
 
@@ -174,4 +193,32 @@ fn ask_set<T>(survey: &Survey, set: SetId, query: &Query, pick: fn(Answer) -> Op
     let needed = |server| format!("a check needs every server (see `sixfold status`), but server {server}");
     let answers = servers.iter().zip(survey.ask_patiently(&servers, query, pick));
     answers.map(|(server, answer)| answer.with_context(|| needed(server))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use sixfold_fs::inode::Kind;
+    use sixfold_fs::item::DirEntry;
+
+    use super::*;
+
+    #[test]
+    fn a_name_that_leaves_after_the_inventory_counts_as_a_change() {
+        let entry = DirEntry { inode: InodeId::new(1, SetId(0), false), kind: Kind::File };
+        let unsettled = |names: &[&'static str]| Stored {
+            replica_states: Default::default(),
+            state: InodeState::default(),
+            is_settled: false,
+            open: false,
+            listing: Ok(names
+                .iter()
+                .map(|&name| Listed { position: 16, name: name.into(), entry })
+                .collect()),
+        };
+        let mut census = Census::default();
+        (0..2).for_each(|_| census.store(InodeId::ROOT, unsettled(&["file"])));
+        assert!(census.is_still());
+        census.store(InodeId::ROOT, unsettled(&[]));
+        assert!(!census.is_still());
+    }
 }

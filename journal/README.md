@@ -287,6 +287,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-unchanged-store](bug-unchanged-store.md) | A store of the value that an old page showed was dropped |
 | [bug-status-forgets-damage](bug-status-forgets-damage.md) | `status` forgot the files beyond repair at a restart |
 | [bug-beyond-a-salvage](bug-beyond-a-salvage.md) | Two lost folders, orphans, undecodable items and stopped clocks: what each does, and why it stays |
+| [bug-lost-and-found-is-lost](bug-lost-and-found-is-lost.md) | A repair adopted nothing if `/lost+found` led nowhere |
 | [bug-repair-keeps-the-wrong-name](bug-repair-keeps-the-wrong-name.md) | `fsck --repair` hid a directory in `/lost+found`, or took it out of a private one |
 | [bug-repair-leaves-a-count-too-high](bug-repair-leaves-a-count-too-high.md) | A file that had lost one of its names in a restore could never be deleted |
 | [bug-revocation-stops-cut-off-servers](bug-revocation-stops-cut-off-servers.md) | Open: servers that only mounts reach stop serving after a revocation |

@@ -254,7 +254,15 @@ fn found_name(inode: InodeId, number: u32) -> String {
 
 /// What is found may have lain in a private directory, so only root may see it.
 async fn lost_and_found(client: &Client) -> Result<InodeId> {
-    let (inode, attrs) = match client.lookup(InodeId::ROOT, LOST_AND_FOUND.into()).await {
+    let mut found = client.lookup(InodeId::ROOT, LOST_AND_FOUND.into()).await;
+    // A restore of its set can take the directory, and leave its name.
+    if let Err(Error::Gone(lost)) = found {
+        let removed = client.unlink_expecting(InodeId::ROOT, LOST_AND_FOUND.into(), Some(lost)).await;
+        removed.with_context(|| format!("/{LOST_AND_FOUND} leads nowhere; remove it, and run this again"))?;
+        eprintln!("sixfold: /{LOST_AND_FOUND} led nowhere, and is made anew");
+        found = Err(Error::NotFound);
+    }
+    let (inode, attrs) = match found {
         Err(Error::NotFound) => {
             let new = NewInode {
                 kind: Kind::Directory,

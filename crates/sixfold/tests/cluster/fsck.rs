@@ -260,6 +260,16 @@ fn an_orphan_is_not_put_where_others_can_see_it_nor_while_it_may_have_a_name() {
     assert!(!found.exists());
 }
 
+#[test]
+fn a_repair_replaces_a_lost_and_found_that_leads_nowhere() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let (file, vandal) = (make(&cluster, "file"), Vandal::new(&cluster));
+    vandal.point(InodeId::ROOT, "lost+found", None, Some(InodeId::new(8, SetId(0), true)));
+    vandal.point(InodeId::ROOT, "file", Some(file), None);
+    assert_eq!(report(&cluster, "--repair")["clean"], true);
+    assert_eq!(files_below(&cluster, ""), [(format!("lost+found/{file}"), "file".into())].into());
+}
+
 /// A name that is moving can show twice in a census, or not at all.
 #[test]
 fn nothing_is_mended_while_the_volume_changes() {

@@ -12,3 +12,15 @@ A salvage in between that [rejects no store](bug-second-salvage.md) marks those 
 **Cost.** None.
 
 **Test.** `a_salvage_of_the_wrong_side_can_be_taken_back_with_no_change_of_folders`, in the cluster tests.
+
+## Keeping both sides destroyed the quarantine
+
+**Found by** another independent tester, in the fix above.
+
+**How it showed.** After the wrong salvage, one that named all six servers now ran. Some of ten files came back, and three to five were lost for good.
+
+**Cause.** Two of the kept stores lacked those files, so the plan took them for deleted and forgot them. Meanwhile the set was serving, and ordinary repair copied whichever it met first.
+
+**Fix.** In a sound set the command refuses a plan that rejects no store, or that writes off an inode which four stores have. It says where the quarantine is. That costs nothing.
+
+**Test.** The same test tries two such plans first.

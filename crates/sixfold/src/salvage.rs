@@ -15,7 +15,7 @@ use sixfold_protocol::inventory::Cursor;
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::{Answer, Health, INSPECT_MAX, Inspected, Query};
 use sixfold_protocol::salvage::{Copies, Fate, Plan, Role, Step, sides};
-use sixfold_protocol::{InodeId, SET_SIZE, ServerId, SetId};
+use sixfold_protocol::{DATA_FRAGMENTS, InodeId, SET_SIZE, ServerId, SetId, Version};
 
 use crate::process::confirm;
 use crate::survey::{POLL_EVERY, Survey};
@@ -88,11 +88,23 @@ pub(crate) fn begin(args: &Args, survey: &Survey, deadline: Instant) -> Result<B
     // After a salvage of the wrong side the set is sound, and the other side's files are in quarantine.
     let takes_back =
         |server: ServerId, it: &Health| args.keep.contains(&server.0) && it.quarantined > it.forgotten;
-    if !id.servers().zip(set.health()?).any(|(server, it)| it.may_need_salvage() || takes_back(server, &it)) {
+    let health = set.health()?;
+    let takes_back = id.servers().zip(&health).any(|(server, it)| takes_back(server, it));
+    let is_sound = !health.iter().any(Health::may_need_salvage);
+    if is_sound && !takes_back {
         eprintln!("No server of set {id} has lost data, so there is nothing to salvage.");
         return Ok(Begun::default());
     }
     let forecast = set.forecast(args)?;
+    // In a sound set, ordinary repair would spread the copies that leave the quarantine while the salvage wrote them off again.
+    if is_sound && (forecast.writes_off_whole || !forecast.plan.roles.contains(&Role::Rejected)) {
+        let holders = id.servers().zip(&health).filter(|(_, it)| it.quarantined > it.forgotten);
+        bail!(
+            "set {id} is sound, and this --keep would not bring back what is in quarantine on {}. Nothing has been \
+             changed. Name only the servers of the side that you want back",
+            name_servers(Vec::from_iter(holders.map(|(server, _)| server)))
+        );
+    }
     eprintln!("{forecast}");
     let asked = Instant::now();
     if !args.force {
@@ -139,6 +151,7 @@ impl Set<'_> {
             damaged,
             set_aside,
             whole: 0,
+            writes_off_whole: false,
             losses: Losses::default(),
         };
         let mut cursor = Cursor::over_all_buckets();
@@ -262,6 +275,8 @@ struct Forecast {
     set_aside: [bool; SET_SIZE],
     /// How many files and directories lose nothing that the kept stores have.
     whole: u64,
+    /// Whether it takes for deleted an inode that is on enough stores to be read.
+    writes_off_whole: bool,
     losses: Losses,
 }
 
@@ -283,7 +298,9 @@ struct Inodes {
 impl Forecast {
     /// Returns true, and leaves the inode to [`add_short`](Self::add_short), if it is a file on too few stores.
     fn add_unless_short(&mut self, inode: InodeId, copies: &Copies) -> bool {
+        let holders = copies.0.iter().filter(|(_, copy)| copy.last != Version::ZERO).count();
         if copies.is_gone() {
+            self.writes_off_whole |= holders >= DATA_FRAGMENTS;
             self.losses.written_off.add(inode);
             return false;
         }

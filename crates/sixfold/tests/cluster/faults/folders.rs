@@ -391,6 +391,11 @@ fn a_salvage_of_the_wrong_side_can_be_taken_back_with_no_change_of_folders() {
     swap(&cluster, &[0, 1, 2, 3], "salvaged", "right");
     await_stop(&cluster);
     cluster.tool("heal --salvage 0 --keep 4,5 --force --wait 120").succeeded();
+    for both_sides in ["0,1,2,3,4,5", "0,1,2,4,5"] {
+        cluster
+            .tool(&format!("heal --salvage 0 --keep {both_sides} --force"))
+            .failed_with(&["Nothing has been changed"]);
+    }
     cluster.tool("heal --salvage 0 --keep 0,1,2,3 --force --wait 120").succeeded();
     cluster.tool("fsck --repair").succeeded();
     cluster.crash_and_remount(0);

@@ -24,3 +24,18 @@ A salvage in between that [rejects no store](bug-second-salvage.md) marks those 
 **Fix.** In a sound set the command refuses a plan that rejects no store, or that writes off an inode which four stores have. It says where the quarantine is. That costs nothing.
 
 **Test.** The same test tries two such plans first.
+
+## Files that somebody had looked for stayed absent
+
+**Found by** the same tester.
+
+**How it showed.** The operator tried to read the missing files, and then took the salvage back. They still gave `ESTALE`, on fresh mounts too, until the servers were restarted.
+
+**Cause.** A home had each file's lock, and had it cached as absent. A copy leaves the quarantine with no log entry, so nothing told the home. Every other salvage follows a restart.
+
+**Fix.** Once the set has healed, the command takes the lock of each inode that it has kept and that some store had lacked. If that fails, it says to restart the servers.
+A command that is cut short cannot do that, and the next finds no quarantine to go by. The runbook says to restart the servers then.
+
+**Cost.** One lock for each file that comes back.
+
+**Test.** The same test looks for a file before and after.

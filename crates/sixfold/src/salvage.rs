@@ -8,8 +8,10 @@ use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use sixfold_fs::Error;
 use sixfold_fs::inode::{self, InodeState};
-use sixfold_fs::ops::Allocate;
+use sixfold_fs::ops::{Allocate, Hold};
 use sixfold_protocol::generation::{Greeting, Loss};
 use sixfold_protocol::inventory::Cursor;
 use sixfold_protocol::metadata::Life;
@@ -23,6 +25,7 @@ use crate::words::name_servers;
 
 /// How many inodes of each kind a forecast names.
 const NAMED_MAX: usize = 10;
+const RECALLS_AT_ONCE: usize = 256;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -64,12 +67,33 @@ pub(crate) struct Begun {
     pub(crate) waited: Duration,
     /// The set's counter of inode numbers, and the most that any of its stores, kept or not, showed as given out.
     numbers_taken: Option<(InodeId, u64)>,
+    /// The inodes that may have come out of quarantine while clients had them cached as absent.
+    revived: Vec<InodeId>,
 }
 
 impl Begun {
-    /// Call this once the set has healed. The count of inode numbers has gone back to that of the kept stores. Its next
-    /// leap keeps new files from taking the ids of those in quarantine, but for a remote chance. This removes that too.
+    /// Call this once the set has healed.
     pub(crate) fn finish(&self, survey: &Survey) -> Result<()> {
+        self.raise_count(survey).and(self.recall_locks(survey))
+    }
+
+    /// A copy leaves the quarantine with no log entry, so whoever has its lock must give that up to see it.
+    fn recall_locks(&self, survey: &Survey) -> Result<()> {
+        for inodes in self.revived.chunks(RECALLS_AT_ONCE).map(<[_]>::to_vec) {
+            let holds = survey.run(async move |client| {
+                join_all(inodes.into_iter().map(|inode| client.apply(inode, Hold { recover: false }))).await
+            });
+            let mut failures = holds.into_iter().filter(|held| !matches!(held, Err(Error::Gone(_))));
+            failures.try_for_each(|held| held).context(
+                "the set is salvaged, but files that have come back may still show as deleted; restart its six servers",
+            )?;
+        }
+        Ok(())
+    }
+
+    /// The count of inode numbers has gone back to that of the kept stores. Its next leap keeps new files from taking the ids of
+    /// those in quarantine, but for a remote chance. This removes that too.
+    fn raise_count(&self, survey: &Survey) -> Result<()> {
         let Some((counter, count @ 1..)) = self.numbers_taken else { return Ok(()) };
         // The count is the size of the counter's inode. Unlike a truncate, this cannot lower it.
         let raise = Allocate { bytes: 0..count, zero: false, keep_size: false };
@@ -95,7 +119,7 @@ pub(crate) fn begin(args: &Args, survey: &Survey, deadline: Instant) -> Result<B
         eprintln!("No server of set {id} has lost data, so there is nothing to salvage.");
         return Ok(Begun::default());
     }
-    let forecast = set.forecast(args)?;
+    let forecast = set.forecast(args, takes_back)?;
     // In a sound set, ordinary repair would spread the copies that leave the quarantine while the salvage wrote them off again.
     if is_sound && (forecast.writes_off_whole || !forecast.plan.roles.contains(&Role::Rejected)) {
         let holders = id.servers().zip(&health).filter(|(_, it)| it.quarantined > it.forgotten);
@@ -110,7 +134,7 @@ pub(crate) fn begin(args: &Args, survey: &Survey, deadline: Instant) -> Result<B
     if !args.force {
         confirm("Salvage the set?", "Add --force to salvage without being asked")?;
         ensure!(
-            set.forecast(args)?.loses_the_same_as(&forecast),
+            set.forecast(args, false)?.loses_the_same_as(&forecast),
             "set {id} has changed since that was worked out. Nothing has been changed; run this again"
         );
     }
@@ -120,7 +144,11 @@ pub(crate) fn begin(args: &Args, survey: &Survey, deadline: Instant) -> Result<B
     let numbers_taken = Some((InodeId::counter(id), set.numbers_taken()?));
     set.take(Step::Settle, forecast.plan)?;
     set.await_all(deadline + waited, |health| health.salvage == Some(Step::Settled))?;
-    set.take(Step::Run, forecast.plan).map(|()| Begun { waited, numbers_taken })
+    set.take(Step::Run, forecast.plan).map(|()| Begun {
+        waited,
+        numbers_taken,
+        revived: forecast.revived.unwrap_or_default(),
+    })
 }
 
 struct Set<'a> {
@@ -129,7 +157,7 @@ struct Set<'a> {
 }
 
 impl Set<'_> {
-    fn forecast(&self, args: &Args) -> Result<Forecast> {
+    fn forecast(&self, args: &Args, lists_revived: bool) -> Result<Forecast> {
         let servers = self.ask(&Query::Superblock, |answer| match answer {
             Answer::Greeting(greeting) => Some(*greeting),
             _ => None,
@@ -152,6 +180,7 @@ impl Set<'_> {
             set_aside,
             whole: 0,
             writes_off_whole: false,
+            revived: lists_revived.then(Vec::new),
             losses: Losses::default(),
         };
         let mut cursor = Cursor::over_all_buckets();
@@ -277,6 +306,8 @@ struct Forecast {
     whole: u64,
     /// Whether it takes for deleted an inode that is on enough stores to be read.
     writes_off_whole: bool,
+    /// If asked for, the inodes that are kept although some store lacks them.
+    revived: Option<Vec<InodeId>>,
     losses: Losses,
 }
 
@@ -303,6 +334,9 @@ impl Forecast {
             self.writes_off_whole |= holders >= DATA_FRAGMENTS;
             self.losses.written_off.add(inode);
             return false;
+        }
+        if let Some(revived) = self.revived.as_mut().filter(|_| holders < SET_SIZE) {
+            revived.push(inode);
         }
         if (0..SET_SIZE).any(|slot| copies.fate(slot) == Fate::Discarded) {
             self.losses.discarded.add(inode);

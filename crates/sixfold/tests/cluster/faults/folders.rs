@@ -8,6 +8,8 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use rustix::io::Errno;
+use sixfold_cluster::{Connection, Options};
+use sixfold_protocol::access::Role;
 use sixfold_protocol::{InodeId, ServerId};
 
 use crate::fsck::Vandal;
@@ -390,13 +392,26 @@ fn a_salvage_of_the_wrong_side_can_be_taken_back_with_no_change_of_folders() {
     let cluster = cluster_salvaged_without_its_right_folders();
     swap(&cluster, &[0, 1, 2, 3], "salvaged", "right");
     await_stop(&cluster);
-    cluster.tool("heal --salvage 0 --keep 4,5 --force --wait 120").succeeded();
+    let said = cluster.tool("heal --salvage 0 --keep 4,5 --force --wait 120");
+    let forecast = String::from_utf8_lossy(&said.output.stderr).into_owned();
+    said.succeeded();
+    let named =
+        forecast.split_once("go into quarantine").unwrap().1.split_once("by inode number: ").unwrap().1;
+    let lost = InodeId(named.split(',').next().unwrap().parse().unwrap());
+    let is_there = || {
+        let connection = Connection::open(&cluster.access(Role::Client), Options::default()).unwrap();
+        let client = connection.client().clone();
+        connection.block_on(async move { client.stat(lost).await.is_ok() })
+    };
+    // From now on its home has the file cached as absent.
+    assert!(!is_there());
     for both_sides in ["0,1,2,3,4,5", "0,1,2,4,5"] {
         cluster
             .tool(&format!("heal --salvage 0 --keep {both_sides} --force"))
             .failed_with(&["Nothing has been changed"]);
     }
     cluster.tool("heal --salvage 0 --keep 0,1,2,3 --force --wait 120").succeeded();
+    assert!(is_there(), "a file that has come back still shows as deleted");
     cluster.tool("fsck --repair").succeeded();
     cluster.crash_and_remount(0);
     let found = fs::read_dir(cluster.path(0, "lost+found")).expect("nothing has come back");

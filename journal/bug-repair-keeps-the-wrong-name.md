@@ -13,8 +13,9 @@
 
 **Tried against the fix.** Its first form preferred a name in any lost directory. Another independent tester moved a tree, removed its old parent and restored that set: the repair hid the live tree in `/lost+found`.
 Such a name now wins only if some directory above it denies search to its group or to others, by its mode, and is not above the other name too.
+A third tester then hid the live tree again, in a studio where every directory has mode 0770. So that directory must also be more private than each one above the other name: it does not count if one of those lets in only its owner, or only its group.
 
 **Cost.** If a lost directory cannot be adopted, such a directory keeps both names, and `fsck` says so. If the restore has taken the private name altogether, the public one stays. The runbook warns of that.
 
 **Tests.** `a_name_that_turns_up_replaces_the_one_in_lost_and_found` and `a_repair_takes_nothing_out_of_a_private_directory_that_is_lost`.
-`a_repair_leaves_each_directory_one_name_and_every_file_within_reach` has the lost directory that is not private.
+`a_repair_leaves_each_directory_one_name_and_every_file_within_reach` has the lost directory that is not private, and `a_repair_hides_nothing_in_a_lost_directory_that_is_no_more_private` those that are equally so.

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use std::{iter, thread};
 
 use anyhow::{Context, Result, ensure};
-use sixfold_fs::inode::Kind;
+use sixfold_fs::inode::{Attrs, Kind};
 use sixfold_fs::item::{DirEntry, Name};
 use sixfold_fs::ops::RaiseLinks;
 use sixfold_fs::{Client, Error, NewInode};
@@ -181,10 +181,12 @@ fn choose_names_of_directories(census: &Census, tree: &Tree) -> Vec<(DirEntry, S
     let ancestors = |dir| Vec::from_iter(iter::successors(Some(dir), |&it| parent_of(it)).take(DEPTH_MAX));
     // A lost directory may be one that was deleted, and nothing that users can reach should be hidden in it for no reason.
     let is_preferred = |parent, other| {
-        let (shared, mode) =
-            (ancestors(other), |dir: InodeId| Some(census.inodes().get(&dir)?.attrs()?.mode));
-        let is_private =
-            |dir: &InodeId| !shared.contains(dir) && mode(*dir).is_some_and(|it| it & 0o011 != 0o011);
+        let (above_other, attrs) = (ancestors(other), |dir: &InodeId| census.inodes().get(dir)?.attrs());
+        let is_private = |dir: &InodeId| {
+            let is_matched = |lost| above_other.iter().filter_map(attrs).any(|it| is_as_private(it, lost));
+            !above_other.contains(dir)
+                && attrs(dir).is_some_and(|lost| lost.mode & 0o011 != 0o011 && !is_matched(lost))
+        };
         tree.is_reached(parent) || ancestors(parent).iter().any(is_private)
     };
     let (mut steps, mut unwalked) = (Vec::new(), BTreeSet::new());
@@ -221,6 +223,13 @@ fn choose_names_of_directories(census: &Census, tree: &Tree) -> Vec<(DirEntry, S
         }
         reached = Some(inode);
     }
+}
+
+/// Whether a directory lets no class of users through that `other` keeps out.
+fn is_as_private(dir: &Attrs, other: &Attrs) -> bool {
+    let is_for_owner = dir.mode & 0o011 == 0 && dir.uid == other.uid;
+    let is_for_group = dir.mode & 0o001 == 0 && dir.gid == other.gid && other.mode & 0o010 != 0;
+    is_for_owner || is_for_group
 }
 
 async fn take(client: Client, entry: DirEntry, step: Step) -> Result<()> {

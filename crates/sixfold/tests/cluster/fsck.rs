@@ -217,6 +217,25 @@ fn a_repair_takes_nothing_out_of_a_private_directory_that_is_lost() {
 }
 
 #[test]
+fn a_repair_hides_nothing_in_a_lost_directory_that_is_no_more_private() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let vandal = Vandal::new(&cluster);
+    for (top, modes) in [("a", [0o770, 0o770]), ("b", [0o700, 0o700]), ("c", [0o700, 0o770])] {
+        let [dir, old, shot, _, new] = ["/", "/old/", "/old/shot/", "/old/shot/file", "/new/"]
+            .map(|name| make(&cluster, &format!("{top}{name}")));
+        for (name, mode) in ["old", "new"].into_iter().zip(modes) {
+            fs::set_permissions(cluster.path(0, &format!("{top}/{name}")), PermissionsExt::from_mode(mode))
+                .unwrap();
+        }
+        vandal.point(new, "shot", None, Some(shot));
+        vandal.point(dir, "old", Some(old), None);
+    }
+    assert_eq!(report(&cluster, "--repair")["clean"], true);
+    let stays = ["a", "b", "c"].map(|top| cluster.path(0, &format!("{top}/new/shot/file")).exists());
+    assert_eq!(stays, [true, true, false]);
+}
+
+#[test]
 fn a_second_repair_passes_over_the_names_that_the_first_has_made() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     let (file, vandal) = (make(&cluster, "file"), Vandal::new(&cluster));

@@ -54,7 +54,8 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     census.refresh(&survey, &mut progress)?;
     let wait = Duration::from_secs(args.wait.into());
     if args.repair {
-        repair::run(&mut census, &survey, &mut progress, wait)?;
+        let gone_back = Vec::from_iter(disagreements(&survey, false).iter().map(Problem::set));
+        repair::run(&mut census, &survey, &mut progress, wait, &gone_back)?;
     }
     let deadline = Instant::now() + wait;
     let mut problems = lasting_problems(&mut census, &survey, &mut progress, deadline)?;

@@ -58,6 +58,10 @@ impl Problem {
         }
     }
 
+    pub(super) fn set(&self) -> SetId {
+        self.inode.set()
+    }
+
     /// Whether the servers repair this kind of problem by themselves.
     pub(super) fn may_pass(&self) -> bool {
         self.kind >= Kind::Unreadable

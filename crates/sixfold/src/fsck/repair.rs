@@ -14,7 +14,7 @@ use sixfold_fs::inode::{Attrs, Kind};
 use sixfold_fs::item::{DirEntry, Name};
 use sixfold_fs::ops::RaiseLinks;
 use sixfold_fs::{Client, Error, NewInode};
-use sixfold_protocol::InodeId;
+use sixfold_protocol::{InodeId, SetId};
 
 use super::CENSUS_EVERY;
 use super::census::{Census, Stored};
@@ -68,9 +68,11 @@ pub(super) fn run(
     survey: &Survey,
     progress: &mut Progress,
     wait: Duration,
+    gone_back: &[SetId],
 ) -> Result<()> {
     for _ in 0..ROUNDS_MAX {
-        let steps = confirmed_steps(census, survey, progress, Instant::now() + wait.max(PATIENCE_MIN))?;
+        let deadline = Instant::now() + wait.max(PATIENCE_MIN);
+        let steps = confirmed_steps(census, survey, progress, deadline, gone_back)?;
         let mut has_mended = false;
         for (entry, step) in steps {
             let place = |(dir, name): &Place| {
@@ -109,6 +111,7 @@ fn confirmed_steps(
     survey: &Survey,
     progress: &mut Progress,
     deadline: Instant,
+    gone_back: &[SetId],
 ) -> Result<Vec<(DirEntry, Step)>> {
     loop {
         thread::sleep(CENSUS_EVERY);
@@ -119,7 +122,7 @@ fn confirmed_steps(
         }
         progress.tell(|| "waiting for the volume to keep still".into());
     }
-    let mut steps = plan(census);
+    let mut steps = plan(census, gone_back);
     ensure!(
         steps.is_empty() || census.is_still(),
         "the volume is changing, so it cannot be mended; stop its users, and run this again"
@@ -128,9 +131,9 @@ fn confirmed_steps(
     Ok(steps)
 }
 
-fn plan(census: &Census) -> Vec<(DirEntry, Step)> {
+fn plan(census: &Census, gone_back: &[SetId]) -> Vec<(DirEntry, Step)> {
     let tree = Tree::new(census);
-    let mut steps = choose_names_of_directories(census, &tree);
+    let mut steps = choose_names_of_directories(census, &tree, gone_back);
     // A directory that cannot be listed may have the name of any inode that seems to have none.
     let knows_all_names = census.inodes().values().all(|stored| stored.listing.is_ok());
     let mut has_opened_a_loop = false;
@@ -161,7 +164,7 @@ fn plan(census: &Census) -> Vec<(DirEntry, Step)> {
 /// no loop is left. Of the names that the walk has come to, it takes the one with the best [`Rank`] next.
 ///
 /// A directory's steps come after those of its ancestors, because a change of parent checks the parents above it.
-fn choose_names_of_directories(census: &Census, tree: &Tree) -> Vec<(DirEntry, Step)> {
+fn choose_names_of_directories(census: &Census, tree: &Tree, gone_back: &[SetId]) -> Vec<(DirEntry, Step)> {
     let parent_of = |inode: InodeId| {
         let attrs = census.inodes().get(&inode)?.attrs()?;
         (inode.is_directory() && attrs.links > 0).then_some(attrs.parent)
@@ -183,9 +186,11 @@ fn choose_names_of_directories(census: &Census, tree: &Tree) -> Vec<(DirEntry, S
     let is_preferred = |parent, other| {
         let (above_other, attrs) = (ancestors(other), |dir: &InodeId| census.inodes().get(dir)?.attrs());
         let is_private = |dir: &InodeId| {
-            let is_matched = |lost| above_other.iter().filter_map(attrs).any(|it| is_as_private(it, lost));
-            !above_other.contains(dir)
-                && attrs(dir).is_some_and(|lost| lost.mode & 0o011 != 0o011 && !is_matched(lost))
+            let is_matched =
+                |lost: &Attrs| above_other.iter().filter_map(attrs).any(|it| is_as_private(it, lost));
+            // One that a restore has taken may have been private. On any other set, one that is missing was deleted.
+            let is_private = |lost: &Attrs| lost.mode & 0o011 != 0o011 && !is_matched(lost);
+            !above_other.contains(dir) && attrs(dir).map_or(gone_back.contains(&dir.set()), is_private)
         };
         tree.is_reached(parent) || ancestors(parent).iter().any(is_private)
     };

@@ -2,8 +2,8 @@
 
 use std::fs;
 use std::io::ErrorKind;
-use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use sixfold_cluster::{Connection, Options};
@@ -17,14 +17,15 @@ use crate::support::{Cluster, Ran, eventually};
 /// A cluster with a directory on each of its two sets.
 fn two_sets() -> (Cluster, [PathBuf; 2]) {
     let cluster = Cluster::up("--sets 2 --mounts 1");
-    let dirs = [0, 1].map(|set| {
-        let is_in_set = |dir: &PathBuf| {
-            fs::create_dir(dir).unwrap();
-            InodeId(dir.metadata().unwrap().ino()).set() == SetId(set)
-        };
-        (0..).map(|count: u32| cluster.path(0, &format!("{set}-{count}"))).find(is_in_set).unwrap()
-    });
+    let dirs = [0, 1].map(|set| make_dir(&cluster.path(0, ""), set));
     (cluster, dirs)
+}
+
+fn make_dir(parent: &Path, set: u16) -> PathBuf {
+    let is_in_set = |dir: &PathBuf| {
+        fs::create_dir(dir).is_ok() && InodeId(dir.metadata().unwrap().ino()).set() == SetId(set)
+    };
+    (0..1000).map(|count| parent.join(count.to_string())).find(is_in_set).unwrap()
 }
 
 fn back_up(cluster: &Cluster) {
@@ -119,4 +120,23 @@ fn sets_that_go_back_together_need_no_repair() {
     fs::rename(here.join("file"), there.join("file")).unwrap();
     await_tallies(&cluster);
     fs::remove_file(there.join("file")).unwrap();
+}
+
+#[test]
+fn a_directory_that_a_restore_has_taken_may_have_been_private_and_one_that_was_deleted_hides_nothing() {
+    let (cluster, [here, there]) = two_sets();
+    let (deal, deleted) = (make_dir(&there, 0), make_dir(&there, 0));
+    let staging = make_dir(&deleted, 1);
+    let shot = make_dir(&staging, 1);
+    back_up(&cluster);
+    let vault = make_dir(&here, 1);
+    fs::set_permissions(&vault, PermissionsExt::from_mode(0o700)).unwrap();
+    fs::rename(&deal, make_dir(&vault, 0).join("deal")).unwrap();
+    fs::rename(shot, here.join("shot")).unwrap();
+    fs::remove_dir_all(deleted).unwrap();
+    await_tallies(&cluster);
+    restore(&cluster, &[1]);
+    // Names that lead nowhere are left, so the volume is not clean.
+    cluster.tool("fsck --repair").failed_with(&["dangling-name"]);
+    assert_eq!((deal.exists(), here.join("shot").exists()), (false, true));
 }

@@ -330,3 +330,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-second-salvage](bug-second-salvage.md) | A second salvage brought back what the first had found deleted |
 | [bug-salvage-not-taken-back](bug-salvage-not-taken-back.md) | A salvage of the wrong side could not be taken back |
 | [bug-stores-under-a-new-lock](bug-stores-under-a-new-lock.md) | After one lost lock, stores under later locks were lost too |
+| [bug-spent-reserve](bug-spent-reserve.md) | With a server down and a disk out of reserve, changes got `EIO`. Deletions still fail (open) |

@@ -4,6 +4,7 @@
 //! lease counts from when the client sent a ping, so it ends here before it ends at the server.
 
 mod credits;
+mod exhaustion;
 mod gate;
 mod laggard;
 mod latency;
@@ -202,6 +203,8 @@ pub(crate) struct Sessions {
     sessions: Vec<Session>,
     /// By set, and for reading then writing: since when too few servers have been answering.
     short_since: Vec<[Option<Instant>; 2]>,
+    /// By set: since when enough servers have been answering for a write, but too few of them have had any room.
+    exhausted_since: Vec<Option<Instant>>,
     /// By set.
     rollbacks: Vec<Rollbacks>,
     /// By set.
@@ -232,6 +235,7 @@ impl Sessions {
         Self {
             sessions: (0..config.sets * SET_SIZE).map(|_| Session::default()).collect(),
             short_since: vec![[None; 2]; config.sets],
+            exhausted_since: vec![None; config.sets],
             rollbacks: (0..config.sets).map(|_| Rollbacks::default()).collect(),
             verdicts: vec![Verdict::default(); config.sets],
             config,
@@ -253,6 +257,7 @@ impl Sessions {
         if sets > self.short_since.len() {
             self.sessions.resize_with(sets * SET_SIZE, Session::default);
             self.short_since.resize(sets, [None; 2]);
+            self.exhausted_since.resize(sets, None);
             self.rollbacks.resize_with(sets, Rollbacks::default);
             self.verdicts.resize(sets, Verdict::default());
         }
@@ -750,7 +755,10 @@ impl Sessions {
                 }
                 self.changed |= !was_leased && self[server].is_leased(now);
             }
-            Reply::Space(space) => session.space = Some(space),
+            Reply::Space(space) => {
+                session.space = Some(space);
+                self.review_exhaustion(server.set(), now);
+            }
             Reply::Participation(participation) => {
                 session.participation = participation;
                 self.note_change(server.set(), now);
@@ -989,6 +997,7 @@ impl Sessions {
         for (since, quorum) in self.short_since[usize::from(set.0)].iter_mut().zip(QUORUMS) {
             *since = (answering < quorum).then(|| since.unwrap_or(now));
         }
+        self.review_exhaustion(set, now);
     }
 
     fn act(&mut self, action: Action) {

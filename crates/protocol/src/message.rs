@@ -427,6 +427,8 @@ pub struct Space {
     pub spare_bytes: u64,
     /// Nothing is left, but the server is freeing the space of overwritten or deleted data. Writers should wait.
     pub reclaiming: bool,
+    /// Even the reserve is used up, so the server takes no log entry at all.
+    pub exhausted: bool,
 }
 
 /// From a server to a client, about one inode. A server reports only what it has synced.

@@ -18,8 +18,9 @@ use crate::sessions::Sessions;
 pub(crate) struct Room {
     /// Until then, data that clients have deleted may not have reached the store's reclaiming yet.
     expected_by: Instant,
-    /// What every open session was last told: whether data had no room, whether names had none, and whether space was coming back.
-    announced: [bool; 3],
+    /// What every open session was last told: whether data had no room, whether names had none, whether anything had any,
+    /// and whether space was coming back.
+    announced: [bool; 4],
 }
 
 impl Room {
@@ -43,7 +44,7 @@ impl Room {
         now: Instant,
     ) {
         let space = self.space(store, now);
-        let news = [space.free_bytes == 0, space.spare_bytes == 0, space.reclaiming];
+        let news = [space.free_bytes == 0, space.spare_bytes == 0, space.exhausted, space.reclaiming];
         if std::mem::replace(&mut self.announced, news) != news {
             sessions.open_links().into_iter().for_each(|link| outbox.reply(link, Reply::Space(space)));
         }

@@ -442,8 +442,9 @@ impl Store {
     /// The room for new data, which leaves out the reserve.
     pub fn space(&self) -> Space {
         let (total_bytes, free_bytes) = (self.capacity.total_bytes(), self.unclaimed().free_bytes());
-        let spare_bytes = self.unclaimed().spare_bytes();
-        Space { total_bytes, free_bytes, spare_bytes, reclaiming: free_bytes == 0 && self.is_reclaiming() }
+        let (spare_bytes, exhausted) = (self.unclaimed().spare_bytes(), !self.unclaimed().is_above_floor());
+        let reclaiming = free_bytes == 0 && self.is_reclaiming();
+        Space { total_bytes, free_bytes, spare_bytes, reclaiming, exhausted }
     }
 
     /// Whether anything at all may be logged: not if the reserve is nearly gone, or the disk lags far behind.

@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
 use sixfold_fs::ops::Allocate;
-use sixfold_fs::{Client, Error, LogError, Rename, Result};
+use sixfold_fs::{Client, Error, Locking, LogError, Rename, Result};
 use sixfold_protocol::{InodeId, SET_SIZE, SetId};
 
+use crate::farm::on_cases;
 use crate::plan::Plan;
 use crate::scene::{ROOT, SECOND, Scene, new};
 use crate::world::{NodeId, Stop};
@@ -158,4 +159,74 @@ fn a_write_waits_for_the_room_of_an_attribute_that_has_just_been_removed() {
     scene.pass(3 * SECOND);
     (0..SET_SIZE).for_each(|server| scene.0.drive(server).leave_only(4 << 20));
     assert_eq!(scene.wait(append, 10 * SECOND), Some(Ok(())));
+}
+
+/// A set with the files `kept` and `stale`. Another program has filled one disk, which has since missed a write to `stale`.
+/// Also gives another server.
+fn with_overfull_disk(case: u64) -> (Scene, NodeId, [InodeId; 2], [NodeId; 2]) {
+    let mut scene = Scene::new(case);
+    let mount = scene.0.add_node(None, [Locking::Home, Locking::Eager, Locking::PerOp][case as usize % 3]);
+    let files = ["kept", "stale"].map(|name| scene.create(mount, ROOT, name, new(Kind::File)));
+    let overfull = case as usize / 3 % SET_SIZE;
+    scene.pass(SECOND);
+    scene.0.drive(overfull).overfill();
+    scene.pass(SECOND);
+    scene.call(mount, async move |client| client.append(files[1], "x".into()).await).unwrap();
+    (scene, mount, files, [overfull, (overfull + 1 + case as usize / 18) % SET_SIZE])
+}
+
+#[test]
+fn a_deletion_that_too_few_disks_can_take_gets_enospc_and_changes_nothing() {
+    on_cases(54, |case| {
+        let (mut scene, mount, files, [overfull, other]) = with_overfull_disk(case);
+        if case.is_multiple_of(2) {
+            scene.0.stop(other, Stop::Crash);
+        } else {
+            scene.0.drive(other).overfill();
+        }
+        scene.pass(2 * SECOND);
+        for (name, file) in ["kept", "stale"].into_iter().zip(files) {
+            let unlinked = scene.call(mount, async move |client| client.unlink(ROOT, name.into()).await);
+            assert_eq!(unlinked, Err(FULL), "case {case}");
+            assert_eq!(scene.call(mount, async move |client| client.stat(file).await).unwrap().links, 1);
+        }
+        scene.0.drive(overfull).fix();
+        scene.pass(3 * SECOND);
+        for name in ["kept", "stale"] {
+            scene.call(mount, async move |client| client.unlink(ROOT, name.into()).await).unwrap();
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_deletion_rides_out_a_restart_beside_a_disk_that_takes_nothing() {
+    on_cases(54, |case| {
+        let (mut scene, mount, _, [_, other]) = with_overfull_disk(case);
+        scene.pass(20 * SECOND);
+        scene.0.stop(other, Stop::Crash);
+        scene.pass(SECOND);
+        let unlinked = scene.start(mount, async move |client| client.unlink(ROOT, "kept".into()).await);
+        scene.pass(SECOND / 2);
+        scene.0.start(other);
+        assert_eq!(scene.wait(unlinked, 20 * SECOND), Some(Ok(())), "case {case}");
+        Ok(())
+    });
+}
+
+#[test]
+#[ignore = "known issue: spent-reserve"]
+fn deleting_works_with_a_server_down_after_writes_have_overrun_the_smallest_disk() {
+    let mut scene = Scene::new(0);
+    let mount = scene.mount();
+    let [old, large] = ["old", "large"].map(|name| scene.create(mount, ROOT, name, new(Kind::File)));
+    let append = |file| async move |client: Client| client.append(file, vec![7; 64 << 10].into()).await;
+    scene.call(mount, append(old)).unwrap();
+    scene.0.drive(1).leave_only(4 << 20);
+    (0..400).for_each(|_| _ = scene.call(mount, append(large)).unwrap());
+    scene.pass(10 * SECOND);
+    scene.0.stop(0, Stop::Crash);
+    scene.pass(2 * SECOND);
+    let unlinked = scene.call(mount, async |client| client.unlink(ROOT, "old".into()).await);
+    assert_eq!(unlinked, Ok(()), "nothing can be deleted");
 }

@@ -262,6 +262,24 @@ impl<S: StateMachine> Queue<S> {
         });
     }
 
+    /// Refuses the changes that no log entry could commit for want of room, unless they may have run already. A client that
+    /// misses a server leaves its own to the home, which may reach that one.
+    pub(super) fn refuse_if_exhausted(&mut self, cx: &mut Context) {
+        let set = self.inode.set();
+        let Some(error) = cx.sessions.exhaustion(set, cx.now) else { return };
+        let reaches_all = cx.sessions.down(set).is_empty();
+        self.offer_each(|call| {
+            // Any other write may turn out to need no log entry.
+            let is_refused =
+                call.properties.caches_reply && !call.in_doubt && (reaches_all || !call.is_own());
+            if !is_refused {
+                return Some(call);
+            }
+            call.answer(cx, Err(error.clone().into()), None, &[]);
+            None
+        });
+    }
+
     /// Fails this client's own calls that have waited too long, have lost their permit, or for which the set has too few servers.
     ///
     /// A call does not fail while a home may still start a copy of it. Otherwise a write could appear after

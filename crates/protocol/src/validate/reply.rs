@@ -31,7 +31,13 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
         | Reply::WatchesEnded
         | Reply::Participation(_)
         | Reply::EndOfRun(_)
-        | Reply::Space(Space { total_bytes: _, free_bytes: _, spare_bytes: _, reclaiming: _ }) => Ok(()),
+        | Reply::Space(Space {
+            total_bytes: _,
+            free_bytes: _,
+            spare_bytes: _,
+            reclaiming: _,
+            exhausted: _,
+        }) => Ok(()),
         Reply::Rejected(reason) => text(reason),
         Reply::Pong {
             lease: given,

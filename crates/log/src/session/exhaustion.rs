@@ -1,0 +1,33 @@
+//! Sets that can commit nothing, not even a deletion, because a server that they need has used up its reserve.
+//!
+//! A log entry that is sent to such a set stays on four servers or fewer, and leaves its calls in doubt. So the calls are
+//! refused before they run.
+
+use sixfold_protocol::timing::OUTAGE_GRACE;
+use sixfold_protocol::{Instant, LogError, SetId, WRITE_QUORUM};
+
+use super::{Session, Sessions};
+
+impl Session {
+    fn is_exhausted(&self) -> bool {
+        self.space.is_some_and(|space| space.exhausted)
+    }
+}
+
+impl Sessions {
+    /// The error for any change to such a set. At first its caller is told to wait, since a sixth server may only be restarting.
+    pub(crate) fn exhaustion(&self, set: SetId, now: Instant) -> Option<LogError> {
+        let since = (*self.exhausted_since.get(usize::from(set.0))?)?;
+        let expects_room = |it: &&Session| !it.is_exhausted() || it.space.is_some_and(|it| it.reclaiming);
+        let may_end =
+            now - since < OUTAGE_GRACE || self.answering(set).filter(expects_room).count() >= WRITE_QUORUM;
+        Some(if may_end { LogError::Reclaiming(set) } else { LogError::Full(set) })
+    }
+
+    pub(super) fn review_exhaustion(&mut self, set: SetId, now: Instant) {
+        let with_room = self.answering(set).filter(|session| !session.is_exhausted()).count();
+        let is_exhausted = with_room < WRITE_QUORUM && self.answering(set).count() >= WRITE_QUORUM;
+        let since = &mut self.exhausted_since[usize::from(set.0)];
+        *since = is_exhausted.then(|| since.unwrap_or(now));
+    }
+}

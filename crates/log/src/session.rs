@@ -966,8 +966,18 @@ impl Sessions {
     }
 
     fn connect(&mut self, server: ServerId, now: Instant) {
-        let Session { serial, failed_call, rejected, space, window, gate, is_rolled_back, releases, .. } =
-            std::mem::take(self.get(server));
+        let Session {
+            serial,
+            failed_call,
+            rejected,
+            space,
+            window,
+            gate,
+            is_rolled_back,
+            releases,
+            presence,
+            ..
+        } = std::mem::take(self.get(server));
         let serial = serial + 1;
         *self.get(server) = Session {
             state: State::Opening,
@@ -978,6 +988,7 @@ impl Sessions {
             space,
             is_rolled_back,
             releases,
+            presence,
             window: window.for_next_session(),
             gate,
             ..Session::default()

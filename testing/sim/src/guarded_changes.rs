@@ -160,6 +160,23 @@ fn file_in_another_set(scene: &mut Scene, node: NodeId) -> InodeId {
     scene.create(node, dir, "journal", new(Kind::File))
 }
 
+/// The lock could get no new serial in a set that is read-only, and needs none.
+#[test]
+fn a_holder_that_has_had_to_reconnect_changes_other_sets_while_its_locks_set_is_read_only() {
+    for seed in 0..3 {
+        let mut scene = Scene::with(seed, |plan| Plan { sets: 2, ..plan });
+        let Holder { node, _open, .. } = Holder::new(&mut scene, seed);
+        let journal = file_in_another_set(&mut scene, node);
+        scene.0.network.break_calls(node, &[0, 1, 2, 3], true);
+        [4, 5].into_iter().for_each(|server| scene.0.stop(server, Stop::Crash));
+        scene.pass(10 * SECOND);
+        let appended = scene.call(node, async move |client| {
+            client.for_program(Arc::new(CountsOnLocks(true))).append(journal, "x".into()).await.map(drop)
+        });
+        assert_eq!(appended, Ok(()), "seed {seed}");
+    }
+}
+
 /// As when SQLite's database and journal are in two sets. The journal's lock still stands, and so is no fence.
 #[test]
 fn a_holder_that_is_cut_off_from_one_locks_set_cannot_change_a_file_that_it_has_locked_in_another() {

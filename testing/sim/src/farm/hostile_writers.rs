@@ -11,7 +11,7 @@ use sixfold_protocol::validate::ITEM_BYTES_MAX;
 use sixfold_protocol::{InodeId, SET_SIZE, SetId, Ticket, WallTime};
 
 use super::{Farm, LINE, MILLISECOND, SECOND, create, slowest};
-use crate::world::Stop;
+use crate::world::{NodeId, Stop};
 
 fn planted(index: u64) -> InodeId {
     InodeId::new((1 << 41) + index, SetId(0), false)
@@ -61,17 +61,36 @@ fn a_directory_entry_under_a_false_key_can_be_removed() {
             .attempt(mount, async move |client| client.list_mending(dir, 0).await)
             .expect("the entry stays");
         assert_eq!(Vec::from_iter(listed.into_iter().map(|line| line.name)), ["sound"]);
-        farm.pass(SECOND);
-        let copy = farm
-            .call(mount, async move |client| {
-                Ok(client.ask(SetId(0).server(0), Query::Inspect(vec![dir])).await)
-            })
-            .0;
-        let Ok(Answer::Inspected(copies)) = copy else { panic!("{copy:?}") };
-        assert_eq!(InodeState::decode(dir, &copies[0].metadata).unwrap().attrs().unwrap().size, 1);
+        assert_eq!(count_of_entries(&mut farm, mount, dir), 1);
         farm.call(mount, async move |client| client.unlink(dir, "sound".into()).await);
         assert_eq!(farm.call(mount, async move |client| client.list(dir, 0).await).0, []);
     }
+}
+
+#[test]
+fn a_directory_that_has_dropped_an_uncounted_entry_still_counts_all_the_others() {
+    let mut farm = Farm::new(0);
+    let (dir, mount) = (plant_directory(&mut farm, [Family::DirEntry.key(b"positionbad")], 0), farm.admin());
+    farm.call(mount, async move |client| {
+        for name in 0..300 {
+            create(&client, dir, name.to_string(), Kind::File).await?;
+        }
+        let mut after = 0;
+        while let Some(last) = client.list_mending(dir, after).await?.pop() {
+            after = last.position;
+        }
+        Ok(())
+    });
+    assert_eq!(count_of_entries(&mut farm, mount, dir), 300);
+}
+
+fn count_of_entries(farm: &mut Farm, admin: NodeId, dir: InodeId) -> u64 {
+    farm.pass(SECOND);
+    let inspect =
+        async move |client: Client| Ok(client.ask(SetId(0).server(0), Query::Inspect(vec![dir])).await);
+    let copy = farm.call(admin, inspect).0;
+    let Ok(Answer::Inspected(copies)) = copy else { panic!("{copy:?}") };
+    InodeState::decode(dir, &copies[0].metadata).unwrap().attrs().unwrap().size
 }
 
 fn plant_directory(farm: &mut Farm, keys: impl IntoIterator<Item = Key>, size: u64) -> InodeId {

@@ -26,6 +26,10 @@ impl Relays {
         }
     }
 
+    pub(crate) fn offer(&self, inode: InodeId) -> Option<Offer> {
+        self.offers.get(&inode).map(|(_, offer, _)| *offer)
+    }
+
     pub(crate) fn take_offer(&mut self, inode: InodeId) -> Option<(LinkId, Offer)> {
         let (link, offer, _) = self.offers.remove(&inode)?;
         Some((link, offer))

@@ -16,6 +16,7 @@ mod salvage;
 mod tombstones;
 mod unsettled;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -211,12 +212,19 @@ impl Healer {
     }
 
     /// Skips a peer that is the only one down. The query would take a while to fail, the other four are enough, and
-    /// writers may be waiting for this server to catch up and make their quorum.
+    /// writers may be waiting for this server to catch up and make their quorum. For their sake, a question about one
+    /// inode is also given up if it waits for the laggard, whose disk may hang.
     async fn ask(&self, server: ServerId, query: Query) -> Option<(ServerId, Answer)> {
         if self.peers.down().into_iter().filter(|down| *down != self.id).eq([server]) {
             return None;
         }
-        Some((server, self.peers.ask(server, query).await?))
+        let inode = match query {
+            Query::Copy(inode, ..) | Query::RecoveryEntry(inode) => inode,
+            Query::Inspect(ref inodes) if inodes.len() == 1 => inodes[0],
+            _ => return Some((server, self.peers.ask(server, query).await?)),
+        };
+        let given_up = pin!(self.await_better_sources(inode, server).map(|()| None));
+        Some((server, select(self.peers.ask(server, query), given_up).await.factor_first().0?))
     }
 
     /// Asks several servers at once, and returns the answers that come.

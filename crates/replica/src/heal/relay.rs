@@ -45,6 +45,24 @@ impl Healer {
         }
     }
 
+    /// Ends once `peer` is the laggard, and an offer shows that writes wait for this server and that four others are in sync.
+    /// A salvage hears every peer out, since it takes what a silent one has for lost.
+    pub(super) async fn await_better_sources(&self, inode: InodeId, peer: ServerId) {
+        let does_without = |offer: Offer| {
+            let others = self.others().into_iter().filter(|other| *other != peer);
+            others.filter(|other| offer.sources[other.slot()]).count() >= DATA_FRAGMENTS
+        };
+        loop {
+            self.peers.sleep(REPAIR_RETRY_AFTER).await;
+            if self.peers.laggard() == Some(peer) {
+                let local = self.local();
+                if local.relay_offer(inode).is_some_and(does_without) && local.peering().salvage().is_none() {
+                    return;
+                }
+            }
+        }
+    }
+
     /// The laggard does not count as a source, since its disk may hang.
     fn needs_relay(&self) -> bool {
         let (down, laggard, local) = (self.peers.down(), self.peers.laggard(), self.local());

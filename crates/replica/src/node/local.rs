@@ -144,6 +144,10 @@ impl<'a> Local<'a> {
 
     // Reading from peers through an inode's leader.
 
+    pub(crate) fn relay_offer(&self, inode: InodeId) -> Option<Offer> {
+        self.0.relays.offer(inode)
+    }
+
     pub(crate) fn take_relay_offer(&mut self, inode: InodeId) -> Option<(LinkId, Offer)> {
         self.0.relays.take_offer(inode)
     }

@@ -128,3 +128,31 @@ fn a_home_keeps_its_callers_if_the_server_that_it_misses_is_dead() {
     assert!(error.ends_with(&sixfold_protocol::LogError::Full(file.set()).to_string()), "{error}");
     assert_eq!(farm.of_mounts(&[mount]).terms, 0);
 }
+
+/// The server is behind on a large file, and a disk hangs while it is copying that.
+#[test]
+fn a_repair_that_writes_wait_for_does_not_wait_for_a_hung_source() {
+    on_cases(24, |case| {
+        let mut farm = Farm::new(case);
+        let (file, mount) = (farm.make_file(), farm.mounts(1)[0]);
+        let mut servers = file.group().homes();
+        farm.rng.shuffle(&mut servers[1..]);
+        let [_, behind, bad, ..] = servers;
+        farm.world.stop(behind, Stop::Crash);
+        for _ in 0..16 {
+            farm.call(mount, async move |client| client.append(file, vec![7; LARGE].into()).await);
+        }
+        farm.pass(SECOND);
+        farm.world.drive(behind).slow_down_syncs(5 * MILLISECOND);
+        farm.world.start(behind);
+        let writes = farm.keep_appending(mount, 10 * MILLISECOND, file);
+        let began = farm.world.now();
+        while farm.world.server(behind).stats().replica.repaired_bytes < LARGE as u64 / 4 {
+            assert!(farm.world.step(began + 30 * SECOND), "the repair does not begin");
+        }
+        farm.world.drive(bad).slow_down_syncs(1000 * SECOND);
+        farm.pass(15 * SECOND);
+        let took = slowest([&writes]);
+        (took < TWO_STALLS).then_some(()).ok_or(format!("a write took {took:.1?}"))
+    });
+}

@@ -334,3 +334,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-reconnect-doubts-file-locks](bug-reconnect-doubts-file-locks.md) | A new connection put a mount's file locks in doubt, and a healthy set gave `EROFS` |
 | [bug-directory-undercounted](bug-directory-undercounted.md) | Dropping an entry under a false key left a large directory counting too few |
 | [bug-repair-waits-for-a-hung-source](bug-repair-waits-for-a-hung-source.md) | A repair that writes needed waited 10 s for a hung disk |
+| [bug-entry-for-a-disk-that-takes-none](bug-entry-for-a-disk-that-takes-none.md) | Writes waited 3 s for a disk that was known to take nothing |

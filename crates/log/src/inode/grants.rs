@@ -245,7 +245,10 @@ impl Grants {
     pub(super) fn members(&self, cx: &Context) -> Members {
         std::array::from_fn(|slot| {
             let session = cx.session(self.inode, slot);
-            let is_member = session.is_leased(cx.now) && session.is_answering() && self.is_in_sync(slot);
+            let is_member = session.is_leased(cx.now)
+                && session.is_answering()
+                && self.is_in_sync(slot)
+                && !cx.sessions.is_left_out(self.inode.set().server(slot));
             self.get(slot).filter(|_| is_member).map(|held| held.id)
         })
     }

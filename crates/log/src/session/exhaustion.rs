@@ -4,7 +4,7 @@
 //! refused before they run.
 
 use sixfold_protocol::timing::OUTAGE_GRACE;
-use sixfold_protocol::{Instant, LogError, SetId, WRITE_QUORUM};
+use sixfold_protocol::{Instant, LogError, ServerId, SetId, WRITE_QUORUM};
 
 use super::{Session, Sessions};
 
@@ -22,6 +22,14 @@ impl Sessions {
         let may_end =
             now - since < OUTAGE_GRACE || self.answering(set).filter(expects_room).count() >= WRITE_QUORUM;
         Some(if may_end { LogError::Reclaiming(set) } else { LogError::Full(set) })
+    }
+
+    /// Whether a server would take no log entry, while the other five of its set would. It is then no member, so that a
+    /// leader brings the last of those in sync at once, instead of first waiting for an entry that cannot commit.
+    pub(crate) fn is_left_out(&self, server: ServerId) -> bool {
+        let takes_entries = |session: &Session| !(session.is_exhausted() || session.disk_hangs);
+        !takes_entries(&self[server])
+            && self.answering(server.set()).filter(|it| takes_entries(it)).count() >= WRITE_QUORUM
     }
 
     pub(super) fn review_exhaustion(&mut self, set: SetId, now: Instant) {

@@ -1,5 +1,7 @@
 //! A leader misses one server, and another has a bad disk. Other leaders reach five sound servers.
 
+use futures::future::try_join_all;
+
 use super::*;
 
 const LARGE: usize = 300_000;
@@ -127,6 +129,101 @@ fn a_home_keeps_its_callers_if_the_server_that_it_misses_is_dead() {
     let error = farm.attempt(mount, async move |client| client.append(file, LINE).await).unwrap_err();
     assert!(error.ends_with(&sixfold_protocol::LogError::Full(file.set()).to_string()), "{error}");
     assert_eq!(farm.of_mounts(&[mount]).terms, 0);
+}
+
+/// Cuts a server off from its peers, and gives another. Neither is the file's home.
+fn cut_one_off(farm: &mut Farm, file: InodeId) -> NodeId {
+    let mut servers = file.group().homes();
+    farm.rng.shuffle(&mut servers[1..]);
+    let [_, alone, bad, ..] = servers;
+    farm.world.network.block(&both_ways((0..SET_SIZE).filter(|it| *it != alone).map(|it| (alone, it))));
+    farm.pass(3 * SECOND);
+    bad
+}
+
+/// The mounts reach all six servers, so they take the locks themselves, and find the one that is cut off behind.
+fn a_write_passes_a_bad_disk_beside_a_server_that_reaches_no_peer(disk: Disk) {
+    on_cases(12, |case| {
+        let mut farm = Farm::new(case);
+        let (file, mount) = (farm.make_file(), farm.mounts(1)[0]);
+        let other =
+            farm.call(mount, async |client| create(&client, InodeId::ROOT, "other", Kind::File).await).0;
+        let bad = cut_one_off(&mut farm, file);
+        let append = |file| async move |client: Client| client.append(file, LINE).await;
+        farm.call(mount, append(file));
+        farm.pass(SECOND);
+        spoil(&mut farm, bad, disk);
+        // A disk shows that it hangs only once it has something to sync.
+        farm.call(mount, append(other));
+        farm.pass(6 * SECOND);
+        let took = farm.call(mount, append(file)).1;
+        (took < SECOND).then_some(()).ok_or(format!("the write took {took:.1?}"))
+    });
+}
+
+#[test]
+fn a_write_does_not_wait_for_an_overfull_disk_while_another_server_reaches_no_peer() {
+    a_write_passes_a_bad_disk_beside_a_server_that_reaches_no_peer(Disk::Overfull);
+}
+
+#[test]
+fn a_write_does_not_wait_for_a_disk_that_is_known_to_hang_while_another_server_reaches_no_peer() {
+    a_write_passes_a_bad_disk_beside_a_server_that_reaches_no_peer(Disk::Hung);
+}
+
+/// The mount holds the lock, and has an entry under way when it hears of the disk.
+#[test]
+fn an_entry_is_given_up_when_a_disk_fills_while_another_server_reaches_no_peer() {
+    on_cases(12, |case| {
+        let mut farm = Farm::new(case);
+        let (file, mount) = (farm.make_file(), farm.mounts(1)[0]);
+        let bad = cut_one_off(&mut farm, file);
+        farm.call(mount, async move |client| client.append(file, LINE).await);
+        let eager = farm.world.add_node(None, Locking::Eager);
+        let writes = farm.keep_appending(eager, Duration::ZERO, file);
+        farm.pass(SECOND / 4);
+        spoil(&mut farm, bad, Disk::Overfull);
+        farm.pass(3 * SECOND);
+        let took = slowest([&writes]);
+        (took < SECOND).then_some(()).ok_or(format!("a write took {took:.1?}"))
+    });
+}
+
+/// Three mounts write to each of four files when the disk goes bad.
+fn shared_files_stall_nobody_beside_a_server_that_reaches_no_peer(disk: Disk, cases: u64) {
+    on_cases(cases, |case| {
+        let mut farm = Farm::new(case);
+        let files = farm.make(async |client| {
+            try_join_all(["a", "b", "c", "d"].map(|name| create(&client, InodeId::ROOT, name, Kind::File)))
+                .await
+        });
+        let mounts = [Locking::Home, Locking::Home, Locking::Eager].map(|it| farm.world.add_node(None, it));
+        let mut writes = Vec::new();
+        for (mount, &file) in mounts.into_iter().flat_map(|mount| files.iter().map(move |it| (mount, it))) {
+            let pause = farm.rng.u32(20..400) * MILLISECOND;
+            let append = move |client: Client| async move { client.append(file, vec![7; 5000].into()).await };
+            writes.push(farm.repeat(mount, pause, append));
+        }
+        farm.pass(SECOND);
+        let bad = cut_one_off(&mut farm, files[0]);
+        slowest(&writes);
+        spoil(&mut farm, bad, disk);
+        farm.pass(7 * SECOND);
+        let took = slowest(&writes);
+        (took < SECOND).then_some(()).ok_or(format!("a write took {took:.1?}"))
+    });
+}
+
+#[test]
+#[ignore = "known issue: hung-fifth"]
+fn a_disk_that_hangs_while_a_server_reaches_no_peer_stalls_nothing() {
+    shared_files_stall_nobody_beside_a_server_that_reaches_no_peer(Disk::Hung, 4);
+}
+
+#[test]
+#[ignore = "known issue: hung-fifth"]
+fn a_disk_that_fills_while_a_server_reaches_no_peer_stalls_nothing() {
+    shared_files_stall_nobody_beside_a_server_that_reaches_no_peer(Disk::Overfull, 24);
 }
 
 /// The server is behind on a large file, and a disk hangs while it is copying that.

@@ -328,6 +328,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-no-room-beside-a-damaged-store](bug-no-room-beside-a-damaged-store.md) | Two damaged stores on disks over half full never healed, and `status` gave advice that could not work |
 | [bug-prefetch-and-exec](bug-prefetch-and-exec.md) | A prefetch and an `execve` could deadlock the mount |
 | [bug-second-salvage](bug-second-salvage.md) | A second salvage brought back what the first had found deleted |
+| [bug-interrupted-take-back](bug-interrupted-take-back.md) | Files stay absent if the salvage that takes them back is interrupted (open) |
 | [bug-salvage-not-taken-back](bug-salvage-not-taken-back.md) | A salvage of the wrong side could not be taken back |
 | [bug-stores-under-a-new-lock](bug-stores-under-a-new-lock.md) | After one lost lock, stores under later locks were lost too |
 | [bug-spent-reserve](bug-spent-reserve.md) | With a server down and a disk out of reserve, changes got `EIO`. Deletions still fail (open) |

@@ -117,6 +117,11 @@ pub(crate) fn begin(args: &Args, survey: &Survey, deadline: Instant) -> Result<B
     let is_sound = !health.iter().any(Health::may_need_salvage);
     if is_sound && !takes_back {
         eprintln!("No server of set {id} has lost data, so there is nothing to salvage.");
+        if !args.keep.is_empty() {
+            eprintln!(
+                "If a salvage with this --keep was cut short, restart the set's six servers to finish it."
+            );
+        }
         return Ok(Begun::default());
     }
     let forecast = set.forecast(args, takes_back)?;

@@ -387,8 +387,14 @@ fn what_a_salvage_of_the_wrong_side_takes_for_deleted_comes_back_from_quarantine
     assert_files(&cluster, &["old", "new"]);
 }
 
-#[test]
-fn a_salvage_of_the_wrong_side_can_be_taken_back_with_no_change_of_folders() {
+fn is_there(cluster: &Cluster, inode: InodeId) -> bool {
+    let connection = Connection::open(&cluster.access(Role::Client), Options::default()).unwrap();
+    let client = connection.client().clone();
+    connection.block_on(async move { client.stat(inode).await.is_ok() })
+}
+
+/// A cluster whose first four servers have the new files in quarantine, and one of those that somebody has looked for.
+fn cluster_salvaged_on_the_wrong_side() -> (Cluster, InodeId) {
     let cluster = cluster_salvaged_without_its_right_folders();
     swap(&cluster, &[0, 1, 2, 3], "salvaged", "right");
     await_stop(&cluster);
@@ -398,20 +404,31 @@ fn a_salvage_of_the_wrong_side_can_be_taken_back_with_no_change_of_folders() {
     let named =
         forecast.split_once("go into quarantine").unwrap().1.split_once("by inode number: ").unwrap().1;
     let lost = InodeId(named.split(',').next().unwrap().parse().unwrap());
-    let is_there = || {
-        let connection = Connection::open(&cluster.access(Role::Client), Options::default()).unwrap();
-        let client = connection.client().clone();
-        connection.block_on(async move { client.stat(lost).await.is_ok() })
-    };
-    // From now on its home has the file cached as absent.
-    assert!(!is_there());
+    assert!(!is_there(&cluster, lost));
+    (cluster, lost)
+}
+
+#[test]
+#[ignore = "known issue: interrupted-take-back"]
+fn files_show_again_after_a_salvage_is_taken_back_at_the_second_try() {
+    let (cluster, lost) = cluster_salvaged_on_the_wrong_side();
+    cluster.tool("heal --salvage 0 --keep 0,1,2,3 --force --wait 0");
+    // By then the files have left the quarantine.
+    std::thread::sleep(Duration::from_secs(3));
+    cluster.tool("heal --salvage 0 --keep 0,1,2,3 --force --wait 30");
+    assert!(is_there(&cluster, lost), "a file that has come back still shows as deleted");
+}
+
+#[test]
+fn a_salvage_of_the_wrong_side_can_be_taken_back_with_no_change_of_folders() {
+    let (cluster, lost) = cluster_salvaged_on_the_wrong_side();
     for both_sides in ["0,1,2,3,4,5", "0,1,2,4,5"] {
         cluster
             .tool(&format!("heal --salvage 0 --keep {both_sides} --force"))
             .failed_with(&["Nothing has been changed"]);
     }
     cluster.tool("heal --salvage 0 --keep 0,1,2,3 --force --wait 120").succeeded();
-    assert!(is_there(), "a file that has come back still shows as deleted");
+    assert!(is_there(&cluster, lost), "a file that has come back still shows as deleted");
     cluster.tool("fsck --repair").succeeded();
     cluster.crash_and_remount(0);
     let found = fs::read_dir(cluster.path(0, "lost+found")).expect("nothing has come back");

@@ -318,6 +318,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-lost-lock-reads](bug-lost-lock-reads.md) | A program that only reads is never told of its lost lock (open) |
 | [bug-forecast-of-an-empty-set](bug-forecast-of-an-empty-set.md) | A salvage that left a set empty forecast no loss |
 | [bug-empty-chown](bug-empty-chown.md) | `chown(-1, -1)` kept the set-id bits |
+| [bug-slow-open-of-a-replaced-name](bug-slow-open-of-a-replaced-name.md) | A slow `open` of a name that others keep replacing got `ESTALE` |
 | [bug-created-file-deleted](bug-created-file-deleted.md) | A file that had just been created was deleted under its descriptor |
 | [bug-queued-prefetch](bug-queued-prefetch.md) | A prefetch kept a `flock` beyond its last `close` (partly open) |
 | [bug-cramped-set](bug-cramped-set.md) | New files go to a nearly full set, beside an empty one (open) |

@@ -10,7 +10,7 @@ that is opened through `/proc` shows it at will.
 **Fix.** The reference comes first. Garbage collection [waits](bug-pause-deletes-open-file.md) for an `open` that comes within 0.75 s of its lookup. Any other needs the file to have a name still, or to be open on that mount.
 If not it gives `ESTALE`, and the kernel looks the name up again.
 
-**Cost.** A `stat` for an `open` that follows no recent lookup. Under overload the 0.75 s grow with the latency, as the grace period of garbage collection does, so that a name which others keep replacing can still be opened.
+**Cost.** A `stat` for an `open` that follows no recent lookup. At first the 0.75 s grew with the latency, so that a name which others keep replacing could still be opened. That was [neither safe nor enough](bug-slow-open-of-a-replaced-name.md).
 
 **Test.** `a_late_open_of_a_file_without_a_name_fails_unless_the_file_is_open_already`, on real mounts.
 

@@ -15,6 +15,7 @@ mod notifications;
 mod pages;
 mod permissions;
 mod refresher;
+mod repeats;
 mod short_reads;
 mod sizes;
 mod source;

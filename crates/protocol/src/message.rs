@@ -37,7 +37,7 @@ pub enum Request {
     Goodbye,
     /// Changes the list of inodes that this client has open.
     OpenRef {
-        /// Now open.
+        /// Now open. The set's [counter](InodeId::counter) stands for an inode that a slow search has yet to find.
         add: Vec<InodeId>,
         /// Now closed.
         remove: Vec<InodeId>,

@@ -141,7 +141,8 @@ pub struct Inspected {
     pub recovery_entry_metadata: Option<Metadata>,
     /// Some client has the inode open, or the server has not been up long enough to know.
     pub referenced: bool,
-    /// Every present client has sent a ping within this time. One may have opened any inode since.
+    /// Every present client has sent a ping within this time, and was not then in a slow search for a file to open.
+    /// One may have opened any inode since.
     pub report_lag: Duration,
     /// The advisory locks that are held or waited for at `replica_state.committed`.
     pub locks: Vec<AdvisoryLockId>,

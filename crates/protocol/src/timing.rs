@@ -98,9 +98,10 @@ pub const CLIENT_PAUSE_MIN: Duration = PING_GAP_MAX.saturating_add(secs(1));
 /// A server that has not run for this long was paused, and could not have heard its clients.
 pub const SERVER_PAUSE_MIN: Duration = secs(1);
 /// A file that is opened this soon after a lookup has found it is kept, even if it has lost its name in between.
-pub const OPEN_WITHIN: Timeout = Timeout::new(750, 6);
+/// It cannot grow with the latency, because the servers count on it and do not know a client's latency.
+pub const OPEN_WITHIN: Duration = millis(750);
 /// An orphan is collected only once every client has sent a ping this long after the last name went.
-pub const OPEN_REPORTED_WITHIN: Duration = outlasting(OPEN_WITHIN.least.saturating_add(PING_GAP_MAX));
+pub const OPEN_REPORTED_WITHIN: Duration = outlasting(OPEN_WITHIN.saturating_add(PING_GAP_MAX));
 /// The longest that a client whose pings lag can hold that up.
 pub const REPORT_LAG_MAX: Duration = secs(60);
 
@@ -443,6 +444,9 @@ pub const MOVE_HOLD_UP_MAX: Duration = millis(50);
 /// The kernel repeats a call only once after `ESTALE`, so the repeat must not risk a second `ESTALE`. Nothing tells
 /// the repeat from a later call with the same arguments, so it is assumed to last at most this long.
 pub const ESTALE_REPEAT_MAX: Duration = secs(5);
+/// For how long after `ESTALE` the mount keeps the last few inodes that the thread finds. That is longer, since to keep them
+/// in vain only delays their deletion.
+pub const KEPT_FOR_REPEAT: Duration = secs(30);
 /// How long we wait for a thread that should need only microseconds: a caller of `SETATTR` that `/proc` does not show,
 /// or a raise that such a caller may be holding up.
 pub const THREAD_WAIT_MAX: Duration = millis(400);

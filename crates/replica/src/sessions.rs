@@ -55,7 +55,7 @@ pub(crate) struct Sessions {
     knows_all_at: Instant,
     /// And by then they have had as long to tell of their open files, which they can do only once they are welcomed.
     knows_open_files_at: Instant,
-    /// At the last tick, the earliest of the present clients' [`Session::pinged_at`].
+    /// At the last tick, the earliest of the present clients' [`Session::reported_through`].
     reported_through: Instant,
     by_link: BTreeMap<LinkId, Session>,
     open: OpenSessions,
@@ -82,6 +82,8 @@ struct Session {
     pinged_at: Instant,
     /// The same by the client's clock.
     ping_stamp: Option<Instant>,
+    /// When the client sent the latest ping at which it was not in a slow search for a file to open.
+    reported_through: Instant,
     /// By then every lease that the session has been given is over.
     expires_at: Instant,
     /// The inodes that the client has open. A hash table would keep its largest size after they were closed.
@@ -189,6 +191,7 @@ impl Sessions {
             was_present: true,
             pinged_at: now,
             ping_stamp: None,
+            reported_through: now,
             expires_at,
             referenced,
             watched: BTreeMap::new(),
@@ -240,6 +243,9 @@ impl Sessions {
             return false;
         };
         session.note_ping(lease.from, now);
+        if !session.referenced.contains(&InodeId::counter(self.server.set())) {
+            session.reported_through = session.pinged_at;
+        }
         session.expires_at = session.expires_at.max(now + outlasting(lease.lasts));
         true
     }
@@ -298,7 +304,7 @@ impl Sessions {
         }
         // The clients inside servers open no files.
         let openers = self.by_link.values().filter(|it| it.hello.host.is_none() && it.is_present(now));
-        self.reported_through = openers.map(|session| session.pinged_at).min().unwrap_or(now);
+        self.reported_through = openers.map(|session| session.reported_through).min().unwrap_or(now);
         self.links(|session| match session.state {
             State::Closed => !session.is_present(now),
             State::Waiting | State::Open => now - session.heard_at >= SILENCE_MAX,

@@ -24,7 +24,7 @@ use super::syscall::Syscall;
 use crate::ops::Place;
 
 /// The kernel gives this number for every thread outside the mount's process namespace.
-const HIDDEN: u32 = 0;
+pub(super) const HIDDEN: u32 = 0;
 
 /// A rename has two names. All hidden threads share one history, which therefore keeps more lookups.
 const LOOKUPS_MAX: usize = 2;

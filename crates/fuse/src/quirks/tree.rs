@@ -15,6 +15,7 @@ use sixfold_protocol::timing::{CALLER_MEMORY_WAIT_MAX, THREAD_POLL};
 use super::history::{Context, Lookup, RequestHistory, Risk};
 use super::link_count::LinkCount;
 use super::nodes::{Found, Nodes};
+use super::repeats::Repeats;
 use super::source::Source;
 use super::syscall::Syscall;
 use super::waiters::Waiters;
@@ -32,6 +33,7 @@ pub(crate) struct KernelTree {
     client: Client,
     nodes: Mutex<Nodes>,
     history: Mutex<RequestHistory>,
+    repeats: Repeats,
     device: OnceLock<Device>,
     searchers: OnceLock<Waiters>,
     memory_readers: OnceLock<Watchers>,
@@ -41,6 +43,7 @@ impl KernelTree {
     pub(crate) fn new(client: Client) -> Self {
         let (nodes, history) = Default::default();
         Self {
+            repeats: Repeats::new(client.clone()),
             client,
             nodes,
             history,
@@ -66,16 +69,24 @@ impl KernelTree {
     }
 
     /// Runs the `search` for a name, and chooses the node with which the kernel is answered.
-    pub(crate) async fn lookup(
+    pub(crate) async fn lookup<F: Future<Output = Result<sixfold_fs::Found>>>(
         &self,
         place: &Place,
         thread: u32,
-        search: impl Future<Output = Result<sixfold_fs::Found>>,
+        search: impl Fn() -> F,
     ) -> Result<(INodeNo, sixfold_fs::Found)> {
         let (began, context) = (Instant::now(), &self.history.lock().begin_lookup(thread, place));
         context.source.iter().for_each(|source| self.note_use(thread, source.node));
         let is_repeat = self.is_repeat(thread).await;
-        let result @ sixfold_fs::Found { inode, attrs, .. } = search.await?;
+        if is_repeat {
+            self.repeats.expect(thread);
+        }
+        let (open, result @ sixfold_fs::Found { inode, attrs, .. }) = if self.repeats.is_expected(thread) {
+            let (open, found) = Box::pin(self.client.find_and_open(search, |found| found.inode)).await?;
+            (Some(open), found)
+        } else {
+            (None, search().await?)
+        };
         let mut found = Found::plain(place, inode, began, context);
         if let Some(source) = &context.source
             && !self.are_hard_links(source, place, inode, &attrs).await
@@ -100,6 +111,7 @@ impl KernelTree {
         }
 
         let (node, is_moving) = self.nodes.lock().enter(&found);
+        open.into_iter().for_each(|open| self.repeats.keep(thread, node, open));
         let lookup = Lookup { place: place.clone(), inode, node, links: attrs.links, began };
         let mut history = self.history.lock();
         if is_moving {
@@ -242,8 +254,14 @@ impl KernelTree {
     pub(super) fn forget(&self, node: INodeNo, lookups: u64, on_last: impl FnOnce()) {
         let mut nodes = self.nodes.lock();
         if nodes.forget(node, lookups) {
+            self.repeats.forget(node);
             on_last();
         }
+    }
+
+    /// Notes that a thread is about to get `ESTALE`.
+    pub(crate) fn note_stale(&self, thread: u32) {
+        self.repeats.expect(thread);
     }
 
     /// Notes a thread's `GETATTR`. This must be called in the order of the kernel's requests.

@@ -2,9 +2,11 @@
 
 use std::ops::Range;
 
+use sixfold_fs::Rename;
 use sixfold_protocol::timing::{OPEN_REF_LEASE, SILENT_CLIENT_MAX, WAIT_MAX};
 
 use super::*;
+use crate::world::Flaw;
 
 impl Farm {
     fn read_line(&mut self, node: NodeId, file: InodeId) -> Bytes {
@@ -98,6 +100,57 @@ fn a_file_that_is_opened_behind_a_slow_write_outlives_its_name() {
     farm.unlink_file(mounts[1]);
     farm.pass(30 * SECOND);
     assert_eq!(farm.read_line(mounts[0], file), LINE);
+}
+
+fn make_far(farm: &mut Farm, mount: NodeId, delay_millis: u32) {
+    farm.world.network.set_flaw(mount, Some(Flaw::Delay(delay_millis * MILLISECOND)));
+    farm.pass(20 * SECOND);
+}
+
+/// The servers see no latency, so their garbage collection is as quick as ever.
+#[test]
+fn a_far_mount_is_not_let_open_a_file_that_is_being_deleted() {
+    on_cases(17, |case| {
+        let (mut farm, age) = (Farm::new(case), SECOND / 2 * case as u32);
+        let (file, mounts) = (farm.make_file(), farm.mounts(2));
+        make_far(&mut farm, mounts[0], 700);
+        farm.unlink_file(mounts[1]);
+        farm.pass(age);
+        farm.attempt(mounts[0], async move |client| {
+            let Ok(_open) = client.open_found(file, Some(age)).await else { return Ok(()) };
+            client.sleep(5 * SECOND).await;
+            client.stat(file).await.map(drop)
+        })
+    });
+}
+
+/// Each search takes longer than garbage collection would wait. That must go on once the file is open.
+#[test]
+fn a_slow_search_opens_a_name_that_keeps_being_replaced() {
+    on_cases(8, |case| {
+        let mut farm = Farm::new(case);
+        farm.make_file();
+        let [far, near] = farm.mounts(2)[..] else { unreachable!() };
+        let _replacer = farm.repeat(near, 100 * MILLISECOND, async |client| {
+            let root = InodeId::ROOT;
+            create(&client, root, "draft", Kind::File).await?;
+            client.rename(root, "draft".into(), root, "file".into(), Rename::Replace).await
+        });
+        make_far(&mut farm, far, 400);
+        let (_open, (file, _)) = farm.attempt(far, async move |client| {
+            let search = || async {
+                let found = client.lookup(InodeId::ROOT, "file".into()).await;
+                client.sleep(SECOND * case as u32).await;
+                found
+            };
+            client.find_and_open(search, |(file, _)| *file).await
+        })?;
+        let later = farm.attempt(far, async |client| client.lookup(InodeId::ROOT, "file".into()).await)?.0;
+        farm.pass(10 * SECOND);
+        farm.attempt(far, async move |client| client.stat(file).await)?;
+        let stat = farm.attempt(far, async move |client| client.stat(later).await);
+        stat.err().map(drop).ok_or("no other file is deleted any more".into())
+    });
 }
 
 /// Pauses `nodes`, or else the mount, while that has a locked file open which has no name.

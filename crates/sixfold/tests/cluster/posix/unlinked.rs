@@ -5,7 +5,9 @@ use std::io::{self, BufRead, BufReader};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, Signal, kill_process};
@@ -13,7 +15,7 @@ use sixfold_cluster::Connection;
 use sixfold_fs::Error;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::access::Role;
-use sixfold_protocol::timing::OPEN_REF_LEASE;
+use sixfold_protocol::timing::{OPEN_REF_LEASE, OPEN_WITHIN};
 
 use super::{may_switch_user, shell};
 use crate::support::{Cluster, Node, eventually, noise};
@@ -143,4 +145,38 @@ fn a_create_runs_once_although_its_file_is_collected_before_the_open_returns() {
     cluster.signal(mount, Signal::CONT);
     assert!(was_waiting && created.is_ok(), "{was_waiting} {created:?}");
     assert!(!cluster.path(1, "new").exists());
+}
+
+/// In the call and in the kernel's repeat of it, the file loses its name long before the `open` arrives.
+#[test]
+fn a_slow_open_of_a_name_that_keeps_being_replaced_succeeds() {
+    if !may_switch_user() {
+        return;
+    }
+    let (cluster, is_over) = (Cluster::up("--sets 1"), AtomicBool::new(false));
+    let replace = || {
+        fs::write(cluster.path(1, "draft"), "saved").unwrap();
+        fs::rename(cluster.path(1, "draft"), cluster.path(1, "current")).unwrap();
+    };
+    replace();
+    let pid = cluster.pid(Node::Client(0)).unwrap().as_raw_nonzero().to_string();
+    let delay = format!("--inject=read:delay_exit={}ms", OPEN_WITHIN.as_millis() * 2 / 3);
+    let slow_requests = ["-f", "-P/dev/fuse", &delay, "--output=/dev/null", "-p", &pid];
+    let mut strace = Command::new("strace").args(slow_requests).stderr(Stdio::piped()).spawn().unwrap();
+    let mut messages = BufReader::new(strace.stderr.take().unwrap()).lines();
+    assert!(messages.next().unwrap().unwrap().contains("attached"));
+    let result = thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(Ordering::Relaxed) {
+                replace();
+                thread::sleep(Duration::from_millis(100));
+            }
+        });
+        let result = File::open(cluster.path(0, "current"));
+        is_over.store(true, Ordering::Relaxed);
+        result
+    });
+    kill_process(Pid::from_child(&strace), Signal::TERM).unwrap();
+    strace.wait().unwrap();
+    assert_eq!(io::read_to_string(result.unwrap()).unwrap(), "saved");
 }

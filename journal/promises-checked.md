@@ -94,7 +94,7 @@ All three had the machine nearly to themselves, and four scenarios running at on
 | ba1026c | 607914 | None | The control of the power cuts |
 | cc94aff | 323975 | **W4:** three calls took over 1 s during a rolling restart, the slowest 1.11 s | Random faults beside read leases: no packet came out of the checker's delay |
 
-W4 is open, and is in the README. The same scenario's slowest call had taken 0.99 s in the run before.
+W4 has [its own entry](bug-slow-rolling-restart.md). The same scenario's slowest call had taken 0.99 s in the run before.
 The control makes disks skip their syncs, and expects to read that a write is missing. With seed 607914 a surviving mount noticed the loss and gave `EIO`, for which the control has no rule. We did not trace the other run.
 
 ## The rows that it leaves out

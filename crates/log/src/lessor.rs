@@ -276,6 +276,10 @@ impl Lessor {
         self.releasing.contains_key(&inode)
     }
 
+    pub(crate) fn is_releasing_any(&self) -> bool {
+        !self.releasing.is_empty()
+    }
+
     pub(crate) fn has_leased(&self, inode: InodeId) -> bool {
         self.inodes.contains_key(&inode)
     }

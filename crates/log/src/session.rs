@@ -434,6 +434,10 @@ impl Sessions {
         self.wake_at
     }
 
+    pub(crate) fn is_flushed(&self) -> bool {
+        self.outbox.is_empty()
+    }
+
     /// Whether enough of a set's servers answer for a lock in this mode to be of use.
     pub(crate) fn has_quorum(&self, set: SetId, mode: Mode) -> bool {
         self.short_since.get(usize::from(set.0)).is_none_or(|since| since[mode as usize].is_none())

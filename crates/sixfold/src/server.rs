@@ -19,6 +19,9 @@ use crate::trust;
 
 /// How long a server that is told to stop may wait for its disk, and for the pings with which leaders announce commits.
 const DRAIN_MAX: Duration = Duration::from_secs(1);
+/// How long it may then wait for the mounts to return their read leases. Its home's own lease runs out meanwhile, so this
+/// delays no call further than a crash would.
+const RETIRE_MAX: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -105,15 +108,18 @@ fn check_data_folder(Args { data, format, .. }: &Args) -> Result<()> {
 
 /// Ends the process. Every acknowledged log entry is synced already, but the mark that it is committed may not be.
 /// Waiting for those marks spares the next start some recoveries, and lets a salvage use all that a copy of the folder holds.
-/// The set loses nothing if there is no time for it.
+/// The home then hands its locks back, which spares the mounts the wait for its lease.
+/// The set loses nothing if there is no time for either.
 fn stop(running: &Receiver<Probe>) {
     if let Ok(probe) = running.try_recv() {
-        let (done, drained) = mpsc::channel();
-        thread::spawn(move || {
-            probe.drain();
-            done.send(())
-        });
-        _ = drained.recv_timeout(DRAIN_MAX);
+        for (step, limit) in [(Probe::drain as fn(&Probe), DRAIN_MAX), (Probe::retire_home, RETIRE_MAX)] {
+            let (probe, (done, is_done)) = (probe.clone(), mpsc::channel());
+            thread::spawn(move || {
+                step(&probe);
+                done.send(())
+            });
+            _ = is_done.recv_timeout(limit);
+        }
     }
     std::process::exit(0);
 }

@@ -10,7 +10,7 @@ use sixfold_protocol::query::Health;
 use sixfold_protocol::{InodeId, SET_SIZE, SetId};
 
 use super::{Farm, LINE, MILLISECOND, SECOND, create, home_of, slowest};
-use crate::world::Stop;
+use crate::world::{NodeId, Stop};
 
 #[test]
 fn the_work_of_a_lost_home_moves_within_a_second() {
@@ -50,6 +50,57 @@ fn the_work_of_a_lost_home_moves_within_a_second() {
         worst[how] = worst[how].max(took);
     }
     println!("crash, power cut, pause, partition: {worst:.1?}");
+}
+
+/// Retires a home, and ends its process as soon as it is done or has had a quarter of a second.
+fn stop_gently(farm: &mut Farm, home: NodeId) {
+    for _ in 0..25 {
+        let is_done = farm.world.server(home).retire_home();
+        farm.pass(10 * MILLISECOND);
+        if is_done {
+            break;
+        }
+    }
+    farm.world.stop(home, Stop::Crash);
+}
+
+/// A call of several steps needs most of the promised second for itself, if the machines are busy.
+#[test]
+fn nobody_waits_for_the_lease_of_a_home_that_was_told_to_stop() {
+    for seed in 0..20 {
+        let mut farm = Farm::new(seed);
+        let (file, mounts) = (farm.make_file(), farm.mounts(4));
+        let mut programs = Vec::from_iter(mounts.iter().map(|&node| match seed % 2 {
+            0 => farm.keep_appending(node, 20 * MILLISECOND, file),
+            _ => farm.keep_reading(node, 20 * MILLISECOND, file),
+        }));
+        farm.pass(SECOND);
+        farm.pass_some_of(SECOND);
+        stop_gently(&mut farm, home_of(file));
+        programs.push(farm.begin(mounts[0], async move |client| client.append(file, LINE).await));
+        farm.pass(2 * SECOND);
+        let took = slowest(&programs);
+        assert!(took < 200 * MILLISECOND, "seed {seed}: a call took {took:?}");
+    }
+}
+
+/// One reader hears neither the recall nor that the home has gone.
+#[test]
+fn a_home_that_is_told_to_stop_keeps_its_promise_to_a_reader_that_is_cut_off() {
+    for seed in 0..20 {
+        let mut farm = Farm::new(seed);
+        let file = farm.make_file();
+        let [reader, writer] = farm.mounts(2)[..] else { unreachable!() };
+        let home = home_of(file);
+        let _reading = farm.keep_reading(reader, 20 * MILLISECOND, file);
+        farm.pass(SECOND);
+        farm.pass_some_of(SECOND);
+        farm.world.network.block(&[(home, reader)]);
+        stop_gently(&mut farm, home);
+        farm.call(writer, async move |client| client.append(file, LINE).await);
+        let size = farm.call(reader, async move |client| client.stat(file).await).0.size;
+        assert_eq!(size, LINE.len() as u64, "seed {seed}");
+    }
 }
 
 /// Makes directories of small files, and returns all their inodes.

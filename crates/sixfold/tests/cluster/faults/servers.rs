@@ -5,6 +5,10 @@ use std::io::Write;
 
 use rustix::io::Errno;
 use rustix::process::Signal;
+use sixfold_cluster::Connection;
+use sixfold_protocol::InodeId;
+use sixfold_protocol::access::Role;
+use sixfold_protocol::query::{Answer, Query};
 
 use super::load::{BUSY, COLD, Load};
 use super::{cluster_for_load, revive};
@@ -21,6 +25,26 @@ fn no_call_fails_while_each_server_in_turn_is_killed() {
         revive(&cluster);
     }
     load.check();
+}
+
+/// After a crash its grants stand for seconds, unless somebody asks for them. A starved server may give up, so it gets five tries.
+#[test]
+fn a_server_that_is_told_to_stop_hands_its_locks_back() {
+    let hands_back = || {
+        let (cluster, top) = (Cluster::up("--sets 1 --mounts 1"), InodeId::ROOT);
+        let [home, peer, ..] = top.group().homes();
+        let connection = Connection::open(&cluster.access(Role::Admin), <_>::default()).unwrap();
+        let is_free = || {
+            let (client, peer) = (connection.client().clone(), top.set().server(peer));
+            let claims = connection.block_on(async move { client.ask(peer, Query::Claims(top)).await });
+            matches!(claims, Ok(Answer::Claims(claims)) if claims.is_empty())
+        };
+        eventually("the home takes the lock", || fs::metadata(cluster.path(0, "")).is_ok() && !is_free());
+        cluster.signal(Node::Server(home), Signal::TERM);
+        eventually("the server ends", || cluster.pid(Node::Server(home)).is_none());
+        is_free()
+    };
+    assert!((0..5).any(|_| hands_back()));
 }
 
 /// A paused home wakes with operations that have been run elsewhere since.

@@ -248,6 +248,24 @@ fn no_call_fails_because_its_own_machine_was_paused_for_minutes() {
     });
 }
 
+/// Each server votes again before the next is stopped, as with `sixfold heal` between them.
+#[test]
+#[ignore = "known issue: restarts-keep-locks"]
+fn a_dead_mount_loses_its_lock_within_ten_seconds_while_the_servers_restart_in_turn() {
+    let mut farm = Farm::new(1);
+    let (file, mounts) = (farm.make_file(), farm.mounts(2));
+    let _open = farm.client(mounts[0]).open(file);
+    assert!(farm.try_lock(mounts[0], file));
+    farm.pass(5 * SECOND);
+    farm.world.stop(mounts[0], Stop::PowerCut);
+    for server in 0..4 {
+        farm.world.stop(server, Stop::Crash);
+        farm.world.start(server);
+        farm.pass(SECOND * 5 / 2);
+    }
+    assert!(farm.try_lock(mounts[1], file), "the dead mount still has its lock");
+}
+
 /// Most of these calls wait at the home's gate.
 #[test]
 fn no_call_fails_when_its_machine_is_paused_across_a_quick_restart() {

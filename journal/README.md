@@ -322,6 +322,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-created-file-deleted](bug-created-file-deleted.md) | A file that had just been created was deleted under its descriptor |
 | [bug-queued-prefetch](bug-queued-prefetch.md) | A prefetch kept a `flock` beyond its last `close` (partly open) |
 | [bug-cramped-set](bug-cramped-set.md) | New files go to a nearly full set, beside an empty one (open) |
+| [bug-goodbye-frees-locks](bug-goodbye-frees-locks.md) | A mount that was told to stop freed its file locks ahead of its writes |
 | [bug-untraced-heir](bug-untraced-heir.md) | A worker that the mount could not trace stored over the next holder |
 | [bug-far-directory-move](bug-far-directory-move.md) | A far mount cannot move a directory into a busy tree (open) |
 | [bug-restarts-keep-locks](bug-restarts-keep-locks.md) | A dead machine's file locks outlast a rolling restart (open) |

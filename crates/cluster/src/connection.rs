@@ -108,13 +108,18 @@ impl Connection {
     /// merely dropped looks to the servers like a crash.
     pub fn close(&self) {
         self.runtime.with(|client| client.halt());
-        self.leave();
+        self.runtime.with(|client| client.leave());
+        self.runtime.flush(GOODBYE_PATIENCE);
     }
 
     /// Like [`close`](Self::close), but the tasks are left waiting for ever instead of being dropped.
+    ///
+    /// This does nothing while a program has a file lock. A goodbye would free that lock at once, while a change that was made
+    /// under it could still be on its way. The lease outlasts such a change.
     pub fn leave(&self) {
-        self.runtime.with(|client| client.leave());
-        self.runtime.flush(GOODBYE_PATIENCE);
+        if self.runtime.with(|client| (!client.has_file_locks_in_use()).then(|| client.leave())).is_some() {
+            self.runtime.flush(GOODBYE_PATIENCE);
+        }
     }
 }
 

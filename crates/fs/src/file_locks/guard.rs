@@ -89,6 +89,11 @@ impl Client {
         stop
     }
 
+    /// Whether any program is counting on a file lock of this client's.
+    pub fn has_file_locks_in_use(&self) -> bool {
+        self.file_locks().states.lock().values().flatten().any(|state| state.is_relied_on())
+    }
+
     /// Until when a program's locks are sure to stand, apart from those on the file that is to be `changed`.
     async fn confirm_locks(&self, program: &dyn Program, changed: InodeId) -> Result<Instant> {
         loop {

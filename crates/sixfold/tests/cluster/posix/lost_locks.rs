@@ -4,13 +4,14 @@ use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::Barrier;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use memmap2::MmapMut;
 use rustix::fs::{FlockOperation, flock};
 use rustix::process::Signal;
 use sixfold_protocol::InodeId;
+use sixfold_protocol::timing::FORWARD_OVER_AFTER;
 
 use super::file_locks::try_range;
 use super::programs::{ADD_TAKE, Sqlite};
@@ -525,6 +526,18 @@ lock()"
         assert!(program.succeeds("pages[0] += 1; unlock(); pages[1] += 1; lock(); pages[2] += 1; unlock()"));
         assert_eq!(fs::read_to_string(cluster.path(1, call)).unwrap(), "001", "under {call}");
     }
+}
+
+#[test]
+fn a_mount_that_is_told_to_stop_keeps_its_file_locks_while_a_forwarded_change_could_still_start() {
+    let cluster = Cluster::up("--sets 1");
+    // Servers that have just started free nobody's locks.
+    thread::sleep(Duration::from_secs(8));
+    let _holder = Script::python(&cluster, "locked('lock')");
+    let (next, began) = (open_named(&cluster, 1, "lock"), Instant::now());
+    cluster.signal(Node::Client(0), Signal::TERM);
+    eventually("the lock is free", || flock(&next, TRY).is_ok());
+    assert!(began.elapsed() > FORWARD_OVER_AFTER, "the lock was free after {:?}", began.elapsed());
 }
 
 /// The file stays open a second time, so only the kernel's report of the last `close` tells that its lock has gone.

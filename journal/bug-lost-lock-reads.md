@@ -6,6 +6,11 @@
 
 **Cause.** Only changes [confirm their program's locks](bug-lost-lock-guards-nothing-else.md). A read asks nothing, and the unlock of a lost lock succeeds, so that the program can start afresh.
 
-**What a fix needs.** A read would confirm its program's locks once it has its bytes, as a change does before it starts. That leaves mappings and `sendfile`, whose cached pages ask the mount nothing.
+**What we tried.** A read confirmed its program's locks on that file once it had its bytes, as a change does before it starts. The test below then passed, and the `SELECT` failed. We left it out for three reasons.
+- SQLite takes `EIO` from a read for damage, and said "database disk image is malformed" of a sound database. A program may then discard it. Another error number might do.
+- A lock that is in doubt is confirmed by a write. So, by reading, its holder could not read from a read-only set.
+- The histories' model excuses no failed read after a loss, and would have to.
+
+It would also leave other files, mappings and `sendfile`.
 
 **Test.** `a_program_that_has_lost_its_lock_does_not_read_the_next_holders_changes`, which is expected to fail.

@@ -290,7 +290,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-lost-and-found-is-lost](bug-lost-and-found-is-lost.md) | A repair adopted nothing if `/lost+found` led nowhere |
 | [bug-repair-keeps-the-wrong-name](bug-repair-keeps-the-wrong-name.md) | `fsck --repair` hid a directory in `/lost+found`, or took it out of a private one |
 | [bug-repair-leaves-a-count-too-high](bug-repair-leaves-a-count-too-high.md) | A file that had lost one of its names in a restore could never be deleted |
-| [bug-revocation-stops-cut-off-servers](bug-revocation-stops-cut-off-servers.md) | Open: servers that only mounts reach stop serving after a revocation |
+| [bug-revocation-stops-cut-off-servers](bug-revocation-stops-cut-off-servers.md) | Mounts now carry the signed description to servers that nobody else reaches |
 | [bug-salvaged-orphans](bug-salvaged-orphans.md) | Files that a salvage brought back had no name, and could not be removed |
 | [bug-lost-lock-guards-nothing-else](bug-lost-lock-guards-nothing-else.md) | A machine that had lost its lock wrote SQLite's journal, and undid others' commits |
 | [bug-lost-lock-wrong-processes](bug-lost-lock-wrong-processes.md) | A lost lock stopped the wrong processes, and gave the wrong error |

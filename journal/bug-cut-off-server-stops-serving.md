@@ -10,7 +10,7 @@
 One whose description is no newer counts as heard, as of when the question was first asked. The question has a number that no mount can foresee, so a thief cannot collect answers ahead.
 A thief gains nothing by carrying the roll call either, since the peers that know of its revocation refuse it, and have a newer description.
 
-**The cost.** One more kind of question in wire version 18, which a server that hears its peers never asks. A server that is cut off still stops if it has missed any change of the description, and one that starts still needs three peers of its own.
+**The cost.** One more kind of question in wire version 18, which a server that hears its peers never asks. A server that starts still needs three peers of its own. One that had missed a change of the description stopped too, until [mounts carried that](bug-revocation-stops-cut-off-servers.md).
 
 **The tests.** `a_mount_that_reaches_all_six_writes_however_long_two_are_cut_off_from_the_rest` and `a_mount_writes_however_long_five_servers_have_heard_no_peer` fail without the roll call.
 `a_server_that_is_cut_off_serves_on_the_signed_word_of_enough_peers_with_no_newer_description` has real keys, and tries too few answers, old ones and forged ones.

@@ -96,7 +96,6 @@ fn three_stolen_credentials_do_not_keep_a_node_with_an_unsigned_file_from_the_si
 
 /// A server that is cut off serves only while its description is as new as its peers'.
 #[test]
-#[ignore = "known issue: cut-off-servers"]
 fn a_server_that_only_mounts_reach_learns_of_a_revocation_from_them() {
     let authority = Authority::generate(ID);
     let revoking = authority.sign(first_version().with_revoked(CredentialId(7)));
@@ -110,6 +109,46 @@ fn a_server_that_only_mounts_reach_learns_of_a_revocation_from_them() {
     };
     assert!(learns_from(Role::Admin));
     assert!(learns_from(Role::Client), "the server stays behind its peers");
+}
+
+#[test]
+fn a_mount_shows_only_what_a_server_takes_and_is_refused_for_a_false_description() {
+    let authority = Authority::generate(ID);
+    let own = authority.sign(first_version().with_revoked(CredentialId(7)));
+    let next = own.with_revoked(CredentialId(8));
+    let signed = authority.sign(next.clone());
+    for (held, role) in [(&own, Role::Client), (&own, Role::ReadOnly), (&first_version(), Role::Client)] {
+        let server = Access::new(held.clone(), authority.issue_in_memory(Role::Server(ServerId(5)))).unwrap();
+        // Whether the mount would show it, and unless the server then ends the connection, whether it takes it.
+        let outcome = |volume: &Volume| {
+            let mount = Access::new(volume.clone(), authority.issue_in_memory(role)).unwrap();
+            let (mut frame, principal) = (Vec::new(), mount.principal());
+            mount.encode(Outgoing::Membership, &mut frame);
+            let heard = server.decode_request(&mut (principal, Validator::new(principal, SetId(0))), &frame);
+            (mount.announces_membership(), heard.ok().map(|it| matches!(it, Incoming::Membership(_))))
+        };
+        assert_eq!(outcome(&signed), (true, Some(true)));
+        let foreign = Authority::generate(ID).sign(next.clone());
+        for forged in [next.clone(), foreign, edited(&signed, "host:1", "thief:1")] {
+            assert_eq!(outcome(&forged), (false, None));
+        }
+        if *held == own {
+            let undoing = first_version().with_sets_open().with_sets_open();
+            for stale in [first_version(), own.clone(), undoing] {
+                assert_eq!(outcome(&authority.sign(stale)), (true, Some(false)));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_read_only_mount_shows_no_description_that_is_larger_than_its_frames_may_be() {
+    let authority = Authority::generate(ID);
+    let addresses = Vec::from_iter((1..=6).map(|port| format!("{}:{port}", "h".repeat(100_000))));
+    let large = authority.sign(Volume::new(ID, &addresses).unwrap());
+    let shows =
+        |role| Access::new(large.clone(), authority.issue_in_memory(role)).unwrap().announces_membership();
+    assert_eq!([Role::Client, Role::ReadOnly].map(shows), [true, false]);
 }
 
 /// A copy of the administrator's folder from before a revocation can sign a description that lacks it.

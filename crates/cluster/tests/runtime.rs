@@ -469,19 +469,24 @@ fn an_insecure_end_cannot_talk_a_secure_one_into_the_clear() {
 }
 
 #[test]
-fn only_an_administrator_or_a_server_is_listened_to_about_the_volume() {
-    let (server, address) = Node::server();
-    let client = Node::client(&address);
-    let link = server.next_caller();
-    let newer = AUTHORITY.sign(volume(&address).with_sets_open());
-    let forger = access(newer.clone(), Role::Client);
-    // The server has nothing new to say to this offer, so it waits in vain.
-    assert!(forger.publish()[0].is_err());
-    assert_eq!(access(newer.clone(), Role::Admin).publish()[0], Ok(newer));
-    assert!(matches!(server.next(), Event::Reconfigured(1)));
-    assert!(matches!(client.next(), Event::Reconfigured(1)));
-    client.act([Action::Send(SERVER, Request::Goodbye)]);
-    assert_eq!(server.next_caller(), link);
+fn a_caller_is_listened_to_about_the_volume_only_for_the_authoritys_signature() {
+    for role in [Role::Admin, Role::Client, Role::ReadOnly] {
+        let (server, address) = Node::server();
+        let client = Node::client(&address);
+        let link = server.next_caller();
+        let newer = volume(&address).with_sets_open();
+        // The server would go by one of these, if it took them, since they are newer still.
+        let forged = newer.with_sets_open();
+        for forged in [Authority::generate(newer.id()).sign(forged.clone()), forged] {
+            assert_ne!(access(forged.clone(), role).publish()[0], Ok(forged));
+        }
+        let newer = AUTHORITY.sign(newer);
+        assert_eq!(access(newer.clone(), role).publish()[0], Ok(newer));
+        assert!(matches!(server.next(), Event::Reconfigured(1)));
+        assert!(matches!(client.next(), Event::Reconfigured(1)));
+        client.act([Action::Send(SERVER, Request::Goodbye)]);
+        assert_eq!(server.next_caller(), link);
+    }
 }
 
 /// A [`Puppet`] as a server's delegate. A test cannot lock a delegate, so this one looks for new orders every millisecond.

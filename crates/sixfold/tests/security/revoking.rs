@@ -5,10 +5,10 @@ use std::path::Path;
 use std::process::Command;
 
 use rustix::process::Signal;
-use sixfold_cluster::{Access, Authority, Credential, Volume};
+use sixfold_cluster::{Access, Authority, Connection, Credential, Options, Volume};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
-use sixfold_protocol::{Instant, SET_SIZE, ServerId};
+use sixfold_protocol::{InodeId, Instant, SET_SIZE, ServerId, VolumeId};
 use sixfold_transport::{ServerIo, listen};
 
 use crate::support::{Cluster, Node, Ran, eventually, sixfold};
@@ -181,6 +181,36 @@ fn a_set_that_starts_from_an_old_file_asks_another_set_for_revocations() {
     }
     cluster.dev("start --servers").failed_with(&["server 0"]);
     eventually("set 1 refuses the thief", || is_refused_by_all(&thief, 6..12));
+}
+
+/// These servers never call each other, so only the client can carry the news from server 0.
+#[test]
+fn a_running_client_carries_a_revocation_to_servers_that_hear_no_peer() {
+    for role in [Role::Client, Role::ReadOnly] {
+        let (id, listeners) = (VolumeId(1), [(); SET_SIZE].map(|()| listen("127.0.0.1:0").unwrap()));
+        let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap().to_string());
+        let authority = Authority::generate(id);
+        let first = authority.sign(Volume::new(id, &addresses).unwrap());
+        let access = |role| Access::new(first.clone(), authority.issue_in_memory(role)).unwrap();
+        let start = |(number, listener)| {
+            ServerIo::new(listener).start(Mute, &access(Role::Server(ServerId(number)))).unwrap()
+        };
+        let servers = Vec::from_iter((0..).zip(listeners).map(start));
+        let (thief, mount) =
+            (access(Role::Client), Connection::start(&access(role), Options::default()).unwrap());
+        let client = mount.client().clone();
+        mount.spawn(async move {
+            loop {
+                _ = client.stat(InodeId::ROOT).await;
+            }
+        });
+
+        let revoking = authority.sign(first.with_revoked(thief.principal().credential));
+        access(Role::Admin).with_volume(revoking).offer(ServerId(0)).unwrap();
+        eventually("all six refuse the thief", || is_refused_by_all(&thief, 0..6));
+        mount.close();
+        servers.into_iter().for_each(|server| server.stop());
+    }
 }
 
 #[test]

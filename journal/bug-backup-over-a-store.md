@@ -20,6 +20,15 @@ The count of commits could not show this, since a migration that was cut short h
 **What is left** is still the known issue `overlaid-backup`. A copy that was laid over a folder while that still had format 7 or 8 has left no sign. Nor has one from which `last-commit` was left out.
 `a_backup_without_a_note_of_its_last_commit_is_noticed_over_a_newer_store` shows the second case, and is expected to fail.
 
+**Why the files cannot show it.** A checkpoint waits neither for the WAL nor for the superblock. If the power fails after its commit, and before the WAL's batch is written, the index is new and those files are as they were.
+That folder is sound, and it is the one in the known issue's test. `a_power_cut_may_leave_a_newer_index_beside_an_unchanged_wal_and_superblock` makes it. Segments add nothing, since a copy removes none that is newer.
+So in formats 7 to 9, no rule can both notice every such copy and open every sound store. We built two all the same. Each made the known issue's test pass.
+
+| Attempt | What went wrong |
+|---|---|
+| Set a store aside if its index starts beyond every batch in the WAL, and beyond what the superblock has noted | It set sound stores aside in three tests: the one above, the first seed of the random power cuts, and one with very large entries. A fixed margin would not make it safe, since each start that is cut short moves the index on alone, and a checkpoint cuts the WAL's tail off |
+| Have each checkpoint note which synced batch starts each WAL file, and count an older one there as lost data | The store's tests of power cuts passed. But it missed a backup from after the first batch since a checkpoint, although 97 writes had followed. A folder that was copied file by file under a running store counted as having lost data. It also needs a new format, so it does nothing for a store of format 7, 8 or 9 |
+
 **Cost.** One more sync for each checkpoint. No write waits for it. A new field in format 9. A folder that is copied file by file under a running server may now count as damaged, since it too is from two times.
 
 **Test.** `a_backup_that_is_copied_over_a_newer_store_is_set_aside`, `an_older_note_of_the_last_commit_is_noticed_after_a_purge_and_a_restart` and `a_note_from_during_a_commit_allows_that_commit_and_no_later_one`, in the store's tests.

@@ -108,6 +108,22 @@ fn a_backup_without_a_note_of_its_last_commit_is_noticed_over_a_newer_store() {
     assert!(open(&folder).superblock().loss.is_some(), "a folder from two times has opened");
 }
 
+/// A checkpoint does not wait for the WAL. So a sound folder can look just like the one in the test above.
+#[test]
+fn a_power_cut_may_leave_a_newer_index_beside_an_unchanged_wal_and_superblock() {
+    let (folder, mut now) = (filled(), Instant(0));
+    let mut store = open(&folder);
+    let mut before = contents(&folder);
+    before.retain(|path, _| !path.to_string_lossy().contains("/index/"));
+    store.log(FILE, WalRecord::Learn(write(2, 0..1))).unwrap();
+    let unwritten = store.poll_job().filter(|job| job.is_urgent()).expect("the WAL has a batch");
+    rest(&mut store, &mut now);
+    drop((unwritten, store));
+    assert!(before.iter().all(|(path, bytes)| fs::read(path).unwrap() == *bytes));
+    let mut store = open(&folder);
+    assert_eq!((store.superblock().loss, committed(&mut store, FILE)), (None, version(2)));
+}
+
 #[test]
 fn a_folder_with_other_files_is_refused_and_left_alone() {
     let folder = tempdir().unwrap();

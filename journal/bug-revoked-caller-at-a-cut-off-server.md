@@ -18,10 +18,15 @@ The time was first 20 s. Thirteen kinds of outage and partition were then tried,
 
 That cost [has since gone](bug-cut-off-server-stops-serving.md) wherever a mount reaches the peers.
 
-**What is left** is the known issue `cut-off-servers`: a thief is served for those minutes.
-With the roll call in place we tried 8 s again. The known issue's test, which waits 10 s, then passed, and so did 99 of the simulator's tests of outages, pauses and overload. We did not keep it.
-A thief would still be served for 8 s after `credential revoke` had returned, and a server would lose its grants whenever its peers were silent for that long, which has not been tried on real processes or on the simulator's batches of seeds.
-No time closes the gap by itself, since a revocation can complete just after a peer has answered. A short time, which `credential revoke` waits out when it has missed a server, might. That is not built.
+**What is left** is the known issue `cut-off-servers`: a thief is served for those minutes, unless an honest mount [brings the news](bug-revocation-stops-cut-off-servers.md).
+A server that only the thief reaches sees the same whether or not there has been a revocation. So it can only stop after some time, and the command can only wait for that.
+
+We built that: a time of 8 s, a roll call from the third second on, and a `credential revoke` that waits 8 s if it has missed a server. The known issue's test passed. So did the server's other tests, the simulator's tests of split sets, and its seeds that once failed.
+But the thief was still served. We let a server stand still for 16 s, as if paused and cut off, and then gave it the pongs that had waited in its sockets. It counted them as news, and granted a lock, long after the command would have returned.
+Pongs and greetings would have to count from when they were asked for. And the bound would still not hold for a server whose [clocks stand still](../README.md#known-issues).
+
+We did not keep the shorter time by itself either. Every server would lose its grants whenever its peers were silent for 8 s, in every volume, with or without a thief. That has not been through the simulator's whole batch of seeds, nor tried on real processes.
+
 A description that is not signed is [another matter](bug-unsigned-description.md).
 
 **The tests.** The server's `revocations` tests, and `a_server_counts_on_no_peer_whose_unsigned_revocations_it_cannot_confirm`. `a_mount_creates_and_writes_although_no_home_can_for_minutes` in the simulator guards the time, and the known issue has a test too.

@@ -213,6 +213,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-inode-numbers-used-twice](bug-inode-numbers-used-twice.md) | A restore or an interrupted salvage gave ids out again, and a first create needed set 0 |
 | [bug-unlucky-restore](bug-unlucky-restore.md) | With right clocks a restore is certain to use no id again; and the proof that some odds must stay |
 | [bug-two-lost-disks-wait-for-each-other](bug-two-lost-disks-wait-for-each-other.md) | A recovery allowed for a third lost disk, and so kept two from being rebuilt |
+| [bug-revert-hidden-by-other-writers](bug-revert-hidden-by-other-writers.md) | A server now remembers the very count that it told each client |
 | [bug-reverted-memory](bug-reverted-memory.md) | Mounts now notice virtual machines that have gone back with their memory |
 | [bug-entry-under-a-false-key](bug-entry-under-a-false-key.md) | A directory with an entry under a false key could never be listed again |
 | [bug-names-that-lead-nowhere](bug-names-that-lead-nowhere.md) | A dangling name, or an entry that does not decode, could not be removed |

@@ -12,7 +12,8 @@ Its present count would not do, since other clients make up the difference while
 The servers' clocks now disagree with the mounts', so new inode numbers come from [another count](bug-unlucky-restore.md) than the lost ones.
 
 **What a mount still misses** (`reverted-memory`). It goes by what each server has told it directly, which an idle mount hears once a second. So it can miss the loss of a forwarded write if it falls silent within that second, and the snapshot is as young.
-And it can miss a revert if other clients make up the difference before the servers have dropped its old session, which takes up to 30 s, or if 16,384 others come and go while it sleeps.
+And it can miss a revert if 16,384 others come and go while it sleeps. A server that has had to forget a client cannot tell that from a revert, and must not make the client refuse a sound set.
+Other writers could hide a revert too, until [a second fix](bug-revert-hidden-by-other-writers.md).
 A home passes on the counts of all six, but those say nothing of what the other five have told this client, and one false home could then make every mount refuse its set.
 
 **The cost.** Up to a megabyte on each server, and one more field at the start of a session.

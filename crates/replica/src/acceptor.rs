@@ -35,6 +35,7 @@ use crate::heal::Backlog;
 use crate::locks::LockTable;
 use crate::room::frees_space;
 use crate::stalls::{Stalls, Wait, is_slow};
+use crate::told::Told;
 use crate::{Limits, Result, invariants};
 
 /// An honest holder waits for a promise before it asks for another, and has only a few log entries in flight.
@@ -302,7 +303,7 @@ impl Acceptor {
     }
 
     /// Sends the replies whose records the store has synced, and lets the lock table grant those inodes again.
-    pub(crate) fn acknowledge_synced(&mut self, cx: &mut Context, locks: &mut LockTable) {
+    pub(crate) fn acknowledge_synced(&mut self, cx: &mut Context, locks: &mut LockTable, told: &mut Told) {
         while let Some(inode) = cx.store.poll_synced() {
             let Some(unsynced) = self.unsynced.get_mut(&inode) else { continue };
             while let Some(synced) = unsynced.pop_front_if(|first| cx.store.is_synced(inode, first.position))
@@ -310,6 +311,7 @@ impl Acceptor {
                 let Some((link, mut reply)) = synced.reply else { continue };
                 if let InodeReply::Accepted(_, batches) = &mut reply {
                     *batches = cx.store.synced_batches();
+                    told.note(cx.sessions.client(link), *batches);
                     name_watchers(cx, link, inode);
                 }
                 cx.outbox.reply_about(link, inode, reply);

@@ -10,7 +10,6 @@
 
 mod acceptor;
 mod context;
-mod departures;
 mod heal;
 mod invariants;
 mod jobs;
@@ -31,6 +30,7 @@ mod sessions;
 mod stalls;
 mod surrenders;
 mod sync_point;
+mod told;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;

@@ -39,7 +39,6 @@ use sixfold_store::{Store, StoreError};
 pub(crate) use self::local::Local;
 use crate::acceptor::Acceptor;
 use crate::context::Outbox;
-use crate::departures::Departures;
 use crate::heal::Backlog;
 use crate::jobs::{DiskJobs, Done, Job, Lister};
 use crate::laggards::Findings;
@@ -55,6 +54,7 @@ use crate::room::Room;
 use crate::sessions::{OpenSessions, Sessions};
 use crate::stalls::Stalls;
 use crate::surrenders::Surrenders;
+use crate::told::Told;
 use crate::{Config, Result, Stats, operator, queries};
 
 const NOT_OPEN: &str = "the session is not open";
@@ -68,7 +68,7 @@ pub(crate) struct Node {
     peering: Peering,
     /// What clients were last told.
     lineage: Lineage,
-    departures: Departures,
+    told: Told,
     sessions: Sessions,
     quotas: Quotas,
     locks: LockTable,
@@ -102,7 +102,7 @@ impl Node {
             now,
             ticked_at: now,
             lineage: peering.lineage(&store),
-            departures: Departures::default(),
+            told: Told::default(),
             peering,
             store,
             sessions: Sessions::new(volume, id, limits.evictions, now),
@@ -331,7 +331,7 @@ impl Node {
         self.room.announce_change(&self.store, &self.sessions, &mut self.outbox, self.now);
         self.acceptor.retry_starved(&mut context!(self), &mut self.locks)?;
         // Acknowledgements go first, so that a holder hears of its last log entry before its successor gets a grant.
-        self.acceptor.acknowledge_synced(&mut context!(self), &mut self.locks);
+        self.acceptor.acknowledge_synced(&mut context!(self), &mut self.locks, &mut self.told);
         self.reads.send_synced_answers(&mut context!(self));
         self.backlog.forget_synced(&self.store);
         while let Some(inode) = self.store.poll_prefetched() {
@@ -457,21 +457,13 @@ impl Node {
         if self.sessions.open_if_ready(link, self.now) {
             self.outbox.reply(link, Reply::Space(self.room.space(&self.store, self.now)));
             self.outbox.reply(link, Reply::Participation(self.peering.participation()));
-            let lineage = Lineage { told_max: Some(self.told_max(link)), ..self.lineage.clone() };
+            let told_max = Some(self.told.told_max(self.sessions.client(link)));
+            let lineage = Lineage { told_max, ..self.lineage.clone() };
             self.outbox.reply(link, Reply::Lineage(Box::new(lineage)));
             if self.findings.reported.is_some() {
                 self.outbox.reply(link, Reply::Lagging(self.findings.reported));
             }
             self.outbox.reply(link, Reply::Welcome);
-        }
-    }
-
-    /// The highest count of batches that the client of a new session may have been told on its earlier ones.
-    fn told_max(&self, link: LinkId) -> u64 {
-        let client = self.sessions.client(link);
-        match self.sessions.links_of(client).len() {
-            1 => self.departures.told_max(client),
-            _ => self.store.synced_batches(),
         }
     }
 
@@ -485,6 +477,7 @@ impl Node {
         let (clock, ticket) = (self.now, self.locks.ticket_clock(self.now));
         let (disk_time, sync_age) = (self.jobs.disk_time(clock), self.jobs.sync_age(clock));
         let (batches, queue) = (self.store.synced_batches(), self.queue);
+        self.told.note(self.sessions.client(link), batches);
         self.outbox.reply(link, Reply::Pong { lease, clock, ticket, disk_time, sync_age, batches, queue });
     }
 
@@ -568,9 +561,6 @@ impl Node {
     fn forget(&mut self, link: LinkId) {
         self.close(link);
         self.locks.release_all(link, &mut self.outbox);
-        if let Some(hello) = self.sessions.hello(link) {
-            self.departures.note(hello.client, self.store.synced_batches());
-        }
         self.sessions.remove(link);
     }
 

@@ -95,6 +95,16 @@ fn a_client_notices_reverted_servers_although_others_have_written_more_meanwhile
     });
 }
 
+/// The servers have not yet dropped the sessions that the client had at the snapshot.
+#[test]
+fn a_client_notices_reverted_servers_although_others_have_written_more_at_once() {
+    on_cases(2, |case| {
+        let mut writer = writer_of(case);
+        writer.sleep_through(|writer| writer.revert(0..SET_SIZE), Duration::ZERO);
+        writer.check_refuses()
+    });
+}
+
 #[test]
 #[ignore = "known issue: reverted-memory"]
 fn a_client_that_has_slept_since_its_one_write_notices_reverted_servers() {

@@ -1,4 +1,4 @@
-//! How far the store had come when each client was last in touch.
+//! The count of synced batches that each client was last told.
 //!
 //! A virtual machine that is reverted with its memory goes on in the same run, and other clients soon bring its count of
 //! batches back up. But it has forgotten what it told a client after the snapshot, and that client can notice.
@@ -8,24 +8,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use sixfold_protocol::ClientId;
 
 /// Costs about a megabyte. A studio's mounts and commands take weeks to fill it.
-const DEPARTURES_MAX: usize = 1 << 14;
+const CLIENTS_MAX: usize = 1 << 14;
 
 #[derive(Default)]
-pub(crate) struct Departures {
+pub(crate) struct Told {
     by_client: BTreeMap<ClientId, u64>,
     by_batches: BTreeSet<(u64, ClientId)>,
     /// The highest count that has had to make room.
     forgotten_max: u64,
 }
 
-impl Departures {
-    /// Notes the count of batches when a session of the client is dropped.
+impl Told {
+    /// Notes a count that is about to be sent to the client.
     pub(crate) fn note(&mut self, client: ClientId, batches: u64) {
         if let Some(earlier) = self.by_client.insert(client, batches) {
             self.by_batches.remove(&(earlier, client));
         }
         self.by_batches.insert((batches, client));
-        if self.by_batches.len() > DEPARTURES_MAX
+        if self.by_batches.len() > CLIENTS_MAX
             && let Some((batches, oldest)) = self.by_batches.pop_first()
         {
             self.by_client.remove(&oldest);
@@ -33,7 +33,7 @@ impl Departures {
         }
     }
 
-    /// No dropped session of the client was told a higher count.
+    /// The client has not been told a higher count.
     pub(crate) fn told_max(&self, client: ClientId) -> u64 {
         self.by_client.get(&client).copied().unwrap_or(self.forgotten_max)
     }
@@ -45,9 +45,9 @@ mod tests {
 
     #[test]
     fn a_client_that_has_had_to_make_room_is_told_no_less_than_before() {
-        let (mut departures, clients) = (Departures::default(), 0..3 * DEPARTURES_MAX as u64);
-        clients.clone().for_each(|client| departures.note(ClientId(client), client));
-        assert!(clients.into_iter().all(|client| departures.told_max(ClientId(client)) >= client));
-        assert_eq!(departures.by_client.len(), DEPARTURES_MAX);
+        let (mut told, clients) = (Told::default(), 0..3 * CLIENTS_MAX as u64);
+        clients.clone().for_each(|client| told.note(ClientId(client), client));
+        assert!(clients.into_iter().all(|client| told.told_max(ClientId(client)) >= client));
+        assert_eq!(told.by_client.len(), CLIENTS_MAX);
     }
 }

@@ -14,7 +14,15 @@ The servers' clocks now disagree with the mounts', so new inode numbers come fro
 **What a mount still misses** (`reverted-memory`). It goes by what each server has told it directly, which an idle mount hears once a second. So it can miss the loss of a forwarded write if it falls silent within that second, and the snapshot is as young.
 And it can miss a revert if 16,384 others come and go while it sleeps. A server that has had to forget a client cannot tell that from a revert, and must not make the client refuse a sound set.
 Other writers could hide a revert too, until [a second fix](bug-revert-hidden-by-other-writers.md).
-A home passes on the counts of all six, but those say nothing of what the other five have told this client, and one false home could then make every mount refuse its set.
+
+**An attempt at the forwarded write.** A home passes on the counts of all six. We had the mount compare those too with what each server remembers, for the servers with which it held a lease. We built that in two ways, and each made the known issue's test pass.
+
+| What a server remembers | What went wrong |
+|---|---|
+| The count that it told the client | A mount that wrote and then slept refused a sound set, in four runs of four. The home's counts are rightly higher |
+| Its count when it dropped the client's session | A writer that began just after the revert hid it again, in four runs of four. So it did for writes that the servers had acknowledged to the mount itself |
+
+A server could send both numbers. That needs another field on the wire, would still miss a revert that another writer follows at once, and lets one false home make every mount refuse its set. We did not build it.
 
 **The cost.** Up to a megabyte on each server, and one more field at the start of a session.
 

@@ -12,6 +12,9 @@ A rename has several steps, and the kernel runs one rename between directories a
 From then on the home neither pings nor runs a call. If a reader does not answer within 0.25 s, the server ends anyway, and that lock runs out as before.
 A goodbye, such as a mount sends, would be wrong here: it ends all grants at once, while readers still trust their leases.
 
+**Measured** with the same scenario, on six cores that other work also used. In three pairs of runs, the calls over 0.5 s fell from over 200 to 20 or fewer.
+Without the fix, four runs of five had a call over 1 s. With it, one of six had one, of 1.004 s: an exchange of two contended names, which we did not trace. There, calls took up to 0.6 s with no restart at all.
+
 **What it leaves.** After a crash the wait is still 0.6 s, and a machine that is short of processors can still add more than 0.4 s.
 So it is for the locks beyond the 4,096 that the home has used last.
 

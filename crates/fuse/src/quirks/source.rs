@@ -53,8 +53,8 @@ impl Buffers {
 }
 
 impl Source {
-    /// `offset` is where the call starts in its file.
-    pub(super) fn new(thread: u32, buffers: Buffers, offset: u64) -> Option<Self> {
+    /// `offset` is where the call starts in its file, unless it may be an append.
+    pub(super) fn new(thread: u32, buffers: Buffers, offset: Option<u64>) -> Option<Self> {
         let one = |address: u64, length| Some(address..address.checked_add(length)?);
         let addresses = match buffers {
             Buffers::Submitted { list_at, count } => {

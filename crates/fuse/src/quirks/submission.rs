@@ -70,10 +70,10 @@ impl Submission {
     }
 
     /// The buffers of the only write, or else of the only one that starts at `offset`. No task may call this.
-    pub(super) fn write_at(&self, offset: u64) -> Option<Buffers> {
+    pub(super) fn write_at(&self, offset: Option<u64>) -> Option<Buffers> {
         let mut writes = self.writes()?;
         if writes.len() > 1 {
-            writes.retain(|&(start, _)| start == offset);
+            writes.retain(|&(start, _)| Some(start) == offset);
         }
         let [(_, buffers)] = writes[..] else { return None };
         Some(buffers)

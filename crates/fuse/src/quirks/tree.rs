@@ -130,7 +130,7 @@ impl KernelTree {
         let Some((path, readers)) = call.and_then(Syscall::new_path).zip(self.memory_readers.get()) else {
             return false;
         };
-        let read = move || Some(Source::new(thread, path, 0)?.read(0..libc::PATH_MAX as u64));
+        let read = move || Some(Source::new(thread, path, None)?.read(0..libc::PATH_MAX as u64));
         let bytes = readers.look(CALLER_MEMORY_WAIT_MAX, read).await.flatten().unwrap_or_default();
         let path = bytes.split(|&byte| byte == 0).next().unwrap_or_default();
         path.rsplit(|&byte| byte == b'/')

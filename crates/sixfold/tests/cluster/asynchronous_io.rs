@@ -65,9 +65,18 @@ impl Interface {
 
 /// Writes a list of buffers through `io_submit`.
 pub(crate) fn submit_list(file: impl AsFd, buffers: &[io::IoSlice], offset: u64) -> Result<usize> {
+    submit(list_request(file, buffers, offset))
+}
+
+/// Gives one `io_submit` two such writes.
+pub(crate) fn submit_lists(writes: [(&File, &[io::IoSlice], u64); 2]) {
+    submit_all(&writes.map(|(file, buffers, offset)| list_request(file, buffers, offset))).unwrap();
+}
+
+fn list_request(file: impl AsFd, buffers: &[io::IoSlice], offset: u64) -> [u64; 8] {
     const VECTORED_WRITE: u64 = 8;
     let (fd, list) = (file.as_fd().as_raw_fd() as u64, buffers.as_ptr().expose_provenance() as u64);
-    submit([0, 0, VECTORED_WRITE | fd << 32, list, buffers.len() as u64, offset, 0, 0])
+    [0, 0, VECTORED_WRITE | fd << 32, list, buffers.len() as u64, offset, 0, 0]
 }
 
 /// `ftruncate` through `io_uring`, which Linux has had since 6.9.
@@ -89,20 +98,27 @@ pub(crate) fn read_around(
     enter_with(SINGLE_ISSUER_AND_DEFER_TASKRUN, request, meanwhile)
 }
 
-/// Runs an `iocb`. Each thread keeps its context, because destroying one takes tens of milliseconds.
 fn submit(request: [u64; 8]) -> Result<usize> {
+    submit_all(&[request])
+}
+
+/// Runs one or two `iocb`s, and gives the result of the last to end. Each thread keeps its context, because destroying one
+/// takes tens of milliseconds.
+fn submit_all(requests: &[[u64; 8]]) -> Result<usize> {
     thread_local!(static CONTEXT: LazyLock<u64> = LazyLock::new(|| {
         let mut context = 0;
         // SAFETY: the kernel writes one word.
-        checked(unsafe { syscall(libc::SYS_io_setup, 1, &raw mut context) }).unwrap();
+        checked(unsafe { syscall(libc::SYS_io_setup, 2, &raw mut context) }).unwrap();
         context
     }));
-    let (context, requests, mut event) = (CONTEXT.with(|it| **it), [&raw const request], [0_i64; 4]);
-    // SAFETY: the request has the layout of an `iocb` and the event that of an `io_event`, and the buffer outlives the wait.
+    let (context, mut event) = (CONTEXT.with(|it| **it), [0_i64; 4]);
+    let requests = Vec::from_iter(requests.iter().map(std::ptr::from_ref));
+    // SAFETY: a request has the layout of an `iocb` and the event that of an `io_event`, and the buffers outlive the wait.
     unsafe {
-        checked(syscall(libc::SYS_io_submit, context, 1_u64, &raw const requests))?;
-        while checked(syscall(libc::SYS_io_getevents, context, 1_u64, 1_u64, &raw mut event, 0_u64)) != Ok(1)
-        {
+        for _ in 0..checked(syscall(libc::SYS_io_submit, context, requests.len(), requests.as_ptr()))? {
+            while checked(syscall(libc::SYS_io_getevents, context, 1_u64, 1_u64, &raw mut event, 0_u64))
+                != Ok(1)
+            {}
         }
     }
     completed(event[2])

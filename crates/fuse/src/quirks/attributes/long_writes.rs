@@ -110,7 +110,9 @@ impl KernelAttrs {
         piece: Bytes,
     ) -> Option<()> {
         let offset = call.bytes.start;
-        let source = Arc::new(self.read_memory(move || Source::new(thread, buffers, offset)).await??);
+        // An append's own offset means nothing, so a write at the kernel's offset would be another.
+        let named = (call.landing == Landing::AtOffset).then_some(offset);
+        let source = Arc::new(self.read_memory(move || Source::new(thread, buffers, named)).await??);
         call.may_be_inside = source.fills_a_request(piece.len() as u64);
         let own = call.may_be_inside.then(|| source.clone())?;
         // A thread in `write` may also be writing other bytes, for a stacked file system or to dump core.

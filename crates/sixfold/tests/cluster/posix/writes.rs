@@ -12,7 +12,7 @@ use sixfold_protocol::STRIPE;
 
 use super::stale_ends::BlindMount;
 use super::{may_switch_user, open, shell, together};
-use crate::asynchronous_io::{Interface, read_around, submit_list};
+use crate::asynchronous_io::{Interface, read_around, submit_list, submit_lists};
 use crate::support::{Cluster, Node, noise};
 
 const MEBIBYTE: usize = 1 << 20;
@@ -109,6 +109,19 @@ fn a_long_list_of_small_buffers_through_libaio_tears_no_stripe() {
             Vec::from_iter(memory.chunks(2 * BUFFER).take(512).map(|it| IoSlice::new(&it[..BUFFER])));
         assert_eq!(submit_list(file, &buffers, (first_cut - 256 * BUFFER) as u64), Ok(512 * BUFFER));
     });
+}
+
+#[test]
+fn an_append_takes_no_bytes_from_another_write_in_its_io_submit() {
+    let cluster = Cluster::up("--sets 1");
+    for buffer in [16, STRIPE] {
+        let (memory, path) = (MmapMut::map_anon(300 * buffer).unwrap(), cluster.path(0, &buffer.to_string()));
+        let buffers = Vec::from_iter(memory.chunks(buffer).map(IoSlice::new));
+        fs::write(&path, "old.").unwrap();
+        let log = File::options().append(true).open(&path).unwrap();
+        submit_lists([(&log, &buffers[..256], 0), (&open(&cluster, 0), &buffers, 4)]);
+        assert_eq!(log.metadata().unwrap().len(), 4 + 256 * buffer as u64);
+    }
 }
 
 #[test]

@@ -37,6 +37,10 @@ A mount that started before the restored set did still lost a file, because its 
 **Cost.** A new operation, in wire version 19. The tallies are extended attributes of the counters, so the disk format stays. A mount that changes names across two sets makes up to three small commits a second for that pair, which no call waits for.
 A mount that starts sends three requests for each pair of sets, and a removal or rename waits up to 0.5 s for them. On a mount that has started during an outage, a removal in that set fails 0.5 s later than it did. After a partial restore nobody can remove or rename anything until the repair has run, and that needs every server.
 
+**Tried against the tallies.** An independent tester found two faults. A mount looked again only when it removed a name, so it could keep a disagreement long after the repair, and give a false `EPERM` in the next outage.
+It now looks every second until the sets agree. And a mount that had slept from before the backup until after the restore never looked again, and deleted the file. It now does after any silence that could have cost it a file lock.
+The tests are `a_mount_learns_of_the_repair_before_it_next_removes_a_name` and `a_mount_that_has_slept_through_a_backup_and_its_restore_compares_the_sets_again`.
+
 ## What stays
 
 `partial-restore` is still open where the tallies show nothing, or are not read:
@@ -44,6 +48,7 @@ A mount that starts sends three requests for each pair of sets, and a removal or
 - A salvage can take back some inodes of a set and not others. A mount that runs on through it does not look at the tallies again until it changes names across the sets.
 - One of the two sets cannot write, or takes over 0.5 s to answer. To refuse then would make every set's removals depend on all the others.
 - No tally was advanced for any move since the backup. That takes a mount or a set that stops within a second of each such move, or a backup from before wire version 19 with all the moves from then too.
+- A repair that reports problems lets the tallies go on all the same, since the operator may have to rename `/lost+found` or free some room. A directory can then still have two names. The next repair no longer knows which set went back, and may keep the public one.
 - An old name lets its old users read and write the file, before and after the repair.
 
 **Tests.** In the cluster tests of `fsck`: `a_file_outlasts_a_name_that_it_did_not_count_once_its_count_is_raised`, `a_repair_leaves_each_directory_one_name_and_every_file_within_reach` and `nothing_is_mended_while_the_volume_changes`.

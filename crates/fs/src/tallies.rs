@@ -38,8 +38,8 @@ pub(crate) struct Tallies(Mutex<Option<Work>>);
 struct Work {
     /// Until then a set that does not answer may only be waiting for its first connections.
     starting_until: Instant,
-    /// How many sets have had their pairs put in `doubts`.
-    sets: u16,
+    /// By set: since when its servers must have heard from this mount, or else its pairs are put in `doubts` again.
+    present_since: Vec<Instant>,
     /// The pairs that are not known to agree.
     doubts: BTreeMap<Pair, Doubt>,
     /// The pairs for which a task is advancing the tallies.
@@ -123,11 +123,7 @@ impl Tallies {
 impl Work {
     /// Starts the checks that are due. Gives those under way whose sets may answer, which a call's own set is taken to do.
     fn start_checks(&mut self, client: &Client, own: SetId) -> Vec<(Pair, &mut Doubt)> {
-        while usize::from(self.sets) < client.sets() {
-            let new = SetId(self.sets);
-            self.doubts.extend((0..new.0).map(|old| ([SetId(old), new], Doubt::default())));
-            self.sets += 1;
-        }
+        self.doubt_unwatched_sets(client);
         let (now, mut under_way) = (client.now(), Vec::new());
         let may_answer = |set: &SetId| now < self.starting_until || *set == own || client.is_writable(*set);
         for (&pair, doubt) in self.doubts.iter_mut().filter(|(pair, _)| pair.iter().all(may_answer)) {
@@ -138,6 +134,23 @@ impl Work {
             under_way.extend(doubt.is_being_checked.then_some((pair, doubt)));
         }
         under_way
+    }
+
+    /// A mount that is in touch with a set notices by itself if that goes back. One that is new to it, or has been away, may not.
+    fn doubt_unwatched_sets(&mut self, client: &Client) {
+        let (now, sets) = (client.now(), (0..client.sets() as u16).map(SetId));
+        for set in sets.clone().filter(|_| sets.len() > 1) {
+            // The first pongs may still be on their way.
+            let anew = now + TALLY_PATIENCE;
+            match self.present_since.get_mut(usize::from(set.0)) {
+                Some(since) if now < *since || now < client.present_until(set, *since) => continue,
+                Some(since) => *since = anew,
+                None => self.present_since.push(anew),
+            }
+            for other in sets.clone().filter(|other| *other != set) {
+                self.doubts.entry([set.min(other), set.max(other)]).or_default();
+            }
+        }
     }
 
     /// Whether a call in the set `own` must wait for a check. One that is slow holds calls up only once. But an outage must not
@@ -152,13 +165,14 @@ impl Work {
         until.is_some_and(|until| now < until.min(began + 2 * TALLY_PATIENCE))
     }
 
-    fn note_disagreement(&mut self, pair: Pair, behind: SetId) {
+    fn note_disagreement(&mut self, client: &Client, pair: Pair, behind: SetId) {
         if !std::mem::replace(&mut self.doubts.entry(pair).or_default().disagrees, true) {
             let ahead = if behind == pair[0] { pair[1] } else { pair[0] };
             tracing::error!(
                 "set {behind} has gone back in time and set {ahead} has not, so removing a name could delete a file \
                  that has another; unlink, rmdir and rename fail with EPERM until `sixfold fsck --repair` has run"
             );
+            client.spawn(check_until_mended(client.for_itself(), pair));
         }
     }
 }
@@ -175,11 +189,25 @@ async fn check(client: Client, pair: Pair) {
         let doubt = work.doubts.entry(pair).or_default();
         (doubt.is_being_checked, doubt.next_check) = (false, next_check);
         match outcome {
-            Ok(None) => _ = work.doubts.remove(&pair),
-            Ok(Some(behind)) => work.note_disagreement(pair, behind),
+            Ok(None) if work.doubts.remove(&pair).is_some_and(|doubt| doubt.disagrees) => {
+                tracing::info!("sets {} and {} agree again, so names can be removed", pair[0], pair[1]);
+            }
+            Ok(None) => {}
+            Ok(Some(behind)) => work.note_disagreement(&client, pair, behind),
             Err(error) => tracing::debug!(?pair, %error, "cannot compare the tallies of two sets"),
         }
     });
+}
+
+/// A mount must learn of the repair while it can ask, or a later outage of one set would stop the removals in all.
+async fn check_until_mended(client: Client, pair: Pair) {
+    let disagrees = |work: &mut Work| {
+        work.start_checks(&client, pair[0]);
+        work.doubts.get(&pair).is_some_and(|doubt| doubt.disagrees)
+    };
+    while client.tallies().holds(disagrees) {
+        client.sleep(TALLY_EVERY).await;
+    }
 }
 
 /// Advances the tallies at once, and then at a slow pace for as long as more changes come.
@@ -189,7 +217,9 @@ async fn advance_while_due(client: Client, pair: Pair) {
         match client.compare_tallies(pair, TallyStep::Advance).await {
             Ok(behind) => {
                 failing_since = None;
-                behind.inspect(|behind| client.tallies().with(|work| work.note_disagreement(pair, *behind)));
+                behind.inspect(|behind| {
+                    client.tallies().with(|work| work.note_disagreement(&client, pair, *behind))
+                });
             }
             // A counter that is ruined must not keep the volume changing for ever.
             Err(_) if client.now() - *failing_since.get_or_insert(client.now()) >= WAIT_MAX => {}

@@ -6,17 +6,23 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use rustix::process::Signal;
 use sixfold_cluster::{Connection, Options};
 use sixfold_fs::ops::{TallyStep, UpdateTally};
 use sixfold_fs::{Error, Tally};
 use sixfold_protocol::access::Role;
+use sixfold_protocol::timing::OPEN_REF_LEASE;
 use sixfold_protocol::{InodeId, SetId};
 
-use crate::support::{Cluster, Ran, eventually};
+use crate::support::{Cluster, Node, Ran, eventually};
 
 /// A cluster with a directory on each of its two sets.
 fn two_sets() -> (Cluster, [PathBuf; 2]) {
-    let cluster = Cluster::up("--sets 2 --mounts 1");
+    two_sets_with("--mounts 1")
+}
+
+fn two_sets_with(flags: &str) -> (Cluster, [PathBuf; 2]) {
+    let cluster = Cluster::up(&format!("--sets 2 {flags}"));
     let dirs = [0, 1].map(|set| make_dir(&cluster.path(0, ""), set));
     (cluster, dirs)
 }
@@ -139,4 +145,47 @@ fn a_directory_that_a_restore_has_taken_may_have_been_private_and_one_that_was_d
     // Names that lead nowhere are left, so the volume is not clean.
     cluster.tool("fsck --repair").failed_with(&["dangling-name"]);
     assert_eq!((deal.exists(), here.join("shot").exists()), (false, true));
+}
+
+#[test]
+fn a_mount_learns_of_the_repair_before_it_next_removes_a_name() {
+    let (cluster, [here, there]) = two_sets();
+    fs::write(there.join("file"), "text").unwrap();
+    fs::write(here.join("spare"), "").unwrap();
+    back_up(&cluster);
+    fs::hard_link(there.join("file"), here.join("link")).unwrap();
+    await_tallies(&cluster);
+    restore(&cluster, &[1]);
+    await_removals(&cluster, true);
+    cluster.tool("fsck --repair").succeeded();
+    eventually("the mount has learnt of it", || cluster.log(Node::Client(0)).contains("agree again"));
+    cluster.kill([6, 7].map(Node::Server));
+    assert_ne!(fs::remove_file(here.join("spare")).map_err(|it| it.kind()), Err(ErrorKind::PermissionDenied));
+}
+
+#[test]
+fn a_mount_that_has_slept_through_a_backup_and_its_restore_compares_the_sets_again() {
+    let (cluster, [here, there]) = two_sets_with("--mounts 2");
+    let on_mount_1 = |dir: &PathBuf| cluster.path(1, dir.file_name().unwrap().to_str().unwrap());
+    let with_set_1_stopped = |change: &dyn Fn(PathBuf)| {
+        cluster.kill((6..12).map(Node::Server));
+        (6..12).for_each(|server| change(cluster.data(server)));
+        cluster.dev("start --servers").succeeded();
+    };
+    fs::write(there.join("file"), "text").unwrap();
+    await_removals(&cluster, false);
+    cluster.pause(Node::Client(0));
+    std::thread::sleep(OPEN_REF_LEASE);
+    with_set_1_stopped(&|folder| {
+        Ran::new(Command::new("cp").arg("-a").args([&folder, &folder.with_extension("backup")])).succeeded();
+    });
+    cluster.crash_and_remount(1);
+    fs::rename(on_mount_1(&there).join("file"), on_mount_1(&here).join("file")).unwrap();
+    await_tallies(&cluster);
+    with_set_1_stopped(&|folder| {
+        fs::remove_dir_all(&folder).unwrap();
+        fs::rename(folder.with_extension("backup"), folder).unwrap();
+    });
+    cluster.signal(Node::Client(0), Signal::CONT);
+    await_removals(&cluster, true);
 }

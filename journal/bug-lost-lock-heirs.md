@@ -28,4 +28,4 @@ An opener that the kernel has told of refused stores is told a second time.
   We have not tried to note a program's files when its lock is found lost. That would still miss a mapping without a descriptor, and a `close` that comes before the mount has learnt of the loss.
 - If the kernel writes a daemon's pages back by itself during the pause, and the daemon has begun its `close` by the end of it, the write-back comes first and finds no descriptor. We have not seen that.
 
-**Tests.** In `posix/lost_locks.rs`, from `a_lost_lock_stops_an_orphan_that_works_for_its_holder` on. The six at the end are expected to fail.
+**Tests.** In `posix/lost_locks.rs`, from `a_lost_lock_stops_an_orphan_that_works_for_its_holder` on. The six that are marked `lost-lock-helpers` or `lost-lock-bystanders` are expected to fail.

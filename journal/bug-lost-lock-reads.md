@@ -8,7 +8,7 @@
 
 **What we tried.** A read confirmed its program's locks on that file once it had its bytes, as a change does before it starts. The test below then passed, and the `SELECT` failed. We left it out for three reasons.
 - SQLite takes `EIO` from a read for damage, and said "database disk image is malformed" of a sound database. A program may then discard it. Another error number might do.
-- A lock that is in doubt is confirmed by a write. So, by reading, its holder could not read from a read-only set.
+- A lock that is in doubt is confirmed by a write. So its holder could not read from a read-only set. We saw that in the code, and have not run it.
 - The histories' model excuses no failed read after a loss, and would have to.
 
 It would also leave other files, mappings and `sendfile`.

@@ -21,7 +21,8 @@ That cost [has since gone](bug-cut-off-server-stops-serving.md) wherever a mount
 **What is left** is the known issue `cut-off-servers`: a thief is served for those minutes, unless an honest mount [brings the news](bug-revocation-stops-cut-off-servers.md).
 A server that only the thief reaches sees the same whether or not there has been a revocation. So it can only stop after some time, and the command can only wait for that.
 
-We built that: a time of 8 s, a roll call from the third second on, and a `credential revoke` that waits 8 s if it has missed a server. The known issue's test passed. So did the server's other tests, the simulator's tests of split sets, and its seeds that once failed.
+We built the server's half of that: a time of 8 s, and a roll call from the third second on. We also wrote a wait of 8 s for a `credential revoke` that has missed a server, but never compiled or ran it.
+The known issue's test passed. So did the server's other tests, the simulator's tests of split sets, and its seeds that once failed.
 But the thief was still served. We let a server stand still for 16 s, as if paused and cut off, and then gave it the pongs that had waited in its sockets. It counted them as news, and granted a lock, long after the command would have returned.
 Pongs and greetings would have to count from when they were asked for. And the bound would still not hold for a server whose [clocks stand still](../README.md#known-issues).
 

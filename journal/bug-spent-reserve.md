@@ -9,7 +9,7 @@
 **Fix.** A server says when it is exhausted. If fewer than five of those that answer are not, the leader refuses a change before it runs. The caller waits for 5 s, which rides out a restart, or for 30 s while space is coming back. Then it gets `ENOSPC`, and nothing has changed.
 A mount that misses a server leaves the verdict to the home. A change that may have run already is tried as before, and can still end in `EIO`.
 
-**Cost.** `Space` gains a field with a default, so the wire version stays. If a mount and its home each miss a server, a deletion gets `ENOSPC` although another home might have committed it. Writes did so already.
+**Cost.** `Space` gains a field, in wire version 19. If a mount and its home each miss a server, a deletion gets `ENOSPC` although another home might have committed it. Writes did so already.
 
 **What stays** is the known issue `spent-reserve`: such a deletion fails, where it should work. Leaders go on writing while five servers have room, and the sixth learns or repairs those writes until it is exhausted.
 We weighed stopping its fragments at half of the reserve, and did not try it. Names would still spend the rest, a rebuild on a full set would have less room, and the files that it had missed could not be deleted either.

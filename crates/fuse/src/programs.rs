@@ -10,7 +10,7 @@ use std::iter;
 use std::sync::Arc;
 use std::time::Instant;
 
-use fuser::{FileHandle, INodeNo};
+use fuser::{FileHandle, INodeNo, LockOwner};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
@@ -235,6 +235,29 @@ impl Lockers {
         let ((authors, since), (statuses, open_files)) = (authors(), Default::default());
         let shared = self.0.clone();
         client.for_program(Arc::new(Authors { shared, authors, since, mapped, statuses, open_files }))
+    }
+}
+
+/// A thread that reads into its own buffer.
+#[derive(Clone, Copy)]
+pub(crate) struct Reader {
+    pub(crate) handle: FileHandle,
+    pub(crate) thread: u32,
+    /// The owner of its process's `fcntl` locks.
+    pub(crate) owner: LockOwner,
+}
+
+pub(crate) struct Reading<'a>(pub(crate) &'a Lockers, pub(crate) Reader);
+
+/// Every reader has the locked file open, so a descriptor proves nothing here. Where `/proc` does not tell, the read goes ahead.
+impl Program for Reading<'_> {
+    fn counts_on(&self, inode: InodeId, owner: FileLockOwner) -> bool {
+        let Self(Lockers(shared), reader) = self;
+        let locker = shared.all.lock().get(&(inode, owner)).filter(|it| !it.is_closed).cloned();
+        locker.is_some_and(|Locker { taker, handle, left_at, .. }| {
+            handle.map_or(owner.token == reader.owner.0, |handle| handle == reader.handle)
+                || left_at.is_none() && lineage(reader.thread, Status::of).any(|id| id == taker.id)
+        })
     }
 }
 

@@ -22,7 +22,7 @@ use crate::ops::{
     Directories, FileLocks, Files, Journals, Names, Position, SetLock, WHOLE_FILE, WriteMode, Xattrs,
     new_inode,
 };
-use crate::programs::Lockers;
+use crate::programs::{Lockers, Reader};
 use crate::quirks::{BY_NUMBER, KernelAttrs, KernelTree};
 use crate::reply::{DirectRead, LastingEntry};
 use crate::{attrs, kernel};
@@ -262,8 +262,8 @@ impl Filesystem for Mount {
         let (files, from) = (self.files.clone(), |inode| Position { inode, node: ino, offset });
         // Only a read on behalf of one process names an owner.
         match owner {
-            Some(_) => self.serve.on_inode("read", request, ino, DirectRead(reply), |inode| {
-                files.read(from(inode), length, (handle, request.pid()))
+            Some(owner) => self.serve.on_inode("read", request, ino, DirectRead(reply), |inode| {
+                files.read(from(inode), length, Reader { handle, thread: request.pid(), owner })
             }),
             None => self.serve.on_inode("read", request, ino, reply, |inode| {
                 files.read_pages(from(inode), length, (handle, request.pid()))

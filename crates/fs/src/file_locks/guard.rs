@@ -20,13 +20,13 @@ use sixfold_protocol::timing::{OUTAGE_GRACE, RECHECK_AFTER, WAIT_MAX};
 use sixfold_protocol::{InodeId, Instant, LogError};
 
 use super::{Belief, FileLocks, LockState, Turn};
-use crate::inode::FileLockOwner;
-use crate::ops::{Output, Request};
+use crate::inode::{FileLock, FileLockOwner};
+use crate::ops::{Output, Request, TestFileLock};
 use crate::{Client, Error, Result};
 
 const FOR_EVER: Instant = Instant(u64::MAX);
 
-/// Whoever makes a change.
+/// Whoever makes a change, or reads a locked file.
 pub trait Program: Send + Sync {
     /// Whether it may be counting on an owner's locks on a file. This is asked only about locks that are in doubt.
     fn counts_on(&self, inode: InodeId, owner: FileLockOwner) -> bool;
@@ -66,6 +66,36 @@ impl Client {
             Err(Error::Log(LogError::Stalled(_))) => Err(refusal),
             answer => answer,
         }
+    }
+
+    /// Must follow a read of a file. Fails unless the locks that `program` has on that file have stood until now.
+    ///
+    /// A token that has lost its locks never gets them back, and a later revocation does a finished read no harm. So this needs
+    /// no new serial, and works while the set can only be read.
+    pub async fn confirm_read(&self, program: &dyn Program, inode: InodeId) -> Result<()> {
+        let states = self.file_locks().states.lock().get(&inode).cloned();
+        for state in states.unwrap_or_default() {
+            let is_sure = Permit::is_in_time(self.now(), self.sure_until(inode, &state));
+            if is_sure || !program.counts_on(inode, state.owner) {
+                continue;
+            }
+            let stands = match state.is_lost() {
+                true => Err(Error::FileLockLost(inode)),
+                false => {
+                    // Only the token matters. But a `stat` can be answered from the cache, with no look at the locks.
+                    let any =
+                        FileLock { owner: state.owner, bytes: 0..1, exclusive: false, pid: 0, serial: 0 };
+                    Box::pin(self.apply_with_tokens(inode, TestFileLock(any), vec![state.token()], false))
+                        .await
+                        .map(drop)
+                }
+            };
+            // The program's own unlock may have overtaken the question.
+            if state.is_relied_on() {
+                stands?;
+            }
+        }
+        Ok(())
     }
 
     /// Must come before locks are given up that their program may count on. Returns once none of its changes can start.

@@ -19,7 +19,7 @@ use crate::failure::Result;
 use crate::handles::Handles;
 use crate::kernel;
 use crate::meter::Meter;
-use crate::programs::Lockers;
+use crate::programs::{Lockers, Reader, Reading};
 use crate::quirks::{KernelAttrs, KernelTree, Landing, Rings, Truncation, page_bytes, uses_size};
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of a program that is to be run.
@@ -48,6 +48,7 @@ pub(crate) struct Files {
     attrs: Arc<KernelAttrs>,
     handles: Arc<Handles>,
     journals: Arc<Journals>,
+    lockers: Lockers,
     meter: Meter,
     write_backs: WriteBacks,
     rings: Rings,
@@ -65,8 +66,13 @@ impl Files {
         meter: Meter,
     ) -> Self {
         let callers = Callers::new(client.clone(), attrs.clone(), lockers.clone());
-        let write_backs =
-            WriteBacks::new(client.clone(), attrs.pages().clone(), handles.clone(), lockers, meter.clone());
+        let write_backs = WriteBacks::new(
+            client.clone(),
+            attrs.pages().clone(),
+            handles.clone(),
+            lockers.clone(),
+            meter.clone(),
+        );
         Self {
             client,
             callers,
@@ -74,6 +80,7 @@ impl Files {
             attrs,
             handles,
             journals,
+            lockers,
             meter,
             write_backs,
             read_turns: Arc::default(),
@@ -162,19 +169,27 @@ impl Files {
     }
 
     /// Reads into a thread's buffer.
-    pub(crate) async fn read(
-        self: Arc<Self>,
-        from: Position,
-        length: u32,
-        (handle, thread): (FileHandle, u32),
-    ) -> Result<Bytes> {
+    pub(crate) async fn read(self: Arc<Self>, from: Position, length: u32, reader: Reader) -> Result<Bytes> {
+        let Reader { handle, thread, .. } = reader;
         self.attrs.follow_read(from).await?;
         let data = self.fetch_for(from, length, (handle, thread)).await?;
+        self.confirm_read(from.inode, reader).await?;
         self.attrs.pages().drop_if_unlike(from.inode, from.offset, &data).await;
         for mapped in self.attrs.mapped_reads(from, &data, thread).await {
             self.write_backs.commit_read(mapped).await?;
         }
         Ok(data)
+    }
+
+    /// SQLite takes `EIO` from a read for a corrupt database, which some programs then delete. So a lost lock gives `ENOLCK`.
+    async fn confirm_read(&self, inode: InodeId, reader: Reader) -> Result<()> {
+        match self.client.confirm_read(&Reading(&self.lockers, reader), inode).await {
+            Err(cause @ Error::FileLockLost(_)) => {
+                tracing::error!("read of {:?} failed: {cause}", self.handles.path(inode));
+                Err(Errno::ENOLCK.into())
+            }
+            result => Ok(result?),
+        }
     }
 
     /// Like `fetch`, but gives no bytes that `io_uring` might join to older ones.

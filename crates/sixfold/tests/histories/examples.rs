@@ -433,6 +433,18 @@ fn a_lost_lock_excuses_no_open_of_an_existing_file_and_nothing_after_its_close()
 }
 
 #[test]
+fn a_lost_lock_excuses_only_its_holders_reads_and_only_until_the_unlock() {
+    let flock = |mode| lock(LockApi::Flock, mode, 0..0);
+    let read = |history: History, caller| history.then(caller, Call::Pread(FD), Failed(libc::ENOLCK));
+    let locked = History::new().then(HERE, flock(LockMode::Exclusive), Done);
+    let silent = locked.clone().then(HERE, Call::LoseLocks, Done);
+    read(silent.clone(), HERE).is_accepted();
+    read(locked, HERE).is_rejected();
+    read(silent.clone(), NEIGHBOUR).is_rejected();
+    read(silent.then(HERE, flock(LockMode::Unlock), Done), HERE).is_rejected();
+}
+
+#[test]
 fn a_lost_lock_excuses_anothers_store_only_into_a_file_that_its_holder_has_open_to_read_and_write() {
     const OTHER: Description = Description { serial: FD as u32 + 1, number: FILE + 1 };
     let on_other = |history: History, caller, call: Call, outcome| {

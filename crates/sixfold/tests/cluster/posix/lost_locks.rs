@@ -658,13 +658,40 @@ os.close(lock)";
 }
 
 #[test]
-#[ignore = "known issue: lost-lock-reads"]
 fn a_program_that_has_lost_its_lock_does_not_read_the_next_holders_changes() {
     let cluster = Cluster::up("--sets 1");
     fs::write(cluster.path(0, "data"), "before").unwrap();
     let mut reader = Script::python(&cluster, "data = locked('data')");
     lose(&cluster, &["data"], || fs::write(cluster.path(1, "data"), "theirs").unwrap());
     assert!(!reader.succeeds("os.pread(data, 6, 0)"), "the file has changed under a lock");
+}
+
+#[test]
+fn a_lost_lock_of_any_kind_stops_its_programs_reads_until_the_unlock_and_nobody_elses() {
+    let cluster = Cluster::up("--sets 1");
+    shell(&cluster.path(0, ""), "echo before | tee ranged wrapped orphaned");
+    let mut ranged =
+        Script::python(&cluster, "data = os.open('ranged', os.O_RDWR); fcntl.lockf(data, fcntl.LOCK_SH)");
+    let launches = ["exec flock --close wrapped bash", "exec 9< orphaned; flock 9; bash <&0 &", "exec bash"];
+    let [mut child, mut daemon, mut bystander] = launches.map(|it| Script::start(&cluster, it));
+    assert!(child.succeeds("grep -q . wrapped") && daemon.succeeds("true"));
+    cluster.pause(Node::Client(0));
+    eventually("the range is free", || try_range(&open_named(&cluster, 1, "ranged"), libc::F_WRLCK, 0, 1));
+    lose(&cluster, &["wrapped", "orphaned"], || {});
+
+    assert!(!ranged.succeeds("os.read(os.open('ranged', os.O_RDONLY), 1)"));
+    assert!(!child.succeeds("grep -q . wrapped") && !daemon.succeeds("grep -q . <&9"));
+    assert!(bystander.succeeds("grep -q . ranged && grep -q . wrapped && grep -q . orphaned"));
+    assert!(ranged.succeeds("fcntl.lockf(data, fcntl.LOCK_UN); os.read(data, 1)"));
+}
+
+#[test]
+#[ignore = "known issue: lost-lock-reads"]
+fn a_program_that_has_lost_its_lock_does_not_read_the_next_holders_changes_to_another_file() {
+    let cluster = Cluster::up("--sets 1");
+    let mut reader = Script::python(&cluster, "locked('lock')");
+    lose(&cluster, &["lock"], || fs::write(cluster.path(1, "data"), "theirs").unwrap());
+    assert!(!reader.succeeds("open('data').read()"), "the file has changed under a lock");
 }
 
 #[test]

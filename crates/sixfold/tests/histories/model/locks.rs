@@ -216,6 +216,16 @@ impl Step<'_> {
     /// Until it has unlocked or closed the file, a process that may have lost a lock may be refused any change, which then does
     /// not happen. So may anybody's stores into a file that it has open to read and write.
     pub(super) fn excuse_stopped_program(&self) -> Flow {
+        self.excuse_lost_lock(libc::EIO, |_| true)
+    }
+
+    /// It may also be refused a read of the locked file.
+    pub(super) fn excuse_stopped_reader(&self) -> Flow {
+        let file = self.held()?.id;
+        self.excuse_lost_lock(libc::ENOLCK, |lock| lock.inode == file)
+    }
+
+    fn excuse_lost_lock(&self, errno: i32, matters: impl Fn(&Lock) -> bool) -> Flow {
         let Owner { mount, process, .. } = self.owner(None);
         // The kernel can keep a file for a moment after an asynchronous call, and only then reports its last `close`.
         let may_linger = self.record.caller.is_asynchronous();
@@ -228,8 +238,9 @@ impl Step<'_> {
             lock.owner.mount == mount
                 && (lock.owner.process == process || self.entry.fellow_storers.contains(&lock.owner.process))
                 && stands(lock)
+                && matters(lock)
         };
-        let is_excused = self.failed_with(libc::EIO) && self.tree.locks.iter().any(may_be_lost);
+        let is_excused = self.failed_with(errno) && self.tree.locks.iter().any(may_be_lost);
         if is_excused { Err(Stop::Returned) } else { Ok(()) }
     }
 

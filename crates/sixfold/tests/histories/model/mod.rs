@@ -362,6 +362,9 @@ impl Step<'_> {
         if is_change(&self.record.call) {
             self.excuse_stopped_program()?;
         }
+        if matches!(self.record.call, Pread(_) | PreadByte(..)) && self.failed_with(libc::ENOLCK) {
+            self.excuse_stopped_reader()?;
+        }
         if let Some(directory) = self.progress.awaits_move {
             return self.excuse_moved_directory(directory);
         }

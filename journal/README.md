@@ -315,7 +315,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-long-pause](bug-long-pause.md) | A long pause of a mount failed the calls that were under way |
 | [bug-mounted-over-in-an-outage](bug-mounted-over-in-an-outage.md) | `mount -a` laid a second mount over a live one while a set was down |
 | [bug-unnamed-losses](bug-unnamed-losses.md) | The logs named only the first of the files that a salvage left unreadable |
-| [bug-remounted-lock](bug-remounted-lock.md) | A program goes on without its lock through a new mount (open) |
+| [bug-remounted-lock](bug-remounted-lock.md) | A program went on without its lock through a new mount (fixed for takers and their descendants) |
 | [bug-lost-lock-reads](bug-lost-lock-reads.md) | A program that only reads is never told of its lost lock (fixed for the locked file) |
 | [bug-forecast-of-an-empty-set](bug-forecast-of-an-empty-set.md) | A salvage that left a set empty forecast no loss |
 | [bug-empty-chown](bug-empty-chown.md) | `chown(-1, -1)` kept the set-id bits |

@@ -1,13 +1,24 @@
-# A program goes on without its lock through a new mount (open)
+# A program went on without its lock through a new mount (fixed for takers and their descendants)
 
 **Found by** an independent tester.
 
-**How it shows.** A script runs under `flock`. Its mount is killed or stopped, and started again. Another machine takes the lock and changes a file. The script then overwrites that change, and exits with 0.
-A SQLite connection in `BEGIN EXCLUSIVE` opens its journal by path, and leaves it hot. The next reader [rolls back](bug-stale-rollback-journal.md) what another machine has committed.
+**How it showed.** A script ran under `flock`. Its mount was killed or stopped, and started again. Another machine took the lock and changed a file. The script then overwrote that change, and exited with 0.
+A SQLite connection in `BEGIN EXCLUSIVE` opened its journal by path, and left it hot. The next reader [rolled back](bug-stale-rollback-journal.md) what another machine had committed.
 
-**Cause.** Which processes count on which locks is known only to the mount's process. Calls through the dead mount's descriptors fail, but these programs make none before their change.
+**Cause.** Which processes count on which locks was known only to the mount's process. Calls through the dead mount's descriptors fail, but these programs make none before their change.
 
-**What a fix needs.** Each mount would record its locks and their takers outside its process, before it grants them. The next mount on that path would count those as lost while a taker or an heir keeps the old descriptor.
-To stop every process that has a descriptor of the dead mount needs no record, but would also stop each shell and editor that never had a lock. We have tried neither.
+**Fix.** Before a mount grants a lock, it notes the file, the taker and a `flock`'s opener in a file in memory. A new mount reads the notes of the volume's dead mounts. If a process is named there, and still has that file open on the dead mount, it and its descendants can change nothing until it closes the file.
+The notes stay until they name no such process, so a second restart forgets nothing.
 
-**Test.** `a_lock_that_is_lost_with_its_mount_stops_its_program_on_the_next_mount`, which is expected to fail.
+To stop every process that has a descriptor of the dead mount would need no notes. But it would stop each shell and editor that never had a lock.
+
+**Cost.** One write of 40 bytes to memory at an owner's first lock, and one at its last unlock. While such a process is left, each change reads its caller's ancestors in `/proc`.
+A program that has lost any lock, even on a pid file or an idle SQLite database in WAL mode, gets `EIO` for its changes until it closes that file, as after a pause. If the notes cannot be written, the mount warns once, and grants locks without them.
+
+**What is left** is the known issue `remounted-lock`.
+- An heir that does not descend from a living taker or opener. The dead mount's list of open files is gone, so it looks like any other process that has the file open.
+- Processes that the mount may not trace, such as root's on a user's mount. Nothing would show when they let go.
+- A mount that starts while the old one still runs, or that cannot see its notes.
+
+**Tests.** `a_lock_that_is_lost_with_its_mount_stops_its_program_on_the_next_mount` and `new_mounts_stop_each_holder_until_it_closes_its_file_and_no_process_without_a_lock`. `a_lock_that_is_lost_with_its_mount_stops_the_daemon_that_has_inherited_it` is expected to fail.
+By hand, a waiter, a process that had left its lock to a child, and the holder of a lock on a live mount all went on.

@@ -5,6 +5,7 @@
 //! that have inherited it, such as a daemon. Where `/proc` does not tell, it counts for every process of the same user.
 
 mod proc;
+mod records;
 
 use std::iter;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use fuser::{FileHandle, INodeNo, LockOwner};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
+use sixfold_cluster::Connection;
 use sixfold_fs::inode::FileLockOwner;
 use sixfold_fs::{Client, Program};
 use sixfold_protocol::InodeId;
@@ -22,6 +24,7 @@ use sixfold_protocol::timing::DESCRIPTORS_TRUSTED_FOR;
 
 pub(crate) use self::proc::Uptime;
 use self::proc::{OpenFiles, Stage, Status};
+use self::records::{Record, Survivors};
 use crate::caller::Caller;
 use crate::handles::Handles;
 use crate::quirks::{IS_PROC_OURS, KernelAttrs, KernelTree};
@@ -88,6 +91,8 @@ pub(crate) struct Lockers(Arc<Shared>);
 
 struct Shared {
     all: Mutex<HashMap<(InodeId, FileLockOwner), Locker>>,
+    record: Mutex<Record>,
+    survivors: Mutex<Survivors>,
     tree: Arc<KernelTree>,
     handles: Arc<Handles>,
     /// What has been read since that time. A lost lock can last for days, and meanwhile every change asks after its heirs.
@@ -98,9 +103,11 @@ struct Shared {
 type Descriptors = HashMap<u32, Option<Arc<OpenFiles>>>;
 
 impl Lockers {
-    pub(crate) fn new(tree: Arc<KernelTree>, handles: Arc<Handles>) -> Self {
+    pub(crate) fn new(connection: &Connection, tree: Arc<KernelTree>, handles: Arc<Handles>) -> Self {
+        let (volume, client) = (connection.volume().id().to_string(), connection.client().id().to_string());
+        let (record, survivors) = (Record::new(&volume, &client).into(), Survivors::find(&volume).into());
         let recent = Mutex::new((Instant::now(), Descriptors::default()));
-        Self(Arc::new(Shared { all: Mutex::default(), tree, handles, recent }))
+        Self(Arc::new(Shared { all: Mutex::default(), record, survivors, tree, handles, recent }))
     }
 
     pub(crate) fn add(&self, inode: InodeId, owner: FileLockOwner, taker: Process, handle: FileHandle) {
@@ -114,6 +121,15 @@ impl Lockers {
         } else if locker.taker.id == taker.id {
             locker.left_at = None;
         }
+    }
+
+    /// Must come before a program is told that it has a lock, so that the [next mount](records) knows.
+    pub(crate) fn record(&self, lock: (InodeId, FileLockOwner), node: INodeNo) {
+        let all = self.0.all.lock();
+        let Some((locker, device)) = all.get(&lock).zip(self.0.tree.device()) else { return };
+        let opener = locker.handle.and_then(|handle| self.0.handles.opener(handle));
+        let heads = [locker.left_at.is_none().then_some(locker.taker), opener];
+        self.0.record.lock().note(lock, device, node.0, heads.map(|head| head.map_or(0, |it| it.id)));
     }
 
     /// Follows the `close` of one descriptor of an open file whose locks belong to these `owners`. Others may keep the locks.
@@ -138,6 +154,8 @@ impl Lockers {
         if takers.contains(&status.process) {
             if self.has_let_go(closer.id, status.stage, inode, attrs).await {
                 edit(&|it| it.left_at = it.left_at.or((it.taker.id == status.process).then(Instant::now)));
+                let record = &mut *self.0.record.lock();
+                owners.iter().for_each(|owner| record.leave((inode, *owner), status.process));
             }
         } else if status.stage == Stage::Running
             && !attrs.pages().writably_mapped().is_empty()
@@ -203,7 +221,9 @@ impl Lockers {
     }
 
     pub(crate) fn remove(&self, inode: InodeId, owner: FileLockOwner) {
-        self.0.all.lock().remove(&(inode, owner));
+        let all = &mut *self.0.all.lock();
+        all.remove(&(inode, owner));
+        self.0.record.lock().erase((inode, owner));
     }
 
     /// The processes that have taken locks on a file, and have not left them to others.
@@ -229,7 +249,7 @@ impl Lockers {
         authors: impl FnOnce() -> (Vec<Process>, Instant),
         mapped: Option<InodeId>,
     ) -> Client {
-        if self.0.all.lock().is_empty() {
+        if self.0.all.lock().is_empty() && !self.0.survivors.lock().remain() {
             return client;
         }
         let ((authors, since), (statuses, open_files)) = (authors(), Default::default());
@@ -276,6 +296,12 @@ struct Authors {
 }
 
 impl Program for Authors {
+    fn lost_earlier(&self) -> Option<InodeId> {
+        self.shared.survivors.lock().remain().then_some(())?;
+        let mut line = self.authors.iter().flat_map(|author| self.lineage(author.id));
+        line.find_map(|process| self.shared.survivors.lock().lost_by(process))
+    }
+
     fn counts_on(&self, inode: InodeId, owner: FileLockOwner) -> bool {
         let locker = self.shared.all.lock().get(&(inode, owner)).cloned();
         let Some(Locker { taker, handle, left_at, closers, .. }) =

@@ -49,7 +49,7 @@ impl Mount {
         connection.spawn(meter.clone().report_for_ever(client(), handles.clone()));
         connection.spawn(attrs.clone().follow_changes_for_ever());
         let journals = Arc::new(Journals::new(client()));
-        let lockers = Lockers::new(tree.clone(), handles.clone());
+        let lockers = Lockers::new(&connection, tree.clone(), handles.clone());
         Self {
             names: Names::new(
                 client(),

@@ -30,6 +30,11 @@ const FOR_EVER: Instant = Instant(u64::MAX);
 pub trait Program: Send + Sync {
     /// Whether it may be counting on an owner's locks on a file. This is asked only about locks that are in doubt.
     fn counts_on(&self, inode: InodeId, owner: FileLockOwner) -> bool;
+
+    /// A file on which it still counts on a lock that it had through an earlier client.
+    fn lost_earlier(&self) -> Option<InodeId> {
+        None
+    }
 }
 
 /// While this lives, an owner's locks are in doubt.
@@ -49,6 +54,9 @@ impl Client {
         inode: InodeId,
         request: Request,
     ) -> Result<Output> {
+        if let Some(locked) = program.lost_earlier() {
+            return Err(Error::FileLockLost(locked));
+        }
         let (permit, mut lapses) = Permit::new(self.confirm_locks(program, inode).await?);
         let permit = self.file_locks().note_permit(inode, permit);
         let mut answer = pin!(self.call_with(inode, request, Some(Permit::clone(&permit))));

@@ -304,6 +304,7 @@ impl FileLocks {
         }
         let is_first = !self.client.holds_file_lock(inode, owner);
         self.take(&request, interrupt).await?;
+        self.lockers.record((inode, owner), request.node);
         if kind == LockType::Write {
             self.journals.note_lock(inode, owner, &bytes);
         }

@@ -145,6 +145,6 @@ fn devices_of(process: u32) -> HashMap<u32, Device> {
     String::from_utf8_lossy(&table).lines().filter_map(parse).collect()
 }
 
-fn field<'a>(text: &'a str, name: &str) -> Option<&'a str> {
+pub(super) fn field<'a>(text: &'a str, name: &str) -> Option<&'a str> {
     text.lines().find_map(|line| line.strip_prefix(name)).map(str::trim)
 }

@@ -695,7 +695,6 @@ fn a_program_that_has_lost_its_lock_does_not_read_the_next_holders_changes_to_an
 }
 
 #[test]
-#[ignore = "known issue: remounted-lock"]
 fn a_lock_that_is_lost_with_its_mount_stops_its_program_on_the_next_mount() {
     let cluster = Cluster::up("--sets 1");
     let mut script = Script::start(&cluster, "exec 9> lock; flock 9; exec bash");
@@ -705,4 +704,45 @@ fn a_lock_that_is_lost_with_its_mount_stops_its_program_on_the_next_mount() {
     fs::write(cluster.path(1, "data"), "theirs").unwrap();
     let change = format!("echo ours > {:?}", cluster.path(0, "data"));
     assert!(!script.succeeds(&change), "the next holder's data is overwritten");
+}
+
+#[test]
+fn new_mounts_stop_each_holder_until_it_closes_its_file_and_no_process_without_a_lock() {
+    let cluster = Cluster::up("--sets 1");
+    let mut ranged = Script::python(&cluster, "lock = open('ranged', 'w'); fcntl.lockf(lock, fcntl.LOCK_EX)");
+    let launches = [
+        "exec 9> held; flock 9; exec bash",
+        "exec flock --close wrapped bash",
+        "exec 9> held; flock --nonblock 9; exec bash",
+        "exec 9> freed; flock 9; flock --unlock 9; exec bash",
+        "exec 9< ranged; exec bash",
+    ];
+    let [mut opener, mut child, mut refused, mut unlocked, mut idle] = launches.map(|launch| {
+        let mut script = Script::start(&cluster, launch);
+        assert!(script.succeeds("true"));
+        script
+    });
+    let data = cluster.path(0, "data");
+    let (change, python_change) = (format!("echo ours > {data:?}"), format!("open({data:?}, 'w').close()"));
+    for _ in 0..2 {
+        cluster.crash_and_remount(0);
+        assert!(refused.succeeds(&change) && unlocked.succeeds(&change) && idle.succeeds(&change));
+        assert!(!opener.succeeds(&change) && !child.succeeds(&change) && !ranged.succeeds(&python_change));
+    }
+    assert!(opener.succeeds(&format!("exec 9>&-; {change}")));
+}
+
+#[test]
+#[ignore = "known issue: remounted-lock"]
+fn a_lock_that_is_lost_with_its_mount_stops_the_daemon_that_has_inherited_it() {
+    let cluster = Cluster::up("--sets 1");
+    let mut daemon = Script::start(&cluster, "exec 9> lock; flock 9; bash <&0 &");
+    assert!(daemon.succeeds("true"));
+    let input = daemon.0.stdin.take();
+    daemon.0.wait().unwrap();
+    daemon.0.stdin = input;
+    cluster.crash_and_remount(0);
+    eventually("the lock is free", || flock(open_named(&cluster, 1, "lock"), TRY).is_ok());
+    let change = format!("echo ours > {:?}", cluster.path(0, "data"));
+    assert!(!daemon.succeeds(&change), "the next holder's data is overwritten");
 }

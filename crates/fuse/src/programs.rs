@@ -398,12 +398,16 @@ impl Authors {
     /// Whether a process has a file open to read and write. Its list of mappings would say more, but a read of that list can wait
     /// for an `munmap` that is waiting for this very write-back.
     ///
-    /// A process whose files are hidden may have inherited whatever its ancestors have opened.
+    /// A process whose files are hidden may have inherited whatever its ancestors have mapped, back to the last `execve`.
     fn may_store(&self, process: u32, file: InodeId) -> bool {
         let is_author = |id| self.authors.iter().any(|author| author.id == id);
         match self.open_files(process) {
             Some(open) => open.find(file, &self.shared.tree) == Some(true),
-            None => self.lineage(process).any(is_author) && proc::hides_files(process),
+            None if proc::hides_files(process) => self
+                .lineage(process)
+                .find(|&id| is_author(id) || !proc::is_plain_fork(id))
+                .is_some_and(is_author),
+            None => false,
         }
     }
 }

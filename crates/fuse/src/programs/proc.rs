@@ -56,11 +56,20 @@ impl Uptime {
     }
 
     pub(crate) fn at_start_of(process: u32) -> Option<Self> {
-        let stat = IS_PROC_OURS.then(|| fs::read(format!("/proc/{process}/stat")).ok())??;
-        // It is the twentieth field after the name, which may have any bytes.
-        let stat = String::from_utf8_lossy(&stat);
-        stat.rsplit_once(')')?.1.split_whitespace().nth(19)?.parse().ok().map(Self)
+        stat_field(process, 19).map(Self)
     }
+}
+
+/// Whether a process has run no other program since its `fork`, and so may still have its parent's mappings.
+pub(super) fn is_plain_fork(process: u32) -> bool {
+    const PF_FORKNOEXEC: u64 = 0x40;
+    stat_field(process, 6).is_some_and(|flags| flags & PF_FORKNOEXEC != 0)
+}
+
+/// A number in `/proc/PID/stat`, by its index after the name, which may have any bytes.
+fn stat_field(process: u32, index: usize) -> Option<u64> {
+    let stat = IS_PROC_OURS.then(|| fs::read(format!("/proc/{process}/stat")).ok())??;
+    String::from_utf8_lossy(&stat).rsplit_once(')')?.1.split_whitespace().nth(index)?.parse().ok()
 }
 
 /// A process's descriptors.

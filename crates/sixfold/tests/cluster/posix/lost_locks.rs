@@ -210,12 +210,19 @@ fn a_lost_lock_stops_the_stores_into_an_inherited_mapping_on_a_mount_that_may_no
         .arg(&pid_file);
     let mount = BlindMount::under(command, &cluster, "user");
     let signal = |name| shell(&cluster.dir, &format!("kill -{name} $(cat pid)"));
-    let [data, other, lock] = ["data", "other", "lock"].map(|name| {
+    let [data, other, own, lock] = ["data", "other", "own", "lock"].map(|name| {
         fs::write(cluster.path(1, name), "before").unwrap();
         mount.0.join(name).display().to_string()
     });
     let mut worker = Script::mapping(&cluster, &data, &format!("{AS_WORKER}\n{}", take_lock(&lock)));
     let mut stranger = Script::mapping(&cluster, &other, "");
+    // This one's child has a lock too, but runs another program, which ends with its parent.
+    let job = format!(
+        "import subprocess
+job = subprocess.Popen(['flock', '{lock}2', 'sh', '-c', 'echo; exec cat'], stdin=-1, stdout=-1)
+job.stdout.readline()"
+    );
+    let mut launcher = Script::mapping(&cluster, &own, &job);
     signal("STOP");
     eventually("the lock is free", || flock(open_named(&cluster, 1, "lock"), TRY).is_ok());
     open_named(&cluster, 1, "data").write_all_at(b"theirs", 0).unwrap();
@@ -223,6 +230,7 @@ fn a_lost_lock_stops_the_stores_into_an_inherited_mapping_on_a_mount_that_may_no
     assert!(!worker.succeeds("store"), "the next holder's data is overwritten");
     assert_eq!(fs::read(cluster.path(1, "data")).unwrap(), b"theirs");
     assert!(stranger.succeeds("store"));
+    assert!(launcher.succeeds("store"), "a program without a lock has lost its stores");
 }
 
 #[test]

@@ -11,9 +11,11 @@ A mount that misses a server leaves the verdict to the home. A change that may h
 
 **Cost.** `Space` gains a field, in wire version 19. If a mount and its home each miss a server, a deletion gets `ENOSPC` although another home might have committed it. Writes did so already.
 
+**Tried against the fix.** An independent tester filled two disks for 8 s. An unlock was then refused at once, which cost its program all its locks on that file. Unlocks now wait, as they did before.
+
 **What stays** is the known issue `spent-reserve`: such a deletion fails, where it should work. Leaders go on writing while five servers have room, and the sixth learns or repairs those writes until it is exhausted.
 We weighed stopping its fragments at half of the reserve, and did not try it. Names would still spend the rest, a rebuild on a full set would have less room, and the files that it had missed could not be deleted either.
 A deletion needs five servers that are in sync on the file. A real fix needs a deletion that a server can accept without the file's data.
 
-**Tests.** `a_deletion_that_too_few_disks_can_take_gets_enospc_and_changes_nothing` and `a_deletion_rides_out_a_restart_beside_a_disk_that_takes_nothing`, in the simulator.
+**Tests.** `a_deletion_that_too_few_disks_can_take_gets_enospc_and_changes_nothing`, `an_unlock_waits_for_disks_that_take_nothing` and `a_deletion_rides_out_a_restart_beside_a_disk_that_takes_nothing`, in the simulator.
 `deleting_works_with_a_server_down_after_writes_have_overrun_the_smallest_disk` is expected to fail.

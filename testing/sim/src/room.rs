@@ -215,6 +215,26 @@ fn a_deletion_rides_out_a_restart_beside_a_disk_that_takes_nothing() {
 }
 
 #[test]
+fn an_unlock_waits_for_disks_that_take_nothing() {
+    on_cases(18, |case| {
+        let (mut scene, mount, [file, _], full) = with_overfull_disk(case);
+        let client = scene.0.client(mount).unwrap();
+        let (owner, _open) =
+            (FileLockOwner { client: client.id(), token: 1, flock: false }, client.open(file));
+        let lock = FileLock { owner, bytes: 0..2, exclusive: true, pid: 0, serial: 0 };
+        assert_eq!(scene.call(mount, async move |client| client.try_file_lock(file, lock).await), Ok(None));
+        scene.0.drive(full[1]).overfill();
+        scene.pass(8 * SECOND);
+        let unlocked =
+            scene.start(mount, async move |client| client.free_file_lock(file, owner, 0..1).await.map(drop));
+        scene.pass(2 * SECOND);
+        full.into_iter().for_each(|server| scene.0.drive(server).fix());
+        assert_eq!(scene.wait(unlocked, 20 * SECOND), Some(Ok(())), "case {case}");
+        Ok(())
+    });
+}
+
+#[test]
 #[ignore = "known issue: spent-reserve"]
 fn deleting_works_with_a_server_down_after_writes_have_overrun_the_smallest_disk() {
     let mut scene = Scene::new(0);

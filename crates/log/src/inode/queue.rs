@@ -270,8 +270,8 @@ impl<S: StateMachine> Queue<S> {
         let reaches_all = cx.sessions.down(set).is_empty();
         self.offer_each(|call| {
             // Any other write may turn out to need no log entry.
-            let is_refused =
-                call.properties.caches_reply && !call.in_doubt && (reaches_all || !call.is_own());
+            let may_refuse = call.properties.caches_reply && !call.properties.waits_for_room;
+            let is_refused = may_refuse && !call.in_doubt && (reaches_all || !call.is_own());
             if !is_refused {
                 return Some(call);
             }

@@ -31,6 +31,19 @@ The same runs, for the fixes from ba1026c to d4363e4. The ranges overlap in ever
 | `frames`, written | 155 MB/s, 103 to 188 | 168 MB/s, 155 to 182 |
 | `frames`, read | 1,430 MB/s, 1,410 to 1,440 | 1,360 MB/s, 1,280 to 1,680 |
 
+## The last fixes
+
+The same runs, for the fixes from 7870b3d to af70e9a. The ranges overlap in every row. Four later fixes to file locks have not been timed, and none of these loads takes such a lock.
+
+| | 7870b3d: median, range | af70e9a: median, range |
+|---|---|---|
+| `lone`, p50 of a write | 0.99 ms, 0.95 to 1.00 | 1.03 ms, 0.95 to 1.05 |
+| `manifest`, writes a second | 8,740, 8,270 to 9,030 | 9,040, 8,590 to 9,170 |
+| `log`, writes a second | 3,680, 3,550 to 3,830 | 3,650, 3,240 to 3,800 |
+| `rename`, renames a second | 2,570, 2,250 to 2,690 | 2,780, 1,970 to 2,850 |
+| `frames`, written | 182 MB/s, 144 to 189 | 188 MB/s, 188 to 193 |
+| `frames`, read | 1,700 MB/s, 1,390 to 1,710 | 1,490 MB/s, 1,480 to 1,650 |
+
 ## The first fixes alone
 
 9b2ac25 has the ring on every entry and credit for writes, but no watches.

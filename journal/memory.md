@@ -120,3 +120,15 @@ pages that mimalloc holds for some twenty threads. That is an inference. The pro
 
 The disks also gained about 0.2 MiB a minute each beyond what the files explain, while the load read and wrote 8.6 GB. The tables are a tenth of that.
 The rest may be heap blocks that are only partly dead, which nothing compacts. We did not check.
+
+## After the bug fixes
+
+We ran a like load for 49 minutes at 7870b3d (`results/one-machine/soak-after-the-fixes.txt`): 6.0 million operations, and a clean `fsck`. The machine was overloaded throughout, so the figures do not compare with those above.
+
+| Minutes | 1 to 10 | 11 to 20 | 21 to 30 | 31 to 40 | 41 to 50 |
+|---|---|---|---|---|---|
+| A server's anonymous memory (MiB) | 163 | 261 | 302 | 303 | 305 |
+| Six disks, with all their files (MiB) | 1,106 | 1,128 | 1,182 | 1,209 | 1,242 |
+
+A server took four times as much memory as at 172d8c4, and twenty minutes to get there. We did not find out how much of that is the overload's doing. It then rose by under 0.2 MiB a minute, which is within the noise of the samples.
+So this run neither shows the drift nor rules it out. The disks' figure includes a log that grows all the time.

@@ -12,6 +12,9 @@ The notes stay until they name no such process, so a second restart forgets noth
 
 To stop every process that has a descriptor of the dead mount would need no notes. But it would stop each shell and editor that never had a lock.
 
+**Tried against the fix.** An independent tester restarted two mounts. A program closed its old file, and opened it anew on a mount that had got the dead one's id in `/proc`. The other mount went on refusing its changes.
+A file is now known by its mount's unique id too. Kernels before 6.8 have none, and there such a program must close the new file once. The test is `a_file_that_is_opened_anew_does_not_pass_for_one_of_a_dead_mount`.
+
 **Cost.** One write of 40 bytes to memory at an owner's first lock, and one at its last unlock. While such a process is left, each change reads its caller's ancestors in `/proc`.
 A program that has lost any lock, even on a pid file or an idle SQLite database in WAL mode, gets `EIO` for its changes until it closes that file, as after a pause. If the notes cannot be written, the mount warns once, and grants locks without them.
 

@@ -113,9 +113,15 @@ fn create(name: &str) -> io::Result<File> {
 }
 
 /// The processes that have lost locks with earlier mounts. Each has the files by their mount ids and numbers in `/proc`.
-/// An open file keeps its mount's id from being used again.
 #[derive(Default)]
-pub(super) struct Survivors(HashMap<u32, HashMap<(u32, u64), InodeId>>);
+pub(super) struct Survivors(HashMap<u32, HashMap<(u32, u64), LostFile>>);
+
+#[derive(Clone, Copy)]
+struct LostFile {
+    inode: InodeId,
+    /// The id in `/proc` can go to another mount once the file has been closed. This one cannot.
+    mount: Option<u64>,
+}
 
 impl Survivors {
     /// Reads the records of dead mounts, and removes those that name nobody any more. That must come before mounting, which may
@@ -163,7 +169,11 @@ impl Survivors {
                         .is_ok_and(|it| makedev(it.stx_dev_major, it.stx_dev_minor) == device)
                 };
                 if let Some(&inode) = numbers.get(&file.1).filter(|_| is_on_device()) {
-                    found.0.entry(process).or_default().insert(file, inode);
+                    found
+                        .0
+                        .entry(process)
+                        .or_default()
+                        .insert(file, LostFile { inode, mount: unique_mount_id(&link) });
                 }
             }
         }
@@ -181,13 +191,24 @@ impl Survivors {
     /// A file that a process still has open from its lost lock. A descriptor that moves can be missed once.
     pub(super) fn lost_by(&mut self, process: u32) -> Option<InodeId> {
         let files = self.0.get(&process)?;
-        let look = || descriptors(process).find_map(|(_, file)| files.get(&file).copied());
+        let is_lost = |(link, file): (PathBuf, _)| {
+            let LostFile { inode, mount } = *files.get(&file)?;
+            mount.zip(unique_mount_id(&link)).is_none_or(|(then, now)| then == now).then_some(inode)
+        };
+        let look = || descriptors(process).find_map(is_lost);
         let lost = look().or_else(look);
         if lost.is_none() {
             self.0.remove(&process);
         }
         lost
     }
+}
+
+/// Linux has had these since 6.8. The kernel sends no request for one.
+fn unique_mount_id(link: &Path) -> Option<u64> {
+    let wanted = StatxFlags::from_bits_retain(libc::STATX_MNT_ID_UNIQUE);
+    let found = statx(CWD, link, AtFlags::STATX_DONT_SYNC, wanted).ok()?;
+    (found.stx_mask & wanted.bits() != 0).then_some(found.stx_mnt_id)
 }
 
 /// Each of a process's descriptors, with its mount's id and its file's number.

@@ -9,6 +9,7 @@ use std::{fs, thread};
 
 use memmap2::MmapMut;
 use rustix::fs::{FlockOperation, flock};
+use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::Signal;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::FORWARD_OVER_AFTER;
@@ -738,6 +739,31 @@ fn new_mounts_stop_each_holder_until_it_closes_its_file_and_no_process_without_a
         assert!(!opener.succeeds(&change) && !child.succeeds(&change) && !ranged.succeeds(&python_change));
     }
     assert!(opener.succeeds(&format!("exec 9>&-; {change}")));
+}
+
+/// The new mount gets the dead one's id in `/proc`, unless another test takes it first.
+#[test]
+fn a_file_that_is_opened_anew_does_not_pass_for_one_of_a_dead_mount() {
+    let unique_id = rustix::fs::StatxFlags::from_bits_retain(libc::STATX_MNT_ID_UNIQUE);
+    let root = rustix::fs::statx(rustix::fs::CWD, "/", rustix::fs::AtFlags::empty(), unique_id).unwrap();
+    if root.stx_mask & unique_id.bits() == 0 {
+        return eprintln!("skipped: this kernel has no unique mount ids");
+    }
+    let cluster = Cluster::up("--sets 1");
+    let (lock, data) = (cluster.path(0, "lock"), cluster.path(1, "data"));
+    let mut script = Script::start(&cluster, "cd /; exec bash");
+    for _ in 0..3 {
+        assert!(script.succeeds(&format!("exec 9> {lock:?}; flock --shared 9")));
+        cluster.kill([Node::Client(0)]);
+        cluster.crash_and_remount(1);
+        assert!(script.succeeds("exec 9>&-"));
+        unmount(cluster.path(0, ""), UnmountFlags::DETACH).unwrap();
+        cluster.dev("start --mount 0").succeeded();
+        assert!(
+            script.succeeds(&format!("exec 9< {lock:?}; echo ours > {data:?}")),
+            "a new file passes for lost"
+        );
+    }
 }
 
 #[test]

@@ -86,16 +86,20 @@ The first two runs shared 32 cores with builds and other tests, at load averages
 
 ## Later runs
 
-All three had the machine nearly to themselves, and four scenarios running at once.
+Each had four scenarios running at once, and the machine nearly to itself. The run at 7870b3d shared it with one build at idle priority.
 
 | Commit | Seed | Broken | Could not be judged |
 |---|---|---|---|
 | ba1026c | 291695 | None | The control of the power cuts |
 | ba1026c | 607914 | None | The control of the power cuts |
 | cc94aff | 323975 | **W4:** three calls took over 1 s during a rolling restart, the slowest 1.11 s | Random faults beside read leases: no packet came out of the checker's delay |
+| 7870b3d | 841455 | None | None |
+| 4dfb92e | 695103 | **A8:** one `read` got `ENOLCK` | The control of the power cuts, which found no loss |
 
-W4 has [its own entry](bug-slow-rolling-restart.md). The same scenario's slowest call had taken 0.99 s in the run before.
-The control makes disks skip their syncs, and expects to read that a write is missing. With seed 607914 a surviving mount noticed the loss and gave `EIO`, for which the control has no rule. We did not trace the other run.
+W4 has [its own entry](bug-slow-rolling-restart.md). The same scenario's slowest call had taken 0.99 s in the run before, and took 0.57 s at 4dfb92e.
+The `read` was of a locked file, by a program that had lost that lock while its mount was paused for 10 s. That is [the refusal](bug-lost-lock-reads.md) which replaces a wrong answer.
+The list allows such a mount `EIO`, but not `ENOLCK`. We keep the latter, because SQLite takes `EIO` from a read for a corrupt database. So A8 stays broken in this one way.
+The control makes disks skip their syncs, and expects to read that a write is missing. With seed 607914 a surviving mount noticed the loss and gave `EIO`, for which the control has no rule. We did not trace the other runs.
 
 ## The rows that it leaves out
 
@@ -112,7 +116,7 @@ These had 32 checks of their own on real processes, at 3b27ba0 with seed 676282.
 
 ## The simulator
 
-4,000 new seeds from 9300000 passed at f163b65, and 15,000 from 9400000 at b4c5b2e. The 100,000 that a release needs have not been run on these fixes, nor have all the planted bugs.
+4,000 new seeds from 9300000 passed at f163b65, 15,000 from 9400000 at b4c5b2e, and 6,000 from 9500000 at af70e9a. The 100,000 that a release needs have not been run on these fixes, nor have all the planted bugs.
 
 ## Other checks
 
@@ -121,4 +125,6 @@ These had 32 checks of their own on real processes, at 3b27ba0 with seed 676282.
 - Three testers who had written none of the code attacked ea3d38f with checkers of their own: the core, the mount, and the operator's commands. The first recorded 1.97 million calls in 51 runs. They reported 17 finds.
   Six more attacked the fixes, and reported 15. Each has [an entry](README.md#bugs) or is among the README's known issues. So "held" above speaks only for those scenarios.
 - Three more testers attacked ba1026c in the same way, and reported 17 finds. The one who recorded 322,000 calls under faults judged ten promises broken, by five new bugs and four known issues. None of its runs lost an acknowledged write.
-  Five more attacked the fixes, and reported 22, of which most had been caused by those fixes. Nobody has attacked the fixes that followed 740bc9b, or that commit itself.
+  Five more attacked the fixes, and reported 22, of which most had been caused by those fixes.
+- Three more attacked 7870b3d, and reported 15 finds. The one who recorded 543,000 calls under faults found three promises broken, and no lost write. Four more attacked the fixes, and reported 7.
+  Six of those have been mended. The last mend, of [a dead mount's id](bug-remounted-lock.md), has not been attacked, and two others were only read.

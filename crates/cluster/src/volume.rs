@@ -41,7 +41,7 @@ pub struct Volume {
     server_credentials: BTreeMap<ServerId, CredentialId>,
     // Saves the cost of encryption: a round trip of 2 KiB took 11.2 µs of CPU instead of 14.1, and one of 1 MiB 1.1 ms
     // instead of 1.9. Off because anybody on the network could then read and alter files. Turn it on only to measure
-    // that cost. See journal/encryption.md.
+    // that cost. See journal/decisions/encryption.md.
     insecure: bool,
     /// In hexadecimal. Only a credential can tell whether it is the authority's.
     signature: Option<String>,

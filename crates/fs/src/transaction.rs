@@ -1,4 +1,4 @@
-//! Atomic changes to several inodes, on any sets. "Transactions" in docs/PROTOCOL.md has the protocol and its rules.
+//! Atomic changes to several inodes, on any sets. docs/design/transactions.md has the protocol and its rules.
 //!
 //! A call describes its change as a [`Transaction`], and [`run`] makes one [`attempt`] after another. If the client
 //! dies, whoever meets one of its intents [finishes](abandoned) the attempt.

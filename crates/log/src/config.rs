@@ -13,12 +13,12 @@ pub enum Locking {
     /// Lock, mark, write, update and unlock for every operation. It exists only to be compared with.
     // Gains a yardstick, and no speed. Not the default because a lone write took 3.5 ms against 0.89, and forty writers
     // on one file made 286 writes a second against 10,213. Choose it to see what keeping locks is worth. See
-    // journal/baseline.md.
+    // journal/experiments/baseline.md.
     PerOp,
     /// Keep each lock until somebody else asks for it.
     // Gains locks that need no home; no gain in speed was measured. Not the default because forty writers that pass one
     // lock round made 731 writes a second, against 10,213 when a server combined them. Choose it to see what homes are
-    // worth. See journal/baseline.md.
+    // worth. See journal/experiments/baseline.md.
     Eager,
     /// Hand operations to each inode's home and read under its leases, and keep the lock only of what this client keeps
     /// changing alone.

@@ -2,7 +2,7 @@
 //!
 //! The guarantee is that a client stops trusting a part of an inode before any log entry changes that part. The other
 //! five servers know nothing of read leases, so the home alone keeps them within the life of its own lock. The rules have
-//! the numbers that they have in `docs/PROTOCOL.md`, which gives the race that each prevents.
+//! the numbers that they have in `docs/design/read-leases.md`, which gives the race that each prevents.
 //!
 //! All of one client's leases share a deadline, which a **renewal** sets. Leases, recalls and renewals leave through one
 //! outbox and on one connection, so a renewal cannot overtake a recall (rule 3).

@@ -46,7 +46,7 @@ const MICROS: f64 = 1e6;
 pub(crate) struct Args {
     /// Serve metrics for Prometheus here, to anybody who asks. They name no file.
     // Gains graphs and alerts; what serving them costs was not measured. Off because the page needs no credential. Turn
-    // it on in production, at an address that only the monitoring can reach. See journal/metrics-server.md.
+    // it on in production, at an address that only the monitoring can reach. See journal/bugs/commands/metrics-server.md.
     #[arg(long, value_name = "HOST:PORT")]
     metrics: Option<String>,
 }

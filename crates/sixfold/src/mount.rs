@@ -30,29 +30,29 @@ pub(crate) struct Args {
     /// Refuse every change, as a mount with a read-only credential always does.
     // Gains a mount that no program can change by mistake; any gain in speed was not measured. Off because most
     // machines write. Turn it on where they only read, and use a read-only credential if the machine is not trusted.
-    // See journal/mount-options.md.
+    // See journal/decisions/mount-options.md.
     #[arg(long)]
     read_only: bool,
     /// Let no program be run from the mount.
     // Gains safety from programs that other machines store, and no speed that was measured. Off because studios run
-    // their tools from the volume. Turn it on where it holds only data. See journal/mount-options.md.
+    // their tools from the volume. Turn it on where it holds only data. See journal/decisions/mount-options.md.
     #[arg(long)]
     noexec: bool,
     /// Let set-id programs run as their owner or group. Root on any client machine can make such a program.
     // Gains working set-id programs; nothing was measured. Off because root on one client could then become root on
-    // this one. Turn it on only if you trust root on every machine that writes. See journal/mount-options.md.
+    // this one. Turn it on only if you trust root on every machine that writes. See journal/decisions/mount-options.md.
     #[arg(long)]
     allow_suid: bool,
     /// Let device files be opened. Root on any client machine can make such a file.
     // Gains working device files, as in a stored root file system; nothing was measured. Off because root on one client
     // could then open this machine's disks. Turn it on only if you trust root on every machine that writes. See
-    // journal/mount-options.md.
+    // journal/decisions/mount-options.md.
     #[arg(long)]
     allow_dev: bool,
     /// Let other users in, as a mount by root always does.
     // Gains one mount for all of a machine's users; nothing was measured. Off because it lends them this user's
     // credential, and FUSE refuses it without `user_allow_other`. Turn it on for a service account's mount that others
-    // share. No journal entry is about this switch; journal/permissions.md says how each caller is checked.
+    // share. No journal entry is about this switch; journal/decisions/permissions.md says how each caller is checked.
     #[arg(long)]
     allow_other: bool,
     /// Its priority, as for `nice`, if it has the right. Programs wait for it, so it should run ahead of them.

@@ -36,7 +36,7 @@ pub(crate) struct Args {
     /// servers are lost, and reading them fails. The command first says what it would keep and lose, and asks. Put back
     /// all the newest folders that you can find before you agree.
     // Gains a set that works again, at the price of what it forecasts as lost; there is no figure for that. Off because
-    // the right folders may yet be found. Turn it on when `status` asks for it. See journal/salvage.md.
+    // the right folders may yet be found. Turn it on when `status` asks for it. See journal/decisions/salvage.md.
     #[arg(long, value_name = "SET")]
     salvage: Option<u16>,
     /// The servers whose stores are right. The other stores keep only what agrees with these.
@@ -50,12 +50,12 @@ pub(crate) struct Args {
     /// even if it cannot be decoded. With this it is dropped, so an acknowledged write is lost silently if you are wrong.
     // Gains the stripes under unacknowledged writes, which 7 of 600 simulated attacks otherwise lost. Off because no
     // server can tell a lie from a restored disk. Turn it on only if you know that every folder is the right one. See
-    // journal/bugs-found.md.
+    // journal/bugs/checks/bugs-found.md.
     #[arg(long, requires = "salvage", conflicts_with = "keep")]
     right_folders: bool,
     /// Salvage without asking.
     // Gains a salvage that a script can run; nothing was measured. Off because a salvage can lose data for good. Turn
-    // it on once you have read the forecast, and copied the folders. See journal/salvage.md.
+    // it on once you have read the forecast, and copied the folders. See journal/decisions/salvage.md.
     #[arg(long, requires = "salvage")]
     force: bool,
 }

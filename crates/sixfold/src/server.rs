@@ -41,7 +41,7 @@ pub(crate) struct Args {
     /// whose disk is not mounted. Give it for one start only.
     // Gains a first start on an empty disk; nothing was measured. Off because three servers that started before their
     // disks were mounted once cost a set its files. Turn it on for one start of a new server or disk. See
-    // journal/wrong-folders.md.
+    // journal/decisions/wrong-folders.md.
     #[arg(long, value_name = "AS", num_args = 0..=1, default_missing_value = "replacement")]
     format: Option<FormatAs>,
     /// Listen here, and not at this server's address in the volume file.

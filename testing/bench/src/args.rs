@@ -98,7 +98,7 @@ pub struct Args {
     /// Accept a read that shows part of a write still under way, as local file systems give.
     // Gains runs on file systems whose reads are not atomic: on tmpfs, `manifest` and `log` failed within 3 s without
     // it. It has no measured effect on speed. Off because Sixfold promises whole writes. Turn it on only for another
-    // file system. See journal/load-generator.md.
+    // file system. See journal/experiments/load-generator.md.
     #[arg(long)]
     pub allow_torn_reads: bool,
 }

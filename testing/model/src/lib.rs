@@ -1,4 +1,4 @@
-//! Small models of the rules in `docs/PROTOCOL.md`, and a search of every state that they can reach.
+//! Small models of the rules in `docs/design/`, and a search of every state that they can reach.
 //!
 //! Each model takes the ones before it for granted:
 //!

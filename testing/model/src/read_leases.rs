@@ -2,7 +2,7 @@
 //!
 //! One inode, its home, six servers, one mount or two, and another writer. Servers and the home restart, drives are
 //! replaced, connections break, and any lease may expire. The rules have the numbers of "Read leases" in
-//! `docs/PROTOCOL.md`. Rules 1 to 8 are modelled, with a lease that covers the whole inode. The rest bear only on delay.
+//! `docs/design/read-leases.md`. Rules 1 to 8 are modelled, with a lease that covers the whole inode. The rest bear only on delay.
 //!
 //! Time is only an order. A renewal lasts until the fourth latest of the home's six session leases, as they stood when
 //! it was sent, so it is good until fewer than four of those are left. Only a mount's latest renewal is tracked: a

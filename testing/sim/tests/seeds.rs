@@ -2,7 +2,7 @@
 
 use sixfold_sim::{Detail, Runs, Summary, simulate, simulate_all};
 
-/// `journal/bugs-found.md` says what went wrong with each.
+/// `journal/bugs/checks/bugs-found.md` says what went wrong with each.
 const REGRESSIONS: &[&[u64]] = &[
     // These failed as they are.
     &[58578, 71659, 97744, 216183, 217720, 7212885, 339511, 382307, 1010181, 3678, 3301742],

@@ -1,5 +1,5 @@
 //! One inode's part in a transaction. [`crate::transaction`] is the client's part, and the rules that are cited by
-//! number are those under "Transactions" in docs/PROTOCOL.md.
+//! number are those in docs/design/transactions.md.
 
 use bytes::Bytes;
 use serde::Deserialize;

@@ -1,4 +1,4 @@
-//! The two decisions that a new holder makes, as pure functions. `docs/PROTOCOL.md` has the reasons.
+//! The two decisions that a new holder makes, as pure functions. `docs/design/log.md` has the reasons.
 //!
 //! [`agreed`] is the usual case: the grants alone show where the inode stands. When they do not,
 //! [`decide()`] settles the fate of the log entries that a dead holder left prepared.

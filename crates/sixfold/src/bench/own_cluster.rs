@@ -32,7 +32,7 @@ pub(super) struct Args {
     sets: u16,
     /// Leave its own cluster's traffic unencrypted, to see what encryption costs.
     // Gained about a sixth more writes in `manifest`, and nothing clear in `lone` or `frames` (docs/RESULTS.md). Off
-    // because real volumes are encrypted. Turn it on to compare the two. See journal/encryption.md.
+    // because real volumes are encrypted. Turn it on to compare the two. See journal/decisions/encryption.md.
     #[arg(long, conflicts_with = "mounts")]
     insecure: bool,
     /// Make its own cluster inside this folder, whose disk is thus the one measured.

@@ -57,7 +57,7 @@ pub(crate) struct Shape {
     pub(crate) locking: Option<Locking>,
     /// Leave traffic unencrypted after each handshake, to see what encryption costs. It is never remembered.
     // Gains a fifth of a small round trip's CPU (11.2 µs against 14.1). Off so that a trial cluster behaves as a real
-    // one. Turn it on only to measure, with no real data. See journal/encryption.md.
+    // one. Turn it on only to measure, with no real data. See journal/decisions/encryption.md.
     #[arg(long)]
     pub(crate) insecure: bool,
     /// Serve metrics from nodes that start from now on: the servers' from this port up, and then the mounts'.

@@ -35,7 +35,7 @@ pub(crate) struct Args {
     /// Mend what a salvage or the restore of one set leaves: raise link counts that are too low, leave each directory one
     /// name, and put what has no name in /lost+found. Nothing is deleted.
     // Gains that no file is lost with a stale name; nothing was measured. Off because a check should change nothing
-    // unasked. Turn it on after a restore, before anybody mounts the volume. See journal/bug-restored-name-deletes-a-file.md.
+    // unasked. Turn it on after a restore, before anybody mounts the volume. See journal/bugs/restores/restored-name-deletes-a-file.md.
     #[arg(long, alias = "raise-link-counts")]
     repair: bool,
 }

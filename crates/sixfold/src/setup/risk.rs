@@ -22,7 +22,7 @@ pub(crate) struct Consent {
     /// Go ahead without asking, even if too few servers can hear of the change, or a set is left unable to write.
     // Gains a change while servers are down; nothing was measured. Off because those that miss it may go on trusting a
     // revoked credential. Turn it on when a credential is stolen, or the machines are dead for good. See
-    // journal/volume-changes.md.
+    // journal/decisions/volume-changes.md.
     #[arg(long)]
     force: bool,
 }

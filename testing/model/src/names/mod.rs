@@ -2,7 +2,7 @@
 //!
 //! Up to three clients each make one call. An operation on a single inode is one step, which the other models justify, and
 //! any request may be delayed for any time. The rules that are cited by number are those under "Transactions" in
-//! `docs/PROTOCOL.md`.
+//! `docs/design/transactions.md`.
 //!
 //! Linearizability is checked against a reference tree, on which a call runs at the moment when its last decider votes.
 //! What the inodes store must then always equal the reference, once the committed intents are counted. An error, or the

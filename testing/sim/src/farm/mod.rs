@@ -1,6 +1,6 @@
 //! Up to 600 mounts whose programs work at a set pace, to time and count what homes and read leases do for them.
 //!
-//! Each test prints its figures, which `journal/lease-timing.md` records.
+//! Each test prints its figures, which `journal/experiments/lease-timing.md` records.
 
 mod contended_names;
 mod failover;

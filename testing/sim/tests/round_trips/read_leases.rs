@@ -1,4 +1,4 @@
-//! The rules of read leases whose races the seeds seldom line up, by their numbers in docs/PROTOCOL.md.
+//! The rules of read leases whose races the seeds seldom line up, by their numbers in docs/design/read-leases.md.
 
 use std::sync::mpsc::channel;
 

@@ -1,4 +1,4 @@
-//! The rules of transactions whose races the seeds seldom line up, by their numbers in docs/PROTOCOL.md. Client 1 makes each
+//! The rules of transactions whose races the seeds seldom line up, by their numbers in docs/design/transactions.md. Client 1 makes each
 //! transaction, and client 0 gets in its way.
 
 use std::sync::mpsc::{Receiver, channel};

@@ -1,16 +1,0 @@
-# A lock on a directory binds only one machine
-
-**Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
-
-**Open. The kernel allows neither a fix nor a refusal.**
-
-**How it shows.** Two machines each take an exclusive `flock` on one directory, FIFO or device file, and both succeed.
-
-**Cause.** The kernel passes a lock to a file system only if the open file's operations have an entry for it, and otherwise grants it by itself (`flock` in `fs/locks.c`, `vfs_lock_file`). `fuse_dir_operations` has none, and a special file
-does not have FUSE's operations at all. So no request is sent, before the lock or after it. The last that the mount hears of is the `open`, which is the same as that of a listing.
-
-To refuse a second machine's `open` would keep two machines from listing one directory. `/proc/locks` shows a lock only once it has been granted.
-
-An independent tester found the same for `F_SETLEASE`, which FUSE does not pass on either.
-
-**Tests.** `posix::in_use::a_lock_on_a_directory_keeps_other_machines_out` and `a_lease_is_refused_while_another_machine_has_the_file_open` are expected to fail.

@@ -1,15 +1,0 @@
-# The simulator's checker left some histories undecided
-
-**Found by** our own runs of the simulator. The independent review of 4a7cdd4 showed that those histories were right, and the checker at fault.
-
-**How it showed.** About one seed in 14,000 was neither passed nor failed after minutes of search. And a history of 5,000 calls overflowed the checker's stack.
-
-**The cause.** A wrong guess, such as that a crashed create had no effect, showed only many calls later. The search then tried every order of the calls in between. It also recursed once for each call.
-
-**The fix.** The search keeps its path in a vector. It omits no create whose inode a later call has found. After each call on a name, it looks for a call that has seen that name otherwise, and for which no
-call is left to change it. A `Prune` counts as changing nothing. None of this drops an order that could succeed. If 20,000 dead ends do not settle it, narrower searches get their turn before any long one. A new one of those reorders only calls that
-share names. Every order that is found is still checked call by call against the reference, so no wrong history can pass.
-
-**The result.** Built into the code of that time, the checker finds an order for all seven [undecided seeds](simulator.md) and four later ones, each within seconds. Only one needs a narrower search.
-
-**The tests.** `a_crowd_of_crashed_calls_on_names_is_decided_by_what_later_calls_find` and `a_long_history_needs_no_deep_stack`.

@@ -1,0 +1,24 @@
+# Calls took over a second while the servers were restarted in turn
+
+**Found by** the [independent check of the promises](../../experiments/promises-checked.md), as W4.
+
+**How it showed.** One server of each set was told to stop and started again, six times over, while the programs kept all cores busy. In most runs a few calls took 1.05 to 1.45 s. Nearly all were renames.
+
+**Cause.** No single request was slow enough to be logged by a mount. The servers' logs showed each next home waiting 0.6 s for the lease of the home that had stopped.
+A server that was told to stop left its locks behind, just as if it had crashed. All the calls that had waited then ran at once, beside the recoveries and the server's start.
+A rename has several steps, and the kernel runs one rename between directories at a time. On a busy machine that took more than the remaining 0.4 s.
+
+**Fix.** Just before a server ends, its home releases its locks. Each release is an ordinary one, and so follows the recall of the inode's read leases.
+From then on the home neither pings nor runs a call. If a reader does not answer within 0.25 s, the server ends anyway, and that lock runs out as before.
+A goodbye, such as a mount sends, would be wrong here: it ends all grants at once, while readers still trust their leases.
+
+**Measured** with the same scenario, on six cores that other work also used. In three pairs of runs, the calls over 0.5 s fell from over 200 to 20 or fewer.
+Without the fix, four runs of five had a call over 1 s. With it, one of six had one, of 1.004 s: an exchange of two contended names, which we did not trace. There, calls took up to 0.6 s with no restart at all.
+
+**What it leaves.** After a crash the wait is still 0.6 s, and a machine that is short of processors can still add more than 0.4 s.
+So it is for the locks beyond the 4,096 that the home has used last.
+
+**Cost.** A stop takes up to 0.25 s longer.
+
+**Tests.** `nobody_waits_for_the_lease_of_a_home_that_was_told_to_stop` and `a_home_that_is_told_to_stop_keeps_its_promise_to_a_reader_that_is_cut_off`, in the simulator.
+`a_server_that_is_told_to_stop_hands_its_locks_back`, with real processes.

@@ -1,0 +1,52 @@
+"""Reads testing/known-issues/, where each open bug has a file. docs/TESTING.md describes the keys."""
+
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+
+PROJECT = Path(__file__).resolve().parent.parent
+
+# The kinds of bug, worst first, with their headings in docs/known-issues.md.
+KINDS = {
+    "lost-data": "Saved data can be lost",
+    "wrong-answer": "Wrong answers",
+    "error": "Security, errors and hangs",
+    "wait": "Long waits",
+    "untested": "Seen once or found by reading, and not yet shown by a test",
+}
+
+
+@dataclass(frozen=True)
+class Test:
+    issue: str
+    name: str
+    fails_with: str
+    is_race: bool = False
+    needs_root: bool = False
+
+
+@dataclass(frozen=True)
+class Issue:
+    name: str
+    tests: list[Test]
+    kind: str
+    what: str
+    avoid: str = ""
+
+
+def read_issue(path: Path) -> Issue:
+    try:
+        fields = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        tests = [Test(path.stem, name, **test) for name, test in fields.pop("tests", {}).items()]
+        issue = Issue(path.stem, tests, **fields)
+    except (tomllib.TOMLDecodeError, TypeError) as error:
+        raise SystemExit(f"{path}: {error}") from None
+    if issue.kind not in KINDS:
+        raise SystemExit(f"{path}: the kind must be one of {', '.join(KINDS)}")
+    if (issue.kind == "untested") == bool(tests):
+        raise SystemExit(f'{path}: an issue has tests unless its kind is "untested"')
+    return issue
+
+
+def read_issues() -> list[Issue]:
+    return [read_issue(path) for path in sorted((PROJECT / "testing/known-issues").glob("*.toml"))]

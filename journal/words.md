@@ -3,7 +3,7 @@
 ## The problem
 
 We had named each idea as we met it, and avoided the usual terms because none fitted exactly. The glossary grew to 97 words, and
-the code had some twenty more. A reviewer who knew Ceph and Raft found that this knowledge was no help, and quoted sentences
+the code had some twenty more. A model that knew Ceph and Raft found that this knowledge was no help, and quoted sentences
 such as "what hangs on its pegs becomes commits in its head". "Turn" had five meanings.
 
 ## Old words and new

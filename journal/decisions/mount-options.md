@@ -22,7 +22,7 @@ The package also installs the helper as `mount.fuse.sixfold`, the type by which 
 
 ## Which option wins
 
-A reviewer suspected that `rw` could override `ro`, and `allow-suid` override `nosuid`, in ways that mount(8) does not. We tried over 30 mounts and remounts with util-linux 2.38, and found no such case.
+A reviewing model suspected that `rw` could override `ro`, and `allow-suid` override `nosuid`, in ways that mount(8) does not. We tried over 30 mounts and remounts with util-linux 2.38, and found no such case.
 mount(8) settles `ro` against `rw` before it calls the helper, and the helper lets a restriction win over each of our second names. Two things do lift a restriction, and do so on any file system.
 A remount starts again from fstab, and one that names a source as well as the directory goes straight to the kernel with mount(8)'s defaults. The guide now warns of both.
 

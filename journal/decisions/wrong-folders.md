@@ -6,7 +6,7 @@ Empty and old folders on several servers: generations, forks, the quarantine and
 
 ## The problem
 
-A tester started three servers of a set on empty folders for 15 s, as happens when disks are not mounted at boot, and then put
+A model started three servers of a set on empty folders for 15 s, as happens when disks are not mounted at boot, and then put
 the folders back. Every file was gone, nothing had been logged, and `status` said that the data was safe.
 
 Three things combined. A server formatted any empty folder unasked. A server erased an inode of which three peers had no trace,
@@ -82,7 +82,7 @@ The simulator found the first four within minutes.
 
 ## Forks, which an independent audit found
 
-An auditor who had not seen the code ran 70 random mixes of folders under load, and all held. Three aimed recipes did not:
+A model that had not seen the code ran 70 random mixes of folders under load, and all held. Three aimed recipes did not:
 
 | Recipe | Before | Now |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 Real processes, and real machines.
 
-The tests in `crates/sixfold/tests/cluster/faults` were written by a reviewer who had not written the system. All figures
+The tests in `crates/sixfold/tests/cluster/faults` were written by a model that had not written the system. All figures
 here are from one machine with 32 cores, shared with builds, at load averages of 60 to 170. They are rough.
 
 ## A history that is easy to check

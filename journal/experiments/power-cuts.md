@@ -62,8 +62,8 @@ creates and renames, so a missing sync of a directory would go unseen. The clien
 
 ## The audit's cuts
 
-By the time of [the audit](../../docs/AUDIT.md), connections were encrypted, and bulk data went through the page cache before its sync. So the
-reviewer cut the power again: twelve servers on their own machines with 8 cores, and 42 mounts on ten others. The load was 20,800 small
+By the time of [the audit](independent-checks.md), connections were encrypted, and bulk data went through the page cache before its sync. So the
+reviewing model cut the power again: twelve servers on their own machines with 8 cores, and 42 mounts on ten others. The load was 20,800 small
 writes and appends a second, thousands of renames, creates and removals, and streams of 1 MiB writes. Each block of a stream was read through another mount
 before it was overwritten. At the end, two more servers of each set were killed, and a new mount read everything.
 

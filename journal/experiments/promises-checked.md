@@ -124,9 +124,9 @@ These had 32 checks of their own on real processes, at 3b27ba0 with seed 676282.
 
 - Of the review's 85 scripts, 84 pass at f163b65. The other takes its copy of a buffer before the asynchronous read that fills it, and so fails on any file system. Its six other cases pass.
 - pjdfstest's 8,798 checks pass with both changes that followed f163b65.
-- Three testers who had written none of the code attacked ea3d38f with checkers of their own: the core, the mount, and the operator's commands. The first recorded 1.97 million calls in 51 runs. They reported 17 finds.
+- Three models that had written none of the code attacked ea3d38f with checkers of their own: the core, the mount, and the operator's commands. The first recorded 1.97 million calls in 51 runs. They reported 17 finds.
   Six more attacked the fixes, and reported 15. Each has [an entry](../bugs) or is among the README's known issues. So "held" above speaks only for those scenarios.
-- Three more testers attacked ba1026c in the same way, and reported 17 finds. The one who recorded 322,000 calls under faults judged ten promises broken, by five new bugs and four known issues. None of its runs lost an acknowledged write.
+- Three more models attacked ba1026c in the same way, and reported 17 finds. The one who recorded 322,000 calls under faults judged ten promises broken, by five new bugs and four known issues. None of its runs lost an acknowledged write.
   Five more attacked the fixes, and reported 22, of which most had been caused by those fixes.
 - Three more attacked 7870b3d, and reported 15 finds. The one who recorded 543,000 calls under faults found three promises broken, and no lost write. Four more attacked the fixes, and reported 7.
   Six of those have been mended. The last mend, of [a dead mount's id](../bugs/file-locks/remounted-lock.md), has not been attacked, and two others were only read.

@@ -108,7 +108,7 @@ but it would have to trust its disk for that, and an old copy of the disk would 
 
 ## The audit's calls of 2.3 s
 
-In one run of the [audit](../../docs/AUDIT.md), 599 calls took over a second just after one server of each set was paused. The figure
+In one run of the [audit](independent-checks.md), 599 calls took over a second just after one server of each set was paused. The figure
 smelled of a mount's lease of 2 s, or a relay's 2.4 s. **It was neither, and it was not the pause.** We laid the recorded calls out by file:
 
 - The one hot file whose combiner had been paused went on after 0.39 s, as it should. All four then ran at full rate.

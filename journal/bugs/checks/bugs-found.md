@@ -239,7 +239,7 @@ now looks its names up again.
 
 ## With real processes
 
-These were found by a reviewer who had not written the code, on one machine with 32 cores and load averages of 50 to 130.
+These were found by a model that had not written the code, on one machine with 32 cores and load averages of 50 to 130.
 
 ### Two servers down made a file unreadable
 
@@ -295,7 +295,7 @@ different directories can still add up on one machine.
 
 ### With two servers down, one stat stalled a mount
 
-The [audit](../../../docs/AUDIT.md#earlier-code) saw two failed reads among 45,000, and two mounts that said that no server answered.
+The [audit](../../experiments/independent-checks.md#earlier-code) saw two failed reads among 45,000, and two mounts that said that no server answered.
 We first guessed at a starved machine or a flood of messages. But both mounts had been moving the same pair of directories when the servers
 died. A look past an intent repeats until two rounds agree, and the supposed change took its `ctime` from the clock, so they
 never did. The rounds came from the cache, so the loop never went back to its sockets. The simulator takes this path, but
@@ -403,7 +403,7 @@ Seed 4 of the same rounds, at a load of 100. A `flock` got `EAGAIN` while nobody
 
 ## By reading
 
-A reviewer who had written none of the code read all of it, and tried what looked doubtful. Nothing lost data.
+A model that had written none of the code read all of it, and tried what looked doubtful. Nothing lost data.
 
 - **A file that has only just been opened is kept for less than 6 s.** The servers hear of an open with the next ping, and reap
   after 2.5 s. One mount opened a file, another removed it, and the first was at once paused for 4.5 s. Its next read got `ESTALE`
@@ -448,7 +448,7 @@ A review of the changes that followed found three more.
 
 The third audit saw it as a set came back from having two servers down. An unlock that fails is tried again every second, unless its
 owner has locked the file again. But a lock that was still on its way did not count, so the old unlock could land right behind it, and the
-next machine got the lock too. The bug was as old as file locks, and the auditor's directed test hit it on 356 files of 360. A lock and
+next machine got the lock too. The bug was as old as file locks, and the auditing model's directed test hit it on 356 files of 360. A lock and
 such a retry now take turns.
 
 ### A test for a file lock met its own program's lock

@@ -2,7 +2,7 @@
 
 A salvage forecast no loss from stores without fragments.
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** Three stores lacked their extent files, as after a backup that skips large files. The forecast said that all 50 files would come back, and none could be read afterwards. An operator had no reason to look for better folders.
 

@@ -1,6 +1,6 @@
 # A salvage that left a set empty forecast no loss
 
-**Found by** an independent tester, while attacking [the fix for a backup over a store](../restores/backup-over-a-store.md), which had made it reachable.
+**Found by** a model's independent attempt to break [the fix for a backup over a store](../restores/backup-over-a-store.md), which had made it reachable.
 
 **How it showed.** A backup was copied over all six data folders. Each server set its folder aside and started empty. `status` advised a salvage, whose forecast listed no loss, and the result was an empty volume.
 

@@ -1,6 +1,6 @@
 # `locks` missed a file lock that had just been granted
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** For about 0.1 s after `flock` had returned, `sixfold locks` showed no holder.
 

@@ -1,6 +1,6 @@
 # `locks` showed another file under a bind mount of a subdirectory
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** With `/shot` of the volume bound to `/bound`, `sixfold locks /bound/file` reported on `/file`.
 

@@ -1,6 +1,6 @@
 # `status` counted a server with an empty or hung disk as a full voter
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** With one server on a new disk and two down, `status` called the set read-only, but nothing could be read. With two hung disks it said "Reads and writes work", while every write failed.
 

@@ -1,6 +1,6 @@
 # The logs named only the first of the files that a salvage left unreadable
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** A salvage left 1,500 files unreadable. `status` and the runbook send the operator to the servers' logs for the list, which had about 190 of them.
 

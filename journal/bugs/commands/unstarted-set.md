@@ -1,6 +1,6 @@
 # `evict`, `fsck` and `heal` failed while an added set had not been started
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** Between `volume add-set` and the start of the new servers, no client could be evicted, `fsck` failed, and `heal` never succeeded.
 

@@ -1,6 +1,6 @@
 # A second machine got into an SQLite database while `find` ran
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** One machine had databases open in WAL mode, and a second kept trying to open them. While `find` ran on the second, it got in within seconds. Of 19 confirmed commits, 11 remained.
 

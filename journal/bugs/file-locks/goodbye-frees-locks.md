@@ -1,6 +1,6 @@
 # A mount that was told to stop freed its file locks ahead of its writes
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** A mount got SIGTERM while its packets to one server were being lost. Another machine had its `flock` a second later, and wrote some files. The first program's forwarded writes then landed over those.
 

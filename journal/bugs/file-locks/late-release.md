@@ -2,7 +2,7 @@
 
 A lock still counted after its last `close`, when many files were closed at once.
 
-**Found by** an independent tester. It was a part of `lost-lock-bystanders`.
+**Found by** a model's independent attempt to break the code. It was a part of `lost-lock-bystanders`.
 
 **How it showed.** Fifty programs closed their lost locks at once, and up to 30 got `EIO` for their next write.
 

@@ -13,6 +13,6 @@ does not have FUSE's operations at all. So no request is sent, before the lock o
 
 To refuse a second machine's `open` would keep two machines from listing one directory. `/proc/locks` shows a lock only once it has been granted.
 
-An independent tester found the same for `F_SETLEASE`, which FUSE does not pass on either.
+An independent test by a model found the same for `F_SETLEASE`, which FUSE does not pass on either.
 
 **Tests.** `posix::in_use::a_lock_on_a_directory_keeps_other_machines_out` and `a_lease_is_refused_while_another_machine_has_the_file_open` are expected to fail.

@@ -2,7 +2,7 @@
 
 A machine that had lost its lock wrote SQLite's journal, and undid others' commits.
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** Machine A began an SQLite transaction and was paused for 12 s. Machine B got the lock and committed 20 rows. A went on, and its commit failed, as it should. But it had first written a rollback journal
 of its old pages. The next reader played that back, and none of B's rows was left. In another run the database was malformed.

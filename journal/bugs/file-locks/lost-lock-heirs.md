@@ -1,6 +1,6 @@
 # A lost lock missed those who had inherited it, and stopped those who had left it
 
-**Found by** independent testers (the first two cases), a reviewer (the last), and by reading for this fix. These were parts of `lost-lock-helpers` and `lost-lock-bystanders`.
+**Found by** models' independent tests (the first two cases), a reviewing model (the last), and by reading for this fix. These were parts of `lost-lock-helpers` and `lost-lock-bystanders`.
 
 | How it showed | Cause | Fix |
 |---|---|---|

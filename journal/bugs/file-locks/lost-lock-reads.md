@@ -2,7 +2,7 @@
 
 A program that only reads is never told of its lost lock (fixed for the locked file).
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** A mount was paused for over 6 s amid a SQLite `SELECT`. Another machine took the lock, and moved money between two accounts. The `SELECT` gave a total that the database never had, and its unlock succeeded.
 

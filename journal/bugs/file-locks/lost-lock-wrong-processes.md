@@ -1,6 +1,6 @@
 # A lost lock stopped the wrong processes, and gave the wrong error
 
-**Found by** an independent tester, who attacked [the rule that a lost lock stops its program](lost-lock-guards-nothing-else.md). Each case needs one pause of the mount.
+**Found by** a model's independent attempt to break [the rule that a lost lock stops its program](lost-lock-guards-nothing-else.md). Each case needs one pause of the mount.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -18,6 +18,6 @@
 
 **Tests.** In `posix/lost_locks.rs`: `a_lost_lock_on_a_removed_file_is_not_taken_for_news_of_another_file`, `a_lost_lock_stops_the_stores_into_a_mapping_that_its_holder_has_inherited` and `a_lost_lock_stops_neither_an_unrelated_daemon_nor_an_opener_that_has_closed_its_file`.
 
-**A second tester broke these fixes.** With 1,000 lost locks, every other program's change read the holder's descriptors once for each lock, and took 10 s. Each process's are now read once for a change.
+**A second model broke these fixes.** With 1,000 lost locks, every other program's change read the holder's descriptors once for each lock, and took 10 s. Each process's are now read once for a change.
 The search of all processes for the heirs of a mapping made one `msync` take 49 s, and still dropped the stores of a daemon that had closed its descriptor. It is gone: an opener that has exited no longer counts.
-The test of the unrelated daemon has that case now. The two stalls have only the tester's scripts. A parent's stores are still dropped when a child with the same descriptor loses a lock, which is part of `lost-lock-bystanders`.
+The test of the unrelated daemon has that case now. The two stalls have only the model's scripts. A parent's stores are still dropped when a child with the same descriptor loses a lock, which is part of `lost-lock-bystanders`.

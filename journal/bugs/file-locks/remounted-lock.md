@@ -1,6 +1,6 @@
 # A program went on without its lock through a new mount (fixed for takers and their descendants)
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** A script ran under `flock`. Its mount was killed or stopped, and started again. Another machine took the lock and changed a file. The script then overwrote that change, and exited with 0.
 A SQLite connection in `BEGIN EXCLUSIVE` opened its journal by path, and left it hot. The next reader [rolled back](stale-rollback-journal.md) what another machine had committed.
@@ -12,7 +12,7 @@ The notes stay until they name no such process, so a second restart forgets noth
 
 To stop every process that has a descriptor of the dead mount would need no notes. But it would stop each shell and editor that never had a lock.
 
-**Tried against the fix.** An independent tester restarted two mounts. A program closed its old file, and opened it anew on a mount that had got the dead one's id in `/proc`. The other mount went on refusing its changes.
+**Tried against the fix.** An independent test by a model restarted two mounts. A program closed its old file, and opened it anew on a mount that had got the dead one's id in `/proc`. The other mount went on refusing its changes.
 A file is now known by its mount's unique id too. Kernels before 6.8 have none, and there such a program must close the new file once. The test is `a_file_that_is_opened_anew_does_not_pass_for_one_of_a_dead_mount`.
 
 **Cost.** One write of 40 bytes to memory at an owner's first lock, and one at its last unlock. While such a process is left, each change reads its caller's ancestors in `/proc`.

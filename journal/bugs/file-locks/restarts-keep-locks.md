@@ -4,7 +4,7 @@ A dead machine's file locks outlast a rolling restart (open).
 
 This bug is open, as `restarts-keep-locks`. It costs time, and no data.
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** A mount that held a `flock` was stopped, and the six servers were restarted in turn, with `heal` after each. A waiter got the lock after 17.8 s, where 10 s are promised. With one or two restarts it took 7.5 s.
 

@@ -1,6 +1,6 @@
 # A paused machine's SQLite journal undid another machine's commits
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** A machine was paused for 12 s inside a transaction, and lost its lock. Another committed 20 rows. The first went on, and its commit failed, as it should. But the next reader found none of the 20 rows, or a malformed database.
 

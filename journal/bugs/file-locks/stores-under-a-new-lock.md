@@ -1,6 +1,6 @@
 # After one lost lock, stores under later locks were lost too
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** A program repeated three steps: lock a file, add one to a counter in its mapping, and unlock. Its mount was paused once. After 110 rounds without an error, the counter was 10.
 

@@ -1,6 +1,6 @@
 # A worker that the mount could not trace stored over the next holder
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** A worker inherited a mapping, took a lock, and lost it in a pause. Its stores were committed over the next holder's write, and `msync` returned 0. That needed a mount without `CAP_SYS_PTRACE`, as in a container.
 
@@ -8,7 +8,7 @@
 
 **Fix.** If they are hidden, the taker counts for every file that one of its ancestors has opened to read and write.
 
-**Tried against the fix.** Another independent tester had a launcher with a mapped file run `flock` on an unrelated one. After a pause the launcher lost its stores.
+**Tried against the fix.** Another model had a launcher with a mapped file run `flock` on an unrelated one. After a pause the launcher lost its stores.
 An `execve` drops all mappings, and `/proc/PID/stat` tells anybody whether there has been one since the `fork`. So only the ancestors back to the last `execve` count now.
 
 **Cost.** On such a mount, a parent's stores are refused while its forked child has a lost lock, even if the child has closed the file (`lost-lock-bystanders`). The parent is told.

@@ -1,6 +1,6 @@
 # A program with threads wrote its stores back as it exited, although it had lost its lock
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** A daemon or a worker with four threads lost its `flock` in a pause, stored into a mapping, and exited. The stores were committed over the next holder's write.
 

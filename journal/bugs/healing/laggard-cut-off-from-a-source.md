@@ -2,7 +2,7 @@
 
 A write failed because its fifth server reached too few peers to catch up.
 
-**Found by** an independent tester, with real processes.
+**Found by** a model's independent attempt to break the code, with real processes.
 
 **How it showed.** One link between two servers broke, and a few seconds later a third server died. Writes to up to a third of the files that had been written in between hung for 20 s, and gave `EIO`.
 Every mount reached five servers. It also showed with no server dead: one server had no peers, a mount missed another, and that mount's writes of over 256 KiB failed.

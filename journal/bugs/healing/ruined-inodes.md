@@ -4,7 +4,7 @@ Garbage collection that one inode could stop, and turns in place of workers.
 
 ## The problem
 
-A writer can [ruin an inode](../../decisions/hostile-peers.md#what-is-left), so that every write to it waits 20 s and fails. An outside tester did that, and left 500 intents on another inode that named the
+A writer can [ruin an inode](../../decisions/hostile-peers.md#what-is-left), so that every write to it waits 20 s and fails. An independent test by a model did that, and left 500 intents on another inode that named the
 ruined one as their primary. The set's garbage collection stopped for good: no space came back, and no dead mount's file lock was freed.
 
 A worker resolved an inode's intents one after another, which took 500 times 20 s. Meanwhile the inode was found abandoned again every few seconds, and went to the next

@@ -2,7 +2,7 @@
 
 One broken link and one full or hung disk gave `ENOSPC` or `EIO`.
 
-**Found by** an independent tester, with real processes. The simulator then showed the second and third causes.
+**Found by** a model's independent attempt to break the code, with real processes. The simulator then showed the second and third causes.
 
 **How it showed.** The link between two servers was broken, and a third server's disk was full or hung. Writes to about a third of the files gave `ENOSPC`, or `EIO` after 20 s.
 The mounts reached five sound servers. No data was lost.

@@ -1,6 +1,6 @@
 # Writes waited 3 s for a disk that was known to take nothing
 
-**Found by** an independent tester, with real processes. The simulator showed the cause.
+**Found by** a model's independent attempt to break the code, with real processes. The simulator showed the cause.
 
 **How it showed.** One server reached no peer, and another's disk was full. Calls took 3 to 9 s.
 

@@ -5,7 +5,7 @@ Recovery entries that piled up in one row, and why a server needs only the newes
 ## The problem
 
 A server kept every entry that a recovery entry had superseded, earlier recovery entries included, up to 1 GiB for one inode. All of them lie in the inode's
-row of the index, and the index's library holds 256 MiB in a row. An outside tester sent ten recovery entries of 28 MiB, and all six servers
+row of the index, and the index's library holds 256 MiB in a row. An independent test by a model sent ten recovery entries of 28 MiB, and all six servers
 [set their stores aside](../../decisions/setting-aside.md).
 
 No attacker is needed. While two servers are full, a recovery entry reaches four and is never committed, so garbage collection recovers the inode again every

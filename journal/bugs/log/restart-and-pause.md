@@ -1,6 +1,6 @@
 # A restart and a short pause together deleted open files
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** A set's servers restarted, and 2 s later five mounts were paused for 5.7 s. In 2 of 8 rounds, files that they had open and unlinked were deleted. Such files are promised to outlast a pause of 6 s.
 

@@ -1,6 +1,6 @@
 # Each command of a script with a `flock` emptied other programs' mappings
 
-**Found by** an independent tester. [An earlier fix](../file-locks/lost-lock-heirs.md) had caused it, and it was never released.
+**Found by** a model's independent attempt to break the code. [An earlier fix](../file-locks/lost-lock-heirs.md) had caused it, and it was never released.
 
 **How it showed.** A shell ran `exec 9>lock; flock 9`, and then commands that close inherited descriptors, as Python's `subprocess` does.
 An unrelated program with a mapping ran 37 times slower. With two servers down, `/bin/true 9>&-` took 68 s.
@@ -9,7 +9,7 @@ An unrelated program with a mapping ran 37 times slower. With two servers down, 
 
 **Fix.** Such a `close` commits only the files whose stores a lost lock would have put down to the closer. While the closer's parent has the locked file open, it leaves out those that the closer has only inherited.
 
-**Tried against the fix.** Its first form committed nothing in that case. Another independent tester showed that the closer's own stores then overwrote the next holder's, once the parent had exited.
+**Tried against the fix.** Its first form committed nothing in that case. Another model showed that the closer's own stores then overwrote the next holder's, once the parent had exited.
 
 **Cost.** Such a `close` reads the closer's descriptors, and perhaps its parent's, if any file on the mount is mapped for writing.
 A mapping that the closer has inherited is missed if its parent has the locked file open, or if it has over 256 descriptors. That is within `lost-lock-helpers`.

@@ -1,6 +1,6 @@
 # Two kinds of call waited for a refresh that could not come
 
-**Found by** an independent tester. It cost time only.
+**Found by** a model's independent attempt to break the code. It cost time only.
 
 **Two hard links.** Two programs outside the mount's PID namespace extended one file, each through its own name. Each made 30 calls of `fallocate` in 3 s.
 

@@ -45,5 +45,5 @@ So a recall cannot do it: the huge size trades two wrong answers for three, and 
 **Tests.** In the simulator, `farm::watches` and `hostile_watcher`. On mounts, `posix::stale_ends`, and `sendfile_through_a_kept_descriptor_follows_a_file_that_another_machine_keeps_growing`.
 Four tests in `stale_ends` show what is left, and are expected to fail.
 
-**A dead mount** (found by an independent tester, and open). An abort drops neither the kernel's size nor its pages, so `sendfile` and `FIONREAD` through an old descriptor go on with them for ever.
+**A dead mount** (found by an independent test by a model, and open). An abort drops neither the kernel's size nor its pages, so `sendfile` and `FIONREAD` through an old descriptor go on with them for ever.
 They send no request that could fail, and a killed mount can drop nothing. The test is `fionread_on_a_dead_mount_fails`, which is expected to fail.

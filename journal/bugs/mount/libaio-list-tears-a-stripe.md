@@ -12,7 +12,7 @@ The same, for many small buffers through `libaio`.
 
 **Cost.** Each such write costs two reads of the caller's memory for every request in its `io_submit`. On a busy machine, `fio`'s 4 KiB writes fell from about 480 a second to 130 in batches of 1,024. In batches of 256 they made about 300, against 320 to 570.
 
-**Tried against the fix.** An independent tester submitted an append together with a long list for another file, whose offset was the first file's size and whose bytes began alike. The mount took the list for the append, and appended the rest of it.
+**Tried against the fix.** An independent test by a model submitted an append together with a long list for another file, whose offset was the first file's size and whose bytes began alike. The mount took the list for the append, and appended the rest of it.
 That had been possible for a mebibyte before. A write that may be an append is now matched only if it is alone in its `io_submit`.
 
 **What is left** is part of `torn-stripe`. If one `io_submit` has several writes, the mount knows the right one only by its offset. So it cannot tell two at one offset, or appends, apart.

@@ -1,6 +1,6 @@
 # `mkdir` got `ESTALE` for a directory that another machine had moved
 
-**Found by** an independent tester, in a random history.
+**Found by** a model's independent attempt to break the code, in a random history.
 
 **How it showed.** Another machine moved a directory out of a parent in which this machine was making files. A `mkdir`, `symlink` or `mknod` of the new name then got `ESTALE` instead of `EEXIST`, about once in five calls.
 

@@ -1,6 +1,6 @@
 # `mount -a` laid a second mount over a live one while a set was down
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** With three servers of one set killed, `mount -a` succeeded and left two mounts on the directory. File systems that were mounted beneath the first vanished from view, and a `remount,ro` was undone.
 

@@ -1,6 +1,6 @@
 # A hidden caller's `fchmod` was refused after a write had dropped a set-id bit
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** A user wrote to a set-id file, which dropped that bit. Root, from outside the mount's PID namespace, then got `EACCES` from `fchmod` on an open descriptor. Nothing changed during the call.
 

@@ -1,6 +1,6 @@
 # One program's prefetch stalled the whole mount
 
-**Found by** an independent tester. [An earlier fix](../file-locks/late-release.md) had caused it, and it was never released.
+**Found by** a model's independent attempt to break the code. [An earlier fix](../file-locks/late-release.md) had caused it, and it was never released.
 
 **How it showed.** A program prefetched 2.4 GB with `posix_fadvise`, and another program's small write and read took 5.8 s. With 7.5 GB the prefetch had not ended after 150 s, and the mount lost its sessions.
 
@@ -12,7 +12,7 @@ One queue for all would have put every program start behind the prefetch. The 7.
 **Cost.** `posix_fadvise` no longer waits, so the mount must take in the whole prefetch's requests. On a busy machine that has held other calls up for a second.
 The pages stay locked while their reads wait, so whatever needs them or drops them waits too. The log may call these reads slow.
 
-**Tried against the fix.** Another independent tester found that a prefetch from a set that was down failed 16 reads at a time, each after 5 s. For minutes it kept its file in use, and so every file lock on the mount failed.
+**Tried against the fix.** Another model found that a prefetch from a set that was down failed 16 reads at a time, each after 5 s. For minutes it kept its file in use, and so every file lock on the mount failed.
 A read that has waited its turn now fails at once if its set is out of reach. Hidden callers shared one queue, and now have one for each open file.
 
 The prefetch also [kept a `flock` beyond its last `close`](queued-prefetch.md).

@@ -1,6 +1,6 @@
 # A prefetch kept a `flock` beyond its last `close` (partly open)
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** A program locked a file, prefetched 3 GB of it, and was killed. `LOCK_NB` was refused for 3 s more.
 

@@ -19,7 +19,7 @@ zeroes up to the truncation's size. A request does not say which of the two it s
 
 Stalls remain too, as the known issue `truncated-mapping`. For a hidden caller of `truncate`, the read still waits its half second. A mount that cannot open a file by its handle had calls of 3 s. [A later fix](refresher-lost-the-path.md) removed its wait for the page, but on a very busy machine its calls still took over 1 s.
 
-**Cost.** The `EINTR`. An independent reviewer found that it needs no second truncation. An append or a `chmod` here waits for the same page: beside those and another machine's truncations, 6 of 8,800 calls of `sendfile` got it,
+**Cost.** The `EINTR`. An independent review by a model found that it needs no second truncation. An append or a `chmod` here waits for the same page: beside those and another machine's truncations, 6 of 8,800 calls of `sendfile` got it,
 and beside a truncation here 25 of 6,000. With no change here, none of 11,000 did. `sendfile_is_not_interrupted_while_another_machine_shortens_the_file` is expected to fail. The random histories allow the error only in these cases.
 
 **Tests.** `sendfile_sends_no_zeroes_while_two_machines_shorten_the_file`, which failed before. Its twin with a hidden caller and a test of mounts without privilege show what is left. The stall that is fixed has no test, since a busy machine alone can slow those calls as much.

@@ -1,6 +1,6 @@
 # A mount without privilege stopped following a file that had been renamed
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** A program had a file open on an ordinary user's mount, or on root's in a container. The file, or a directory above it, was renamed, or its name was not UTF-8. From then on the kernel took no smaller size and no new owner
 from another machine. `sendfile` sent zeroes in 11 to 16 of 30 tries, `FIONREAD` stayed stale, the new owner got `EPERM`, and a hidden caller's `write` got `ESTALE` for good.

@@ -2,7 +2,7 @@
 
 Open: another machine can overwrite a running program.
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **Open.**
 

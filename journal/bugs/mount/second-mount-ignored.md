@@ -2,7 +2,7 @@
 
 `mount -t sixfold` succeeded without mounting.
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** With any volume on the directory, a mount of another volume, or with another credential, exited with 0 and changed nothing. Writes went on through the old one.
 

@@ -1,6 +1,6 @@
 # Two nodes of one file did not hear of each other's changes
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** The mount's callers were outside its PID namespace. One program had an SQLite database open in WAL mode, another machine renamed its directory, and a second program opened it by the new path. Of 40 confirmed commits, 20 remained.
 After a file's own rename, a store was dropped, and `copy_file_range` stopped short.

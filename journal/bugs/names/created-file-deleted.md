@@ -1,6 +1,6 @@
 # A file that had just been created was deleted under its descriptor
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** A mount was paused for 5.8 s during `open` with `O_CREAT`, and another machine removed the new name meanwhile. The `open` succeeded, and writes then gave `ESTALE`. Open files are promised to outlast a pause of 6 s.
 

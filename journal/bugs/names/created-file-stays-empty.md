@@ -1,6 +1,6 @@
 # A file that was opened by a create could stay empty for the kernel
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** Five machines opened one new name with `O_CREAT`, and one wrote to it. About once in 500 rounds another's kernel kept a size of 0 for good. `sendfile`, `copy_file_range` and `FIONREAD` found nothing there.
 

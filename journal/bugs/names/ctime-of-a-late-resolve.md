@@ -2,7 +2,7 @@
 
 A file's ctime moved when an outage ended.
 
-**Found by** an independent tester, in a record of random calls under faults.
+**Found by** a model's independent attempt to break the code, in a record of random calls under faults.
 
 **How it showed.** A set lost two servers within 0.2 s of a rename, link or unlink. During the outage `stat` showed the time of the call, and afterwards the time at which the servers had returned. Backup tools take such a file for changed.
 

@@ -4,7 +4,7 @@ A far mount cannot move a directory into a busy tree (open).
 
 This bug is open, as `far-directory-move`. It gives a false error, and loses no data.
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** One mount listed a directory, and another kept changing the ancestors of a second. A third, whose packets were delayed, moved a subdirectory from the first to the second.
 With 150 ms each way and ten ancestors, or 300 ms and three, it got `EIO` after 135 s. With 100 ms and six it succeeded after 10 s.

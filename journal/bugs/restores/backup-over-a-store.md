@@ -1,6 +1,6 @@
 # A backup that was copied over the data folders restored nothing
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** A backup was copied over six data folders with `cp -a`. The servers started, `status` said that the data was safe, and the files were those from after the backup. With a snapshot of running servers, the set stopped as damaged instead.
 
@@ -9,7 +9,7 @@
 **Fix.** The index has one file with a fixed name, `last-commit`, which holds the number of its commits, as one of its rows does. A copy replaces that too. A store whose index is newer is set aside as damaged, and its server starts empty. The file is raised and synced
 before each commit, so no crash leaves it too low. The runbook now says to restore only into an empty folder.
 
-The first fix used the library's highest sequence number. Another tester found that a compaction sets that back to zero, so that the copy went unnoticed again.
+The first fix used the library's highest sequence number. Another model found that a compaction sets that back to zero, so that the copy went unnoticed again.
 That fix also had the server refuse to start. The recorded check of the promises then put one old `last-commit` back on one server, which never healed, as a damaged store must.
 The superblock could not serve instead. The index is rightly newer than it after a checkpoint, or after a start that was cut short.
 

@@ -4,7 +4,7 @@ Files stay absent if the salvage that takes them back is interrupted (open).
 
 This is the known issue `interrupted-take-back`.
 
-**Found by** an independent tester, in the fix for [files that somebody had looked for](salvage-not-taken-back.md).
+**Found by** a model's independent attempt to break the code, in the fix for [files that somebody had looked for](salvage-not-taken-back.md).
 
 **How it shows.** The operator takes back a salvage of the wrong side, and interrupts the command. The second run finds nothing to salvage. The files are on the disks again, but give `ESTALE` until the servers restart. No byte is lost.
 If the command was interrupted in its first step, the servers also stay in that step until one restarts.

@@ -1,6 +1,6 @@
 # A repair adopted nothing if `/lost+found` led nowhere
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** A repair had made `/lost+found` on another set than the top directory's. That set was then restored from an earlier backup. The next repair could give no orphan a name, and said only that an inode had been deleted.
 

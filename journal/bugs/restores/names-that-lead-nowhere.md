@@ -12,7 +12,7 @@ Removing one of those on a mount gave `ESTALE`, so its directory stayed for good
 **The fix.** If a removal meets an entry that does not decode, the directory drops it in one operation. The caller must be allowed to write the directory, and to own it if it is sticky.
 On a mount, a lookup of either kind of name gives a stand-in if `/proc` shows that its caller is removing a name. Every other call still gets its error.
 
-An independent tester then found that `rm -rf` still failed on a dangling directory: it cannot `stat` the name, so it unlinks it. That now works. The stand-in for `unlink` is a symlink, so a path through it gives `ESTALE`.
+An independent test by a model then found that `rm -rf` still failed on a dangling directory: it cannot `stat` the name, so it unlinks it. That now works. The stand-in for `unlink` is a symlink, so a path through it gives `ESTALE`.
 Use `rmdir` on an entry that does not decode, whose name is in the log. Its stand-in is a directory, because a path through a file would give a false `ENOTDIR`.
 
 **What is left.** A caller that `/proc` hides still gets the error. If the entry was a subdirectory's, the link count stays too high, and `fsck` says so. A writer that puts an entry under a false key has given it no name by which to remove it, so [a listing drops that](../security/entry-under-a-false-key.md).

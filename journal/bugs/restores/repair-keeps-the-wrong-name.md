@@ -2,7 +2,7 @@
 
 `fsck --repair` hid a directory in `/lost+found`, or took it out of a private one.
 
-**Found by** an independent tester, with real salvages and restores.
+**Found by** a model's independent attempt to break the code, with real salvages and restores.
 
 **How it showed.** In two ways, and `fsck` said "Clean" after both.
 
@@ -13,10 +13,10 @@
 
 **Fix.** Names have ranks. One that a repair has made gives way to any other. One that competes with a name in the real parent comes last. Neither is chosen while any directory is still lost.
 
-**Tried against the fix.** Its first form preferred a name in any lost directory. Another independent tester moved a tree, removed its old parent and restored that set: the repair hid the live tree in `/lost+found`.
+**Tried against the fix.** Its first form preferred a name in any lost directory. Another model moved a tree, removed its old parent and restored that set: the repair hid the live tree in `/lost+found`.
 Such a name now wins only if some directory above it denies search to its group or to others, by its mode, and is not above the other name too.
-A third tester then hid the live tree again, in a studio where every directory has mode 0770. So that directory must also be more private than each one above the other name: it does not count if one of those lets in only its owner, or only its group.
-That tester also moved a tree below a private directory that the restore then took altogether. It had no mode left, and so passed for public.
+A third model then hid the live tree again, in a studio where every directory has mode 0770. So that directory must also be more private than each one above the other name: it does not count if one of those lets in only its owner, or only its group.
+That model also moved a tree below a private directory that the restore then took altogether. It had no mode left, and so passed for public.
 A missing directory now counts as private if the [tallies](../../../docs/design/healing.md#sets-from-different-times) show that its set has gone back. On any other set it was deleted, and hides nothing.
 
 **Cost.** If a lost directory cannot be adopted, such a directory keeps both names, and `fsck` says so. If the restore has taken the private name altogether, the public one stays. The runbook warns of that.

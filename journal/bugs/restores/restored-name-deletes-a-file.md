@@ -2,7 +2,7 @@
 
 Removing a name that a restore had brought back deleted a file that had another.
 
-**Found by** an independent tester, with real processes.
+**Found by** a model's independent attempt to break the code, with real processes.
 
 **How it showed.** A file of set 0 was moved out of a directory of set 1, and written. Set 1 then went back to a backup from before the move. The file had both names, and a link count of 1.
 Removing the old name deleted the file, with its newest bytes. `fsck` reported the wrong count, but no command could mend it.
@@ -10,9 +10,9 @@ Removing the old name deleted the file, with its newest bytes. `fsck` reported t
 **Cause.** A name is stored with its directory, and the count with the file. A restore of one set takes back only one of the two.
 
 **Fix.** `sixfold fsck --repair` raises each file's count to the number of its names, and the runbook makes that a step of such a restore. A plain `fsck` names the danger and the command.
-The count is never lowered, and is raised only if it has not changed since the census. A second tester still had it raise the count of a file that was being moved, so it now refuses unless two censuses in a row were alike.
+The count is never lowered, and is raised only if it has not changed since the census. A second model still had it raise the count of a file that was being moved, so it now refuses unless two censuses in a row were alike.
 
-That tester also found that a moved directory gets its old name back. The repair now walks down from the root, and keeps the first name by which it reaches each directory. It prefers the name that the directory's own `parent` confirms.
+That model also found that a moved directory gets its old name back. The repair now walks down from the root, and keeps the first name by which it reaches each directory. It prefers the name that the directory's own `parent` confirms.
 It cannot go by `parent` alone, since that directory may itself be out of reach. One transaction checks the name that stays, removes the other, and sets `parent`.
 
 That repair cost a new operation in wire version 18, for administrators only. But nothing made the operator run it before anybody removed such a name.
@@ -39,7 +39,7 @@ A mount that started before the restored set did still lost a file, because its 
 **Cost.** A new operation, in wire version 19. The tallies are extended attributes of the counters, so the disk format stays. A mount that changes names across two sets makes up to three small commits a second for that pair, which no call waits for.
 A mount that starts sends three requests for each pair of sets, and a removal or rename waits up to 0.5 s for them. On a mount that has started during an outage, a removal in that set fails 0.5 s later than it did. After a partial restore nobody can remove or rename anything until the repair has run, and that needs every server.
 
-**Tried against the tallies.** An independent tester found two faults. A mount looked again only when it removed a name, so it could keep a disagreement long after the repair, and give a false `EPERM` in the next outage.
+**Tried against the tallies.** An independent test by a model found two faults. A mount looked again only when it removed a name, so it could keep a disagreement long after the repair, and give a false `EPERM` in the next outage.
 It now looks every second until the sets agree. And a mount that had slept from before the backup until after the restore never looked again, and deleted the file. It now does after any silence that could have cost it a file lock.
 The tests are `a_mount_learns_of_the_repair_before_it_next_removes_a_name` and `a_mount_that_has_slept_through_a_backup_and_its_restore_compares_the_sets_again`.
 

@@ -1,6 +1,6 @@
 # A salvage of the wrong side could not be taken back
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** An operator kept the wrong side, and ten files went into quarantine, whole, on four stores. The runbook says that a later salvage restores them, but that one said "nothing to salvage". The quarantine ends after a day.
 
@@ -15,7 +15,7 @@ A salvage in between that [rejects no store](second-salvage.md) marks those copi
 
 ## Keeping both sides destroyed the quarantine
 
-**Found by** another independent tester, in the fix above.
+**Found by** another model, in the fix above.
 
 **How it showed.** After the wrong salvage, one that named all six servers now ran. Some of ten files came back, and three to five were lost for good.
 
@@ -27,7 +27,7 @@ A salvage in between that [rejects no store](second-salvage.md) marks those copi
 
 ## Files that somebody had looked for stayed absent
 
-**Found by** the same tester.
+**Found by** the same model.
 
 **How it showed.** The operator tried to read the missing files, and then took the salvage back. They still gave `ESTALE`, on fresh mounts too, until the servers were restarted.
 

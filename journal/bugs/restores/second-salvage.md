@@ -1,6 +1,6 @@
 # A second salvage brought back what the first had found deleted
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** Four disks went back to a backup that held a deleted tree, and a salvage wrote the tree off. The other two disks were lost that day. The second salvage brought the tree back without names.
 

@@ -1,6 +1,6 @@
 # Two damaged stores on disks over half full never healed, and `status` gave advice that could not work
 
-**Found by** an independent tester, while attacking [the fix for a backup over a store](../restores/backup-over-a-store.md).
+**Found by** a model's independent attempt to break [the fix for a backup over a store](../restores/backup-over-a-store.md).
 
 **How it showed.** Two stores of a set were set aside as damaged. Their rebuilds ran out of room, and the set stayed read-only. `status` said to delete some files, which gave `EROFS`.
 

@@ -2,7 +2,7 @@
 
 A nearly full disk stopped all checkpoints, and then the server's start.
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** Another program left less room on the disks than the index took, though more than the reserve. After some forty checkpoints, deleting every file freed nothing, and the servers could not start again.
 

@@ -2,7 +2,7 @@
 
 With a server down and a disk out of reserve, changes got `EIO`. Deletions still fail (open).
 
-**Found by** an independent tester, with real processes. A second one found that plain writes are enough to spend the reserve.
+**Found by** a model's independent attempt to break the code, with real processes. A second one found that plain writes are enough to spend the reserve.
 
 **How it showed.** One server was dead, and another's disk had 5 MB left. An `unlink` got `EIO` after 25 s, and might or might not have happened.
 
@@ -13,7 +13,7 @@ A mount that misses a server leaves the verdict to the home. A change that may h
 
 **Cost.** `Space` gains a field, in wire version 19. If a mount and its home each miss a server, a deletion gets `ENOSPC` although another home might have committed it. Writes did so already.
 
-**Tried against the fix.** An independent tester filled two disks for 8 s. An unlock was then refused at once, which cost its program all its locks on that file. Unlocks now wait, as they did before.
+**Tried against the fix.** An independent test by a model filled two disks for 8 s. An unlock was then refused at once, which cost its program all its locks on that file. Unlocks now wait, as they did before.
 
 **What stays** is the known issue `spent-reserve`: such a deletion fails, where it should work. Leaders go on writing while five servers have room, and the sixth learns or repairs those writes until it is exhausted.
 We weighed stopping its fragments at half of the reserve, and did not try it. Names would still spend the rest, a rebuild on a full set would have less room, and the files that it had missed could not be deleted either.

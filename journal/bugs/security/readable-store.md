@@ -1,6 +1,6 @@
 # Any local user could read a server's files
 
-**Found by** independent testers at 79eb0a9, and again by the independent review of 4a7cdd4.
+**Found by** models' independent tests at 79eb0a9, and again by the independent review of 4a7cdd4.
 
 **How it showed.** Outside the systemd unit, a store's folders and files got the default umask. Four fragments in six hold a file's plain bytes, and the WAL holds names and attributes.
 

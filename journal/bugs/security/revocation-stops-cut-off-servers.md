@@ -2,7 +2,7 @@
 
 Mounts now carry the signed description to servers that nobody else reaches.
 
-**Found by** an independent tester. It was part of the known issue `cut-off-servers`.
+**Found by** a model's independent attempt to break the code. It was part of the known issue `cut-off-servers`.
 
 **How it showed.** Two servers were cut off from their peers and from the administrator, who revoked an unused credential. Five minutes later a mount that reached all six could not write.
 

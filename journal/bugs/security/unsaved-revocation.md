@@ -1,6 +1,6 @@
 # `credential revoke` succeeded although no server had saved the revocation
 
-**Found by** an independent tester.
+**Found by** a model's independent attempt to break the code.
 
 **How it showed.** Another program had filled all six disks. `credential revoke` said "on 6 of 6 servers". After a restart from their own copies of the volume file, the servers admitted the credential again.
 

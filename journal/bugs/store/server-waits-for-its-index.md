@@ -2,7 +2,7 @@
 
 A server answered nothing while its index committed, so slow disks gave `EIO`.
 
-**Found by** an independent tester, with real processes.
+**Found by** a model's independent attempt to break the code, with real processes.
 
 **How it showed.** Every sync on a set's disks took 2.5 s, which is slow but not hung. About a quarter of the creates gave `EIO`, and so did some reads of idle files. No data was lost.
 

@@ -10,7 +10,6 @@ use sixfold_protocol::watch::NOTIFY_QUORUM;
 use sixfold_protocol::{InodeId, Instant, SET_SIZE, ServerId};
 
 use crate::Properties;
-use crate::engine::Context;
 use crate::session::Sessions;
 use crate::watches::Watches;
 
@@ -35,22 +34,21 @@ struct Notice {
 impl Notices {
     /// Has the servers tell of a write that `began` then and is now committed. `release` answers it when they have.
     pub(crate) fn begin(
-        cx: &mut Context,
-        inode: InodeId,
+        &mut self,
+        sessions: &mut Sessions,
+        (inode, serial): (InodeId, u64),
         write: &Properties,
-        began: Instant,
+        (began, now): (Instant, Instant),
         release: Release,
     ) {
         let Some(interest) = write.notifies else { return release() };
         let spent =
-            (cx.now - began).saturating_sub(SLOW_WRITE).min(NOTICE_PATIENCE.least() - NOTICE_PATIENCE_MIN);
-        let patience = cx.sessions.allow(NOTICE_PATIENCE, inode.set(), cx.now) - spent;
-        let notify = Notify { serial: cx.ids.serial(), interest, patience };
-        cx.stats.notices_sent += 1;
-        cx.sessions.send_to_all(inode, InodeRequest::Notify(notify));
-        let (is_write_back, answered, until) =
-            (write.is_write_back, [false; SET_SIZE], cx.now + OUTAGE_GRACE);
-        cx.notices.0.insert(
+            (now - began).saturating_sub(SLOW_WRITE).min(NOTICE_PATIENCE.least() - NOTICE_PATIENCE_MIN);
+        let patience = sessions.allow(NOTICE_PATIENCE, inode.set(), now) - spent;
+        let notify = Notify { serial, interest, patience };
+        sessions.send_to_all(inode, InodeRequest::Notify(notify));
+        let (is_write_back, answered, until) = (write.is_write_back, [false; SET_SIZE], now + OUTAGE_GRACE);
+        self.0.insert(
             notify.serial,
             Notice { inode, notify, is_write_back, answered, until, release: Some(release) },
         );

@@ -18,20 +18,10 @@ use sixfold_protocol::{
 };
 
 use crate::cache::Cache;
-use crate::session::Sessions;
+use crate::session::{Growth, Sessions};
 use crate::{StateMachine, Stop};
 
 type Step<T, S> = Result<T, Stop<<S as StateMachine>::Error>>;
-
-/// What an operation needs room for.
-#[derive(Clone, Copy)]
-pub enum Growth {
-    /// New data, or a new object.
-    Data,
-    /// Something small that programs need in order to get on with other sets, or to clean up. It may use a part of the
-    /// servers' reserve.
-    Slight,
-}
 
 /// An object under its leader's lock, including the changes of log entries that are still in flight.
 pub struct Object<'a, S> {
@@ -311,7 +301,7 @@ impl<'a, S: StateMachine> Object<'a, S> {
 }
 
 /// What a read may see of an object at once: all that no log entry in flight changes, or the parts under a read lease.
-pub struct Snapshot<'a, S> {
+pub struct CommittedView<'a, S> {
     pub(crate) id: InodeId,
     pub(crate) latest: &'a S,
     pub(crate) committed: u64,
@@ -329,7 +319,7 @@ pub(crate) enum KnownState<'a> {
     None,
 }
 
-impl<'a, S: StateMachine> Snapshot<'a, S> {
+impl<'a, S: StateMachine> CommittedView<'a, S> {
     pub(crate) fn of_leased_parts(
         id: InodeId,
         state: &'a S,

@@ -9,7 +9,7 @@ use sixfold_protocol::timing::PER_OP_UNLOCK_MAX;
 use sixfold_protocol::{InodeId, Instant, SET_SIZE, TermId, WRITE_QUORUM};
 
 use crate::call::Call;
-use crate::engine::Context;
+use crate::context::Context;
 use crate::inode::Inode;
 use crate::{Answer, Data, StateMachine};
 

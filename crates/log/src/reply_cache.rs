@@ -16,22 +16,13 @@ use sixfold_protocol::item::Key;
 use sixfold_protocol::validate::ITEM_BYTES_MAX;
 use sixfold_protocol::{ClientId, LogError, wire};
 
-use crate::call::Call;
+use crate::call::{Call, Caller};
 use crate::{Answer, Object, StateMachine, Stop};
 
 /// A client that confirms nothing loses its oldest answers. No mount has so many writes to one object under way.
 const ANSWERS_MAX: usize = 16_384;
 /// The most that an answer's counter and length take in an item, and also the rest of the item.
 const FRAMING_BYTES_MAX: usize = 32;
-
-/// What is known of the client behind a call.
-#[derive(Clone, Copy)]
-pub(crate) struct Caller {
-    /// The client has had the answers to all its writes to this object whose counters are below this.
-    pub(crate) confirmed: u64,
-    /// None of the client's unanswered writes had been tried when it said so. It then needs none of its cached answers.
-    pub(crate) is_clean: bool,
-}
 
 /// What came of trying a call.
 pub(crate) enum Tried<S: StateMachine> {

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::Deserialize;
-use sixfold_log::{COPY_BYTES, Data, Growth, Properties, Reads, Snapshot, ragged_ends};
+use sixfold_log::{COPY_BYTES, CommittedView, Data, Growth, Properties, Reads, ragged_ends};
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::runs::stripes_of;
 use sixfold_protocol::timing::REFILL_WAIT_MAX;
@@ -40,8 +40,8 @@ impl Operation for Stat {
         Ok(inode.attrs()?.shown())
     }
 
-    fn read_at_once(&self, snapshot: &Snapshot<InodeState>, _: &Identity) -> Option<Attrs> {
-        let state = snapshot.state()?;
+    fn read_at_once(&self, view: &CommittedView<InodeState>, _: &Identity) -> Option<Attrs> {
+        let state = view.state()?;
         state.attrs().filter(|_| !state.edits().any(Edit::changes_stat)).map(Attrs::shown)
     }
 }
@@ -63,8 +63,8 @@ impl Operation for StatToRead {
         Ok(inode.attrs()?.shown())
     }
 
-    fn read_at_once(&self, snapshot: &Snapshot<InodeState>, _: &Identity) -> Option<Attrs> {
-        snapshot.state()?.attrs().map(Attrs::shown)
+    fn read_at_once(&self, view: &CommittedView<InodeState>, _: &Identity) -> Option<Attrs> {
+        view.state()?.attrs().map(Attrs::shown)
     }
 }
 
@@ -82,8 +82,8 @@ impl Operation for StatWatched {
         StatToRead.apply(inode)
     }
 
-    fn read_at_once(&self, snapshot: &Snapshot<InodeState>, _: &Identity) -> Option<Attrs> {
-        snapshot.settled_state()?.attrs().map(Attrs::shown)
+    fn read_at_once(&self, view: &CommittedView<InodeState>, _: &Identity) -> Option<Attrs> {
+        view.settled_state()?.attrs().map(Attrs::shown)
     }
 }
 
@@ -113,8 +113,8 @@ impl Operation for StatPermissions {
         Ok(inode.attrs()?.shown())
     }
 
-    fn read_at_once(&self, snapshot: &Snapshot<InodeState>, _: &Identity) -> Option<Attrs> {
-        snapshot.stable_part()?.attrs().map(Attrs::shown)
+    fn read_at_once(&self, view: &CommittedView<InodeState>, _: &Identity) -> Option<Attrs> {
+        view.stable_part()?.attrs().map(Attrs::shown)
     }
 }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::Deserialize;
-use sixfold_log::{Object, Properties, Reads, Snapshot, StateMachine, Stop};
+use sixfold_log::{CommittedView, Object, Properties, Reads, StateMachine, Stop};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::metadata::{AdvisoryLockId, Metadata};
@@ -242,8 +242,8 @@ impl StateMachine for InodeState {
         }
     }
 
-    fn read_at_once(request: &Request, snapshot: &Snapshot<Self>) -> Option<Output> {
-        request.verdicts.is_empty().then(|| request.op.read_at_once(snapshot, &request.identity))?
+    fn read_at_once(request: &Request, view: &CommittedView<Self>) -> Option<Output> {
+        request.verdicts.is_empty().then(|| request.op.read_at_once(view, &request.identity))?
     }
 
     /// An intent that the read saw resolved may be back.

@@ -10,9 +10,9 @@ use sixfold_protocol::{InodeId, LogError, TermId, Version};
 use super::Results;
 use super::queue::Queue;
 use crate::cache::Cache;
-use crate::call::Call;
-use crate::engine::Context;
-use crate::reply_cache::{Caller, Tried, run_once};
+use crate::call::{Call, Caller};
+use crate::context::Context;
+use crate::reply_cache::{Tried, run_once};
 use crate::{Object, StateMachine};
 
 /// A batch takes no more calls once it has this many bytes, which bounds a log entry.

@@ -23,7 +23,7 @@ use super::grants::Grants;
 use super::lock::{Failed, Lock};
 use super::pipeline::Pipeline;
 use crate::cache::Cache;
-use crate::engine::Context;
+use crate::context::Context;
 use crate::session::Class;
 use crate::slow::Wait;
 use crate::{COPY_BYTES, Data, StateMachine};

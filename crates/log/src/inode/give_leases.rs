@@ -17,7 +17,7 @@ use sixfold_protocol::{ClientId, Instant, STRIPE};
 use super::Inode;
 use super::fetch::{Source, is_bulk};
 use crate::call::Call;
-use crate::engine::Context;
+use crate::context::Context;
 use crate::follow_ups::Named;
 use crate::lessor::Asked;
 use crate::{Answer, COPY_BYTES, Data, Object, Reads, StateMachine};

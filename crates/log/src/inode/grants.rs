@@ -10,7 +10,7 @@ use sixfold_protocol::relay::Offer;
 use sixfold_protocol::timing::PROMPT_EVERY;
 use sixfold_protocol::{GrantId, InodeId, Instant, SET_SIZE, TermId, Ticket, Version, WRITE_QUORUM};
 
-use crate::engine::Context;
+use crate::context::Context;
 
 /// For each server, the grant under which it may accept a log entry.
 pub(super) type Members = [Option<GrantId>; SET_SIZE];

@@ -10,7 +10,7 @@ use sixfold_protocol::{InodeId, Instant};
 use super::batch::BATCH_BYTES;
 use super::queue::Queue;
 use crate::StateMachine;
-use crate::engine::Context;
+use crate::context::Context;
 
 #[derive(Default)]
 pub(super) struct Handoff {

@@ -18,7 +18,7 @@ use super::handoff::Handoff;
 use super::queue::Queue;
 use super::recovery::Recovery;
 use crate::StateMachine;
-use crate::engine::Context;
+use crate::context::Context;
 use crate::recovery::{Agreed, agreed};
 use crate::session::QUORUMS;
 use crate::slow::Wait;

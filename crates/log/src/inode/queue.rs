@@ -15,7 +15,7 @@ use sixfold_protocol::{ClientId, InodeId, Instant, LogError, ServerId, WRITE_QUO
 use super::Results;
 use crate::StateMachine;
 use crate::call::Call;
-use crate::engine::Context;
+use crate::context::Context;
 use crate::session::QUORUMS;
 use crate::slow::Wait;
 

@@ -11,7 +11,7 @@ use sixfold_protocol::{FORGETFUL_MAX, GrantId, InodeId, Instant, READ_QUORUM, SE
 
 use super::grants::{Grants, Members, count};
 use super::lock::{Ending, Failed, Progress};
-use crate::engine::Context;
+use crate::context::Context;
 use crate::outgoing::Header;
 use crate::recovery::{Promises, Verdict, decide};
 use crate::slow::Wait;

@@ -15,7 +15,7 @@ use sixfold_protocol::{ClientId, InodeId, Instant, STRIPE};
 
 use crate::cache::Cache;
 use crate::call::Call;
-use crate::engine::Context;
+use crate::context::Context;
 use crate::{Data, StateMachine};
 
 /// A client is advised to take the lock once it is this many writes ahead of one in each [`FREQUENT_WRITE_GAP`]. With

@@ -18,8 +18,8 @@ use sixfold_protocol::{InodeId, Instant};
 use super::Inode;
 use super::fetch::Source;
 use crate::call::Call;
-use crate::engine::Context;
-use crate::{Answer, Object, Snapshot, StateMachine, Stop};
+use crate::context::Context;
+use crate::{Answer, CommittedView, Object, StateMachine, Stop};
 
 /// The most items of one inode that a client has leases on.
 const ITEMS_MAX: usize = 256;
@@ -66,7 +66,7 @@ impl<S: StateMachine> Leases<S> {
     fn read_parts(&self, now: Instant, op: &S::Op) -> Option<S::Output> {
         let (state, _) = self.stable.as_ref().filter(|(_, since)| now - *since < PART_LEASE_USED_FOR)?;
         let item = &|key: &Key| self.items.get(key).map(Option::as_ref);
-        S::read_at_once(op, &Snapshot::of_leased_parts(self.inode, state, item))
+        S::read_at_once(op, &CommittedView::of_leased_parts(self.inode, state, item))
     }
 
     /// Stops trusting a part, and returns whether there was a lease on it.

@@ -1,0 +1,58 @@
+//! What the engine lends to each inode while it runs.
+
+use sixfold_protocol::message::Mode;
+use sixfold_protocol::timing::Timeout;
+use sixfold_protocol::{InodeId, Instant, WallTime};
+
+use crate::follow_ups::FollowUps;
+use crate::ids::Ids;
+use crate::lessor::{Lessor, Outlet};
+use crate::notices::Notices;
+use crate::session::{Session, Sessions};
+use crate::slow::SlowLog;
+use crate::watches::Watches;
+use crate::{Config, Stats};
+
+/// The time, and the parts of a client that all its inodes use.
+pub(crate) struct Context<'a> {
+    /// Read after the waiting calls arrived, so a lease that stands now stood at some moment during each of them.
+    pub(crate) now: Instant,
+    pub(crate) wall: WallTime,
+    pub(crate) config: &'a Config,
+    pub(crate) sessions: &'a mut Sessions,
+    pub(crate) lessor: &'a mut Lessor,
+    pub(crate) follow_ups: &'a mut FollowUps,
+    pub(crate) watches: &'a mut Watches,
+    pub(crate) notices: &'a mut Notices,
+    pub(crate) ids: &'a mut Ids,
+    pub(crate) stats: &'a mut Stats,
+    pub(crate) slow_log: &'a mut SlowLog,
+}
+
+impl Context<'_> {
+    pub(crate) fn lessor(&mut self) -> (&mut Lessor, Outlet<'_>) {
+        (self.lessor, Outlet { sessions: self.sessions, stats: self.stats, now: self.now })
+    }
+
+    pub(crate) fn session(&self, inode: InodeId, slot: usize) -> &Session {
+        &self.sessions[inode.set().server(slot)]
+    }
+
+    /// Whether a server may still answer a request that was sent in `session`.
+    pub(crate) fn may_answer(&self, inode: InodeId, slot: usize, session: Option<u64>) -> bool {
+        self.session(inode, slot).serial() == session && self.session(inode, slot).is_answering()
+    }
+
+    pub(crate) fn lags(&self, inode: InodeId, slot: usize) -> bool {
+        self.sessions.lags(inode.set().server(slot))
+    }
+
+    pub(crate) fn has_quorum(&self, inode: InodeId, mode: Mode) -> bool {
+        self.sessions.has_quorum(inode.set(), mode)
+    }
+
+    /// Whether a wait for an inode's servers, which began at `since`, has outlasted `timeout`.
+    pub(crate) fn is_overdue(&self, timeout: Timeout, inode: InodeId, since: Instant) -> bool {
+        self.sessions.is_overdue(timeout, inode.set(), since, self.now)
+    }
+}

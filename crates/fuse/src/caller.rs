@@ -5,22 +5,22 @@
 //! them, so they are read only when one has failed as undetermined.
 //!
 //! `/proc` cannot show a caller from outside our PID namespace, nor the identity that the kernel has borrowed
-//! for a stacked file system. For those the kernel's own check stands in, as far as `KernelAttrs` shows that
+//! for a stacked file system. For those the kernel's own check stands in, as far as the node's record shows that
 //! the kernel made it against the present permissions. Whatever is still in doubt is refused. A borrowed identity
 //! usually has other ids than its thread, but overlayfs may lend root all the capabilities that root in a container
 //! lacks. So the kernel's check also stands in for a root whom its own capabilities do not let through.
 
 use std::fs;
 use std::ops::Range;
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use fuser::Request;
 use rustix::process::Pid;
 use sixfold_fs::identity::{Capability, Identity, KnownPrivileges, Namespace, Privileges};
 use sixfold_fs::{Client, Error, Result};
 
-use crate::programs::Lockers;
-use crate::quirks::{IS_PROC_OURS, KernelAttrs};
+use crate::mount::Mount;
+use crate::quirks::IS_PROC_OURS;
 
 /// The kernel withholds ids only on an id-mapped mount, which we do not allow. No file has this id.
 const NO_ID: u32 = u32::MAX;
@@ -32,14 +32,14 @@ static OWN_UID_MAP: LazyLock<Option<String>> =
 
 /// The thread that made a request, and its ids for file access.
 #[derive(Clone, Copy)]
-pub(crate) struct Caller {
+pub(crate) struct Requester {
     pub(crate) uid: u32,
     gid: u32,
     /// Zero for a thread outside our PID namespace.
     pub(crate) thread: u32,
 }
 
-impl Caller {
+impl Requester {
     pub(crate) fn of(request: &Request) -> Self {
         Self {
             uid: request.uid().unwrap_or(NO_ID),
@@ -98,26 +98,14 @@ impl Caller {
     }
 }
 
-/// Runs operations with their callers' identities.
-#[derive(Clone)]
-pub(crate) struct Callers {
-    client: Client,
-    kernel: Arc<KernelAttrs>,
-    lockers: Lockers,
-}
-
-impl Callers {
-    pub(crate) fn new(client: Client, kernel: Arc<KernelAttrs>, lockers: Lockers) -> Self {
-        Self { client, kernel, lockers }
-    }
-
+impl Mount {
     /// A client that has the caller's `identity`, and changes nothing once the caller has lost a file lock.
-    pub(crate) fn client_for(&self, caller: Caller, identity: Identity) -> Client {
+    pub(crate) fn client_for(&self, caller: Requester, identity: Identity) -> Client {
         self.lockers.guard_call(self.client.acting_as(identity), caller)
     }
 
     /// Runs `work` with a client that acts as the caller, and again if the permission check needs to know more.
-    pub(crate) async fn act<T, F>(&self, caller: Caller, work: impl Fn(Client) -> F) -> Result<T>
+    pub(crate) async fn act<T, F>(&self, caller: Requester, work: impl Fn(Client) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
@@ -125,7 +113,7 @@ impl Callers {
     }
 
     /// Like `act`, for a change of names. A refused transaction costs much more than a read of `/proc`.
-    pub(crate) async fn transact<T, F>(&self, caller: Caller, work: impl Fn(Client) -> F) -> Result<T>
+    pub(crate) async fn transact<T, F>(&self, caller: Requester, work: impl Fn(Client) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
@@ -134,7 +122,7 @@ impl Callers {
 
     async fn act_with<T, F>(
         &self,
-        caller: Caller,
+        caller: Requester,
         mut privileges: Privileges,
         work: impl Fn(Client) -> F,
     ) -> Result<T>
@@ -148,7 +136,7 @@ impl Callers {
             match (&result, &mut privileges) {
                 (Err(Error::Undetermined(_)), Privileges::Unread) => privileges = caller.read_privileges(),
                 (Err(Error::Undetermined(met)), Privileges::Vouched(passed))
-                    if passed.len() < VOUCHED_MAX && self.kernel.has_checked_against(*met) =>
+                    if passed.len() < VOUCHED_MAX && self.nodes.has_checked_against(*met) =>
                 {
                     passed.push(*met);
                 }
@@ -182,7 +170,7 @@ mod tests {
     #[test]
     fn a_status_counts_only_if_it_has_the_ids_of_the_request() {
         let status = "Name:\tUid: 0 0 0 0\nUid:\t1\t1\t1\t5\nGid:\t6\t6\t6\t6\nGroups:\t7 8 \nCapEff:\t0000000000000402\n";
-        let parse = |uid| Caller { uid, gid: 6, thread: 1 }.parse_status(status);
+        let parse = |uid| Requester { uid, gid: 6, thread: 1 }.parse_status(status);
         assert_eq!(parse(5), Some(KnownPrivileges { groups: vec![7, 8], capabilities: 2, namespace: None }));
         assert_eq!([parse(0), parse(1)], [None, None]);
     }

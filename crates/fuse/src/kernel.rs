@@ -1,56 +1,83 @@
-//! What the kernel may cache, and what it is asked to do differently from its defaults.
+//! All that the mount tells or asks the kernel, apart from its answers to requests.
+//!
+//! [`Linux`] is the real thing. Nothing else in the mount holds the device or starts a call that may wait for
+//! the mount itself, so a simulated kernel can take its place.
 
-use std::io;
-use std::sync::LazyLock;
+mod descriptors;
+mod linux;
+mod notifications;
+mod refresher;
+mod terms;
+mod waiters;
 
-use fuser::{FopenFlags, InitFlags, KernelConfig};
-use sixfold_protocol::IO_BYTES_MAX;
+use std::ops::Range;
 
-/// Reads and writes bypass the page cache, which nothing expires and which splits writes at page edges.
-/// Mapped files and `sendfile` do use it. Each open empties the page cache, and so does a reply with a new mtime.
-pub(crate) const OPEN_FLAGS: FopenFlags =
-    FopenFlags::FOPEN_DIRECT_IO.union(FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES);
+use fuser::INodeNo;
+use futures::future::BoxFuture;
+use sixfold_fs::identity::Permissions;
+use sixfold_fs::item::Name;
+use sixfold_protocol::InodeId;
 
-/// Without these the promises would not hold. Linux has had them all since 4.20.
-const NEEDED: InitFlags = InitFlags::FUSE_AUTO_INVAL_DATA
-    .union(InitFlags::FUSE_POSIX_LOCKS)
-    .union(InitFlags::FUSE_FLOCK_LOCKS)
-    .union(InitFlags::FUSE_MAX_PAGES);
+pub(crate) use self::linux::Linux;
+pub(crate) use self::refresher::{BY_NUMBER_NAME, Goal, Miss, OPENS_HANDLES, Route};
+pub(crate) use self::terms::{OPEN_FLAGS, SPARES_MOUNTS, is_at_least, negotiate};
+use crate::mount_point::Device;
 
-/// Each of these saves requests or waiting, but for the last, which allows a shared `mmap`. `O_TRUNC` is left
-/// to come as a `truncate` of its own, whose answer can tell the kernel what size the file has by then.
-const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
-    .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2)
-    // A symlink's target never changes, and its id is never used again.
-    .union(InitFlags::FUSE_CACHE_SYMLINKS)
-    .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+/// The kernel that the volume is mounted on. A call about a node that it has forgotten does nothing.
+pub(crate) trait Kernel: Send + Sync {
+    /// The device number of the mounted file system.
+    fn device(&self) -> Device;
 
-/// Whether the kernel spares the mounts beneath a name after a lookup has failed with `EIO`, and those of a directory that
-/// has been moved during the lookup. Older kernels do so only after `EINTR` or `ENOMEM` (`fuse_dentry_revalidate`).
-pub(crate) static SPARES_MOUNTS: LazyLock<bool> = LazyLock::new(|| is_at_least([7, 3]));
+    /// Makes the kernel's size at least `size`, even while the kernel discards our replies.
+    /// This waits for the last page, if that is being read.
+    fn raise(&self, node: INodeNo, size: u64) -> BoxFuture<'_, ()>;
 
-/// The kernel reads no further ahead of its own accord while it has this many background requests.
-const CONGESTED_FROM: u16 = 12;
+    /// Makes the kernel discard the attributes in its reply to any request that it has sent by now.
+    fn void_replies(&self, node: INodeNo) -> BoxFuture<'_, ()>;
 
-/// Agrees terms with the kernel.
-pub(crate) fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
-    let too_old = |lack| io::Error::other(format!("this kernel's FUSE is too old: it lacks {lack}"));
-    config.set_max_write(IO_BYTES_MAX as u32).map_err(|_| too_old("large writes".into()))?;
-    // A release is a background request. If it were held back, a program's next call would find its closed file still locked.
-    _ = config.set_max_background(u16::MAX);
-    _ = config.set_congestion_threshold(CONGESTED_FROM);
-    // The pieces of a large append must come one after another.
-    config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
-    let flags = NEEDED | (WANTED & config.capabilities());
-    config.add_capabilities(flags).map_err(|lack| too_old(format!("{lack:?}")))
+    /// Drops each page that has any of these bytes, after writing it back if it has stores.
+    /// This waits for those that are being read, and voids replies too.
+    fn drop_pages(&self, node: INodeNo, bytes: Range<u64>) -> BoxFuture<'_, ()>;
+
+    /// Waits until the write, truncation or `lseek` that has a file's lock has let go of it.
+    #[allow(dead_code, reason = "page leases are about to use it")]
+    fn barrier(&self, file: INodeNo) -> BoxFuture<'_, ()>;
+
+    /// Drops a name, so that the kernel forgets its node unless a program has that. This waits for the
+    /// directory's lock, and detaches any mount beneath the name.
+    #[allow(dead_code, reason = "references to directories are about to use it")]
+    fn drop_name(&self, dir: INodeNo, name: Name) -> BoxFuture<'_, ()>;
+
+    /// Uses a node as a program would, until the kernel's copy meets the `goal`. Gives that copy.
+    fn refresh(
+        &self,
+        inode: InodeId,
+        node: INodeNo,
+        route: Route,
+        goal: Goal,
+    ) -> BoxFuture<'_, Result<KernelCopy, Miss>>;
+
+    /// Whether a request comes from a [refresh](Self::refresh). It must then never wait for another.
+    fn is_own_thread(&self, thread: u32) -> bool;
+
+    /// Runs a `read` of `/proc` that may wait for the mount, unless the future is dropped before its turn.
+    fn read_proc(&self, lane: Lane, read: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()>;
 }
 
-/// Whether this is the given version of Linux, or a later one.
-pub(crate) fn is_at_least(version: [u32; 2]) -> bool {
-    let system = rustix::system::uname();
-    let release = system.release().to_string_lossy();
-    release
-        .split(|letter: char| !letter.is_ascii_digit())
-        .map_while(|part| part.parse::<u32>().ok())
-        .ge(version)
+/// The attributes that the kernel has for a node.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct KernelCopy {
+    pub(crate) permissions: Permissions,
+    pub(crate) size: u64,
+}
+
+/// Reads of `/proc` in one lane never wait for threads that another lane has used up.
+#[derive(Clone, Copy)]
+pub(crate) enum Lane {
+    /// Of a thread's state.
+    Progress,
+    /// Of a caller's memory, which the caller can keep waiting for good.
+    Memory,
+    /// Of every process.
+    Search,
 }

@@ -2,22 +2,34 @@
 
 mod directories;
 mod file_locks;
-mod files;
 mod journals;
 mod lock_shares;
 mod names;
-mod read_turns;
+mod open;
+mod page_io;
+mod read;
+mod set_attrs;
 mod shared_memory;
+mod write;
 mod write_back;
 mod xattrs;
 
-pub(crate) use directories::Directories;
+use fuser::INodeNo;
+use sixfold_protocol::InodeId;
+
 pub(crate) use file_locks::{FileLocks, SetLock, WHOLE_FILE};
-pub(crate) use files::{Files, Position, WriteMode};
 pub(crate) use journals::Journals;
-pub(crate) use names::{Names, Place, new_inode};
-pub(crate) use read_turns::ReadTurns;
-pub(crate) use xattrs::{XattrReply, Xattrs};
+pub(crate) use names::{Place, new_inode};
+pub(crate) use write_back::WriteBacks;
+pub(crate) use xattrs::XattrReply;
+
+/// A byte of a file.
+#[derive(Clone, Copy)]
+pub(crate) struct Position {
+    pub(crate) inode: InodeId,
+    pub(crate) node: INodeNo,
+    pub(crate) offset: u64,
+}
 
 /// Whether a file of this name could be a database's journal or shared memory.
 pub(crate) fn is_database_name(name: &[u8]) -> bool {

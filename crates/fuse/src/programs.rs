@@ -13,9 +13,6 @@ use std::time::Instant;
 
 use fuser::{FileHandle, INodeNo, LockOwner};
 use parking_lot::Mutex;
-use rustix::io::Errno;
-use rustix::process::{Pid, test_kill_process};
-use sixfold_cluster::Connection;
 use sixfold_fs::inode::FileLockOwner;
 use sixfold_fs::{Client, Program};
 use sixfold_protocol::InodeId;
@@ -24,10 +21,12 @@ use sixfold_protocol::timing::DESCRIPTORS_TRUSTED_FOR;
 
 pub(crate) use self::proc::Uptime;
 use self::proc::{OpenFiles, Stage, Status};
-use self::records::{Record, Survivors};
-use crate::caller::Caller;
+use self::records::Record;
+pub(crate) use self::records::Survivors;
+use crate::caller::Requester;
 use crate::handles::Handles;
-use crate::quirks::{IS_PROC_OURS, KernelAttrs, KernelTree};
+use crate::mount::Mount;
+use crate::quirks::{IS_PROC_OURS, KernelTree};
 
 /// Processes come and go while their parents are read, so the walk could otherwise go round.
 const GENERATIONS_MAX: usize = 256;
@@ -42,8 +41,8 @@ pub(crate) struct Process {
     pub(crate) user: u32,
 }
 
-impl From<Caller> for Process {
-    fn from(caller: Caller) -> Self {
+impl From<Requester> for Process {
+    fn from(caller: Requester) -> Self {
         Self { id: caller.thread, user: caller.uid }
     }
 }
@@ -51,18 +50,6 @@ impl From<Caller> for Process {
 impl Process {
     pub(crate) fn is_starting(self) -> bool {
         Status::of(self.id).is_some_and(|status| status.stage == Stage::Starting)
-    }
-
-    /// Whether this is the very `thread`, or that thread is seen to have exited. `/proc` may hide one that is alive.
-    pub(crate) fn is_or_outlasts(self, thread: u32) -> bool {
-        let Some(id) = Pid::from_raw(thread as i32) else { return false };
-        // A process's first thread stays until the last has gone. The kernel's own threads look as if they were exiting too.
-        let is_exiting = |status: Status| {
-            matches!(status.stage, Stage::Exiting | Stage::Exited) && status.process == self.lasting().id
-        };
-        thread == self.id
-            || test_kill_process(id) == Err(Errno::SRCH)
-            || Status::of(thread).is_some_and(is_exiting)
     }
 
     /// The same by the process's own id, which outlasts the thread.
@@ -103,9 +90,14 @@ struct Shared {
 type Descriptors = HashMap<u32, Option<Arc<OpenFiles>>>;
 
 impl Lockers {
-    pub(crate) fn new(connection: &Connection, tree: Arc<KernelTree>, handles: Arc<Handles>) -> Self {
-        let (volume, client) = (connection.volume().id().to_string(), connection.client().id().to_string());
-        let (record, survivors) = (Record::new(&volume, &client).into(), Survivors::find(&volume).into());
+    pub(crate) fn new(
+        volume: &str,
+        client: &Client,
+        survivors: Survivors,
+        tree: Arc<KernelTree>,
+        handles: Arc<Handles>,
+    ) -> Self {
+        let (record, survivors) = (Record::new(volume, &client.id().to_string()).into(), survivors.into());
         let recent = Mutex::new((Instant::now(), Descriptors::default()));
         Self(Arc::new(Shared { all: Mutex::default(), record, survivors, tree, handles, recent }))
     }
@@ -140,7 +132,7 @@ impl Lockers {
         &self,
         (inode, owners): (InodeId, Vec<FileLockOwner>),
         closer: Process,
-        attrs: &KernelAttrs,
+        attrs: &Mount,
         commit_stores: impl FnOnce(Vec<(INodeNo, InodeId)>) -> F,
     ) {
         let Some(status) = Status::of(closer.id) else { return };
@@ -158,14 +150,14 @@ impl Lockers {
                 owners.iter().for_each(|owner| record.leave((inode, *owner), status.process));
             }
         } else if status.stage == Stage::Running
-            && !attrs.pages().writably_mapped().is_empty()
+            && !attrs.pages.writably_mapped().is_empty()
             && !lineage(closer.id, Status::of).any(|id| takers.contains(&id))
         {
             // A child that tidies its descriptors before `exec` has inherited its parent's files, and stored nothing.
             let has_lock = |open: OpenFiles| open.find(inode, &self.0.tree).is_some();
             let may_be_tidying = self.files_at_close(status.parent).is_some_and(has_lock);
             let open = (!may_be_tidying).then(|| self.files_at_close(status.process)).flatten();
-            let files = self.mapped_by(status.process, open, attrs.pages().writably_mapped());
+            let files = self.mapped_by(status.process, open, attrs.pages.writably_mapped());
             if files.is_empty() {
                 return;
             }
@@ -201,7 +193,7 @@ impl Lockers {
     }
 
     /// Whether a thread that is waiting in a `close` is seen to have no descriptor of a file, and no mapping. Either keeps a lock.
-    async fn has_let_go(&self, thread: u32, stage: Stage, file: InodeId, attrs: &KernelAttrs) -> bool {
+    async fn has_let_go(&self, thread: u32, stage: Stage, file: InodeId, attrs: &Mount) -> bool {
         let tree = self.0.tree.clone();
         let look = move || {
             proc::files_open_in(thread, DESCRIPTORS_AT_CLOSE_MAX, &tree)
@@ -234,7 +226,7 @@ impl Lockers {
     }
 
     /// A client whose changes fail while the caller has a lock that is lost.
-    pub(crate) fn guard_call(&self, client: Client, caller: Caller) -> Client {
+    pub(crate) fn guard_call(&self, client: Client, caller: Requester) -> Client {
         self.guard(client, || (vec![caller.into()], Instant::now()), None)
     }
 
@@ -260,14 +252,14 @@ impl Lockers {
 
 /// A thread that reads into its own buffer.
 #[derive(Clone, Copy)]
-pub(crate) struct Reader {
+pub(crate) struct ReadOrigin {
     pub(crate) handle: FileHandle,
     pub(crate) thread: u32,
     /// The owner of its process's `fcntl` locks.
     pub(crate) owner: LockOwner,
 }
 
-pub(crate) struct Reading<'a>(pub(crate) &'a Lockers, pub(crate) Reader);
+pub(crate) struct Reading<'a>(pub(crate) &'a Lockers, pub(crate) ReadOrigin);
 
 /// Every reader has the locked file open, so a descriptor proves nothing here. Where `/proc` does not tell, the read goes ahead.
 impl Program for Reading<'_> {

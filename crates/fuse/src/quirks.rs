@@ -2,35 +2,39 @@
 //!
 //! The kernel is told to cache nothing. It still keeps a tree of inodes and a copy of their attributes, and answers
 //! some calls from those without asking the mount. On a local disk that is right, but here another machine may have
-//! changed the file. [`KernelTree`] guards the tree, [`KernelAttrs`] the attributes, and [`Pages`] the page cache.
+//! changed the file. [`KernelTree`] guards the tree, [`attributes`] the attributes, and [`Pages`] the page cache.
 
 mod attributes;
 mod buffers;
-mod descriptors;
 mod ends;
 mod history;
 mod link_count;
-mod nodes;
-mod notifications;
 mod pages;
 mod permissions;
-mod refresher;
+mod proc_readers;
+mod refreshes;
 mod repeats;
 mod short_reads;
 mod sizes;
 mod source;
 mod submission;
-mod submounts;
+pub(crate) mod submounts;
 mod syscall;
 mod tree;
 mod twins;
-mod waiters;
 mod waking;
 mod working_directories;
 
-pub(crate) use attributes::{BY_NUMBER, Following, KernelAttrs, Landing, MappedRead, Truncation, uses_size};
+pub(crate) use attributes::{
+    BY_NUMBER, Entered, Following, Landing, LongWrites, MappedRead, OpenNodes, Truncation, uses_size,
+};
 pub(crate) use buffers::files_mapped_by;
+pub(crate) use history::Lookup;
+pub(crate) use link_count::LinkCount;
 pub(crate) use pages::{Pages, page_bytes};
+pub(crate) use permissions::ToldPermissions;
+pub(crate) use proc_readers::ProcReaders;
 pub(crate) use short_reads::{Rings, ShortReads};
+pub(crate) use sizes::Sizes;
 pub(crate) use syscall::{IS_PROC_OURS, is_opening_to_read, is_removing};
 pub(crate) use tree::KernelTree;

@@ -4,103 +4,43 @@
 
 use std::ffi::OsStr;
 use std::io;
+use std::ops::Deref;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 
 use bytes::Bytes;
 use fuser::*;
-use sixfold_cluster::Connection;
 use sixfold_fs::inode::{FileLock, Kind};
 use sixfold_fs::{NewInode, Write};
 
-use crate::caller::{Caller, Callers};
-use crate::dispatch::{Dispatcher, ReaderSlot, bytes};
-use crate::handles::Handles;
-use crate::meter::Meter;
-use crate::ops::{
-    Directories, FileLocks, Files, Journals, Names, Position, SetLock, WHOLE_FILE, WriteMode, Xattrs,
-    new_inode,
-};
-use crate::programs::{Lockers, Reader};
-use crate::quirks::{BY_NUMBER, KernelAttrs, KernelTree};
+use crate::caller::Requester;
+use crate::dispatch::{Dispatcher, bytes};
+use crate::ops::{Position, SetLock, WHOLE_FILE, new_inode};
+use crate::programs::ReadOrigin;
+use crate::quirks::BY_NUMBER;
 use crate::reply::{DirectRead, LastingEntry};
 use crate::{attrs, kernel};
 
-/// The parts of one mount.
-pub(crate) struct Mount {
-    serve: Dispatcher,
-    names: Arc<Names>,
-    files: Arc<Files>,
-    directories: Arc<Directories>,
-    xattrs: Arc<Xattrs>,
-    locks: Arc<FileLocks>,
-    tree: Arc<KernelTree>,
-    attrs: Arc<KernelAttrs>,
+/// Takes the requests that the session reads.
+pub(crate) struct Requests {
+    /// A dispatcher needs a mounted volume, and so comes after the session, but before its first request.
+    pub(crate) dispatcher: Arc<OnceLock<Dispatcher>>,
     /// Is dropped with the session.
-    _serving: mpsc::Sender<()>,
+    pub(crate) _serving: mpsc::Sender<()>,
 }
 
-impl Mount {
-    pub(crate) fn new(connection: Connection, meter: Meter, serving: mpsc::Sender<()>) -> Self {
-        let client = || connection.client().clone();
-        let (tree, handles) = (Arc::new(KernelTree::new(client())), Arc::new(Handles::new(client())));
-        let attrs = Arc::new(KernelAttrs::new(client(), tree.clone(), handles.clone()));
-        connection.spawn(meter.clone().report_for_ever(client(), handles.clone()));
-        connection.spawn(attrs.clone().follow_changes_for_ever());
-        let journals = Arc::new(Journals::new(client()));
-        let lockers = Lockers::new(&connection, tree.clone(), handles.clone());
-        Self {
-            names: Names::new(
-                client(),
-                tree.clone(),
-                attrs.clone(),
-                handles.clone(),
-                journals.clone(),
-                lockers.clone(),
-            )
-            .into(),
-            files: Files::new(
-                client(),
-                tree.clone(),
-                attrs.clone(),
-                handles.clone(),
-                journals.clone(),
-                lockers.clone(),
-                meter.clone(),
-            )
-            .into(),
-            directories: Directories::new(client()).into(),
-            xattrs: Xattrs::new(client(), Callers::new(client(), attrs.clone(), lockers.clone())).into(),
-            locks: FileLocks::new(
-                client(),
-                tree.clone(),
-                attrs.clone(),
-                handles.clone(),
-                journals,
-                lockers,
-                meter.clone(),
-            )
-            .into(),
-            serve: Dispatcher::new(connection, tree.clone(), handles, meter),
-            tree,
-            attrs,
-            _serving: serving,
-        }
-    }
+impl Deref for Requests {
+    type Target = Dispatcher;
 
-    pub(crate) fn reader(&self) -> ReaderSlot {
-        self.serve.reader()
-    }
-
-    pub(crate) fn kernel_attrs(&self) -> Arc<KernelAttrs> {
-        self.attrs.clone()
+    fn deref(&self) -> &Dispatcher {
+        self.dispatcher.wait()
     }
 }
 
 // One signature a line would not fit, and one argument a line would bury the few lines that do anything.
 #[rustfmt::skip]
-impl Filesystem for Mount {
+impl Filesystem for Requests {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         kernel::negotiate(config)
     }
@@ -112,24 +52,24 @@ impl Filesystem for Mount {
     }
 
     fn statfs(&self, request: &Request, ino: INodeNo, reply: ReplyStatfs) {
-        self.serve.on_inode("statfs", request, ino, reply, |_| self.files.clone().space(request.pid()));
+        self.on_inode("statfs", request, ino, reply, |_| self.mount.clone().space(request.pid()));
     }
 
     // Names.
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let caller = Caller::of(request);
-        if self.attrs.is_by_number(dir, name.as_bytes(), caller.thread) {
-            let attrs = self.attrs.clone();
-            return self.serve.on_name("lookup", request, (dir, name), LastingEntry(reply), |at| async move {
+        let caller = Requester::of(request);
+        if self.mount.is_by_number(dir, name.as_bytes(), caller.thread) {
+            let attrs = self.mount.clone();
+            return self.on_name("lookup", request, (dir, name), LastingEntry(reply), |at| async move {
                 attrs.lookup_by_number(dir, &at.name, caller.thread).await
             });
         }
-        self.serve.on_name("lookup", request, (dir, name), reply, |at| self.names.clone().lookup(at, caller));
+        self.on_name("lookup", request, (dir, name), reply, |at| self.mount.clone().lookup(at, caller));
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
-        self.attrs.forget(ino, lookups);
+        self.mount.forget(ino, lookups);
     }
 
     fn create(
@@ -137,8 +77,8 @@ impl Filesystem for Mount {
         drop_set_id: bool, owner: Owner, _: &[SecurityContext], reply: ReplyCreate,
     ) {
         let new = new_inode(Kind::File, mode.bits(), owner);
-        self.serve.on_name("create", request, (dir, name), reply, |at| {
-            self.names.clone().create(at, new, flags, drop_set_id, Caller::of(request))
+        self.on_name("create", request, (dir, name), reply, |at| {
+            self.mount.clone().create(at, new, flags, drop_set_id, Requester::of(request))
         });
     }
 
@@ -147,8 +87,8 @@ impl Filesystem for Mount {
         device: u32, owner: Owner, _: &[SecurityContext], reply: ReplyEntry,
     ) {
         let new = NewInode { device, ..new_inode(attrs::kind(kind), mode.bits(), owner) };
-        let caller = Caller::of(request);
-        self.serve.on_name("mknod", request, (dir, name), reply, |at| self.names.clone().make(at, new, caller));
+        let caller = Requester::of(request);
+        self.on_name("mknod", request, (dir, name), reply, |at| self.mount.clone().make(at, new, caller));
     }
 
     fn mkdir(
@@ -156,8 +96,8 @@ impl Filesystem for Mount {
         _: &[SecurityContext], reply: ReplyEntry,
     ) {
         let new = new_inode(Kind::Directory, mode.bits(), owner);
-        let caller = Caller::of(request);
-        self.serve.on_name("mkdir", request, (dir, name), reply, |at| self.names.clone().make(at, new, caller));
+        let caller = Requester::of(request);
+        self.on_name("mkdir", request, (dir, name), reply, |at| self.mount.clone().make(at, new, caller));
     }
 
     fn symlink(
@@ -165,31 +105,31 @@ impl Filesystem for Mount {
         reply: ReplyEntry,
     ) {
         let new = NewInode { target: bytes(target.as_os_str()), ..new_inode(Kind::Symlink, 0o777, owner) };
-        let caller = Caller::of(request);
-        self.serve.on_name("symlink", request, (dir, name), reply, |at| self.names.clone().make(at, new, caller));
+        let caller = Requester::of(request);
+        self.on_name("symlink", request, (dir, name), reply, |at| self.mount.clone().make(at, new, caller));
     }
 
     fn link(&self, request: &Request, ino: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let (inode, caller) = (self.tree.inode(ino), Caller::of(request));
-        self.serve.on_name("link", request, (dir, name), reply, |at| self.names.clone().link(inode, ino, at, caller));
+        let (inode, caller) = (self.mount.nodes.inode(ino), Requester::of(request));
+        self.on_name("link", request, (dir, name), reply, |at| self.mount.clone().link(inode, ino, at, caller));
     }
 
     fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let caller = Caller::of(request);
-        self.serve.on_name("unlink", request, (dir, name), reply, |at| self.names.clone().unlink(at, caller));
+        let caller = Requester::of(request);
+        self.on_name("unlink", request, (dir, name), reply, |at| self.mount.clone().unlink(at, caller));
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let caller = Caller::of(request);
-        self.serve.on_name("rmdir", request, (dir, name), reply, |at| self.names.clone().rmdir(at, caller));
+        let caller = Requester::of(request);
+        self.on_name("rmdir", request, (dir, name), reply, |at| self.mount.clone().rmdir(at, caller));
     }
 
     fn rename(
         &self, request: &Request, dir: INodeNo, name: &OsStr, to_dir: INodeNo, to_name: &OsStr, flags: RenameFlags,
         _: Option<Owner>, reply: ReplyEmpty,
     ) {
-        self.serve.on_name("rename", request, (dir, name), reply, |from| {
-            self.names.clone().rename(from, self.serve.place(to_dir, to_name), flags, Caller::of(request))
+        self.on_name("rename", request, (dir, name), reply, |from| {
+            self.mount.clone().rename(from, self.place(to_dir, to_name), flags, Requester::of(request))
         });
     }
 
@@ -197,12 +137,12 @@ impl Filesystem for Mount {
 
     fn getattr(&self, request: &Request, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         if ino == BY_NUMBER {
-            let attr = self.attrs.stat_by_number(request.pid());
-            return self.serve.on_inode("stat", request, ino, reply, |_| async { attr });
+            let attr = self.mount.stat_by_number(request.pid());
+            return self.on_inode("stat", request, ino, reply, |_| async { attr });
         }
-        self.tree.note_getattr(request.pid(), ino);
-        self.serve.on_inode("stat", request, ino, reply, |inode| {
-            self.attrs.clone().stat(inode, ino, Caller::of(request), handle.is_some())
+        self.mount.tree.note_getattr(request.pid(), ino);
+        self.on_inode("stat", request, ino, reply, |inode| {
+            self.mount.clone().stat(inode, ino, Requester::of(request), handle.is_some())
         });
     }
 
@@ -211,24 +151,24 @@ impl Filesystem for Mount {
         drop_set_id: bool, reply: ReplyAttr,
     ) {
         let changes = attrs::set_attrs(changes, drop_set_id, handle.is_some());
-        self.serve.on_inode("setattr", request, ino, reply, |inode| {
-            self.files.clone().set_attrs(inode, ino, changes, handle, Caller::of(request))
+        self.on_inode("setattr", request, ino, reply, |inode| {
+            self.mount.clone().set_attrs(inode, ino, changes, handle, Requester::of(request))
         });
     }
 
     fn readlink(&self, request: &Request, ino: INodeNo, reply: ReplyData) {
-        self.serve.on_inode("readlink", request, ino, reply, |inode| self.files.clone().read_link(inode));
+        self.on_inode("readlink", request, ino, reply, |inode| self.mount.clone().read_link(inode));
     }
 
     fn getxattr(&self, request: &Request, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
-        self.serve.on_inode("getxattr", request, ino, reply, |inode| {
-            self.xattrs.clone().get(Caller::of(request), inode, bytes(name), room)
+        self.on_inode("getxattr", request, ino, reply, |inode| {
+            self.mount.clone().xattr(Requester::of(request), inode, bytes(name), room)
         });
     }
 
     fn listxattr(&self, request: &Request, ino: INodeNo, room: u32, reply: ReplyXattr) {
-        self.serve.on_inode("listxattr", request, ino, reply, |inode| {
-            self.xattrs.clone().list(inode, request.uid() == Some(0), room)
+        self.on_inode("listxattr", request, ino, reply, |inode| {
+            self.mount.clone().list_xattrs(inode, request.uid() == Some(0), room)
         });
     }
 
@@ -236,22 +176,22 @@ impl Filesystem for Mount {
         &self, request: &Request, ino: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, _: u32, _: bool,
         reply: ReplyEmpty,
     ) {
-        self.serve.on_inode("setxattr", request, ino, reply, |inode| {
-            self.xattrs.clone().set(Caller::of(request), inode, bytes(name), Bytes::copy_from_slice(value), flags)
+        self.on_inode("setxattr", request, ino, reply, |inode| {
+            self.mount.clone().set_xattr(Requester::of(request), inode, bytes(name), Bytes::copy_from_slice(value), flags)
         });
     }
 
     fn removexattr(&self, request: &Request, ino: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.serve.on_inode("removexattr", request, ino, reply, |inode| {
-            self.xattrs.clone().remove(Caller::of(request), inode, bytes(name))
+        self.on_inode("removexattr", request, ino, reply, |inode| {
+            self.mount.clone().remove_xattr(Requester::of(request), inode, bytes(name))
         });
     }
 
     // Files.
 
     fn open(&self, request: &Request, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        self.serve.on_inode("open", request, ino, reply, |inode| {
-            self.files.clone().open(inode, ino, flags, Caller::of(request))
+        self.on_inode("open", request, ino, reply, |inode| {
+            self.mount.clone().open(inode, ino, flags, Requester::of(request))
         });
     }
 
@@ -259,14 +199,14 @@ impl Filesystem for Mount {
         &self, request: &Request, ino: INodeNo, handle: FileHandle, offset: u64, length: u32, _: OpenFlags,
         owner: Option<LockOwner>, reply: ReplyData,
     ) {
-        let (files, from) = (self.files.clone(), |inode| Position { inode, node: ino, offset });
+        let (mount, from) = (self.mount.clone(), |inode| Position { inode, node: ino, offset });
         // Only a read on behalf of one process names an owner.
         match owner {
-            Some(owner) => self.serve.on_inode("read", request, ino, DirectRead(reply), |inode| {
-                files.read(from(inode), length, Reader { handle, thread: request.pid(), owner })
+            Some(owner) => self.on_inode("read", request, ino, DirectRead(reply), |inode| {
+                mount.read(from(inode), length, ReadOrigin { handle, thread: request.pid(), owner })
             }),
-            None => self.serve.on_inode("read", request, ino, reply, |inode| {
-                files.read_pages(from(inode), length, (handle, request.pid()))
+            None => self.on_inode("read", request, ino, reply, |inode| {
+                mount.page_in(from(inode), length, (handle, request.pid()))
             }),
         }
     }
@@ -276,15 +216,14 @@ impl Filesystem for Mount {
         flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
         let drop_set_id = how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
-        let write = Write { offset: Some(offset), data: Bytes::copy_from_slice(data), drop_set_id };
-        let mode = if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            WriteMode::WriteBack(handle)
-        } else {
-            self.attrs.note_write_request(ino);
-            WriteMode::Direct { handle, has_o_append: flags.0 & libc::O_APPEND != 0 }
-        };
-        self.serve.on_inode("write", request, ino, reply, |inode| {
-            self.files.clone().write(Position { inode, node: ino, offset }, mode, write, Caller::of(request))
+        let (data, to) = (Bytes::copy_from_slice(data), |inode| Position { inode, node: ino, offset });
+        if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            return self.on_inode("write", request, ino, reply, |inode| self.mount.clone().write_back(to(inode), handle, data));
+        }
+        let write = Write { offset: Some(offset), data, drop_set_id };
+        self.mount.note_write_request(ino);
+        self.on_inode("write", request, ino, reply, |inode| {
+            self.mount.clone().write(to(inode), (handle, flags.0 & libc::O_APPEND != 0), write, Requester::of(request))
         });
     }
 
@@ -292,10 +231,10 @@ impl Filesystem for Mount {
         &self, request: &Request, from: INodeNo, _: FileHandle, from_offset: u64, to: INodeNo, _: FileHandle,
         offset: u64, length: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
     ) {
-        let from = Position { inode: self.tree.inode(from), node: from, offset: from_offset };
-        self.attrs.note_write_request(to);
-        self.serve.on_inode("copy", request, to, reply, |inode| {
-            self.files.clone().copy(from, Position { inode, node: to, offset }, length, Caller::of(request))
+        let from = Position { inode: self.mount.nodes.inode(from), node: from, offset: from_offset };
+        self.mount.note_write_request(to);
+        self.on_inode("copy", request, to, reply, |inode| {
+            self.mount.clone().copy(from, Position { inode, node: to, offset }, length, Requester::of(request))
         });
     }
 
@@ -305,19 +244,19 @@ impl Filesystem for Mount {
     ) {
         // Before Linux 6.1, an allocation that keeps the size may come without the inode's lock.
         match mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
-            true => self.attrs.note_lock_holder(ino),
-            false => self.attrs.note_write_request(ino),
+            true => self.mount.note_lock_holder(ino),
+            false => self.mount.note_write_request(ino),
         }
-        self.serve.on_inode("fallocate", request, ino, reply, |inode| {
-            self.files.clone().allocate(Position { inode, node: ino, offset }, length, mode, Caller::of(request))
+        self.on_inode("fallocate", request, ino, reply, |inode| {
+            self.mount.clone().allocate(Position { inode, node: ino, offset }, length, mode, Requester::of(request))
         });
     }
 
     /// Every write is committed before it is answered, and the kernel has written its pages back by now.
     fn fsync(&self, request: &Request, ino: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.attrs.note_lock_holder(ino);
-        self.serve.on_inode("fsync", request, ino, reply, |inode| {
-            self.locks.clone().fsync((inode, handle), Caller::of(request).into())
+        self.mount.note_lock_holder(ino);
+        self.on_inode("fsync", request, ino, reply, |inode| {
+            self.locks.clone().fsync((inode, handle), Requester::of(request).into())
         });
     }
 
@@ -325,7 +264,7 @@ impl Filesystem for Mount {
         &self, _: &Request, _: INodeNo, _: FileHandle, events: PollEvents, _: Option<PollNotifier>,
         reply: ReplyPoll,
     ) {
-        match self.files.poll(events) {
+        match self.mount.poll(events) {
             Ok(ready) => reply.poll(ready),
             Err(errno) => reply.error(errno),
         }
@@ -340,8 +279,8 @@ impl Filesystem for Mount {
 
     fn flush(&self, request: &Request, ino: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
         let process = self.locks.owner(owner, false);
-        self.serve.on_inode("close", request, ino, reply, |inode| {
-            self.locks.clone().flush((inode, handle), process, Caller::of(request).into(), self.files.read_turns())
+        self.on_inode("close", request, ino, reply, |inode| {
+            self.locks.clone().flush((inode, handle), process, Requester::of(request).into())
         });
     }
 
@@ -349,26 +288,26 @@ impl Filesystem for Mount {
         &self, request: &Request, ino: INodeNo, handle: FileHandle, flags: OpenFlags, _: Option<LockOwner>, _: bool,
         reply: ReplyEmpty,
     ) {
-        self.attrs.pages().note_release(ino, flags);
-        self.attrs.forget_writes(handle);
-        self.serve.on_inode("close", request, ino, reply, |inode| self.locks.clone().release(inode, handle));
+        self.mount.pages.note_release(ino, flags);
+        self.mount.forget_writes(handle);
+        self.on_inode("close", request, ino, reply, |inode| self.locks.clone().release(inode, handle));
     }
 
     // Directories.
 
     fn opendir(&self, request: &Request, ino: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
-        self.serve.on_inode("opendir", request, ino, reply, |dir| {
-            self.files.clone().open(dir, ino, flags, Caller::of(request))
+        self.on_inode("opendir", request, ino, reply, |dir| {
+            self.mount.clone().open(dir, ino, flags, Requester::of(request))
         });
     }
 
     fn readdir(&self, request: &Request, ino: INodeNo, _: FileHandle, after: u64, reply: ReplyDirectory) {
-        self.serve.on_inode("readdir", request, ino, reply, |dir| self.directories.clone().list(dir, after));
+        self.on_inode("readdir", request, ino, reply, |dir| self.mount.clone().list(dir, after));
     }
 
     fn releasedir(&self, request: &Request, ino: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
-        self.tree.close_directory(ino);
-        self.serve.on_inode("closedir", request, ino, reply, |dir| self.locks.clone().release(dir, handle));
+        self.mount.tree.close_directory(ino);
+        self.on_inode("closedir", request, ino, reply, |dir| self.locks.clone().release(dir, handle));
     }
 
     // File locks. The kernel's ranges include their last byte.
@@ -379,7 +318,7 @@ impl Filesystem for Mount {
     ) {
         let (owner, bytes) = (self.locks.owner(owner, false), first..last.saturating_add(1));
         let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid: 0, serial: 0 };
-        self.serve.on_inode("fcntl", request, ino, reply, |inode| self.locks.clone().test(inode, handle, lock));
+        self.on_inode("fcntl", request, ino, reply, |inode| self.locks.clone().test(inode, handle, lock));
     }
 
     fn setlk(
@@ -387,8 +326,8 @@ impl Filesystem for Mount {
         kind: LockType, pid: u32, wait: bool, reply: ReplyEmpty,
     ) {
         let (owner, bytes) = (self.locks.owner(owner, false), first..last.saturating_add(1));
-        let (user, wait) = (Caller::of(request).uid, wait.then(|| request.request_id()));
-        self.serve.on_inode("fcntl", request, ino, reply, |inode| {
+        let (user, wait) = (Requester::of(request).uid, wait.then(|| request.request_id()));
+        self.on_inode("fcntl", request, ino, reply, |inode| {
             self.locks.clone().set(SetLock { inode, node: ino, handle, owner, bytes, kind, pid, user, wait })
         });
     }
@@ -398,8 +337,8 @@ impl Filesystem for Mount {
         pid: u32, wait: bool, reply: ReplyEmpty,
     ) {
         let (owner, wait) = (self.locks.owner(owner, true), wait.then(|| request.request_id()));
-        let user = Caller::of(request).uid;
-        self.serve.on_inode("flock", request, ino, reply, |inode| {
+        let user = Requester::of(request).uid;
+        self.on_inode("flock", request, ino, reply, |inode| {
             self.locks.clone().set(SetLock { inode, node: ino, handle, owner, bytes: WHOLE_FILE, kind, pid, user, wait })
         });
     }

@@ -468,8 +468,6 @@ pub const CALLER_DELAY_MAX: Duration = secs(60);
 pub const CALLER_MEMORY_WAIT_MAX: Duration = secs(5);
 /// How long a read for the page cache waits to learn its caller's system call, which an `execve` can hide for a while.
 pub const READER_LOOK_MAX: Duration = secs(5);
-/// How long the `close` of a locked file waits for the reads that are left of its prefetch.
-pub const PREFETCH_END_WAIT_MAX: Duration = secs(5);
 /// How often to check on a thread that is only waiting for a processor.
 pub const THREAD_POLL: Duration = millis(1);
 /// How long the kernel's size is kept from rising after its last page has been dropped. A `splice` that has that page in

@@ -5,27 +5,19 @@
 
 use std::sync::Arc;
 
-use sixfold_fs::Client;
 use sixfold_fs::inode::Kind;
 use sixfold_fs::item::{DirEntry, Name};
 use sixfold_fs::ops::Listed;
 use sixfold_protocol::InodeId;
 
 use crate::failure::Result;
+use crate::mount::Mount;
 
 /// The positions of `.` and `..`.
 const HERE: u64 = 1;
 const ABOVE: u64 = 2;
 
-pub(crate) struct Directories {
-    client: Client,
-}
-
-impl Directories {
-    pub(crate) fn new(client: Client) -> Self {
-        Self { client }
-    }
-
+impl Mount {
     /// Some of the entries after a position; none at the end.
     pub(crate) async fn list(self: Arc<Self>, dir: InodeId, after: u64) -> Result<Vec<Listed>> {
         let dot = |position, name, inode| Listed {

@@ -20,18 +20,14 @@ use sixfold_fs::inode::{FileLock, FileLockOwner};
 use sixfold_fs::{Client, Error, Open, Unlocked};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::{HashMap, HashSet};
-use sixfold_protocol::timing::{
-    CLAIM_RETRY_AFTER, CLAIM_RETRY_FOR, PREFETCH_END_WAIT_MAX, THREAD_POLL, THREAD_WAIT_MAX,
-};
+use sixfold_protocol::timing::{CLAIM_RETRY_AFTER, CLAIM_RETRY_FOR, THREAD_POLL};
 
 use super::lock_shares::LockShares;
 use super::write_back::may_pass;
-use super::{Journals, Place, ReadTurns, shared_memory};
+use super::{Place, shared_memory};
 use crate::failure::{Failure, Result};
-use crate::handles::Handles;
-use crate::meter::Meter;
-use crate::programs::{Lockers, Process, Uptime};
-use crate::quirks::{KernelAttrs, KernelTree};
+use crate::mount::Mount;
+use crate::programs::{Process, Uptime};
 
 pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
@@ -42,12 +38,7 @@ pub(super) const CLAIMED_BYTES: Range<u64> = u64::MAX - 1..u64::MAX;
 
 pub(crate) struct FileLocks {
     client: Client,
-    tree: Arc<KernelTree>,
-    attrs: Arc<KernelAttrs>,
-    handles: Arc<Handles>,
-    journals: Arc<Journals>,
-    lockers: Lockers,
-    meter: Meter,
+    mount: Arc<Mount>,
     local: Mutex<Local>,
 }
 
@@ -109,16 +100,8 @@ pub(crate) struct SetLock {
 }
 
 impl FileLocks {
-    pub(crate) fn new(
-        client: Client,
-        tree: Arc<KernelTree>,
-        attrs: Arc<KernelAttrs>,
-        handles: Arc<Handles>,
-        journals: Arc<Journals>,
-        lockers: Lockers,
-        meter: Meter,
-    ) -> Self {
-        Self { client, tree, attrs, handles, journals, lockers, meter, local: Mutex::default() }
+    pub(crate) fn new(mount: Arc<Mount>) -> Self {
+        Self { client: mount.client.clone(), mount, local: Mutex::default() }
     }
 
     pub(crate) fn interrupt(&self, request: RequestId) {
@@ -171,14 +154,12 @@ impl FileLocks {
         (inode, handle): (InodeId, FileHandle),
         process: FileLockOwner,
         closer: Process,
-        reads: Arc<ReadTurns>,
     ) -> Result<()> {
         let mut kept = self.local.lock().owners_through(inode, handle);
         kept.retain(|&owner| owner != process && self.client.holds_file_lock(inode, owner));
         if !kept.is_empty() {
-            self.end_prefetch(&reads, handle, closer).await;
             let commit = |files| self.commit_stores_in(files);
-            self.lockers.follow_close((inode, kept), closer, &self.attrs, commit).await;
+            self.mount.lockers.follow_close((inode, kept), closer, &self.mount, commit).await;
         }
         if self.may_guard_stores(inode, process) {
             self.commit_stores().await;
@@ -188,37 +169,25 @@ impl FileLocks {
         self.report_refused_stores(handle, closer).await
     }
 
-    /// The kernel holds a release back until the last read through its open file has been answered. A task answers a read for the
-    /// page cache as it ends, so those that have ended here cannot keep a lock beyond this `close`.
-    async fn end_prefetch(&self, reads: &ReadTurns, handle: FileHandle, closer: Process) {
-        let have_ended = reads.cancel(handle, |thread| closer.is_or_outlasts(thread));
-        // The reads may be waiting for an `execve` in their turn.
-        let limit = || if closer.is_starting() { THREAD_WAIT_MAX } else { PREFETCH_END_WAIT_MAX };
-        let began = Instant::now();
-        while !have_ended() && began.elapsed() < limit() {
-            self.client.sleep(THREAD_POLL).await;
-        }
-    }
-
     pub(crate) async fn fsync(
         self: Arc<Self>,
         (inode, handle): (InodeId, FileHandle),
         caller: Process,
     ) -> Result<()> {
-        self.attrs.clone().wait_for_watchers(inode).await?;
+        self.mount.clone().wait_for_watchers(inode).await?;
         self.report_refused_stores(handle, caller).await
     }
 
     /// A process that has started since the refusal has lost nothing. A read of its start time can wait for its `execve`,
     /// and so for this very `close`.
     async fn report_refused_stores(&self, handle: FileHandle, caller: Process) -> Result<()> {
-        let Some(refused_at) = self.handles.take_report(handle, caller) else { return Ok(()) };
+        let Some(refused_at) = self.mount.handles.take_report(handle, caller) else { return Ok(()) };
         // An `execve` ignores the answer.
         if caller.is_starting() {
             return Ok(());
         }
         let started_at =
-            self.attrs.read_memory(move || Uptime::at_start_of(caller.lasting().id)).await.flatten();
+            self.mount.read_memory(move || Uptime::at_start_of(caller.lasting().id)).await.flatten();
         let is_newer = started_at.zip(refused_at).is_some_and(|(started, refused)| started > refused);
         if is_newer { Ok(()) } else { Err(Errno::EIO.into()) }
     }
@@ -235,7 +204,7 @@ impl FileLocks {
         let local = self.local.lock();
         let owners = local.owners_through(inode, handle);
         for owner in owners.iter().filter(|owner| local.owners[&inode][owner].len() == 1) {
-            self.lockers.note_closed(inode, *owner);
+            self.mount.lockers.note_closed(inode, *owner);
         }
         drop(local);
         self.close_after_stores(inode, handle, owners)
@@ -248,7 +217,7 @@ impl FileLocks {
         owners: Vec<FileLockOwner>,
     ) -> Result<()> {
         if !owners.iter().any(|&owner| self.may_guard_stores(inode, owner))
-            || self.attrs.pages().writably_mapped().is_empty()
+            || self.mount.pages.writably_mapped().is_empty()
         {
             return self.close(inode, handle).await;
         }
@@ -258,7 +227,7 @@ impl FileLocks {
             if let Some(cause) =
                 self.close(inode, handle).await.err().as_ref().and_then(Failure::cluster_error)
             {
-                tracing::error!("close of {:?} failed: {cause}", self.handles.path(inode));
+                tracing::error!("close of {:?} failed: {cause}", self.mount.handles.path(inode));
             }
             self.local.lock().closing.remove(&handle);
         });
@@ -266,7 +235,7 @@ impl FileLocks {
     }
 
     async fn close(&self, inode: InodeId, handle: FileHandle) -> Result<()> {
-        let _open_until_unlocked = self.handles.take(handle);
+        let _open_until_unlocked = self.mount.handles.take(handle);
         let commits = self.local.lock().commit_files.remove(&handle);
         self.local.lock().latecomers.remove(&handle);
         // A release can come long after its `close`, when the process has locked again through another descriptor.
@@ -304,9 +273,9 @@ impl FileLocks {
         }
         let is_first = !self.client.holds_file_lock(inode, owner);
         self.take(&request, interrupt).await?;
-        self.lockers.record((inode, owner), request.node);
+        self.mount.lockers.record((inode, owner), request.node);
         if kind == LockType::Write {
-            self.journals.note_lock(inode, owner, &bytes);
+            self.mount.journals.note_lock(inode, owner, &bytes);
         }
         let prepared = self.prepare_use(&request).await;
         // Any other owner would lose locks that it counts on. It keeps this one too, until its next unlock or close.
@@ -322,8 +291,8 @@ impl FileLocks {
         if !self.is_within_claim(inode, owner) {
             let began = Instant::now();
             self.catch_up(inode, node).await?;
-            self.handles.allow_write_back(node, began);
-            self.handles.note_caught_up(handle);
+            self.mount.handles.allow_write_back(node, began);
+            self.mount.handles.note_caught_up(handle);
         }
         let is_refused = kind == LockType::Read
             && shared_memory::is_lmdb_table(&self.client, inode, &lock.bytes).await?
@@ -342,22 +311,22 @@ impl FileLocks {
     }
 
     async fn commit_stores(&self) {
-        self.commit_stores_in(self.attrs.pages().writably_mapped()).await;
+        self.commit_stores_in(self.mount.pages.writably_mapped()).await;
     }
 
     async fn commit_stores_in(&self, files: Vec<(INodeNo, InodeId)>) {
         let files = files.into_iter().filter(|(_, inode)| !self.is_claimed(*inode));
-        join_all(files.map(|(node, _)| self.attrs.pages().drop_all(node))).await;
+        join_all(files.map(|(node, _)| self.mount.pages.drop_all(node))).await;
     }
 
     /// Lets a thread that has locked a file see all that the earlier holders wrote, to that file or any other.
     ///
     /// A file whose servers are away may have been changed from elsewhere. One that is gone or ruined has no newer bytes to show.
     async fn catch_up(&self, inode: InodeId, node: INodeNo) -> Result<()> {
-        let pages = self.attrs.pages();
+        let pages = &self.mount.pages;
         let others = pages.in_use().into_iter().filter(|&(it, inode)| it != node && !self.is_claimed(inode));
-        let others = join_all(others.map(|(node, inode)| self.attrs.catch_up_if_changed(inode, node)));
-        let (own, others) = join(self.attrs.catch_up(inode, node), others).await;
+        let others = join_all(others.map(|(node, inode)| self.mount.catch_up_if_changed(inode, node)));
+        let (own, others) = join(self.mount.catch_up(inode, node), others).await;
         Ok(others.into_iter().filter_map(|other| other.err()).find(may_pass).map_or(own, Err)?)
     }
 
@@ -371,7 +340,7 @@ impl FileLocks {
     }
 
     fn database_name(&self, handle: FileHandle) -> Option<Place> {
-        self.tree.database_name(self.handles.node(handle)?)
+        self.mount.tree.database_name(self.mount.handles.node(handle)?)
     }
 
     /// The file that the shared memory behind `handle` guards, if that file is open here.
@@ -380,7 +349,7 @@ impl FileLocks {
         let Some((dir, name)) = self.database_name(handle).and_then(beside) else { return Ok(None) };
         match self.client.entry(dir, &name).await {
             Err(Error::NotFound) => Ok(None),
-            entry => Ok(entry?.map(|entry| entry.inode).filter(|inode| self.handles.is_open(*inode))),
+            entry => Ok(entry?.map(|entry| entry.inode).filter(|inode| self.mount.handles.is_open(*inode))),
         }
     }
 
@@ -403,8 +372,8 @@ impl FileLocks {
         let local = self.local.lock();
         let claimants =
             local.owners.get(&inode).and_then(|owners| owners.get(&self.owner(WHOLE_MOUNT, false)));
-        let mut nodes = claimants.into_iter().flatten().filter_map(|other| self.handles.node(*other));
-        nodes.any(|node| Some(node) != self.handles.node(handle))
+        let mut nodes = claimants.into_iter().flatten().filter_map(|other| self.mount.handles.node(*other));
+        nodes.any(|node| Some(node) != self.mount.handles.node(handle))
     }
 
     /// Claims an LMDB table. A claim outlasts its `close` by a moment, and LMDB gives up at the first refusal, so this waits.
@@ -438,7 +407,7 @@ impl FileLocks {
     }
 
     fn log_refusal(&self, inode: InodeId) {
-        let path = self.handles.path(inode);
+        let path = self.mount.handles.path(inode);
         tracing::warn!("refused {path:?}: another machine is using it as a database's shared memory");
     }
 
@@ -447,11 +416,11 @@ impl FileLocks {
         let SetLock { inode, handle, owner, kind, pid, user, wait, .. } = *request;
         let bytes = request.bytes.clone();
         let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid, serial: 0 };
-        let _waiting = wait.map(|_| self.meter.note_wait(inode, pid));
+        let _waiting = wait.map(|_| self.mount.meter.note_wait(inode, pid));
         let note_owner = || {
             self.local.lock().note(inode, owner, handle);
             self.local.lock().shares.add((inode, owner), user);
-            self.lockers.add(inode, owner, Process { id: pid, user }, handle);
+            self.mount.lockers.add(inode, owner, Process { id: pid, user }, handle);
         };
         // From here on, a late release of the owner's earlier file leaves its locks alone.
         note_owner();
@@ -466,7 +435,7 @@ impl FileLocks {
     fn return_share_if_unused(&self, inode: InodeId, owner: FileLockOwner) {
         if !self.client.holds_file_lock(inode, owner) {
             self.local.lock().shares.remove((inode, owner));
-            self.lockers.remove(inode, owner);
+            self.mount.lockers.remove(inode, owner);
         }
     }
 
@@ -520,13 +489,13 @@ impl FileLocks {
     }
 
     async fn free(&self, inode: InodeId, owner: FileLockOwner, bytes: Range<u64>) -> Result<()> {
-        let journal = self.journals.note_unlock(inode, owner, bytes.clone());
+        let journal = self.mount.journals.note_unlock(inode, owner, bytes.clone());
         let ((), result) = join(journal, self.client.free_file_lock(inode, owner, bytes)).await;
         self.return_share_if_unused(inode, owner);
         // The client stops fencing the file once a lost lock is unlocked, but the kernel may still have mapped
         // pages that were changed under that lock.
         if !matches!(result, Ok(Unlocked::Cleanly) | Err(Error::TooManyFileLocks)) {
-            self.handles.refuse_write_back(inode, owner == self.owner(WHOLE_MOUNT, false));
+            self.mount.handles.refuse_write_back(inode, owner == self.owner(WHOLE_MOUNT, false));
         }
         Ok(result.map(drop)?)
     }

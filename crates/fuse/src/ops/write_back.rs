@@ -22,7 +22,7 @@ use crate::quirks::{MappedRead, Pages};
 /// The kernel sends all of a mapping's pages at once, and this many write-backs are committed at a time.
 const AT_ONCE_MAX: usize = 16;
 
-pub(super) struct WriteBacks {
+pub(crate) struct WriteBacks {
     client: Client,
     pages: Arc<Pages>,
     handles: Arc<Handles>,
@@ -40,7 +40,7 @@ struct Outage {
 }
 
 impl WriteBacks {
-    pub(super) fn new(
+    pub(crate) fn new(
         client: Client,
         pages: Arc<Pages>,
         handles: Arc<Handles>,

@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::{Errno, XattrFlags};
-use sixfold_fs::Client;
 use sixfold_fs::item::Name;
 use sixfold_protocol::InodeId;
 
-use crate::caller::{Caller, Callers};
+use crate::caller::Requester;
 use crate::failure::Result;
+use crate::mount::Mount;
 
 const USER: &[u8] = b"user.";
 const TRUSTED: &[u8] = b"trusted.";
@@ -23,29 +23,20 @@ pub(crate) enum XattrReply {
     Data(Bytes),
 }
 
-pub(crate) struct Xattrs {
-    client: Client,
-    callers: Callers,
-}
-
-impl Xattrs {
-    pub(crate) fn new(client: Client, callers: Callers) -> Self {
-        Self { client, callers }
-    }
-
-    pub(crate) async fn get(
+impl Mount {
+    pub(crate) async fn xattr(
         self: Arc<Self>,
-        caller: Caller,
+        caller: Requester,
         inode: InodeId,
         name: Name,
         room: u32,
     ) -> Result<XattrReply> {
         let name = supported(name)?;
-        measure(self.callers.act(caller, async |client| client.xattr(inode, name.clone()).await).await?, room)
+        measure(self.act(caller, async |client| client.xattr(inode, name.clone()).await).await?, room)
     }
 
     /// The kernel guards the values of `trusted` attributes, but leaves it to us to hide their names.
-    pub(crate) async fn list(
+    pub(crate) async fn list_xattrs(
         self: Arc<Self>,
         inode: InodeId,
         is_root: bool,
@@ -57,9 +48,9 @@ impl Xattrs {
         measure(shown.flat_map(|name| name.iter().copied().chain([0])).collect(), room)
     }
 
-    pub(crate) async fn set(
+    pub(crate) async fn set_xattr(
         self: Arc<Self>,
-        caller: Caller,
+        caller: Requester,
         inode: InodeId,
         name: Name,
         value: Bytes,
@@ -73,14 +64,18 @@ impl Xattrs {
         };
         let name = supported(name)?;
         Ok(self
-            .callers
             .act(caller, async |client| client.set_xattr(inode, name.clone(), value.clone(), exists).await)
             .await?)
     }
 
-    pub(crate) async fn remove(self: Arc<Self>, caller: Caller, inode: InodeId, name: Name) -> Result<()> {
+    pub(crate) async fn remove_xattr(
+        self: Arc<Self>,
+        caller: Requester,
+        inode: InodeId,
+        name: Name,
+    ) -> Result<()> {
         let name = supported(name)?;
-        Ok(self.callers.act(caller, async |client| client.remove_xattr(inode, name.clone()).await).await?)
+        Ok(self.act(caller, async |client| client.remove_xattr(inode, name.clone()).await).await?)
     }
 }
 

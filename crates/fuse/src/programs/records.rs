@@ -114,7 +114,7 @@ fn create(name: &str) -> io::Result<File> {
 
 /// The processes that have lost locks with earlier mounts. Each has the files by their mount ids and numbers in `/proc`.
 #[derive(Default)]
-pub(super) struct Survivors(HashMap<u32, HashMap<(u32, u64), LostFile>>);
+pub(crate) struct Survivors(HashMap<u32, HashMap<(u32, u64), LostFile>>);
 
 #[derive(Clone, Copy)]
 struct LostFile {
@@ -126,7 +126,7 @@ struct LostFile {
 impl Survivors {
     /// Reads the records of dead mounts, and removes those that name nobody any more. That must come before mounting, which may
     /// use such a mount's device number again.
-    pub(super) fn find(volume: &str) -> Self {
+    pub(crate) fn find(volume: &str) -> Self {
         let mut all = Self::default();
         let Some((directory, prefix)) = directory().ok().filter(|_| *IS_PROC_OURS) else { return all };
         for entry in fs::read_dir(directory).into_iter().flatten().flatten() {

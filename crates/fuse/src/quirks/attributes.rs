@@ -13,147 +13,35 @@ mod links;
 mod long_writes;
 mod mapped_reads;
 mod moves;
+mod page_reads;
 mod siblings;
 
-use std::os::fd::OwnedFd;
-use std::pin::pin;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
 
-use bytes::Bytes;
-use fuser::{Errno, FileAttr, FileHandle, INodeNo};
-use futures::future::{Either, select};
-use parking_lot::Mutex;
-use sixfold_cluster::Connection;
-use sixfold_fs::identity::Permissions;
+use fuser::{FileAttr, INodeNo};
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::ops::{StatToRead, StatWatched};
-use sixfold_fs::{Client, Error, Found};
+use sixfold_fs::{Error, Found};
 use sixfold_protocol::InodeId;
-use sixfold_protocol::hash::HashMap;
-use sixfold_protocol::timing::{
-    FOLLOW_MAX, FOLLOW_OPEN_MAX, PERMISSION_REFRESH_MAX, SIZE_REFRESH_MAX, THREAD_POLL, THREAD_WAIT_MAX,
-};
 
 pub(crate) use self::by_number::BY_NUMBER;
-use self::changes::OpenNodes;
-pub(crate) use self::changes::{Following, uses_size};
-use self::entered::Entered;
+pub(crate) use self::changes::{Following, OpenNodes, uses_size};
+pub(crate) use self::entered::Entered;
 pub(crate) use self::intentions::{Landing, Truncation};
-use self::long_writes::LongWrites;
+pub(crate) use self::long_writes::LongWrites;
 pub(crate) use self::mapped_reads::MappedRead;
-use super::notifications::Notifications;
-use super::permissions::{KernelPermissions, ReplyKind};
-use super::refresher::{Goal, Miss, OPENS_HANDLES, Refresher, Route};
-use super::sizes::Sizes;
-use super::syscall::{POLLS_MAX, Syscall};
-use super::waking::Watchers;
-use super::{KernelTree, Pages};
+use super::permissions::ReplyKind;
+use super::syscall::Syscall;
 use crate::attrs::file_attr;
-use crate::caller::Caller;
+use crate::caller::Requester;
 use crate::failure::{Failure, Result};
-use crate::handles::Handles;
-use crate::mount_point::MountPoint;
-use crate::ops::{Place, Position};
+use crate::kernel::{Goal, OPENS_HANDLES};
+use crate::mount::Mount;
+use crate::ops::Position;
 
-const WAIT_STEPS: u32 = 8;
-/// How often a read for the page cache tries to lower the kernel's size, with a longer pause each time.
-const LOWERING_TRIES_MAX: u32 = 32;
-/// How many of those tries are used up by a look at the size that takes too long.
-const TRIES_PER_TIMEOUT: usize = 4;
-
-/// A model of the kernel's copy of each node's attributes, and the means to correct that copy.
-pub(crate) struct KernelAttrs {
-    client: Client,
-    tree: Arc<KernelTree>,
-    handles: Arc<Handles>,
-    pages: Arc<Pages>,
-    sizes: Sizes,
-    open_nodes: OpenNodes,
-    permissions: KernelPermissions,
-    refresher: OnceLock<Refresher>,
-    watchers: OnceLock<Arc<Watchers>>,
-    /// A caller can keep these waiting for good, so they are not the ones that watch setters.
-    memory_readers: OnceLock<Watchers>,
-    /// For the callers of reads for the page cache, which the others may be waiting for.
-    reader_watchers: OnceLock<Watchers>,
-    /// By thread, the file that its `CREATE` has made, until the `GETATTR` that follows in the same `open`.
-    created: Mutex<HashMap<u32, FileAttr>>,
-    long_writes: LongWrites,
-    entered: Entered,
-    /// For each change that a file's other nodes are heeding, the node through which it came.
-    telling: Mutex<Vec<(InodeId, INodeNo)>>,
-    moves_being_announced: AtomicUsize,
-    /// Another file system may be stacked on the mount. It can ask for a directory's attributes in the middle of any call.
-    may_be_a_layer: AtomicBool,
-}
-
-impl KernelAttrs {
-    pub(crate) fn new(client: Client, tree: Arc<KernelTree>, handles: Arc<Handles>) -> Self {
-        let pages = Arc::new(Pages::new(client.clone()));
-        let (sizes, permissions) = (Sizes::new(client.clone(), pages.clone()), KernelPermissions::default());
-        Self {
-            client,
-            tree,
-            handles,
-            pages,
-            sizes,
-            open_nodes: OpenNodes::default(),
-            permissions,
-            refresher: OnceLock::new(),
-            watchers: OnceLock::new(),
-            memory_readers: OnceLock::new(),
-            reader_watchers: OnceLock::new(),
-            created: Mutex::default(),
-            long_writes: LongWrites::default(),
-            entered: Entered::default(),
-            telling: Mutex::default(),
-            moves_being_announced: AtomicUsize::new(0),
-            may_be_a_layer: AtomicBool::new(false),
-        }
-    }
-
-    /// Supplies what exists only once the volume is mounted. This must come before the first request is read.
-    pub(crate) fn attach(
-        self: &Arc<Self>,
-        mount_point: &MountPoint,
-        device: OwnedFd,
-        connection: Connection,
-    ) {
-        self.tree.attach(mount_point.device, connection.clone());
-        let this = Arc::downgrade(self);
-        let note_finished =
-            move |node, thread| _ = this.upgrade().map(|it| it.sizes.note_finished(node, thread));
-        _ = self.refresher.set(Refresher::new(mount_point, connection.clone(), note_finished));
-        _ = self.memory_readers.set(Watchers::new(connection.clone()));
-        _ = self.reader_watchers.set(Watchers::new(connection.clone()));
-        let watchers = Arc::new(Watchers::new(connection.clone()));
-        let notifications = Arc::new(Notifications::new(device, connection));
-        _ = self.watchers.set(watchers.clone());
-        self.pages.attach(notifications.clone(), watchers.clone());
-        self.sizes.attach(notifications, watchers);
-    }
-
-    pub(crate) fn pages(&self) -> &Arc<Pages> {
-        &self.pages
-    }
-
-    pub(crate) fn forget(&self, node: INodeNo, lookups: u64) {
-        self.permissions.forget(self.tree.inode(node), node, lookups);
-        let mut _watch_until_unlocked = None;
-        self.tree.forget(node, lookups, || {
-            _watch_until_unlocked = self.entered.take(node);
-            self.sizes.forget(node);
-            self.pages.forget(node);
-        });
-    }
-
-    /// Whether the kernel has made its checks of this inode against these permissions.
-    pub(crate) fn has_checked_against(&self, permissions: Permissions) -> bool {
-        self.permissions.are_surely(permissions)
-    }
-
+impl Mount {
     /// Whether the reply to a `LOOKUP` needs only current permissions, which are leased even while an inode keeps changing.
     /// The kernel asks again before it shows attributes to a program, or opens a file.
     pub(crate) fn permissions_suffice(&self, inode: InodeId, thread: u32) -> bool {
@@ -163,7 +51,7 @@ impl KernelAttrs {
 
     /// The reply to a `LOOKUP` that arrived at `began`. If the size may be old, the kernel keeps the size that it has.
     /// `known` is the directory that the kernel had under the name.
-    pub(crate) async fn lookup(
+    pub(crate) async fn lookup_reply(
         &self,
         node: INodeNo,
         found: Found,
@@ -181,30 +69,15 @@ impl KernelAttrs {
         self.wait_for_remover(node, attr.nlink).await;
         if inode.is_directory() && known != Some(node) && !*OPENS_HANDLES {
             // A refresh by the directory's path would wait for this very lookup. It is left to the next `GETATTR`.
-            self.permissions.note(inode, node, &attr, ReplyKind::Entry);
+            self.nodes.note_permissions(node, &attr, ReplyKind::Entry);
         } else {
             self.ensure_permissions(node, inode, &attr, ReplyKind::Entry, thread).await;
         }
         attr
     }
 
-    /// Holds a thread back, if it has asked the kernel to move a directory's node and has not been seen to reach that
-    /// node, until the refresher has made the move. The thread's repeat of its call then needs no alias.
-    ///
-    /// `looking_up` is the name that the thread is asking for. The refresher would wait for that name in the kernel.
-    pub(crate) async fn ensure_move(&self, thread: u32, looking_up: Option<&Place>) {
-        if self.is_refresher(thread) {
-            return self.tree.allow_moves(thread);
-        }
-        self.follow_if_due(thread).await;
-        if let Some((place, is_open)) = self.tree.take_doubtful_move(thread, looking_up) {
-            let limit = if is_open { FOLLOW_OPEN_MAX } else { FOLLOW_MAX };
-            self.refresh_within(limit, place.dir, place.node, Goal::Child(place.name)).await;
-        }
-    }
-
     /// The reply to a request that has made a name. The kernel checks no permission by this reply.
-    pub(crate) async fn entry(
+    pub(crate) async fn entry_reply(
         &self,
         node: INodeNo,
         inode: InodeId,
@@ -212,13 +85,19 @@ impl KernelAttrs {
         began: Instant,
     ) -> FileAttr {
         let attr = self.node_attr(node, inode, attrs, began).await;
-        self.permissions.note(inode, node, &attr, ReplyKind::Entry);
+        self.nodes.note_permissions(node, &attr, ReplyKind::Entry);
         attr
     }
 
     /// The reply to a `LINK`, which the kernel never discards.
-    pub(crate) async fn link(&self, node: INodeNo, inode: InodeId, attrs: Attrs, began: Instant) -> FileAttr {
-        let attr = self.entry(node, inode, attrs, began).await;
+    pub(crate) async fn link_reply(
+        &self,
+        node: INodeNo,
+        inode: InodeId,
+        attrs: Attrs,
+        began: Instant,
+    ) -> FileAttr {
+        let attr = self.entry_reply(node, inode, attrs, began).await;
         self.note_exact(node, attr.nlink, attr.size);
         attr
     }
@@ -243,7 +122,7 @@ impl KernelAttrs {
         self: Arc<Self>,
         inode: InodeId,
         node: INodeNo,
-        caller: Caller,
+        caller: Requester,
         is_for_open_file: bool,
     ) -> Result<FileAttr> {
         let thread = caller.thread;
@@ -306,7 +185,7 @@ impl KernelAttrs {
         let must_lower = is_for_open_file && size_max > attrs.size;
         // A raise makes the kernel discard the reply, and a permission check would then use an older one.
         let is_worth_a_raise = || self.pages.need_raises(node) || !must_lower && !is_permission_check();
-        let lowers_for_a_read = || self.is_refresher(thread) && self.sizes.is_lowering_awaited(node);
+        let lowers_for_a_read = || self.kernel.is_own_thread(thread) && self.sizes.is_lowering_awaited(node);
         if self.sizes.may_be_below(node, attrs.size) && is_worth_a_raise() && !lowers_for_a_read() {
             self.sizes.raise(node, attrs.size).await;
         }
@@ -321,7 +200,7 @@ impl KernelAttrs {
     }
 
     /// Runs the `change` that a `SETATTR` asks for, and makes the reply. The change also says whether it has set the size.
-    pub(crate) async fn set_attrs(
+    pub(crate) async fn set_attrs_reply(
         &self,
         inode: InodeId,
         node: INodeNo,
@@ -331,8 +210,11 @@ impl KernelAttrs {
         let _under_way = self.sizes.begin_setattr(node);
         let shared_before = self.sizes.times_shared(node);
         // The refresher's `chown` changes nothing: it only wants a reply that the kernel cannot discard.
-        let (mut attrs, has_set_size) =
-            if self.is_refresher(thread) { (self.client.stat(inode).await?, false) } else { change.await? };
+        let (mut attrs, has_set_size) = if self.kernel.is_own_thread(thread) {
+            (self.client.stat(inode).await?, false)
+        } else {
+            change.await?
+        };
         let _guard = self.sizes.lock_exclusive(node).await;
         // A `stat` that has overtaken this reply may yet be shown this reply's size, which must then be as new.
         let is_overtaken = self.sizes.times_shared(node) != shared_before;
@@ -356,33 +238,8 @@ impl KernelAttrs {
         self.sizes.note_setter(node, thread, attrs.size);
         self.note_exact(node, attrs.links, attrs.size);
         let attr = self.note_reply(node, inode, &attrs, Instant::now());
-        self.permissions.note(inode, node, &attr, ReplyKind::Setattr);
+        self.nodes.note_permissions(node, &attr, ReplyKind::Setattr);
         Ok(attr)
-    }
-
-    /// Makes the kernel's size and pages current, so that a thread which has taken a file lock sees all that the earlier
-    /// holders wrote.
-    pub(crate) async fn catch_up(&self, inode: InodeId, node: INodeNo) -> sixfold_fs::Result<()> {
-        self.pages.drop_all(node).await;
-        self.give_size(inode, node, None).await
-    }
-
-    /// The same for a file that the lock may guard.
-    ///
-    /// One that cannot be read keeps its pages, because the programs that are using them would get `SIGBUS`.
-    pub(crate) async fn catch_up_if_changed(&self, inode: InodeId, node: INodeNo) -> sixfold_fs::Result<()> {
-        match self.client.stat(inode).await {
-            Ok(attrs) if self.pages.follow(node, attrs.ctime).await => {
-                self.give_size(inode, node, None).await
-            }
-            Ok(_) => Ok(()),
-            Err(error) => Err(error),
-        }
-    }
-
-    /// Must come between [`Pages::note_open`] and the reply to that `open`.
-    pub(crate) async fn wait_for_copier(&self, inode: InodeId, node: INodeNo) {
-        self.pages.wait_for_copier(node, || self.refresh(inode, node, Goal::Size)).await;
     }
 
     /// Gives the kernel the size of a file that is being opened or locked.
@@ -413,96 +270,6 @@ impl KernelAttrs {
             self.sizes.raise(node, size).await;
         }
         is_too_large
-    }
-
-    /// Answers a read for the page cache with what `read` gives.
-    ///
-    /// If the read stops short, the kernel fills the pages up with zeroes, and `sendfile` sends those as far as the kernel's
-    /// size goes. The kernel lowers its size to match (`fuse_short_read`), but not if anything has touched its attributes
-    /// meanwhile. So such a read is answered only once the kernel's size is no larger than what the read has found.
-    ///
-    /// That cannot be if a truncation here is waiting for these very pages. A `sendfile` must then try again. A mapping would get
-    /// `SIGBUS` from an error, so it gets its pages, and the truncation drops them.
-    pub(crate) async fn read_pages<F: Future<Output = Result<Bytes>>>(
-        self: &Arc<Self>,
-        from: Position,
-        length: u32,
-        (handle, thread): (FileHandle, u32),
-        read: impl Fn() -> F,
-    ) -> Result<Bytes> {
-        let Position { inode, node, offset } = from;
-        let page_read = self.pages.begin_read(inode, node, offset..offset + u64::from(length), thread);
-        // A call that raises the size from here on finds these pages locked, and deals with them after the reply.
-        let size_at_start = self.sizes.likely(node);
-        let is_for_splice = self.is_for_splice(handle, thread).await;
-        self.follow_page_read(from).await?;
-        let (mut tries, mut lowering) = (0..LOWERING_TRIES_MAX, None);
-        loop {
-            let data = read().await?;
-            let zeroed_from =
-                self.sizes.zeroed_from(from, &data, thread, || self.is_locked(inode, node)).await;
-            let end = (data.len() < length as usize).then_some(offset + data.len() as u64);
-            if let Some(end) = end {
-                self.sizes.note_end(node, end);
-                self.sizes.wait_for_truncation(node).await;
-                let is_above = self.may_have_size_above(inode, node, end).await;
-                if is_above.is_none() {
-                    tries.nth(TRIES_PER_TIMEOUT);
-                }
-                if is_above.unwrap_or(is_for_splice) {
-                    if !self.sizes.is_setter_held_up(node).await && tries.next().is_some() {
-                        lowering.get_or_insert_with(|| self.sizes.await_lowering(node));
-                        // This refresh ends only after our reply, because the kernel goes on to drop the pages that are being read.
-                        self.refresh_later(inode, node, Goal::SizeWhileLocked);
-                        self.client.sleep(THREAD_POLL * tries.start).await;
-                        continue;
-                    }
-                    if self.is_splicing(thread, POLLS_MAX).await {
-                        return Err(Errno::EINTR.into());
-                    }
-                }
-                if page_read.is_overtaken(end) {
-                    continue;
-                }
-            }
-            if is_for_splice {
-                self.pages.drop_after_use(inode, &page_read);
-            }
-            let size = self.sizes.likely_after_read(node, end).into_iter().chain(size_at_start).min();
-            self.pages.end_read(page_read, &data, size, zeroed_from);
-            return Ok(data);
-        }
-    }
-
-    /// Whether a read for the page cache comes through a handle that `sendfile` or `splice` uses. A wrong answer costs only
-    /// time, or leaves the pages as stale as a mapping's.
-    async fn is_for_splice(&self, handle: FileHandle, thread: u32) -> bool {
-        // The thread waits for its first read, but may have gone on by the time that a read ahead arrives.
-        let is_splice = match self.handles.splices(handle) {
-            Some(true) => return true,
-            Some(false) => self.is_splicing(thread, 1).await,
-            None => self.is_splicing(thread, POLLS_MAX).await,
-        };
-        self.handles.note_page_read(handle, is_splice);
-        is_splice
-    }
-
-    async fn is_splicing(&self, thread: u32, polls: usize) -> bool {
-        let Some(watchers) = self.reader_watchers.get() else { return false };
-        Syscall::of_reader(thread, polls, watchers, &self.client).await.is_some_and(|call| call.splices())
-    }
-
-    /// Whether a thread is seen to keep the kernel's lock on the inode.
-    async fn is_locked(&self, inode: InodeId, node: INodeNo) -> bool {
-        self.refresh_within(THREAD_WAIT_MAX, inode, node, Goal::Unlocked).await.is_none()
-    }
-
-    /// Whether the kernel's size is not seen to be `end` or less. Gives nothing if the look takes too long.
-    async fn may_have_size_above(&self, inode: InodeId, node: INodeNo, end: u64) -> Option<bool> {
-        if self.sizes.max(node) <= end {
-            return Some(false);
-        }
-        Some(self.refresh_within(THREAD_WAIT_MAX, inode, node, Goal::SizeAtMost(end)).await?.is_none())
     }
 
     /// Notes that a program's write, copy or allocation has arrived. This must be called in the order of the kernel's requests.
@@ -593,103 +360,11 @@ impl KernelAttrs {
         kind: ReplyKind,
         thread: u32,
     ) {
-        if let Some(changes) = self.permissions.note(inode, node, attr, kind)
-            && !self.is_refresher(thread)
+        if let Some(changes) = self.nodes.note_permissions(node, attr, kind)
+            && !self.kernel.is_own_thread(thread)
             && let Some(taken) = self.refresh(inode, node, Goal::Permissions).await
         {
-            self.permissions.confirm(node, changes, taken);
+            self.nodes.confirm_permissions(node, changes, taken.permissions);
         }
-    }
-
-    /// A request from one of the refresher's threads must never wait for another refresh.
-    fn is_refresher(&self, thread: u32) -> bool {
-        self.refresher.get().is_some_and(|refresher| refresher.has_thread(thread))
-    }
-
-    fn refresh_later(self: &Arc<Self>, inode: InodeId, node: INodeNo, goal: Goal) {
-        let this = self.clone();
-        self.client.spawn(async move { _ = this.refresh(inode, node, goal).await });
-    }
-
-    /// Gives the permissions that the kernel has afterwards, unless the refresh fails or takes too long.
-    async fn refresh(&self, inode: InodeId, node: INodeNo, goal: Goal) -> Option<Permissions> {
-        let limit = if matches!(goal, Goal::Permissions | Goal::Links) {
-            PERMISSION_REFRESH_MAX
-        } else {
-            SIZE_REFRESH_MAX
-        };
-        self.refresh_within(limit, inode, node, goal.clone()).await.unwrap_or_else(|| {
-            tracing::warn!(%inode, ?goal, "waited {limit:?} for the kernel to take an inode's attributes");
-            None
-        })
-    }
-
-    /// Gives nothing if the time runs out.
-    async fn refresh_within(
-        &self,
-        limit: Duration,
-        inode: InodeId,
-        node: INodeNo,
-        goal: Goal,
-    ) -> Option<Option<Permissions>> {
-        let refresher = self.refresher.get()?;
-        let refresh = async {
-            let by = |route| refresher.refresh(inode, node, route, goal.clone());
-            let mut taken = by(Route::Number).await;
-            if taken == Err(Miss::Unreached)
-                && inode.is_directory()
-                && let Some(path) = self.in_time(self.path_of(inode)).await
-            {
-                taken = by(Route::Path(path)).await;
-            }
-            if taken == Err(Miss::Unreached) && self.handles.is_open(inode) {
-                taken = by(Route::Descriptor).await;
-            }
-            taken.ok()
-        };
-        let wait = wait_in_steps(limit, |step| self.client.sleep(step));
-        let Either::Left((taken, _)) = select(pin!(refresh), pin!(wait)).await else { return None };
-        Some(taken)
-    }
-}
-
-/// Waits for `limit` while the mount is running. A pause of the mount stops the refresher too, so a pause must use up
-/// one step of the wait, and not all of it.
-async fn wait_in_steps<F: Future>(limit: Duration, sleep: impl Fn(Duration) -> F) {
-    for _ in 0..WAIT_STEPS {
-        sleep(limit / WAIT_STEPS).await;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::cell::Cell;
-    use std::future::poll_fn;
-    use std::task::Poll;
-
-    use futures::FutureExt;
-
-    use super::*;
-
-    const LIMIT: Duration = Duration::from_secs(1);
-
-    /// For how long a mount runs until its wait is over, if it is paused for `pause` after its first millisecond.
-    fn running_time(pause: Duration) -> Duration {
-        let now = &Cell::new(Duration::ZERO);
-        let sleep = |time| {
-            let until = now.get() + time;
-            poll_fn(move |_| if now.get() < until { Poll::Pending } else { Poll::Ready(()) })
-        };
-        let (mut wait, mut pause_to_come) = (pin!(wait_in_steps(LIMIT, sleep)), pause);
-        while wait.as_mut().now_or_never().is_none() {
-            now.set(now.get() + Duration::from_millis(1) + std::mem::take(&mut pause_to_come));
-        }
-        now.get() - pause
-    }
-
-    #[test]
-    fn a_long_pause_of_the_mount_leaves_the_refresher_most_of_its_time() {
-        assert_eq!(running_time(Duration::ZERO), LIMIT);
-        assert!((LIMIT * 3 / 4..LIMIT).contains(&running_time(60 * LIMIT)));
     }
 }

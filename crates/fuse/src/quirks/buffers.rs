@@ -49,12 +49,12 @@ pub(super) struct MappedPart {
 }
 
 /// The thread that waits for a read's reply, and the device number of the mount.
-pub(super) struct Reader {
+pub(super) struct BufferOwner {
     pub(super) thread: u32,
     pub(super) device: Device,
 }
 
-impl Reader {
+impl BufferOwner {
     /// Where the reply with these `bytes` of a file lands in shared mappings. `is_source` knows that file by its number.
     pub(super) fn mapped_parts(
         &self,

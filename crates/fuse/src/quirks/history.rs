@@ -24,7 +24,7 @@ use super::syscall::Syscall;
 use crate::ops::Place;
 
 /// The kernel gives this number for every thread outside the mount's process namespace.
-pub(super) const HIDDEN: u32 = 0;
+pub(crate) const HIDDEN: u32 = 0;
 
 /// A rename has two names. All hidden threads share one history, which therefore keeps more lookups.
 const LOOKUPS_MAX: usize = 2;
@@ -34,37 +34,37 @@ const PRUNE_AT_MIN: usize = 1024;
 
 /// A name that was looked up, and the answer.
 #[derive(Clone)]
-pub(super) struct Lookup {
-    pub(super) place: Place,
-    pub(super) inode: InodeId,
-    pub(super) node: INodeNo,
-    pub(super) links: u32,
-    pub(super) began: Instant,
+pub(crate) struct Lookup {
+    pub(crate) place: Place,
+    pub(crate) inode: InodeId,
+    pub(crate) node: INodeNo,
+    pub(crate) links: u32,
+    pub(crate) began: Instant,
 }
 
 /// What a thread's history says about its next lookup.
 #[derive(Default)]
-pub(super) struct Context {
+pub(crate) struct Context {
     /// The rename's source, if this lookup is for its target.
-    pub(super) source: Option<Lookup>,
+    pub(crate) source: Option<Lookup>,
     /// The rename's other directory, if it has two. The caller then holds the kernel's rename lock.
-    pub(super) other_dir: Option<INodeNo>,
+    pub(crate) other_dir: Option<INodeNo>,
     /// The thread is [`HIDDEN`], so nothing is known, and any lookup may be for a rename.
-    pub(super) is_hidden: bool,
+    pub(crate) is_hidden: bool,
 }
 
 /// A system call that has met `ESTALE`, or may have.
 #[derive(Clone)]
-pub(super) struct Risk {
+pub(crate) struct Risk {
     /// The call, unless `/proc` hides it. The thread's requests belong to it until `/proc` shows another.
-    pub(super) call: Option<Syscall>,
-    pub(super) at: Instant,
+    pub(crate) call: Option<Syscall>,
+    pub(crate) at: Instant,
     /// A lookup that has asked the kernel to move a directory's node, while nothing shows how that has ended.
-    pub(super) pending_move: Option<Lookup>,
+    pub(crate) pending_move: Option<Lookup>,
 }
 
 #[derive(Default)]
-pub(super) struct RequestHistory {
+pub(crate) struct RequestHistory {
     by_thread: HashMap<u32, ThreadHistory>,
     prune_at: usize,
 }
@@ -89,7 +89,7 @@ struct ThreadHistory {
 
 impl RequestHistory {
     /// Drops what the thread found at this place before, since the lookup may now find nothing.
-    pub(super) fn begin_lookup(&mut self, thread: u32, place: &Place) -> Context {
+    pub(crate) fn begin_lookup(&mut self, thread: u32, place: &Place) -> Context {
         let history = self.of(thread);
         // The kernel looks a name up twice in a row if the first answer was not what it remembered.
         if let Some(index) = history.lookups.iter().position(|lookup| lookup.place == *place) {
@@ -106,7 +106,7 @@ impl RequestHistory {
         Context { source: source.cloned(), other_dir, is_hidden: false }
     }
 
-    pub(super) fn note_lookup(&mut self, thread: u32, lookup: Lookup) {
+    pub(crate) fn note_lookup(&mut self, thread: u32, lookup: Lookup) {
         let history = self.of(thread);
         if !lookup.inode.is_directory() {
             history.file = Some(lookup.clone());
@@ -116,67 +116,67 @@ impl RequestHistory {
         history.lookups_since_getattr = (history.lookups_since_getattr + 1).min(history.lookups.len());
     }
 
-    pub(super) fn note_getattr(&mut self, thread: u32, node: INodeNo) {
+    pub(crate) fn note_getattr(&mut self, thread: u32, node: INodeNo) {
         let history = self.of(thread);
         (history.checked, history.lookups_since_getattr) = (Some(node), 0);
         history.checked_at = Some(Instant::now());
     }
 
-    pub(super) fn has_checked_since(&self, thread: u32, time: Instant) -> bool {
+    pub(crate) fn has_checked_since(&self, thread: u32, time: Instant) -> bool {
         self.by_thread.get(&thread).is_some_and(|history| history.checked_at > Some(time))
     }
 
     /// Notes that the thread's call will look nothing more up.
-    pub(super) fn end_call(&mut self, thread: u32) {
+    pub(crate) fn end_call(&mut self, thread: u32) {
         let history = self.of(thread);
         (history.file, history.risk, history.is_past_target) = (None, None, false);
     }
 
     /// Whether the thread, if it is in a rename, may have taken that call's locks.
-    pub(super) fn is_past_target(&self, thread: u32) -> bool {
+    pub(crate) fn is_past_target(&self, thread: u32) -> bool {
         self.by_thread.get(&thread).is_some_and(|history| history.is_past_target)
     }
 
-    pub(super) fn follow_next(&mut self, thread: u32, node: INodeNo, from: &Place) {
+    pub(crate) fn follow_next(&mut self, thread: u32, node: INodeNo, from: &Place) {
         self.of(thread).to_follow = Some((node, from.clone()));
     }
 
-    pub(super) fn take_to_follow(&mut self, thread: u32) -> Option<(INodeNo, Place)> {
+    pub(crate) fn take_to_follow(&mut self, thread: u32) -> Option<(INodeNo, Place)> {
         self.by_thread.get_mut(&thread)?.to_follow.take()
     }
 
-    pub(super) fn last_file(&self, thread: u32) -> Option<Lookup> {
+    pub(crate) fn last_file(&self, thread: u32) -> Option<Lookup> {
         self.by_thread.get(&thread)?.file.clone()
     }
 
-    pub(super) fn set_risk(&mut self, thread: u32, risk: Option<Risk>) {
+    pub(crate) fn set_risk(&mut self, thread: u32, risk: Option<Risk>) {
         self.of(thread).risk = risk;
     }
 
-    pub(super) fn risk(&self, thread: u32) -> Option<Risk> {
+    pub(crate) fn risk(&self, thread: u32) -> Option<Risk> {
         self.by_thread.get(&thread)?.risk.clone().filter(|risk| risk.at.elapsed() < ESTALE_REPEAT_MAX)
     }
 
     /// Ends the thread's risk, if its pending move is of this node.
-    pub(super) fn take_move(&mut self, thread: u32, node: INodeNo) -> Option<Lookup> {
+    pub(crate) fn take_move(&mut self, thread: u32, node: INodeNo) -> Option<Lookup> {
         let is_of_node = |risk: &mut Risk| risk.pending_move.as_ref().is_some_and(|it| it.node == node);
         self.by_thread.get_mut(&thread)?.risk.take_if(is_of_node)?.pending_move
     }
 
     /// Whether the thread has just come to this node by a name, and not by `.`, `..` or a descriptor.
-    pub(super) fn has_just_found(&self, thread: u32, node: INodeNo) -> bool {
+    pub(crate) fn has_just_found(&self, thread: u32, node: INodeNo) -> bool {
         let last = self.by_thread.get(&thread).and_then(|history| history.lookups.front());
         last.is_some_and(|lookup| lookup.node == node && lookup.began.elapsed() < ESTALE_REPEAT_MAX)
     }
 
     /// How long ago the thread's last lookup of this node began, if that is among its latest.
-    pub(super) fn age_of_lookup(&self, thread: u32, node: INodeNo) -> Option<Duration> {
+    pub(crate) fn age_of_lookup(&self, thread: u32, node: INodeNo) -> Option<Duration> {
         let found = self.by_thread.get(&thread)?.lookups.iter().find(|lookup| lookup.node == node);
         found.map(|lookup| lookup.began.elapsed())
     }
 
     /// What the kernel has in hand for a name that this thread is removing or renaming.
-    pub(super) fn found_at(&self, thread: u32, place: &Place) -> Option<Lookup> {
+    pub(crate) fn found_at(&self, thread: u32, place: &Place) -> Option<Lookup> {
         self.by_thread.get(&thread)?.lookups.iter().find(|lookup| lookup.place == *place).cloned()
     }
 

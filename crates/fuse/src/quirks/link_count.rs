@@ -13,7 +13,7 @@
 
 use std::time::Instant;
 
-pub(super) struct LinkCount {
+pub(crate) struct LinkCount {
     min: u32,
     /// The kernel can subtract an unlink twice, if its caller was not seen to wake.
     has_lost_a_link: bool,
@@ -24,56 +24,56 @@ pub(super) struct LinkCount {
 
 /// A thread that is removing one of the file's names, and may not have subtracted it yet.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) struct Remover {
-    pub(super) thread: u32,
+pub(crate) struct Remover {
+    pub(crate) thread: u32,
     /// The count before the removal.
     links: u32,
-    pub(super) answered_at: Option<Instant>,
+    pub(crate) answered_at: Option<Instant>,
 }
 
 impl LinkCount {
     /// For a node that has not been given to the kernel yet.
-    pub(super) fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self { min: u32::MAX, has_lost_a_link: false, remover: None, exact_at: None }
     }
 
     /// Notes a reply that the kernel may discard, to a request that arrived at `began`.
-    pub(super) fn note(&mut self, links: u32, began: Instant) {
+    pub(crate) fn note(&mut self, links: u32, began: Instant) {
         if self.exact_at.is_none_or(|at| at <= began) {
             self.min = self.min.min(links);
         }
     }
 
     /// Notes the reply to a `link` or a `SETATTR`. Their callers hold the kernel lock that an `unlink` needs.
-    pub(super) fn note_exact(&mut self, links: u32) {
+    pub(crate) fn note_exact(&mut self, links: u32) {
         *self = Self { min: links, has_lost_a_link: false, remover: None, exact_at: Some(Instant::now()) };
     }
 
     /// Must come before one of the file's names is removed or replaced, by a thread whose lookup has found so many `links`.
-    pub(super) fn begin_unlink(&mut self, thread: u32, links: u32) {
+    pub(crate) fn begin_unlink(&mut self, thread: u32, links: u32) {
         self.has_lost_a_link = true;
         self.remover = Some(Remover { thread, links: links.max(self.min), answered_at: None });
     }
 
     /// Must come just before the removal is answered, whatever its result.
-    pub(super) fn answer_remover(&mut self) {
+    pub(crate) fn answer_remover(&mut self) {
         self.remover.iter_mut().for_each(|remover| remover.answered_at = Some(Instant::now()));
     }
 
     /// The thread that may yet subtract a link which this count already lacks.
-    pub(super) fn remover_of(&self, links: u32) -> Option<Remover> {
+    pub(crate) fn remover_of(&self, links: u32) -> Option<Remover> {
         self.remover.filter(|remover| (1..remover.links).contains(&links))
     }
 
-    pub(super) fn note_finished(&mut self, remover: Remover) {
+    pub(crate) fn note_finished(&mut self, remover: Remover) {
         self.remover.take_if(|other| *other == remover);
     }
 
-    pub(super) fn end_unlink(&mut self) {
+    pub(crate) fn end_unlink(&mut self) {
         self.min = self.min.saturating_sub(1);
     }
 
-    pub(super) fn may_be_below(&self, links: u32) -> bool {
+    pub(crate) fn may_be_below(&self, links: u32) -> bool {
         self.has_lost_a_link || self.min < links
     }
 }

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use fuser::{INodeNo, OpenAccMode, OpenFlags};
@@ -23,9 +23,10 @@ use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::{SPLICE_GRACE, SPLICED_PAGES_KEPT_FOR, THREAD_POLL, THREAD_WAIT_MAX};
 use sixfold_protocol::{InodeId, WallTime};
 
-use super::notifications::Notifications;
+use super::ProcReaders;
 use super::twins::Twins;
-use super::waking::{Progress, Waking, Watchers};
+use super::waking::{Progress, Waking};
+use crate::kernel::Kernel;
 
 /// The memory for twins. Beyond it the kernel is made to drop the pages that were read longest ago.
 const TWIN_BYTES_MAX: usize = 256 << 20;
@@ -40,8 +41,8 @@ pub(crate) struct Pages {
     /// kept apart from a mount's thousands of libraries.
     writably_mapped: Mutex<HashMap<INodeNo, InodeId>>,
     twins: Mutex<Twins>,
-    notifications: OnceLock<Arc<Notifications>>,
-    watchers: OnceLock<Arc<Watchers>>,
+    kernel: Arc<dyn Kernel>,
+    proc: ProcReaders,
 }
 
 #[derive(Default)]
@@ -104,24 +105,19 @@ impl PageRead {
 }
 
 impl Pages {
-    pub(super) fn new(client: Client) -> Self {
+    pub(crate) fn new(client: Client, kernel: Arc<dyn Kernel>, proc: ProcReaders) -> Self {
         Self {
             client,
             files: Mutex::default(),
             in_use: Mutex::default(),
             writably_mapped: Mutex::default(),
             twins: Mutex::default(),
-            notifications: OnceLock::new(),
-            watchers: OnceLock::new(),
+            kernel,
+            proc,
         }
     }
 
-    pub(super) fn attach(&self, notifications: Arc<Notifications>, watchers: Arc<Watchers>) {
-        _ = self.watchers.set(watchers);
-        _ = self.notifications.set(notifications);
-    }
-
-    pub(super) fn forget(&self, node: INodeNo) {
+    pub(crate) fn forget(&self, node: INodeNo) {
         self.files.lock().remove(&node);
         self.in_use.lock().remove(&node);
         self.writably_mapped.lock().remove(&node);
@@ -182,12 +178,12 @@ impl Pages {
     ///
     /// The copier has the inode's lock until it has finished. `pass_lock` waits for that lock, where `/proc` leaves a doubt.
     pub(super) async fn wait_for_copier<F: Future>(&self, node: INodeNo, pass_lock: impl Fn() -> F) {
-        let (Some(watchers), mut waking) = (self.watchers.get(), Waking::default()) else { return };
+        let mut waking = Waking::default();
         while self.may_have_stores(node)
             && let Some(copy) = self.with(node, |file| file.copy).flatten()
         {
             let progress = match copy.answered_at {
-                Some(_) => watchers.progress(copy.thread, &mut waking).await,
+                Some(_) => self.proc.progress(copy.thread, &mut waking).await,
                 None => Progress::Runnable,
             };
             match progress {
@@ -405,9 +401,9 @@ impl Pages {
 
     /// The thread whose read was answered `at` that time may still be waiting for a processor.
     async fn wait_for_reader(&self, thread: u32, at: Instant) {
-        let (Some(watchers), mut waking) = (self.watchers.get(), Waking::default()) else { return };
+        let mut waking = Waking::default();
         while at.elapsed() < THREAD_WAIT_MAX
-            && watchers.progress(thread, &mut waking).await == Progress::Runnable
+            && self.proc.progress(thread, &mut waking).await == Progress::Runnable
         {
             self.client.sleep(THREAD_POLL).await;
         }
@@ -432,9 +428,8 @@ impl Pages {
 
     /// Drops every page that has any of these bytes.
     async fn drop_range(&self, node: INodeNo, bytes: Range<u64>) {
-        let Some(notifications) = self.notifications.get() else { return };
         let began = Instant::now();
-        notifications.drop_pages(node, bytes.clone()).await;
+        self.kernel.drop_pages(node, bytes.clone()).await;
         self.twins.lock().remove(node, bytes, began);
     }
 

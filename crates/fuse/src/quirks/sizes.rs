@@ -15,7 +15,7 @@
 
 use std::ops::RangeBounds;
 use std::pin::pin;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use fuser::INodeNo;
@@ -28,18 +28,19 @@ use sixfold_protocol::timing::{CALLER_DELAY_MAX, THREAD_POLL, THREAD_WAIT_MAX, T
 use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 
 use super::Pages;
+use super::ProcReaders;
 use super::ends::Ends;
-use super::notifications::Notifications;
 use super::syscall::Syscall;
-use super::waking::{Progress, Waking, Watchers};
+use super::waking::{Progress, Waking};
+use crate::kernel::Kernel;
 use crate::ops::Position;
 
-pub(super) struct Sizes {
+pub(crate) struct Sizes {
     client: Client,
     files: Mutex<HashMap<INodeNo, Told>>,
     pages: Arc<Pages>,
-    notifications: OnceLock<Arc<Notifications>>,
-    watchers: OnceLock<Arc<Watchers>>,
+    kernel: Arc<dyn Kernel>,
+    proc: ProcReaders,
 }
 
 /// The kernel discards a reply that has raced with another, so it may have any size that it was told.
@@ -124,19 +125,8 @@ impl Drop for Setattr<'_> {
 }
 
 impl Sizes {
-    pub(super) fn new(client: Client, pages: Arc<Pages>) -> Self {
-        Self {
-            client,
-            files: Mutex::default(),
-            pages,
-            notifications: OnceLock::new(),
-            watchers: OnceLock::new(),
-        }
-    }
-
-    pub(super) fn attach(&self, notifications: Arc<Notifications>, watchers: Arc<Watchers>) {
-        _ = self.watchers.set(watchers);
-        _ = self.notifications.set(notifications);
+    pub(crate) fn new(client: Client, pages: Arc<Pages>, kernel: Arc<dyn Kernel>, proc: ProcReaders) -> Self {
+        Self { client, files: Mutex::default(), pages, kernel, proc }
     }
 
     /// Must come before the kernel is told `size`, in reply to a request that arrived at `began`.
@@ -333,11 +323,6 @@ impl Sizes {
         });
     }
 
-    /// Notes that a thread's call has returned, so that no raise need wait for it where `/proc` cannot show that.
-    pub(super) fn note_finished(&self, node: INodeNo, thread: u32) {
-        self.with(node, |told| told.setter.take_if(|setter| setter.thread == thread));
-    }
-
     /// Must come just before a write that stops at `kernel_end` is answered.
     pub(super) fn note_writer(&self, node: INodeNo, thread: u32, kernel_end: u64) {
         let writer = Some(Setter { thread, size: kernel_end, answered_at: Instant::now() });
@@ -357,7 +342,7 @@ impl Sizes {
         });
     }
 
-    pub(super) fn forget(&self, node: INodeNo) {
+    pub(crate) fn forget(&self, node: INodeNo) {
         self.files.lock().remove(&node);
     }
 
@@ -394,13 +379,6 @@ impl Sizes {
         Some(Guard::Exclusive(self.with(node, |told| told.lock.clone())?.write_owned().await))
     }
 
-    /// Keeps the kernel from taking a size, or any other attribute, from the reply to a request that has arrived.
-    pub(super) async fn void_replies(&self, node: INodeNo) {
-        if let Some(notifications) = self.notifications.get() {
-            notifications.void_replies(node).await;
-        }
-    }
-
     /// Makes the kernel's size at least `size`. The caller must hold the lock, which keeps further setters away.
     ///
     /// The kernel drops its pages when it sees a new size, and so does this.
@@ -425,32 +403,28 @@ impl Sizes {
     }
 
     async fn raise_and_drop(&self, node: INodeNo, size: u64, drop_from: u64) {
-        let Some(notifications) = self.notifications.get().filter(|_| size > 0) else { return };
+        if size == 0 {
+            return;
+        }
         if self.with(node, |told| told.setter).flatten().is_some_and(|setter| setter.size < size) {
             self.wait_for_setter(node).await;
         }
         let Some(lowered_at) = self.with(node, |told| told.begin_raise(size)) else { return };
         self.with(node, |told| told.raises_under_way += 1);
-        let has_finished = self.notify_raise(notifications, node, size, drop_from).await;
+        let has_finished = self.notify_raise(node, size, drop_from).await;
         self.with(node, |told| told.raises_under_way = told.raises_under_way.saturating_sub(1));
         if has_finished {
             self.with(node, |told| told.end_raise(size, lowered_at));
         }
     }
 
-    async fn notify_raise(
-        &self,
-        notifications: &Notifications,
-        node: INodeNo,
-        size: u64,
-        drop_from: u64,
-    ) -> bool {
+    async fn notify_raise(&self, node: INodeNo, size: u64, drop_from: u64) -> bool {
         self.pages.drop_tail(node, size).await;
         let mut raising = pin!(async {
-            notifications.raise(node, size).await;
+            self.kernel.raise(node, size).await;
             self.note_rise(node, size);
             // This comes last, because a page whose read began any earlier has a twin that allows for the old size.
-            notifications.drop_pages(node, drop_from..u64::MAX).await;
+            self.kernel.drop_pages(node, drop_from..u64::MAX).await;
         });
         let began = Instant::now();
         while let Either::Right(_) =
@@ -512,11 +486,9 @@ impl Sizes {
 
     /// Waits until a setter has got as far as it can without us, for as long as that matters.
     async fn watch(&self, setter: Setter, matters: impl Fn() -> bool) -> Progress {
-        let (Some(watchers), mut waking) = (self.watchers.get(), Waking::default()) else {
-            return Progress::Unknown;
-        };
+        let mut waking = Waking::default();
         while matters() {
-            match watchers.progress(setter.thread, &mut waking).await {
+            match self.proc.progress(setter.thread, &mut waking).await {
                 Progress::Unknown if setter.answered_at.elapsed() < THREAD_WAIT_MAX => {}
                 // The setter needs nothing from the mount, so this wait needs no limit.
                 Progress::Runnable => {}

@@ -25,7 +25,7 @@ pub(super) fn exist_at((major, minor): Device, path: &[u8]) -> bool {
 }
 
 /// Where this mount namespace shows the top of the volume, which may have been moved since it was mounted.
-pub(super) fn tops((major, minor): Device) -> Vec<PathBuf> {
+pub(crate) fn tops((major, minor): Device) -> Vec<PathBuf> {
     let (device, table) = (format!("{major}:{minor}"), fs::read("/proc/self/mountinfo").unwrap_or_default());
     let table = String::from_utf8_lossy(&table);
     let unescape = |path: String, letter: char| path.replace(&code(letter), &letter.to_string());

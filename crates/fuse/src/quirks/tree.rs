@@ -1,71 +1,50 @@
 //! Answers each lookup with a node from which the kernel will draw no wrong conclusion.
 
-use std::sync::OnceLock;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
-use sixfold_cluster::Connection;
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::item::{DirEntry, Name};
 use sixfold_fs::{Client, Error, Rename};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::{CALLER_MEMORY_WAIT_MAX, THREAD_POLL};
 
-use super::history::{Context, Lookup, RequestHistory, Risk};
+use super::ProcReaders;
+use super::history::{Lookup, RequestHistory, Risk};
 use super::link_count::LinkCount;
-use super::nodes::{Found, Nodes};
 use super::repeats::Repeats;
 use super::source::Source;
 use super::syscall::Syscall;
-use super::waiters::Waiters;
-use super::waking::Watchers;
 use super::{submounts, working_directories};
 use crate::failure::{Failure, Result};
-use crate::kernel::SPARES_MOUNTS;
+use crate::kernel::{Lane, SPARES_MOUNTS};
 use crate::mount_point::Device;
+use crate::nodes::{Found, Nodes};
 use crate::ops::Place;
-
-const SEARCHERS_MAX: usize = 8;
 
 /// A model of the kernel's tree of nodes. It must be told of every request that changes that tree.
 pub(crate) struct KernelTree {
     client: Client,
-    nodes: Mutex<Nodes>,
+    nodes: Arc<Nodes>,
     history: Mutex<RequestHistory>,
     repeats: Repeats,
-    device: OnceLock<Device>,
-    searchers: OnceLock<Waiters>,
-    memory_readers: OnceLock<Watchers>,
+    device: Device,
+    proc: ProcReaders,
 }
 
 impl KernelTree {
-    pub(crate) fn new(client: Client) -> Self {
-        let (nodes, history) = Default::default();
-        Self {
-            repeats: Repeats::new(client.clone()),
-            client,
-            nodes,
-            history,
-            device: OnceLock::new(),
-            searchers: OnceLock::new(),
-            memory_readers: OnceLock::new(),
-        }
-    }
-
-    /// Supplies the mount's device number.
-    pub(super) fn attach(&self, device: Device, connection: Connection) {
-        _ = self.device.set(device);
-        _ = self.memory_readers.set(Watchers::new(connection.clone()));
-        _ = self.searchers.set(Waiters::new("searcher", SEARCHERS_MAX, None, connection));
+    pub(crate) fn new(client: Client, nodes: Arc<Nodes>, proc: ProcReaders, device: Device) -> Self {
+        Self { repeats: Repeats::new(client.clone()), client, nodes, history: Mutex::default(), device, proc }
     }
 
     pub(crate) fn device(&self) -> Option<Device> {
-        self.device.get().copied()
+        Some(self.device)
     }
 
     pub(crate) fn inode(&self, node: INodeNo) -> InodeId {
-        self.nodes.lock().inode(node)
+        self.nodes.inode(node)
     }
 
     /// Runs the `search` for a name, and chooses the node with which the kernel is answered.
@@ -87,7 +66,7 @@ impl KernelTree {
         } else {
             (None, search().await?)
         };
-        let mut found = Found::plain(place, inode, began, context);
+        let mut found = Found::plain(place, inode, began);
         if let Some(source) = &context.source
             && !self.are_hard_links(source, place, inode, &attrs).await
         {
@@ -127,11 +106,12 @@ impl KernelTree {
     /// Whether this may be the name that a `mkdir` or the like is to make. The kernel repeats such a call after `ESTALE` from
     /// any lookup but that one (`filename_create`).
     async fn is_to_be_made(&self, place: &Place, call: Option<&Syscall>, thread: u32) -> bool {
-        let Some((path, readers)) = call.and_then(Syscall::new_path).zip(self.memory_readers.get()) else {
+        let Some(path) = call.and_then(Syscall::new_path) else {
             return false;
         };
         let read = move || Some(Source::new(thread, path, None)?.read(0..libc::PATH_MAX as u64));
-        let bytes = readers.look(CALLER_MEMORY_WAIT_MAX, read).await.flatten().unwrap_or_default();
+        let bytes =
+            self.proc.look(Lane::Memory, CALLER_MEMORY_WAIT_MAX, read).await.flatten().unwrap_or_default();
         let path = bytes.split(|&byte| byte == 0).next().unwrap_or_default();
         path.rsplit(|&byte| byte == b'/')
             .find(|name| !name.is_empty())
@@ -237,7 +217,7 @@ impl KernelTree {
 
     /// The node for a name that a request has made, or has lost a race to make.
     pub(crate) fn enter(&self, place: &Place, inode: InodeId, began: Instant) -> INodeNo {
-        self.nodes.lock().enter(&Found::plain(place, inode, began, &Context::default())).0
+        self.nodes.lock().enter(&Found::plain(place, inode, began)).0
     }
 
     /// Counts the lookup that comes with the reply to a `link`.
@@ -250,13 +230,9 @@ impl KernelTree {
         self.nodes.lock().enter_by_number(node)
     }
 
-    /// Runs `on_last` if the kernel has now forgotten the node, before any lookup can make the node anew.
-    pub(super) fn forget(&self, node: INodeNo, lookups: u64, on_last: impl FnOnce()) {
-        let mut nodes = self.nodes.lock();
-        if nodes.forget(node, lookups) {
-            self.repeats.forget(node);
-            on_last();
-        }
+    /// Notes that the kernel has forgotten a node.
+    pub(crate) fn forget(&self, node: INodeNo) {
+        self.repeats.forget(node);
     }
 
     /// Notes that a thread is about to get `ESTALE`.
@@ -304,7 +280,7 @@ impl KernelTree {
     ) -> Result<()> {
         let victim = self.in_hand(thread, place);
         self.change_names(victim.as_ref(), &[], thread, remove).await?;
-        victim.into_iter().for_each(|victim| self.nodes.lock().note_removal(victim.node, place));
+        victim.into_iter().for_each(|victim| self.nodes.lock().note_removal(victim.node));
         Ok(())
     }
 
@@ -322,10 +298,10 @@ impl KernelTree {
         let moved = names[..if how == Rename::Exchange { 2 } else { 1 }].iter().flatten();
         let moved = moved.map(|name| name.inode).filter(|inode| inode.is_directory()).collect();
         let ([source, target], mut nodes) = (names.map(|name| Some(name?.node)), self.nodes.lock());
-        source.into_iter().for_each(|node| nodes.note_rename(node, from, to));
+        source.into_iter().for_each(|node| nodes.note_rename(node, to));
         match target {
-            Some(node) if how == Rename::Exchange => nodes.note_rename(node, to, from),
-            Some(node) => nodes.note_removal(node, to),
+            Some(node) if how == Rename::Exchange => nodes.note_rename(node, from),
+            Some(node) => nodes.note_removal(node),
             None => {}
         }
         Ok(moved)
@@ -513,6 +489,6 @@ impl KernelTree {
         search: impl FnOnce(Device) -> T + Send + 'static,
     ) -> Option<T> {
         let device = self.device()?;
-        self.searchers.get()?.run(move || search(device)).await
+        self.proc.read(Lane::Search, move || search(device)).await
     }
 }

@@ -4,25 +4,15 @@
 //! closed, and so for the mount. So no task reads that file itself.
 
 use std::fs;
-use std::pin::pin;
-use std::time::Duration;
 
-use futures::future::{Either, select};
-use sixfold_cluster::Connection;
 use sixfold_protocol::timing::THREAD_WAIT_MAX;
 
+use super::ProcReaders;
 use super::syscall::MAY_READ_PROC;
-use super::waiters::Waiters;
+use crate::kernel::Lane;
 
-const THREADS_MAX: usize = 16;
 /// A thread needs microseconds to finish with an answer. One tick may be charged to it for less than that.
 const TICKS_MIN: u64 = 2;
-
-/// The threads that read `/proc`.
-pub(super) struct Watchers {
-    connection: Connection,
-    waiters: Waiters,
-}
 
 /// What has been seen of one thread.
 #[derive(Default)]
@@ -44,28 +34,17 @@ pub(super) enum Progress {
     Unknown,
 }
 
-impl Watchers {
-    pub(super) fn new(connection: Connection) -> Self {
-        Self { waiters: Waiters::new("watcher", THREADS_MAX, None, connection.clone()), connection }
-    }
-
-    /// Runs `read`, which may wait for the mount. Gives nothing if it takes longer than `limit`.
-    pub(super) async fn look<T: Send + 'static>(
-        &self,
-        limit: Duration,
-        read: impl FnOnce() -> T + Send + 'static,
-    ) -> Option<T> {
-        let timer = pin!(self.connection.client().sleep(limit));
-        let Either::Left((seen, _)) = select(pin!(self.waiters.run(read)), timer).await else { return None };
-        seen
-    }
-
+impl ProcReaders {
     pub(super) async fn progress(&self, thread: u32, waking: &mut Waking) -> Progress {
         if !*MAY_READ_PROC || thread == 0 {
             return Progress::Unknown;
         }
         // The file one level up adds the times of all the process's threads.
-        match self.look(THREAD_WAIT_MAX, move || fs::read(format!("/proc/{thread}/task/{thread}/stat"))).await
+        match self
+            .look(Lane::Progress, THREAD_WAIT_MAX, move || {
+                fs::read(format!("/proc/{thread}/task/{thread}/stat"))
+            })
+            .await
         {
             Some(Ok(line)) => waking.judge(&String::from_utf8_lossy(&line)),
             Some(Err(_)) => Progress::Finished,

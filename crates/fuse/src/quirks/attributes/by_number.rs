@@ -14,14 +14,14 @@ use sixfold_cluster::Connection;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::PERMISSION_REFRESH_MAX;
 
-use super::{Goal, KernelAttrs, ReplyKind, file_attr};
+use super::{Goal, Mount, ReplyKind, file_attr};
 use crate::failure::Result;
-use crate::quirks::refresher::{BY_NUMBER_NAME, OPENS_HANDLES};
+use crate::kernel::{BY_NUMBER_NAME, OPENS_HANDLES};
 
 /// The directory's node. Inodes have lower numbers, and aliases higher ones.
 pub(crate) const BY_NUMBER: INodeNo = INodeNo(InodeId::END.0);
 
-impl KernelAttrs {
+impl Mount {
     /// Has the kernel look the directory up. That takes the root's lock, which a caller may hold when it needs a refresh.
     pub(crate) fn enter_by_number(self: Arc<Self>, connection: &Connection) {
         if *OPENS_HANDLES {
@@ -39,7 +39,7 @@ impl KernelAttrs {
     /// Whether a lookup is of this directory or in it.
     pub(crate) fn is_by_number(&self, dir: INodeNo, name: &[u8], thread: u32) -> bool {
         dir == BY_NUMBER
-            || dir == INodeNo::ROOT && name == BY_NUMBER_NAME.as_bytes() && self.is_refresher(thread)
+            || dir == INodeNo::ROOT && name == BY_NUMBER_NAME.as_bytes() && self.kernel.is_own_thread(thread)
     }
 
     /// The directory's own attributes.
@@ -61,7 +61,7 @@ impl KernelAttrs {
             blksize: 0,
             flags: 0,
         };
-        if self.is_refresher(thread) { Ok(attr) } else { Err(Errno::EACCES.into()) }
+        if self.kernel.is_own_thread(thread) { Ok(attr) } else { Err(Errno::EACCES.into()) }
     }
 
     /// The reply to such a lookup.
@@ -78,14 +78,14 @@ impl KernelAttrs {
         self.sizes.latest(node).ok_or(Errno::ENOENT)?;
         let inode = self.tree.inode(node);
         let attrs = self.client.permissions(inode).await?;
-        self.sizes.void_replies(node).await;
+        self.kernel.void_replies(node).await;
         let size = self.sizes.latest(node).ok_or(Errno::ENOENT)?;
         if !self.tree.enter_by_number(node) {
             return Err(Errno::ENOENT.into());
         }
         let attr = FileAttr { ino: node, size, ..file_attr(inode, &attrs) };
         self.tree.with_link_count(node, |count| count.note(attr.nlink, began));
-        self.permissions.note(inode, node, &attr, ReplyKind::Entry);
+        self.nodes.note_permissions(node, &attr, ReplyKind::Entry);
         Ok(attr)
     }
 }

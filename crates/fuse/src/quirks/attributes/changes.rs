@@ -20,8 +20,8 @@ use sixfold_protocol::timing::{NOTICE_PATIENCE, THREAD_POLL, TRUNCATION_HOLD_UP_
 use sixfold_protocol::watch::Interest;
 use sixfold_protocol::{InodeId, WallTime};
 
-use super::{Goal, KernelAttrs, ReplyKind, file_attr};
-use crate::caller::Caller;
+use super::{Goal, Mount, ReplyKind, file_attr};
+use crate::caller::Requester;
 use crate::failure::Result;
 use crate::ops::Position;
 
@@ -30,7 +30,7 @@ const NO_THREAD: u32 = 0;
 
 /// The nodes that are open. An inode can have several.
 #[derive(Clone, Default)]
-pub(super) struct OpenNodes(Arc<Mutex<BTreeMap<(InodeId, INodeNo), Opens>>>);
+pub(crate) struct OpenNodes(Arc<Mutex<BTreeMap<(InodeId, INodeNo), Opens>>>);
 
 impl OpenNodes {
     /// An inode's open nodes, and whether each has writers.
@@ -111,14 +111,14 @@ pub(crate) fn uses_size(inode: InodeId, flags: OpenFlags) -> bool {
     interest_of(inode, flags) > Interest::Attributes
 }
 
-impl KernelAttrs {
+impl Mount {
     /// Must come before an `open` is answered, and before the size is read for it.
     pub(crate) async fn follow_open(
         &self,
         inode: InodeId,
         node: INodeNo,
         flags: OpenFlags,
-        opener: Caller,
+        opener: Requester,
     ) -> Following {
         let (interest, is_sized) = (interest_of(inode, flags), uses_size(inode, flags));
         let (_watch, stands) = self.client.watch_inode(inode, interest);
@@ -167,7 +167,7 @@ impl KernelAttrs {
     /// Gives the kernel the size for such an open. This must come before the reply to a `GETATTR`, which the open goes on to send.
     pub(super) async fn size_created(&self, inode: InodeId, node: INodeNo, thread: u32) -> Result<()> {
         let created_at = self.open_nodes.0.lock().get(&(inode, node)).and_then(|opens| opens.created_at);
-        if created_at.is_none() || self.is_refresher(thread) {
+        if created_at.is_none() || self.kernel.is_own_thread(thread) {
             return Ok(());
         }
         let guard = self.sizes.lock_shared(node).await;

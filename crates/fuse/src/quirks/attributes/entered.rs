@@ -9,25 +9,25 @@ use fuser::{INodeNo, OpenFlags};
 use parking_lot::Mutex;
 use sixfold_protocol::InodeId;
 
-use super::{Following, KernelAttrs, Syscall};
-use crate::caller::Caller;
+use super::{Following, Mount, Syscall};
+use crate::caller::Requester;
 
 const ENTERED_MAX: usize = 256;
 
 /// The one that was entered last comes last.
 #[derive(Default)]
-pub(super) struct Entered(Mutex<VecDeque<(INodeNo, Following)>>);
+pub(crate) struct Entered(Mutex<VecDeque<(INodeNo, Following)>>);
 
 impl Entered {
-    pub(super) fn take(&self, node: INodeNo) -> Option<Following> {
+    pub(crate) fn take(&self, node: INodeNo) -> Option<Following> {
         let entered = &mut *self.0.lock();
         Some(entered.remove(entered.iter().position(|(other, _)| *other == node)?)?.1)
     }
 }
 
-impl KernelAttrs {
+impl Mount {
     /// Must come before the attributes are read for a `GETATTR`.
-    pub(super) async fn watch_if_entered(&self, inode: InodeId, node: INodeNo, caller: Caller) {
+    pub(super) async fn watch_if_entered(&self, inode: InodeId, node: INodeNo, caller: Requester) {
         let may_move = inode.is_directory() && inode != InodeId::ROOT;
         if !may_move || !Syscall::at_once(caller.thread).is_some_and(|call| call.enters_directory()) {
             return;

@@ -12,7 +12,7 @@ use fuser::{Errno, FileHandle, INodeNo};
 use sixfold_fs::inode::Attrs;
 use sixfold_protocol::{InodeId, WallTime};
 
-use super::{Goal, KernelAttrs, Syscall};
+use super::{Goal, Mount, Syscall};
 use crate::failure::{Failure, Result};
 use crate::ops::Position;
 
@@ -35,7 +35,7 @@ pub(crate) enum Truncation {
     Unknown,
 }
 
-impl KernelAttrs {
+impl Mount {
     /// A request has the `O_APPEND` of its descriptor, but neither `RWF_APPEND` nor `RWF_NOAPPEND` (`fuse_write_flags`).
     /// `/proc` shows those among the arguments of a synchronous call, or in the memory of a caller of `io_submit`.
     pub(crate) async fn landing(

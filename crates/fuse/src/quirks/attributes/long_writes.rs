@@ -15,13 +15,14 @@ use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::CALLER_MEMORY_WAIT_MAX;
 use sixfold_protocol::{IO_BYTES_MAX, STRIPE};
 
-use super::{KernelAttrs, Landing, Syscall};
+use super::{Landing, Mount, Syscall};
+use crate::kernel::Lane;
 use crate::ops::Position;
 use crate::quirks::source::{Buffers, Source, request_pages};
 
 /// By handle and thread, the offset at which a call's next piece would start. The call itself is missing if it was not seen.
 #[derive(Default)]
-pub(super) struct LongWrites(Mutex<HashMap<FileHandle, HashMap<u32, Sequel>>>);
+pub(crate) struct LongWrites(Mutex<HashMap<FileHandle, HashMap<u32, Sequel>>>);
 
 type Sequel = (u64, Option<WriteCall>);
 
@@ -52,7 +53,7 @@ impl WriteCall {
     }
 }
 
-impl KernelAttrs {
+impl Mount {
     /// The call to which a piece belongs. It must be handed to [`end_piece`](Self::end_piece) if the piece is answered in full.
     pub(crate) async fn begin_piece(
         &self,
@@ -164,6 +165,6 @@ impl KernelAttrs {
         &self,
         read: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
-        self.memory_readers.get()?.look(CALLER_MEMORY_WAIT_MAX, read).await
+        self.proc.look(Lane::Memory, CALLER_MEMORY_WAIT_MAX, read).await
     }
 }

@@ -2,11 +2,10 @@
 
 use bytes::Bytes;
 use sixfold_protocol::InodeId;
-use sixfold_protocol::timing::CALLER_MEMORY_WAIT_MAX;
 
-use super::{KernelAttrs, Syscall};
+use super::{Mount, Syscall};
 use crate::ops::Position;
-use crate::quirks::buffers::{MappedPart, Reader};
+use crate::quirks::buffers::{BufferOwner, MappedPart};
 
 /// Bytes that a read puts into a shared mapping of a file.
 pub(crate) struct MappedRead {
@@ -15,7 +14,7 @@ pub(crate) struct MappedRead {
     pub(crate) data: Bytes,
 }
 
-impl KernelAttrs {
+impl Mount {
     /// The parts of a read's reply that land in this mount's files, as far as `/proc` shows the thread's buffers.
     pub(crate) async fn mapped_reads(&self, from: Position, data: &Bytes, thread: u32) -> Vec<MappedRead> {
         if data.is_empty() || self.pages.writably_mapped().is_empty() {
@@ -32,9 +31,9 @@ impl KernelAttrs {
 
     async fn mapped_parts(&self, from: Position, length: u64, thread: u32) -> Option<Vec<MappedPart>> {
         let (call, tree) = (Syscall::of(thread, &self.client).await?, self.tree.clone());
-        let reader = Reader { thread, device: tree.device()? };
+        let reader = BufferOwner { thread, device: tree.device()? };
         let bytes = from.offset..from.offset + length;
         let find = move || reader.mapped_parts(&call, bytes, |file| tree.inode(file) == from.inode);
-        self.memory_readers.get()?.look(CALLER_MEMORY_WAIT_MAX, find).await?
+        self.read_memory(find).await?
     }
 }

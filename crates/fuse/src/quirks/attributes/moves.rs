@@ -18,16 +18,31 @@ use sixfold_fs::{Error, Result};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::{FOLLOW_MAX, FOLLOW_NOTICE_MAX, FOLLOW_OPEN_MAX, MOVE_HOLD_UP_MAX};
 
-use super::{Goal, KernelAttrs};
+use super::{Goal, Mount};
 use crate::failure;
 use crate::kernel::SPARES_MOUNTS;
 use crate::ops::Place;
 
-impl KernelAttrs {
+impl Mount {
+    /// Holds a thread back, if it has asked the kernel to move a directory's node and has not been seen to reach that
+    /// node, until the refresher has made the move. The thread's repeat of its call then needs no alias.
+    ///
+    /// `looking_up` is the name that the thread is asking for. The refresher would wait for that name in the kernel.
+    pub(crate) async fn ensure_move(&self, thread: u32, looking_up: Option<&Place>) {
+        if self.kernel.is_own_thread(thread) {
+            return self.tree.allow_moves(thread);
+        }
+        self.follow_if_due(thread).await;
+        if let Some((place, is_open)) = self.tree.take_doubtful_move(thread, looking_up) {
+            let limit = if is_open { FOLLOW_OPEN_MAX } else { FOLLOW_MAX };
+            self.refresh_within(limit, place.dir, place.node, Goal::Child(place.name)).await;
+        }
+    }
+
     /// Must come before the reply to a directory's `GETATTR`. `parent` is its present parent, if that has been read.
     pub(super) async fn ensure_parent(&self, node: INodeNo, parent: Option<InodeId>, thread: u32) {
         let Some(place) = self.tree.place_to_follow_from(node) else { return };
-        if parent == Some(place.dir) || self.is_refresher(thread) {
+        if parent == Some(place.dir) || self.kernel.is_own_thread(thread) {
             return;
         }
         let dir = self.tree.inode(node);
@@ -90,7 +105,7 @@ impl KernelAttrs {
         else {
             return Ok(());
         };
-        if self.is_refresher(thread) {
+        if self.kernel.is_own_thread(thread) {
             return Ok(());
         }
         let dir = self.tree.inode(node);
@@ -123,7 +138,7 @@ impl KernelAttrs {
     }
 
     /// A directory's present path from the top of the volume.
-    pub(super) async fn path_of(&self, mut dir: InodeId) -> Result<Name> {
+    pub(crate) async fn path_of(&self, mut dir: InodeId) -> Result<Name> {
         let mut path = b".".to_vec();
         while dir != InodeId::ROOT {
             if path.len() > libc::PATH_MAX as usize {
@@ -153,7 +168,7 @@ impl KernelAttrs {
     }
 
     /// The call that is waiting needs none of these inodes, so it must not fail or hang with their servers.
-    pub(super) async fn in_time<T>(&self, work: impl Future<Output = Result<T>>) -> Option<T> {
+    pub(crate) async fn in_time<T>(&self, work: impl Future<Output = Result<T>>) -> Option<T> {
         let (work, timer) = (pin!(work), pin!(self.client.sleep(FOLLOW_OPEN_MAX)));
         let Either::Left((result, _)) = select(work, timer).await else { return None };
         result.ok()

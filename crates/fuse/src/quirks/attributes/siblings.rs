@@ -12,9 +12,9 @@ use futures::future::{join_all, select};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::NOTICE_PATIENCE;
 
-use super::KernelAttrs;
+use super::Mount;
 
-impl KernelAttrs {
+impl Mount {
     /// Must come after a change through `node` is committed, and before it is answered.
     pub(crate) async fn tell_siblings(self: &Arc<Self>, inode: InodeId, node: INodeNo) {
         if let Some(told) = self.begin_telling(inode, node) {

@@ -26,26 +26,27 @@ use sixfold_protocol::timing::THREAD_POLL;
 use sixfold_transport::Pool;
 
 use super::waiters::give_up_descriptors;
-use super::{descriptors, submounts};
+use super::{KernelCopy, descriptors};
 use crate::mount_point::{Device, MountPoint};
+use crate::quirks::submounts;
 
 const THREADS_MAX: usize = 64;
 /// Each try fails only if yet another reply or write overtakes the try.
 const SIZE_TRIES_MAX: usize = 100;
 
 /// Whether the mount may open a node by its handle. That takes a capability which counts only in the first user namespace.
-pub(super) static OPENS_HANDLES: LazyLock<bool> = LazyLock::new(|| {
+pub(crate) static OPENS_HANDLES: LazyLock<bool> = LazyLock::new(|| {
     let is_partial = |map: String| !map.split_whitespace().eq(["0", "0", "4294967295"]);
     capabilities(None).is_ok_and(|sets| sets.effective.contains(CapabilitySet::DAC_READ_SEARCH))
         && !fs::read_to_string("/proc/self/uid_map").is_ok_and(is_partial)
 });
 
 /// The name of the hidden directory in which each file's node has its number for a name.
-pub(super) static BY_NUMBER_NAME: LazyLock<String> =
+pub(crate) static BY_NUMBER_NAME: LazyLock<String> =
     LazyLock::new(|| format!(".sixfold-{:016x}", RandomState::new().hash_one(())));
 
 /// How to reach a node.
-pub(super) enum Route {
+pub(crate) enum Route {
     /// By its handle, or else through the hidden directory.
     Number,
     /// By a directory's present path from the top of the volume.
@@ -56,7 +57,7 @@ pub(super) enum Route {
 
 /// Why a refresh has failed.
 #[derive(Debug, PartialEq)]
-pub(super) enum Miss {
+pub(crate) enum Miss {
     /// The route does not lead to the node.
     Unreached,
     Failed,
@@ -64,7 +65,7 @@ pub(super) enum Miss {
 
 /// What the kernel must have afterwards.
 #[derive(Clone, Debug, PartialEq)]
-pub(super) enum Goal {
+pub(crate) enum Goal {
     Permissions,
     Links,
     Size,
@@ -97,16 +98,11 @@ struct Job {
     node: INodeNo,
     route: Route,
     goal: Goal,
-    done: oneshot::Sender<Result<Permissions, Miss>>,
+    done: oneshot::Sender<Result<KernelCopy, Miss>>,
 }
 
 impl Refresher {
-    /// `note_finished` is told of each thread that has refreshed a node, even if nobody waits for it any longer.
-    pub(super) fn new(
-        MountPoint { path, device, .. }: &MountPoint,
-        connection: Connection,
-        note_finished: impl Fn(INodeNo, u32) + Send + Sync + 'static,
-    ) -> Self {
+    pub(super) fn new(MountPoint { path, device, .. }: &MountPoint, connection: Connection) -> Self {
         let shared =
             Arc::new(Shared { mount_point: path.clone(), device: *device, threads: Mutex::default() });
         let own = shared.clone();
@@ -118,27 +114,22 @@ impl Refresher {
                 let apart = thread::Builder::new().spawn_scoped(scope, || own.run_apart(&job));
                 apart.ok().and_then(|apart| apart.join().ok()).unwrap_or(Err(Miss::Failed))
             });
-            match &taken {
-                Ok((thread, _)) => note_finished(job.node, *thread),
-                Err(miss) => {
-                    tracing::debug!(?miss, inode = %job.inode, "cannot refresh the kernel's copy of attributes")
-                }
+            if let Err(miss) = &taken {
+                tracing::debug!(?miss, inode = %job.inode, "cannot refresh the kernel's copy of attributes");
             }
-            let taken = taken.map(|(_, permissions)| permissions);
             // A task that is woken from outside the client would not be run.
             connection.spawn(async move { _ = job.done.send(taken) });
         });
         Self { pool: Mutex::new(pool), shared }
     }
 
-    /// Gives the permissions that the kernel has afterwards.
     pub(super) async fn refresh(
         &self,
         inode: InodeId,
         node: INodeNo,
         route: Route,
         goal: Goal,
-    ) -> Result<Permissions, Miss> {
+    ) -> Result<KernelCopy, Miss> {
         let (done, finished) = oneshot::channel();
         self.pool.lock().submit(Job { inode, node, route, goal, done });
         finished.await.unwrap_or(Err(Miss::Failed))
@@ -152,7 +143,7 @@ impl Refresher {
 impl Shared {
     /// A thread that waits for a request which the mount has read cannot be killed. If that thread shared the mount's
     /// descriptors, a mount that was killed would keep `/dev/fuse` open, and so wait for itself for ever.
-    fn run_apart(&self, job: &Job) -> Result<(u32, Permissions), Miss> {
+    fn run_apart(&self, job: &Job) -> Result<KernelCopy, Miss> {
         give_up_descriptors(None).map_err(|_| Miss::Failed)?;
         let thread = rustix::thread::gettid().as_raw_nonzero().get() as u32;
         self.threads.lock().insert(thread);
@@ -160,7 +151,7 @@ impl Shared {
             self.reach(job).filter(|file| self.is_of(file, job.inode, job.node)).ok_or(Miss::Unreached);
         let taken = file.and_then(|file| Self::run(job, file).map_err(|_| Miss::Failed));
         self.threads.lock().remove(&thread);
-        Ok((thread, taken?))
+        taken
     }
 
     /// Opens a node as a path.
@@ -192,7 +183,7 @@ impl Shared {
             .is_ok_and(|seen| device(&seen) == self.device && [inode.0, node.0].contains(&seen.stx_ino))
     }
 
-    fn run(job: &Job, file: OwnedFd) -> io::Result<Permissions> {
+    fn run(job: &Job, file: OwnedFd) -> io::Result<KernelCopy> {
         let look = |how| {
             let seen = statx(&file, "", AtFlags::EMPTY_PATH | how, StatxFlags::BASIC_STATS)?;
             let (mode, uid, gid) = (seen.stx_mode & 0o7777, seen.stx_uid, seen.stx_gid);
@@ -224,7 +215,8 @@ impl Shared {
                 }
             }
         }
-        Ok(look(AtFlags::STATX_DONT_SYNC)?.0)
+        look(AtFlags::STATX_DONT_SYNC)
+            .map(|(permissions, seen)| KernelCopy { permissions, size: seen.stx_size })
     }
 }
 

@@ -1,0 +1,93 @@
+//! The running kernel. Each call that may wait for the mount is made on a thread apart.
+
+use std::ops::Range;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+
+use fuser::INodeNo;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use sixfold_cluster::Connection;
+use sixfold_fs::item::Name;
+use sixfold_protocol::InodeId;
+
+use super::refresher::Refresher;
+use super::waiters::Waiters;
+use super::{Goal, Kernel, KernelCopy, Lane, Miss, Route, notifications};
+use crate::mount_point::{Device, MountPoint};
+
+const NOTIFIERS_MAX: usize = 256;
+const PROC_READERS_MAX: usize = 16;
+
+pub(crate) struct Linux {
+    device: Device,
+    /// A notification keeps its descriptor open, so this is one from which no request is read.
+    channel: OwnedFd,
+    notifiers: Waiters,
+    refresher: Refresher,
+    /// By lane.
+    proc_readers: [Waiters; 3],
+}
+
+impl Linux {
+    pub(crate) fn new(mount_point: &MountPoint, channel: OwnedFd, connection: &Connection) -> Self {
+        let channel = notifications::open_again(&channel).unwrap_or(channel);
+        let readers = |name| Waiters::new(name, PROC_READERS_MAX, None, connection.clone());
+        Self {
+            device: mount_point.device,
+            notifiers: Waiters::new("notifier", NOTIFIERS_MAX, Some(channel.as_raw_fd()), connection.clone()),
+            channel,
+            refresher: Refresher::new(mount_point, connection.clone()),
+            proc_readers: ["proc-reader", "memory-reader", "searcher"].map(readers),
+        }
+    }
+
+    fn notify<T: Send + 'static>(&self, send: impl FnOnce(RawFd) -> T + Send + 'static) -> BoxFuture<'_, ()> {
+        let channel = self.channel.as_raw_fd();
+        self.notifiers.run(move || send(channel)).map(drop).boxed()
+    }
+}
+
+impl Kernel for Linux {
+    fn device(&self) -> Device {
+        self.device
+    }
+
+    fn raise(&self, node: INodeNo, size: u64) -> BoxFuture<'_, ()> {
+        self.notify(move |channel| notifications::raise(channel, node, size))
+    }
+
+    fn void_replies(&self, node: INodeNo) -> BoxFuture<'_, ()> {
+        self.notify(move |channel| notifications::void_replies(channel, node))
+    }
+
+    fn drop_pages(&self, node: INodeNo, bytes: Range<u64>) -> BoxFuture<'_, ()> {
+        self.notify(move |channel| notifications::drop_pages(channel, node, bytes))
+    }
+
+    fn barrier(&self, file: INodeNo) -> BoxFuture<'_, ()> {
+        // The kernel takes the lock before it finds that this is no directory (`fuse_reverse_inval_entry`).
+        self.drop_name(file, Name::from_static(b"-"))
+    }
+
+    fn drop_name(&self, dir: INodeNo, name: Name) -> BoxFuture<'_, ()> {
+        self.notify(move |channel| notifications::drop_name(channel, dir, &name))
+    }
+
+    fn refresh(
+        &self,
+        inode: InodeId,
+        node: INodeNo,
+        route: Route,
+        goal: Goal,
+    ) -> BoxFuture<'_, Result<KernelCopy, Miss>> {
+        self.refresher.refresh(inode, node, route, goal).boxed()
+    }
+
+    fn is_own_thread(&self, thread: u32) -> bool {
+        self.refresher.has_thread(thread)
+    }
+
+    fn read_proc(&self, lane: Lane, read: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()> {
+        self.proc_readers[lane as usize].run(read).map(drop).boxed()
+    }
+}

@@ -1,0 +1,62 @@
+//! The messages that the mount sends the kernel without being asked. Each may wait for the mount.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+
+use fuser::INodeNo;
+
+use crate::DEVICE;
+
+/// The kernel's `FUSE_NOTIFY_INVAL_INODE`, `FUSE_NOTIFY_INVAL_ENTRY` and `FUSE_NOTIFY_STORE`.
+const INVALIDATE_NODE: u32 = 2;
+const INVALIDATE_NAME: u32 = 3;
+const STORE: u32 = 4;
+
+/// Offers the page cache a file's last byte, from an address that cannot be read. The kernel takes the size
+/// from that, and then fails with `EFAULT`. A real byte could overwrite a program's store to a mapped page.
+pub(super) fn raise(channel: RawFd, node: INodeNo, size: u64) -> io::Result<()> {
+    let Some(last) = size.checked_sub(1) else { return Ok(()) };
+    send(channel, STORE, node, &[&last.to_ne_bytes(), &1_u32.to_ne_bytes(), &[0; 4]], 1)
+}
+
+/// A negative offset spares the pages.
+pub(super) fn void_replies(channel: RawFd, node: INodeNo) -> io::Result<()> {
+    drop_pages(channel, node, u64::MAX..u64::MAX)
+}
+
+pub(super) fn drop_pages(channel: RawFd, node: INodeNo, bytes: Range<u64>) -> io::Result<()> {
+    // A length of zero means all the rest.
+    let length = i64::try_from(bytes.end).map_or(0, |end| end - bytes.start as i64);
+    send(channel, INVALIDATE_NODE, node, &[&bytes.start.to_ne_bytes(), &length.to_ne_bytes()], 0)
+}
+
+pub(super) fn drop_name(channel: RawFd, dir: INodeNo, name: &[u8]) -> io::Result<()> {
+    send(channel, INVALIDATE_NAME, dir, &[&(name.len() as u32).to_ne_bytes(), &[0; 4], name, &[0]], 0)
+}
+
+/// Another open file of the same connection, with a list of requests of its own.
+pub(super) fn open_again(channel: &OwnedFd) -> io::Result<OwnedFd> {
+    /// The kernel's `FUSE_DEV_IOC_CLONE`.
+    const CLONE: libc::Ioctl = libc::_IOR::<u32>(229, 0);
+    let again = File::options().read(true).write(true).open(DEVICE)?;
+    // SAFETY: the kernel only reads the number.
+    let result = unsafe { libc::ioctl(again.as_raw_fd(), CLONE, &channel.as_raw_fd()) };
+    if result == 0 { Ok(again.into()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Sends a `fuse_out_header`, the node and the other `fields`, and then so many bytes that cannot be read.
+fn send(channel: RawFd, kind: u32, node: INodeNo, fields: &[&[u8]], unreadable: usize) -> io::Result<()> {
+    let mut message =
+        [&[0; 4][..], &kind.to_ne_bytes(), &[0; 8], &node.0.to_ne_bytes(), &fields.concat()].concat();
+    let bytes = (message.len() + unreadable) as u32;
+    message[..4].copy_from_slice(&bytes.to_ne_bytes());
+    let parts = [
+        libc::iovec { iov_base: message.as_mut_ptr().cast(), iov_len: message.len() },
+        libc::iovec { iov_base: std::ptr::null_mut(), iov_len: unreadable },
+    ];
+    // SAFETY: the kernel only reads, and checks each address itself.
+    let result = unsafe { libc::writev(channel, parts.as_ptr(), 2) };
+    if result < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+}

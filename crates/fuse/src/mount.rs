@@ -1,0 +1,121 @@
+//! The state of one mount. Each subject's file adds its own methods to [`Mount`].
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use fuser::{FileAttr, INodeNo};
+use parking_lot::Mutex;
+use sixfold_fs::Client;
+use sixfold_protocol::InodeId;
+use sixfold_protocol::hash::HashMap;
+
+use crate::handles::Handles;
+use crate::kernel::Kernel;
+use crate::meter::Meter;
+use crate::nodes::Nodes;
+use crate::ops::{Journals, WriteBacks};
+use crate::programs::{Lockers, Survivors};
+use crate::quirks::{Entered, KernelTree, LongWrites, OpenNodes, Pages, ProcReaders, Rings, Sizes};
+
+/// It reaches the world only through its `client` and its `kernel`.
+pub(crate) struct Mount {
+    pub(crate) client: Client,
+    pub(crate) kernel: Arc<dyn Kernel>,
+    pub(crate) proc: ProcReaders,
+    pub(crate) nodes: Arc<Nodes>,
+    pub(crate) handles: Arc<Handles>,
+    pub(crate) meter: Meter,
+
+    // Names, and calls that come in pieces.
+    pub(crate) tree: Arc<KernelTree>,
+    pub(crate) moves_being_announced: AtomicUsize,
+    pub(crate) long_writes: LongWrites,
+    pub(crate) rings: Rings,
+
+    // The page cache.
+    pub(crate) pages: Arc<Pages>,
+    pub(crate) write_backs: WriteBacks,
+
+    // The kernel's copy of attributes.
+    pub(crate) sizes: Sizes,
+    pub(crate) open_nodes: OpenNodes,
+    pub(crate) entered: Entered,
+    /// By thread, the file that its `CREATE` has made, until the `GETATTR` that follows in the same `open`.
+    pub(crate) created: Mutex<HashMap<u32, FileAttr>>,
+    /// For each change that a file's other nodes are heeding, the node through which it came.
+    pub(crate) telling: Mutex<Vec<(InodeId, INodeNo)>>,
+    /// A file system that is stacked on the mount can ask for a directory's attributes within any call.
+    pub(crate) may_be_a_layer: AtomicBool,
+
+    // File locks.
+    pub(crate) journals: Arc<Journals>,
+    pub(crate) lockers: Lockers,
+}
+
+impl Mount {
+    pub(crate) fn new(
+        client: Client,
+        kernel: Arc<dyn Kernel>,
+        meter: Meter,
+        (volume, survivors): (&str, Survivors),
+    ) -> Arc<Self> {
+        let proc = ProcReaders::new(client.clone(), kernel.clone());
+        let nodes = Arc::new(Nodes::new());
+        let handles = Arc::new(Handles::new(client.clone()));
+        let tree = Arc::new(KernelTree::new(client.clone(), nodes.clone(), proc.clone(), kernel.device()));
+
+        let pages = Arc::new(Pages::new(client.clone(), kernel.clone(), proc.clone()));
+
+        let lockers = Lockers::new(volume, &client, survivors, tree.clone(), handles.clone());
+        Arc::new(Self {
+            sizes: Sizes::new(client.clone(), pages.clone(), kernel.clone(), proc.clone()),
+            open_nodes: OpenNodes::default(),
+            entered: Entered::default(),
+            created: Mutex::default(),
+            telling: Mutex::default(),
+            may_be_a_layer: AtomicBool::new(false),
+
+            write_backs: WriteBacks::new(
+                client.clone(),
+                pages.clone(),
+                handles.clone(),
+                lockers.clone(),
+                meter.clone(),
+            ),
+            pages,
+
+            journals: Arc::new(Journals::new(client.clone())),
+            lockers,
+
+            tree,
+            moves_being_announced: AtomicUsize::new(0),
+            long_writes: LongWrites::default(),
+            rings: Rings::default(),
+
+            client,
+            kernel,
+            proc,
+            nodes,
+            handles,
+            meter,
+        })
+    }
+
+    /// Starts the work that no request asks for.
+    pub(crate) fn start(self: &Arc<Self>) {
+        self.client.spawn(self.meter.clone().report_for_ever(self.client.clone(), self.handles.clone()));
+        self.client.spawn(self.clone().follow_changes_for_ever());
+    }
+
+    /// The kernel hands back so many lookups of a node.
+    pub(crate) fn forget(&self, node: INodeNo, lookups: u64) {
+        let mut table = self.nodes.lock();
+        let Some(record) = table.forget(node, lookups) else { return };
+        self.tree.forget(node);
+        self.sizes.forget(node);
+        self.pages.forget(node);
+        let watch = self.entered.take(node);
+        // A part of the record may call on the client as it is dropped.
+        drop((table, record, watch));
+    }
+}

@@ -1,0 +1,137 @@
+//! The kernel's inodes, which FUSE calls nodes. All that the mount knows of one is in its [`NodeRecord`].
+//!
+//! A record lasts from the first answer that gives the kernel the node, until the kernel has forgotten them all.
+
+mod naming;
+
+use fuser::INodeNo;
+use parking_lot::{Mutex, MutexGuard};
+use sixfold_protocol::InodeId;
+use sixfold_protocol::hash::HashMap;
+
+pub(crate) use self::naming::Found;
+use self::naming::Naming;
+use crate::quirks::ToldPermissions;
+
+/// Far above any inode's id.
+const ALIAS_MIN: u64 = InodeId::END.0;
+
+/// The owner of every record. Its lock is never held across an `await`, or taken twice.
+pub(crate) struct Nodes(Mutex<NodeTable>);
+
+#[derive(Default)]
+pub(crate) struct NodeTable {
+    /// The first that is not retired is the one that lookups are offered.
+    by_inode: HashMap<InodeId, Vec<NodeRecord>>,
+    aliases: HashMap<INodeNo, InodeId>,
+    aliases_made: u64,
+    /// By the hash of a name, the directory's node that was put there last.
+    directories: HashMap<u64, INodeNo>,
+}
+
+pub(crate) struct NodeRecord {
+    pub(crate) inode: InodeId,
+    pub(crate) number: INodeNo,
+    /// How often the kernel has been given the node, less what it has forgotten.
+    lookups: u64,
+    /// No lookup gets this node again. It lasts while the threads that have it do.
+    is_retired: bool,
+    naming: Naming,
+
+    pub(crate) permissions: Option<ToldPermissions>,
+}
+
+impl NodeRecord {
+    fn new(inode: InodeId, number: INodeNo, naming: Naming) -> Self {
+        Self { inode, number, lookups: 0, is_retired: false, naming, permissions: None }
+    }
+}
+
+#[allow(dead_code, reason = "page leases and notices are about to use these")]
+impl Nodes {
+    /// The kernel has the root from the start.
+    pub(crate) fn new() -> Self {
+        let root =
+            NodeRecord { lookups: u64::MAX, ..NodeRecord::new(InodeId::ROOT, INodeNo::ROOT, Naming::Root) };
+        let mut table = NodeTable::default();
+        table.by_inode.insert(InodeId::ROOT, vec![root]);
+        Self(Mutex::new(table))
+    }
+
+    pub(crate) fn lock(&self) -> MutexGuard<'_, NodeTable> {
+        self.0.lock()
+    }
+
+    pub(crate) fn inode(&self, node: INodeNo) -> InodeId {
+        if node.0 < ALIAS_MIN { InodeId(node.0) } else { self.lock().inode(node) }
+    }
+
+    /// Gives nothing if the kernel does not have the node.
+    pub(crate) fn with<T>(&self, node: INodeNo, work: impl FnOnce(&mut NodeRecord) -> T) -> Option<T> {
+        self.lock().get_mut(node).map(work)
+    }
+
+    /// An inode's nodes. It has more than one only if [`naming`] needs an alias, or one has been retired.
+    pub(crate) fn of(&self, inode: InodeId) -> Vec<INodeNo> {
+        self.lock().of(inode).iter().map(|record| record.number).collect()
+    }
+
+    /// What `pick` gives for each record. The kernel may have millions of nodes, so this is for rare events.
+    pub(crate) fn all<T>(&self, pick: impl FnMut(&mut NodeRecord) -> Option<T>) -> Vec<T> {
+        self.lock().by_inode.values_mut().flatten().filter_map(pick).collect()
+    }
+
+    /// Has lookups get a new node from now on.
+    pub(crate) fn retire(&self, node: INodeNo) {
+        self.with(node, |record| record.is_retired = true);
+    }
+}
+
+impl NodeTable {
+    pub(crate) fn inode(&self, number: INodeNo) -> InodeId {
+        self.aliases.get(&number).copied().unwrap_or(InodeId(number.0))
+    }
+
+    pub(crate) fn of(&self, inode: InodeId) -> &[NodeRecord] {
+        self.by_inode.get(&inode).map_or(&[], Vec::as_slice)
+    }
+
+    /// Gives the record, if that was the node's last lookup.
+    pub(crate) fn forget(&mut self, number: INodeNo, lookups: u64) -> Option<NodeRecord> {
+        let record = self.get_mut(number)?;
+        let inode = record.inode;
+        record.lookups = record.lookups.saturating_sub(lookups);
+        if record.lookups > 0 {
+            record.naming.note_handed_back();
+            return None;
+        }
+        self.unlist(number);
+        self.aliases.remove(&number);
+        let records = self.by_inode.get_mut(&inode)?;
+        let record = records.extract_if(.., |record| record.number == number).next();
+        if records.is_empty() {
+            self.by_inode.remove(&inode);
+        }
+        record
+    }
+
+    fn add(&mut self, inode: InodeId, naming: Naming) -> INodeNo {
+        let records = self.by_inode.entry(inode).or_insert_with(|| Vec::with_capacity(1));
+        let mut number = INodeNo(inode.0);
+        if !records.is_empty() {
+            self.aliases_made += 1;
+            number = INodeNo(ALIAS_MIN + self.aliases_made);
+            self.aliases.insert(number, inode);
+        }
+        records.push(NodeRecord::new(inode, number, naming));
+        number
+    }
+
+    fn get(&self, number: INodeNo) -> Option<&NodeRecord> {
+        self.of(self.inode(number)).iter().find(|record| record.number == number)
+    }
+
+    fn get_mut(&mut self, number: INodeNo) -> Option<&mut NodeRecord> {
+        self.by_inode.get_mut(&self.inode(number))?.iter_mut().find(|record| record.number == number)
+    }
+}

@@ -1,0 +1,97 @@
+//! Reads that bypass the page cache.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::{Errno, FileHandle, PollEvents};
+use sixfold_fs::{Capacity, Error};
+use sixfold_protocol::{IO_BYTES_MAX, InodeId};
+
+use super::Position;
+use crate::failure::Result;
+use crate::mount::Mount;
+use crate::programs::{ReadOrigin, Reading};
+
+impl Mount {
+    /// Reads into a thread's buffer.
+    pub(crate) async fn read(
+        self: Arc<Self>,
+        from: Position,
+        length: u32,
+        reader: ReadOrigin,
+    ) -> Result<Bytes> {
+        let ReadOrigin { handle, thread, .. } = reader;
+        self.follow_read(from).await?;
+        let data = self.fetch_for(from, length, (handle, thread)).await?;
+        self.confirm_read(from.inode, reader).await?;
+        self.pages.drop_if_unlike(from.inode, from.offset, &data).await;
+        for mapped in self.mapped_reads(from, &data, thread).await {
+            self.write_backs.commit_read(mapped).await?;
+        }
+        Ok(data)
+    }
+
+    /// SQLite takes `EIO` from a read for a corrupt database, which some programs then delete. So a lost lock gives `ENOLCK`.
+    async fn confirm_read(&self, inode: InodeId, reader: ReadOrigin) -> Result<()> {
+        match self.client.confirm_read(&Reading(&self.lockers, reader), inode).await {
+            Err(cause @ Error::FileLockLost(_)) => {
+                tracing::error!("read of {:?} failed: {cause}", self.handles.path(inode));
+                Err(Errno::ENOLCK.into())
+            }
+            result => Ok(result?),
+        }
+    }
+
+    /// Like `fetch`, but gives no bytes that `io_uring` might join to older ones.
+    async fn fetch_for(
+        &self,
+        from: Position,
+        length: u32,
+        (handle, thread): (FileHandle, u32),
+    ) -> Result<Bytes> {
+        let (data, short_reads) = (self.fetch(from, length).await?, self.handles.short_reads(handle));
+        let asked = from.offset..from.offset.saturating_add(length.into());
+        if !data.is_empty()
+            && let Some(start) = short_reads.start(&asked)
+            && self.rings.may_read(thread, length, &self.client).await
+        {
+            let whole = self.fetch(Position { offset: start, ..from }, (asked.end - start) as u32).await?;
+            let rest = short_reads.rest(&asked, start, &whole).ok_or(Errno::EINTR)?;
+            // Over one request's worth is not atomic anyway, and a short reply would pass for the end of the file.
+            if whole.len() == IO_BYTES_MAX && start + (IO_BYTES_MAX as u64) < asked.end {
+                short_reads.note(asked, &data, &self.rings);
+                return Ok(data);
+            }
+            if !rest.is_empty() {
+                short_reads.note(start..asked.end, &whole, &self.rings);
+            }
+            return Ok(rest);
+        }
+        short_reads.note(asked, &data, &self.rings);
+        Ok(data)
+    }
+
+    /// A file is always ready. The kernel assumes that after `ENOSYS`, and asks no more. Until then its questions show
+    /// whether anybody uses `io_uring`, which polls hundreds of times for one write.
+    pub(crate) fn poll(&self, events: PollEvents) -> std::result::Result<PollEvents, Errno> {
+        self.rings.note_poll(events);
+        let ready =
+            PollEvents::POLLIN | PollEvents::POLLRDNORM | PollEvents::POLLOUT | PollEvents::POLLWRNORM;
+        if self.rings.are_used() { Err(Errno::ENOSYS) } else { Ok(ready) }
+    }
+
+    pub(crate) async fn fetch(&self, from: Position, length: u32) -> Result<Bytes> {
+        let data = self.client.read(from.inode, from.offset, IO_BYTES_MAX.min(length as usize)).await?;
+        self.meter.note(|usage| usage.read_bytes += data.len() as u64);
+        Ok(data)
+    }
+
+    pub(crate) async fn read_link(self: Arc<Self>, inode: InodeId) -> Result<Bytes> {
+        Ok(self.client.read_link(inode).await?)
+    }
+
+    pub(crate) async fn space(self: Arc<Self>, thread: u32) -> Result<Capacity> {
+        self.note_statfs(thread).await;
+        Ok(self.client.space().await?)
+    }
+}

@@ -1,0 +1,138 @@
+//! Writes, copies and allocations. Every change is committed before it is answered.
+
+use std::sync::Arc;
+
+use fuser::{Errno, FallocateFlags, FileHandle};
+use sixfold_fs::ops::Allocate;
+use sixfold_fs::{Client, Error, Write};
+use sixfold_protocol::{IO_BYTES_MAX, InodeId, STRIPE};
+
+use super::Position;
+use crate::caller::Requester;
+use crate::failure::Result;
+use crate::mount::Mount;
+use crate::quirks::{Landing, page_bytes};
+
+impl Mount {
+    /// Commits one request's part of a program's write. Returns how many of its bytes are written.
+    pub(crate) async fn write(
+        self: Arc<Self>,
+        to: Position,
+        through: (FileHandle, bool),
+        piece: Write,
+        caller: Requester,
+    ) -> Result<u32> {
+        self.journals.guard(to.inode, || self.tree.database_name(to.node)).await?;
+        let mut call = self.begin_piece(to, &piece.data, through, caller.thread).await;
+        while let Some(data) = self.next_part(&mut call, to.offset, &piece.data).await {
+            let (length, offset) = (data.len() as u64, Some(call.committed));
+            match self.commit_write(call.landing, to.inode, Write { offset, data, ..piece }, caller).await {
+                Ok(start) => {
+                    call.advance(start, length);
+                    // The kernel drops these pages only under the writer's node, and older kernels only before the write.
+                    self.pages.drop_mapped(to.inode, start..start + length).await;
+                }
+                // The call ends short, and counts exactly the bytes that are committed.
+                Err(_) if call.committed > to.offset => break,
+                Err(Error::NotAtEnd) => return Err(self.correct_end(to.inode, to.node).await),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        self.tell_siblings(to.inode, to.node).await;
+        let piece_end = to.offset + piece.data.len() as u64;
+        let kernel_end = piece_end.min(call.committed);
+        self.note_written(to, call.landed_end, kernel_end, caller.thread).await;
+        if call.landing == Landing::Unknown {
+            self.note_possible_append(to.node, call.landed_end);
+        }
+        if kernel_end == piece_end {
+            self.end_piece(call, piece_end, through.0, caller.thread);
+        }
+        Ok((kernel_end - to.offset) as u32)
+    }
+
+    /// Returns the offset at which the bytes start.
+    async fn commit_write(
+        &self,
+        landing: Landing,
+        inode: InodeId,
+        write: Write,
+        caller: Requester,
+    ) -> sixfold_fs::Result<u64> {
+        let commit = async |client: Client| match landing {
+            Landing::AtOffset => client.write_with(inode, write.clone()).await,
+            Landing::AtEnd => client.write_with(inode, Write { offset: None, ..write.clone() }).await,
+            Landing::Unknown => client.write_at_end(inode, write.clone()).await,
+        };
+        let start = self.act(caller, &commit).await?;
+        self.meter.note(|usage| usage.written_bytes += write.data.len() as u64);
+        Ok(start)
+    }
+
+    /// Copies as many of `length` bytes as one read gives.
+    ///
+    /// After a copy the kernel discards the pages that it has touched, with any stores to their other bytes. Where there
+    /// may be such stores, `EOPNOTSUPP` has the kernel make the copy itself, from its page cache and with a plain write.
+    pub(crate) async fn copy(
+        self: Arc<Self>,
+        from: Position,
+        to: Position,
+        length: u64,
+        caller: Requester,
+    ) -> Result<u32> {
+        // The caller goes on with another copy, so this one must not stop inside a stripe for lack of room.
+        let room = IO_BYTES_MAX as u64;
+        let length = if length > room { room - to.offset % STRIPE as u64 } else { length };
+        self.follow_read(from).await?;
+        let data = self.fetch(from, length as u32).await?;
+        let length = data.len() as u32;
+        if length == 0 {
+            return Ok(0);
+        }
+        let end = to.offset.saturating_add(length.into());
+        let pages = &self.pages;
+        let is_partial = !(to.offset | end).is_multiple_of(page_bytes());
+        if is_partial && pages.may_have_stores(to.node) {
+            pages.drop_all(from.node).await;
+            return Err(Errno::EOPNOTSUPP.into());
+        }
+        let note_copier =
+            |is_answered| is_partial.then(|| pages.note_copier(to.node, caller.thread, is_answered));
+        note_copier(false);
+        let write = Write { offset: Some(to.offset), data, drop_set_id: true };
+        let committed = self.commit_write(Landing::AtOffset, to.inode, write, caller).await;
+        if committed.is_ok() {
+            self.tell_siblings(to.inode, to.node).await;
+            self.note_written(to, end, end, caller.thread).await;
+        }
+        note_copier(true);
+        Ok(committed.map(|_| length)?)
+    }
+
+    pub(crate) async fn allocate(
+        self: Arc<Self>,
+        from: Position,
+        length: u64,
+        mode: FallocateFlags,
+        caller: Requester,
+    ) -> Result<()> {
+        if !FallocateFlags::all().contains(mode) {
+            return Err(Errno::EOPNOTSUPP.into());
+        }
+        let allocate = Allocate {
+            bytes: from.offset..from.offset.saturating_add(length),
+            zero: mode
+                .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE),
+            keep_size: mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE),
+        };
+        self.act(caller, async |client| client.allocate(from.inode, allocate.clone()).await).await?;
+        self.tell_siblings(from.inode, from.node).await;
+        if !allocate.keep_size {
+            self.note_written(from, allocate.bytes.end, allocate.bytes.end, caller.thread).await;
+        }
+        if allocate.zero {
+            self.pages.drop_edges(from.node, allocate.bytes).await;
+        }
+        Ok(())
+    }
+}

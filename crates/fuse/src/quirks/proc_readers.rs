@@ -1,0 +1,45 @@
+//! Reads `/proc` on behalf of tasks. Such a read can wait for the mount, so no task makes it itself.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use futures::future::{Either, select};
+use sixfold_fs::Client;
+
+use crate::kernel::{Kernel, Lane};
+
+#[derive(Clone)]
+pub(crate) struct ProcReaders {
+    client: Client,
+    kernel: Arc<dyn Kernel>,
+}
+
+impl ProcReaders {
+    pub(crate) fn new(client: Client, kernel: Arc<dyn Kernel>) -> Self {
+        Self { client, kernel }
+    }
+
+    pub(crate) async fn read<T: Send + 'static>(
+        &self,
+        lane: Lane,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let (report, mut reported) = oneshot::channel();
+        self.kernel.read_proc(lane, Box::new(move || _ = report.send(read()))).await;
+        reported.try_recv().ok()?
+    }
+
+    /// Like `read`, but gives nothing if it takes longer than `limit`.
+    pub(crate) async fn look<T: Send + 'static>(
+        &self,
+        lane: Lane,
+        limit: Duration,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let timer = pin!(self.client.sleep(limit));
+        let Either::Left((seen, _)) = select(pin!(self.read(lane, read)), timer).await else { return None };
+        seen
+    }
+}

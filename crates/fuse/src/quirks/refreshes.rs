@@ -1,0 +1,103 @@
+//! Finds a way to the node that a refresh is for, and limits the wait.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::INodeNo;
+use futures::future::{Either, select};
+use sixfold_protocol::InodeId;
+use sixfold_protocol::timing::{PERMISSION_REFRESH_MAX, SIZE_REFRESH_MAX};
+
+use crate::kernel::{Goal, KernelCopy, Miss, Route};
+use crate::mount::Mount;
+
+const WAIT_STEPS: u32 = 8;
+
+impl Mount {
+    pub(crate) fn refresh_later(self: &Arc<Self>, inode: InodeId, node: INodeNo, goal: Goal) {
+        let this = self.clone();
+        self.client.spawn(async move { _ = this.refresh(inode, node, goal).await });
+    }
+
+    /// Gives the copy that the kernel has afterwards, unless the refresh fails or takes too long.
+    pub(crate) async fn refresh(&self, inode: InodeId, node: INodeNo, goal: Goal) -> Option<KernelCopy> {
+        let limit = if matches!(goal, Goal::Permissions | Goal::Links) {
+            PERMISSION_REFRESH_MAX
+        } else {
+            SIZE_REFRESH_MAX
+        };
+        self.refresh_within(limit, inode, node, goal.clone()).await.unwrap_or_else(|| {
+            tracing::warn!(%inode, ?goal, "waited {limit:?} for the kernel to take an inode's attributes");
+            None
+        })
+    }
+
+    /// Gives nothing if the time runs out.
+    pub(crate) async fn refresh_within(
+        &self,
+        limit: Duration,
+        inode: InodeId,
+        node: INodeNo,
+        goal: Goal,
+    ) -> Option<Option<KernelCopy>> {
+        let refresh = async {
+            let by = |route| self.kernel.refresh(inode, node, route, goal.clone());
+            let mut taken = by(Route::Number).await;
+            if taken == Err(Miss::Unreached)
+                && inode.is_directory()
+                && let Some(path) = self.in_time(self.path_of(inode)).await
+            {
+                taken = by(Route::Path(path)).await;
+            }
+            if taken == Err(Miss::Unreached) && self.handles.is_open(inode) {
+                taken = by(Route::Descriptor).await;
+            }
+            taken.ok()
+        };
+        let wait = wait_in_steps(limit, |step| self.client.sleep(step));
+        let Either::Left((taken, _)) = select(pin!(refresh), pin!(wait)).await else { return None };
+        Some(taken)
+    }
+}
+
+/// Waits for `limit` while the mount is running. A pause of the mount stops the refresher too, so a pause must use up
+/// one step of the wait, and not all of it.
+async fn wait_in_steps<F: Future>(limit: Duration, sleep: impl Fn(Duration) -> F) {
+    for _ in 0..WAIT_STEPS {
+        sleep(limit / WAIT_STEPS).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::future::poll_fn;
+    use std::task::Poll;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    const LIMIT: Duration = Duration::from_secs(1);
+
+    /// For how long a mount runs until its wait is over, if it is paused for `pause` after its first millisecond.
+    fn running_time(pause: Duration) -> Duration {
+        let now = &Cell::new(Duration::ZERO);
+        let sleep = |time| {
+            let until = now.get() + time;
+            poll_fn(move |_| if now.get() < until { Poll::Pending } else { Poll::Ready(()) })
+        };
+        let (mut wait, mut pause_to_come) = (pin!(wait_in_steps(LIMIT, sleep)), pause);
+        while wait.as_mut().now_or_never().is_none() {
+            now.set(now.get() + Duration::from_millis(1) + std::mem::take(&mut pause_to_come));
+        }
+        now.get() - pause
+    }
+
+    #[test]
+    fn a_long_pause_of_the_mount_leaves_the_refresher_most_of_its_time() {
+        assert_eq!(running_time(Duration::ZERO), LIMIT);
+        assert!((LIMIT * 3 / 4..LIMIT).contains(&running_time(60 * LIMIT)));
+    }
+}

@@ -21,7 +21,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::token::Counter;
-pub use crate::token::{Fields, Flaw, Reader, Sink};
+pub use crate::token::{Fields, Flaw, Sink, TokenReader};
 
 /// A list's stated length is believed only this far before its elements have been read.
 const RESERVED_MAX: u64 = 64;
@@ -40,7 +40,7 @@ pub trait Form {
     fn write(live: &Self::Live, sink: &mut impl Sink);
 
     /// Decodes one value, unless it breaks an invariant of the live type.
-    fn read(reader: &mut Reader) -> Result<Self::Live, Flaw>;
+    fn read(reader: &mut TokenReader) -> Result<Self::Live, Flaw>;
 
     /// The value that a missing field of this form has, if such a field may be missing.
     #[inline]
@@ -75,7 +75,7 @@ pub trait Form {
 
     /// The value whose encoding is exactly `bytes`.
     fn parse(bytes: &[u8]) -> Result<Self::Live, Malformed> {
-        let mut reader = Reader(bytes);
+        let mut reader = TokenReader(bytes);
         match Self::read(&mut reader) {
             Ok(live) if reader.0.is_empty() => Ok(live),
             Ok(_) => Err(Malformed("bytes follow the value".into())),
@@ -137,7 +137,7 @@ macro_rules! forms {
             }
 
             #[inline]
-            fn read(reader: &mut $crate::Reader) -> ::std::result::Result<$live, $crate::Flaw> {
+            fn read(reader: &mut $crate::TokenReader) -> ::std::result::Result<$live, $crate::Flaw> {
                 type Live = $live;
                 Ok(Live { 0: <$form as $crate::Form>::read(reader)? })
             }
@@ -160,7 +160,7 @@ macro_rules! forms {
                 $crate::forms!(@write sink; $($number $field: $form,)*)
             }
 
-            fn read(reader: &mut $crate::Reader) -> ::std::result::Result<$live, $crate::Flaw> {
+            fn read(reader: &mut $crate::TokenReader) -> ::std::result::Result<$live, $crate::Flaw> {
                 type Live = $live;
                 $crate::forms!(@read reader; $($(#[$default])? $number $field: $form,)*);
                 Ok(Live { $($field,)* $($($transient: Default::default()),+)? })
@@ -192,7 +192,7 @@ macro_rules! forms {
             }
 
             #[deny(unreachable_patterns, reason = "two variants must not have one number")]
-            fn read(reader: &mut $crate::Reader) -> ::std::result::Result<$live, $crate::Flaw> {
+            fn read(reader: &mut $crate::TokenReader) -> ::std::result::Result<$live, $crate::Flaw> {
                 type Live = $live;
                 reader.array_of(2)?;
                 match reader.number()? {
@@ -230,7 +230,7 @@ macro_rules! form {
             }
 
             #[inline]
-            fn read($reader: &mut Reader) -> Result<$live, Flaw> {
+            fn read($reader: &mut TokenReader) -> Result<$live, Flaw> {
                 $read
             }
         }
@@ -312,7 +312,7 @@ impl<F: Form> Form for Option<F> {
     }
 
     #[inline]
-    fn read(reader: &mut Reader) -> Result<Self::Live, Flaw> {
+    fn read(reader: &mut TokenReader) -> Result<Self::Live, Flaw> {
         if reader.null() { Ok(None) } else { F::read(reader).map(Some) }
     }
 

@@ -114,9 +114,9 @@ impl Sink for Counter {
 }
 
 /// The bytes of an encoding that have not been read yet.
-pub struct Reader<'a>(pub(crate) &'a [u8]);
+pub struct TokenReader<'a>(pub(crate) &'a [u8]);
 
-impl<'a> Reader<'a> {
+impl<'a> TokenReader<'a> {
     /// Reads a number that is not negative.
     #[inline]
     pub fn number(&mut self) -> Result<u64, Flaw> {
@@ -220,7 +220,7 @@ impl<'a> Reader<'a> {
 
 /// Reads the fields of one struct or variant, in the order of their numbers.
 pub struct Fields<'r, 'a> {
-    reader: &'r mut Reader<'a>,
+    reader: &'r mut TokenReader<'a>,
     count: u64,
     next: u64,
 }

@@ -28,12 +28,12 @@ pub struct Activity {
     /// How long the oldest of them has waited.
     pub longest_wait: Duration,
     /// The clients that it knows.
-    pub callers: Vec<Caller>,
+    pub callers: Vec<ClientActivity>,
 }
 
 /// A client, as one server knows it.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
-pub struct Caller {
+pub struct ClientActivity {
     /// Its id.
     pub client: ClientId,
     /// What it calls itself.

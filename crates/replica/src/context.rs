@@ -1,4 +1,4 @@
-//! What the [`Node`](crate::node::Node) lends to one of its parts for the length of a call.
+//! What the [`ServerState`](crate::node::ServerState) lends to one of its parts for the length of a call.
 
 use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::machine::{Action, LinkId};

@@ -11,7 +11,7 @@ use sixfold_protocol::time::Peak;
 use sixfold_store::{Deferred, InventoryRows, Store};
 
 use crate::context::Context;
-use crate::reads::{Queued, Reader, Reads};
+use crate::reads::{Queued, ReadRequest, Reads};
 use crate::stalls::{Stalls, Wait, is_slow};
 use crate::sync_point::SyncPoint;
 use crate::{Result, queries};
@@ -41,9 +41,9 @@ pub(crate) struct Lister {
 }
 
 /// Disk work, to be done on any thread.
-pub struct Job(Work);
+pub struct Job(DiskWork);
 
-enum Work {
+enum DiskWork {
     /// A group commit comes with the time at which it began.
     Store(sixfold_store::Job, Option<Instant>),
     Read(Queued),
@@ -55,9 +55,15 @@ enum Work {
 /// A job that has run.
 pub struct Done(Finished);
 
+impl Done {
+    pub(crate) fn is_group_commit(&self) -> bool {
+        matches!(self.0, Finished::Store(_, Some(_)))
+    }
+}
+
 enum Finished {
     Store(sixfold_store::Done, Option<Instant>),
-    Read(Reader, Result<Data>, Instant),
+    Read(ReadRequest, Result<Data>, Instant),
     Inventory(Lister, Result<InventoryRows>),
     ForTask,
 }
@@ -66,12 +72,12 @@ impl Job {
     /// Does the work. It blocks.
     pub fn run(self) -> Done {
         Done(match self.0 {
-            Work::Store(job, began) => Finished::Store(job.run(), began),
-            Work::Read(Queued { reader, read, asked_at, .. }) => {
+            DiskWork::Store(job, began) => Finished::Store(job.run(), began),
+            DiskWork::Read(Queued { reader, read, asked_at, .. }) => {
                 Finished::Read(reader, read.load(), asked_at)
             }
-            Work::Inventory(lister, rows) => Finished::Inventory(lister, rows.load()),
-            Work::ForTask(read) => {
+            DiskWork::Inventory(lister, rows) => Finished::Inventory(lister, rows.load()),
+            DiskWork::ForTask(read) => {
                 read();
                 Finished::ForTask
             }
@@ -81,10 +87,10 @@ impl Job {
     /// Where it is to wait for a thread.
     pub fn queue(&self) -> JobQueue {
         match &self.0 {
-            Work::Store(job, _) if job.is_urgent() => JobQueue::Syncs,
-            Work::Store(..) => JobQueue::Other,
-            Work::Read(read) => read.queue,
-            Work::Inventory(..) | Work::ForTask(_) => JobQueue::Healing,
+            DiskWork::Store(job, _) if job.is_urgent() => JobQueue::Syncs,
+            DiskWork::Store(..) => JobQueue::Other,
+            DiskWork::Read(read) => read.queue,
+            DiskWork::Inventory(..) | DiskWork::ForTask(_) => JobQueue::Healing,
         }
     }
 }
@@ -100,7 +106,7 @@ pub(crate) struct DiskJobs {
     /// When the running write of the superblock began. It may be the only sync that shows a hung disk.
     superblock: Option<Instant>,
     /// The reads for healing that have not been handed out yet.
-    healing: VecDeque<Work>,
+    healing: VecDeque<DiskWork>,
     inventories: usize,
 }
 
@@ -110,7 +116,7 @@ impl DiskJobs {
         let has_room = self.inventories < INVENTORIES_MAX;
         if has_room {
             self.inventories += 1;
-            self.healing.push_back(Work::Inventory(lister, rows));
+            self.healing.push_back(DiskWork::Inventory(lister, rows));
         }
         has_room
     }
@@ -118,20 +124,20 @@ impl DiskJobs {
     pub(crate) fn add_for_task<T: Send + 'static>(&mut self, read: Deferred<T>) -> Receiver<Result<T>> {
         let (sender, result) = oneshot::channel();
         // A task that has gone away needs no result.
-        self.healing.push_back(Work::ForTask(Box::new(move || drop(sender.send(read.load())))));
+        self.healing.push_back(DiskWork::ForTask(Box::new(move || drop(sender.send(read.load())))));
         result
     }
 
     pub(crate) fn poll(&mut self, store: &mut Store, reads: &mut Reads, now: Instant) -> Option<Job> {
         let Some(job) = store.poll_job() else {
-            return reads.poll_queued().map(Work::Read).or_else(|| self.healing.pop_front()).map(Job);
+            return reads.poll_queued().map(DiskWork::Read).or_else(|| self.healing.pop_front()).map(Job);
         };
         let began = job.is_urgent().then_some(now);
         self.syncs.extend(began);
         if job.is_superblock() {
             self.superblock = Some(now);
         }
-        Some(Job(Work::Store(job, began)))
+        Some(Job(DiskWork::Store(job, began)))
     }
 
     pub(crate) fn finish(

@@ -19,7 +19,7 @@ use sixfold_protocol::{Instant, SET_SIZE, ServerId};
 
 use self::comparison::Comparison;
 use crate::Peers;
-use crate::node::{Local, Node};
+use crate::node::{Local, ServerState};
 
 /// A late home's leases shrink by this many times its lag. On a lossy link, lag builds up only about half as fast as time passes.
 const SHRINK_TIMES: u32 = 2;
@@ -76,14 +76,14 @@ impl Findings {
 /// Probes the peers of one server, and tells that server the outcome.
 #[derive(Clone)]
 pub(crate) struct Prober {
-    node: Arc<Mutex<Node>>,
+    node: Arc<Mutex<ServerState>>,
     peers: Arc<dyn Peers>,
     comparison: Arc<Mutex<Comparison>>,
 }
 
 impl Prober {
     /// Starts the task that runs for as long as server `id` does.
-    pub(crate) fn start(id: ServerId, node: Arc<Mutex<Node>>, peers: Arc<dyn Peers>) -> Self {
+    pub(crate) fn start(id: ServerId, node: Arc<Mutex<ServerState>>, peers: Arc<dyn Peers>) -> Self {
         let comparison = Arc::new(Mutex::new(Comparison::new(id)));
         let prober = Self { node, peers, comparison };
         prober.peers.spawn(Box::pin(prober.clone().run()));

@@ -3,8 +3,8 @@
 //! A server keeps one copy of each inode's log. It grants the inode's lock (`locks`) to clients that have a session
 //! (`sessions`), accepts log entries from the lock's holder (`acceptor`), has them synced (`jobs`), and reads them
 //! back (`reads`). It votes only once its peers have shown that its store has lost nothing (`peering`), and background
-//! tasks copy what it has missed (`heal`) and time its peers (`laggards`). One owner, in `node`, routes requests to those
-//! parts. Start reading there.
+//! tasks copy what it has missed (`heal`) and time its peers (`laggards`). What concerns single inodes is
+//! gathered in a `shard`. The rest belongs to the server as a whole, in `node`. Start reading there.
 //!
 //! Every request must have passed a [`Validator`](sixfold_protocol::validate::Validator) before it gets here.
 
@@ -19,14 +19,15 @@ mod node;
 mod notices;
 mod operator;
 mod parked;
+mod peer_limits;
 mod peering;
 mod queries;
-mod quota;
 mod reads;
 mod relays;
 mod roll_call;
 mod room;
 mod sessions;
+mod shard;
 mod stalls;
 mod surrenders;
 mod sync_point;
@@ -49,8 +50,8 @@ use crate::heal::Healer;
 pub use crate::heal::{Abandoned, Collector, Peers, View};
 pub use crate::jobs::{Done, Job, JobQueue};
 use crate::laggards::Prober;
-use crate::node::Node;
-pub use crate::quota::{Footprint, Limits};
+use crate::node::ServerState;
+pub use crate::peer_limits::{Footprint, Limits};
 pub use crate::sessions::OpenSessions;
 
 /// An error of the store is final: the server stops answering.
@@ -122,7 +123,7 @@ pub struct Stats {
 /// One server's copies of all its set's logs, with the tasks that heal them.
 pub struct ReplicaServer {
     /// Shared with the healing tasks, which run on the same thread and so never contend for it.
-    node: Arc<Mutex<Node>>,
+    node: Arc<Mutex<ServerState>>,
     healer: Healer,
     prober: Prober,
     failure: Option<StoreError>,
@@ -138,7 +139,7 @@ impl ReplicaServer {
         collector: Arc<dyn Collector>,
     ) -> Self {
         let id = config.id;
-        let node = Arc::new(Mutex::new(Node::new(config, store, clock)));
+        let node = Arc::new(Mutex::new(ServerState::new(config, store, clock)));
         let prober = Prober::start(id, node.clone(), peers.clone());
         Self { healer: Healer::start(id, node.clone(), peers, collector), prober, node, failure: None }
     }
@@ -231,7 +232,7 @@ impl ReplicaServer {
         self.node.lock().footprint()
     }
 
-    fn unless_failed<T>(&mut self, work: impl FnOnce(&mut Node) -> Result<T>) -> Option<T> {
+    fn unless_failed<T>(&mut self, work: impl FnOnce(&mut ServerState) -> Result<T>) -> Option<T> {
         if self.failure.is_some() {
             return None;
         }

@@ -110,7 +110,7 @@ impl LockTable {
     fn unlist(&mut self, link: LinkId, inode: InodeId) {
         let Some(inodes) = self.by_session.get_mut(&link) else { return };
         inodes.remove(&inode);
-        // The quota counts only the locks that a session has now.
+        // The limit counts only the locks that a session has now.
         if inodes.capacity() > SPARE_LOCKS_MAX + 8 * inodes.len() {
             inodes.shrink_to(2 * inodes.len());
         }

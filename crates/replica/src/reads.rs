@@ -53,14 +53,14 @@ struct Pages {
 }
 
 pub(crate) struct Queued {
-    pub reader: Reader,
+    pub reader: ReadRequest,
     pub read: Deferred<Data>,
     pub queue: JobQueue,
     pub asked_at: Instant,
 }
 
 /// The request that some data will answer.
-pub(crate) struct Reader {
+pub(crate) struct ReadRequest {
     link: LinkId,
     client: ClientId,
     serial: u64,
@@ -78,7 +78,7 @@ enum Purpose {
     Relay(Box<Question>),
 }
 
-impl Reader {
+impl ReadRequest {
     pub(crate) fn explain_wait(&self, cx: &Context, waited: Duration) -> String {
         let session = cx.sessions.links_of(self.client).pop().unwrap_or(self.link);
         let (client, inode) = (cx.sessions.name(session), self.inode);
@@ -109,7 +109,7 @@ impl Reads {
         want: Want,
     ) -> Result<()> {
         let client = cx.sessions.client(link);
-        self.read(cx, Reader { link, client, serial, inode, at, purpose: Purpose::Fetch }, want)
+        self.read(cx, ReadRequest { link, client, serial, inode, at, purpose: Purpose::Fetch }, want)
     }
 
     /// The same on a connection that may have no session.
@@ -117,7 +117,7 @@ impl Reads {
         let BulkFetch { client, inode, serial, at, stripes } = fetch;
         self.read(
             cx,
-            Reader { link, client, serial, inode, at, purpose: Purpose::Fetch },
+            ReadRequest { link, client, serial, inode, at, purpose: Purpose::Fetch },
             Want::Fragments(stripes),
         )
     }
@@ -135,7 +135,7 @@ impl Reads {
     ) -> Result<()> {
         let (state, client) = (cx.replica_state(inode)?, cx.sessions.client(link));
         let at = if state.partial { oldest } else { oldest.max(state.committed) };
-        self.read(cx, Reader { link, client, serial, inode, at, purpose: Purpose::Copy }, want)
+        self.read(cx, ReadRequest { link, client, serial, inode, at, purpose: Purpose::Copy }, want)
     }
 
     /// Signs the answer to a peer's question, which a client has brought.
@@ -153,7 +153,7 @@ impl Reads {
             Subject::Data(at, want) => {
                 return self.read(
                     cx,
-                    Reader { link, client, serial, inode, at, purpose: Purpose::Relay(question) },
+                    ReadRequest { link, client, serial, inode, at, purpose: Purpose::Relay(question) },
                     want,
                 );
             }
@@ -175,7 +175,7 @@ impl Reads {
         Ok(())
     }
 
-    fn read(&mut self, cx: &mut Context, reader: Reader, want: Want) -> Result<()> {
+    fn read(&mut self, cx: &mut Context, reader: ReadRequest, want: Want) -> Result<()> {
         let (inode, at, credential) = (reader.inode, reader.at, reader.client.credential());
         let (mut queue, is_page) = (JobQueue::Other, matches!(want, Want::Items(_)));
         let read = match want {
@@ -241,7 +241,7 @@ impl Reads {
     }
 
     /// Pages are weighed only now, so many may have been started within the limit that end beyond it.
-    pub(crate) fn finish(&mut self, cx: &mut Context, reader: Reader, data: Data) {
+    pub(crate) fn finish(&mut self, cx: &mut Context, reader: ReadRequest, data: Data) {
         let credential = reader.client.credential();
         *self.on_disk.entry(credential).or_default() -= 1;
         if let (Data::Items(_), Some(pages)) = (&data, self.pages.get_mut(&reader.inode)) {
@@ -251,8 +251,8 @@ impl Reads {
         self.send(cx, reader, Some(data).filter(|_| self.may_answer(credential)));
     }
 
-    fn send(&mut self, cx: &mut Context, reader: Reader, data: Option<Data>) {
-        let Reader { link, serial, inode, at, .. } = reader;
+    fn send(&mut self, cx: &mut Context, reader: ReadRequest, data: Option<Data>) {
+        let ReadRequest { link, serial, inode, at, .. } = reader;
         match &data {
             // Credit bounds the memory of fragments.
             Some(Data::Fragments(fragments)) => invariants::check_fragments(inode, fragments),
@@ -274,7 +274,7 @@ impl Reads {
         }
     }
 
-    /// Whether a credential has any of its quota left in this tick.
+    /// Whether a credential has any of its allowance left in this tick.
     pub(crate) fn may_answer(&self, credential: CredentialPrefix) -> bool {
         self.answer_bytes.get(&credential).copied().unwrap_or(0) < self.limits.answer_bytes
     }

@@ -21,6 +21,7 @@ pub(crate) struct Room {
     /// What every open session was last told: whether data had no room, whether names had none, whether anything had any,
     /// and whether space was coming back.
     announced: [bool; 4],
+    may_have_changed: bool,
 }
 
 impl Room {
@@ -33,6 +34,16 @@ impl Room {
     /// Notes that some data is about to be deleted.
     pub(crate) fn expect(&mut self, now: Instant) {
         self.expected_by = now + FREED_WITHIN;
+        self.note_change();
+    }
+
+    /// Notes that something has been logged, a job has finished, or time has passed.
+    pub(crate) fn note_change(&mut self) {
+        self.may_have_changed = true;
+    }
+
+    pub(crate) fn may_have_changed(&self) -> bool {
+        self.may_have_changed
     }
 
     /// Clients must hear at once that the disk is full, or a fast writer would use up the store's reserve as well.
@@ -43,6 +54,7 @@ impl Room {
         outbox: &mut Outbox,
         now: Instant,
     ) {
+        self.may_have_changed = false;
         let space = self.space(store, now);
         let news = [space.free_bytes == 0, space.spare_bytes == 0, space.exhausted, space.reclaiming];
         if std::mem::replace(&mut self.announced, news) != news {

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sixfold_protocol::access::CredentialPrefix;
-use sixfold_protocol::activity::{Caller, Usage};
+use sixfold_protocol::activity::{ClientActivity, Usage};
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{HeldAdvisoryLocks, Hello, Lease, Surrender};
@@ -533,8 +533,8 @@ impl Sessions {
         Answer::Done
     }
 
-    pub(crate) fn callers(&self, now: Instant) -> impl Iterator<Item = Caller> {
-        self.by_link.values().map(move |Session { hello, heard_at, usage, .. }| Caller {
+    pub(crate) fn callers(&self, now: Instant) -> impl Iterator<Item = ClientActivity> {
+        self.by_link.values().map(move |Session { hello, heard_at, usage, .. }| ClientActivity {
             client: hello.client,
             name: hello.name.clone(),
             host: hello.host,

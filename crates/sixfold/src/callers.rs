@@ -3,18 +3,18 @@
 use std::collections::BTreeMap;
 
 use sixfold_protocol::ClientId;
-use sixfold_protocol::activity::{Activity, Caller, Usage};
+use sixfold_protocol::activity::{Activity, ClientActivity, Usage};
 
 use crate::survey::Heard;
 use crate::words::printable;
 
-pub(crate) struct Callers(BTreeMap<ClientId, Caller>);
+pub(crate) struct Callers(BTreeMap<ClientId, ClientActivity>);
 
 impl Callers {
     pub(crate) fn new(activities: &[Heard<Activity>]) -> Self {
         let mut callers = BTreeMap::new();
         for caller in activities.iter().flatten().flat_map(|activity| &activity.callers) {
-            let known = callers.entry(caller.client).or_insert_with(|| Caller {
+            let known = callers.entry(caller.client).or_insert_with(|| ClientActivity {
                 name: printable(&caller.name),
                 usage: None,
                 ..*caller
@@ -25,11 +25,11 @@ impl Callers {
         Self(callers)
     }
 
-    pub(crate) fn get(&self, client: ClientId) -> Option<&Caller> {
+    pub(crate) fn get(&self, client: ClientId) -> Option<&ClientActivity> {
         self.0.get(&client)
     }
 
-    pub(crate) fn all(&self) -> impl Iterator<Item = &Caller> {
+    pub(crate) fn all(&self) -> impl Iterator<Item = &ClientActivity> {
         self.0.values()
     }
 
@@ -38,7 +38,7 @@ impl Callers {
     }
 
     /// The mounts that have lately been busy, each with its own report of what it did.
-    pub(crate) fn usages(&self) -> impl Iterator<Item = (&Caller, &Usage)> {
+    pub(crate) fn usages(&self) -> impl Iterator<Item = (&ClientActivity, &Usage)> {
         self.0.values().filter_map(|caller| Some((caller, &**caller.usage.as_ref()?)))
     }
 }

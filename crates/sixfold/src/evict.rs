@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
-use sixfold_protocol::activity::Caller;
+use sixfold_protocol::activity::ClientActivity;
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{READ_QUORUM, SET_SIZE, ServerId};
@@ -36,7 +36,7 @@ struct Report {
 
 pub(crate) fn run(args: &Args) -> Result<()> {
     let survey = Survey::start(&args.inquiry.access.as_admin()?)?;
-    let Caller { client, name, .. } = choose(&Callers::new(&survey.activity()), &args.client)?;
+    let ClientActivity { client, name, .. } = choose(&Callers::new(&survey.activity()), &args.client)?;
     // Check before changing anything. A client that only some servers evict gets errors, yet may keep all its locks.
     let healths = survey.health_within(2 * LEASE_MAX);
     let servers = survey.servers();
@@ -72,17 +72,18 @@ fn check_enough_answer<T>(
     Ok(silent)
 }
 
-fn choose(callers: &Callers, wanted: &str) -> Result<Caller> {
-    let is_wanted =
-        |one: &&Caller| one.client.to_string() == wanted || one.name.split(' ').next() == Some(wanted);
+fn choose(callers: &Callers, wanted: &str) -> Result<ClientActivity> {
+    let is_wanted = |one: &&ClientActivity| {
+        one.client.to_string() == wanted || one.name.split(' ').next() == Some(wanted)
+    };
     match &callers.all().filter(is_wanted).collect::<Vec<_>>()[..] {
         [] => bail!(
             "no server that answers knows a client {wanted:?}; `sixfold top` and `sixfold locks` name them"
         ),
-        [Caller { host: Some(server), .. }] => {
+        [ClientActivity { host: Some(server), .. }] => {
             bail!("that is a part of server {server}; restart the server instead")
         }
-        [one] => Ok(Caller::clone(one)),
+        [one] => Ok(ClientActivity::clone(one)),
         many => bail!("{} clients are called {wanted}; give an id", many.len()),
     }
 }

@@ -8,7 +8,7 @@ pub(crate) mod row;
 use std::ops::Range;
 use std::sync::Arc;
 
-use sixfold_format::{Blob, Flaw, Form, Map, Reader, Set, Shared, Sink, forms};
+use sixfold_format::{Blob, Flaw, Form, Map, Set, Shared, Sink, TokenReader, forms};
 use sixfold_protocol::{FRAGMENT, STRIPE, chronicle, entry, generation, id, item, metadata, runs};
 
 use crate::disk::Disk;
@@ -145,7 +145,7 @@ impl Form for Span {
         StoredSpanForm::write(&stored, sink);
     }
 
-    fn read(reader: &mut Reader) -> std::result::Result<span::Span, Flaw> {
+    fn read(reader: &mut TokenReader) -> std::result::Result<span::Span, Flaw> {
         let StoredSpan { stripes, version, address_and_tail } = StoredSpanForm::read(reader)?;
         if stripes.is_empty() || address_and_tail.is_some_and(|(_, tail)| usize::from(tail) > FRAGMENT) {
             return Err(Flaw::Unsound);
@@ -166,7 +166,7 @@ impl<const UNIT: usize> Form for Runs<UNIT> {
         Map::<u64, Blob>::write(runs.by_first_stripe(), sink);
     }
 
-    fn read(reader: &mut Reader) -> std::result::Result<Self::Live, Flaw> {
+    fn read(reader: &mut TokenReader) -> std::result::Result<Self::Live, Flaw> {
         runs::Runs::checked(Map::<u64, Blob>::read(reader)?).ok_or(Flaw::Unsound)
     }
 }

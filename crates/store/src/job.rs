@@ -20,16 +20,16 @@ use crate::wal_batch::WalBatch;
 /// not let a background job hold up an [urgent](Self::is_urgent) one.
 pub struct Job {
     storage: Arc<Storage>,
-    work: Work,
+    work: StoreWork,
 }
 
 /// A job that has run, for [`Store::handle_done`](crate::Store::handle_done).
 pub struct Done {
-    work: Work,
+    work: StoreWork,
     result: Result<()>,
 }
 
-pub(crate) enum Work {
+pub(crate) enum StoreWork {
     WalBatch(WalBatch),
     Pack(Pack),
     Checkpoint(Box<Checkpoint>),
@@ -48,23 +48,23 @@ pub(crate) enum Work {
 impl Done {
     /// See [`Job::is_superblock`].
     pub fn is_superblock(&self) -> bool {
-        matches!(self.work, Work::Superblock(_))
+        matches!(self.work, StoreWork::Superblock(_))
     }
 }
 
 impl Job {
-    pub(crate) fn new(storage: Arc<Storage>, work: Work) -> Self {
+    pub(crate) fn new(storage: Arc<Storage>, work: StoreWork) -> Self {
         Self { storage, work }
     }
 
     /// Whether this job is a WAL batch or bulk fragments, which a writer is waiting for.
     pub fn is_urgent(&self) -> bool {
-        matches!(self.work, Work::WalBatch(_) | Work::Pack(_))
+        matches!(self.work, StoreWork::WalBatch(_) | StoreWork::Pack(_))
     }
 
     /// Whether this job writes the superblock. At most one such job is out at a time.
     pub fn is_superblock(&self) -> bool {
-        matches!(self.work, Work::Superblock(_))
+        matches!(self.work, StoreWork::Superblock(_))
     }
 
     /// Does the work.
@@ -75,12 +75,12 @@ impl Job {
 }
 
 impl Done {
-    pub(crate) fn into_parts(self) -> (Work, Result<()>) {
+    pub(crate) fn into_parts(self) -> (StoreWork, Result<()>) {
         (self.work, self.result)
     }
 }
 
-impl Work {
+impl StoreWork {
     fn run(&mut self, storage: &Storage) -> Result<()> {
         match self {
             Self::WalBatch(batch) => Ok(batch.write(storage)?),

@@ -10,7 +10,7 @@ use sixfold_protocol::timing::DISK_FULL_RETRY_AFTER;
 use crate::Options;
 use crate::checkpoint::Checkpoint;
 use crate::extent_store::ExtentStore;
-use crate::job::Work;
+use crate::job::StoreWork;
 use crate::memtable::Memtable;
 
 /// Says when the active memtable has been idle, or has held changes, for long enough to be checkpointed.
@@ -49,39 +49,39 @@ impl CheckpointTimer {
 #[derive(Default)]
 pub(crate) struct JobQueue {
     now: Instant,
-    ready: VecDeque<Work>,
+    ready: VecDeque<StoreWork>,
     /// A checkpoint that waits for the bulk fragments that its rows will name to be synced.
     checkpoint: Option<Box<Checkpoint>>,
     /// The memtable of a checkpoint that no compaction has followed yet.
     uncompacted: Option<Arc<Memtable>>,
     is_compacting: bool,
     /// Jobs that found the disk full, and when they may be tried again.
-    stalled: Vec<Work>,
+    stalled: Vec<StoreWork>,
     retry_at: Instant,
 }
 
 impl JobQueue {
-    pub(crate) fn push(&mut self, work: Work) {
+    pub(crate) fn push(&mut self, work: StoreWork) {
         match work {
-            Work::Checkpoint(checkpoint) => assert!(self.checkpoint.replace(checkpoint).is_none()),
-            Work::Compact(memtable) => self.uncompacted = memtable,
+            StoreWork::Checkpoint(checkpoint) => assert!(self.checkpoint.replace(checkpoint).is_none()),
+            StoreWork::Compact(memtable) => self.uncompacted = memtable,
             // Writers are waiting for these fragments.
-            Work::Pack(_) => self.ready.push_front(work),
+            StoreWork::Pack(_) => self.ready.push_front(work),
             _ => self.ready.push_back(work),
         }
     }
 
-    pub(crate) fn pop(&mut self, extent_store: &ExtentStore) -> Option<Work> {
-        if let Some(pack) = self.ready.pop_front_if(|work| matches!(work, Work::Pack(_))) {
+    pub(crate) fn pop(&mut self, extent_store: &ExtentStore) -> Option<StoreWork> {
+        if let Some(pack) = self.ready.pop_front_if(|work| matches!(work, StoreWork::Pack(_))) {
             return Some(pack);
         }
         let is_ready = |next: &mut Box<Checkpoint>| extent_store.is_written_below(next.extent_store_end());
         if let Some(checkpoint) = self.checkpoint.take_if(is_ready) {
-            return Some(Work::Checkpoint(checkpoint));
+            return Some(StoreWork::Checkpoint(checkpoint));
         }
         if !self.is_compacting && self.uncompacted.is_some() {
             self.is_compacting = true;
-            return Some(Work::Compact(self.uncompacted.take()));
+            return Some(StoreWork::Compact(self.uncompacted.take()));
         }
         self.ready.pop_front()
     }
@@ -95,7 +95,7 @@ impl JobQueue {
     }
 
     /// Keeps a job that found the disk full until a tick finds room.
-    pub(crate) fn stall(&mut self, work: Work) {
+    pub(crate) fn stall(&mut self, work: StoreWork) {
         self.retry_at = self.now + DISK_FULL_RETRY_AFTER;
         self.stalled.push(work);
     }

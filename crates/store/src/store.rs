@@ -18,7 +18,7 @@ use crate::disk::Disk;
 use crate::error::Result;
 use crate::extent_store::ExtentStore;
 use crate::format::row;
-use crate::job::{Done, Job, Work};
+use crate::job::{Done, Job, StoreWork};
 use crate::lookup::{Deferred, Lookups};
 use crate::memtable::Memtables;
 use crate::prefetch::Prefetcher;
@@ -338,7 +338,7 @@ impl Store {
     /// [reported](Self::poll_damaged).
     pub fn verify_more(&mut self) {
         if let Some(step) = self.verifier.poll_step(self.reclaimer.guard()) {
-            self.jobs.push(Work::Verify(step));
+            self.jobs.push(StoreWork::Verify(step));
         }
     }
 
@@ -418,7 +418,7 @@ impl Store {
     /// Begins to write a superblock, unless the disk has it already or another is being written.
     pub fn write_superblock(&mut self, superblock: &Superblock) {
         if let Some(next) = self.superblock.begin_write(superblock, self.notes()) {
-            self.jobs.push(Work::Superblock(Box::new(next)));
+            self.jobs.push(StoreWork::Superblock(Box::new(next)));
         }
     }
 
@@ -435,7 +435,7 @@ impl Store {
     /// Deletes the damaged files that were set aside, for the sake of their room.
     pub fn discard_aside(&mut self) {
         if !std::mem::replace(&mut self.has_discarded_aside, true) {
-            self.jobs.push(Work::Discard);
+            self.jobs.push(StoreWork::Discard);
         }
     }
 
@@ -482,7 +482,7 @@ impl Store {
         }
         self.jobs.tick(now, self.capacity.is_above_floor());
         if let Some(step) = self.scrubber.poll_step(now, self.reclaimer.guard(), &self.options) {
-            self.jobs.push(Work::Scrub(step));
+            self.jobs.push(StoreWork::Scrub(step));
         }
     }
 
@@ -493,12 +493,12 @@ impl Store {
         }
         if let Some(pack) = self.extent_store.poll_pack(self.memtables.dead()) {
             self.wal.release(&self.extent_store);
-            self.jobs.push(Work::Pack(pack));
+            self.jobs.push(StoreWork::Pack(pack));
         }
-        let work = (self.wal.poll_batch(&self.options).map(Work::WalBatch))
-            .or_else(|| self.replicas.poll_prefetch(&mut self.prefetcher).map(Work::Prefetch))
+        let work = (self.wal.poll_batch(&self.options).map(StoreWork::WalBatch))
+            .or_else(|| self.replicas.poll_prefetch(&mut self.prefetcher).map(StoreWork::Prefetch))
             .or_else(|| self.jobs.pop(&self.extent_store))
-            .or_else(|| self.reclaimer.poll_punch().map(Work::Punch))
+            .or_else(|| self.reclaimer.poll_punch().map(StoreWork::Punch))
             .or_else(|| self.poll_repack())?;
         Some(Job::new(self.storage.clone(), work))
     }
@@ -518,42 +518,42 @@ impl Store {
         Ok(())
     }
 
-    fn finish(&mut self, work: Work) -> Result<()> {
+    fn finish(&mut self, work: StoreWork) -> Result<()> {
         match work {
-            Work::WalBatch(batch) => {
+            StoreWork::WalBatch(batch) => {
                 self.stats.syncs += 1;
                 self.stats.wal_bytes += batch.length;
                 self.wal.handle_synced(batch);
             }
-            Work::Pack(pack) => {
+            StoreWork::Pack(pack) => {
                 self.extent_store.handle_written(&pack);
                 self.wal.release(&self.extent_store);
                 self.count_extent_store_bytes(pack.bytes());
             }
-            Work::Checkpoint(checkpoint) => self.finish_checkpoint(*checkpoint)?,
-            Work::Compact(_) => {
+            StoreWork::Checkpoint(checkpoint) => self.finish_checkpoint(*checkpoint)?,
+            StoreWork::Compact(_) => {
                 self.jobs.handle_compacted();
                 self.capacity.measure(&self.storage);
             }
-            Work::Prefetch(prefetch) => {
+            StoreWork::Prefetch(prefetch) => {
                 self.prefetcher.handle_done(&prefetch);
                 self.replicas.finish_prefetch(prefetch);
             }
-            Work::Punch(_) => {
+            StoreWork::Punch(_) => {
                 self.reclaimer.handle_punched();
                 self.capacity.measure(&self.storage);
             }
-            Work::Scrub(step) => {
+            StoreWork::Scrub(step) => {
                 let spans = self.scrubber.handle_step(step, &self.options);
                 self.rewrite(spans)?;
             }
-            Work::Repack(step) => {
+            StoreWork::Repack(step) => {
                 let spans = self.repacker.handle_step(step);
                 self.rewrite(spans)?;
             }
-            Work::Verify(step) => self.verifier.handle_step(step),
-            Work::Superblock(written) => self.superblock.handle_written(*written),
-            Work::Discard => {}
+            StoreWork::Verify(step) => self.verifier.handle_step(step),
+            StoreWork::Superblock(written) => self.superblock.handle_written(*written),
+            StoreWork::Discard => {}
         }
         Ok(())
     }
@@ -573,7 +573,7 @@ impl Store {
     fn begin_checkpoint(&mut self) {
         if !self.memtables.has_frozen() {
             let checkpoint = self.freeze();
-            self.jobs.push(Work::Checkpoint(Box::new(checkpoint)));
+            self.jobs.push(StoreWork::Checkpoint(Box::new(checkpoint)));
         }
     }
 
@@ -610,7 +610,7 @@ impl Store {
 
     fn finish_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<()> {
         let (extent_store_end, outcome) = (checkpoint.extent_store_end(), checkpoint.into_outcome());
-        self.jobs.push(Work::Compact(self.memtables.take_frozen()));
+        self.jobs.push(StoreWork::Compact(self.memtables.take_frozen()));
         self.replicas.finish_checkpoint();
         self.scrubber.handle_checkpoint();
         self.repacker.handle_checkpoint(outcome.stranded_bytes);
@@ -622,10 +622,12 @@ impl Store {
     }
 
     /// A checkpoint that finishes during a step of repacking wastes the step, so the two take turns.
-    fn poll_repack(&mut self) -> Option<Work> {
+    fn poll_repack(&mut self) -> Option<StoreWork> {
         let is_due = self.wants_repacking() && !self.repacker.is_running() && !self.memtables.has_frozen();
         is_due.then(|| {
-            Work::Repack(self.repacker.begin_step(self.reclaimer.guard(), self.unclaimed().repacked_bytes()))
+            StoreWork::Repack(
+                self.repacker.begin_step(self.reclaimer.guard(), self.unclaimed().repacked_bytes()),
+            )
         })
     }
 

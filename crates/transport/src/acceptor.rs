@@ -18,7 +18,7 @@ use mio::{Events, Interest, Poll, Token, Waker};
 use socket2::SockRef;
 
 use crate::handshake::Handshake;
-use crate::quota::strangers_max;
+use crate::peer_limits::strangers_max;
 use crate::system::{file_limit, raise_file_limit};
 use crate::timing::{HANDSHAKE_MAX, TICK};
 use crate::{Channel, Endpoint, Fault};
@@ -72,12 +72,12 @@ struct Acceptor {
     listener: TcpListener,
     endpoint: Endpoint,
     /// Tokens only rise, so the oldest caller comes first.
-    callers: BTreeMap<Token, Caller>,
+    callers: BTreeMap<Token, Stranger>,
     callers_max: usize,
     last: Token,
 }
 
-struct Caller {
+struct Stranger {
     handshake: Handshake,
     address: SocketAddr,
     since: Instant,
@@ -133,7 +133,7 @@ impl Acceptor {
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll.registry().register(&mut SourceFd(&socket.as_raw_fd()), self.last, interest)?;
         let handshake = Handshake::answer(socket, &self.endpoint)?;
-        self.callers.insert(self.last, Caller { handshake, address, since: Instant::now() });
+        self.callers.insert(self.last, Stranger { handshake, address, since: Instant::now() });
         Ok(())
     }
 
@@ -152,7 +152,7 @@ impl Acceptor {
         if let Ok(false) = advanced {
             return None;
         }
-        let Caller { handshake, address, .. } = self.callers.remove(&token)?;
+        let Stranger { handshake, address, .. } = self.callers.remove(&token)?;
         let finished = advanced.and_then(|_| {
             self.poll.registry().deregister(&mut SourceFd(&handshake.socket().as_raw_fd()))?;
             SockRef::from(handshake.socket()).set_linger(None)?;

@@ -9,7 +9,7 @@
 //! |---|---|
 //! | `endpoint`, `handshake`, `acceptor` | Both ends of a new connection prove who they are |
 //! | `frame`, `channel` | An authenticated socket carries encrypted frames |
-//! | `pipe`, `quota`, `credit` | A channel never blocks, and its buffers are bounded |
+//! | `pipe`, `peer_limits`, `credit` | A channel never blocks, and its buffers are bounded |
 //! | `links` | One thread's connections turn frames into events, and actions into frames |
 //! | `loopback` | A server's own machines reach it through queues in memory |
 //! | `read_ahead`, `io_thread`, `io_threads` | Reading, writing and encryption happen outside the machine's mutex |
@@ -27,10 +27,10 @@ mod io_threads;
 mod links;
 mod loopback;
 mod memory;
+mod peer_limits;
 mod pipe;
 mod policy;
 mod pool;
-mod quota;
 mod read_ahead;
 mod runtime;
 mod system;
@@ -44,7 +44,7 @@ pub use frame::FRAME_BYTES_MAX;
 pub use handshake::connect;
 pub use memory::Memory;
 pub use pipe::messages_received;
-pub use policy::{Caller, Cost, Incoming, Outgoing, Policy};
+pub use policy::{Cost, Incoming, Outgoing, Policy, Terms};
 pub use pool::Pool;
 pub use runtime::{Runtime, ServerIo};
 pub use system::{SystemClock, random};

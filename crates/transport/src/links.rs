@@ -24,9 +24,9 @@ use self::standby::Standbys;
 use crate::channel::TURN_BYTES;
 use crate::credit::Credit;
 use crate::io_thread::admitted_by;
+use crate::peer_limits::Share;
 use crate::pipe::Pipe;
 use crate::policy::{Reply, ServerId};
-use crate::quota::Share;
 use crate::read_ahead::ReadAhead;
 use crate::timing::{RECEIVING_EVERY, SILENT_TICKS_MAX};
 use crate::{Channel, Fault, Incoming, Outgoing, Policy};
@@ -44,7 +44,7 @@ pub(crate) struct Admitted<P: Policy> {
     pub(crate) channel: Channel,
     pub(crate) address: SocketAddr,
     pub(crate) validator: P::Validator,
-    /// An error means that the caller is over its quota, and is only to be told so.
+    /// An error means that the caller is over its limits, and is only to be told so.
     pub(crate) share: Result<Share, Fault>,
 }
 

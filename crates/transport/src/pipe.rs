@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use socket2::SockRef;
 
 use crate::frame::Outbox;
-use crate::quota::Share;
+use crate::peer_limits::Share;
 use crate::system::is_retransmitting;
 use crate::{Channel, FRAME_BYTES_MAX, Fault};
 
@@ -47,7 +47,7 @@ pub(crate) struct Pipe {
     has_overflowed: bool,
     /// The bytes of the replies that the peer has spent credit on, and that are not in the outbox yet.
     promised: usize,
-    /// The part of a caller's quota that this connection uses. Connections that we made have none.
+    /// The part of a caller's limits that this connection uses. Connections that we made have none.
     share: Option<Share>,
 }
 
@@ -58,7 +58,7 @@ impl Pipe {
         self.register(registry, token)
     }
 
-    /// Counts the bytes in this pipe's buffers against a quota from now on.
+    /// Counts the bytes in this pipe's buffers against a limit from now on.
     pub(crate) fn charge_to(&mut self, share: Share) {
         self.share = Some(share);
     }
@@ -210,14 +210,14 @@ impl Pipe {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::quota::{BUFFERED_BYTES_MAX, Quotas};
+    use crate::peer_limits::{BUFFERED_BYTES_MAX, PeerLimits};
 
     /// A server queues a whole batch of replies, on all its connections, before it flushes any.
     #[test]
     fn replies_count_against_their_credential_before_any_flush() {
         const ROOM: usize = 8 << 20;
-        let mut quotas = Quotas::new(usize::MAX, crate::Memory(u64::MAX));
-        let mut pipes = [(); 9].map(|()| Pipe { share: quotas.admit(1, false).ok(), ..Pipe::default() });
+        let mut limits = PeerLimits::new(usize::MAX, crate::Memory(u64::MAX));
+        let mut pipes = [(); 9].map(|()| Pipe { share: limits.admit(1, false).ok(), ..Pipe::default() });
         pipes[0].set_promised(BUFFERED_BYTES_MAX - ROOM).unwrap();
         for pipe in &mut pipes[1..] {
             (0..6).for_each(|_| pipe.push(|buffer| buffer.resize(buffer.len() + (1 << 20), 7)));

@@ -35,7 +35,7 @@ pub trait Policy: Clone + Send + Sync + 'static {
     fn authorize(&self, peer: &str, called: Option<ServerId<Self>>) -> Result<(), Fault>;
 
     /// The terms on which this node serves a new caller, if it serves that caller at all.
-    fn admit(&self, peer: &str) -> Option<Caller<Self::Validator>>;
+    fn admit(&self, peer: &str) -> Option<Terms<Self::Validator>>;
 
     /// Which server this node is, if it is one.
     fn own_id(&self) -> Option<ServerId<Self>>;
@@ -102,10 +102,10 @@ pub trait Policy: Clone + Send + Sync + 'static {
 }
 
 /// The terms on which a server serves one caller.
-pub struct Caller<V> {
+pub struct Terms<V> {
     /// Checks the caller's requests.
     pub validator: V,
-    /// Callers with the same account share one quota of connections and of buffered bytes.
+    /// Callers with the same account share one limit on connections and one on buffered bytes.
     pub account: u64,
     /// Whether the caller is another server, whose messages must not queue behind those of clients.
     pub is_server: bool,

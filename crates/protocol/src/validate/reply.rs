@@ -8,7 +8,7 @@ use super::entry::{entry, extents, fragment_range, item_key, key, metadata, runs
 use super::request::{buckets, chronicle, greeting, lease, part, question, usage};
 use super::{Checked, Payloads, TEXT_BYTES_MAX, count, ensure, in_set};
 use crate::SetId;
-use crate::activity::{Activity, Caller, Claim};
+use crate::activity::{Activity, Claim, ClientActivity};
 use crate::inventory;
 use crate::item::Page;
 use crate::message::{Data, Forwarded, Grant, InodeReply, Needed, Promise, Reply, Space};
@@ -196,7 +196,7 @@ fn inspected<P: Payloads>(
 fn activity(activity: &Activity) -> Checked {
     let Activity { health: _, entries: _, recalls: _, flushes: _, waiters: _, longest_wait: _, callers } =
         activity;
-    callers.iter().try_for_each(|Caller { client: _, name, host: _, silent: _, usage: report }| {
+    callers.iter().try_for_each(|ClientActivity { client: _, name, host: _, silent: _, usage: report }| {
         text(name)?;
         report.iter().try_for_each(|report| usage(report))
     })

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sixfold_format::{Blob, Flaw, Form, Map, Reader, Set, Shared, Sink, Wide, forms};
+use sixfold_format::{Blob, Flaw, Form, Map, Set, Shared, Sink, TokenReader, Wide, forms};
 
 use crate::{
     FRAGMENT, STRIPE, activity, chronicle, entry, error, generation, histogram, id, inventory, item, message,
@@ -18,7 +18,7 @@ crate::encoded! {
     message::Request => Request, message::Reply => Reply,
     // These parts of a message are measured, to keep the message within its limits.
     message::Forward => Forward, message::Data => Data, message::InodeReply => InodeReply, query::Answer => Answer,
-    query::Inspected => Inspected, activity::Caller => Caller,
+    query::Inspected => Inspected, activity::ClientActivity => ClientActivity,
     metadata::Metadata => Metadata, entry::LogEntry => LogEntry, Arc<entry::LogEntry> => Shared<LogEntry>,
     // These are signed.
     relay::Question => Question, relay::Finding => Finding,
@@ -218,9 +218,9 @@ forms! {
 
     struct Activity for activity::Activity {
         0 health: Health, 1 entries: u64, 2 recalls: u64, 3 flushes: Histogram, 4 waiters: u64,
-        5 longest_wait: Duration, 6 callers: Vec<Caller>,
+        5 longest_wait: Duration, 6 callers: Vec<ClientActivity>,
     }
-    struct Caller for activity::Caller {
+    struct ClientActivity for activity::ClientActivity {
         0 client: ClientId, 1 name: String, 2 host: Option<ServerId>, 3 silent: Duration,
         4 usage: Option<Box<Usage>>,
     }
@@ -284,7 +284,7 @@ impl<const UNIT: usize> Form for Runs<UNIT> {
         }
     }
 
-    fn read(reader: &mut Reader) -> Result<Self::Live, Flaw> {
+    fn read(reader: &mut TokenReader) -> Result<Self::Live, Flaw> {
         let (count, mut runs) = (reader.array()?, BTreeMap::new());
         let unit = if count <= Self::TRIMMED_RUNS_MAX as u64 { UNIT } else { 1 };
         for _ in 0..count {

@@ -34,7 +34,7 @@ use sixfold_store::Deferred;
 
 pub(crate) use self::backlog::Backlog;
 pub use self::unsettled::{Abandoned, Collector};
-use crate::node::{Local, Node};
+use crate::node::{Local, ServerState};
 use crate::sync_point::SyncPoint;
 
 /// What another server knows of an inode.
@@ -92,7 +92,7 @@ type Result<T> = std::result::Result<T, RetryReason>;
 #[derive(Clone)]
 pub(crate) struct Healer {
     id: ServerId,
-    node: Arc<Mutex<Node>>,
+    node: Arc<Mutex<ServerState>>,
     peers: Arc<dyn Peers>,
 }
 
@@ -100,7 +100,7 @@ impl Healer {
     /// Starts the tasks that run for as long as the server does.
     pub(crate) fn start(
         id: ServerId,
-        node: Arc<Mutex<Node>>,
+        node: Arc<Mutex<ServerState>>,
         peers: Arc<dyn Peers>,
         collector: Arc<dyn Collector>,
     ) -> Self {

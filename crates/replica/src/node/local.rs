@@ -20,7 +20,7 @@ use sixfold_protocol::salvage::{Plan, Step};
 use sixfold_protocol::{BootId, ClientId, InodeId, Instant, SET_SIZE, ServerId, Version};
 use sixfold_store::{Deferred, Extents, InventoryRows, Replica, Store, TombstoneBatch, WalRecord};
 
-use super::Node;
+use super::ServerState;
 use crate::acceptor::Buffer;
 use crate::heal::Backlog;
 use crate::laggards::Findings;
@@ -29,10 +29,10 @@ use crate::surrenders::Surrenders;
 use crate::{Result, Stats, invariants, queries};
 
 /// The local server, locked for one step of a healing task. It cannot be held across an `await`.
-pub(crate) struct Local<'a>(MutexGuard<'a, Node>);
+pub(crate) struct Local<'a>(MutexGuard<'a, ServerState>);
 
 impl<'a> Local<'a> {
-    pub(crate) fn lock(node: &'a Mutex<Node>) -> Self {
+    pub(crate) fn lock(node: &'a Mutex<ServerState>) -> Self {
         Self(node.lock())
     }
 
@@ -46,7 +46,7 @@ impl<'a> Local<'a> {
     }
 
     pub(crate) fn backlog(&mut self) -> &mut Backlog {
-        &mut self.0.backlog
+        &mut self.0.shard.backlog
     }
 
     pub(crate) fn stats(&mut self) -> &mut Stats {
@@ -89,7 +89,7 @@ impl<'a> Local<'a> {
 
     /// Has a job do a read.
     pub(crate) fn start_read<T: Send + 'static>(&mut self, read: Deferred<T>) -> Receiver<Result<T>> {
-        self.0.jobs.add_for_task(read)
+        self.0.shard.jobs.add_for_task(read)
     }
 
     /// Has jobs bring the inodes' copies into memory.
@@ -114,9 +114,9 @@ impl<'a> Local<'a> {
     pub(crate) fn restate(&mut self, inode: InodeId, record: WalRecord) -> Result<()> {
         let node = &mut *self.0;
         if !matches!(record, WalRecord::Partial) {
-            node.locks.note_caught_up(inode);
+            node.shard.locks.note_caught_up(inode);
         }
-        node.acceptor.log_before_reply(&mut context!(node), inode, record, None)
+        node.shard.acceptor.log_before_reply(&mut context!(node), inode, record, None)
     }
 
     pub(crate) fn requeue_tombstones(&mut self, batch: TombstoneBatch) {
@@ -126,30 +126,31 @@ impl<'a> Local<'a> {
     // The log entries that arrived while the copy was behind.
 
     pub(crate) fn buffer(&self, inode: InodeId) -> Option<&Buffer> {
-        self.0.acceptor.buffer(inode)
+        self.0.shard.acceptor.buffer(inode)
     }
 
     pub(crate) fn note_committed(&mut self, inode: InodeId, version: Version) -> Result<()> {
-        self.0.handle_committed(inode, version)
+        let node = &mut *self.0;
+        node.shard.note_committed(&mut context!(node), inode, version)
     }
 
     pub(crate) fn take_buffered(&mut self, inode: InodeId) -> Result<()> {
         let node = &mut *self.0;
-        node.acceptor.take_buffered(&mut context!(node), &mut node.locks, inode)
+        node.shard.acceptor.take_buffered(&mut context!(node), &mut node.shard.locks, inode)
     }
 
     pub(crate) fn drop_buffer(&mut self, inode: InodeId) {
-        self.0.acceptor.drop_buffer(inode);
+        self.0.shard.acceptor.drop_buffer(inode);
     }
 
     // Reading from peers through an inode's leader.
 
     pub(crate) fn relay_offer(&self, inode: InodeId) -> Option<Offer> {
-        self.0.relays.offer(inode)
+        self.0.shard.relays.offer(inode)
     }
 
     pub(crate) fn take_relay_offer(&mut self, inode: InodeId) -> Option<(LinkId, Offer)> {
-        self.0.relays.take_offer(inode)
+        self.0.shard.relays.take_offer(inode)
     }
 
     /// Has the leader on `link` put a question to `source`, unless its session has ended.
@@ -160,8 +161,8 @@ impl<'a> Local<'a> {
         source: ServerId,
         subject: Subject,
     ) -> Option<(Question, Receiver<Option<Box<Signed>>>)> {
-        let Node { sessions, relays, outbox, peering, .. } = &mut *self.0;
-        let (serial, answer) = sessions.is_open(link).then(|| relays.add_question(link))?;
+        let ServerState { sessions, shard, outbox, peering, .. } = &mut *self.0;
+        let (serial, answer) = sessions.is_open(link).then(|| shard.relays.add_question(link))?;
         let question = Question { boot: peering.boot(), serial, subject };
         outbox.reply_about(link, inode, InodeReply::Relay(source, Box::new(question.clone())));
         Some((question, answer))
@@ -208,9 +209,9 @@ impl<'a> Local<'a> {
     /// Lets a store that has lost data vote on one inode.
     pub(crate) fn confirm(&mut self, inode: InodeId) {
         let node = &mut *self.0;
-        if node.peering.confirm(inode, |other| node.locks.is_in_use(other)) {
+        if node.peering.confirm(inode, |other| node.shard.locks.is_in_use(other)) {
             node.stats.confirmed_inodes += 1;
-            node.locks.note_caught_up(inode);
+            node.shard.locks.note_caught_up(inode);
         }
     }
 
@@ -266,8 +267,8 @@ impl<'a> Local<'a> {
     pub(crate) fn has_live_writer(&mut self, inode: InodeId) -> Result<bool> {
         let slot = self.peering().id().slot();
         let grant = self.copy(inode)?.prepared.last().and_then(|entry| entry.members[slot]);
-        let Node { locks, sessions, now, .. } = &*self.0;
-        Ok(locks.writer(inode, grant).is_some_and(|link| sessions.is_heard(link, *now)))
+        let ServerState { shard, sessions, now, .. } = &*self.0;
+        Ok(shard.locks.writer(inode, grant).is_some_and(|link| sessions.is_heard(link, *now)))
     }
 
     /// See [`Sessions::await_close`](crate::sessions::Sessions::await_close).

@@ -16,9 +16,9 @@ const READERS: usize = 16;
 /// After this a node's counts are missing, as when it is paused.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-pub(super) struct Nodes(Vec<Node>);
+pub(super) struct Nodes(Vec<MeasuredProcess>);
 
-struct Node {
+struct MeasuredProcess {
     pid: Pid,
     is_server: bool,
     metrics: Option<String>,
@@ -28,7 +28,8 @@ impl Nodes {
     /// Those whose command lines name a path in `folder`.
     pub(super) fn find(folder: &Path) -> Result<Self> {
         let processes = fs::read_dir("/proc").context("cannot list the processes")?.flatten();
-        let nodes: Vec<_> = processes.filter_map(|process| Node::at(&process.path(), folder)).collect();
+        let nodes: Vec<_> =
+            processes.filter_map(|process| MeasuredProcess::at(&process.path(), folder)).collect();
         ensure!(!nodes.is_empty(), "no server or mount names a path in {}", folder.display());
         Ok(Self(nodes))
     }
@@ -37,8 +38,9 @@ impl Nodes {
         let add = |left: Costs, right: Costs| combine_costs(&left, &right, |left, right| left + right);
         thread::scope(|scope| {
             let shares = self.0.chunks(self.0.len().div_ceil(READERS));
-            let readers: Vec<_> =
-                shares.map(|nodes| scope.spawn(move || nodes.iter().map(Node::costs).reduce(add))).collect();
+            let readers: Vec<_> = shares
+                .map(|nodes| scope.spawn(move || nodes.iter().map(MeasuredProcess::costs).reduce(add)))
+                .collect();
             readers
                 .into_iter()
                 .filter_map(|reader| reader.join().expect("a panic ends the process"))
@@ -48,7 +50,7 @@ impl Nodes {
     }
 }
 
-impl Node {
+impl MeasuredProcess {
     fn at(process: &Path, folder: &Path) -> Option<Self> {
         let pid = Pid::from_raw(process.file_name()?.to_str()?.parse().ok()?);
         let command_line = fs::read_to_string(process.join("cmdline")).ok()?;

@@ -29,7 +29,7 @@ use sixfold_protocol::access::Role;
 use sixfold_protocol::{InodeId, SET_SIZE, ServerId, VolumeId};
 use sixfold_transport::random;
 
-use super::node::{self, Node};
+use super::node::{self, DevProcess};
 use crate::setup::AdminDir;
 use crate::survey::Survey;
 use crate::trust;
@@ -117,7 +117,7 @@ impl Cluster {
     /// Starts whatever is not running, and returns the mount points once writes work.
     pub(crate) fn up(&self, shape: &Shape) -> Result<Vec<PathBuf>> {
         let running =
-            Vec::from_iter(self.servers().into_iter().chain(self.clients()).filter(Node::is_running));
+            Vec::from_iter(self.servers().into_iter().chain(self.clients()).filter(DevProcess::is_running));
         self.settle(shape, !running.is_empty())?;
         let access = Access::load(&self.volume_file(), Role::Admin)?;
         let count = shape.mounts.map_or(self.count("client").max(2), usize::from);
@@ -168,7 +168,7 @@ impl Cluster {
     }
 
     /// Clients are stopped first, so that they can still release their locks at the servers.
-    fn stop(&self, chosen: impl Fn(&Node) -> bool) -> Result<()> {
+    fn stop(&self, chosen: impl Fn(&DevProcess) -> bool) -> Result<()> {
         let [clients, servers] =
             [self.clients(), self.servers()].map(|nodes| Vec::from_iter(nodes.into_iter().filter(&chosen)));
         let unmounted = node::stop_all(&clients)
@@ -177,7 +177,7 @@ impl Cluster {
     }
 
     /// `first` is the index of the first of `clients`.
-    fn mount(&self, first: usize, clients: &[Node]) -> Result<()> {
+    fn mount(&self, first: usize, clients: &[DevProcess]) -> Result<()> {
         let first_place = self.count("server") + first;
         let locking = self.locking().to_string();
         for client in clients.iter().filter(|client| !client.is_running() && !is_dead_mount(client.subject()))
@@ -234,11 +234,11 @@ impl Cluster {
         text.trim().parse().unwrap_or_default()
     }
 
-    fn servers(&self) -> Vec<Node> {
+    fn servers(&self) -> Vec<DevProcess> {
         (0..self.count("server")).map(|index| self.server(index)).collect()
     }
 
-    fn clients(&self) -> Vec<Node> {
+    fn clients(&self) -> Vec<DevProcess> {
         (0..self.count("client")).map(|index| self.client(index)).collect()
     }
 
@@ -249,15 +249,15 @@ impl Cluster {
         indices.max().map_or(0, |last| usize::from(last) + 1)
     }
 
-    fn server(&self, index: usize) -> Node {
+    fn server(&self, index: usize) -> DevProcess {
         let folder = self.dir.join(format!("server/{index}"));
-        Node::new(format!("server {index}"), folder.clone(), folder.join("data"))
+        DevProcess::new(format!("server {index}"), folder.clone(), folder.join("data"))
     }
 
-    fn client(&self, index: usize) -> Node {
+    fn client(&self, index: usize) -> DevProcess {
         let (folder, subject) =
             (self.dir.join(format!("client/{index}")), self.dir.join(format!("mnt/{index}")));
-        Node::new(format!("client {index}"), folder, subject)
+        DevProcess::new(format!("client {index}"), folder, subject)
     }
 }
 

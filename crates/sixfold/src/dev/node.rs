@@ -26,7 +26,7 @@ const EXIT_PATIENCE: Duration = Duration::from_secs(5);
 const NODES_AT_ONCE: usize = 64;
 
 #[derive(PartialEq)]
-pub(super) struct Node {
+pub(super) struct DevProcess {
     /// Such as "server 3".
     name: String,
     /// The folder with the node's `pid` and `log` files.
@@ -38,7 +38,7 @@ pub(super) struct Node {
 /// Starts the nodes that are not running, waits until they are ready, and returns how many were started.
 ///
 /// `arguments` is given a node's index, and adds all of that node's command line but the last word.
-pub(super) fn start_all(nodes: &[Node], arguments: impl Fn(usize, &mut Command)) -> Result<usize> {
+pub(super) fn start_all(nodes: &[DevProcess], arguments: impl Fn(usize, &mut Command)) -> Result<usize> {
     let program = std::env::current_exe().context("cannot find this program's own file")?;
     let missing: Vec<_> = nodes.iter().enumerate().filter(|(_, node)| node.find().is_none()).collect();
     for batch in missing.chunks(NODES_AT_ONCE) {
@@ -56,7 +56,7 @@ pub(super) fn start_all(nodes: &[Node], arguments: impl Fn(usize, &mut Command))
 }
 
 /// Asks the nodes to stop, and kills those that will not.
-pub(super) fn stop_all(nodes: &[Node]) -> Result<()> {
+pub(super) fn stop_all(nodes: &[DevProcess]) -> Result<()> {
     for batch in nodes.chunks(NODES_AT_ONCE) {
         let mut running: Vec<_> = batch.iter().filter_map(|node| Some((node, node.find()?))).collect();
         for signal in [Signal::TERM, Signal::KILL] {
@@ -74,7 +74,7 @@ pub(super) fn stop_all(nodes: &[Node]) -> Result<()> {
     Ok(())
 }
 
-impl Node {
+impl DevProcess {
     pub(super) fn new(name: String, folder: PathBuf, subject: PathBuf) -> Self {
         Self { name, folder, subject }
     }

@@ -57,11 +57,11 @@ pub(super) struct Server {
     pub(super) id: ServerId,
     pub(super) fault: Option<String>,
     #[serde(flatten)]
-    pub(super) work: Option<Work>,
+    pub(super) work: Option<ServerWork>,
 }
 
 #[derive(Serialize)]
-pub(super) struct Work {
+pub(super) struct ServerWork {
     pub(super) entries: f64,
     pub(super) recalls: f64,
     pub(super) flushes: f64,
@@ -89,7 +89,7 @@ impl Sampler {
         let server = |(id, (now, before)): (u16, (&Heard<Activity>, &Heard<Activity>))| Server {
             id: ServerId(id),
             fault: now.as_ref().err().map(|absence| printable(&absence.to_string())),
-            work: now.as_ref().ok().map(|now| Work::new(now, before.as_ref().unwrap_or(now), span)),
+            work: now.as_ref().ok().map(|now| ServerWork::new(now, before.as_ref().unwrap_or(now), span)),
         };
         let servers = (0..).zip(now.iter().zip(&self.before)).map(server).collect();
         let callers = Callers::new(&now);
@@ -147,7 +147,7 @@ impl Load {
     }
 }
 
-impl Work {
+impl ServerWork {
     fn new(now: &Activity, before: &Activity, span: f64) -> Self {
         // A server's counts go back to zero when it restarts.
         let rate = |count: fn(&Activity) -> u64| count(now).saturating_sub(count(before)) as f64 / span;

@@ -1,7 +1,7 @@
 //! How much memory and work a server's clients may take.
 //!
-//! Quotas are for each credential, because a peer can take as many client ids and connections as it likes.
-//! Machines that share a credential share its quota, and the defaults are far above what 600 busy mounts need.
+//! Limits are for each credential, because a peer can take as many client ids and connections as it likes.
+//! Machines that share a credential share its limits, and the defaults are far above what 600 busy mounts need.
 
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::hash::HashMap;
@@ -123,14 +123,14 @@ pub(crate) enum Resource {
 ///
 /// Only additions are counted. When a count would pass its limit, all counts are taken afresh from the tables, so the
 /// many places that free something need keep no account.
-pub(crate) struct Quotas {
+pub(crate) struct PeerLimits {
     limits: Limits,
     /// By [`Resource`], what a credential had at the last recount, and all that it has asked for since. There are
     /// 65,536 prefixes at most, and only those of issued credentials can come up.
     used: HashMap<CredentialPrefix, [usize; 3]>,
 }
 
-impl Quotas {
+impl PeerLimits {
     pub(crate) fn new(limits: Limits) -> Self {
         Self { limits, used: HashMap::default() }
     }

@@ -1,4 +1,4 @@
-//! How many connections, and how many bytes in their buffers, the callers of one [account](crate::Caller) may have.
+//! How many connections, and how many bytes in their buffers, the callers of one [account](crate::Terms) may have.
 //!
 //! A server that cannot open a file has to stop. So connections get only shares of the limit on open files: an eighth for
 //! strangers, and five eighths for clients. The last quarter is for the store and for other servers.
@@ -22,7 +22,7 @@ pub(crate) fn strangers_max(file_limit: usize) -> usize {
     (file_limit / 8).min(1024)
 }
 
-pub(crate) struct Quotas {
+pub(crate) struct PeerLimits {
     /// The bytes that each account has in buffers. Each connection holds a reference, so references count connections.
     accounts: HashMap<u64, Arc<AtomicUsize>>,
     /// Every connection holds a reference.
@@ -31,7 +31,7 @@ pub(crate) struct Quotas {
     buffered_bytes_max: usize,
 }
 
-impl Quotas {
+impl PeerLimits {
     pub(crate) fn new(file_limit: usize, memory: Memory) -> Self {
         let buffered_bytes_max = memory.scale(BUFFERED_BYTES_MAX);
         Self { accounts: HashMap::default(), connections: Arc::default(), file_limit, buffered_bytes_max }
@@ -107,34 +107,34 @@ mod tests {
 
     #[test]
     fn one_credential_has_only_so_many_connections_and_keeps_no_other_out() {
-        let mut quotas = Quotas::new(usize::MAX, Memory(u64::MAX));
-        let mut shares: Vec<Share> = std::iter::from_fn(|| quotas.admit(1, false).ok()).collect();
+        let mut limits = PeerLimits::new(usize::MAX, Memory(u64::MAX));
+        let mut shares: Vec<Share> = std::iter::from_fn(|| limits.admit(1, false).ok()).collect();
         assert_eq!(shares.len(), CONNECTIONS_MAX);
-        assert!(quotas.admit(2, false).is_ok());
+        assert!(limits.admit(2, false).is_ok());
         shares.pop();
-        assert!(quotas.admit(1, false).is_ok());
+        assert!(limits.admit(1, false).is_ok());
     }
 
     #[test]
     fn clients_leave_descriptors_for_the_store_and_for_other_servers() {
-        let mut quotas = Quotas::new(1024, Memory(u64::MAX));
+        let mut limits = PeerLimits::new(1024, Memory(u64::MAX));
         let mut fill =
-            |account, is_server| Vec::from_iter(std::iter::from_fn(|| quotas.admit(account, is_server).ok()));
+            |account, is_server| Vec::from_iter(std::iter::from_fn(|| limits.admit(account, is_server).ok()));
         let shares = [fill(1, false), fill(2, false), fill(3, false), fill(4, true)];
         assert_eq!(shares.each_ref().map(Vec::len), [512, 128, 0, SERVER_CONNECTIONS]);
     }
 
     #[test]
     fn a_small_server_has_small_buffers() {
-        let mut share = Quotas::new(usize::MAX, Memory(6 << 30)).admit(1, false).unwrap();
+        let mut share = PeerLimits::new(usize::MAX, Memory(6 << 30)).admit(1, false).unwrap();
         assert!(share.set_received(512 << 20).is_ok() && share.set_received(513 << 20).is_err());
     }
 
     #[test]
     fn full_buffers_cost_only_a_credentials_large_connections() {
         const FAIR_BYTES: usize = BUFFERED_BYTES_MAX / CONNECTIONS_MAX;
-        let mut quotas = Quotas::new(usize::MAX, Memory(u64::MAX));
-        let [mut hog, mut small, mut large] = [(); 3].map(|()| quotas.admit(1, false).unwrap());
+        let mut limits = PeerLimits::new(usize::MAX, Memory(u64::MAX));
+        let [mut hog, mut small, mut large] = [(); 3].map(|()| limits.admit(1, false).unwrap());
         hog.set_received(BUFFERED_BYTES_MAX).unwrap();
         assert!(small.set_unsent(FAIR_BYTES).is_ok() && large.set_unsent(FAIR_BYTES + 1).is_err());
         drop(hog);

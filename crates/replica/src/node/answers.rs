@@ -1,0 +1,80 @@
+//! Routes each query to the part that can answer it.
+
+use sixfold_protocol::inventory::Scope;
+use sixfold_protocol::machine::LinkId;
+use sixfold_protocol::message::{Reply, Surrender};
+use sixfold_protocol::query::{Answer, Query, probe_padding};
+
+use super::ServerState;
+use crate::jobs::Lister;
+use crate::{Result, operator, queries};
+
+impl ServerState {
+    pub(super) fn handle_query(&mut self, link: LinkId, serial: u64, query: Query) -> Result<()> {
+        let is_allowed = self.peering.knows_revocations() || queries::is_harmless(&query);
+        if !(is_allowed && self.shard.reads.may_answer(self.sessions.credential(link))) {
+            self.outbox.reply(link, Reply::Answer(serial, Answer::Unable));
+            return Ok(());
+        }
+        let shown = queries::shown_by(&query, &self.store);
+        let answer = match query {
+            Query::Greet(greeting) => self.handle_greet(link, &greeting),
+            Query::Compare(digests) => queries::compare(&context!(self), &digests),
+            Query::Inventory(scope) => {
+                return self.list(Lister { link, serial, with_quarantined: false }, scope);
+            }
+            Query::Inspect(inodes) => queries::inspect_all(&mut context!(self), inodes)?,
+            Query::RecoveryEntry(inode) => queries::recovery_entry(&mut context!(self), inode)?,
+            Query::Copy(inode, oldest, want) => {
+                return self.shard.reads.copy(&mut context!(self), link, serial, inode, oldest, want);
+            }
+            Query::Health => Answer::Health(self.health()),
+            Query::Activity => {
+                let health = self.health();
+                operator::activity(&context!(self), health, &self.shard.locks)
+            }
+            Query::Claims(inode) => Answer::Claims(self.shard.locks.claims(inode, self.now)),
+            Query::Report(usage) => self.sessions.keep_report(link, usage, self.now),
+            Query::AntiEntropy => operator::request_pass(&mut self.shard.backlog, &mut self.store),
+            Query::Superblock => Answer::Greeting(Box::new(self.peering.greeting())),
+            Query::Holdings(scope) => {
+                return self.list(Lister { link, serial, with_quarantined: true }, scope);
+            }
+            Query::Salvage(step, plan) => {
+                let answer =
+                    operator::salvage(step, plan, &mut self.peering, &mut self.shard.backlog, &self.store);
+                self.review_voting();
+                answer
+            }
+            Query::Evict(client) => self.handle_evict(client),
+            Query::Probe(_) => self.handle_probe(link),
+            Query::Surrender(surrender) => self.handle_surrender(link, surrender),
+        };
+        self.shard.reads.answer(&mut context!(self), link, serial, answer, shown);
+        Ok(())
+    }
+
+    fn list(&mut self, lister: Lister, scope: Scope) -> Result<()> {
+        if !self.shard.jobs.add_inventory(lister, self.store.inventory_rows(scope)) {
+            self.outbox.reply(lister.link, Reply::Answer(lister.serial, Answer::Unable));
+        }
+        Ok(())
+    }
+
+    fn handle_probe(&mut self, link: LinkId) -> Answer {
+        self.sessions.note_healer(link);
+        let (disk_time, sync_age) = (self.shard.jobs.disk_time(self.now), self.shard.jobs.sync_age(self.now));
+        let (boot, slowest) = (self.peering.boot(), self.findings.slowest);
+        Answer::Probed { boot, disk_time, sync_age, slowest, padding: probe_padding() }
+    }
+
+    /// A false surrender would let a writer past a client that still reads from its cache, so only a peer is believed.
+    fn handle_surrender(&mut self, link: LinkId, surrender: Surrender) -> Answer {
+        if self.peer_on(link).is_none() {
+            return Answer::Unable;
+        }
+        self.stats.surrenders += 1;
+        self.sessions.surrender(surrender, self.now);
+        Answer::Done
+    }
+}

@@ -1,0 +1,137 @@
+//! The beginning and the end of sessions, which concern the shard and the limits too.
+
+use sixfold_protocol::access::CredentialPrefix;
+use sixfold_protocol::generation::Lineage;
+use sixfold_protocol::machine::LinkId;
+use sixfold_protocol::message::{Hello, Lease, Reply};
+use sixfold_protocol::query::Answer;
+use sixfold_protocol::{ClientId, ServerId};
+
+use super::{NOT_OPEN, ServerState};
+use crate::laggards::Findings;
+use crate::peer_limits::Resource;
+
+impl ServerState {
+    pub(super) fn handle_hello(&mut self, link: LinkId, hello: Hello) {
+        if let Err(reason) = self.sessions.check(&hello) {
+            return self.reject(link, reason);
+        }
+        if self.sessions.is_evicted(hello.client) {
+            return self.turn_out(link);
+        }
+        // A new session shows that the client has stopped trusting the grants of its earlier ones. But a home's clients
+        // may still trust the read leases that it gave under those grants, so its grants stay until their lease ends.
+        for earlier in self.sessions.links_of(hello.client) {
+            self.close(earlier);
+            if hello.host.is_none() {
+                self.shard.locks.release_all(earlier, &mut self.outbox);
+            }
+        }
+        if self.charge(link, hello.client.credential(), Resource::Sessions, 1) {
+            self.sessions.add(link, hello, self.now);
+            self.welcome_if_ready(link);
+        }
+    }
+
+    pub(super) fn welcome_if_ready(&mut self, link: LinkId) {
+        // The newcomer must be told the same as the others were last told, or it might miss the next change.
+        self.room.announce_change(&self.store, &self.sessions, &mut self.outbox, self.now);
+        if self.sessions.open_if_ready(link, self.now) {
+            self.outbox.reply(link, Reply::Space(self.room.space(&self.store, self.now)));
+            self.outbox.reply(link, Reply::Participation(self.peering.participation()));
+            let told_max = Some(self.told.told_max(self.sessions.client(link)));
+            let lineage = Lineage { told_max, ..self.lineage.clone() };
+            self.outbox.reply(link, Reply::Lineage(Box::new(lineage)));
+            if self.findings.reported.is_some() {
+                self.outbox.reply(link, Reply::Lagging(self.findings.reported));
+            }
+            self.outbox.reply(link, Reply::Welcome);
+        }
+    }
+
+    pub(super) fn handle_ping(&mut self, link: LinkId, mut lease: Lease) {
+        if let Some(host) = self.sessions.host(link) {
+            lease.lasts = self.findings.lease_for(host, self.sessions.is_healer(link), lease.lasts);
+        }
+        if !self.sessions.renew(link, lease, self.now) {
+            return self.reject(link, NOT_OPEN.into());
+        }
+        let (clock, ticket) = (self.now, self.shard.locks.ticket_clock(self.now));
+        let (disk_time, sync_age) = (self.shard.jobs.disk_time(clock), self.shard.jobs.sync_age(clock));
+        let (batches, queue) = (self.store.synced_batches(), self.queue);
+        self.told.note(self.sessions.client(link), batches);
+        self.outbox.reply(link, Reply::Pong { lease, clock, ticket, disk_time, sync_age, batches, queue });
+    }
+
+    pub(super) fn handle_findings(&mut self, findings: Findings) {
+        let before = std::mem::replace(&mut self.findings, findings);
+        findings.log_change_from(before);
+        if findings.reported != before.reported {
+            self.stats.lag_reports += u64::from(findings.reported.is_some());
+            for link in self.sessions.open_links() {
+                self.outbox.reply(link, Reply::Lagging(findings.reported));
+            }
+        }
+    }
+
+    pub(super) fn peer_on(&self, link: LinkId) -> Option<ServerId> {
+        self.sessions.host(link).filter(|host| self.peering.is_peer(*host))
+    }
+
+    /// Ends the session instead, and returns false, if its credential would pass a limit.
+    pub(super) fn charge(
+        &mut self,
+        link: LinkId,
+        credential: CredentialPrefix,
+        what: Resource,
+        count: usize,
+    ) -> bool {
+        let charged = self.limits.charge(credential, what, count, &self.sessions, &self.shard.locks);
+        charged.map_err(|reason| self.reject(link, reason)).is_ok()
+    }
+
+    /// The client may not hear of its eviction, and may still trust its cache, so its grants outlive the session.
+    pub(super) fn handle_evict(&mut self, client: ClientId) -> Answer {
+        if !self.sessions.evict(client) {
+            return Answer::Unable;
+        }
+        self.sessions.links_of(client).into_iter().for_each(|link| self.turn_out(link));
+        Answer::Done
+    }
+
+    pub(super) fn turn_out(&mut self, link: LinkId) {
+        self.outbox.reply(link, Reply::Evicted);
+        self.close(link);
+    }
+
+    pub(super) fn reject(&mut self, link: LinkId, reason: String) {
+        tracing::warn!(reason, "turned a client away");
+        self.outbox.reply(link, Reply::Rejected(reason));
+        self.close(link);
+    }
+
+    pub(super) fn close(&mut self, link: LinkId) {
+        self.outbox.close(link);
+        self.handle_closed(link);
+    }
+
+    /// The session stops waiting for locks. It keeps those that it holds, which its client may still trust.
+    pub(crate) fn handle_closed(&mut self, link: LinkId) {
+        self.sessions.close(link);
+        self.shard.locks.stop_waiting_for_all(link);
+        self.shard.relays.handle_closed(link);
+        self.end_watches(link);
+    }
+
+    pub(super) fn end_watches(&mut self, link: LinkId) {
+        self.sessions.end_watches(link);
+        self.shard.notices.forget_watcher(&mut self.outbox, link);
+    }
+
+    /// Drops all that is left of a session whose client has said goodbye, or has been silent for several leases.
+    pub(super) fn forget(&mut self, link: LinkId) {
+        self.close(link);
+        self.shard.locks.release_all(link, &mut self.outbox);
+        self.sessions.remove(link);
+    }
+}

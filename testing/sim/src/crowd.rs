@@ -7,25 +7,20 @@
 mod gates;
 mod overloads;
 
-use std::sync::mpsc::{self, Receiver};
+use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use bytes::Bytes;
-use fastrand::Rng;
 use rayon::prelude::*;
 use sixfold_fs::inode::Kind;
-use sixfold_fs::{Client, Error, Locking, LogError, NewInode, Rename, Result};
+use sixfold_fs::{Client, Error, LogError, Rename, Result};
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
-use crate::plan::{Plan, Scenario};
-use crate::trace::{Detail, Trace};
-use crate::world::{Damage, NodeId, Stop, World};
+use crate::harness::{Farm, LINE, MILLISECOND, SECOND, create};
+use crate::world::{Damage, NodeId, Stop};
 
-const SECOND: Duration = Duration::from_secs(1);
-const MILLISECOND: Duration = Duration::from_millis(1);
 const ROUTINES: [Routine; 4] = [Routine::Append, Routine::Append, Routine::Follow, Routine::Publish];
-const LINE: Bytes = Bytes::from_static(&[7; 100]);
 
 /// What a program does again and again.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -53,8 +48,9 @@ struct Ended {
     result: Result<()>,
 }
 
+/// A farm whose programs each begin a routine as soon as the last has ended.
 struct Crowd {
-    world: World,
+    farm: Farm,
     programs: Vec<Program>,
     log: InodeId,
     dirs: [InodeId; 2],
@@ -62,20 +58,11 @@ struct Crowd {
     ended: Vec<Ended>,
 }
 
-async fn create(client: &Client, dir: InodeId, name: Bytes, kind: Kind) -> Result<InodeId> {
-    let new = NewInode { kind, mode: 0o755, uid: 0, gid: 0, device: 0, target: Bytes::new() };
-    Ok(client.create(dir, name, new).await?.0)
-}
-
 impl Crowd {
     /// One set, and clients that each have a program for each of `routines`.
     fn new(clients: usize, routines: &[Routine]) -> Self {
-        let mut rng = Rng::with_seed(1);
-        let (scenario, sets, cache_bytes, drawn) = (Scenario::Calm, 1, 64 << 20, Plan::draw(&mut rng));
-        let (network_micros, disk_micros) = (400, 1000);
-        let plan = Plan { scenario, sets, cache_bytes, network_micros, disk_micros, ..drawn };
-        let mut world = World::new(&plan, rng, Trace::new(Detail::Silent));
-        let nodes: Vec<_> = (0..clients).map(|_| world.add_node(None, Locking::Home)).collect();
+        let mut farm = Farm::unseeded();
+        let nodes: Vec<_> = (0..clients).map(|_| farm.idle_mount()).collect();
         let programs = nodes
             .iter()
             .flat_map(|&node| {
@@ -83,10 +70,13 @@ impl Crowd {
             })
             .collect();
         let (log, dirs) = (InodeId::ROOT, [InodeId::ROOT; 2]);
-        let mut crowd = Self { world, programs, log, dirs, begun: 0, ended: Vec::new() };
+        let mut crowd = Self { farm, programs, log, dirs, begun: 0, ended: Vec::new() };
         crowd.rest();
         let mut make = |name: &'static str, kind| {
-            crowd.call(async move |client| create(&client, InodeId::ROOT, name.into(), kind).await).unwrap()
+            crowd
+                .farm
+                .answer(SET_SIZE, async move |client| create(&client, InodeId::ROOT, name, kind).await)
+                .unwrap()
         };
         let made = (make("log", Kind::File), ["new", "done"].map(|name| make(name, Kind::Directory)));
         (crowd.log, crowd.dirs) = made;
@@ -98,41 +88,16 @@ impl Crowd {
         let mut crowd = Self::new(3, &[Routine::Append]);
         let unheard = Vec::from_iter((0..SET_SIZE).map(|server| (SET_SIZE, server)));
         crowd.work(SECOND / 2);
-        crowd.world.network.block(&unheard);
+        crowd.farm.world.network.block(&unheard);
         crowd.work(1200 * MILLISECOND);
-        crowd.world.network.unblock(&unheard);
+        crowd.farm.world.network.unblock(&unheard);
         crowd
-    }
-
-    fn start<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
-        &mut self,
-        node: NodeId,
-        call: impl FnOnce(Client) -> F,
-    ) -> Receiver<T> {
-        let client = self.world.client(node).expect("clients are left alone");
-        let (call, (answer, answered)) = (call(client.clone()), mpsc::channel());
-        client.spawn(async move { _ = answer.send(call.await) });
-        answered
-    }
-
-    /// Makes one call, and waits for it.
-    fn call<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
-        &mut self,
-        call: impl FnOnce(Client) -> F,
-    ) -> T {
-        let (answered, limit) = (self.start(SET_SIZE, call), self.world.now() + 200 * SECOND);
-        loop {
-            match answered.try_recv() {
-                Ok(answer) => return answer,
-                Err(_) => assert!(self.world.step(limit), "a call hangs"),
-            }
-        }
     }
 
     /// Keeps every program busy for `time`.
     fn work(&mut self, time: Duration) {
-        let end = self.world.now() + time;
-        while self.world.now() < end {
+        let end = self.farm.world.now() + time;
+        while self.farm.world.now() < end {
             for index in 0..self.programs.len() {
                 if self.programs[index].under_way.is_none() {
                     self.begin(index);
@@ -146,7 +111,7 @@ impl Crowd {
         self.begun += 1;
         let (Program { node, routine, .. }, log, [new, done]) = (&self.programs[index], self.log, self.dirs);
         let (routine, name) = (*routine, Bytes::from(self.begun.to_string()));
-        let answered = self.start(*node, async move |client| match routine {
+        let answered = self.farm.start(*node, async move |client| match routine {
             Routine::Append => client.append(log, LINE).await.map(drop),
             Routine::Follow => client.read(log, 0, LINE.len()).await.map(drop),
             Routine::Publish => {
@@ -160,13 +125,11 @@ impl Crowd {
 
     /// Waits until servers that have just started are serving.
     fn rest(&mut self) {
-        let end = self.world.now() + 2 * LEASE_MAX;
-        while self.world.step(end) {}
+        self.farm.pass(2 * LEASE_MAX);
     }
 
     fn pass_a_moment(&mut self) {
-        let now = self.world.now() + 10 * MILLISECOND;
-        while self.world.step(now) {}
+        self.farm.pass(10 * MILLISECOND);
         for Program { routine, done, under_way, .. } in &mut self.programs {
             let Some(answered) = under_way else { continue };
             if let Ok(result) = answered.try_recv() {
@@ -178,31 +141,31 @@ impl Crowd {
 
     /// Lets the routines that are under way end. None may have failed, and each append must have happened once.
     fn finish(&mut self) {
-        let limit = self.world.now() + 300 * SECOND;
+        let limit = self.farm.world.now() + 300 * SECOND;
         while self.programs.iter().any(|program| program.under_way.is_some()) {
-            assert!(self.world.now() < limit, "routines hang");
+            assert!(self.farm.world.now() < limit, "routines hang");
             self.pass_a_moment();
         }
         let errors: Vec<&Error> = self.ended.iter().filter_map(|ended| ended.result.as_ref().err()).collect();
         assert!(errors.is_empty(), "{} routines failed, the first with: {}", errors.len(), errors[0]);
         let (log, appends) = (self.log, self.ended.iter().filter(|it| it.routine == Routine::Append).count());
-        let size = self.call(async move |client| client.stat(log).await).unwrap().size;
+        let size = self.farm.answer(SET_SIZE, async move |client| client.stat(log).await).unwrap().size;
         assert_eq!(size as usize, appends * LINE.len());
     }
 
     /// Ends every node, and adds up one of their counts.
     fn count(mut self, name: &str) -> u64 {
-        (0..self.world.nodes()).for_each(|node| self.world.stop(node, Stop::Crash));
-        self.world.tally.counts().find(|(counted, _)| *counted == name).expect("a count of that name").1
+        (0..self.farm.world.nodes()).for_each(|node| self.farm.world.stop(node, Stop::Crash));
+        self.farm.world.tally.counts().find(|(counted, _)| *counted == name).expect("a count of that name").1
     }
 
     fn slow_down_servers(&mut self, message_time: Duration) {
-        (0..SET_SIZE).for_each(|server| self.world.slow_down(server, message_time));
+        (0..SET_SIZE).for_each(|server| self.farm.world.slow_down(server, message_time));
     }
 
     /// Pauses the log's home, and says for each program whether it ends a routine in the next second.
     fn gets_past_a_paused_home(&mut self) -> Vec<bool> {
-        self.world.pause(self.log.group().homes()[0]);
+        self.farm.world.pause(self.log.group().homes()[0]);
         // What it had answered already is still on its way.
         self.work(20 * MILLISECOND);
         let before: Vec<usize> = self.programs.iter().map(|program| program.done).collect();
@@ -212,9 +175,10 @@ impl Crowd {
 
     /// Appends a line, and returns the error and how long that took.
     fn fail_to_append(&mut self) -> (Error, Duration) {
-        let (log, began) = (self.log, self.world.now());
-        let error = self.call(async move |client| client.append(log, LINE).await).unwrap_err();
-        (error, self.world.now() - began)
+        let (log, began) = (self.log, self.farm.world.now());
+        let error =
+            self.farm.answer(SET_SIZE, async move |client| client.append(log, LINE).await).unwrap_err();
+        (error, self.farm.world.now() - began)
     }
 }
 
@@ -260,29 +224,31 @@ fn calls_that_wait_for_another_client_keep_no_credit_from_the_rest() {
     let (log, holder, waiter) = (crowd.log, SET_SIZE, SET_SIZE + 1);
     let append = move |client: Client| async move { client.append(log, LINE).await };
     let home = log.group().homes()[0];
-    crowd.world.client(waiter).unwrap().connect(log.set());
+    crowd.farm.world.client(waiter).unwrap().connect(log.set());
     crowd.rest();
-    crowd.world.pause(home);
-    let failed_over = crowd.start(waiter, append);
+    crowd.farm.world.pause(home);
+    let failed_over = crowd.farm.start(waiter, append);
     crowd.work(SECOND);
     assert!(matches!(failed_over.try_recv(), Ok(Ok(_))));
-    crowd.world.resume(home);
+    crowd.farm.world.resume(home);
     crowd.rest();
-    let other =
-        crowd.call(async |client| create(&client, InodeId::ROOT, "other".into(), Kind::File).await).unwrap();
-    crowd.start(waiter, async move |client| client.append(other, LINE).await);
+    let other = crowd
+        .farm
+        .answer(SET_SIZE, async |client| create(&client, InodeId::ROOT, "other", Kind::File).await)
+        .unwrap();
+    crowd.farm.start(waiter, async move |client| client.append(other, LINE).await);
     crowd.work(3 * SECOND);
-    crowd.call(async move |client| {
+    crowd.farm.answer(SET_SIZE, async move |client| {
         client.advise_lock(log);
         append(client).await.unwrap()
     });
-    crowd.world.pause(holder);
-    let held_up = Vec::from_iter((0..20).map(|_| crowd.start(waiter, append)));
+    crowd.farm.world.pause(holder);
+    let held_up = Vec::from_iter((0..20).map(|_| crowd.farm.start(waiter, append)));
     crowd.work(10 * MILLISECOND);
-    let passing = crowd.start(waiter, async move |client| client.append(other, LINE).await);
+    let passing = crowd.farm.start(waiter, async move |client| client.append(other, LINE).await);
     crowd.work(50 * MILLISECOND);
     assert!(matches!(passing.try_recv(), Ok(Ok(_))) && held_up.iter().all(|call| call.try_recv().is_err()));
-    assert!(crowd.world.client(waiter).unwrap().stats().throttled > 0, "the window was never full");
+    assert!(crowd.farm.world.client(waiter).unwrap().stats().throttled > 0, "the window was never full");
 }
 
 #[test]
@@ -309,8 +275,11 @@ fn an_overload_ends_no_healthy_lease_wherever_the_directories_have_their_homes()
 fn assert_overload_ends_no_lease(homes: [usize; 2]) {
     let mut crowd = Crowd::new(60, &ROUTINES);
     let mut dirs = (0..).map(|name| {
-        let name = format!("{name}").into();
-        crowd.call(async |client| create(&client, InodeId::ROOT, name, Kind::Directory).await).unwrap()
+        let name = format!("{name}");
+        crowd
+            .farm
+            .answer(SET_SIZE, async |client| create(&client, InodeId::ROOT, name, Kind::Directory).await)
+            .unwrap()
     });
     let dirs = homes.map(|home| dirs.find(|dir| dir.group().homes()[0] == home).unwrap());
     crowd.dirs = dirs;
@@ -326,13 +295,13 @@ fn an_overload_has_no_server_passed_over() {
     let hot_log = [Routine::Append, Routine::Append, Routine::Follow].repeat(8);
     let loads = [(60, &ROUTINES[..]), (60, &hot_log), (20, &ROUTINES.repeat(4)), (180, &hot_log[..3])];
     let message_times = [MILLISECOND, MILLISECOND / 2, MILLISECOND / 5];
-    crate::farm::on_cases((loads.len() * message_times.len()) as u64, |case| {
+    crate::harness::on_cases((loads.len() * message_times.len()) as u64, |case| {
         let (clients, routines) = loads[case as usize % loads.len()];
         let mut crowd = Crowd::new(clients, routines);
         crowd.slow_down_servers(message_times[case as usize / loads.len()]);
         crowd.work(8 * SECOND);
         crowd.finish();
-        let reports = |server| crowd.world.server(server).stats().replica.lag_reports;
+        let reports = |server| crowd.farm.world.server(server).stats().replica.lag_reports;
         match (0..SET_SIZE).map(reports).sum::<u64>() {
             0 => Ok(()),
             reports => Err(format!("{reports} reports")),
@@ -343,7 +312,7 @@ fn an_overload_has_no_server_passed_over() {
 #[test]
 fn slow_disks_abort_no_transaction() {
     let mut crowd = Crowd::new(60, &ROUTINES);
-    (0..SET_SIZE).for_each(|server| crowd.world.drive(server).slow_down(500 * MILLISECOND));
+    (0..SET_SIZE).for_each(|server| crowd.farm.world.drive(server).slow_down(500 * MILLISECOND));
     crowd.work(30 * SECOND);
     crowd.finish();
     assert_eq!(crowd.count("client.transactions_aborted"), 0);
@@ -352,7 +321,7 @@ fn slow_disks_abort_no_transaction() {
 #[test]
 fn a_call_ends_even_if_its_servers_answer_and_their_disks_hang() {
     let mut crowd = Crowd::new(1, &[]);
-    (0..2).for_each(|server| crowd.world.drive(server).slow_down(1000 * SECOND));
+    (0..2).for_each(|server| crowd.farm.world.drive(server).slow_down(1000 * SECOND));
     // The first is cut short, and the second waits for a lock that the two cannot grant.
     for _ in 0..2 {
         let (error, took) = crowd.fail_to_append();
@@ -367,16 +336,16 @@ fn a_call_ends_even_if_its_servers_answer_and_their_disks_hang() {
 #[test]
 fn a_change_goes_on_if_its_fifth_server_is_behind_and_reaches_no_peer() {
     let (mut crowd, laggard) = (Crowd::new(1, &[Routine::Append]), 0);
-    let to_laggard = Vec::from_iter((1..crowd.world.nodes()).map(|node| (node, laggard)));
-    crowd.world.network.block(&to_laggard);
+    let to_laggard = Vec::from_iter((1..crowd.farm.world.nodes()).map(|node| (node, laggard)));
+    crowd.farm.world.network.block(&to_laggard);
     // The connections end first. Otherwise the entries could still reach the laggard when the block is lifted.
     crowd.rest();
     crowd.rest();
     crowd.work(SECOND / 10);
     crowd.finish();
-    crowd.world.network.block(&Vec::from_iter((1..SET_SIZE).map(|peer| (laggard, peer))));
-    crowd.world.network.unblock(&to_laggard);
-    crowd.world.stop(1, Stop::Crash);
+    crowd.farm.world.network.block(&Vec::from_iter((1..SET_SIZE).map(|peer| (laggard, peer))));
+    crowd.farm.world.network.unblock(&to_laggard);
+    crowd.farm.world.stop(1, Stop::Crash);
     crowd.rest();
     crowd.work(SECOND / 10);
     crowd.finish();
@@ -390,11 +359,11 @@ fn a_change_fails_in_20_seconds_if_its_fifth_server_cannot_catch_up() {
     crowd.finish();
     crowd.rest();
     let others = (0..SET_SIZE).filter(|&peer| peer != lonely);
-    crowd.world.network.block(&Vec::from_iter(others.flat_map(|peer| [(lonely, peer), (peer, lonely)])));
-    crowd.world.stop(1, Stop::Crash);
-    crowd.world.damage(laggard, Damage::Empty);
-    crowd.world.stop(laggard, Stop::PowerCut);
-    crowd.world.start(laggard);
+    crowd.farm.world.network.block(&Vec::from_iter(others.flat_map(|peer| [(lonely, peer), (peer, lonely)])));
+    crowd.farm.world.stop(1, Stop::Crash);
+    crowd.farm.world.damage(laggard, Damage::Empty);
+    crowd.farm.world.stop(laggard, Stop::PowerCut);
+    crowd.farm.world.start(laggard);
     crowd.rest();
     let (error, took) = crowd.fail_to_append();
     assert!(matches!(error, Error::Log(LogError::Undecided { .. })), "{error}");
@@ -404,12 +373,12 @@ fn a_change_fails_in_20_seconds_if_its_fifth_server_cannot_catch_up() {
 #[test]
 fn a_server_that_restarts_out_of_reach_of_its_peers_counts_as_down() {
     let (mut crowd, laggard) = (Crowd::new(1, &[Routine::Append]), 0);
-    crowd.world.stop(laggard, Stop::Crash);
+    crowd.farm.world.stop(laggard, Stop::Crash);
     crowd.work(SECOND / 10);
     crowd.finish();
-    crowd.world.network.block(&Vec::from_iter((1..SET_SIZE).map(|peer| (laggard, peer))));
-    crowd.world.start(laggard);
-    crowd.world.stop(1, Stop::Crash);
+    crowd.farm.world.network.block(&Vec::from_iter((1..SET_SIZE).map(|peer| (laggard, peer))));
+    crowd.farm.world.start(laggard);
+    crowd.farm.world.stop(1, Stop::Crash);
     crowd.rest();
     let (error, took) = crowd.fail_to_append();
     assert!(matches!(error, Error::Log(LogError::ReadOnly { .. })), "{error}");
@@ -419,13 +388,13 @@ fn a_server_that_restarts_out_of_reach_of_its_peers_counts_as_down() {
 #[test]
 fn with_one_server_down_a_hiccup_of_another_is_waited_for() {
     let mut crowd = Crowd::new(20, &ROUTINES);
-    crowd.world.stop(0, Stop::Crash);
+    crowd.farm.world.stop(0, Stop::Crash);
     crowd.slow_down_servers(MILLISECOND / 10);
     for server in 1..SET_SIZE {
         crowd.work(2 * SECOND);
-        crowd.world.pause(server);
+        crowd.farm.world.pause(server);
         crowd.work(600 * MILLISECOND);
-        crowd.world.resume(server);
+        crowd.farm.world.resume(server);
     }
     crowd.finish();
     assert_eq!(crowd.count("client.entries_failed"), 0);
@@ -466,14 +435,14 @@ fn a_dead_holder_and_then_a_paused_home_delay_a_waiter_for_under_7_seconds() {
             client.advise_lock(log);
             client.append(log, LINE).await
         };
-        crowd.call(append_under_own_lock).unwrap();
+        crowd.farm.answer(SET_SIZE, append_under_own_lock).unwrap();
         crowd.work(run % 7 * SECOND / 10);
-        crowd.world.pause(holder);
-        let answered = crowd.start(waiter, async move |client| client.append(log, LINE).await);
+        crowd.farm.world.pause(holder);
+        let answered = crowd.farm.start(waiter, async move |client| client.append(log, LINE).await);
         crowd.work(SECOND);
         assert!(answered.try_recv().is_err(), "run {run}: the paused client did not hold the lock");
         crowd.work(paused_after - SECOND);
-        crowd.world.pause(log.group().homes()[0]);
+        crowd.farm.world.pause(log.group().homes()[0]);
         crowd.work(7 * SECOND - paused_after);
         assert!(matches!(answered.try_recv(), Ok(Ok(_))), "run {run}");
     }

@@ -11,8 +11,8 @@ use sixfold_fs::{Client, Error, Locking, Open, Program, Rename, Result};
 use sixfold_protocol::{InodeId, SET_SIZE, SetId};
 
 use crate::fault::Fault;
+use crate::harness::{Farm, ROOT, SECOND, new};
 use crate::plan::Plan;
-use crate::scene::{ROOT, SECOND, Scene, new};
 use crate::world::{NodeId, Stop};
 
 /// A program that counts on all of its machine's locks, or on none.
@@ -37,19 +37,20 @@ struct Holder {
 }
 
 impl Holder {
-    fn new(scene: &mut Scene, seed: u64) -> Self {
-        let node = scene.0.add_node(None, [Locking::Home, Locking::Eager, Locking::PerOp][seed as usize % 3]);
-        let locked = scene.create(node, ROOT, "lock", new(Kind::File));
+    fn new(farm: &mut Farm, seed: u64) -> Self {
+        let node =
+            farm.world.add_node(None, [Locking::Home, Locking::Eager, Locking::PerOp][seed as usize % 3]);
+        let locked = farm.create(node, ROOT, "lock", new(Kind::File));
         let take = async move |client: Client| client.try_file_lock(locked, lock(&client)).await;
-        assert_eq!(scene.call(node, take), Ok(None));
-        Self { node, locked, _open: scene.0.client(node).unwrap().open(locked) }
+        assert_eq!(farm.answer(node, take), Ok(None));
+        Self { node, locked, _open: farm.world.client(node).unwrap().open(locked) }
     }
 
     /// Makes every kind of change in a new directory, until one fails.
-    fn keep_changing(&self, scene: &mut Scene, name: &'static str, is_guarded: bool) -> Changes {
-        let dir = scene.create(self.node, ROOT, name, new(Kind::Directory));
-        let journal = scene.create(self.node, dir, "journal", new(Kind::File));
-        let failure = scene.start(self.node, async move |client| {
+    fn keep_changing(&self, farm: &mut Farm, name: &'static str, is_guarded: bool) -> Changes {
+        let dir = farm.create(self.node, ROOT, name, new(Kind::Directory));
+        let journal = farm.create(self.node, dir, "journal", new(Kind::File));
+        let failure = farm.start(self.node, async move |client| {
             let client = client.for_program(Arc::new(CountsOnLocks(is_guarded)));
             loop {
                 let round = async {
@@ -83,33 +84,33 @@ async fn look(client: &Client, dir: InodeId, journal: InodeId) -> Result<(String
 fn no_change_lands_under_the_next_holder_wherever_a_pause_or_a_cut_finds_it() {
     let mut losses = 0;
     for seed in 0..90 {
-        let (mut scene, mut rng) = (Scene::new(seed), Rng::with_seed(seed).fork());
-        let (holder, next) = (Holder::new(&mut scene, seed), scene.mount());
-        scene.pass(Duration::from_millis(rng.u64(..3000)));
-        let Changes { dir, journal, failure } = holder.keep_changing(&mut scene, "guarded", true);
-        let bystander = holder.keep_changing(&mut scene, "other", false);
+        let (mut farm, mut rng) = (Farm::slower(seed), Rng::with_seed(seed).fork());
+        let (holder, next) = (Holder::new(&mut farm, seed), farm.idle_mount());
+        farm.pass(Duration::from_millis(rng.u64(..3000)));
+        let Changes { dir, journal, failure } = holder.keep_changing(&mut farm, "guarded", true);
+        let bystander = holder.keep_changing(&mut farm, "other", false);
         let locked = holder.locked;
-        let found = scene.start(next, async move |client| {
+        let found = farm.start(next, async move |client| {
             assert_eq!(client.wait_for_file_lock(locked, lock(&client), pending::<()>()).await, Ok(true));
             look(&client, dir, journal).await
         });
-        scene.pass(Duration::from_micros(rng.u64(..40_000)));
+        farm.pass(Duration::from_micros(rng.u64(..40_000)));
 
         // A cut just before a pause leaves calls that have begun, but have reached no server.
         let faults =
             [&[Fault::Pause][..], &[Fault::Isolate], &[Fault::Isolate, Fault::Pause]][seed as usize / 3 % 3];
         let mut remedies = Vec::new();
         for fault in faults {
-            remedies.extend(fault.strike(holder.node, &mut scene.0, &mut rng));
-            scene.pass(SECOND / 4);
+            remedies.extend(fault.strike(holder.node, &mut farm.world, &mut rng));
+            farm.pass(SECOND / 4);
         }
         // The servers decide to revoke at about this time, so the holder often comes back just before or after.
-        scene.pass(Duration::from_millis(rng.u64(5500..10_500)));
-        remedies.into_iter().for_each(|remedy| remedy.apply(&mut scene.0));
-        scene.pass(6 * SECOND);
+        farm.pass(Duration::from_millis(rng.u64(5500..10_500)));
+        remedies.into_iter().for_each(|remedy| remedy.apply(&mut farm.world));
+        farm.pass(6 * SECOND);
         if let Ok(found) = found.try_recv() {
             losses += 1;
-            let now = scene.call(next, async move |client| look(&client, dir, journal).await);
+            let now = farm.answer(next, async move |client| look(&client, dir, journal).await);
             assert_eq!(now.unwrap(), found.unwrap(), "seed {seed}");
             assert!(failure.try_recv().is_ok(), "seed {seed}");
         } else if faults == [Fault::Pause] {
@@ -125,52 +126,52 @@ fn no_change_lands_under_the_next_holder_wherever_a_pause_or_a_cut_finds_it() {
 #[test]
 fn a_holder_goes_on_through_a_short_pause_and_a_slow_restart_of_every_server() {
     for seed in 0..3 {
-        let mut scene = Scene::new(seed);
-        let holder = Holder::new(&mut scene, seed);
-        let Changes { journal, failure, .. } = holder.keep_changing(&mut scene, "guarded", true);
-        scene.pass(SECOND);
-        scene.0.pause(holder.node);
-        scene.pass(11 * SECOND / 2);
-        scene.0.resume(holder.node);
+        let mut farm = Farm::slower(seed);
+        let holder = Holder::new(&mut farm, seed);
+        let Changes { journal, failure, .. } = holder.keep_changing(&mut farm, "guarded", true);
+        farm.pass(SECOND);
+        farm.world.pause(holder.node);
+        farm.pass(11 * SECOND / 2);
+        farm.world.resume(holder.node);
         for server in 0..SET_SIZE {
-            scene.pass(8 * SECOND);
-            scene.0.stop(server, Stop::Crash);
+            farm.pass(8 * SECOND);
+            farm.world.stop(server, Stop::Crash);
             for _ in 0..4 {
                 let mut size = |time| {
-                    scene.pass(time);
-                    scene.call(holder.node, async move |client| client.stat(journal).await).unwrap().size
+                    farm.pass(time);
+                    farm.answer(holder.node, async move |client| client.stat(journal).await).unwrap().size
                 };
                 assert!(size(Duration::ZERO) < size(2 * SECOND), "seed {seed}: the changes stall");
             }
-            scene.0.start(server);
+            farm.world.start(server);
         }
         assert_eq!(failure.try_recv().ok(), None, "seed {seed}");
     }
 }
 
 /// A new file in the second set.
-fn file_in_another_set(scene: &mut Scene, node: NodeId) -> InodeId {
+fn file_in_another_set(farm: &mut Farm, node: NodeId) -> InodeId {
     let mkdir = |name: u32| {
         let mkdir = async move |client: Client| {
             client.create(ROOT, name.to_string().into(), new(Kind::Directory)).await
         };
-        scene.call(node, mkdir).unwrap().0
+        farm.answer(node, mkdir).unwrap().0
     };
     let dir = (0..).map(mkdir).find(|dir| dir.set() == SetId(1)).unwrap();
-    scene.create(node, dir, "journal", new(Kind::File))
+    farm.create(node, dir, "journal", new(Kind::File))
 }
 
 /// The lock could get no new serial in a set that is read-only, and needs none.
 #[test]
 fn a_holder_that_has_had_to_reconnect_changes_other_sets_while_its_locks_set_is_read_only() {
     for seed in 0..3 {
-        let mut scene = Scene::with(seed, |plan| Plan { sets: 2, ..plan });
-        let Holder { node, _open, .. } = Holder::new(&mut scene, seed);
-        let journal = file_in_another_set(&mut scene, node);
-        scene.0.network.break_calls(node, &[0, 1, 2, 3], true);
-        [4, 5].into_iter().for_each(|server| scene.0.stop(server, Stop::Crash));
-        scene.pass(10 * SECOND);
-        let appended = scene.call(node, async move |client| {
+        let mut farm = Farm::slower_with(seed, |plan| Plan { sets: 2, ..plan });
+        let Holder { node, _open, .. } = Holder::new(&mut farm, seed);
+        let journal = file_in_another_set(&mut farm, node);
+        farm.world.network.break_calls(node, &[0, 1, 2, 3], true);
+        [4, 5].into_iter().for_each(|server| farm.world.stop(server, Stop::Crash));
+        farm.pass(10 * SECOND);
+        let appended = farm.answer(node, async move |client| {
             client.for_program(Arc::new(CountsOnLocks(true))).append(journal, "x".into()).await.map(drop)
         });
         assert_eq!(appended, Ok(()), "seed {seed}");
@@ -180,26 +181,26 @@ fn a_holder_that_has_had_to_reconnect_changes_other_sets_while_its_locks_set_is_
 /// As when SQLite's database and journal are in two sets. The journal's lock still stands, and so is no fence.
 #[test]
 fn a_holder_that_is_cut_off_from_one_locks_set_cannot_change_a_file_that_it_has_locked_in_another() {
-    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
-    let (Holder { node, locked, _open }, next) = (Holder::new(&mut scene, 0), scene.mount());
-    let journal = file_in_another_set(&mut scene, node);
-    let _journal_open = scene.0.client(node).unwrap().open(journal);
+    let mut farm = Farm::slower_with(0, |plan| Plan { sets: 2, ..plan });
+    let (Holder { node, locked, _open }, next) = (Holder::new(&mut farm, 0), farm.idle_mount());
+    let journal = file_in_another_set(&mut farm, node);
+    let _journal_open = farm.world.client(node).unwrap().open(journal);
     assert_eq!(
-        scene.call(node, async move |client| client.try_file_lock(journal, lock(&client)).await),
+        farm.answer(node, async move |client| client.try_file_lock(journal, lock(&client)).await),
         Ok(None)
     );
 
     let cut = Vec::from_iter((0..SET_SIZE).flat_map(|server| [(node, server), (server, node)]));
-    scene.0.network.block(&cut);
-    scene.pass(12 * SECOND);
+    farm.world.network.block(&cut);
+    farm.pass(12 * SECOND);
     assert_eq!(
-        scene.call(next, async move |client| client.try_file_lock(locked, lock(&client)).await),
+        farm.answer(next, async move |client| client.try_file_lock(locked, lock(&client)).await),
         Ok(None)
     );
-    scene.0.network.unblock(&cut);
-    scene.pass(5 * SECOND);
+    farm.world.network.unblock(&cut);
+    farm.pass(5 * SECOND);
     let mut append = |is_guarded| {
-        scene.call(node, async move |client| {
+        farm.answer(node, async move |client| {
             client
                 .for_program(Arc::new(CountsOnLocks(is_guarded)))
                 .append(journal, "x".into())
@@ -214,27 +215,27 @@ fn a_holder_that_is_cut_off_from_one_locks_set_cannot_change_a_file_that_it_has_
 #[test]
 fn a_change_that_is_under_way_does_not_land_after_a_failed_unlock_has_cost_the_whole_lock() {
     for seed in 0..6 {
-        let mut scene = Scene::with(seed, |plan| Plan { sets: 2, ..plan });
-        let (Holder { node, locked, _open }, next) = (Holder::new(&mut scene, seed), scene.mount());
-        let journal = file_in_another_set(&mut scene, node);
-        scene.pass(8 * SECOND);
+        let mut farm = Farm::slower_with(seed, |plan| Plan { sets: 2, ..plan });
+        let (Holder { node, locked, _open }, next) = (Holder::new(&mut farm, seed), farm.idle_mount());
+        let journal = file_in_another_set(&mut farm, node);
+        farm.pass(8 * SECOND);
         let cut = [0, 1, SET_SIZE, SET_SIZE + 1].map(|server| [(node, server), (server, node)]).concat();
-        scene.0.network.block(&cut);
-        scene.start(node, async move |client| client.free_file_lock(locked, lock(&client).owner, 0..1).await);
-        scene.pass(19 * SECOND / 10);
-        let appended = scene.start(node, async move |client| {
+        farm.world.network.block(&cut);
+        farm.start(node, async move |client| client.free_file_lock(locked, lock(&client).owner, 0..1).await);
+        farm.pass(19 * SECOND / 10);
+        let appended = farm.start(node, async move |client| {
             client.for_program(Arc::new(CountsOnLocks(true))).append(journal, "x".into()).await
         });
         let size = async move |client: Client| client.stat(journal).await.unwrap().size;
-        let found = scene.start(next, async move |client| {
+        let found = farm.start(next, async move |client| {
             while client.try_file_lock(locked, lock(&client)).await != Ok(None) {
                 client.sleep(SECOND / 50).await;
             }
             size(client).await
         });
-        let found = scene.wait(found, 8 * SECOND).expect("the lock is free within 10 s of the unlock");
-        scene.0.network.unblock(&cut);
-        scene.wait(appended, 20 * SECOND).expect("the call ends").ok();
-        assert_eq!(scene.call(next, size), found, "seed {seed}: a change has landed under the next holder");
+        let found = farm.wait(found, 8 * SECOND).expect("the lock is free within 10 s of the unlock");
+        farm.world.network.unblock(&cut);
+        farm.wait(appended, 20 * SECOND).expect("the call ends").ok();
+        assert_eq!(farm.answer(next, size), found, "seed {seed}: a change has landed under the next holder");
     }
 }

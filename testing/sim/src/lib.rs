@@ -16,6 +16,8 @@ mod fault;
 mod file_lock;
 #[cfg(test)]
 mod guarded_changes;
+#[cfg(test)]
+mod harness;
 mod history;
 pub mod hostile;
 #[cfg(test)]
@@ -31,8 +33,6 @@ mod room;
 #[cfg(test)]
 mod ruined_inodes;
 mod run;
-#[cfg(test)]
-mod scene;
 pub mod signer;
 #[cfg(test)]
 mod stuck_garbage;

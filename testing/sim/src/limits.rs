@@ -9,36 +9,37 @@ use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
 use sixfold_fs::{Client, Error, Rename, Unlocked};
 use sixfold_protocol::SET_SIZE;
 
+use crate::harness::{Farm, ROOT, SECOND, new};
 use crate::plan::Plan;
-use crate::scene::{ROOT, SECOND, Scene, new};
 
 #[test]
 fn a_move_into_a_deep_tree_ends_and_is_refused_beyond_the_limit() {
-    let mut scene = Scene::new(0);
-    let (maker, mover) = (scene.mount(), scene.mount());
-    let deepest = (0..4096).fold(ROOT, |dir, _| scene.create(maker, dir, "d", new(Kind::Directory)));
-    let too_deep = scene.create(maker, deepest, "d", new(Kind::Directory));
-    scene.create(maker, ROOT, "moved", new(Kind::Directory));
+    let mut farm = Farm::slower(0);
+    let (maker, mover) = (farm.idle_mount(), farm.idle_mount());
+    let deepest = (0..4096).fold(ROOT, |dir, _| farm.create(maker, dir, "d", new(Kind::Directory)));
+    let too_deep = farm.create(maker, deepest, "d", new(Kind::Directory));
+    farm.create(maker, ROOT, "moved", new(Kind::Directory));
     for (into, expected) in [(too_deep, Err(Error::NameTooLong)), (deepest, Ok(()))] {
-        let moved = scene.call(mover, async move |client| {
+        let moved = farm.answer(mover, async move |client| {
             client.rename(ROOT, "moved".into(), into, "moved".into(), Rename::Replace).await
         });
         assert_eq!(moved, expected);
-        scene.pass(SECOND);
+        farm.pass(SECOND);
     }
 }
 
 /// The network is so slow, and the cache so small, that garbage collection aborts every attempt during its walk.
 #[test]
 fn a_call_whose_every_attempt_is_aborted_ends_at_its_deadline() {
-    let mut scene = Scene::with(0, |plan| Plan { network_micros: 20_000, cache_bytes: 16 << 10, ..plan });
-    let mount = scene.mount();
-    let deepest = (0..400).fold(ROOT, |dir, _| scene.create(mount, dir, "d", new(Kind::Directory)));
-    scene.create(mount, ROOT, "moved", new(Kind::Directory));
-    let rename = scene.start(mount, async move |client| {
+    let mut farm =
+        Farm::slower_with(0, |plan| Plan { network_micros: 20_000, cache_bytes: 16 << 10, ..plan });
+    let mount = farm.idle_mount();
+    let deepest = (0..400).fold(ROOT, |dir, _| farm.create(mount, dir, "d", new(Kind::Directory)));
+    farm.create(mount, ROOT, "moved", new(Kind::Directory));
+    let rename = farm.start(mount, async move |client| {
         client.rename(ROOT, "moved".into(), deepest, "moved".into(), Rename::Replace).await
     });
-    assert_eq!(scene.wait(rename, 1000 * SECOND), Some(Err(Error::TooManyRetries(deepest))));
+    assert_eq!(farm.wait(rename, 1000 * SECOND), Some(Err(Error::TooManyRetries(deepest))));
 }
 
 fn lock_of(client: &Client, token: u64, bytes: Range<u64>) -> FileLock {
@@ -49,10 +50,10 @@ fn lock_of(client: &Client, token: u64, bytes: Range<u64>) -> FileLock {
 /// The record's key, as another owner is told of it, after each of the holder's calls.
 #[test]
 fn an_owner_that_keeps_locking_and_unlocking_seldom_gets_a_new_key() {
-    let mut scene = Scene::new(0);
-    let mount = scene.mount();
-    let file = scene.create(mount, ROOT, "file", new(Kind::File));
-    let keys = scene.call(mount, async move |client| {
+    let mut farm = Farm::slower(0);
+    let mount = farm.idle_mount();
+    let file = farm.create(mount, ROOT, "file", new(Kind::File));
+    let keys = farm.answer(mount, async move |client| {
         let (held, flipped) = (lock_of(&client, 1, 0..1), lock_of(&client, 1, 5..6));
         client.try_file_lock(file, held).await.unwrap();
         let mut keys = BTreeSet::new();
@@ -69,40 +70,39 @@ fn an_owner_that_keeps_locking_and_unlocking_seldom_gets_a_new_key() {
 /// The unlock is so slow that the client gives its serial up.
 #[test]
 fn the_rest_of_an_owners_locks_outlive_an_unlock_that_waits_for_paused_servers() {
-    let mut scene = Scene::new(0);
-    let mount = scene.mount();
-    let file = scene.create(mount, ROOT, "file", new(Kind::File));
-    let lock = lock_of(&scene.0.client(mount).unwrap(), 1, 0..2);
+    let mut farm = Farm::slower(0);
+    let mount = farm.idle_mount();
+    let file = farm.create(mount, ROOT, "file", new(Kind::File));
+    let lock = lock_of(&farm.world.client(mount).unwrap(), 1, 0..2);
     let owner = lock.owner;
     for lock in vec![lock; 10] {
-        scene.call(mount, async move |client| client.try_file_lock(file, lock).await).unwrap();
+        farm.answer(mount, async move |client| client.try_file_lock(file, lock).await).unwrap();
     }
-    (0..SET_SIZE).for_each(|server| scene.0.pause(server));
-    let unlock = scene.start(mount, async move |client| client.free_file_lock(file, owner, 0..1).await);
-    scene.pass(5 * SECOND / 2);
-    (0..SET_SIZE).for_each(|server| scene.0.resume(server));
-    assert_eq!(scene.wait(unlock, 10 * SECOND), Some(Ok(Unlocked::Cleanly)));
-    scene.pass(20 * SECOND);
-    scene.call(mount, async move |client| client.write(file, 1, "still locked".into()).await).unwrap();
+    (0..SET_SIZE).for_each(|server| farm.world.pause(server));
+    let unlock = farm.start(mount, async move |client| client.free_file_lock(file, owner, 0..1).await);
+    farm.pass(5 * SECOND / 2);
+    (0..SET_SIZE).for_each(|server| farm.world.resume(server));
+    assert_eq!(farm.wait(unlock, 10 * SECOND), Some(Ok(Unlocked::Cleanly)));
+    farm.pass(20 * SECOND);
+    farm.answer(mount, async move |client| client.write(file, 1, "still locked".into()).await).unwrap();
 }
 
 /// Decoding a record allocates, so the allocations show how many are decoded. The simulator runs on one thread.
 #[test]
 fn idle_waiters_for_a_file_lock_cost_in_proportion_to_their_number() {
     let [few, many] = [100, 800].map(|waiters| {
-        let mut scene = Scene::new(0);
-        let (holder, waiter) = (scene.mount(), scene.mount());
-        let file = scene.create(holder, ROOT, "file", new(Kind::File));
-        scene
-            .call(holder, async move |client| client.try_file_lock(file, lock_of(&client, 0, 0..1)).await)
+        let mut farm = Farm::slower(0);
+        let (holder, waiter) = (farm.idle_mount(), farm.idle_mount());
+        let file = farm.create(holder, ROOT, "file", new(Kind::File));
+        farm.answer(holder, async move |client| client.try_file_lock(file, lock_of(&client, 0, 0..1)).await)
             .unwrap();
         for token in 0..waiters {
-            scene.start(waiter, async move |client| {
+            farm.start(waiter, async move |client| {
                 client.wait_for_file_lock(file, lock_of(&client, token, 0..1), pending::<()>()).await
             });
         }
-        scene.pass(5 * SECOND);
-        allocation_counter::measure(|| scene.pass(4 * SECOND)).count_total
+        farm.pass(5 * SECOND);
+        allocation_counter::measure(|| farm.pass(4 * SECOND)).count_total
     });
     assert!(many < 8 * few, "eight times the waiters make {many} allocations in place of {few}");
 }
@@ -117,15 +117,15 @@ fn colliding_name(number: usize) -> Bytes {
 /// The lister takes only a part of each page, as the kernel does, and may remove what it has seen, as `rm -r` does.
 #[test]
 fn a_listing_shows_every_name_of_many_that_have_the_same_position() {
-    let mut scene = Scene::new(0);
-    let (maker, lister) = (scene.mount(), scene.mount());
+    let mut farm = Farm::slower(0);
+    let (maker, lister) = (farm.idle_mount(), farm.idle_mount());
     let others = (0..50).map(|number| Bytes::from(number.to_string()));
     let names = BTreeSet::from_iter((0..600).map(colliding_name).chain(others));
     for name in names.clone() {
-        scene.call(maker, async move |client| client.create(ROOT, name, new(Kind::File)).await).unwrap();
+        farm.answer(maker, async move |client| client.create(ROOT, name, new(Kind::File)).await).unwrap();
     }
     for (taken, removes) in [(usize::MAX, false), (7, false), (100, true)] {
-        let mut seen = scene.call(lister, async move |client| {
+        let mut seen = farm.answer(lister, async move |client| {
             let (mut seen, mut after) = (Vec::new(), 0);
             while let page = client.list(ROOT, after).await.unwrap()
                 && !page.is_empty()

@@ -5,11 +5,9 @@
 //! The seeds delete a few dozen files. The tests of tidying have as many as a farm deletes in a quarter of an hour, and they
 //! count work, not time: the rows that the servers read from their tables, and the inodes that they ask about.
 
-use std::sync::mpsc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use fastrand::Rng;
 use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
 use sixfold_fs::{Client, Error, Locking, NewInode, Open};
 use sixfold_protocol::metadata::{Life, Metadata};
@@ -18,9 +16,8 @@ use sixfold_protocol::timing::{OPEN_REF_LEASE, OUTAGE_GRACE};
 use sixfold_protocol::{InodeId, LogError, SET_SIZE, ServerId, SetId, TermId, Version, VolumeId};
 use sixfold_store::{FileName, Identity, Options, Store, WalRecord};
 
-use crate::plan::{Plan, Scenario};
-use crate::trace::{Detail, Trace};
-use crate::world::{NodeId, Stop, World};
+use crate::harness::Farm;
+use crate::world::{NodeId, Stop};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The server that is down.
@@ -28,23 +25,19 @@ const AWAY: NodeId = SET_SIZE - 1;
 const MIB: u64 = 1 << 20;
 
 struct Outage {
-    world: World,
+    farm: Farm,
 }
 
 impl Outage {
     /// One set that has deleted `tombstones` files since it lost a server. New files get higher ids than those.
     fn with_tombstones(tombstones: u64) -> Self {
-        let mut rng = Rng::with_seed(1);
-        let (scenario, sets, cache_bytes, drawn) = (Scenario::Calm, 1, 64 << 20, Plan::draw(&mut rng));
-        let (network_micros, disk_micros) = (400, 1000);
-        let plan = Plan { scenario, sets, cache_bytes, network_micros, disk_micros, ..drawn };
-        let mut outage = Self { world: World::new(&plan, rng, Trace::new(Detail::Silent)) };
-        (0..SET_SIZE).for_each(|server| outage.world.stop(server, Stop::Crash));
+        let mut outage = Self { farm: Farm::unseeded() };
+        (0..SET_SIZE).for_each(|server| outage.farm.world.stop(server, Stop::Crash));
         for server in 0..AWAY {
             outage.bury(server, tombstones);
-            outage.world.start(server);
+            outage.farm.world.start(server);
         }
-        outage.pass(2 * OPEN_REF_LEASE);
+        outage.farm.pass(2 * OPEN_REF_LEASE);
         outage
     }
 
@@ -56,7 +49,7 @@ impl Outage {
 
     fn put(&mut self, server: NodeId, inodes: impl Iterator<Item = InodeId>, metadata: &Metadata) {
         let identity = Identity { volume: VolumeId(1), server: ServerId(server as u16) };
-        let disk = self.world.drive(server).disk.clone();
+        let disk = self.farm.world.drive(server).disk.clone();
         let mut store =
             Store::open_or_format(disk.clone(), identity, Options::default(), sixfold_store::Format::New)
                 .unwrap();
@@ -70,53 +63,31 @@ impl Outage {
     }
 
     fn add_client(&mut self) -> NodeId {
-        self.world.add_node(None, Locking::Eager)
-    }
-
-    fn call<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
-        &mut self,
-        node: NodeId,
-        call: impl FnOnce(Client) -> F,
-    ) -> T {
-        let client = self.world.client(node).expect("the client is running");
-        let (call, (answer, answered)) = (call(client.clone()), mpsc::channel());
-        client.spawn(async move { _ = answer.send(call.await) });
-        let limit = self.world.now() + 200 * SECOND;
-        loop {
-            match answered.try_recv() {
-                Ok(answer) => return answer,
-                Err(_) => assert!(self.world.step(limit), "a call hangs"),
-            }
-        }
-    }
-
-    fn pass(&mut self, time: Duration) {
-        let end = self.world.now() + time;
-        while self.world.step(end) {}
+        self.farm.world.add_node(None, Locking::Eager)
     }
 
     fn rows_read(&mut self) -> u64 {
-        (0..AWAY).map(|server| self.world.drive(server).disk.rows_read()).sum()
+        (0..AWAY).map(|server| self.farm.world.drive(server).disk.rows_read()).sum()
     }
 
     /// The inodes that the five servers have looked at and asked about.
     fn inspections(&self) -> u64 {
-        let own = (0..AWAY).map(|server| self.world.server(server).stats().replica.gc_inspections);
-        self.world.inspected as u64 + own.sum::<u64>()
+        let own = (0..AWAY).map(|server| self.farm.world.server(server).stats().replica.gc_inspections);
+        self.farm.world.inspected as u64 + own.sum::<u64>()
     }
 
     fn inspections_in_a_minute(&mut self) -> u64 {
         let before = self.inspections();
-        self.pass(60 * SECOND);
+        self.farm.pass(60 * SECOND);
         self.inspections() - before
     }
 
     fn extent_store_bytes(&mut self) -> u64 {
-        self.world.drive(0).disk.used_bytes(|file| matches!(file, FileName::Segment(_)))
+        self.farm.world.drive(0).disk.used_bytes(|file| matches!(file, FileName::Segment(_)))
     }
 
     fn tombstones(&self) -> u64 {
-        (0..AWAY).map(|server| self.world.server(server).stats().replica.store.held.tombstones).sum()
+        (0..AWAY).map(|server| self.farm.world.server(server).stats().replica.store.held.tombstones).sum()
     }
 }
 
@@ -136,7 +107,7 @@ async fn try_to_lock(client: &Client, file: InodeId) -> bool {
 fn space_comes_back_and_a_dead_clients_lock_is_freed_however_many_tombstones_wait() {
     let mut outage = Outage::with_tombstones(120_000);
     let (holder, other) = (outage.add_client(), outage.add_client());
-    let (locked, _open) = outage.call(holder, async |client| {
+    let (locked, _open) = outage.farm.answer(holder, async |client| {
         let (large, _) = create_and_open(&client, &"large".into()).await;
         for _ in 0..8 {
             client.append(large, vec![7; MIB as usize / 2].into()).await.unwrap();
@@ -145,13 +116,16 @@ fn space_comes_back_and_a_dead_clients_lock_is_freed_however_many_tombstones_wai
         assert!(try_to_lock(&client, locked).await);
         (locked, open)
     });
-    outage.pass(20 * SECOND);
+    outage.farm.pass(20 * SECOND);
     assert!(outage.extent_store_bytes() >= MIB);
 
-    outage.world.stop(holder, Stop::PowerCut);
-    outage.call(other, async |client| client.unlink(InodeId::ROOT, "large".into()).await).unwrap();
-    outage.pass(10 * SECOND);
-    assert!(outage.call(other, async move |client| try_to_lock(&client, locked).await), "the lock stands");
+    outage.farm.world.stop(holder, Stop::PowerCut);
+    outage.farm.answer(other, async |client| client.unlink(InodeId::ROOT, "large".into()).await).unwrap();
+    outage.farm.pass(10 * SECOND);
+    assert!(
+        outage.farm.answer(other, async move |client| try_to_lock(&client, locked).await),
+        "the lock stands"
+    );
     assert!(outage.extent_store_bytes() < MIB / 8, "the deleted file keeps its space");
 }
 
@@ -162,14 +136,14 @@ fn tombstones_cost_nothing_while_they_wait_and_go_when_the_server_is_back() {
     assert_eq!(outage.tombstones(), 5 * 50_000);
 
     let before = outage.rows_read();
-    (0..AWAY).for_each(|server| outage.world.stop(server, Stop::PowerCut));
-    (0..AWAY).for_each(|server| outage.world.start(server));
+    (0..AWAY).for_each(|server| outage.farm.world.stop(server, Stop::PowerCut));
+    (0..AWAY).for_each(|server| outage.farm.world.start(server));
     assert!(outage.rows_read() - before < 5 * 5_000, "a restart reads more than the digests of the buckets");
 
-    outage.world.start(AWAY);
+    outage.farm.world.start(AWAY);
     let mut left = outage.tombstones();
     for _ in 0..60 {
-        outage.pass(SECOND);
+        outage.farm.pass(SECOND);
         let erased = std::mem::replace(&mut left, outage.tombstones()) - left;
         assert!(erased <= 5 * 6_000, "{erased} tombstones went in one second");
     }
@@ -180,7 +154,7 @@ fn tombstones_cost_nothing_while_they_wait_and_go_when_the_server_is_back() {
 fn open_files_without_names_or_with_locks_cost_nothing_until_their_client_closes_them_or_dies() {
     let mut outage = Outage::with_tombstones(0);
     let (holder, other) = (outage.add_client(), outage.add_client());
-    let mut files = outage.call(holder, async |client| {
+    let mut files = outage.farm.answer(holder, async |client| {
         let mut files = Vec::new();
         for number in 0..300 {
             let name = Bytes::from(number.to_string());
@@ -194,27 +168,27 @@ fn open_files_without_names_or_with_locks_cost_nothing_until_their_client_closes
         files
     });
     let is_deleted = |outage: &mut Outage, file| {
-        outage.call(other, async move |client| client.stat(file).await) == Err(Error::Gone(file))
+        outage.farm.answer(other, async move |client| client.stat(file).await) == Err(Error::Gone(file))
     };
     // After a restart only the index says which inodes are waiting.
     for restarts in [false, true] {
         for server in (0..AWAY).filter(|_| restarts) {
-            outage.world.stop(server, Stop::Crash);
-            outage.world.start(server);
+            outage.farm.world.stop(server, Stop::Crash);
+            outage.farm.world.start(server);
         }
-        outage.pass(20 * SECOND);
+        outage.farm.pass(20 * SECOND);
         assert_eq!(outage.inspections_in_a_minute(), 0);
     }
 
     // Each new lock makes the client send its list of locks, which must not wake all that it has open.
     let inspections = outage.inspections();
     for number in 0..10 {
-        outage.call(holder, async move |client| {
+        outage.farm.answer(holder, async move |client| {
             let (file, open) = create_and_open(&client, &format!("new {number}").into()).await;
             assert!(try_to_lock(&client, file).await);
             std::mem::forget(open);
         });
-        outage.pass(SECOND);
+        outage.farm.pass(SECOND);
     }
     assert!(
         outage.inspections() - inspections < 5 * 100,
@@ -223,15 +197,15 @@ fn open_files_without_names_or_with_locks_cost_nothing_until_their_client_closes
     );
 
     files.iter_mut().skip(1).step_by(3).for_each(|(_, open)| *open = None);
-    outage.pass(5 * SECOND);
+    outage.farm.pass(5 * SECOND);
     for (file, open) in &files {
         assert_eq!(is_deleted(&mut outage, *file), open.is_none());
     }
-    outage.world.stop(holder, Stop::PowerCut);
-    outage.pass(10 * SECOND);
+    outage.farm.world.stop(holder, Stop::PowerCut);
+    outage.farm.pass(10 * SECOND);
     for (number, file) in files.iter().map(|(file, _)| *file).enumerate() {
         match number % 3 {
-            0 => assert!(outage.call(other, async move |client| try_to_lock(&client, file).await)),
+            0 => assert!(outage.farm.answer(other, async move |client| try_to_lock(&client, file).await)),
             _ => assert!(is_deleted(&mut outage, file)),
         }
     }
@@ -245,13 +219,13 @@ fn a_server_catches_up_on_a_bucket_that_takes_many_pages_to_list() {
     let inodes = Vec::from_iter(ids.filter(|inode| bucket_of(*inode) == 7).take(INODES));
     let mut outage = Outage::with_tombstones(0);
     for server in 0..SET_SIZE {
-        outage.world.stop(server, Stop::Crash);
+        outage.farm.world.stop(server, Stop::Crash);
         let held = inodes.iter().enumerate().filter(|(index, _)| server != AWAY || index % 100 != 99);
         outage.put(server, held.map(|(_, inode)| *inode), &Metadata::initial(InodeId::ROOT));
-        outage.world.start(server);
+        outage.farm.world.start(server);
     }
-    outage.pass(30 * SECOND);
-    for server in (0..SET_SIZE).map(|server| outage.world.server(server)) {
+    outage.farm.pass(30 * SECOND);
+    for server in (0..SET_SIZE).map(|server| outage.farm.world.server(server)) {
         let held = server.stats().replica.store.held;
         assert_eq!((held.files, held.quarantined), (INODES as u64, 0));
         assert!(server.health().is_in_sync());
@@ -264,11 +238,12 @@ fn a_call_just_after_a_long_outage_waits_for_its_client_to_reconnect() {
     for millis in (35_000..39_000).step_by(250) {
         let mut outage = Outage::with_tombstones(0);
         let node = outage.add_client();
-        let (file, _open) = outage.call(node, async |client| create_and_open(&client, &"file".into()).await);
-        (0..AWAY).for_each(|server| outage.world.pause(server));
-        outage.pass(Duration::from_millis(millis));
-        (0..AWAY).for_each(|server| outage.world.resume(server));
-        outage.call(node, async move |client| client.append(file, "line".into()).await).unwrap();
+        let (file, _open) =
+            outage.farm.answer(node, async |client| create_and_open(&client, &"file".into()).await);
+        (0..AWAY).for_each(|server| outage.farm.world.pause(server));
+        outage.farm.pass(Duration::from_millis(millis));
+        (0..AWAY).for_each(|server| outage.farm.world.resume(server));
+        outage.farm.answer(node, async move |client| client.append(file, "line".into()).await).unwrap();
     }
 }
 
@@ -276,31 +251,32 @@ fn a_call_just_after_a_long_outage_waits_for_its_client_to_reconnect() {
 fn a_call_in_the_middle_of_a_long_outage_fails_after_its_own_wait() {
     let mut outage = Outage::with_tombstones(0);
     let node = outage.add_client();
-    outage.call(node, async |client| client.stat(InodeId::ROOT).await).unwrap();
-    outage.world.stop(0, Stop::PowerCut);
-    outage.pass(35 * SECOND);
-    let began = outage.world.now();
-    let refused = outage.call(node, async |client| client.set_attrs(InodeId::ROOT, Default::default()).await);
+    outage.farm.answer(node, async |client| client.stat(InodeId::ROOT).await).unwrap();
+    outage.farm.world.stop(0, Stop::PowerCut);
+    outage.farm.pass(35 * SECOND);
+    let began = outage.farm.world.now();
+    let refused =
+        outage.farm.answer(node, async |client| client.set_attrs(InodeId::ROOT, Default::default()).await);
     assert!(matches!(refused, Err(Error::Log(LogError::ReadOnly { .. }))), "{refused:?}");
-    assert!((outage.world.now() - began).abs_diff(OUTAGE_GRACE) < SECOND / 2);
+    assert!((outage.farm.world.now() - began).abs_diff(OUTAGE_GRACE) < SECOND / 2);
 }
 
 /// The kernel lets one change at a time into a directory, and its readers queue behind them all.
 #[test]
 fn changes_of_names_in_a_row_wait_once_for_stopped_servers_and_go_on_when_those_are_back() {
     let mut outage = Outage::with_tombstones(0);
-    let node = outage.world.add_node(None, Locking::Home);
-    outage.call(node, async |client| create_and_open(&client, &"file".into()).await);
-    outage.world.stop(0, Stop::Crash);
-    outage.pass(SECOND);
+    let node = outage.farm.world.add_node(None, Locking::Home);
+    outage.farm.answer(node, async |client| create_and_open(&client, &"file".into()).await);
+    outage.farm.world.stop(0, Stop::Crash);
+    outage.farm.pass(SECOND);
     let (began, unlink) =
-        (outage.world.now(), async |client: Client| client.unlink(InodeId::ROOT, "file".into()).await);
+        (outage.farm.world.now(), async |client: Client| client.unlink(InodeId::ROOT, "file".into()).await);
     for _ in 0..10 {
-        let refused = outage.call(node, unlink);
+        let refused = outage.farm.answer(node, unlink);
         assert!(matches!(refused, Err(Error::Log(LogError::ReadOnly { .. }))), "{refused:?}");
     }
-    let took = outage.world.now() - began;
+    let took = outage.farm.world.now() - began;
     assert!(OUTAGE_GRACE <= took && took < 2 * OUTAGE_GRACE, "ten refusals took {took:?}");
-    outage.world.start(0);
-    assert_eq!(outage.call(node, unlink), Ok(()));
+    outage.farm.world.start(0);
+    assert_eq!(outage.farm.answer(node, unlink), Ok(()));
 }

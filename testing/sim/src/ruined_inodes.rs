@@ -18,8 +18,8 @@ use sixfold_fs::{Client, Locking, NewInode, Rename};
 use sixfold_protocol::access::Role;
 
 use crate::Verdict;
-use crate::farm::on_cases;
 use crate::fault::some_of_set;
+use crate::harness::on_cases;
 use crate::hostile::{Attacker, Forge};
 use crate::plan::{Plan, Scenario};
 use crate::trace::{Detail, Trace};

@@ -7,7 +7,6 @@ mod backups;
 mod degraded;
 
 use std::ops::Range;
-use std::sync::mpsc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,57 +18,41 @@ use sixfold_protocol::access::Role;
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{ClientId, InodeId, OpId, SET_SIZE, SetId, WallTime};
 
+use crate::harness::Farm;
 use crate::hostile::Attacker;
-use crate::plan::{Plan, Scenario};
-use crate::trace::{Detail, Trace};
-use crate::world::{NodeId, Stop, World};
+use crate::plan::Plan;
+use crate::world::{NodeId, Stop};
 
 /// The longest that a file lock may outlast its client.
 const KEPT_OUT_MAX: Duration = Duration::from_secs(10);
 const MORTAL: NodeId = SET_SIZE;
 const SURVIVOR: NodeId = SET_SIZE + 1;
 
-struct Scene(World);
+/// One set with two clients, `MORTAL` and `SURVIVOR`.
+struct Pair {
+    farm: Farm,
+}
 
-impl Scene {
+impl Pair {
     fn new(seed: u64) -> Self {
-        let mut rng = Rng::with_seed(seed).fork();
-        let plan = Plan { scenario: Scenario::Calm, sets: 1, ..Plan::draw(&mut rng) };
-        let mut scene = Self(World::new(&plan, rng.fork(), Trace::new(Detail::Silent)));
-        [MORTAL, SURVIVOR].iter().for_each(|_| _ = scene.0.add_node(None, Locking::Eager));
-        scene.pass(2 * LEASE_MAX);
-        scene
-    }
-
-    fn pass(&mut self, time: Duration) {
-        let end = self.0.now() + time;
-        while self.0.step(end) {}
-    }
-
-    fn call<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
-        &mut self,
-        node: NodeId,
-        call: impl FnOnce(Client) -> F,
-    ) -> T {
-        let client = self.0.client(node).expect("the client is running");
-        let (call, (answer, answered)) = (call(client.clone()), mpsc::channel());
-        client.spawn(async move { _ = answer.send(call.await) });
-        let limit = self.0.now() + 12 * KEPT_OUT_MAX;
-        loop {
-            match answered.try_recv() {
-                Ok(answer) => return answer,
-                Err(_) => assert!(self.0.step(limit), "a call hangs"),
-            }
-        }
+        let farm =
+            Farm { patience: 12 * KEPT_OUT_MAX, ..Farm::starting(Rng::with_seed(seed).fork(), Plan::calm) };
+        let mut pair = Self { farm };
+        [MORTAL, SURVIVOR].iter().for_each(|_| _ = pair.farm.world.add_node(None, Locking::Eager));
+        pair.farm.pass(2 * LEASE_MAX);
+        pair
     }
 
     fn create(&mut self, name: &'static str) -> InodeId {
         let new = NewInode { kind: Kind::File, mode: 0, uid: 0, gid: 0, device: 0, target: "".into() };
-        self.call(MORTAL, async move |client| client.create(InodeId::ROOT, name.into(), new).await).unwrap().0
+        self.farm
+            .answer(MORTAL, async move |client| client.create(InodeId::ROOT, name.into(), new).await)
+            .unwrap()
+            .0
     }
 
     fn try_lock(&mut self, node: NodeId, file: InodeId) -> bool {
-        self.call(node, async move |client| {
+        self.farm.answer(node, async move |client| {
             let owner = FileLockOwner { client: client.id(), token: 1, flock: false };
             let lock = FileLock { owner, bytes: 0..1, exclusive: true, pid: 0, serial: 0 };
             client.try_file_lock(file, lock).await.unwrap().is_none()
@@ -84,21 +67,22 @@ impl Scene {
     }
 
     fn plant(&mut self, inode: InodeId, term: u64, slots: Range<usize>, state: &InodeState) {
-        self.0.attack_with(Role::Client, |attacker, _| attacker.plant(inode, term, slots, state));
+        self.farm.world.attack_with(Role::Client, |attacker, _| attacker.plant(inode, term, slots, state));
     }
 
     /// Has `MORTAL` die with a lock on a file, and with another file open that has no name. Both must be cleared away.
     fn assert_collection_goes_on(&mut self, locked: InodeId) {
         let orphan = self.create("orphan");
-        let _open = self.0.client(MORTAL).map(|client| [locked, orphan].map(|file| client.open(file)));
-        self.call(MORTAL, async |client| client.unlink(InodeId::ROOT, "orphan".into()).await).unwrap();
+        let _open =
+            self.farm.world.client(MORTAL).map(|client| [locked, orphan].map(|file| client.open(file)));
+        self.farm.answer(MORTAL, async |client| client.unlink(InodeId::ROOT, "orphan".into()).await).unwrap();
         assert!(self.try_lock(MORTAL, locked));
-        self.pass(Duration::from_secs(1));
-        self.0.stop(MORTAL, Stop::Crash);
-        self.pass(KEPT_OUT_MAX);
+        self.farm.pass(Duration::from_secs(1));
+        self.farm.world.stop(MORTAL, Stop::Crash);
+        self.farm.pass(KEPT_OUT_MAX);
         assert!(self.try_lock(SURVIVOR, locked), "a dead client's lock has not been freed");
-        self.pass(KEPT_OUT_MAX);
-        let stat = self.call(SURVIVOR, async move |client| client.stat(orphan).await);
+        self.farm.pass(KEPT_OUT_MAX);
+        let stat = self.farm.answer(SURVIVOR, async move |client| client.stat(orphan).await);
         assert!(matches!(stat, Err(Error::Gone(_))), "the orphan is still there: {stat:?}");
     }
 }
@@ -129,13 +113,13 @@ fn intents(count: u64, decider: InodeId, edit: &Edit) -> Vec<Intent> {
 
 /// Leaves intents that name a ruined inode as their decider, and after a while has a client die.
 fn wait_for_a_ruined_inode(inodes: u64, intents_each: u64, time: Duration) {
-    let (mut scene, ruined) = (Scene::new(0), attackers(0));
-    let locked = scene.create("locked");
-    scene.ruin(ruined);
+    let (mut pair, ruined) = (Pair::new(0), attackers(0));
+    let locked = pair.create("locked");
+    pair.ruin(ruined);
     let state = linked(intents(intents_each, ruined, &Move(InodeId::ROOT).into()));
-    (1..=inodes).for_each(|number| scene.plant(attackers(number), 1, 0..SET_SIZE, &state));
-    scene.pass(time);
-    scene.assert_collection_goes_on(locked);
+    (1..=inodes).for_each(|number| pair.plant(attackers(number), 1, 0..SET_SIZE, &state));
+    pair.farm.pass(time);
+    pair.assert_collection_goes_on(locked);
 }
 
 #[test]
@@ -150,17 +134,17 @@ fn many_inodes_that_wait_for_a_ruined_inode_hold_up_no_other_garbage() {
 
 #[test]
 fn a_dead_clients_lock_is_freed_on_a_file_whose_intents_wait_for_a_ruined_inode() {
-    let (mut scene, ruined, locked) = (Scene::new(0), attackers(0), attackers(1));
-    scene.ruin(ruined);
-    scene.plant(locked, 1, 0..SET_SIZE, &linked(intents(100, ruined, &PauseNames.into())));
-    scene.pass(Duration::from_secs(5));
-    scene.assert_collection_goes_on(locked);
+    let (mut pair, ruined, locked) = (Pair::new(0), attackers(0), attackers(1));
+    pair.ruin(ruined);
+    pair.plant(locked, 1, 0..SET_SIZE, &linked(intents(100, ruined, &PauseNames.into())));
+    pair.farm.pass(Duration::from_secs(5));
+    pair.assert_collection_goes_on(locked);
 }
 
 /// Peers answer about only as many inodes as fit in half a message.
 #[test]
 fn inodes_with_huge_metadata_do_not_hide_those_that_are_inspected_after_them() {
-    let mut scene = Scene::new(0);
+    let mut pair = Pair::new(0);
     let birth =
         Birth { attrs: Attrs::new(Kind::Symlink, 0, WallTime(0)), target: vec![1; 4000].into() }.into();
     let huge = linked(intents(300, InodeId::new(1, SetId(7), false), &birth));
@@ -171,16 +155,16 @@ fn inodes_with_huge_metadata_do_not_hide_those_that_are_inspected_after_them() {
     let inodes: Vec<InodeId> = inodes.take(16).collect();
     let (&last, others) = inodes.split_last().unwrap();
     for &inode in others {
-        scene.plant(inode, 1, 0..SET_SIZE, &huge);
-        scene.pass(Duration::from_millis(200));
+        pair.plant(inode, 1, 0..SET_SIZE, &huge);
+        pair.farm.pass(Duration::from_millis(200));
     }
-    scene.plant(last, 1, 0..SET_SIZE, &orphan);
-    scene.pass(Duration::from_secs(1));
-    (0..SET_SIZE).for_each(|server| scene.0.stop(server, Stop::Crash));
-    (0..SET_SIZE).for_each(|server| scene.0.start(server));
-    scene.pass(KEPT_OUT_MAX);
-    scene.pass(KEPT_OUT_MAX);
-    let stat = scene.call(SURVIVOR, async move |client| client.stat(last).await);
+    pair.plant(last, 1, 0..SET_SIZE, &orphan);
+    pair.farm.pass(Duration::from_secs(1));
+    (0..SET_SIZE).for_each(|server| pair.farm.world.stop(server, Stop::Crash));
+    (0..SET_SIZE).for_each(|server| pair.farm.world.start(server));
+    pair.farm.pass(KEPT_OUT_MAX);
+    pair.farm.pass(KEPT_OUT_MAX);
+    let stat = pair.farm.answer(SURVIVOR, async move |client| client.stat(last).await);
     assert!(matches!(stat, Err(Error::Gone(_))), "the orphan is still there: {stat:?}");
 }
 
@@ -188,39 +172,39 @@ fn inodes_with_huge_metadata_do_not_hide_those_that_are_inspected_after_them() {
 fn recoveries_that_fail_for_want_of_room_pile_nothing_up_and_leave_the_file_usable() {
     const BYTES: usize = 64 << 10;
     for (seed, full) in [(0, 2), (1, 2), (2, 3), (3, 3)] {
-        let mut scene = Scene::new(seed);
-        let file = scene.create("file");
+        let mut pair = Pair::new(seed);
+        let file = pair.create("file");
         let write =
             move |byte| async move |client: Client| client.write(file, 0, vec![byte; BYTES].into()).await;
         // The store's reserve is a share of the disk's size.
         for offset in (0..16).map(|mib| mib << 20) {
             let fill = async move |client: Client| client.write(file, offset, vec![1; 1 << 20].into()).await;
-            scene.call(MORTAL, fill).unwrap();
+            pair.farm.answer(MORTAL, fill).unwrap();
         }
-        scene.pass(KEPT_OUT_MAX);
+        pair.farm.pass(KEPT_OUT_MAX);
         // The servers notice that they are full, and the writer does not hear of it.
         let pairs: Vec<_> = (0..full).map(|server| (server, MORTAL)).collect();
-        scene.0.network.block(&pairs);
-        (0..full).for_each(|server| scene.0.drive(server).overfill());
-        scene.pass(Duration::from_millis(120));
-        let client = scene.0.client(MORTAL).unwrap();
+        pair.farm.world.network.block(&pairs);
+        (0..full).for_each(|server| pair.farm.world.drive(server).overfill());
+        pair.farm.pass(Duration::from_millis(120));
+        let client = pair.farm.world.client(MORTAL).unwrap();
         client.clone().spawn(async move { _ = write(2)(client).await });
-        scene.pass(Duration::from_millis(100));
-        scene.0.stop(MORTAL, Stop::Crash);
+        pair.farm.pass(Duration::from_millis(100));
+        pair.farm.world.stop(MORTAL, Stop::Crash);
 
-        scene.pass(Duration::from_secs(120));
-        let stats = (0..SET_SIZE).map(|server| scene.0.server(server).stats());
+        pair.farm.pass(Duration::from_secs(120));
+        let stats = (0..SET_SIZE).map(|server| pair.farm.world.server(server).stats());
         let (recoveries, held) = stats.fold((0, 0), |(recoveries, held), stats| {
             (recoveries + stats.client.log.recoveries, stats.replica.store.held.unsettled_bytes.max(held))
         });
         assert!(recoveries > 10, "seed {seed}: only {recoveries} recoveries were tried");
         assert!(held < 3 * BYTES as u64, "seed {seed}: {recoveries} recoveries have left {held} bytes");
 
-        (0..full).for_each(|server| scene.0.drive(server).fix());
-        scene.pass(KEPT_OUT_MAX);
+        (0..full).for_each(|server| pair.farm.world.drive(server).fix());
+        pair.farm.pass(KEPT_OUT_MAX);
         let read = move |client: Client| async move { client.read(file, 0, BYTES).await };
-        let seen: Bytes = scene.call(SURVIVOR, read).unwrap();
+        let seen: Bytes = pair.farm.answer(SURVIVOR, read).unwrap();
         assert!(seen == vec![1; BYTES] || seen == vec![2; BYTES], "seed {seed}");
-        scene.call(SURVIVOR, write(3)).unwrap();
+        pair.farm.answer(SURVIVOR, write(3)).unwrap();
     }
 }

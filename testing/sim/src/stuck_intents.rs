@@ -11,16 +11,16 @@ use sixfold_fs::ops::{SetAttrs, SetName, Vote};
 use sixfold_fs::{Client, Rename};
 use sixfold_protocol::{InodeId, SET_SIZE, SetId, WallTime};
 
+use crate::harness::{Farm, ROOT, SECOND, new};
 use crate::plan::Plan;
-use crate::scene::{ROOT, SECOND, Scene, new};
 use crate::world::{NodeId, Stop};
 
 const SECOND_SET: Range<NodeId> = SET_SIZE..2 * SET_SIZE;
 
 /// Has the top directory vote for a new name, in a transaction whose `decider` is never asked.
-fn leave_intent(scene: &mut Scene, mount: NodeId, name: impl Into<Bytes>, decider: InodeId) {
+fn leave_intent(farm: &mut Farm, mount: NodeId, name: impl Into<Bytes>, decider: InodeId) {
     let name = name.into();
-    let vote = scene.call(mount, async move |client| {
+    let vote = farm.answer(mount, async move |client| {
         let to = Some(DirEntry { inode: InodeId::new(1 << 30, SetId(0), false), kind: Kind::File });
         let edits = vec![SetName { name, from: None, to }.into()];
         let deciders = vec![Decider { inode: decider, role: Role::Directory, seen: 0 }];
@@ -30,11 +30,10 @@ fn leave_intent(scene: &mut Scene, mount: NodeId, name: impl Into<Bytes>, decide
     vote.unwrap();
 }
 
-fn directory_in(scene: &mut Scene, mount: NodeId, set: SetId) -> InodeId {
+fn directory_in(farm: &mut Farm, mount: NodeId, set: SetId) -> InodeId {
     let mkdir = |count: usize| {
         let name = Bytes::from(format!("dir-{count}"));
-        scene
-            .call(mount, async move |client| client.create(ROOT, name, new(Kind::Directory)).await)
+        farm.answer(mount, async move |client| client.create(ROOT, name, new(Kind::Directory)).await)
             .unwrap()
             .0
     };
@@ -43,12 +42,12 @@ fn directory_in(scene: &mut Scene, mount: NodeId, set: SetId) -> InodeId {
 
 #[test]
 fn a_busy_directory_can_be_listed_past_an_intent_whose_decider_is_read_only() {
-    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
-    let lister = scene.mount();
-    let decider = directory_in(&mut scene, lister, SetId(1));
+    let mut farm = Farm::slower_with(0, |plan| Plan { sets: 2, ..plan });
+    let lister = farm.idle_mount();
+    let decider = directory_in(&mut farm, lister, SetId(1));
     for _ in 0..8 {
-        let node = scene.mount();
-        scene.start(node, async move |client| {
+        let node = farm.idle_mount();
+        farm.start(node, async move |client| {
             for count in 0u64.. {
                 let name = Bytes::from(format!("{node}-{count}"));
                 client.create(ROOT, name.clone(), new(Kind::File)).await.unwrap();
@@ -56,47 +55,47 @@ fn a_busy_directory_can_be_listed_past_an_intent_whose_decider_is_read_only() {
             }
         });
     }
-    scene.pass(SECOND / 2);
-    [SET_SIZE, SET_SIZE + 1].into_iter().for_each(|server| scene.0.stop(server, Stop::Crash));
-    leave_intent(&mut scene, lister, "stuck", decider);
+    farm.pass(SECOND / 2);
+    [SET_SIZE, SET_SIZE + 1].into_iter().for_each(|server| farm.world.stop(server, Stop::Crash));
+    leave_intent(&mut farm, lister, "stuck", decider);
     // Only the first listing waits for that intent.
     for patience in [2 * SECOND, SECOND / 2] {
-        let listing = scene.start(lister, async |client| client.list(ROOT, 0).await.map(drop));
-        assert_eq!(scene.wait(listing, patience), Some(Ok(())));
+        let listing = farm.start(lister, async |client| client.list(ROOT, 0).await.map(drop));
+        assert_eq!(farm.wait(listing, patience), Some(Ok(())));
     }
 }
 
 /// Each intent costs the listing one more try.
 #[test]
 fn a_directory_can_be_listed_past_many_intents_whose_decider_is_read_only() {
-    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
-    let lister = scene.mount();
-    let decider = directory_in(&mut scene, lister, SetId(1));
-    [SET_SIZE, SET_SIZE + 1].into_iter().for_each(|server| scene.0.stop(server, Stop::Crash));
-    (0..120).for_each(|number| leave_intent(&mut scene, lister, number.to_string(), decider));
-    let listing = scene.start(lister, async |client| client.list(ROOT, 0).await.map(drop));
-    assert_eq!(scene.wait(listing, 200 * SECOND), Some(Ok(())));
+    let mut farm = Farm::slower_with(0, |plan| Plan { sets: 2, ..plan });
+    let lister = farm.idle_mount();
+    let decider = directory_in(&mut farm, lister, SetId(1));
+    [SET_SIZE, SET_SIZE + 1].into_iter().for_each(|server| farm.world.stop(server, Stop::Crash));
+    (0..120).for_each(|number| leave_intent(&mut farm, lister, number.to_string(), decider));
+    let listing = farm.start(lister, async |client| client.list(ROOT, 0).await.map(drop));
+    assert_eq!(farm.wait(listing, 200 * SECOND), Some(Ok(())));
 }
 
 #[test]
 fn a_call_waits_once_for_all_the_intents_that_were_abandoned_together() {
-    let mut scene = Scene::new(0);
-    let (mount, lister) = (scene.mount(), scene.mount());
-    let decider = directory_in(&mut scene, mount, SetId(0));
-    ["a", "b", "c"].into_iter().for_each(|name| leave_intent(&mut scene, mount, name, decider));
-    let listing = scene.start(lister, async |client| client.list(ROOT, 0).await.map(|lines| lines.len()));
-    assert_eq!(scene.wait(listing, 3 * SECOND / 2), Some(Ok(1)));
+    let mut farm = Farm::slower(0);
+    let (mount, lister) = (farm.idle_mount(), farm.idle_mount());
+    let decider = directory_in(&mut farm, mount, SetId(0));
+    ["a", "b", "c"].into_iter().for_each(|name| leave_intent(&mut farm, mount, name, decider));
+    let listing = farm.start(lister, async |client| client.list(ROOT, 0).await.map(|lines| lines.len()));
+    assert_eq!(farm.wait(listing, 3 * SECOND / 2), Some(Ok(1)));
 }
 
 /// Moves `file` from the top directory into the second set, which is paused before it can answer.
-fn leave_move_in_doubt(scene: &mut Scene, mount: NodeId, dir: InodeId) {
-    scene.pass(3 * SECOND);
-    scene.call(mount, async move |client| {
+fn leave_move_in_doubt(farm: &mut Farm, mount: NodeId, dir: InodeId) {
+    farm.pass(3 * SECOND);
+    farm.answer(mount, async move |client| {
         client.lookup(ROOT, "file".into()).await.unwrap();
         client.lookup(dir, "file".into()).await.unwrap_err();
     });
-    SECOND_SET.for_each(|server| scene.0.pause(server));
-    let renamed = scene.call(mount, async move |client| {
+    SECOND_SET.for_each(|server| farm.world.pause(server));
+    let renamed = farm.answer(mount, async move |client| {
         client.rename(ROOT, "file".into(), dir, "file".into(), Rename::Replace).await
     });
     assert!(renamed.is_err_and(|error| error.is_unknown()));
@@ -104,54 +103,54 @@ fn leave_move_in_doubt(scene: &mut Scene, mount: NodeId, dir: InodeId) {
 
 #[test]
 fn a_file_can_be_truncated_and_locked_while_its_move_into_another_set_is_in_doubt() {
-    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
-    let (mount, other) = (scene.mount(), scene.mount());
-    let dir = directory_in(&mut scene, mount, SetId(1));
-    let file = scene.create(mount, ROOT, "file", new(Kind::File));
-    leave_move_in_doubt(&mut scene, mount, dir);
-    let calls = scene.start(other, async move |client| {
+    let mut farm = Farm::slower_with(0, |plan| Plan { sets: 2, ..plan });
+    let (mount, other) = (farm.idle_mount(), farm.idle_mount());
+    let dir = directory_in(&mut farm, mount, SetId(1));
+    let file = farm.create(mount, ROOT, "file", new(Kind::File));
+    leave_move_in_doubt(&mut farm, mount, dir);
+    let calls = farm.start(other, async move |client| {
         client.set_attrs(file, SetAttrs { size: Some(1), ..SetAttrs::default() }).await?;
         let owner = FileLockOwner { client: client.id(), token: 1, flock: true };
         client
             .try_file_lock(file, FileLock { owner, bytes: 0..u64::MAX, exclusive: true, pid: 0, serial: 0 })
             .await
     });
-    assert_eq!(scene.wait(calls, SECOND / 2), Some(Ok(None)));
+    assert_eq!(farm.wait(calls, SECOND / 2), Some(Ok(None)));
 }
 
 #[test]
 fn a_client_finishes_its_own_attempt_as_soon_as_the_outage_is_over() {
-    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
-    let (mount, reader) = (scene.mount(), scene.mount());
-    let dir = directory_in(&mut scene, mount, SetId(1));
-    scene.create(mount, ROOT, "file", new(Kind::File));
-    leave_move_in_doubt(&mut scene, mount, dir);
-    SECOND_SET.for_each(|server| scene.0.resume(server));
-    scene.pass(3 * SECOND);
-    let lookup = scene.start(reader, async |client| client.entry(ROOT, &"file".into()).await.map(drop));
-    assert_eq!(scene.wait(lookup, SECOND / 10), Some(Ok(())));
+    let mut farm = Farm::slower_with(0, |plan| Plan { sets: 2, ..plan });
+    let (mount, reader) = (farm.idle_mount(), farm.idle_mount());
+    let dir = directory_in(&mut farm, mount, SetId(1));
+    farm.create(mount, ROOT, "file", new(Kind::File));
+    leave_move_in_doubt(&mut farm, mount, dir);
+    SECOND_SET.for_each(|server| farm.world.resume(server));
+    farm.pass(3 * SECOND);
+    let lookup = farm.start(reader, async |client| client.entry(ROOT, &"file".into()).await.map(drop));
+    assert_eq!(farm.wait(lookup, SECOND / 10), Some(Ok(())));
 }
 
 /// The first mount dies before it has resolved its intent, so the other's later change is carried out first.
 #[test]
 fn a_late_resolve_moves_a_directorys_times_to_the_call_and_never_back() {
     for has_later_change in [false, true] {
-        let mut scene = Scene::new(0);
-        let (mount, other) = (scene.mount(), scene.mount());
-        scene.create(other, ROOT, "first", new(Kind::File));
+        let mut farm = Farm::slower(0);
+        let (mount, other) = (farm.idle_mount(), farm.idle_mount());
+        farm.create(other, ROOT, "first", new(Kind::File));
         let stat = async |client: Client| client.stat(ROOT).await.unwrap();
-        let before = scene.call(other, stat);
+        let before = farm.answer(other, stat);
         let pairs = Vec::from_iter((0..SET_SIZE).map(|server| (mount, server)));
-        let (_, born) = scene
-            .call(mount, async |client| client.create(ROOT, "second".into(), new(Kind::File)).await)
+        let (_, born) = farm
+            .answer(mount, async |client| client.create(ROOT, "second".into(), new(Kind::File)).await)
             .unwrap();
-        scene.0.network.block(&pairs);
-        scene.0.stop(mount, Stop::PowerCut);
-        scene.pass(SECOND / 2);
+        farm.world.network.block(&pairs);
+        farm.world.stop(mount, Stop::PowerCut);
+        farm.pass(SECOND / 2);
         if has_later_change {
-            scene.create(other, ROOT, "third", new(Kind::File));
+            farm.create(other, ROOT, "third", new(Kind::File));
         }
-        let after = scene.call(other, stat);
+        let after = farm.answer(other, stat);
         let is_late = after.mtime.0 - born.mtime.0 > (SECOND / 4).as_nanos() as i128;
         assert!(after.mtime > before.mtime && after.ctime == after.mtime && is_late == has_later_change);
     }
@@ -161,21 +160,20 @@ fn a_late_resolve_moves_a_directorys_times_to_the_call_and_never_back() {
 fn assert_mtime_stays<F: Future<Output = sixfold_fs::Result<()>> + Send + 'static>(
     change: impl FnOnce(Client, InodeId) -> F + Send + 'static,
 ) {
-    let mut scene = Scene::new(0);
-    let (mount, other) = (scene.mount(), scene.mount());
-    let dir = scene.create(other, ROOT, "dir", new(Kind::Directory));
-    scene.create(other, dir, "first", new(Kind::File));
-    scene
-        .call(other, async move |client| client.set_xattr(dir, "user.a".into(), "a".into(), None).await)
+    let mut farm = Farm::slower(0);
+    let (mount, other) = (farm.idle_mount(), farm.idle_mount());
+    let dir = farm.create(other, ROOT, "dir", new(Kind::Directory));
+    farm.create(other, dir, "first", new(Kind::File));
+    farm.answer(other, async move |client| client.set_xattr(dir, "user.a".into(), "a".into(), None).await)
         .unwrap();
-    let (_, born) = scene
-        .call(mount, async move |client| client.create(dir, "second".into(), new(Kind::File)).await)
+    let (_, born) = farm
+        .answer(mount, async move |client| client.create(dir, "second".into(), new(Kind::File)).await)
         .unwrap();
-    scene.0.network.block(&Vec::from_iter((0..SET_SIZE).map(|server| (mount, server))));
-    scene.0.stop(mount, Stop::PowerCut);
-    scene.pass(SECOND / 2);
-    scene.call(other, async move |client| change(client, dir).await).unwrap();
-    let after = scene.call(other, async move |client| client.stat(dir).await).unwrap();
+    farm.world.network.block(&Vec::from_iter((0..SET_SIZE).map(|server| (mount, server))));
+    farm.world.stop(mount, Stop::PowerCut);
+    farm.pass(SECOND / 2);
+    farm.answer(other, async move |client| change(client, dir).await).unwrap();
+    let after = farm.answer(other, async move |client| client.stat(dir).await).unwrap();
     let is_late = |time: WallTime| time.0 - born.mtime.0 > (SECOND / 4).as_nanos() as i128;
     assert!(is_late(after.ctime));
     assert!(!is_late(after.mtime), "the mtime has moved with the ctime");
@@ -197,46 +195,46 @@ fn a_rename_of_a_directory_leaves_its_mtime_alone() {
 
 #[test]
 fn a_directory_has_a_stat_although_an_intent_in_it_waits_for_a_set_that_is_down() {
-    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
-    let mount = scene.mount();
-    let decider = directory_in(&mut scene, mount, SetId(1));
-    scene.pass(SECOND);
-    SECOND_SET.for_each(|server| scene.0.stop(server, Stop::Crash));
-    leave_intent(&mut scene, mount, "stuck", decider);
+    let mut farm = Farm::slower_with(0, |plan| Plan { sets: 2, ..plan });
+    let mount = farm.idle_mount();
+    let decider = directory_in(&mut farm, mount, SetId(1));
+    farm.pass(SECOND);
+    SECOND_SET.for_each(|server| farm.world.stop(server, Stop::Crash));
+    leave_intent(&mut farm, mount, "stuck", decider);
     // Only the first waits for the set to come back.
     for patience in [7 * SECOND, SECOND / 10] {
-        let stat = scene.start(mount, async |client| client.stat(ROOT).await.map(drop));
-        assert_eq!(scene.wait(stat, patience), Some(Ok(())));
+        let stat = farm.start(mount, async |client| client.stat(ROOT).await.map(drop));
+        assert_eq!(farm.wait(stat, patience), Some(Ok(())));
     }
 }
 
 #[test]
 #[ignore = "known issue: stat-in-doubt"]
 fn a_directory_never_shows_the_times_of_a_change_that_did_not_happen() {
-    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
-    let mount = scene.mount();
-    let decider = directory_in(&mut scene, mount, SetId(1));
+    let mut farm = Farm::slower_with(0, |plan| Plan { sets: 2, ..plan });
+    let mount = farm.idle_mount();
+    let decider = directory_in(&mut farm, mount, SetId(1));
     let stat = async |client: Client| client.stat(ROOT).await.unwrap();
-    let before = scene.call(mount, stat);
-    scene.pass(SECOND);
-    SECOND_SET.for_each(|server| scene.0.stop(server, Stop::Crash));
-    leave_intent(&mut scene, mount, "stuck", decider);
-    assert_eq!(scene.call(mount, stat), before, "a change that never happens has moved the times");
+    let before = farm.answer(mount, stat);
+    farm.pass(SECOND);
+    SECOND_SET.for_each(|server| farm.world.stop(server, Stop::Crash));
+    leave_intent(&mut farm, mount, "stuck", decider);
+    assert_eq!(farm.answer(mount, stat), before, "a change that never happens has moved the times");
 }
 
 #[test]
 fn a_directory_has_a_stat_although_the_move_of_a_subdirectory_is_in_doubt() {
-    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
-    let mount = scene.mount();
-    let dir = directory_in(&mut scene, mount, SetId(1));
-    scene.create(mount, ROOT, "file", new(Kind::Directory));
-    leave_move_in_doubt(&mut scene, mount, dir);
-    let stat = scene.call(mount, async |client| client.stat(ROOT).await);
+    let mut farm = Farm::slower_with(0, |plan| Plan { sets: 2, ..plan });
+    let mount = farm.idle_mount();
+    let dir = directory_in(&mut farm, mount, SetId(1));
+    farm.create(mount, ROOT, "file", new(Kind::Directory));
+    leave_move_in_doubt(&mut farm, mount, dir);
+    let stat = farm.answer(mount, async |client| client.stat(ROOT).await);
     assert!(stat.is_ok(), "a directory is lost with another set: {stat:?}");
     assert_eq!(stat.unwrap().links, 1, "the count of subdirectories is a guess");
-    SECOND_SET.for_each(|server| scene.0.resume(server));
-    scene.pass(3 * SECOND);
-    scene.call(mount, async |client| {
+    SECOND_SET.for_each(|server| farm.world.resume(server));
+    farm.pass(3 * SECOND);
+    farm.answer(mount, async |client| {
         let subdirectories = client.list(ROOT, 0).await.unwrap().len() as u32;
         assert_eq!(client.stat(ROOT).await.unwrap().links, 2 + subdirectories);
     });
@@ -246,12 +244,12 @@ fn a_directory_has_a_stat_although_the_move_of_a_subdirectory_is_in_doubt() {
 #[test]
 fn a_move_that_two_directories_decide_is_finished_after_its_client_has_died() {
     for voters in 1..=2 {
-        let mut scene = Scene::new(0);
-        let (mount, other) = (scene.mount(), scene.mount());
-        let dir = scene.create(mount, ROOT, "dir", new(Kind::Directory));
+        let mut farm = Farm::slower(0);
+        let (mount, other) = (farm.idle_mount(), farm.idle_mount());
+        let dir = farm.create(mount, ROOT, "dir", new(Kind::Directory));
         let file =
-            Some(DirEntry { inode: scene.create(mount, ROOT, "file", new(Kind::File)), kind: Kind::File });
-        scene.call(mount, async move |client| {
+            Some(DirEntry { inode: farm.create(mount, ROOT, "file", new(Kind::File)), kind: Kind::File });
+        farm.answer(mount, async move |client| {
             let deciders =
                 Vec::from([dir, ROOT].map(|inode| Decider { inode, role: Role::Directory, seen: 0 }));
             let intent = Intent {
@@ -269,9 +267,9 @@ fn a_move_that_two_directories_decide_is_finished_after_its_client_has_died() {
                 client.apply(inode, vote).await.unwrap();
             }
         });
-        scene.0.stop(mount, Stop::Crash);
+        farm.world.stop(mount, Stop::Crash);
         let found = [ROOT, dir].map(|dir| {
-            scene.call(other, async move |client| client.entry(dir, &"file".into()).await.unwrap())
+            farm.answer(other, async move |client| client.entry(dir, &"file".into()).await.unwrap())
         });
         assert_eq!(found, if voters == 2 { [None, file] } else { [file, None] });
     }
@@ -280,13 +278,13 @@ fn a_move_that_two_directories_decide_is_finished_after_its_client_has_died() {
 /// Ranks come from this clock. A mount whose clock was behind would lose every race, or win it.
 #[test]
 fn mounts_read_one_ticket_clock_while_the_first_set_is_down() {
-    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
-    let mounts = [scene.mount(), scene.mount()];
-    directory_in(&mut scene, mounts[0], SetId(1));
-    (0..SET_SIZE).for_each(|server| scene.0.stop(server, Stop::Crash));
+    let mut farm = Farm::slower_with(0, |plan| Plan { sets: 2, ..plan });
+    let mounts = [farm.idle_mount(), farm.idle_mount()];
+    directory_in(&mut farm, mounts[0], SetId(1));
+    (0..SET_SIZE).for_each(|server| farm.world.stop(server, Stop::Crash));
     let mut read = || {
-        scene.pass(SECOND);
-        mounts.map(|mount| scene.0.client(mount).unwrap().ticket().0)
+        farm.pass(SECOND);
+        mounts.map(|mount| farm.world.client(mount).unwrap().ticket().0)
     };
     let [_, [one, other]] = [read(), read()];
     assert!(u128::from(one.abs_diff(other)) < (SECOND / 100).as_nanos(), "they read {one} and {other}");
@@ -294,16 +292,16 @@ fn mounts_read_one_ticket_clock_while_the_first_set_is_down() {
 
 #[test]
 fn a_lookup_after_a_listing_does_not_wait_for_the_set_of_another_entry() {
-    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
-    let (maker, lister) = (scene.mount(), scene.mount());
-    directory_in(&mut scene, maker, SetId(1));
-    let file = scene.create(maker, ROOT, "file", new(Kind::File));
+    let mut farm = Farm::slower_with(0, |plan| Plan { sets: 2, ..plan });
+    let (maker, lister) = (farm.idle_mount(), farm.idle_mount());
+    directory_in(&mut farm, maker, SetId(1));
+    let file = farm.create(maker, ROOT, "file", new(Kind::File));
     // The listing then leases the whole directory, so no lookup goes to the home and brings the file's attributes.
-    scene.pass(3 * SECOND);
-    SECOND_SET.for_each(|server| scene.0.stop(server, Stop::Crash));
-    scene.call(lister, async |client| client.list(ROOT, 0).await).unwrap();
-    let lookup = scene.start(lister, async |client| client.lookup(ROOT, "file".into()).await.unwrap().0);
-    assert_eq!(scene.wait(lookup, SECOND / 2), Some(file));
+    farm.pass(3 * SECOND);
+    SECOND_SET.for_each(|server| farm.world.stop(server, Stop::Crash));
+    farm.answer(lister, async |client| client.list(ROOT, 0).await).unwrap();
+    let lookup = farm.start(lister, async |client| client.lookup(ROOT, "file".into()).await.unwrap().0);
+    assert_eq!(farm.wait(lookup, SECOND / 2), Some(file));
 }
 
 /// By its number, a mount looks a popular name up, lists its directory, or replaces it from there or from elsewhere.
@@ -322,13 +320,13 @@ async fn use_popular_name(client: &Client, mount: NodeId, dir: InodeId, draft: B
 #[test]
 fn calls_on_names_are_prompt_two_seconds_after_all_servers_have_restarted() {
     for seed in 0..8 {
-        let mut scene = Scene::new(seed);
-        let maker = scene.mount();
-        let dir = scene.create(maker, ROOT, "dir", new(Kind::Directory));
+        let mut farm = Farm::slower(seed);
+        let maker = farm.idle_mount();
+        let dir = farm.create(maker, ROOT, "dir", new(Kind::Directory));
         let (is_timed, (report, times)) = (Arc::new(AtomicBool::new(false)), mpsc::channel());
         for _ in 0..8 {
-            let (mount, is_timed, report) = (scene.mount(), is_timed.clone(), report.clone());
-            scene.start(mount, async move |client| {
+            let (mount, is_timed, report) = (farm.idle_mount(), is_timed.clone(), report.clone());
+            farm.start(mount, async move |client| {
                 for count in 0u64.. {
                     client.sleep(SECOND / 100).await;
                     let (counts, began) = (is_timed.load(Ordering::Relaxed), client.now());
@@ -339,13 +337,13 @@ fn calls_on_names_are_prompt_two_seconds_after_all_servers_have_restarted() {
                 }
             });
         }
-        scene.pass(SECOND / 2);
-        (0..SET_SIZE).for_each(|server| scene.0.stop(server, Stop::Crash));
-        scene.pass(8 * SECOND);
-        (0..SET_SIZE).for_each(|server| scene.0.start(server));
-        scene.pass(2 * SECOND);
+        farm.pass(SECOND / 2);
+        (0..SET_SIZE).for_each(|server| farm.world.stop(server, Stop::Crash));
+        farm.pass(8 * SECOND);
+        (0..SET_SIZE).for_each(|server| farm.world.start(server));
+        farm.pass(2 * SECOND);
         is_timed.store(true, Ordering::Relaxed);
-        scene.pass(2 * SECOND);
+        farm.pass(2 * SECOND);
         let slowest = times.try_iter().max().expect("calls end");
         assert!(slowest < SECOND / 2, "a call took {slowest:?} under seed {seed}");
     }
@@ -355,14 +353,14 @@ fn calls_on_names_are_prompt_two_seconds_after_all_servers_have_restarted() {
 #[test]
 fn a_files_ctime_does_not_depend_on_when_its_intent_is_resolved() {
     for call in ["rename", "link", "unlink"] {
-        let mut scene = Scene::new(0);
-        let (mount, other) = (scene.mount(), scene.mount());
-        let file = scene.create(other, ROOT, "file", new(Kind::File));
-        scene.call(other, async move |client| client.link(file, ROOT, "second".into()).await).unwrap();
+        let mut farm = Farm::slower(0);
+        let (mount, other) = (farm.idle_mount(), farm.idle_mount());
+        let file = farm.create(other, ROOT, "file", new(Kind::File));
+        farm.answer(other, async move |client| client.link(file, ROOT, "second".into()).await).unwrap();
         let stat = async move |client: Client| client.stat(file).await.unwrap();
-        let before = scene.call(other, stat);
-        scene.pass(SECOND);
-        let changed = scene.call(mount, async move |client| match call {
+        let before = farm.answer(other, stat);
+        farm.pass(SECOND);
+        let changed = farm.answer(mount, async move |client| match call {
             "rename" => {
                 client.rename(ROOT, "file".into(), ROOT, "new".into(), Rename::Replace).await.map(drop)
             }
@@ -370,13 +368,13 @@ fn a_files_ctime_does_not_depend_on_when_its_intent_is_resolved() {
             _ => client.unlink(ROOT, "file".into()).await.map(drop),
         });
         changed.unwrap();
-        scene.0.network.block(&Vec::from_iter((0..SET_SIZE).map(|server| (mount, server))));
-        scene.0.stop(mount, Stop::PowerCut);
-        (0..2).for_each(|server| scene.0.stop(server, Stop::Crash));
-        let during = scene.call(other, stat);
-        (0..2).for_each(|server| scene.0.start(server));
-        scene.pass(20 * SECOND);
+        farm.world.network.block(&Vec::from_iter((0..SET_SIZE).map(|server| (mount, server))));
+        farm.world.stop(mount, Stop::PowerCut);
+        (0..2).for_each(|server| farm.world.stop(server, Stop::Crash));
+        let during = farm.answer(other, stat);
+        (0..2).for_each(|server| farm.world.start(server));
+        farm.pass(20 * SECOND);
         assert!(during.ctime > before.ctime, "after a {call}");
-        assert_eq!(scene.call(other, stat), during, "after a {call}");
+        assert_eq!(farm.answer(other, stat), during, "after a {call}");
     }
 }

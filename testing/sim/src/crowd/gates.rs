@@ -11,7 +11,7 @@ use sixfold_fs::{Client, Result};
 use sixfold_protocol::{InodeId, SET_SIZE};
 
 use super::{MILLISECOND, SECOND, create};
-use crate::scene::{ROOT, Scene};
+use crate::harness::{Farm, ROOT};
 use crate::world::{Flaw, NodeId, Stop};
 
 const STEP: Duration = Duration::from_millis(100);
@@ -21,7 +21,7 @@ type Call = Receiver<(bool, Duration)>;
 
 /// A mount, and a hundred files with one home, which it has not used.
 struct Gate {
-    scene: Scene,
+    farm: Farm,
     mount: NodeId,
     files: Vec<InodeId>,
     /// What the network adds to each of the mount's round trips.
@@ -46,22 +46,22 @@ impl Gate {
     fn at_busy_servers(least: Duration) -> Self {
         let mut gate = Self::far(Duration::ZERO);
         (gate.delay, gate.delayed) = (least..least * 3 / 2, 0..SET_SIZE);
-        gate.scene.0.network.set_flaw(gate.mount, None);
+        gate.farm.world.network.set_flaw(gate.mount, None);
         gate.pass(15 * SECOND);
         gate
     }
 
     fn new(at_first: Duration, delay: Range<Duration>) -> Self {
-        let mut scene = Scene::new(1);
-        let [maker, mount] = [(); 2].map(|()| scene.mount());
+        let mut farm = Farm::slower(1);
+        let [maker, mount] = [(); 2].map(|()| farm.idle_mount());
         let make = |name: u32| {
-            let make = async move |client| create(&client, ROOT, format!("{name}").into(), Kind::File).await;
-            scene.call(maker, make).unwrap()
+            let make = async move |client| create(&client, ROOT, format!("{name}"), Kind::File).await;
+            farm.answer(maker, make).unwrap()
         };
         let files = (0..).map(make).filter(|file| file.group().homes()[0] == 0).take(100).collect();
-        scene.0.network.set_flaw(mount, Some(Flaw::Delay(at_first / 2)));
-        scene.call(mount, async |client| client.stat(ROOT).await).unwrap();
-        let mut gate = Self { scene, mount, files, delay, delayed: mount..mount + 1, rng: Rng::with_seed(1) };
+        farm.world.network.set_flaw(mount, Some(Flaw::Delay(at_first / 2)));
+        farm.answer(mount, async |client| client.stat(ROOT).await).unwrap();
+        let mut gate = Self { farm, mount, files, delay, delayed: mount..mount + 1, rng: Rng::with_seed(1) };
         gate.pass(15 * SECOND);
         gate
     }
@@ -70,15 +70,15 @@ impl Gate {
         for _ in 0..time.div_duration_f64(STEP) as u32 {
             let delay = self.delay.start + (self.delay.end - self.delay.start).mul_f64(self.rng.f64());
             for node in self.delayed.clone() {
-                self.scene.0.network.set_flaw(node, Some(Flaw::Delay(delay / 2)));
+                self.farm.world.network.set_flaw(node, Some(Flaw::Delay(delay / 2)));
             }
-            self.scene.pass(STEP);
+            self.farm.pass(STEP);
         }
     }
 
     fn stop_servers(&mut self, count: usize) {
-        (SET_SIZE - count..SET_SIZE).for_each(|server| self.scene.0.stop(server, Stop::Crash));
-        self.pass(2 * SECOND);
+        (SET_SIZE - count..SET_SIZE).for_each(|server| self.farm.world.stop(server, Stop::Crash));
+        self.farm.pass(2 * SECOND);
     }
 
     /// Begins a call on a file that no call has used.
@@ -87,7 +87,7 @@ impl Gate {
         call: impl FnOnce(Client, InodeId) -> F + Send + 'static,
     ) -> Call {
         let file = self.files.pop().unwrap();
-        self.scene.start(self.mount, async move |client| {
+        self.farm.start(self.mount, async move |client| {
             let began = client.now();
             (call(client.clone(), file).await.is_ok(), client.now() - began)
         })
@@ -97,7 +97,7 @@ impl Gate {
     fn start_appends(&mut self, pause: Duration) -> Vec<Call> {
         let start = |_| {
             let call = self.start(async |client, file| client.append(file, "line".into()).await);
-            self.pass(pause);
+            self.farm.pass(pause);
             call
         };
         (0..40).map(start).collect()
@@ -105,7 +105,7 @@ impl Gate {
 
     /// Checks that all the calls succeed, or all fail, and that none takes as long as `limit`.
     fn assert_all_end(&mut self, calls: Vec<Call>, must_succeed: bool, limit: Duration) {
-        self.pass(limit);
+        self.farm.pass(limit);
         for call in calls {
             let (has_succeeded, took) = call.try_recv().unwrap_or((must_succeed, limit));
             assert!(took < limit, "a call has been held back for over {limit:?} at idle servers");
@@ -115,7 +115,7 @@ impl Gate {
 
     /// Checks that the calls that are under way succeed within `time` from now.
     fn assert_all_end_within(&mut self, calls: Vec<Call>, time: Duration) {
-        self.pass(time);
+        self.farm.pass(time);
         let left = calls.iter().filter(|call| !matches!(call.try_recv(), Ok((true, _)))).count();
         assert_eq!(left, 0, "calls are still held back after {time:?} at idle servers");
     }
@@ -203,11 +203,11 @@ fn a_mount_that_has_been_cut_off_does_not_rest() {
         let to_servers = Vec::from_iter((0..SET_SIZE).map(|server| (gate.mount, server)));
         let mut calls = Vec::new();
         for cut in [first, second] {
-            gate.scene.0.network.block(&to_servers);
+            gate.farm.world.network.block(&to_servers);
             calls.extend(gate.start_appends(Duration::ZERO));
             gate.pass(cut * MILLISECOND);
-            gate.scene.0.network.unblock(&to_servers);
-            gate.scene.pass(200 * MILLISECOND);
+            gate.farm.world.network.unblock(&to_servers);
+            gate.farm.pass(200 * MILLISECOND);
         }
         gate.assert_all_end_within(calls, 2 * SECOND);
     }

@@ -21,7 +21,7 @@ use crate::world::{Flaw, NodeId, Stop};
 static MEGABYTE: [u8; 1_000_000] = [7; _];
 
 /// Six mounts that write and read six shared files, and publish files by rename. The load is light.
-struct Scene {
+struct LightLoad {
     farm: Farm,
     mounts: Vec<NodeId>,
     /// The home of the first shared file.
@@ -30,7 +30,7 @@ struct Scene {
     slowest: Slowest,
 }
 
-impl Scene {
+impl LightLoad {
     fn new(seed: u64) -> Self {
         let mut farm = Farm::new(seed);
         let shared: Arc<[(InodeId, InodeId)]> = farm.make(async |client| {
@@ -42,23 +42,23 @@ impl Scene {
             Ok(shared.into())
         });
         let (mounts, victim) = (farm.mounts(SET_SIZE), home_of(shared[0].0));
-        let mut scene = Self { farm, mounts, victim, programs: Vec::new(), slowest: Slowest::default() };
-        for node in scene.mounts.clone() {
-            scene.add(node, 30, &shared, async |client, slowest, [(_, file), _], mut rng| {
+        let mut load = Self { farm, mounts, victim, programs: Vec::new(), slowest: Slowest::default() };
+        for node in load.mounts.clone() {
+            load.add(node, 30, &shared, async |client, slowest, [(_, file), _], mut rng| {
                 let data = Bytes::from_static(&MEGABYTE[..rng.scale(100..1_000_000) as usize]);
                 slowest.of("write", &client, client.write(file, rng.u64(..100_000), data)).await
             });
-            scene.add(node, 30, &shared, async |client, slowest, [(_, file), _], mut rng| {
+            load.add(node, 30, &shared, async |client, slowest, [(_, file), _], mut rng| {
                 slowest.of("read", &client, client.read(file, rng.u64(..100_000), 4096)).await.map(drop)
             });
-            scene.add(node, 50, &shared, async |client, slowest, [(from, _), (to, _)], mut rng| {
+            load.add(node, 50, &shared, async |client, slowest, [(from, _), (to, _)], mut rng| {
                 let name = Bytes::from(rng.u64(..).to_string());
                 slowest.of("create", &client, create(&client, from, name.clone(), Kind::File)).await?;
                 slowest
                     .of("rename", &client, client.rename(from, name, to, "latest".into(), Rename::Replace))
                     .await
             });
-            scene.add(node, 200, &shared, async |client, slowest, [(dir, _), _], mut rng| {
+            load.add(node, 200, &shared, async |client, slowest, [(dir, _), _], mut rng| {
                 let name = rng.u64(..).to_string();
                 let dir = slowest.of("mkdir", &client, create(&client, dir, name, Kind::Directory)).await?;
                 for name in 0..4 {
@@ -70,9 +70,9 @@ impl Scene {
                 Ok(())
             });
         }
-        scene.farm.pass(SECOND);
-        scene.farm.pass_some_of(SECOND / 2);
-        scene
+        load.farm.pass(SECOND);
+        load.farm.pass_some_of(SECOND / 2);
+        load
     }
 
     /// Has a mount repeat a routine, each time with two of the `shared` directories and their files.
@@ -123,17 +123,17 @@ impl Scene {
 }
 
 /// Has a `fault` last 8 s. Five servers and every mount are healthy throughout, so no call may take a second.
-fn stalls_nothing(fault: impl Fn(&mut Scene, bool) + Sync) {
+fn stalls_nothing(fault: impl Fn(&mut LightLoad, bool) + Sync) {
     on_cases(3, |seed| {
-        let mut scene = Scene::new(seed);
-        fault(&mut scene, true);
-        scene.farm.pass(8 * SECOND);
-        fault(&mut scene, false);
-        scene.farm.pass(SECOND);
-        scene.verdict()?;
+        let mut load = LightLoad::new(seed);
+        fault(&mut load, true);
+        load.farm.pass(8 * SECOND);
+        fault(&mut load, false);
+        load.farm.pass(SECOND);
+        load.verdict()?;
         // A call that never ends is not timed, so every program must be seen to get on in the last second.
-        scene.run(SECOND);
-        scene.verdict()
+        load.run(SECOND);
+        load.verdict()
     });
 }
 
@@ -158,16 +158,16 @@ impl Limp {
 }
 
 /// Has a `fault` last 5 s. No call may take a second, and from the third second on the 99th percentile may at most double.
-fn slows_little(fault: impl Fn(&mut Scene, bool) + Sync) {
+fn slows_little(fault: impl Fn(&mut LightLoad, bool) + Sync) {
     on_cases(4, |seed| {
-        let mut scene = Scene::new(seed);
-        let healthy = scene.run(SECOND);
-        fault(&mut scene, true);
-        scene.run(2 * SECOND);
-        let limping = scene.run(3 * SECOND);
-        fault(&mut scene, false);
-        scene.farm.pass(2 * SECOND);
-        scene.verdict()?;
+        let mut load = LightLoad::new(seed);
+        let healthy = load.run(SECOND);
+        fault(&mut load, true);
+        load.run(2 * SECOND);
+        let limping = load.run(3 * SECOND);
+        fault(&mut load, false);
+        load.farm.pass(2 * SECOND);
+        load.verdict()?;
         if limping <= 2 * healthy {
             Ok(())
         } else {
@@ -177,7 +177,7 @@ fn slows_little(fault: impl Fn(&mut Scene, bool) + Sync) {
 }
 
 fn limp_slows_little(limp: Limp) {
-    slows_little(|scene, is_on| limp.set(&mut scene.farm, scene.victim, is_on));
+    slows_little(|load, is_on| limp.set(&mut load.farm, load.victim, is_on));
 }
 
 #[test]
@@ -217,13 +217,13 @@ fn a_server_whose_disk_hangs_slows_little() {
 
 #[test]
 fn a_server_that_loses_its_peers_but_not_its_clients_slows_little() {
-    slows_little(|scene, is_on| scene.cut(both_ways(scene.peers().map(|peer| (scene.victim, peer))), is_on));
+    slows_little(|load, is_on| load.cut(both_ways(load.peers().map(|peer| (load.victim, peer))), is_on));
 }
 
 /// The mounts disagree about every home, so the locks keep moving and the 99th percentile does rise.
 #[test]
 fn mounts_that_each_miss_a_different_server_stall_nothing() {
-    stalls_nothing(|scene, is_on| scene.cut(both_ways(scene.mounts.iter().copied().zip(0..)), is_on));
+    stalls_nothing(|load, is_on| load.cut(both_ways(load.mounts.iter().copied().zip(0..)), is_on));
 }
 
 const LIMPS: [Limp; 7] = [
@@ -285,20 +285,18 @@ fn the_first_writers_of_an_idle_set_wait_under_a_second_for_a_home_that_limps() 
 #[test]
 #[ignore = "known issue: limping-in-a-busy-set"]
 fn one_far_server_of_a_busy_set_stalls_nothing() {
-    stalls_nothing(|scene, is_on| {
-        scene
-            .peers()
-            .for_each(|peer| Limp::Processor(MILLISECOND * 3 / 20).set(&mut scene.farm, peer, is_on));
-        scene.farm.pass(SECOND);
-        Limp::Link(Flaw::Delay(400 * MILLISECOND)).set(&mut scene.farm, scene.victim, is_on);
+    stalls_nothing(|load, is_on| {
+        load.peers().for_each(|peer| Limp::Processor(MILLISECOND * 3 / 20).set(&mut load.farm, peer, is_on));
+        load.farm.pass(SECOND);
+        Limp::Link(Flaw::Delay(400 * MILLISECOND)).set(&mut load.farm, load.victim, is_on);
     });
 }
 
 #[test]
 fn one_server_whose_disk_is_full_stalls_nothing() {
-    stalls_nothing(|scene, is_on| match is_on {
-        true => scene.farm.world.drive(scene.victim).fill(),
-        false => scene.farm.world.drive(scene.victim).fix(),
+    stalls_nothing(|load, is_on| match is_on {
+        true => load.farm.world.drive(load.victim).fill(),
+        false => load.farm.world.drive(load.victim).fix(),
     });
 }
 
@@ -306,26 +304,26 @@ fn one_server_whose_disk_is_full_stalls_nothing() {
 #[test]
 fn one_server_that_keeps_stalling_stalls_nothing() {
     on_cases(3, |seed| {
-        let mut scene = Scene::new(seed);
+        let mut load = LightLoad::new(seed);
         for _ in 0..10 {
             let (stall, wake) =
-                (scene.farm.rng.pick(&[50, 200, 500, 1500]), scene.farm.rng.pick(&[10, 50, 300]));
-            scene.farm.world.pause(scene.victim);
-            scene.farm.pass(stall * MILLISECOND);
-            scene.farm.world.resume(scene.victim);
-            scene.farm.pass(wake * MILLISECOND);
+                (load.farm.rng.pick(&[50, 200, 500, 1500]), load.farm.rng.pick(&[10, 50, 300]));
+            load.farm.world.pause(load.victim);
+            load.farm.pass(stall * MILLISECOND);
+            load.farm.world.resume(load.victim);
+            load.farm.pass(wake * MILLISECOND);
         }
-        scene.farm.pass(SECOND);
-        scene.verdict()
+        load.farm.pass(SECOND);
+        load.verdict()
     });
 }
 
 /// This shows that the load alone is not at fault.
 #[test]
 fn control_one_server_that_is_paused_stalls_nothing() {
-    stalls_nothing(|scene, is_on| match is_on {
-        true => scene.farm.world.pause(scene.victim),
-        false => scene.farm.world.resume(scene.victim),
+    stalls_nothing(|load, is_on| match is_on {
+        true => load.farm.world.pause(load.victim),
+        false => load.farm.world.resume(load.victim),
     });
 }
 
@@ -350,17 +348,17 @@ fn one_server_whose_disk_hangs_stalls_nothing() {
 
 #[test]
 fn one_server_that_is_starved_of_processor_time_stalls_nothing() {
-    stalls_nothing(|scene, is_on| scene.farm.world.slow_down(scene.victim, u32::from(is_on) * MILLISECOND));
+    stalls_nothing(|load, is_on| load.farm.world.slow_down(load.victim, u32::from(is_on) * MILLISECOND));
 }
 
 #[test]
 fn one_server_that_can_send_but_not_hear_stalls_nothing() {
-    stalls_nothing(Scene::deafen);
+    stalls_nothing(LightLoad::deafen);
 }
 
 #[test]
 fn a_server_that_can_send_but_not_hear_slows_little() {
-    slows_little(Scene::deafen);
+    slows_little(LightLoad::deafen);
 }
 
 #[test]

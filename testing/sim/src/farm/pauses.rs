@@ -45,7 +45,7 @@ fn a_file_that_is_being_created_outlives_its_name_and_a_pause_of_five_seconds() 
         farm.call(maker, async |client| create(&client, InodeId::ROOT, "first", Kind::File).await);
         farm.pass_some_of(SECOND);
         let program = farm.begin(maker, async |client| {
-            let new = crate::scene::new(Kind::File);
+            let new = crate::harness::new(Kind::File);
             let (open, _) = client.create_open(InodeId::ROOT, "file".into(), new).await?;
             client.sleep(10 * SECOND).await;
             client.append(open.inode(), LINE).await

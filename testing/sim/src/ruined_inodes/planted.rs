@@ -15,8 +15,8 @@ use sixfold_protocol::timing::WAIT_MAX;
 use sixfold_protocol::{InodeId, SET_SIZE, SetId, WallTime, wire};
 
 use super::any_call;
+use crate::harness::{Farm, ROOT, SECOND, new};
 use crate::hostile::{Attacker, Forge};
-use crate::scene::{ROOT, SECOND, Scene, new};
 use crate::world::NodeId;
 
 const PLANTED_REPLIES: u64 = 1000;
@@ -29,8 +29,8 @@ fn entry(inode: InodeId) -> DirEntry {
 
 /// The attacker's two files and two directories. In each directory the name `user.a` leads to the first file.
 /// Each inode has cached the `answer` for every operation that the mount is going to send it.
-fn plant_replies(scene: &mut Scene, mount: NodeId, mut answer: impl FnMut() -> Result<Output>) {
-    let (client, inodes) = (scene.0.client(mount).unwrap().id(), Attacker::inodes());
+fn plant_replies(farm: &mut Farm, mount: NodeId, mut answer: impl FnMut() -> Result<Output>) {
+    let (client, inodes) = (farm.world.client(mount).unwrap().id(), Attacker::inodes());
     for &inode in &inodes[..4] {
         let attrs = Attrs { size: 1, ..Attrs::new(entry(inode).kind, 0o777, WallTime(0)) };
         let metadata = InodeState { life: Life::Alive(attrs), ..InodeState::default() }.encode();
@@ -40,25 +40,26 @@ fn plant_replies(scene: &mut Scene, mount: NodeId, mut answer: impl FnMut() -> R
         let name = (entry_key(b"user.a"), wire::encode(&entry(inodes[0])).into());
         let items = [replies, name].into_iter().map(|(key, value)| (key, Some(value))).collect();
         let change = Change { metadata, items, ..Change::default() };
-        scene.0.attack_with(Role::Client, |attacker, _| attacker.plant_change(inode, 1, 0..SET_SIZE, change));
-        scene.pass(SECOND / 10);
+        farm.world
+            .attack_with(Role::Client, |attacker, _| attacker.plant_change(inode, 1, 0..SET_SIZE, change));
+        farm.pass(SECOND / 10);
         // Any write makes the home read the reply cache.
         let home = SetId(0).server(inode.group().homes()[0]);
         let touch = SetAttrs::default().into();
-        scene.0.attack_with(Role::Client, |attacker, _| attacker.forward_to(home, inode, Some(1), touch));
-        scene.pass(SECOND / 10);
+        farm.world.attack_with(Role::Client, |attacker, _| attacker.forward_to(home, inode, Some(1), touch));
+        farm.pass(SECOND / 10);
     }
 }
 
 /// Renames the first file within a directory that has cached this answer.
 fn rename_answered_with(answer: Result<Output>) -> Option<Result<()>> {
-    let (mut scene, dir) = (Scene::new(0), Attacker::inodes()[2]);
-    let mount = scene.mount();
-    plant_replies(&mut scene, mount, || answer.clone());
-    let rename = scene.start(mount, async move |client| {
+    let (mut farm, dir) = (Farm::slower(0), Attacker::inodes()[2]);
+    let mount = farm.idle_mount();
+    plant_replies(&mut farm, mount, || answer.clone());
+    let rename = farm.start(mount, async move |client| {
         client.rename(dir, "user.a".into(), dir, "user.b".into(), Rename::Replace).await
     });
-    scene.wait(rename, WAIT_MAX + 10 * SECOND)
+    farm.wait(rename, WAIT_MAX + 10 * SECOND)
 }
 
 #[test]
@@ -73,18 +74,18 @@ fn a_rename_believes_no_victim_that_its_directory_could_not_have_named() {
 #[test]
 fn every_call_ends_whatever_well_formed_replies_have_been_cached_for_it() {
     (0..200).into_par_iter().for_each(|seed| {
-        let (mut scene, mut rng, inodes) = (Scene::new(seed), Rng::with_seed(seed), Attacker::inodes());
-        let (mount, choose) = (scene.mount(), &mut |end| rng.usize(..end));
-        let forge = &mut Forge::new(choose, &inodes, scene.0.client(mount).unwrap().id());
+        let (mut farm, mut rng, inodes) = (Farm::slower(seed), Rng::with_seed(seed), Attacker::inodes());
+        let (mount, choose) = (farm.idle_mount(), &mut |end| rng.usize(..end));
+        let forge = &mut Forge::new(choose, &inodes, farm.world.client(mount).unwrap().id());
         // Chance alone would seldom give a vote a ballot.
-        plant_replies(&mut scene, mount, || match forge.below(3) {
+        plant_replies(&mut farm, mount, || match forge.below(3) {
             0 => Ok(Ballot::Queued(Some(entry(forge.pick(&inodes)))).into()),
             1 => Err(Error::Conflict(forge.any())),
             _ => forge.any(),
         });
-        let calls = [(); 8].map(|()| scene.start(mount, |client| any_call(client, forge)));
+        let calls = [(); 8].map(|()| farm.start(mount, |client| any_call(client, forge)));
         for call in calls {
-            assert!(scene.wait(call, CALL_MAX).is_some(), "a call hangs under the seed {seed}");
+            assert!(farm.wait(call, CALL_MAX).is_some(), "a call hangs under the seed {seed}");
         }
     });
 }
@@ -93,17 +94,17 @@ fn every_call_ends_whatever_well_formed_replies_have_been_cached_for_it() {
 fn a_move_into_a_directory_with_a_false_parent_fails_at_once() {
     let [file, _, ruined, never_made, _] = Attacker::inodes();
     for parent in [never_made, file] {
-        let mut scene = Scene::new(0);
+        let mut farm = Farm::slower(0);
         for (inode, parent) in [(ruined, parent), (file, ROOT)] {
             let attrs = Attrs { parent, ..Attrs::new(entry(inode).kind, 0o777, WallTime(0)) };
             let state = InodeState { life: Life::Alive(attrs), ..InodeState::default() };
-            scene.0.attack_with(Role::Client, |attacker, _| attacker.plant(inode, 1, 0..SET_SIZE, &state));
+            farm.world.attack_with(Role::Client, |attacker, _| attacker.plant(inode, 1, 0..SET_SIZE, &state));
         }
-        let mount = scene.mount();
-        scene.create(mount, ROOT, "moved", new(Kind::Directory));
-        let rename = scene.start(mount, async move |client| {
+        let mount = farm.idle_mount();
+        farm.create(mount, ROOT, "moved", new(Kind::Directory));
+        let rename = farm.start(mount, async move |client| {
             client.rename(ROOT, "moved".into(), ruined, "moved".into(), Rename::Replace).await
         });
-        assert_eq!(scene.wait(rename, SECOND), Some(Err(LogError::Damaged(ruined).into())));
+        assert_eq!(farm.wait(rename, SECOND), Some(Err(LogError::Damaged(ruined).into())));
     }
 }

@@ -12,9 +12,9 @@ use sixfold_store::FileName;
 use crate::Verdict;
 use crate::check::Census;
 use crate::dice::Dice;
-use crate::farm::on_cases;
 use crate::fault::{Fault, some_of_set};
-use crate::scene::{ROOT, SECOND, Scene, new};
+use crate::harness::on_cases;
+use crate::harness::{Farm, ROOT, SECOND, new};
 use crate::world::{Damage, NodeId, Stop};
 
 const FAULTS: [Fault; 8] = [
@@ -55,7 +55,7 @@ async fn empty(client: Client, dirs: [InodeId; 3]) -> sixfold_fs::Result<()> {
     Ok(())
 }
 
-impl Scene {
+impl Farm {
     /// Strikes in the middle of creates and deletions, and takes backups during the faults and after them.
     fn back_up_amid_faults(&mut self, workers: &[NodeId], dirs: [InodeId; 3], rng: &mut Rng) {
         for &node in workers.iter().cycle().take(3 * workers.len()) {
@@ -66,25 +66,25 @@ impl Scene {
         let mut remedies = Vec::new();
         for _ in 0..rng.usize(1..=2) {
             let node = if rng.bool() { rng.pick(workers) } else { rng.usize(..SET_SIZE) };
-            remedies.extend(rng.pick(&FAULTS).strike(node, &mut self.0, rng));
+            remedies.extend(rng.pick(&FAULTS).strike(node, &mut self.world, rng));
         }
         for round in 0..6 {
             if round == 3 {
-                remedies.drain(..).for_each(|remedy| remedy.apply(&mut self.0));
+                remedies.drain(..).for_each(|remedy| remedy.apply(&mut self.world));
             }
             self.pass(if rng.bool() { rng.millis(1..300) } else { rng.millis(300..4000) });
-            (0..SET_SIZE).filter(|_| rng.one_in(4)).for_each(|server| self.0.drive(server).back_up());
+            (0..SET_SIZE).filter(|_| rng.one_in(4)).for_each(|server| self.world.drive(server).back_up());
         }
     }
 
     /// Waits until all copies are equal, and the tree is sound.
     fn check_tree(&mut self) -> Verdict {
-        let (node, mut verdict) = (self.0.add_node(None, Locking::PerOp), Ok(()));
+        let (node, mut verdict) = (self.world.add_node(None, Locking::PerOp), Ok(()));
         for _ in 0..8 {
             self.pass(15 * SECOND);
-            let inodes = Vec::from_iter(self.0.inodes.iter().copied());
+            let inodes = Vec::from_iter(self.world.inodes.iter().copied());
             let census =
-                self.call(node, async move |client| Census::take(&client, 1, &inodes, None, false).await);
+                self.answer(node, async move |client| Census::take(&client, 1, &inodes, None, false).await);
             verdict = census.and_then(|census| census.check(&BTreeSet::new()));
             if verdict.is_ok() {
                 break;
@@ -95,32 +95,32 @@ impl Scene {
 }
 
 fn restore_random_backups(seed: u64) -> Verdict {
-    let (mut scene, mut rng) = (Scene::without_clients(seed), Rng::with_seed(!seed).fork());
-    let admin = scene.mount();
-    let dirs = ["p", "q", "r"].map(|name| scene.create(admin, ROOT, name, new(Kind::Directory)));
-    (0..SET_SIZE).for_each(|server| scene.0.drive(server).back_up());
+    let (mut farm, mut rng) = (Farm::without_clients(seed), Rng::with_seed(!seed).fork());
+    let admin = farm.idle_mount();
+    let dirs = ["p", "q", "r"].map(|name| farm.create(admin, ROOT, name, new(Kind::Directory)));
+    (0..SET_SIZE).for_each(|server| farm.world.drive(server).back_up());
     let workers =
-        [Locking::Home, Locking::Home, Locking::Eager].map(|locking| scene.0.add_node(None, locking));
+        [Locking::Home, Locking::Home, Locking::Eager].map(|locking| farm.world.add_node(None, locking));
     for _ in 0..rng.usize(1..3) {
-        scene.back_up_amid_faults(&workers, dirs, &mut rng);
+        farm.back_up_amid_faults(&workers, dirs, &mut rng);
     }
-    scene.pass(30 * SECOND);
-    scene.check_tree()?;
+    farm.pass(30 * SECOND);
+    farm.check_tree()?;
 
     // One server may miss the deletions, or only the restores.
     let mut servers = some_of_set(0, SET_SIZE, &mut rng);
     let (away, misses_deletions) = (rng.bool().then(|| servers.remove(rng.usize(..SET_SIZE))), rng.bool());
-    away.into_iter().filter(|_| misses_deletions).for_each(|server| scene.0.stop(server, Stop::Crash));
-    scene.call(admin, move |client| empty(client, dirs)).map_err(|error| format!("deleting: {error}"))?;
-    scene.pass(rng.millis(2000..20_000));
-    away.into_iter().filter(|_| !misses_deletions).for_each(|server| scene.0.stop(server, Stop::Crash));
+    away.into_iter().filter(|_| misses_deletions).for_each(|server| farm.world.stop(server, Stop::Crash));
+    farm.answer(admin, move |client| empty(client, dirs)).map_err(|error| format!("deleting: {error}"))?;
+    farm.pass(rng.millis(2000..20_000));
+    away.into_iter().filter(|_| !misses_deletions).for_each(|server| farm.world.stop(server, Stop::Crash));
     for server in servers {
-        if !scene.restore(server) {
-            return Err(format!("server {server} has not healed: {:?}", scene.0.server(server).health()));
+        if !farm.restore_server(server) {
+            return Err(format!("server {server} has not healed: {:?}", farm.world.server(server).health()));
         }
     }
-    away.into_iter().for_each(|server| scene.0.start(server));
-    scene.check_tree()
+    away.into_iter().for_each(|server| farm.world.start(server));
+    farm.check_tree()
 }
 
 #[test]
@@ -144,38 +144,38 @@ async fn create_many(client: Client, dir: InodeId, mut rng: Rng) -> Vec<InodeId>
 
 /// Disks go back in turn while files are being created, and other faults strike each store as it catches up.
 fn create_amid_restores(seed: u64) -> Verdict {
-    let (mut scene, mut rng) = (Scene::without_clients(seed), Rng::with_seed(!seed).fork());
-    let admin = scene.mount();
-    let dirs = ["p", "q", "r"].map(|name| scene.create(admin, ROOT, name, new(Kind::Directory)));
+    let (mut farm, mut rng) = (Farm::without_clients(seed), Rng::with_seed(!seed).fork());
+    let admin = farm.idle_mount();
+    let dirs = ["p", "q", "r"].map(|name| farm.create(admin, ROOT, name, new(Kind::Directory)));
     let mut creators = Vec::new();
     for (dir, locking) in dirs.into_iter().zip([Locking::Home, Locking::Eager, Locking::Eager]) {
-        let (node, rng) = (scene.0.add_node(None, locking), rng.fork());
-        creators.push(scene.start(node, move |client| create_many(client, dir, rng)));
+        let (node, rng) = (farm.world.add_node(None, locking), rng.fork());
+        creators.push(farm.start(node, move |client| create_many(client, dir, rng)));
     }
-    let workers = [Locking::Home, Locking::Eager].map(|locking| scene.0.add_node(None, locking));
+    let workers = [Locking::Home, Locking::Eager].map(|locking| farm.world.add_node(None, locking));
     for server in some_of_set(0, 4, &mut rng) {
-        scene.back_up_amid_faults(&workers, dirs, &mut rng);
-        scene.0.damage(server, rng.pick(&[Damage::Rollback, Damage::Rollback, Damage::Empty]));
-        scene.0.stop(server, Stop::PowerCut);
-        scene.0.start(server);
-        scene.pass(rng.millis(1500..2500));
-        let remedies = rng.pick(&FAULTS).strike(rng.usize(..SET_SIZE), &mut scene.0, &mut rng);
-        scene.pass(rng.millis(1..4000));
-        remedies.into_iter().for_each(|remedy| remedy.apply(&mut scene.0));
-        if !scene.heals(server) {
-            return Err(format!("server {server} has not healed: {:?}", scene.0.server(server).health()));
+        farm.back_up_amid_faults(&workers, dirs, &mut rng);
+        farm.world.damage(server, rng.pick(&[Damage::Rollback, Damage::Rollback, Damage::Empty]));
+        farm.world.stop(server, Stop::PowerCut);
+        farm.world.start(server);
+        farm.pass(rng.millis(1500..2500));
+        let remedies = rng.pick(&FAULTS).strike(rng.usize(..SET_SIZE), &mut farm.world, &mut rng);
+        farm.pass(rng.millis(1..4000));
+        remedies.into_iter().for_each(|remedy| remedy.apply(&mut farm.world));
+        if !farm.heals(server) {
+            return Err(format!("server {server} has not healed: {:?}", farm.world.server(server).health()));
         }
     }
-    scene.pass(30 * SECOND);
+    farm.pass(30 * SECOND);
     for file in creators
         .into_iter()
-        .flat_map(|files| scene.wait(files, 200 * SECOND).expect("the calls end"))
+        .flat_map(|files| farm.wait(files, 200 * SECOND).expect("the calls end"))
         .collect::<Vec<_>>()
     {
-        let stat = scene.call(admin, async move |client| client.stat(file).await);
+        let stat = farm.answer(admin, async move |client| client.stat(file).await);
         stat.map_err(|error| format!("the create of {file} was acknowledged: {error}"))?;
     }
-    scene.check_tree()
+    farm.check_tree()
 }
 
 #[test]
@@ -185,43 +185,44 @@ fn no_acknowledged_create_is_undone_while_disks_go_back_amid_other_faults() {
 
 #[test]
 fn a_directory_stays_removed_while_all_six_disks_go_back_in_turn() {
-    let mut scene = Scene::without_clients(0);
-    let node = scene.mount();
-    let job = scene.create(node, ROOT, "job", new(Kind::Directory));
-    scene.pass(5 * SECOND);
-    (0..SET_SIZE).for_each(|server| scene.0.drive(server).back_up());
-    scene.call(node, async |client| client.rmdir(ROOT, "job".into()).await).unwrap();
-    scene.pass(30 * SECOND);
+    let mut farm = Farm::without_clients(0);
+    let node = farm.idle_mount();
+    let job = farm.create(node, ROOT, "job", new(Kind::Directory));
+    farm.pass(5 * SECOND);
+    (0..SET_SIZE).for_each(|server| farm.world.drive(server).back_up());
+    farm.answer(node, async |client| client.rmdir(ROOT, "job".into()).await).unwrap();
+    farm.pass(30 * SECOND);
     for server in 0..SET_SIZE {
-        assert!(scene.restore(server), "server {server} has not healed");
-        let stat = scene.call(node, async move |client| client.stat(job).await);
+        assert!(farm.restore_server(server), "server {server} has not healed");
+        let stat = farm.answer(node, async move |client| client.stat(job).await);
         assert_eq!(stat, Err(Error::Gone(job)), "after server {server}");
     }
-    scene.check_tree().unwrap();
+    farm.check_tree().unwrap();
 }
 
 /// Server 0 has twelve files of this size in quarantine, and twelve that are alive. Server 5 is down, so the quarantine lasts.
-fn with_quarantine(bytes: usize) -> (Scene, NodeId) {
-    let (mut scene, node) = with_deletions_since_backup(bytes);
-    assert!(scene.restore(0));
-    scene.pass(SECOND);
-    scene.0.stop(5, Stop::Crash);
-    (scene, node)
+fn with_quarantine(bytes: usize) -> (Farm, NodeId) {
+    let (mut farm, node) = with_deletions_since_backup(bytes);
+    assert!(farm.restore_server(0));
+    farm.pass(SECOND);
+    farm.world.stop(5, Stop::Crash);
+    (farm, node)
 }
 
-fn with_deletions_since_backup(bytes: usize) -> (Scene, NodeId) {
-    let mut scene = Scene::without_clients(0);
-    let (node, names) = (scene.mount(), Vec::from_iter((0..24).map(|count| Bytes::from(count.to_string()))));
+fn with_deletions_since_backup(bytes: usize) -> (Farm, NodeId) {
+    let mut farm = Farm::without_clients(0);
+    let (node, names) =
+        (farm.idle_mount(), Vec::from_iter((0..24).map(|count| Bytes::from(count.to_string()))));
     for name in names.clone() {
-        scene.call(node, |client| make_file(client, name, bytes)).unwrap();
+        farm.answer(node, |client| make_file(client, name, bytes)).unwrap();
     }
-    scene.pass(5 * SECOND);
-    scene.0.drive(0).back_up();
+    farm.pass(5 * SECOND);
+    farm.world.drive(0).back_up();
     for name in names.into_iter().take(12) {
-        scene.call(node, async |client| client.unlink(ROOT, name).await).unwrap();
+        farm.answer(node, async |client| client.unlink(ROOT, name).await).unwrap();
     }
-    scene.pass(30 * SECOND);
-    (scene, node)
+    farm.pass(30 * SECOND);
+    (farm, node)
 }
 
 async fn make_file(client: Client, name: Bytes, bytes: usize) -> sixfold_fs::Result<()> {
@@ -231,34 +232,34 @@ async fn make_file(client: Client, name: Bytes, bytes: usize) -> sixfold_fs::Res
 
 #[test]
 fn a_full_disk_gives_its_quarantine_up_while_one_server_is_down() {
-    let (mut scene, node) = with_quarantine(1_000_000);
-    scene.pass(5 * SECOND);
-    scene.0.drive(0).leave_only(3 << 19);
+    let (mut farm, node) = with_quarantine(1_000_000);
+    farm.pass(5 * SECOND);
+    farm.world.drive(0).leave_only(3 << 19);
     for count in 0..8 {
-        scene.call(node, |client| make_file(client, format!("new {count}").into(), 1_000_000)).unwrap();
-        scene.pass(SECOND / 5);
+        farm.answer(node, |client| make_file(client, format!("new {count}").into(), 1_000_000)).unwrap();
+        farm.pass(SECOND / 5);
     }
-    assert_eq!(scene.0.server(0).health().quarantined, 0);
+    assert_eq!(farm.world.server(0).health().quarantined, 0);
 }
 
 #[test]
 fn a_disk_that_is_full_as_soon_as_it_has_healed_says_that_room_is_coming() {
-    let (mut scene, _) = with_deletions_since_backup(1_000_000);
-    assert!(scene.restore(0));
-    scene.0.drive(0).leave_only(0);
+    let (mut farm, _) = with_deletions_since_backup(1_000_000);
+    assert!(farm.restore_server(0));
+    farm.world.drive(0).leave_only(0);
     for _ in 0..100 {
-        scene.pass(SECOND / 100);
-        let space = scene.0.server(0).health().space;
+        farm.pass(SECOND / 100);
+        let space = farm.world.server(0).health().space;
         assert!(space.free_bytes > 0 || space.reclaiming, "a writer would get ENOSPC");
     }
 }
 
 #[test]
 fn rot_in_the_copies_of_deleted_files_holds_up_no_other_repair() {
-    let (mut scene, _) = with_quarantine(200_000);
-    scene.0.drive(0).disk.flip_bits_in(0, |file| matches!(file, FileName::Segment(_)));
-    scene.pass(60 * SECOND);
-    let (stats, health) = (scene.0.server(0).stats(), scene.0.server(0).health());
+    let (mut farm, _) = with_quarantine(200_000);
+    farm.world.drive(0).disk.flip_bits_in(0, |file| matches!(file, FileName::Segment(_)));
+    farm.pass(60 * SECOND);
+    let (stats, health) = (farm.world.server(0).stats(), farm.world.server(0).health());
     assert!(stats.replica.repaired_fragments > 0 && health.quarantined > 0, "{health:?}");
     assert_eq!(health.repairable, 0);
 }

@@ -10,79 +10,78 @@ use sixfold_fs::{Client, Error, Rename};
 use sixfold_protocol::{InodeId, SET_SIZE};
 
 use super::KEPT_OUT_MAX;
+use crate::harness::{Farm, ROOT, SECOND, new};
 use crate::plan::Plan;
-use crate::scene::{ROOT, SECOND, Scene, new};
 use crate::world::{Damage, NodeId, Stop};
 
-impl Scene {
-    /// A scene with no clients but those that the test adds.
+impl Farm {
+    /// A farm with no clients but those that the test adds.
     pub(super) fn without_clients(seed: u64) -> Self {
-        Self::with(seed, |plan| Plan { lockings: Vec::new(), ..plan })
+        Self::slower_with(seed, |plan| Plan { lockings: Vec::new(), ..plan })
     }
 
     /// Two servers stop during a `mkdir`, and server 0 is backed up before they return. Server 1 is backed up once the
     /// directory has been used. Gives the directory long after its removal, unless the `mkdir` came to nothing.
     fn with_removed_directory(seed: u64) -> Option<(Self, NodeId, InodeId)> {
-        let (mut scene, mut rng) = (Self::without_clients(seed), Rng::with_seed(seed));
-        let [maker, other] = [(); 2].map(|()| scene.mount());
-        let top = scene.create(maker, ROOT, "top", new(Kind::Directory));
-        scene.create(other, ROOT, "saved", new(Kind::File));
+        let (mut farm, mut rng) = (Self::without_clients(seed), Rng::with_seed(seed));
+        let [maker, other] = [(); 2].map(|()| farm.idle_mount());
+        let top = farm.create(maker, ROOT, "top", new(Kind::Directory));
+        farm.create(other, ROOT, "saved", new(Kind::File));
         let mkdir =
-            scene.start(maker, async move |it| it.create(top, "job".into(), new(Kind::Directory)).await);
-        scene.pass(Duration::from_micros(rng.u64(..8_000)));
-        [4, 5].into_iter().for_each(|server| scene.0.stop(server, Stop::Crash));
-        _ = scene.wait(mkdir, 200 * SECOND).expect("the call ends");
-        _ = scene.call(other, async move |client| client.lookup(top, "job".into()).await);
-        scene.pass(SECOND);
-        scene.0.drive(0).back_up();
-        [4, 5].into_iter().for_each(|server| scene.0.start(server));
-        scene.pass(15 * SECOND);
+            farm.start(maker, async move |it| it.create(top, "job".into(), new(Kind::Directory)).await);
+        farm.pass(Duration::from_micros(rng.u64(..8_000)));
+        [4, 5].into_iter().for_each(|server| farm.world.stop(server, Stop::Crash));
+        _ = farm.wait(mkdir, 200 * SECOND).expect("the call ends");
+        _ = farm.answer(other, async move |client| client.lookup(top, "job".into()).await);
+        farm.pass(SECOND);
+        farm.world.drive(0).back_up();
+        [4, 5].into_iter().for_each(|server| farm.world.start(server));
+        farm.pass(15 * SECOND);
 
-        let (job, _) = scene.call(other, async move |client| client.lookup(top, "job".into()).await).ok()?;
+        let (job, _) = farm.answer(other, async move |client| client.lookup(top, "job".into()).await).ok()?;
         // As after two more crashes of its writers.
         for _ in 0..2 {
-            scene.call(other, async move |client| client.apply(job, Hold { recover: true }).await).unwrap();
+            farm.answer(other, async move |client| client.apply(job, Hold { recover: true }).await).unwrap();
         }
-        scene.pass(2 * SECOND);
-        scene.0.drive(1).back_up();
-        scene.call(other, async move |client| client.rmdir(top, "job".into()).await).unwrap();
-        scene.pass(30 * SECOND);
-        assert_eq!(scene.call(other, async move |client| client.stat(job).await), Err(Error::Gone(job)));
-        Some((scene, other, job))
+        farm.pass(2 * SECOND);
+        farm.world.drive(1).back_up();
+        farm.answer(other, async move |client| client.rmdir(top, "job".into()).await).unwrap();
+        farm.pass(30 * SECOND);
+        assert_eq!(farm.answer(other, async move |client| client.stat(job).await), Err(Error::Gone(job)));
+        Some((farm, other, job))
     }
 
     /// Has one server go back to its backup, and says whether it heals within a minute.
-    pub(super) fn restore(&mut self, server: NodeId) -> bool {
-        self.0.damage(server, Damage::Rollback);
-        self.0.stop(server, Stop::Crash);
-        self.0.start(server);
+    pub(super) fn restore_server(&mut self, server: NodeId) -> bool {
+        self.world.damage(server, Damage::Rollback);
+        self.world.stop(server, Stop::Crash);
+        self.world.start(server);
         self.heals(server)
     }
 
     pub(super) fn heals(&mut self, server: NodeId) -> bool {
         (0..600).any(|_| {
             self.pass(SECOND / 10);
-            self.0.server(server).health().is_in_sync()
+            self.world.server(server).health().is_in_sync()
         })
     }
 
     /// Like `restore`, but it gives garbage collection a minute, after which the whole set must be in sync.
     fn restore_and_settle(&mut self, server: NodeId) -> bool {
-        self.restore(server);
+        self.restore_server(server);
         self.pass(60 * SECOND);
-        (0..SET_SIZE).all(|server| self.0.server(server).health().is_in_sync())
+        (0..SET_SIZE).all(|server| self.world.server(server).health().is_in_sync())
     }
 }
 
 #[test]
 fn one_old_disk_does_not_bring_a_removed_directory_back() {
     let takes_a_file = |&seed: &u64| {
-        let Some((mut scene, node, job)) = Scene::with_removed_directory(seed) else { return false };
-        assert!(scene.restore_and_settle(0));
+        let Some((mut farm, node, job)) = Farm::with_removed_directory(seed) else { return false };
+        assert!(farm.restore_and_settle(0));
         // What `mv /saved .` does in a shell that has stayed in the removed directory.
         let saved = || "saved".into();
-        scene
-            .call(node, async move |it| it.rename(ROOT, saved(), job, saved(), Rename::Replace).await)
+        farm.answer(node, async move |it| it.rename(ROOT, saved(), job, saved(), Rename::Replace).await)
             .is_ok()
     };
     let seeds = Vec::from_iter((0..20).filter(takes_a_file));
@@ -92,9 +91,9 @@ fn one_old_disk_does_not_bring_a_removed_directory_back() {
 #[test]
 fn a_second_old_disk_heals_after_the_first_has() {
     let never_heals = |&seed: &u64| {
-        let Some((mut scene, ..)) = Scene::with_removed_directory(seed) else { return false };
-        assert!(scene.restore_and_settle(0));
-        !scene.restore_and_settle(1)
+        let Some((mut farm, ..)) = Farm::with_removed_directory(seed) else { return false };
+        assert!(farm.restore_and_settle(0));
+        !farm.restore_and_settle(1)
     };
     let seeds = Vec::from_iter((0..20).filter(never_heals));
     assert!(seeds.is_empty(), "server 1 has not healed under the seeds {seeds:?}");
@@ -103,17 +102,17 @@ fn a_second_old_disk_heals_after_the_first_has() {
 /// How long a dead machine keeps a lock that it took after one disk had hung. The file had been left alone for a
 /// while. Meanwhile another machine deletes a file every second, if `deletes`.
 fn time_kept_out(seed: u64, deletes: bool) -> Duration {
-    let mut scene = Scene::without_clients(seed);
-    let [mortal, survivor] = [(); 2].map(|()| scene.mount());
-    let file = scene.create(survivor, ROOT, "file", new(Kind::File));
+    let mut farm = Farm::without_clients(seed);
+    let [mortal, survivor] = [(); 2].map(|()| farm.idle_mount());
+    let file = farm.create(survivor, ROOT, "file", new(Kind::File));
     let names = || (0..60).map(|count| Bytes::from(format!("{count}")));
     for name in names() {
-        scene.call(survivor, async move |client| client.create(ROOT, name, new(Kind::File)).await).unwrap();
-        scene.pass(SECOND / 10);
+        farm.answer(survivor, async move |client| client.create(ROOT, name, new(Kind::File)).await).unwrap();
+        farm.pass(SECOND / 10);
     }
-    scene.pass(10 * SECOND);
-    scene.0.drive(seed as usize % SET_SIZE).slow_down(1000 * SECOND);
-    scene.start(survivor, async move |client| {
+    farm.pass(10 * SECOND);
+    farm.world.drive(seed as usize % SET_SIZE).slow_down(1000 * SECOND);
+    farm.start(survivor, async move |client| {
         for name in names().filter(|_| deletes) {
             client.unlink(ROOT, name).await.unwrap();
             client.sleep(SECOND).await;
@@ -127,12 +126,12 @@ fn time_kept_out(seed: u64, deletes: bool) -> Duration {
             client.wait_for_file_lock(file, lock, std::future::pending::<()>()).await.unwrap(),
         )
     };
-    let _held = scene.call(mortal, lock);
-    scene.pass(5 * SECOND + SECOND * seed as u32);
-    scene.0.stop(mortal, Stop::PowerCut);
-    let died_at = scene.0.now();
-    scene.call(survivor, lock);
-    scene.0.now() - died_at
+    let _held = farm.answer(mortal, lock);
+    farm.pass(5 * SECOND + SECOND * seed as u32);
+    farm.world.stop(mortal, Stop::PowerCut);
+    let died_at = farm.world.now();
+    farm.answer(survivor, lock);
+    farm.world.now() - died_at
 }
 
 #[test]

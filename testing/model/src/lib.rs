@@ -9,6 +9,7 @@
 //! - [`lives`]: a deleted inode stays deleted, and a living one alive, whichever disks go back in turn.
 //! - [`forward`]: a write operation that is sent to several homes happens at most once.
 //! - [`names`]: calls on names are atomic, keep the tree a tree, and end.
+//! - [`pages`]: a mapped file is one memory on all machines, whatever their kernels do meanwhile.
 //!
 //! Each has a `Flaw` type that weakens one rule at a time. The tests require the search to catch
 //! every flaw, which shows both that the rule is needed and that the model can fail.
@@ -18,6 +19,7 @@ pub mod forward;
 pub mod leases;
 pub mod lives;
 pub mod names;
+pub mod pages;
 pub mod queue;
 pub mod read_leases;
 pub mod search;

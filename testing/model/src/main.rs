@@ -13,6 +13,7 @@ use sixfold_model::names::scenarios::{
     with_reads,
 };
 use sixfold_model::names::{Faults, Names, Read};
+use sixfold_model::pages::Pages;
 use sixfold_model::read_leases::ReadLeases;
 use sixfold_model::search::{Counterexample, Model, search};
 
@@ -31,6 +32,7 @@ fn search_all() -> Result<(), Counterexample> {
     run(ReadLeases { mounts: 1, in_flight: 4, faults: None, flaw: None })?;
     run(ReadLeases { mounts: 2, in_flight: 2, faults: Some(1), flaw: None })?;
     run(Lives { recoveries: 5, flaw: None })?;
+    run(Pages { may_store: [true, true], events: 7, flaw: None })?;
     search_names()?;
     let rollback = LogEntries { rollback: true, ..LogEntries::default() };
     run(LogEntries { writes: 3, recoveries: 1, ..LogEntries::default() })?;

@@ -6,6 +6,7 @@ use sixfold_model::entries::{self, LogEntries};
 use sixfold_model::forward::{self, Forward};
 use sixfold_model::leases::{self, Leases};
 use sixfold_model::lives::{self, Lives};
+use sixfold_model::pages::{self, Pages};
 use sixfold_model::queue::{self, Queue};
 use sixfold_model::read_leases::{self, ReadLeases};
 use sixfold_model::search::{Model, NO_DEADLOCK, Promise, search};
@@ -181,5 +182,36 @@ fn every_rule_about_forwarding_is_needed() {
         (ReadWithoutLease, READ_IS_FINAL),
     ] {
         breaks(Forward { homes: 2, flaw: Some(flaw) }, promise);
+    }
+}
+
+#[test]
+fn a_mapped_file_is_one_memory_under_truncations_recalls_and_silences() {
+    for may_store in [[true, true], [true, false], [false, false]] {
+        holds(Pages { may_store, events: 5, flaw: None });
+    }
+}
+
+#[test]
+fn every_rule_about_pages_is_needed() {
+    use pages::Flaw::*;
+    use pages::{COHERENT, NO_FALSE_ZEROES, REPORTED, SAVED};
+    for (flaw, promise) in [
+        (StoreUnderSharedLease, SAVED),
+        (FreeBeforeSaving, SAVED),
+        (NoFencing, SAVED),
+        (SurviveRefusal, REPORTED),
+        (ServeOvertakenRead, COHERENT),
+        (OwnWriteKeepsPage, COHERENT),
+        (DropWaitingPage, NO_DEADLOCK),
+        (TruncateAfterRecall, NO_DEADLOCK),
+        (NoticeDropsLeasedPage, NO_DEADLOCK),
+        (ConfirmAfterCut, NO_DEADLOCK),
+        (RaiseBeforeCut, COHERENT),
+        (KeepCutPage, COHERENT),
+        (ServeUnderLargerSize, NO_FALSE_ZEROES),
+        (ServeUnderSmallerSize, COHERENT),
+    ] {
+        breaks(Pages { may_store: [true, false], events: 5, flaw: Some(flaw) }, promise);
     }
 }

@@ -4,7 +4,7 @@ import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 
-PROJECT = Path(__file__).resolve().parent.parent
+from project import PROJECT
 
 # The kinds of bug, worst first, with their headings in docs/known-issues.md.
 KINDS = {

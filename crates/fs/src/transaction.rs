@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use sixfold_protocol::{InodeId, OpId};
+use sixfold_protocol::{InodeId, OpId, unless_planted};
 
 pub(crate) use self::abandoned::get_past;
 pub use self::abandoned::{conclude, resolve_abandoned};
@@ -160,7 +160,9 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
         // A call that goes on losing lays its holds anew, since somebody may have taken them for abandoned. But those that merely
         // wait to join a queue must not hold each other up, or they would never commit together again.
         if was_outdated || lessons.losses.is_multiple_of(HOLD_AFTER) && !(was_outranked && may_queue) {
-            holds.lay(client, &places, lessons.rank).await?;
+            holds
+                .lay(client, unless_planted!(&places, "transaction-12-hold-no-name", &[]), lessons.rank)
+                .await?;
         }
         let before = std::mem::replace(&mut entries, look_up().await?);
         if was_outranked || before != entries {

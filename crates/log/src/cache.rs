@@ -12,7 +12,7 @@ use sixfold_protocol::entry::Extent;
 use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::runs::{Stripes, stripes_of};
-use sixfold_protocol::{InodeId, STRIPE, Version};
+use sixfold_protocol::{InodeId, STRIPE, Version, unless_planted};
 
 use crate::StateMachine;
 
@@ -183,7 +183,11 @@ impl<S: StateMachine> Cache<S> {
             return Err(gap.start);
         }
         let within = |run: &Range<u64>| run.end.min(stripes.end) - run.start.max(stripes.start);
-        Ok(self.allocated.overlapping(stripes).map(within).sum())
+        unless_planted!(
+            Ok(self.allocated.overlapping(stripes).map(within).sum()),
+            "count-a-rewritten-stripe-again",
+            Ok(self.allocated.overlapping(stripes).take(1).map(within).sum())
+        )
     }
 
     pub(crate) fn set_allocated(&mut self, stripes: Range<u64>, is_allocated: bool) {

@@ -14,7 +14,7 @@ use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{InodeReply, InodeRequest, Lease, Reply};
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::timing::{LEASE_MAX, surely_within};
-use sixfold_protocol::{InodeId, Instant};
+use sixfold_protocol::{InodeId, Instant, is_planted, unless_planted};
 
 use crate::Stats;
 use crate::session::Sessions;
@@ -119,11 +119,28 @@ impl Lessor {
     pub(crate) fn renew(&mut self, out: &mut Outlet, asked: Asked) -> Lease {
         let lessee = self.lessees.entry(asked.link).or_default();
         let earned = lessee.trusts_until.max(asked.arrived_at + out.sessions.renewal_max());
-        let longest = out.sessions.own_leases_end().min(earned);
+        let longest = unless_planted!(
+            out.sessions.own_leases_end(),
+            "lease-01-renew-for-a-fixed-time",
+            out.now + std::time::Duration::from_millis(600)
+        )
+        .min(earned);
         let owed_by = lessee.unanswered.front().map(|(_, until)| *until);
-        let until = owed_by.into_iter().fold(longest, Instant::min);
+        let until = unless_planted!(
+            owed_by.into_iter().fold(longest, Instant::min),
+            "lease-06-renew-for-a-client-that-ignores-recalls",
+            longest
+        );
         lessee.trusts_until = lessee.trusts_until.max(until);
-        Lease { from: asked.from, lasts: surely_within(until - asked.arrived_at).min(LEASE_MAX) }
+        Lease {
+            from: asked.from,
+            lasts: unless_planted!(
+                surely_within(until - asked.arrived_at),
+                "lease-01-allow-for-no-drift",
+                until - asked.arrived_at
+            )
+            .min(LEASE_MAX),
+        }
     }
 
     /// Whether a client may be given a lease. It may not while it owes the answer to a recall of that lease, or to any
@@ -150,6 +167,12 @@ impl Lessor {
             let (record, bytes) = (Record { serial: self.serial, recalled_until: None }, bytes_of(&part));
             self.record_bytes += records.insert((part, asked.link), record).map_or(bytes, |_| 0);
         }
+        if is_planted!("lease-02-forget-the-renewal-that-goes-with-a-lease") {
+            let before = self.lessees.get(&asked.link).map_or(Instant(0), |it| it.trusts_until);
+            let renewal = self.renew(out, asked);
+            self.lessees.entry(asked.link).or_default().trusts_until = before;
+            return (self.serial, renewal);
+        }
         (self.serial, self.renew(out, asked))
     }
 
@@ -166,7 +189,7 @@ impl Lessor {
                 lessee.map_or(out.now, |lessee| lessee.recall(out, *link, inode, part.clone(), *serial))
             });
             out.stats.recalls_run_out += u64::from(was_awaited && out.now >= until);
-            out.now >= until
+            unless_planted!(out.now >= until, "lease-06-end-a-recall-when-it-is-sent", true)
         });
         let over = bytes_of_all(over);
         let is_clear = records.range(of(part)).next().is_none();
@@ -181,11 +204,17 @@ impl Lessor {
         let records = self.inodes.remove(&inode).unwrap_or_default();
         self.record_bytes -= records.keys().map(|(part, _)| bytes_of(part)).sum::<usize>();
         // A lease on an item ends with the lease on the stable part, and needs no recall of its own.
-        for (part, link) in records.into_keys().take_while(|(part, _)| *part <= Part::Stable) {
+        for (part, link) in records.into_keys().take_while(|(part, _)| {
+            unless_planted!(
+                *part <= Part::Stable,
+                "lease-05-recall-no-stable-part-when-the-term-ends",
+                *part < Part::Stable
+            )
+        }) {
             let Some(lessee) = self.lessees.get_mut(&link) else { continue };
             self.serial += 1;
             let until = lessee.recall(out, link, inode, part, self.serial);
-            if out.now < until {
+            if unless_planted!(out.now < until, "lease-07-release-before-the-recalls-are-over", false) {
                 releasing.expect(link, self.serial, until);
             }
         }
@@ -220,7 +249,9 @@ impl Lessor {
         {
             lessee.unanswered.remove(place);
         }
-        if self.record(inode, &part, link).is_some_and(|record| record.serial <= serial) {
+        if self.record(inode, &part, link).is_some_and(|record| {
+            unless_planted!(record.serial <= serial, "lease-06-let-a-late-answer-end-a-newer-lease", true)
+        }) {
             self.record_bytes -= bytes_of(&part);
             self.inodes.entry(inode).or_default().remove(&(part, link));
             self.tidy(inode);
@@ -260,7 +291,10 @@ impl Lessor {
     /// nothing, because the client may not know of it (rule 6). Their records go when they are next recalled, or
     /// with [`drop_records_of_forgotten`](Self::drop_records_of_forgotten).
     pub(crate) fn forget_lessees(&mut self, now: Instant, is_open: impl Fn(LinkId) -> bool) {
-        self.lessees.retain(|link, lessee| now < lessee.trusts_until || is_open(*link));
+        self.lessees.retain(|link, lessee| {
+            unless_planted!(now < lessee.trusts_until, "lease-06-end-leases-with-their-connection", false)
+                || is_open(*link)
+        });
     }
 
     /// Drops an inode's leases to forgotten clients, which would otherwise keep an inode that never changes locked for ever.
@@ -333,6 +367,8 @@ impl Lessee {
 
     /// Whether the client has let a recall run out, and has still not answered it.
     fn is_in_arrears(&self, now: Instant) -> bool {
-        self.unanswered.front().is_some_and(|(_, until)| now >= *until)
+        self.unanswered.front().is_some_and(|(_, until)| {
+            unless_planted!(now >= *until, "lease-06-renew-for-a-client-that-ignores-recalls", false)
+        })
     }
 }

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use sixfold_format::{Blob, forms};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::validate::ITEM_BYTES_MAX;
-use sixfold_protocol::{ClientId, LogError, wire};
+use sixfold_protocol::{ClientId, LogError, unless_planted, wire};
 
 use crate::call::{Call, Caller};
 use crate::{Answer, Object, StateMachine, Stop};
@@ -120,7 +120,12 @@ fn consult<S: StateMachine>(
     let may_create = call.properties.creates && !call.in_doubt;
     if object.is_deleted() || object.is_blank() && !may_create {
         // The reply cache has gone with the object, and a new item would start the object's log again.
-        let is_void = !call.in_doubt || call.properties.is_void_if_deleted;
+        let is_void = !call.in_doubt
+            || unless_planted!(
+                call.properties.is_void_if_deleted,
+                "fail-an-intent-on-a-deleted-inode",
+                call.properties.creates
+            );
         return Err(Tried::Done(Err(if is_void { LogError::Gone(inode).into() } else { unknown() })));
     }
     // A remote caller's word is old. It still holds if no log entry has been written since the one that the caller saw.
@@ -133,7 +138,7 @@ fn consult<S: StateMachine>(
         Some(Ok(replies)) => replies,
         Some(Err(error)) => return Err(Tried::Done(Err(if call.in_doubt { unknown() } else { error }))),
     };
-    if !(caller.is_clean && call.is_own()) {
+    if unless_planted!(!(caller.is_clean && call.is_own()), "consult-no-cached-replies", false) {
         if let Some((_, answer)) = replies.answers.iter().find(|(counter, _)| *counter == call.id.counter) {
             return Err(Tried::Repeated(S::decode_answer(answer).unwrap_or_else(|_| Err(unknown()))));
         }
@@ -193,7 +198,7 @@ impl ExpiredReplies {
     /// Drops the items, and raises the low-water mark past them.
     pub fn prune<S: StateMachine>(self, object: &mut Object<S>) {
         for (written, key) in self.expired {
-            object.raise_low_water_mark(written);
+            unless_planted!(object.raise_low_water_mark(written), "raise-no-low-water-mark-when-pruning");
             object.store_item(key, None);
         }
     }

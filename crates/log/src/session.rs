@@ -27,7 +27,9 @@ use std::time::Duration;
 
 use sixfold_protocol::message::{Participation, Space};
 use sixfold_protocol::timing::{CLIENT_PAUSE_MIN, CUT_OFF_AFTER, surely_within};
-use sixfold_protocol::{BootId, Instant, READ_QUORUM, SET_SIZE, ServerId, SetId, Ticket, WRITE_QUORUM};
+use sixfold_protocol::{
+    BootId, Instant, READ_QUORUM, SET_SIZE, ServerId, SetId, Ticket, WRITE_QUORUM, unless_planted,
+};
 
 pub(crate) use self::credits::Class;
 use self::credits::{Credit, Turns};
@@ -149,7 +151,12 @@ impl Session {
     }
 
     pub(crate) fn is_leased(&self, now: Instant) -> bool {
-        self.state == State::Open && now < self.lease_until
+        self.state == State::Open
+            && unless_planted!(
+                now < self.lease_until,
+                "trust-the-cache-past-the-lease",
+                self.lease_until > Instant(0)
+            )
     }
 
     /// A time that the server's clock has surely reached, even if it runs 3% slower than ours.

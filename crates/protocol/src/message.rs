@@ -21,6 +21,7 @@ use crate::relay::{Offer, Question, Signed};
 use crate::watch::{Interest, Watcher};
 use crate::{
     BootId, ClientId, FRAGMENT, GrantId, InodeId, Instant, OpId, ServerId, TermId, Ticket, Version, VolumeId,
+    unless_planted,
 };
 
 /// The most that a client may have asked one server for and not yet received, by [`Want::credit`].
@@ -110,7 +111,8 @@ impl HeldAdvisoryLocks {
 
     /// Whether the client no longer holds the locks with this serial.
     pub fn has_given_up(&self, serial: u64) -> bool {
-        serial <= self.issued && !self.serials.contains(&serial)
+        unless_planted!(serial, "revoke-locks-taken-since-the-list", 1) <= self.issued
+            && !self.serials.contains(&serial)
     }
 }
 

@@ -25,7 +25,7 @@ use sixfold_protocol::message::{InodeReply, Promise};
 use sixfold_protocol::timing::{BUFFERED_MAX, LOG_GAP_MAX};
 use sixfold_protocol::validate::STEP_MAX;
 use sixfold_protocol::watch::{Interest, WATCHERS_NAMED_MAX};
-use sixfold_protocol::{GrantId, InodeId, Instant, Version};
+use sixfold_protocol::{GrantId, InodeId, Instant, Version, unless_planted};
 use sixfold_store::{Position, Replica, Store, WalRecord};
 
 pub(crate) use self::buffer::Buffer;
@@ -84,7 +84,11 @@ impl Acceptor {
         // Grants are easy to guess, also before they are issued. Whoever holds this one, now or later, would take the
         // entry's acknowledgement for that of its own. So an entry keeps its grant only if its sender holds that grant.
         let grant = grant_of(cx, &entry);
-        if locks.writer(inode, grant) == Some(link) {
+        if unless_planted!(
+            locks.writer(inode, grant) == Some(link),
+            "accept-log-entries-under-anothers-grant",
+            true
+        ) {
             if self.commit_at_once(cx, locks, inode, committed)?
                 && !entry.is_recovery_entry()
                 && self.obstacle(cx, link, inode, &entry)?.is_none()
@@ -224,7 +228,11 @@ impl Acceptor {
         }
         // The count of batches is filled in once the entry is synced.
         let reply = InodeReply::Accepted(entry.version, 0);
-        self.log_before_reply(cx, inode, WalRecord::Accept(entry), Some((link, reply)))?;
+        let answer = unless_planted!(Some((link, reply)), "answer-before-the-sync", {
+            cx.outbox.reply_about(link, inode, reply);
+            None
+        });
+        self.log_before_reply(cx, inode, WalRecord::Accept(entry), answer)?;
         Ok(())
     }
 
@@ -253,7 +261,13 @@ impl Acceptor {
     ) -> Result<Option<Candidate>> {
         let mut first = None;
         for entry in buffer.uncommitted() {
-            let Some(link) = locks.writer(inode, grant_of(cx, entry)) else { continue };
+            let Some(link) = locks.writer(inode, grant_of(cx, entry)).or(unless_planted!(
+                None,
+                "accept-log-entries-without-a-grant",
+                Some(LinkId(u64::MAX))
+            )) else {
+                continue;
+            };
             match self.obstacle(cx, link, inode, entry)? {
                 room @ (None | Some(Obstacle::NoRoom | Obstacle::TooMuchUnsettled)) => {
                     return Ok(Some((link, entry.clone(), room)));
@@ -414,7 +428,12 @@ impl Acceptor {
     }
 
     pub(crate) fn have_buffers_grown(&self) -> bool {
-        self.newly_buffered_bytes > self.limits.buffered_bytes / 4
+        self.newly_buffered_bytes
+            > unless_planted!(
+                self.limits.buffered_bytes / 4,
+                "buffer-without-limit",
+                self.limits.buffered_bytes * 100
+            )
     }
 
     /// Brings the buffers within their limit, and asks for repair where a committed version has stayed out of reach.

@@ -17,7 +17,7 @@ use sixfold_protocol::activity::Claim;
 use sixfold_protocol::hash::{HashMap, HashSet};
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{InodeReply, Lock, Mode, Waiter};
-use sixfold_protocol::{GrantId, InodeId, Instant, Ticket};
+use sixfold_protocol::{GrantId, InodeId, Instant, Ticket, unless_planted};
 
 use self::queue::Queue;
 use self::writers::RecentWriters;
@@ -212,7 +212,14 @@ impl LockTable {
 
     /// Moves the ticket clock up to a peer's, so that all six agree and a restart does not set it back.
     pub(crate) fn follow_ticket_clock(&mut self, peers: Ticket, now: Instant) {
-        self.ticket_clock = (self.ticket_clock(now).max(peers), now);
+        self.ticket_clock = (
+            unless_planted!(
+                self.ticket_clock(now).max(peers),
+                "follow-no-peers-ticket-clock",
+                self.ticket_clock(now)
+            ),
+            now,
+        );
     }
 
     /// Whether anybody holds an inode's lock or waits for it.

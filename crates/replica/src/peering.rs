@@ -22,7 +22,9 @@ use sixfold_protocol::generation::{Generation, Greeting, History, Loss, Pass, Su
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::salvage::{Plan, Role, Step};
 use sixfold_protocol::timing::{ADVANCE_EVERY, GREET_AGAIN_AFTER, GREET_EVERY, REVOCATIONS_KNOWN_FOR};
-use sixfold_protocol::{BootId, FORGETFUL_MAX, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId};
+use sixfold_protocol::{
+    BootId, FORGETFUL_MAX, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, unless_planted,
+};
 use sixfold_store::Store;
 
 use crate::roll_call::Heard;
@@ -245,7 +247,13 @@ impl Peering {
 
     /// Whether the store's copy of an inode, or its lack of one, may be counted.
     pub(crate) fn votes_on(&self, inode: InodeId) -> bool {
-        self.votes && (self.loss().is_none() || self.confirmed.contains(&inode))
+        self.votes
+            && (self.loss().is_none()
+                || unless_planted!(
+                    self.confirmed.contains(&inode),
+                    "let-every-store-that-lost-data-vote",
+                    true
+                ))
     }
 
     /// Whether a vote that a peer cast in the run `boot` may be counted. A peer can claim to vote although this server
@@ -328,7 +336,7 @@ impl Peering {
         }
 
         let (own, remembered) = (&self.superblock.history, &peers[self.id.slot()]);
-        if own.is_current(remembered) {
+        if unless_planted!(own.is_current(remembered), "trust-an-old-store", own.is_current(own)) {
             return false;
         }
         self.rebuilds = self.rebuilds.max(believable(remembered.rebuilds(), self.rebuilds).saturating_add(1));
@@ -418,7 +426,12 @@ impl Peering {
         }
         let votes = self.is_vouched_for
             && !self.is_cut_off
-            && (self.loss().is_none() || self.losses() <= FORGETFUL_MAX);
+            && (self.loss().is_none()
+                || unless_planted!(
+                    self.losses() <= FORGETFUL_MAX,
+                    "let-every-store-that-lost-data-vote",
+                    true
+                ));
         if votes != std::mem::replace(&mut self.votes, votes) {
             self.confirmed.clear();
             self.greet_all();
@@ -557,8 +570,11 @@ impl Peering {
             let rebuilds = peer.greeting.as_ref().map(|greeting| greeting.superblock.history.rebuilds());
             peer.is_intact() && rebuilds == Some(remembered.rebuilds())
         };
-        self.are_all_peers_in_reach()
-            && self.losses() <= SET_SIZE - READ_QUORUM
+        unless_planted!(
+            self.are_all_peers_in_reach(),
+            "trust-a-diverged-store-before-all-its-peers-are-heard",
+            self.peers.iter().filter(|peer| peer.is_reachable).count() >= WITNESSES_MIN
+        ) && self.losses() <= SET_SIZE - READ_QUORUM
             && self.peers.iter().zip(&self.superblock.peers).filter(is_as_remembered).count() >= WITNESSES_MIN
     }
 

@@ -1,9 +1,9 @@
 //! What a server tells a peer that is healing. None of it needs a lock, and none of it changes anything.
 
-use sixfold_protocol::InodeId;
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::{Answer, BUCKETS, Inspected, Query};
 use sixfold_protocol::wire::{self, MESSAGE_BYTES_MAX};
+use sixfold_protocol::{InodeId, unless_planted};
 use sixfold_store::{InventoryRows, Store};
 
 use crate::context::Context;
@@ -80,7 +80,7 @@ pub(crate) fn inspect(cx: &mut Context, inode: InodeId) -> Result<Inspected> {
         voter: cx.peering.votes_on(inode).then_some(cx.peering.boot()),
         metadata,
         recovery_entry_metadata,
-        referenced: cx.sessions.may_be_referenced(inode, cx.now),
+        referenced: unless_planted!(cx.sessions.may_be_referenced(inode, cx.now), "delete-open-files", false),
         report_lag: cx.sessions.report_lag(cx.now),
         absent: locks
             .iter()

@@ -24,7 +24,7 @@ use sixfold_protocol::timing::{
     SILENCE_MAX, SLOW_HOLDER_MAX, outlasting,
 };
 use sixfold_protocol::watch::{FEW_APPENDERS, Interest, Watcher};
-use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId};
+use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId, unless_planted};
 
 /// The client of each open session. The server's home reads this from its own thread.
 #[derive(Clone, Default)]
@@ -205,7 +205,15 @@ impl Sessions {
 
     /// A restart forgets the lock table, so nothing may be granted until every lease of the last run has ended.
     pub(crate) fn has_outlasted_old_leases(&self, now: Instant) -> bool {
-        now - self.started_at >= outlasting(LEASE_MAX)
+        unless_planted!(
+            unless_planted!(
+                now - self.started_at >= outlasting(LEASE_MAX),
+                "lease-08-grant-at-once-after-a-restart",
+                true
+            ),
+            "grant-at-once-after-a-restart",
+            true
+        )
     }
 
     /// Opens a waiting session, and says whether it has. Servers get in at once, because they need a session to greet
@@ -246,7 +254,9 @@ impl Sessions {
         if !session.referenced.contains(&InodeId::counter(self.server.set())) {
             session.reported_through = session.pinged_at;
         }
-        session.expires_at = session.expires_at.max(now + outlasting(lease.lasts));
+        session.expires_at = session.expires_at.max(
+            now + unless_planted!(outlasting(lease.lasts), "revoke-before-the-lease-ends", lease.lasts / 2),
+        );
         true
     }
 

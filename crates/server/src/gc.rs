@@ -21,7 +21,7 @@ use sixfold_fs::transaction::{conclude, resolve_abandoned};
 use sixfold_log::recovery::is_in_sync;
 use sixfold_protocol::query::Inspected;
 use sixfold_protocol::timing::SLOW_ENTRY_MAX;
-use sixfold_protocol::{ClientId, InodeId, OpId, READ_QUORUM, WRITE_QUORUM};
+use sixfold_protocol::{ClientId, InodeId, OpId, READ_QUORUM, WRITE_QUORUM, is_planted};
 use sixfold_replica::{Abandoned, Collector, View};
 
 use self::allowance::Allowance;
@@ -137,7 +137,10 @@ impl GarbageCollector {
                 && peers().filter(|view| view.absent.contains(owner)).count() >= READ_QUORUM
         };
         let absent = now.locks.iter().filter(|lock| is_absent(&lock.client)).copied();
-        let revoked: BTreeSet<_> = absent.chain(now.given_up.iter().copied()).collect();
+        let revoked: BTreeSet<_> = absent
+            .filter(|_| !is_planted!("never-revoke-a-silent-clients-locks"))
+            .chain(now.given_up.iter().copied())
+            .collect();
         if !revoked.is_empty() {
             steps.extend(self.begin(
                 inode,

@@ -14,7 +14,7 @@ use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::machine::{Action, Event, LinkId, Machine, Sixfold};
 use sixfold_protocol::message::{Forward, Forwarded, InodeReply, InodeRequest, Reply, Request};
 use sixfold_protocol::timing::{LESSEE_SWEEP_EVERY, OPERATION_KEPT_FOR};
-use sixfold_protocol::{InodeId, Instant, OpId, SetId, wire};
+use sixfold_protocol::{InodeId, Instant, OpId, SetId, unless_planted, wire};
 use sixfold_replica::{Limits, OpenSessions, ReplicaServer};
 
 /// Roughly the memory that the smallest forwarded request takes, if it is the first for its inode.
@@ -103,7 +103,10 @@ impl Home {
         // Reads that are parked must leave room for the very write that they wait for.
         let limit = self.forward_bytes_max / if request.op.properties().may_park { 2 } else { 1 };
         // A request would wait here for the very peers that know its sender to be revoked, and then run in this server's name.
-        if *used + weight > limit || !self.sessions.are_vetted() {
+        if *used + weight
+            > unless_planted!(limit, "take-forwards-without-limit", self.forward_bytes_max * 100)
+            || !self.sessions.are_vetted()
+        {
             return self.refuse(link, inode, forward.serial, NOT_TAKEN);
         }
         if forward.op.len() >= KEPT_BYTES_MIN && self.client.now() >= forward.start_by {

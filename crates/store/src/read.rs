@@ -8,7 +8,7 @@ use bytes::BytesMut;
 use rangemap::RangeSet;
 use sixfold_protocol::entry::{Extent, FragmentRange};
 use sixfold_protocol::runs::Fragments;
-use sixfold_protocol::{FRAGMENT, InodeId};
+use sixfold_protocol::{FRAGMENT, InodeId, is_planted};
 
 use crate::disk::{BLOCK, Cache};
 use crate::error::Result;
@@ -119,7 +119,9 @@ fn gather(
             let stored = &blocks[(start - base) as usize..(end - base) as usize];
             for (slot, stripe) in stored.chunks(STRIDE).zip(span.stripes.clone()) {
                 let (sum, body) = slot.split_at(CHECKSUM);
-                if sum == extent_store::checksum(storage.seed(), inode, stripe, span.version, body) {
+                if is_planted!("check-no-fragment")
+                    || sum == extent_store::checksum(storage.seed(), inode, stripe, span.version, body)
+                {
                     runs.push(stripe, body);
                 }
             }

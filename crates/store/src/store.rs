@@ -10,7 +10,7 @@ use sixfold_protocol::generation::{Superblock, Synced};
 use sixfold_protocol::inventory::{self, Scope};
 use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::message::Space;
-use sixfold_protocol::{BootId, FRAGMENT, InodeId, Instant, Version};
+use sixfold_protocol::{BootId, FRAGMENT, InodeId, Instant, Version, unless_planted};
 
 use crate::capacity::Capacity;
 use crate::checkpoint::{Checkpoint, Mark};
@@ -513,7 +513,9 @@ impl Store {
                 self.capacity = self.capacity.less(u64::MAX);
                 self.jobs.stall(work);
             }
-            Err(error) => return Err(error),
+            Err(error) => {
+                unless_planted!(return Err(error), "count-a-failed-sync-as-done", self.finish(work)?)
+            }
         }
         Ok(())
     }

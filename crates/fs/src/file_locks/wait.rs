@@ -10,7 +10,7 @@ use futures::future::{Either, MaybeDone, maybe_done, select};
 use sixfold_log::HeldLocks;
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::timing::{PARKED_MAX, UNLOCK_WITHIN};
-use sixfold_protocol::{InodeId, Instant};
+use sixfold_protocol::{InodeId, Instant, unless_planted};
 
 use crate::inode::{FileLock, Standing};
 use crate::ops::{AwaitFileLock, Queueing, RevokeFileLocks, WithdrawFileLock};
@@ -46,7 +46,9 @@ impl Client {
             self.with_held_locks(|held| match left {
                 Ok(Left::Adopted) => {}
                 Ok(Left::Merged | Left::Removed) => held.retire(lock.serial),
-                Ok(Left::OutOfTouch) | Err(_) => held.give_up(lock.serial),
+                Ok(Left::OutOfTouch) | Err(_) => {
+                    unless_planted!(held.give_up(lock.serial), "queue-abandon-a-place")
+                }
             });
             match left? {
                 Left::Adopted | Left::Merged => return Ok(true),
@@ -86,7 +88,9 @@ impl Client {
                 Standing::Granted | Standing::Reserved => true,
                 // The waiter ahead has not moved for a whole period. Its holder may be waiting for this caller, through
                 // another file or a pipe. Linux would grant the lock, so to go on waiting could be a deadlock of our making.
-                Standing::Behind(_) => standing == last,
+                Standing::Behind(_) => {
+                    unless_planted!(standing == last, "queue-never-pass-a-waiter-that-is-stuck", false)
+                }
                 Standing::Blocked => false,
                 Standing::Absent => return Ok(Left::Removed),
             };
@@ -116,7 +120,7 @@ impl Client {
     async fn adopt(&self, inode: InodeId, lock: &FileLock, issued: Instant) -> bool {
         let turn = self.take_turn(inode, lock.owner).await;
         let belief = &mut *turn.state.belief.lock();
-        let is_first = belief.bytes.is_empty();
+        let is_first = unless_planted!(belief.bytes.is_empty(), "queue-adopt-beside-other-locks", true);
         if is_first {
             (belief.token, belief.serial, belief.issued) = (lock.serial, lock.serial, issued);
             belief.bytes.insert(lock.bytes.clone());

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 use sixfold_log::Growth;
 use sixfold_protocol::validate::{Checked, count};
-use sixfold_protocol::{FILE_BYTES_MAX, InodeId, wire};
+use sixfold_protocol::{FILE_BYTES_MAX, InodeId, unless_planted, wire};
 
 use super::directory::search;
 use super::view::refuse;
@@ -162,7 +162,11 @@ impl Rules for SetName {
 
     fn check_permission(&self, inode: &View) -> Step<()> {
         if self.from != self.to {
-            inode.permission()?.access(Rights::WRITE | Rights::EXECUTE)?;
+            inode.permission()?.access(unless_planted!(
+                Rights::WRITE | Rights::EXECUTE,
+                "trust-a-search-made-before-the-change",
+                Rights::EXECUTE
+            ))?;
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use sixfold_protocol::runs::stripes_of;
 use sixfold_protocol::timing::REFILL_WAIT_MAX;
 use sixfold_protocol::validate::{Checked, Sender, count, ensure, range};
 use sixfold_protocol::watch::Interest;
-use sixfold_protocol::{FILE_BYTES_MAX, IO_BYTES_MAX, STRIPE, WallTime};
+use sixfold_protocol::{FILE_BYTES_MAX, IO_BYTES_MAX, STRIPE, WallTime, unless_planted};
 
 use super::directory::entries_if_few;
 use super::view::refuse;
@@ -36,7 +36,7 @@ impl Operation for Stat {
     no_limits!();
 
     fn apply(&self, inode: &mut View) -> Step<Attrs> {
-        inode.wait_for_intents(Edit::changes_stat)?;
+        unless_planted!(inode.wait_for_intents(Edit::changes_stat)?, "stat-past-every-intent");
         Ok(inode.attrs()?.shown())
     }
 
@@ -315,7 +315,11 @@ impl Operation for SetAttrs {
     no_limits!(mode, uid, gid, size, atime, mtime, drop_set_id, is_through_open_file);
 
     fn changes(&self) -> Vec<Part> {
-        Vec::from_iter((self.changes_permissions() || self.drop_set_id).then_some(Part::Stable))
+        Vec::from_iter(
+            (unless_planted!(self.changes_permissions(), "lease-07-change-leased-permissions", false)
+                || self.drop_set_id)
+                .then_some(Part::Stable),
+        )
     }
 
     fn apply(&self, inode: &mut View) -> Step<Attrs> {

@@ -10,6 +10,7 @@ use sixfold_log::{Growth, Properties, Reads};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::metadata::AdvisoryLockId;
+use sixfold_protocol::unless_planted;
 use sixfold_protocol::validate::{Checked, Sender, count, range};
 
 pub use self::table::DecodedLocks;
@@ -139,7 +140,11 @@ impl Operation for WithdrawFileLock {
     fn apply(&self, inode: &mut View) -> Step<Standing> {
         let Some(record) = record(inode, self.0)? else { return Ok(Standing::Absent) };
         if record.place.is_none() {
-            return Ok(granted(inode));
+            return Ok(unless_planted!(
+                granted(inode),
+                "queue-withdraw-and-leave-the-lock",
+                Standing::Absent
+            ));
         }
         let mut table = Table::load(inode)?;
         // Linux would have granted this lock, so a timeout must not make the call fail.

@@ -12,7 +12,7 @@ use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::timing::{INTENT_PATIENCE, SIZE_SETTLES_AFTER};
 use sixfold_protocol::validate::{Checked, Invalid, Sender, count, ensure};
 use sixfold_protocol::watch::Interest;
-use sixfold_protocol::{InodeId, Instant, OpId, WallTime, wire};
+use sixfold_protocol::{InodeId, Instant, OpId, WallTime, unless_planted, wire};
 
 use super::earlier::Earlier;
 use super::file_lock::check_tokens;
@@ -121,7 +121,7 @@ impl Request {
     }
 
     fn run(&mut self, object: &mut Object<InodeState>) -> Step<Output> {
-        check_tokens(object, &self.lock_tokens)?;
+        unless_planted!(check_tokens(object, &self.lock_tokens)?, "fence-nobody");
         let state = object.state();
         let must_wait_again = self.op == Op::Stat(Stat)
             && self.earlier.as_ref().is_some_and(|earlier| earlier.may_miscount(state));

@@ -7,7 +7,7 @@ use sixfold_log::{Growth, Properties, Reads};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::validate::{Checked, Sender, count, ensure};
-use sixfold_protocol::{ClientId, InodeId, LogError, OpId, TermId, wire};
+use sixfold_protocol::{ClientId, InodeId, LogError, OpId, TermId, unless_planted, wire};
 
 use super::directory::{has_entries, search};
 use super::edit::{Edit, Queued, SetName};
@@ -107,7 +107,7 @@ impl Operation for Vote {
     }
 
     fn changes(&self) -> Vec<Part> {
-        edited_names(&self.intent.edits)
+        unless_planted!(edited_names(&self.intent.edits), "lease-07-vote-on-a-leased-name", Vec::new())
     }
 
     fn reads(&self, _: &InodeState) -> Reads {
@@ -124,10 +124,18 @@ impl Operation for Vote {
             return Err(Error::Invalid.into());
         }
         let mark = inode.state().abort_watermark;
-        if decider.is_some_and(|decider| decider.seen < mark) {
+        if decider.is_some_and(|decider| {
+            unless_planted!(
+                decider.seen < mark,
+                "transaction-02-vote-past-the-abort-watermark-beside-another-decider",
+                decider.seen < mark && deciders.len() == 1
+            )
+        }) {
             return refuse(Conflict::BelowAbortWatermark { inode: inode.id(), mark });
         }
-        if self.conditions.term.is_some_and(|term| Some(term) != inode.term()) {
+        if self.conditions.term.is_some_and(|term| {
+            unless_planted!(Some(term) != inode.term(), "transaction-03-be-born-in-any-lock-term", false)
+        }) {
             return refuse(Conflict::Aborted);
         }
         self.wait_for_turn(inode)?;
@@ -152,7 +160,18 @@ impl Operation for Vote {
             inode.state_mut().intents.retain(|place| place.tx != *tx);
             let laid_before = inode.state().intents.len();
             carry_out(inode, &intent, laid_before);
-            remember(inode, *slot, TxRecord { tx: *tx, others: self.decides.clone().unwrap_or_default() });
+            remember(
+                inode,
+                *slot,
+                TxRecord {
+                    tx: *tx,
+                    others: unless_planted!(
+                        self.decides.clone().unwrap_or_default(),
+                        "transaction-05-keep-no-record-as-the-sole-decider",
+                        Vec::new()
+                    ),
+                },
+            );
         } else {
             inode.state_mut().intents.push(intent);
         }
@@ -188,7 +207,7 @@ impl Vote {
             return refuse(Conflict::Sticky(inode.id()));
         }
         if is_owner {
-            inode.permission()?.ownership()?;
+            unless_planted!(inode.permission()?.ownership()?, "sticky-bit-without-the-owner");
         }
         if let Some(group) = group
             && group.0 != inherited_group(inode.permission()?.file)
@@ -221,8 +240,11 @@ impl Vote {
         let joins = |name: &Name| self.turn == Turn::Join && self.target().is_some_and(|it| it.name == *name);
         let is_in_the_way = |other: &&Intent| {
             let passed = other.place().map(|place| &place.name).filter(|name| !joins(name));
-            other.rank > self.intent.rank
-                && other.edits.iter().filter_map(Edit::held_name).chain(passed).any(is_set)
+            unless_planted!(
+                other.rank > self.intent.rank,
+                "transaction-12-give-way-to-a-hold-of-any-rank",
+                other.tx.client != self.intent.tx.client
+            ) && other.edits.iter().filter_map(Edit::held_name).chain(passed).any(is_set)
         };
         let older = inode.state().intents.iter().filter(is_in_the_way).min_by_key(|other| other.rank);
         older.map_or(Ok(()), |older| refuse(Conflict::Outranked { inode: inode.id(), tx: older.tx }))
@@ -276,7 +298,13 @@ fn queue<'a>(intents: &'a [Intent], name: &Name) -> impl Iterator<Item = (&'a In
 /// Holds an operation up behind the intents that have an edit `in_the_way`, if all have a rank below `waits_below`.
 pub(super) fn wait_by_rank(inode: &View, waits_below: u64, in_the_way: impl Fn(&Edit) -> bool) -> Step<()> {
     let mut blockers = inode.state().intents.iter().filter(|intent| intent.edits.iter().any(&in_the_way));
-    match blockers.clone().find(|intent| intent.rank >= waits_below) {
+    match blockers.clone().find(|intent| {
+        unless_planted!(
+            intent.rank >= waits_below,
+            "transaction-08-wait-for-any-rank",
+            intent.rank >= waits_below && waits_below <= 1
+        )
+    }) {
         Some(intent) => refuse(Conflict::Outranked { inode: inode.id(), tx: intent.tx }),
         None => wait_for(blockers.next()),
     }
@@ -399,7 +427,15 @@ impl Operation for Resolve {
         let intent = intents.remove(index);
         if let Some(dropped) = intent.place() {
             // Rule 10.
-            let is_behind = |later: &mut Intent| later.place().is_some_and(|it| it.name == dropped.name);
+            let is_behind = |later: &mut Intent| {
+                later.place().is_some_and(|it| {
+                    unless_planted!(
+                        it.name == dropped.name,
+                        "transaction-10-keep-the-places-behind-a-dropped-one",
+                        false
+                    )
+                })
+            };
             intents.extract_if(index.., is_behind).for_each(drop);
         } else if self.committed {
             carry_out(inode, &intent, index);
@@ -407,7 +443,10 @@ impl Operation for Resolve {
                 intent.deciders.iter().partition(|it| it.inode == inode.id());
             if own.iter().any(|own| !is_implied(inode, own.role)) {
                 let others = others.iter().map(|other| other.inode).collect();
-                remember(inode, intent.slot, TxRecord { tx: self.tx, others });
+                unless_planted!(
+                    remember(inode, intent.slot, TxRecord { tx: self.tx, others }),
+                    "transaction-05-keep-no-record-as-one-of-two-deciders"
+                );
             }
         } else if inode.state().life == Life::Unborn {
             inode.end_life();
@@ -440,9 +479,17 @@ fn is_implied(inode: &View, role: Role) -> bool {
     match (role, state.attrs()) {
         (Role::Directory, _) => false,
         (Role::NewInode, attrs) => attrs.is_some(),
-        (Role::Victim, Some(attrs)) => attrs.links == 0,
+        (Role::Victim, Some(attrs)) => unless_planted!(
+            attrs.links == 0,
+            "transaction-06-take-a-victim-with-a-link-for-one-that-has-voted",
+            attrs.links <= 1
+        ),
         // An inode whose birth is not resolved yet may have a name already.
-        (Role::Victim, None) => state.intents.is_empty(),
+        (Role::Victim, None) => unless_planted!(
+            state.intents.is_empty(),
+            "transaction-06-take-a-victim-that-is-being-born-for-one-that-has-voted",
+            true
+        ),
     }
 }
 
@@ -484,11 +531,24 @@ impl Operation for HasVoted {
 
     fn apply(&self, inode: &mut View) -> Step<bool> {
         let is_vote = |intent: &Intent| intent.tx == self.tx && intent.deciders.len() == 2;
-        if inode.state().intents.iter().any(is_vote) || is_implied(inode, self.decider.role) {
+        if inode.state().intents.iter().any(is_vote)
+            || unless_planted!(
+                is_implied(inode, self.decider.role),
+                "transaction-06-take-no-state-for-a-vote",
+                false
+            )
+        {
             return Ok(true);
         }
         let record = self.record(inode)?;
-        Ok(record.is_some_and(|record| self.asker == inode.id() || record.others.contains(&self.asker)))
+        Ok(record.is_some_and(|record| {
+            self.asker == inode.id()
+                || unless_planted!(
+                    record.others.contains(&self.asker),
+                    "transaction-07-commit-the-intent-on-a-wrong-guess",
+                    record.tx == self.tx
+                )
+        }))
     }
 }
 
@@ -515,7 +575,14 @@ impl Operation for Decide {
 
     /// A new inode's home may have the very lock term in which the birth is to run. The asker must end that term (rule 3).
     fn properties(&self) -> Properties {
-        Properties { may_forward: self.0.decider.role != Role::NewInode, ..Self::PROPERTIES }
+        Properties {
+            may_forward: unless_planted!(
+                self.0.decider.role != Role::NewInode,
+                "transaction-03-let-the-home-answer-for-a-new-inode",
+                true
+            ),
+            ..Self::PROPERTIES
+        }
     }
 
     fn apply(&self, inode: &mut View) -> Step<bool> {
@@ -526,7 +593,10 @@ impl Operation for Decide {
         // No transaction can have seen a log entry that is not written yet, so the watermark never passes the log.
         let abort_watermark = self.0.decider.seen.min(inode.seq()).saturating_add(1);
         if !has_voted && state.abort_watermark < abort_watermark && may_vote {
-            inode.state_mut().abort_watermark = abort_watermark;
+            unless_planted!(
+                inode.state_mut().abort_watermark = abort_watermark,
+                "transaction-02-raise-no-abort-watermark"
+            );
         }
         Ok(has_voted)
     }
@@ -544,7 +614,13 @@ impl Operation for Outcome {
     fn apply(&self, inode: &mut View) -> Step<bool> {
         let committed = self.0.record(inode)?.is_some();
         // A directory that has been removed, or has pruned its reply cache since the vote, may have cleared the slot.
-        if !committed && (inode.attrs()?.links == 0 || self.0.decider.seen < inode.low_water_mark()) {
+        if !committed
+            && unless_planted!(
+                inode.attrs()?.links == 0 || self.0.decider.seen < inode.low_water_mark(),
+                "transaction-outcome-take-a-cleared-slot-for-an-abort",
+                false
+            )
+        {
             return Err(Error::from(LogError::Unknown { inode: inode.id(), down: Vec::new() }).into());
         }
         Ok(committed)
@@ -564,7 +640,11 @@ pub(super) fn clear_vote_slots(inode: &mut View, chosen: impl Fn(ClientId) -> bo
     }
     for (key, record) in old.into_iter().take(TX_RECORDS_MAX.saturating_sub(inode.state().tx_records.len())) {
         inode.store_item(key, None);
-        inode.state_mut().tx_records.push(record);
+        unless_planted!(
+            inode.state_mut().tx_records.push(record),
+            "transaction-05-drop-the-records-of-cleared-slots",
+            drop(record)
+        );
     }
     Ok(())
 }

@@ -5,6 +5,7 @@ use std::ops::{Deref, DerefMut};
 use bytes::Bytes;
 use sixfold_log::{Object, Stop};
 use sixfold_protocol::item::Key;
+use sixfold_protocol::unless_planted;
 
 use super::Edit;
 use super::earlier::Earlier;
@@ -45,7 +46,9 @@ impl<'a, 'b> View<'a, 'b> {
     /// The same for edits of a directory's names. It waits only once no others can begin, or it might wait for ever.
     pub(super) fn wait_under_pause(&self, in_the_way: impl Fn(&Edit) -> bool) -> Step<()> {
         match self.wait_for_intents(in_the_way) {
-            Err(_) if !self.state().is_paused() => refuse(Conflict::Busy),
+            Err(_) if !self.state().is_paused() => {
+                unless_planted!(refuse(Conflict::Busy), "chmod-past-a-rename-under-way", Ok(()))
+            }
             waited => waited,
         }
     }

@@ -6,7 +6,7 @@ use futures::future::{join_all, try_join_all};
 use sixfold_protocol::timing::{
     INTENT_PATIENCE, OWN_ATTEMPT_POLL, RECONNECT_AFTER, SLOW_DECIDER_POLL, WAIT_MAX,
 };
-use sixfold_protocol::{InodeId, OpId};
+use sixfold_protocol::{InodeId, OpId, unless_planted};
 
 use crate::inode::{Attrs, Intent, TxRecord};
 use crate::ops::{
@@ -19,7 +19,13 @@ use crate::{Client, Conflict, Error, Result};
 /// attempt that this client is still making, it only waits a while.
 pub async fn resolve_abandoned(client: &Client, inode: InodeId, intent: &Intent) -> Result<()> {
     // A client's question would not end its own lock term on a new inode, and so would not bar the birth (rule 3).
-    let is_under_way = || client.coordinator().under_way.lock().contains(&intent.tx);
+    let is_under_way = || {
+        unless_planted!(
+            client.coordinator().under_way.lock().contains(&intent.tx),
+            "transaction-01-finish-no-transaction-of-another",
+            true
+        )
+    };
     if is_under_way() {
         // The leader has run out of patience with this intent, so the wait must go on here.
         let until = client.now() + INTENT_PATIENCE.least();
@@ -188,5 +194,10 @@ where
     let asked = deciders
         .iter()
         .map(|&decider| client.apply_once(decider.inode, op(HasVoted { tx, slot, decider, asker })));
-    Ok(!deciders.is_empty() && !try_join_all(asked).await?.contains(&false))
+    Ok(!deciders.is_empty()
+        && unless_planted!(
+            !try_join_all(asked).await?.contains(&false),
+            "transaction-01-take-one-vote-for-a-commit",
+            try_join_all(asked).await?.contains(&true)
+        ))
 }

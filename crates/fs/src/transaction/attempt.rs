@@ -5,7 +5,7 @@ use std::pin::pin;
 
 use futures::future::{join, join_all, pending, select, try_join_all};
 use sixfold_protocol::timing::{INTENT_PATIENCE, RECALL_AHEAD_AFTER};
-use sixfold_protocol::{InodeId, OpId, TermId};
+use sixfold_protocol::{InodeId, OpId, TermId, is_planted, unless_planted};
 
 use super::abandoned::{resolve, resolve_after_outage};
 use super::{Lessons, Transaction, ancestry};
@@ -43,7 +43,11 @@ pub(super) struct Attempt<'a> {
 impl<'a> Attempt<'a> {
     pub(super) fn new(client: &'a Client, transaction: Transaction, lessons: &'a Lessons) -> Self {
         let tx = client.new_id();
-        let rank = if matches!(transaction.arrival, Some(Edit::Link(_))) { LINK_RANK } else { lessons.rank };
+        let rank = if matches!(transaction.arrival, Some(Edit::Link(_))) {
+            unless_planted!(LINK_RANK, "transaction-08-rank-a-link-like-any-call", lessons.rank)
+        } else {
+            lessons.rank
+        };
         client.coordinator().under_way.lock().insert(tx);
         let turn = if transaction.takes_any_victim { Turn::Join } else { Turn::Pass };
         let vote_slots = &mut *client.coordinator().vote_slots.lock();
@@ -57,7 +61,11 @@ impl<'a> Attempt<'a> {
         self.find_parts();
         let outcome = self.collect_votes().await;
         self.client.coordinator().under_way.lock().remove(&self.tx);
-        let is_in_doubt = outcome.as_ref().is_err_and(Error::is_unknown);
+        let is_in_doubt = unless_planted!(
+            outcome.as_ref().is_err_and(Error::is_unknown),
+            "transaction-04-drop-the-intents-of-a-commit-in-doubt",
+            false
+        );
         if outcome.is_ok() || is_in_doubt {
             let sets = self.parts.iter().filter(|(inode, edits)| matters_if_undone(**inode, edits));
             self.client.note_crossing(sets.map(|(inode, _)| inode.set()));
@@ -136,8 +144,14 @@ impl<'a> Attempt<'a> {
             return self.ask_both(second).await;
         }
         let first = Vec::from_iter(self.parts.keys().copied().filter(|inode| *inode != self.directory()));
-        self.ask_first(&first).await?;
+        unless_planted!(
+            self.ask_first(&first).await?,
+            "transaction-11-walk-before-the-moved-directory-has-voted"
+        );
         self.check_moves().await?;
+        if is_planted!("transaction-11-walk-before-the-moved-directory-has-voted") {
+            self.ask_first(&first).await?;
+        }
         match self.ask_directory().await? {
             Ballot::Voted => Ok(()),
             Ballot::Queued(victim) => self.take_turn(victim).await,
@@ -231,6 +245,10 @@ impl<'a> Attempt<'a> {
 
     /// Asks the sole decider.
     async fn ask_directory(&mut self) -> Result<Ballot> {
+        if is_planted!("transaction-02-decide-as-younger-than-the-intents") {
+            self.deciders[0].seen =
+                self.deciders[0].seen.max(self.client.seen(self.directory()).unwrap_or(0));
+        }
         let answer = self.ask(self.directory()).await;
         match answer {
             Ok(Ballot::Voted) => _ = self.laid.remove(&self.directory()),
@@ -248,7 +266,11 @@ impl<'a> Attempt<'a> {
             (Ok(Ballot::Voted), Err(doubt))
                 if doubt.is_unknown() && self.client.is_writable(second.inode.set()) =>
             {
-                match self.find_outcome(second).await {
+                match unless_planted!(
+                    self.find_outcome(second).await,
+                    "transaction-outcome-try-again-without-asking",
+                    Ok::<_, Error>(false)
+                ) {
                     Ok(true) => Ok(()),
                     Ok(false) => Err(Error::Conflict(Conflict::Aborted)),
                     Err(_) => Err(doubt),
@@ -313,7 +335,16 @@ impl<'a> Attempt<'a> {
         };
         match self.client.apply_under_file_locks(inode, vote).await {
             // Rule 6. The directory will refuse, unless its entry is left over from a fault.
-            Err(Error::Gone(_)) if is_victim && self.deciders.len() < 2 => Ok(Ballot::Voted),
+            Err(Error::Gone(_))
+                if is_victim
+                    && unless_planted!(
+                        self.deciders.len() < 2,
+                        "transaction-06-take-a-deleted-victim-for-a-commit",
+                        true
+                    ) =>
+            {
+                Ok(Ballot::Voted)
+            }
             // The directory may have voted long ago, and have dropped that vote before another call emptied the victim.
             Err(Error::Gone(_)) if is_victim => Err(LogError::Unknown { inode, down: Vec::new() }.into()),
             // Garbage collection took the new inode for abandoned because this client was so slow, or a writer has taken its id.
@@ -330,7 +361,7 @@ impl<'a> Attempt<'a> {
         let is_asked_later = |inode: InodeId| inode == self.directory() && self.deciders.len() == 1;
         let mut others = self.parts.iter().filter(|(inode, _)| **inode != voter && !is_asked_later(**inode));
         if self.turn == Turn::Take {
-            LINK_RANK + 1
+            unless_planted!(LINK_RANK + 1, "transaction-09-wait-for-anything-while-queued", u64::MAX)
         } else if others.any(|(inode, edits)| edits.iter().any(|edit| edit.rules().can_deadlock(*inode))) {
             self.rank
         } else {
@@ -354,7 +385,11 @@ impl<'a> Attempt<'a> {
         if client.apply(dir, Resolve { tx, committed }).await? {
             return Ok(committed);
         }
-        client.apply(dir, Outcome(question(self.deciders[0]))).await
+        unless_planted!(
+            client.apply(dir, Outcome(question(self.deciders[0]))).await,
+            "transaction-outcome-believe-a-decider-that-may-have-been-deleted",
+            Ok(committed)
+        )
     }
 
     /// Resolves the intents in the background, and then frees the vote slot unless a record may still be needed. If it is not
@@ -363,7 +398,12 @@ impl<'a> Attempt<'a> {
         let (client, laid, intent) = (self.client.clone(), self.laid.clone(), self.intent(Vec::new()));
         self.client.spawn(async move {
             let is_resolved = match committed {
-                Some(committed) => resolve(&client, intent.tx, laid.iter().copied(), committed).await.is_ok(),
+                Some(committed) => {
+                    if is_planted!("transaction-05-use-a-slot-again-too-soon") {
+                        client.coordinator().vote_slots.lock().remove(&intent.slot);
+                    }
+                    resolve(&client, intent.tx, laid.iter().copied(), committed).await.is_ok()
+                }
                 None => false,
             };
             if is_resolved || committed == Some(false) {

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use sixfold_protocol::entry::Batch;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::message::{Forwarded, Want};
-use sixfold_protocol::{InodeId, LogError, TermId, Version};
+use sixfold_protocol::{InodeId, LogError, TermId, Version, unless_planted};
 
 use super::Results;
 use super::queue::Queue;
@@ -61,8 +61,14 @@ pub(super) fn run<S: StateMachine>(
     let (has_blocked, may_unblock) = (Cell::new(false), Cell::new(false));
     let mut try_call = |mut call: Call<S>| {
         // Nothing can change a deleted inode, so a write to one needs no log entry.
-        let is_allowed =
-            !call.is_write() || limits.may_write && call.is_clear_of_leases || object.is_deleted();
+        let is_allowed = !call.is_write()
+            || limits.may_write
+                && unless_planted!(
+                    call.is_clear_of_leases,
+                    "lease-07-write-before-the-recalls-are-over",
+                    true
+                )
+            || object.is_deleted();
         let has_room = results.len() + deferrable.len() < limits.calls && bytes < BATCH_BYTES;
         if !(is_allowed && has_room && call.serial < limits.cutoff && call.is_permitted(object.now())) {
             return Some(call);

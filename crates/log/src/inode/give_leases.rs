@@ -12,7 +12,7 @@ use sixfold_protocol::message::{Forwarded, InodeReply, Reply};
 use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::read_lease::{Covered, Part, ReadLease};
 use sixfold_protocol::runs::{Stripes, stripes_of};
-use sixfold_protocol::{ClientId, Instant, STRIPE};
+use sixfold_protocol::{ClientId, Instant, STRIPE, unless_planted};
 
 use super::Inode;
 use super::fetch::{Source, is_bulk};
@@ -141,7 +141,11 @@ impl<S: StateMachine> Inode<S> {
         // The copy is from before the entries in flight. One of those may change a stable part that was not fit for a
         // lease, and so has recalled none.
         let is_fit = |metadata: &&Metadata| {
-            self.pipeline.is_empty() || S::load(self.id, metadata).may_lease(&Part::Stable)
+            unless_planted!(
+                self.pipeline.is_empty(),
+                "lease-07-lease-a-set-id-bit-that-is-being-dropped",
+                true
+            ) || S::load(self.id, metadata).may_lease(&Part::Stable)
         };
         if let Some(metadata) = self.pipeline.committed_metadata(cx.now, &self.cache).filter(is_fit) {
             self.give(cx, lessee.1, metadata.clone(), Covered::Stable(item));
@@ -157,15 +161,27 @@ impl<S: StateMachine> Inode<S> {
         let changes =
             |call: &Call<S>| call.is_write() && (*part == Part::Whole || call.changes.contains(part));
         let is_settled = *part != Part::Whole || self.pipeline.is_empty() && !self.pipeline.has_deferred();
-        self.lock.is_undisturbed(cx)
-            && is_settled
+        unless_planted!(
+            self.lock.is_undisturbed(cx),
+            "lease-02-lease-after-the-lock-term",
+            !cx.lessor.is_releasing(self.id)
+        ) && is_settled
             && self.cache.state.may_lease(part)
-            && !self.queue.iter().chain(self.pipeline.calls()).any(changes)
+            && !unless_planted!(
+                self.queue.iter().any(changes),
+                "lease-07-lease-what-a-waiting-write-changes",
+                false
+            )
+            && !unless_planted!(
+                self.pipeline.calls().any(changes),
+                "lease-07-lease-what-an-entry-in-flight-changes",
+                false
+            )
     }
 
     /// Whether a lease should go to this client, if it is safe.
     fn is_worth(&self, cx: &Context, part: &Part, (client, asked): (ClientId, Asked)) -> bool {
-        !self.usage.is_changing(part, client, cx.now)
+        unless_planted!(!self.usage.is_changing(part, client, cx.now), "lease-09-lease-a-hot-file", true)
             && cx.lessor.may_give(self.id, part, asked.link, cx.now)
             && cx.lessor.bytes() < cx.config.cache_bytes
     }

@@ -10,7 +10,9 @@ use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::message::{self, Grant, InodeReply, Mode, Needed};
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::timing::{GRANTS_GRACE, HOSTED_LEASE, TICKET_LEAD_MAX};
-use sixfold_protocol::{InodeId, Instant, READ_QUORUM, SET_SIZE, TermId, Ticket, Version, WRITE_QUORUM};
+use sixfold_protocol::{
+    InodeId, Instant, READ_QUORUM, SET_SIZE, TermId, Ticket, Version, WRITE_QUORUM, unless_planted,
+};
 
 use super::fetch::Offers;
 use super::grants::{Grants, Held, Members, Quorum, count};
@@ -100,7 +102,13 @@ impl Lock {
     /// Begins a term. Its request replaces any older one at each server, so an upgrade needs no release.
     pub(super) fn begin(&mut self, cx: &mut Context, mode: Mode, fragments: Option<Needed>) {
         cx.stats.terms += 1;
-        let ticket = *self.ticket.get_or_insert_with(|| cx.sessions.ticket(self.inode.set(), cx.now));
+        let ticket = *self.ticket.get_or_insert_with(|| {
+            unless_planted!(
+                cx.sessions.ticket(self.inode.set(), cx.now),
+                "order-locks-by-the-wall-clock",
+                Ticket(cx.wall.0 as u64)
+            )
+        });
         let mode = self.mode_for(mode);
         let request = message::Lock { term: cx.ids.term(), ticket, mode, fragments };
         self.term = Some(Box::new(Term {
@@ -134,7 +142,11 @@ impl Lock {
         match reply {
             InodeReply::Granted(id, grant) if id == grants.term() && grants.has_asked(slot) => {
                 // A late grant joins only while four leases stand. Otherwise another holder may have come and gone.
-                if !is_asking && grants.leased(cx).count() < READ_QUORUM {
+                if unless_planted!(
+                    !is_asking && grants.leased(cx).count() < READ_QUORUM,
+                    "lease-05-take-a-late-grant-without-four-unexpired-ones",
+                    false
+                ) {
                     return Some(Ending::Release);
                 }
                 term.note_grant(slot, *grant);
@@ -176,7 +188,12 @@ impl Lock {
     pub(super) fn has_lost_quorum(&mut self, cx: &Context) -> bool {
         let Some(Term { grants, phase, .. }) = self.term.as_deref_mut() else { return false };
         grants.drop_ended_sessions(cx);
-        !matches!(phase, Phase::Asking(_)) && grants.held().count() < READ_QUORUM
+        !matches!(phase, Phase::Asking(_))
+            && unless_planted!(
+                grants.held().count(),
+                "lease-05-keep-leases-when-grants-are-revoked",
+                (0..SET_SIZE).filter(|&slot| cx.session(self.inode, slot).serial().is_some()).count()
+            ) < READ_QUORUM
     }
 
     /// Whether the term has lost its quorum, or is asking for a lock that is not `wanted` or with a stale ticket.
@@ -189,7 +206,7 @@ impl Lock {
         let outdated = cx.has_quorum(self.inode, Mode::Shared)
             && grants.ticket() > cx.sessions.ticket(self.inode.set(), cx.now) + 2 * TICKET_LEAD_MAX;
         self.ticket.take_if(|_| outdated);
-        outdated || !wanted
+        unless_planted!(outdated, "order-locks-by-the-wall-clock", false) || !wanted
     }
 
     /// Moves the term towards serving calls that need `mode`. Grants are judged only once the log `is_settled`, because

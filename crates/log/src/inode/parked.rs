@@ -3,9 +3,9 @@
 //! Such a read has run, and is kept out of the queue so that it holds up no other call and no handoff of the lock. Only the
 //! leader sees changes, so a read stays parked only for as long as the lock term in which it ran.
 
-use sixfold_protocol::Instant;
 use sixfold_protocol::entry::Batch;
 use sixfold_protocol::item::Key;
+use sixfold_protocol::{Instant, unless_planted};
 
 use super::queue::Queue;
 use crate::StateMachine;
@@ -27,7 +27,11 @@ impl<S: StateMachine> Parked<S> {
         queue: &mut Queue<S>,
     ) {
         self.0.append(&mut parked);
-        self.wake(queue, |key, _| changes.is_some_and(|changes| changes.items.contains_key(key)));
+        self.wake(queue, |key, _| {
+            changes.is_some_and(|changes| {
+                unless_planted!(changes.items.contains_key(key), "queue-wake-no-parked-read", false)
+            })
+        });
     }
 
     pub(super) fn wake_expired(&mut self, queue: &mut Queue<S>, now: Instant) {

@@ -6,7 +6,7 @@ use sixfold_protocol::entry::{Batch, LogEntry, Redundancy};
 use sixfold_protocol::message::Promise;
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::{Fragments, Stripes};
-use sixfold_protocol::{InodeId, READ_QUORUM, SET_SIZE, Version, WRITE_QUORUM, code};
+use sixfold_protocol::{InodeId, READ_QUORUM, SET_SIZE, Version, WRITE_QUORUM, code, unless_planted};
 
 /// A log entry is kept only if this many servers hold it. A reader that was served without the entry had fenced four
 /// servers that lack it, so at most two ever hold it. Keeping an entry on three thus brings back nothing reported absent.
@@ -61,8 +61,11 @@ pub fn decide(inode: InodeId, promises: &Promises, unnoticed: usize) -> Option<V
 
     // An earlier recovery may have decided already. If so, any four servers include one with its entry, and no
     // later recovery entry can differ from that one.
-    let recovery_entry =
-        prepared().filter(|entry| entry.version.epoch > base.epoch).max_by_key(|entry| entry.version);
+    let recovery_entry = prepared()
+        .filter(|entry| {
+            unless_planted!(entry.version.epoch > base.epoch, "adopt-no-earlier-recovery-entry", false)
+        })
+        .max_by_key(|entry| entry.version);
     if let Some(entry) = recovery_entry
         && let Redundancy::Whole(stripes) = &entry.redundancy
     {
@@ -172,7 +175,8 @@ impl<'a> Copies<'a> {
             }
         }
         let forgetful = unnoticed.min(restarted).max(with_loss.min(WRITE_QUORUM - KEEP_QUORUM));
-        self.holders().count() + silent + forgetful >= WRITE_QUORUM
+        self.holders().count() + silent + unless_planted!(forgetful, "trust-a-restarted-server", 0)
+            >= unless_planted!(WRITE_QUORUM, "drop-a-log-entry-that-may-be-committed", SET_SIZE + 1)
     }
 }
 

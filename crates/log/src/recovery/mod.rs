@@ -6,7 +6,7 @@
 mod decide;
 
 use sixfold_protocol::entry::ReplicaState;
-use sixfold_protocol::{READ_QUORUM, Version, WRITE_QUORUM};
+use sixfold_protocol::{READ_QUORUM, Version, WRITE_QUORUM, unless_planted};
 
 pub use self::decide::{Promises, Verdict, decide};
 
@@ -32,7 +32,13 @@ pub fn agreed(replica_states: &[ReplicaState]) -> Option<Agreed> {
             replica_states.iter().filter(|replica_state| is_in_sync(replica_state, version)).count();
         let committed = in_sync >= WRITE_QUORUM
             || replica_states.iter().any(|replica_state| replica_state.committed == version);
-        (in_sync >= READ_QUORUM && (committed || candidate.recovery_entry))
-            .then_some(Agreed { version, committed })
+        (in_sync >= READ_QUORUM
+            && (committed
+                || unless_planted!(
+                    candidate.recovery_entry,
+                    "read-from-four-without-a-recovery-entry",
+                    true
+                )))
+        .then_some(Agreed { version, committed })
     })
 }

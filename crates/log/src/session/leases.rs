@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sixfold_protocol::message::{Lease, Request};
 use sixfold_protocol::timing::{HOSTED_LEASE, LEASE_MAX, RECHECK_AFTER, SILENT_AFTER};
-use sixfold_protocol::{Instant, READ_QUORUM, SET_SIZE, ServerId};
+use sixfold_protocol::{Instant, READ_QUORUM, SET_SIZE, ServerId, is_planted, unless_planted};
 
 use super::{Sessions, State};
 
@@ -16,7 +16,12 @@ impl Sessions {
             true => LEASE_MAX,
             false => self.latency(host.set()).for_lease(HOSTED_LEASE, &self[host].latency, now),
         };
-        self.config.host.map_or(LEASE_MAX, hosted).min(LEASE_MAX)
+        unless_planted!(
+            self.config.host.map_or(LEASE_MAX, hosted),
+            "lease-10-give-a-home-a-long-session-lease",
+            LEASE_MAX
+        )
+        .min(LEASE_MAX)
     }
 
     /// On a home, when the fourth latest of its leases from its own set ends. Those four servers, the four that have
@@ -28,12 +33,20 @@ impl Sessions {
             if session.state == State::Open { session.lease_until } else { Instant(0) }
         });
         ends.sort_unstable();
-        ends[SET_SIZE - READ_QUORUM]
+        unless_planted!(
+            ends[SET_SIZE - READ_QUORUM],
+            "lease-01-renew-until-the-latest-session-lease-ends",
+            ends[SET_SIZE - 1]
+        )
     }
 
     /// On a home, the longest renewal of read leases, and so the longest that a lost reader holds a write up. It grows
     /// only while a queue stands, whereas the home's own leases stay longer for some seconds afterwards.
     pub(crate) fn renewal_max(&self) -> Duration {
+        // That bug shows only with long renewals, which are safe by themselves.
+        if is_planted!("lease-02-keep-the-later-deadline") {
+            return LEASE_MAX;
+        }
         let of = |host: ServerId| self.latency(host.set()).for_queue(HOSTED_LEASE, &self[host].latency);
         self.config.host.map_or(Duration::ZERO, of)
     }
@@ -41,13 +54,15 @@ impl Sessions {
     /// Whether the read leases that a home gave in `session` may be trusted now. Asks for a renewal if half of their time
     /// has passed, so a client that does not use its leases sends nothing.
     pub(crate) fn use_read_leases(&mut self, home: ServerId, session: Option<u64>, now: Instant) -> bool {
-        if session.is_none() || self[home].serial() != session {
+        if session.is_none()
+            || unless_planted!(self[home].serial() != session, "lease-04-revive-in-a-new-session", false)
+        {
             return false;
         }
         if self.get(home).renew_at.take_if(|at| now >= *at).is_some() {
             self.send(home, Request::RenewReadLeases(now));
         }
-        now < self[home].read_leases_until
+        unless_planted!(now < self[home].read_leases_until, "lease-04-read-past-the-deadline", true)
     }
 
     /// The lease to ask of one server. A client that could not hear a recall asks for no more than it has asked for already.
@@ -69,9 +84,17 @@ impl Sessions {
     /// has ended, and under which the home's newest lease was not given.
     pub(super) fn handle_renewal(&mut self, home: ServerId, Lease { from, lasts }: Lease, now: Instant) {
         self.changed |= self[home].awaits_renewal() && now >= self[home].read_leases_until;
-        let (session, from) = (self.get(home), from.min(now));
-        session.read_leases_until = from + lasts;
+        let (session, from) =
+            (self.get(home), unless_planted!(from.min(now), "lease-01-count-from-the-answer", from.max(now)));
+        session.read_leases_until = unless_planted!(
+            from + lasts,
+            "lease-02-keep-the-later-deadline",
+            session.read_leases_until.max(from + lasts)
+        );
         // A home that has refused a renewal is not asked again at once.
-        session.renew_at = Some(now + ((from + lasts - now) / 2).max(RECHECK_AFTER));
+        let left = from + lasts - now;
+        let pause = unless_planted!(left / 2, "lease-10-renew-only-at-the-deadline", left);
+        let pause = unless_planted!(pause, "lease-10-renew-at-every-read", Duration::ZERO);
+        session.renew_at = Some(now + pause.max(RECHECK_AFTER));
     }
 }

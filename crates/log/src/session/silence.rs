@@ -6,7 +6,7 @@ use sixfold_protocol::timing::{
     CLOSE_AFTER, CUT_OFF_AFTER, HOSTED_LEASE, LINK_FULL_FOR, PROBE_AFTER, RECHECK_AFTER, SILENCE_MAX,
     SILENT_AFTER, SUSPECT_MORE_AFTER, SUSPECT_OVERLOADED_AFTER, WITNESS_AFTER,
 };
-use sixfold_protocol::{Instant, ServerId, WRITE_QUORUM};
+use sixfold_protocol::{Instant, ServerId, WRITE_QUORUM, is_planted};
 
 use super::liveness::Liveness;
 use super::{Session, Sessions, State};
@@ -43,6 +43,9 @@ impl Sessions {
             let lease = Lease { from: now, lasts: self.lease_from(server, now) };
             self.act(Action::Send(server, Request::Ping(lease)));
             self.get(server).liveness.note_ping(now);
+            if is_planted!("lease-10-renew-while-idle") && self[server].read_leases_until > Instant(0) {
+                self.send(server, Request::RenewReadLeases(now));
+            }
             self.get(server).pinged_at = now;
             self.wake_at = self.wake_at.min(now + self.allow_ping(SILENT_AFTER, server, now));
         }

@@ -10,6 +10,7 @@ use crate::entry::{Change, Extent, FragmentRange, LogEntry, Redundancy};
 use crate::item::Key;
 use crate::metadata::Metadata;
 use crate::runs::Runs;
+use crate::unless_planted;
 use crate::wire::{self, MESSAGE_BYTES_MAX};
 
 /// Leaves room for a log entry to come back in a promise, beside metadata.
@@ -75,7 +76,11 @@ pub(super) fn metadata<P: Payloads>(metadata: &Metadata) -> Result<u64, Invalid>
 
 /// Checks a key, or with `extra` bytes a bound on keys. The index could not even compare a long one.
 pub(super) fn key(Key(bytes): &Key, extra: usize) -> Checked {
-    count("the length of a key", bytes.len(), KEY_BYTES_MAX + extra)
+    count(
+        "the length of a key",
+        bytes.len(),
+        unless_planted!(KEY_BYTES_MAX + extra, "leave-keys-unchecked", usize::MAX),
+    )
 }
 
 /// Repair copies only the items within [`Key::all`].

@@ -12,7 +12,9 @@ use sixfold_protocol::message::{Data, Want};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::relay::{Finding, Subject};
 use sixfold_protocol::runs::Stripes;
-use sixfold_protocol::{DATA_FRAGMENTS, FRAGMENT, InodeId, SET_SIZE, ServerId, Version, code};
+use sixfold_protocol::{
+    DATA_FRAGMENTS, FRAGMENT, InodeId, SET_SIZE, ServerId, Version, code, unless_planted,
+};
 use sixfold_store::{Extents, Patch, WalRecord};
 
 use super::{Healer, Result, RetryReason};
@@ -83,7 +85,16 @@ impl<'a> Copier<'a> {
         self.healer.with_local(|local| {
             let newest = local.buffer(self.inode).and_then(|buffer| buffer.committed().next_back());
             if let Some(newest) = newest.filter(|newest| *newest > self.target && local.store().has_room())
-                && learn_buffered(local, self.inode, self.target, newest)?
+                && learn_buffered(
+                    local,
+                    self.inode,
+                    unless_planted!(
+                        self.target,
+                        "repair-follows-writers-without-their-entries",
+                        self.horizon.min(newest)
+                    ),
+                    newest,
+                )?
             {
                 (self.target, self.horizon) = (newest, self.horizon.max(newest));
                 local.take_buffered(self.inode)?;
@@ -132,7 +143,12 @@ impl<'a> Copier<'a> {
             let ours = self.healer.with_local(|local| local.items(self.inode, rest.clone()))?;
             let ours = self.healer.load(ours.ok_or(RetryReason::Moved)?).await?;
             for (key, value) in ours.items {
-                if *changes.entry(key.clone()).or_insert(None) == Some(value) {
+                if *changes.entry(key.clone()).or_insert(unless_planted!(
+                    None,
+                    "repair-leaves-removed-items",
+                    Some(value.clone())
+                )) == Some(value)
+                {
                     changes.remove(&key);
                 }
             }

@@ -20,7 +20,7 @@ use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::query::INSPECT_MAX;
 use sixfold_protocol::salvage::Step;
 use sixfold_protocol::timing::QUARANTINE_POLL;
-use sixfold_protocol::{InodeId, Version};
+use sixfold_protocol::{InodeId, Version, is_planted};
 use sixfold_store::WalRecord;
 
 use super::repair::{has_no_trace, has_prepared_deletion, is_forgotten};
@@ -57,6 +57,9 @@ pub(super) fn quarantine(local: &mut Local, inode: InodeId) -> crate::Result<boo
     local.stats().quarantines = count;
     local.backlog().note_quarantine(now);
     local.restate(inode, if has_lost_data { WalRecord::Forget } else { WalRecord::Quarantine })?;
+    if is_planted!("erase-without-a-quarantine") {
+        local.restate(inode, WalRecord::Erase)?;
+    }
     Ok(true)
 }
 

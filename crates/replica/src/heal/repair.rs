@@ -15,6 +15,7 @@ use sixfold_protocol::salvage::Step;
 use sixfold_protocol::timing::REPAIR_RETRY_AFTER;
 use sixfold_protocol::{
     DATA_FRAGMENTS, FORGETFUL_MAX, InodeId, READ_QUORUM, SET_SIZE, ServerId, Version, WRITE_QUORUM, code,
+    unless_planted,
 };
 use sixfold_store::{Replica, WalRecord};
 
@@ -190,7 +191,7 @@ impl Healer {
         }
         // What an old store has only prepared may have been committed since, and deleted.
         let may_be_stale = ours.last != Version::ZERO && self.local().is_unconfirmed(inode);
-        if *is_forgotten {
+        if unless_planted!(*is_forgotten, "keep-deleted-inodes-from-old-disks", false) {
             let once_committed = ours.committed != Version::ZERO || ours.partial || heard_of || may_be_stale;
             return self
                 .with_local(|local| set_forgotten_aside(local, inode, once_committed, target))?
@@ -381,7 +382,7 @@ pub(super) fn finish_repair(
     reached: Version,
     horizon: Version,
 ) -> crate::Result<bool> {
-    if horizon > target {
+    if unless_planted!(horizon > target, "repair-ignores-writes-meanwhile", false) {
         if horizon > reached && !learn_buffered(local, inode, reached, horizon)? {
             return Ok(false);
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use sixfold_protocol::inventory::{Cursor, Page, Scope};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::salvage::{Copies, Fate, Plan, Role, Step};
-use sixfold_protocol::{InodeId, SET_SIZE, Version};
+use sixfold_protocol::{InodeId, SET_SIZE, Version, unless_planted};
 use sixfold_store::WalRecord;
 
 use super::{Healer, Result, RetryReason};
@@ -107,7 +107,7 @@ fn settle_copy(local: &mut Local, inode: InodeId, copies: &Copies, slot: usize) 
         }
         Fate::WrittenOff if copies.is_gone_on_every_side() => WalRecord::Forget,
         Fate::WrittenOff => WalRecord::WriteOff,
-        Fate::Discarded => WalRecord::Discard,
+        Fate::Discarded => unless_planted!(WalRecord::Discard, "keep-both-sides-of-a-fork", return Ok(false)),
         Fate::Committed(version) if ours.holds(version) => {
             return local.note_committed(inode, version).map(|()| true);
         }

@@ -7,7 +7,7 @@
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::INSPECT_MAX;
 use sixfold_protocol::timing::{TOMBSTONE_LONG_PAUSE, TOMBSTONE_PAUSE, TOMBSTONE_POLL};
-use sixfold_protocol::{FORGETFUL_MAX, InodeId, SET_SIZE, Version};
+use sixfold_protocol::{FORGETFUL_MAX, InodeId, SET_SIZE, Version, unless_planted};
 use sixfold_store::WalRecord;
 
 use super::repair::has_no_trace;
@@ -24,7 +24,12 @@ impl Healer {
     }
 
     async fn await_every_peer(&self) {
-        while self.peers.down().iter().any(|&down| down != self.id) {
+        while self
+            .peers
+            .down()
+            .iter()
+            .any(|&down| unless_planted!(down != self.id, "ask-about-tombstones-while-a-peer-is-down", false))
+        {
             self.peers.sleep(TOMBSTONE_POLL).await;
         }
     }

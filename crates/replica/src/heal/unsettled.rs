@@ -23,7 +23,7 @@ use futures::{StreamExt, stream};
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::{INSPECT_MAX, Inspected};
 use sixfold_protocol::timing::{GC_ROUND, GC_STAGGER};
-use sixfold_protocol::{ClientId, InodeId, Instant, Version, WRITE_QUORUM};
+use sixfold_protocol::{ClientId, InodeId, Instant, Version, WRITE_QUORUM, unless_planted};
 
 use super::repair::{is_forgotten, whole};
 use super::{Healer, View};
@@ -121,7 +121,7 @@ impl Queue {
         let waited_since = Instant(now.0.saturating_sub(grace_period.as_nanos() as u64));
         for _ in 0..DUE_MAX {
             let Some(inode) = local.poll_closed() else { break };
-            self.watch(local, inode, waited_since)?;
+            unless_planted!(self.watch(local, inode, waited_since)?, "forget-an-open-file-for-good");
         }
         self.hasten_for_lapsed_clients(local, waited_since);
         let is_due = |(since, _): &&(Instant, InodeId)| *since + grace_period <= now;
@@ -214,7 +214,11 @@ impl Queue {
 impl Healer {
     pub(super) async fn watch_unsettled(self, collector: Arc<dyn Collector>) {
         let (inspections, order) = Default::default();
-        let unread = Some(read_page(&mut self.local(), InodeId(0)));
+        let unread = unless_planted!(
+            Some(read_page(&mut self.local(), InodeId(0))),
+            "forget-what-was-unsettled-before-a-restart",
+            None
+        );
         let mut queue = Queue { collector, inspections, order, unread };
         loop {
             self.peers.sleep(GC_ROUND).await;

@@ -11,7 +11,7 @@ use sixfold_protocol::message::{Grant, InodeReply, Lock, Mode, Needed, Waiter};
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::runs::stripes_of;
 use sixfold_protocol::timing::{DEAF_MAX, GATHER_FOR, MOVED_UP_EVERY, OVERTAKE_FOR, READ_ONLY_DEAF_MAX};
-use sixfold_protocol::{ClientId, FILE_BYTES_MAX, GrantId, InodeId, Instant, Ticket};
+use sixfold_protocol::{ClientId, FILE_BYTES_MAX, GrantId, InodeId, Instant, Ticket, unless_planted};
 
 use crate::Result;
 use crate::context::Context;
@@ -85,7 +85,12 @@ impl Queue {
             is_reported_slow: false,
             told: (cx.now, self.waiters.len()),
         };
-        if self.would_jump(asked.place(), ticket_now, cx.now) && self.would_keep_waiting(asked.request.mode) {
+        if unless_planted!(
+            self.would_jump(asked.place(), ticket_now, cx.now),
+            "let-any-ticket-jump-the-queue",
+            false
+        ) && self.would_keep_waiting(asked.request.mode)
+        {
             cx.stats.tickets_refused += 1;
             return Err(InodeReply::TicketTooOld(asked.request.term, ticket_now));
         }

@@ -5,7 +5,7 @@ use sixfold_protocol::generation::Lineage;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Hello, Lease, Reply};
 use sixfold_protocol::query::Answer;
-use sixfold_protocol::{ClientId, ServerId};
+use sixfold_protocol::{ClientId, ServerId, unless_planted};
 
 use super::{NOT_OPEN, ServerState};
 use crate::laggards::Findings;
@@ -23,7 +23,8 @@ impl ServerState {
         // may still trust the read leases that it gave under those grants, so its grants stay until their lease ends.
         for earlier in self.sessions.links_of(hello.client) {
             self.close(earlier);
-            if hello.host.is_none() {
+            if unless_planted!(hello.host.is_none(), "lease-08-free-a-homes-grants-at-its-new-session", true)
+            {
                 self.shard.locks.release_all(earlier, &mut self.outbox);
             }
         }

@@ -21,7 +21,7 @@ use sixfold_protocol::access::Role;
 use sixfold_protocol::machine::{Action, Event};
 use sixfold_protocol::message::{InodeReply, InodeRequest, Reply, Request};
 use sixfold_protocol::query::Query;
-use sixfold_protocol::{ClientId, Clock, InodeId, SET_SIZE, ServerId, SetId, Ticket, VolumeId};
+use sixfold_protocol::{ClientId, Clock, InodeId, SET_SIZE, ServerId, SetId, Ticket, VolumeId, is_planted};
 
 use self::attack::ATTACKER;
 use self::clock::MachineClock;
@@ -75,6 +75,8 @@ pub(crate) struct World {
     /// By set, the server that has lost synced data, and how.
     forgetful: Vec<Option<(NodeId, Damage)>>,
     attacker: Option<Attacker>,
+    /// What a planted bug keeps each node from sending for a while.
+    held_back: Vec<(NodeId, Action)>,
     pub(crate) network: Network,
     pub(crate) trap: Option<Trap>,
     pub(crate) news: Vec<News>,
@@ -103,6 +105,7 @@ impl World {
             nodes: Vec::new(),
             forgetful: vec![None; plan.sets],
             attacker: None,
+            held_back: Vec::new(),
             trap: None,
             news: Vec::new(),
             inodes: BTreeSet::from([InodeId::VOLUME, InodeId::ROOT]),
@@ -431,9 +434,28 @@ impl World {
                 }
                 Action::Send(_, Request::Inode(_, InodeRequest::ReturnLease(..)))
                     if self.nodes[id].loses_returned_leases => {}
+                action if is_planted!("lease-03-let-renewals-overtake-recalls") => {
+                    self.hold_back_recalls(id, action)
+                }
                 action => self.network.perform(id, action),
             }
         }
+    }
+
+    /// Sends a node's recalls only with one of its later pings.
+    fn hold_back_recalls(&mut self, id: NodeId, action: Action) {
+        match action {
+            Action::Reply(_, Reply::Inode(_, InodeReply::RecallLease(..))) => {
+                return self.held_back.push((id, action));
+            }
+            Action::Send(_, Request::Ping(_)) if self.rng.one_in(60) => {
+                for (_, recall) in self.held_back.extract_if(.., |(node, _)| *node == id) {
+                    self.network.perform(id, recall);
+                }
+            }
+            _ => {}
+        }
+        self.network.perform(id, action);
     }
 
     fn watch(&mut self, id: NodeId, action: &Action) {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use sixfold_log::Object;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::metadata::AdvisoryLockId;
-use sixfold_protocol::wire;
+use sixfold_protocol::{unless_planted, wire};
 
 use crate::inode::{FILE_LOCKS_MAX, FileLock, InodeState, LockRecord, Standing};
 use crate::ops::Step;
@@ -61,7 +61,7 @@ impl Table {
         if self.held().count() + self.queue.len() > FILE_LOCKS_MAX {
             return Err(Error::TooManyFileLocks.into());
         }
-        self.serve_queue();
+        unless_planted!(self.serve_queue(), "queue-hand-nothing-on");
         if self.changed.is_empty() {
             return Ok(());
         }
@@ -102,16 +102,24 @@ impl Table {
             return Some(Standing::Blocked);
         }
         let is_holder = self.held().any(|held| held.owner == wanted.owner);
+        let is_holder = unless_planted!(is_holder, "queue-let-readers-pass-a-writer", true);
+        let is_holder = unless_planted!(is_holder, "queue-keep-a-holder-behind-its-waiter", false);
         let mut earlier = self.queue.range(..place).map(|(_, lock)| lock).filter(|_| !is_holder);
         earlier.find(|waiter| conflict(waiter, wanted)).map(|waiter| Standing::Behind(waiter.id()))
     }
 
     pub(super) fn lowest_conflict(&self, wanted: &FileLock) -> Option<&FileLock> {
-        self.held().filter(|held| conflict(held, wanted)).min_by_key(|held| held.bytes.start)
+        self.held().filter(|held| conflict(held, wanted)).min_by_key(|held| {
+            unless_planted!(held.bytes.start, "give-the-highest-conflict", !held.bytes.start)
+        })
     }
 
     pub(super) fn enqueue(&mut self, lock: FileLock) {
-        let place = self.queue.last_key_value().map_or(0, |(last, _)| last.saturating_add(1));
+        let place = unless_planted!(
+            self.queue.last_key_value().map_or(0, |(last, _)| last.saturating_add(1)),
+            "queue-serve-the-newest-first",
+            self.queue.first_key_value().map_or(1 << 40, |(first, _)| first - 1)
+        );
         self.changed.insert(lock.id());
         self.queue.insert(place, lock);
     }

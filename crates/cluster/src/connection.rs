@@ -3,14 +3,17 @@
 use std::fmt::Write;
 use std::io;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use sixfold_fs::{Client, Config, Locking};
 use sixfold_protocol::access::Role;
-use sixfold_protocol::timing::GOODBYE_PATIENCE;
 use sixfold_protocol::{InodeId, ServerId};
 use sixfold_transport::{SystemClock, random};
 
 use crate::{Access, Runtime, Volume};
+
+/// How long a client that is leaving waits for the kernel to take its goodbye messages.
+const GOODBYE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// How a client behaves.
 #[derive(Clone, Debug, Default)]

@@ -12,7 +12,7 @@ use futures::future::{join_all, select};
 use parking_lot::Mutex;
 use sixfold_log::COPY_BYTES;
 use sixfold_protocol::InodeId;
-use sixfold_protocol::timing::PAGE_WITHIN;
+use sixfold_protocol::timing::Timeout;
 
 use crate::Client;
 use crate::inode::{Attrs, Kind};
@@ -27,6 +27,8 @@ const UNREAD_PAGES_MAX: usize = 8;
 const READ_AHEAD_FILES: usize = 8;
 /// The most that is read ahead in one page. It is a quarter of the usual cache.
 const READ_AHEAD_BYTES_MAX: u64 = 16 << 20;
+/// How long a lookup waits for the attributes of the entries that were listed with its name.
+const PAGE_WITHIN: Timeout = Timeout::new(200, 3);
 
 #[derive(Default)]
 pub(crate) struct Listings {

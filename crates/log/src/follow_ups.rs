@@ -4,14 +4,17 @@
 //! inode, which gives the client a lease if it can, and the client's `stat` then costs no request.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::Reply;
-use sixfold_protocol::timing::FOLLOW_UP_MAX;
 use sixfold_protocol::{ClientId, InodeId, Instant};
 
 use crate::lessor::Asked;
 use crate::session::Sessions;
+
+/// The longest that an answer waits for the leases on the inodes that it names.
+const FOLLOW_UP_MAX: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(crate) struct FollowUps {

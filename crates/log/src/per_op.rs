@@ -4,14 +4,18 @@
 //! entry that marks the inode as being changed, the write, an entry that updates version and size, and unlock. The
 //! answer is kept from the caller until then, and nothing is cached from one operation to the next.
 
+use std::time::Duration;
+
 use futures::channel::oneshot::{self, Receiver, Sender};
-use sixfold_protocol::timing::PER_OP_UNLOCK_MAX;
 use sixfold_protocol::{InodeId, Instant, SET_SIZE, TermId, WRITE_QUORUM};
 
 use crate::call::Call;
 use crate::context::Context;
 use crate::inode::Inode;
 use crate::{Answer, Data, StateMachine};
+
+/// The result is committed already, so a slow unlock is not worth a long wait.
+const PER_OP_UNLOCK_MAX: Duration = Duration::from_millis(300);
 
 /// Where the inode answers a call, and where the caller listens.
 type Intercepted<T> = (Receiver<T>, Sender<T>);

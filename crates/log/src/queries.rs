@@ -1,14 +1,17 @@
 //! Questions to single servers, outside any lock.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::channel::oneshot;
 use sixfold_protocol::message::Request;
 use sixfold_protocol::query::{Answer, Query};
-use sixfold_protocol::timing::QUERY_MAX;
 use sixfold_protocol::{Instant, LogError, ServerId};
 
 use crate::session::Sessions;
+
+/// How long a query waits for its server.
+const QUERY_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Queries {

@@ -7,13 +7,15 @@
 use std::fmt;
 use std::time::Duration;
 
-use sixfold_protocol::timing::{SLOW_LINES_PERIOD, SLOW_REQUEST, STUCK_AFTER, TICK_GAP_MAX};
+use sixfold_protocol::timing::{SLOW_REQUEST, STUCK_AFTER, TICK_GAP_MAX};
 use sixfold_protocol::{ClientId, InodeId, Instant, OpId, SET_SIZE, ServerId};
 
 /// A trace tells this many waits apart, and adds up the rest.
 const WAITS_MAX: usize = 8;
 /// An outage makes every call slow, so only this many are logged in each period.
 const LINES_MAX: u32 = 10;
+/// A client logs a limited number of slow calls in this time.
+const SLOW_LINES_PERIOD: Duration = Duration::from_secs(10);
 
 /// What a call is waiting for.
 #[derive(Clone, Copy, PartialEq)]

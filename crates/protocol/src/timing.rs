@@ -1,7 +1,6 @@
-//! How long everything waits, and how those times depend on each other.
+//! The times on which a promise rests, or on which several modules must agree.
 //!
-//! The relations are at the end, where the compiler checks them. Only three kinds of time are set elsewhere: the
-//! transport's, which cannot see this crate; the store's `Options`, which tests vary; and the patience of the commands.
+//! Their relations are at the end, where the compiler checks them. Any other time is set in the module that uses it.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -17,7 +16,7 @@ pub struct Timeout {
 
 impl Timeout {
     /// A timeout of `least_millis`, or of `latencies` times the set's latency if that is longer.
-    const fn new(least_millis: u64, latencies: u32) -> Self {
+    pub const fn new(least_millis: u64, latencies: u32) -> Self {
         Self { least: millis(least_millis), latencies }
     }
 
@@ -70,10 +69,6 @@ pub const HOME_PINGS_PER_LEASE: u32 = 6;
 pub const LEASE_AFTER: Duration = secs(1);
 /// A client that has leases on only some parts of an inode asks again after this long, in case it can have the whole.
 pub const PART_LEASE_USED_FOR: Duration = secs(10);
-/// The longest that an answer waits for the leases on the inodes that it names.
-pub const FOLLOW_UP_MAX: Duration = millis(50);
-/// How often a home forgets the clients whose sessions have ended.
-pub const LESSEE_SWEEP_EVERY: Duration = secs(1);
 /// The longest that a client may trust its locks after asking a server whether they still stand.
 pub const LEASE_MAX: Duration = secs(2);
 /// A holder that has kept pinging but ignored a recall for this long loses its session.
@@ -128,10 +123,6 @@ pub const UNUSED_WATCH_MAX: Duration = secs(2);
 
 // Sessions and the failure detector.
 
-/// How long a client that is leaving waits for the kernel to take its goodbye messages.
-pub const GOODBYE_PATIENCE: Duration = secs(1);
-/// How long a query waits for its server.
-pub const QUERY_MAX: Duration = secs(10);
 /// A client that hears no server at all for this long is cut off, or has nothing to wait for.
 pub const CUT_OFF_AFTER: Duration = secs(1);
 /// A server that has said nothing for this long is pinged early if a call is held up.
@@ -144,15 +135,9 @@ pub const RECONNECT_AFTER: Duration = millis(200);
 pub const REAPPLY_AFTER: Duration = secs(5);
 /// Each call waits this long for a set that is short of servers, which rides out a restart.
 pub const OUTAGE_GRACE: Duration = secs(5);
-/// A change of names that begins this soon after one has waited in vain has probably been waiting behind it, in the kernel.
-pub const REFUSAL_REPEATED_FOR: Duration = millis(100);
 /// Higher latencies stretch no timeout further, so that a recalled holder releases before the servers revoke its
 /// grants.
 pub const LATENCY_MAX: Duration = millis(1500);
-/// A shorter round trip never counts as a spike.
-pub const SPIKE_MIN: Duration = millis(100);
-/// Whatever a round trip takes beyond this is a queue, even if no pong has ever been quicker, unless it is steady.
-pub const DISTANCE_MAX: Duration = millis(200);
 /// A server that was overloaded when it was last heard is taken to be working through its queue for this long.
 pub const SWAMPED_MAX: Duration = secs(15);
 /// A server is overloaded while its queueing delay stays above this.
@@ -166,20 +151,12 @@ pub const SUSPECT_AFTER: Timeout = Timeout::new(250, 3);
 /// if all are silent, this client is probably the slow one. A client inside a server whose peers fall silent together
 /// waits only for [`HOSTED_LEASE`].
 pub const SUSPECT_MORE_AFTER: Timeout = Timeout::new(1000, 3);
-/// The ping timeout for a server that has just had a standing queue.
-pub const SUSPECT_OVERLOADED_AFTER: Duration = secs(3);
 /// The connection to a suspect server is closed once a ping has been unanswered this long.
 pub const CLOSE_AFTER: Timeout = Timeout::new(3000, 6);
 /// A message from another server shows that this client is not deaf if it comes this long after the unanswered ping.
 pub const WITNESS_AFTER: Duration = millis(200);
 /// How often a verdict that depends on the other servers is reconsidered.
 pub const RECHECK_AFTER: Duration = millis(20);
-/// A connection under check has this long to come back, because a new session costs the client its grants.
-pub const CHECK_GRACE: Duration = millis(400);
-/// A write has usually sent its data this long after it began, unless it waits for something other than the link.
-pub const DRAINED_AFTER: Timeout = Timeout::new(200, 1);
-/// A client's link counts as full for this long after a server has said that a request is arriving slowly.
-pub const LINK_FULL_FOR: Duration = secs(5);
 /// How often a busy mount reports.
 pub const ACTIVITY_REPORT_EVERY: Duration = secs(1);
 /// How long a [`Peak`](crate::time::Peak) is remembered.
@@ -189,26 +166,14 @@ pub const SILENCE_MAX: Duration = secs(30);
 
 // Laggards.
 
-/// How often a server that has work probes its peers.
-pub const PROBE_EVERY: Duration = millis(50);
-/// The same for a server that has none.
-pub const PROBE_IDLE_EVERY: Duration = millis(200);
-/// In an overloaded set the pause doubles with each round, up to this, so that the probes do not add to the load.
-pub const PROBE_OVERLOADED_EVERY: Duration = secs(2);
 /// How long after a round of probes the peers are compared. While a peer's lag is changing, the next round follows at once.
 pub const PROBE_TICK: Duration = millis(20);
-/// A peer that is less than this behind the others is never late, however quick they are.
-pub const LAG_MIN: Duration = millis(10);
 /// A set counts as overloaded, and none of its servers as late, while probes queue this long at most of them.
 pub const STANDING_QUEUE_MIN: Duration = millis(1);
 /// A peer is reported once it has been late for this long.
 pub const LAG_MAX: Duration = millis(200);
-/// No peer is reported if another has lagged within this time.
-pub const LAG_ALONE_FOR: Duration = secs(1);
 /// How long a report outlasts the lag, at first and after several relapses.
 pub const REPORTED_FOR: Range<Duration> = secs(2)..secs(128);
-/// A peer has relapsed if it lags again this soon after a report has ended.
-pub const RELAPSE_WITHIN: Duration = secs(30);
 /// How long the home of a former laggard has to get its leases back, before clients return to it.
 pub const LAGGARD_RETURNS_AFTER: Duration = millis(400);
 
@@ -219,8 +184,6 @@ pub const ALONE_AFTER: Timeout = Timeout::new(1000, 6);
 /// If another client wants an inode sooner than this after its lock has moved to a client, the next one must have had the
 /// inode to itself for this long. So the lock does not keep moving to and fro.
 pub const LOCK_MOVE_PAYS_AFTER: Duration = secs(10);
-/// For this long after a home has given a lock up on its own advice, what that client had forwarded may still arrive.
-pub const STRAGGLERS_WITHIN: Duration = millis(5);
 /// Writes that are further apart than this on average are occasional, and are left to the home. Under a client's own lock
 /// each would be six packets, where the home needs one and shares its own with other clients' writes.
 pub const FREQUENT_WRITE_GAP: Duration = millis(50);
@@ -228,8 +191,6 @@ pub const FREQUENT_WRITE_GAP: Duration = millis(50);
 pub const ADVICE_LASTS: Duration = secs(2);
 /// A client that has turned to an inode's home to avoid a crowd stays there until it has had no call for this long.
 pub const CROWDED_FOR: Duration = secs(1);
-/// How long a client that has just connected to a set waits for an inode's usual home, before it turns to the next.
-pub const FIRST_PONG_WITHIN: Timeout = Timeout::new(100, 3);
 /// How long a home may take to start a call.
 pub const START_WITHIN: Duration = millis(2400);
 /// The same for a read, which does no harm by being late. If it were handed back, the home would drop its fetch.
@@ -238,14 +199,10 @@ pub const READ_WITHIN: Timeout = Timeout::new(2400, 7);
 pub const FORWARD_OVER_AFTER: Duration = millis(3000);
 /// A home that answers pings but not this call is given up on.
 pub const ANSWER_WITHIN: Timeout = Timeout::new(7000, 10);
-/// How long a home keeps a large operation that has come too late. The next try may be behind other large ones.
-pub const OPERATION_KEPT_FOR: Duration = secs(100);
 /// How long a home that has declined a call is passed over.
 pub const SHUN_FOR: Duration = secs(2);
 /// A server whose pong was queued for less than this can take more.
 pub const QUICK_PING: Duration = millis(100);
-/// A gate whose places have all been held for this long widens, unless its home is overloaded.
-pub const GATE_STUCK_AFTER: Duration = millis(500);
 
 // The leader of a log.
 
@@ -270,8 +227,6 @@ pub const IN_THE_WAY_MAX: Duration = DEAF_MAX.saturating_sub(secs(1));
 /// How long a quorum of grants waits for the rest. Those usually make a recovery needless, and let a write do without
 /// any one disk.
 pub const GRANTS_GRACE: Timeout = Timeout::new(50, 2);
-/// A writer does not wait for the grant of a server that is slower than this, by the latency of the other five.
-pub const LIMPS_FROM: Timeout = Timeout::new(5, 2);
 /// The furthest that a client dates a ticket ahead, to make up for the time that its request takes to arrive.
 pub const TICKET_LEAD_MAX: Duration = secs(5);
 /// A call that has taken this long may be waiting for a server that has stopped.
@@ -304,8 +259,6 @@ pub const LEADER_TICK: Duration = millis(50);
 pub const IDLE_AFTER: Duration = secs(5);
 /// A kept lock takes memory on six servers, so it must not outlast its use by much.
 pub const UNUSED_LOCK_MAX: Duration = secs(300);
-/// The result is committed already, so a slow unlock is not worth a long wait.
-pub const PER_OP_UNLOCK_MAX: Duration = millis(300);
 
 // The replica.
 
@@ -332,12 +285,6 @@ pub const GREET_EVERY: Duration = secs(2);
 /// A server that has heard too few peers for this long may have missed a revocation, and serves nobody. Mounts may
 /// still reach it, so this outlasts the reboot of a switch.
 pub const REVOCATIONS_KNOWN_FOR: Duration = secs(300);
-/// This long before that runs out, the server begins to ask its peers through its clients.
-pub const ROLL_CALL_AHEAD: Duration = secs(60);
-/// It turns to other clients this often.
-pub const ROLL_CALL_EVERY: Duration = millis(500);
-/// It then asks a new question, since an answer is news only as of the first time that its question was asked.
-pub const ROLL_CALL_LASTS: Duration = secs(10);
 /// The pause after a greeting that failed.
 pub const GREET_AGAIN_AFTER: Duration = millis(100);
 /// Long enough for an unlink to be resolved and its file collected as an orphan, or for the news that a log entry is
@@ -352,31 +299,14 @@ pub const GOSSIP_EVERY: Duration = secs(5);
 
 // Healing, garbage collection and the store.
 
-/// The rest between two passes of anti-entropy, while nothing is amiss.
-pub const ANTI_ENTROPY_EVERY: Duration = secs(10);
-/// How often anti-entropy checks whether it may go on.
-pub const ANTI_ENTROPY_POLL: Duration = millis(100);
 /// How often the healer checks whether what it has logged is synced.
 pub const SYNC_POLL: Duration = millis(1);
 /// The pause between two lines of the list of files that cannot be rebuilt. The log takes any line this often.
 pub const NAME_LOSSES_EVERY: Duration = secs(1);
 /// A wall clock that has moved so far against the steady clock has been set.
 pub const CLOCK_STEP_MIN: Duration = secs(1);
-/// How often quarantined copies are checked.
-pub const QUARANTINE_POLL: Duration = secs(1);
-/// How long a pass waits for prepared entries to be committed or dropped. That outlasts a dead holder.
-pub const SETTLE_WITHIN: Duration = secs(10);
-/// An inode counts as ruined once its repair has failed for this many of garbage collection's grace periods, although no
-/// server is missing or impaired. That is 20 s in an idle set.
-pub const RUINED_AFTER_GRACE_PERIODS: u32 = 8;
 /// The pause after a repair that failed.
 pub const REPAIR_RETRY_AFTER: Duration = millis(100);
-/// The pause after each batch of tombstones, which leaves the servers time for their clients.
-pub const TOMBSTONE_PAUSE: Duration = millis(100);
-/// The pause if none of them could be erased, as when a peer is still catching up.
-pub const TOMBSTONE_LONG_PAUSE: Duration = secs(2);
-/// How often to check whether there are tombstones, and whether all peers are back.
-pub const TOMBSTONE_POLL: Duration = millis(500);
 /// The pause between two rounds of garbage collection.
 pub const GC_ROUND: Duration = millis(250);
 /// Each of the six servers waits this much longer than the one before it, so that usually only one does the work.
@@ -385,10 +315,6 @@ pub const GC_STAGGER: Duration = millis(400);
 pub const GC_GRACE: Timeout = Timeout::new(2500, 16);
 /// How long it leaves a prepared entry to a writer that is alive and still holds the lock.
 pub const SLOW_ENTRY_MAX: Duration = secs(60);
-/// How long a job that found the disk full waits before it is tried again.
-pub const DISK_FULL_RETRY_AFTER: Duration = secs(1);
-/// A step of the scrub reads this much time's share of bytes.
-pub const SCRUB_STEP: Duration = millis(100);
 
 // The file system.
 
@@ -418,10 +344,6 @@ pub const TALLY_PATIENCE: Duration = millis(500);
 pub const RESERVE_WITHIN: Timeout = Timeout::new(2000, 10);
 /// The same, once every home has declined. None of them is asked again for [`SHUN_FOR`].
 pub const RESERVE_DECLINED_WITHIN: Timeout = Timeout::new(250, 3);
-/// How long a lookup waits for the attributes of the entries that were listed with its name.
-pub const PAGE_WITHIN: Timeout = Timeout::new(200, 3);
-/// What a lookup has found is taken for the name's entry in a change that begins within this time.
-pub const HINT_USED_FOR: Duration = secs(1);
 
 // The mount.
 
@@ -500,15 +422,11 @@ pub const TRACE_AFTER: Duration = millis(50);
 pub const STUCK_AFTER: Duration = secs(10);
 /// Ticks that are further apart than this show that the process itself was stopped or starved.
 pub const TICK_GAP_MAX: Duration = millis(500);
-/// A client logs a limited number of slow calls in this time.
-pub const SLOW_LINES_PERIOD: Duration = secs(10);
 /// A request that takes longer than this is logged, with its steps and whom it waited for.
 pub const SLOW_REQUEST: Duration = secs(1);
 /// A server explains a wait once it has lasted this long. That is less than a slow request, which can wait in several
 /// places.
 pub const SLOW_WAIT: Duration = millis(500);
-/// A server logs a limited number of slow waits of each kind in this time.
-pub const SLOW_WAITS_PERIOD: Duration = secs(10);
 
 const _: () = {
     const fn ms(time: Duration) -> u128 {

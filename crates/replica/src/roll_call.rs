@@ -4,15 +4,22 @@
 //! peers. So it has them fetch each peer's signed word on which description of the volume that peer goes by. A peer with
 //! no newer one counts as heard. A revoked client cannot help itself that way, since the peers that know of it say so.
 
+use std::time::Duration;
+
 use sixfold_protocol::message::InodeReply;
 use sixfold_protocol::relay::{Finding, Question, Signed, Subject};
-use sixfold_protocol::timing::{ROLL_CALL_AHEAD, ROLL_CALL_EVERY, ROLL_CALL_LASTS};
 use sixfold_protocol::{InodeId, Instant, ServerId};
 
 use crate::context::Context;
 
 /// How many clients are asked at a time. The others have their turn if these bring too few answers.
 const CARRIERS_MAX: usize = 16;
+/// This long before its knowledge of revocations runs out, the server begins to ask its peers through its clients.
+const ROLL_CALL_AHEAD: Duration = Duration::from_secs(60);
+/// It turns to other clients this often.
+const ROLL_CALL_EVERY: Duration = Duration::from_millis(500);
+/// It then asks a new question, since an answer is news only as of the first time that its question was asked.
+const ROLL_CALL_LASTS: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct RollCall {

@@ -6,9 +6,11 @@
 use std::time::Duration;
 
 use sixfold_protocol::Instant;
-use sixfold_protocol::timing::{SLOW_WAIT, SLOW_WAITS_PERIOD};
+use sixfold_protocol::timing::SLOW_WAIT;
 
 const LINES_MAX: u64 = 10;
+/// A server logs a limited number of slow waits of each kind in this time.
+const SLOW_WAITS_PERIOD: Duration = Duration::from_secs(10);
 
 /// What has waited. Each kind has its own allowance, because one stuck sync delays thousands of requests, and their
 /// lines must not crowd out the line about the sync.

@@ -7,13 +7,13 @@
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use sixfold_fs::{Client, ops};
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::machine::{Action, Event, LinkId, Machine, Sixfold};
 use sixfold_protocol::message::{Forward, Forwarded, InodeReply, InodeRequest, Reply, Request};
-use sixfold_protocol::timing::{LESSEE_SWEEP_EVERY, OPERATION_KEPT_FOR};
 use sixfold_protocol::{InodeId, Instant, OpId, SetId, unless_planted, wire};
 use sixfold_replica::{Limits, OpenSessions, ReplicaServer};
 
@@ -23,6 +23,10 @@ const FORWARD_BYTES: usize = 4096;
 const KEPT_BYTES_MIN: usize = 8 << 10;
 /// The answer to a request that has not even been queued, and may be sent again.
 const NOT_TAKEN: Forwarded = Forwarded::Late { in_doubt: false, has_moved: false };
+/// How often a home forgets the clients whose sessions have ended.
+const LESSEE_SWEEP_EVERY: Duration = Duration::from_secs(1);
+/// How long a home keeps a large operation that has come too late. The next try may be behind other large ones.
+const OPERATION_KEPT_FOR: Duration = Duration::from_secs(100);
 
 /// A server's home. Its replies go out on that server's links.
 pub struct Home {

@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sixfold_protocol::Instant;
-use sixfold_protocol::timing::DISK_FULL_RETRY_AFTER;
 
 use crate::Options;
 use crate::checkpoint::Checkpoint;
 use crate::extent_store::ExtentStore;
 use crate::job::StoreWork;
 use crate::memtable::Memtable;
+
+/// How long a job that found the disk full waits before it is tried again.
+const DISK_FULL_RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// Says when the active memtable has been idle, or has held changes, for long enough to be checkpointed.
 #[derive(Default)]

@@ -11,11 +11,11 @@
 //! been overwritten with no memtable left to show it, so nothing from that step is moved.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use sixfold_protocol::entry::{Extent, FragmentRange};
 use sixfold_protocol::runs::Fragments;
-use sixfold_protocol::timing::SCRUB_STEP;
 use sixfold_protocol::{FRAGMENT, InodeId, Instant};
 
 use crate::disk::{BLOCK, Cache};
@@ -39,6 +39,8 @@ const REPACK_ROW_BYTES: u64 = 256;
 /// dead blocks. So repacking moves at most 16 bytes for each that it frees.
 const REGION_BLOCKS: u64 = 32;
 const REGION_STRANDED_MAX: u64 = 2 * BLOCK;
+/// A step of the scrub reads this much time's share of bytes.
+const SCRUB_STEP: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Scrubber {

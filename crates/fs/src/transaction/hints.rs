@@ -3,8 +3,9 @@
 //! The kernel looks a name up just before it asks for that name to be removed or renamed, and a second lookup would cost a
 //! round trip. A hint may be wrong in any way, because the directory checks it when it votes.
 
+use std::time::Duration;
+
 use parking_lot::Mutex;
-use sixfold_protocol::timing::HINT_USED_FOR;
 use sixfold_protocol::{InodeId, Instant};
 
 use super::Place;
@@ -13,6 +14,8 @@ use crate::item::{DirEntry, position_of};
 
 /// Enough that the paths of a few dozen threads seldom push each other's last names out.
 const HINTS: usize = 512;
+/// What a lookup has found is taken for the name's entry in a change that begins within this time.
+const HINT_USED_FOR: Duration = Duration::from_secs(1);
 
 /// Each name has one cell, which it shares with others.
 pub(crate) struct Hints(Mutex<Vec<Option<Hint>>>);

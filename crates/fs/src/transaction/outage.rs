@@ -3,11 +3,16 @@
 //! The kernel locks a directory for a whole change, so each change that waits for servers keeps the directory's readers and its
 //! other writers waiting too. If all of those waited afresh, a listing would take as many waits as there are writers.
 
+use std::time::Duration;
+
 use parking_lot::Mutex;
-use sixfold_protocol::timing::{RECHECK_AFTER, RECONNECT_AFTER, REFUSAL_REPEATED_FOR};
+use sixfold_protocol::timing::{RECHECK_AFTER, RECONNECT_AFTER};
 use sixfold_protocol::{Instant, LogError, SetId};
 
 use crate::{Client, Error, Result};
+
+/// A change of names that begins this soon after one has waited in vain has probably been waiting behind it, in the kernel.
+const REFUSAL_REPEATED_FOR: Duration = Duration::from_millis(100);
 
 /// When a change of names was last refused because a set was read-only, and which set.
 #[derive(Default)]

@@ -9,7 +9,7 @@ use sixfold_protocol::item::Key;
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::timing::{
     ADVICE_LASTS, ALONE_AFTER, FREQUENT_WRITE_GAP, LEASE_AFTER, LOCK_MOVE_PAYS_AFTER, PART_LEASE_USED_FOR,
-    START_WITHIN, STRAGGLERS_WITHIN,
+    START_WITHIN,
 };
 use sixfold_protocol::{ClientId, InodeId, Instant, STRIPE};
 
@@ -23,6 +23,8 @@ use crate::{Data, StateMachine};
 const WRITES_AHEAD_MIN: u32 = 7;
 /// Of data that remote callers append to, a home keeps this many bytes. Readers follow the end.
 const TAIL_BYTES: u64 = 1 << 20;
+/// For this long after a home has given a lock up on its own advice, what that client had forwarded may still arrive.
+const STRAGGLERS_WITHIN: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(super) struct Usage {

@@ -1,9 +1,12 @@
 //! Flow control: the credit that fetches, writes and forwarded calls spend, and whose turn comes next.
 
-use sixfold_protocol::timing::{DRAINED_AFTER, LEASE_MAX};
+use sixfold_protocol::timing::{LEASE_MAX, Timeout};
 use sixfold_protocol::{DATA_FRAGMENTS, InodeId, Instant, ServerId, SetId, WRITE_QUORUM};
 
 use super::{Class, Session, Sessions, Spent, State};
+
+/// A write has usually sent its data this long after it began, unless it waits for something other than the link.
+const DRAINED_AFTER: Timeout = Timeout::new(200, 1);
 
 impl Sessions {
     /// Spends credit on a fetch, and returns whether there was enough. A session that is not open sends nothing anyway.

@@ -15,11 +15,12 @@ use futures::channel::oneshot::{self, Receiver, Sender};
 use hashlink::LinkedHashMap;
 use sixfold_protocol::hash::KeyedHasher;
 use sixfold_protocol::message::Mode;
-use sixfold_protocol::timing::GATE_STUCK_AFTER;
 use sixfold_protocol::{InodeId, Instant, LogError};
 
 /// The width of a gate that nothing has waited at lately.
 const WIDTH_AT_REST: usize = 4;
+/// A gate whose places have all been held for this long widens, unless its home is overloaded.
+const GATE_STUCK_AFTER: Duration = Duration::from_millis(500);
 
 /// What waiting work is told: that it has a place, or why it must fail. If nothing, it must choose a gate again.
 pub(crate) type GateVerdict = Result<(), LogError>;

@@ -3,11 +3,16 @@
 use std::time::Duration;
 
 use sixfold_protocol::message::Mode;
-use sixfold_protocol::timing::{FIRST_PONG_WITHIN, LIMPS_FROM, OUTAGE_GRACE, Timeout};
+use sixfold_protocol::timing::{OUTAGE_GRACE, Timeout};
 use sixfold_protocol::{InodeId, Instant, LogError, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
 use super::latency::SetLatency;
 use super::{QUORUMS, Session, Sessions, State};
+
+/// How long a client that has just connected to a set waits for an inode's usual home, before it turns to the next.
+const FIRST_PONG_WITHIN: Timeout = Timeout::new(100, 3);
+/// A writer does not wait for the grant of a server that is slower than this, by the latency of the other five.
+const LIMPS_FROM: Timeout = Timeout::new(5, 2);
 
 /// What an operation needs room for.
 #[derive(Clone, Copy)]

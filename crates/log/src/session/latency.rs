@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use sixfold_protocol::time::Peak;
 use sixfold_protocol::timing::{
-    DISTANCE_MAX, HANGS_AFTER, LATENCY_MAX, QUEUE_MAX, QUICK_PING, SPIKE_MIN, STANDING_QUEUE_MIN, Timeout,
+    HANGS_AFTER, LATENCY_MAX, QUEUE_MAX, QUICK_PING, STANDING_QUEUE_MIN, Timeout,
 };
 use sixfold_protocol::{Instant, SET_SIZE, WRITE_QUORUM};
 
@@ -25,6 +25,10 @@ const REST_TIMES: u32 = 6;
 const REPORTED_TIMES: u32 = 2;
 /// A queue does not keep this many round trips in a row within a sixteenth of the first. Distance does.
 const STEADY_PONGS: u32 = 8;
+/// A shorter round trip never counts as a spike.
+const SPIKE_MIN: Duration = Duration::from_millis(100);
+/// Whatever a round trip takes beyond this is a queue, even if no pong has ever been quicker, unless it is steady.
+const DISTANCE_MAX: Duration = Duration::from_millis(200);
 
 /// What one server's pongs have shown.
 #[derive(Default)]

@@ -7,8 +7,13 @@
 //! 2. It is **suspect**, and no quorum counts on it.
 //! 3. Its connection is closed, which drops all that was queued for it.
 
+use std::time::Duration;
+
 use sixfold_protocol::Instant;
-use sixfold_protocol::timing::{CHECK_GRACE, RECHECK_AFTER, SUSPECT_AFTER, Timeout};
+use sixfold_protocol::timing::{RECHECK_AFTER, SUSPECT_AFTER, Timeout};
+
+/// A connection under check has this long to come back, because a new session costs the client its grants.
+const CHECK_GRACE: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Liveness {

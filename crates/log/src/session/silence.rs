@@ -1,15 +1,22 @@
 //! Noticing that a server has stopped: pings, and the stages from an unanswered one to a closed connection.
 
+use std::time::Duration;
+
 use sixfold_protocol::machine::Action;
 use sixfold_protocol::message::{Lease, Request};
 use sixfold_protocol::timing::{
-    CLOSE_AFTER, CUT_OFF_AFTER, HOSTED_LEASE, LINK_FULL_FOR, PROBE_AFTER, RECHECK_AFTER, SILENCE_MAX,
-    SILENT_AFTER, SUSPECT_MORE_AFTER, SUSPECT_OVERLOADED_AFTER, WITNESS_AFTER,
+    CLOSE_AFTER, CUT_OFF_AFTER, HOSTED_LEASE, PROBE_AFTER, RECHECK_AFTER, SILENCE_MAX, SILENT_AFTER,
+    SUSPECT_MORE_AFTER, WITNESS_AFTER,
 };
 use sixfold_protocol::{Instant, ServerId, WRITE_QUORUM, is_planted};
 
 use super::liveness::Liveness;
 use super::{Session, Sessions, State};
+
+/// The ping timeout for a server that has just had a standing queue.
+const SUSPECT_OVERLOADED_AFTER: Duration = Duration::from_secs(3);
+/// A client's link counts as full for this long after a server has said that a request is arriving slowly.
+const LINK_FULL_FOR: Duration = Duration::from_secs(5);
 
 impl Sessions {
     /// Finds out soon whether a call that is held up is waiting for a server that has stopped.

@@ -7,6 +7,7 @@
 //! A pass relies on intact peers only, except in a salvage, which needs all five peers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
 use sixfold_protocol::entry::ReplicaState;
@@ -14,7 +15,7 @@ use sixfold_protocol::generation::Loss;
 use sixfold_protocol::inventory::{Cursor, Page, Scope};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::salvage::Step;
-use sixfold_protocol::timing::{ANTI_ENTROPY_EVERY, ANTI_ENTROPY_POLL, SETTLE_WITHIN, rest_after};
+use sixfold_protocol::timing::rest_after;
 use sixfold_protocol::{InodeId, SET_SIZE, ServerId, Version};
 
 use super::backlog::REPAIRS_MAX;
@@ -22,6 +23,13 @@ use super::repair::{Found, has_no_trace, may_be_committed};
 use super::{Healer, Result, RetryReason};
 use crate::peering::{Peering, WITNESSES_MIN};
 use crate::sync_point::SyncPoint;
+
+/// The rest between two passes of anti-entropy, while nothing is amiss.
+const ANTI_ENTROPY_EVERY: Duration = Duration::from_secs(10);
+/// How often anti-entropy checks whether it may go on.
+const ANTI_ENTROPY_POLL: Duration = Duration::from_millis(100);
+/// How long a pass waits for prepared entries to be committed or dropped. That outlasts a dead holder.
+const SETTLE_WITHIN: Duration = Duration::from_secs(10);
 
 /// By peer, the buckets in which it differs from this server.
 type Differing = BTreeMap<ServerId, BTreeSet<u16>>;

@@ -16,10 +16,11 @@
 //! that an inode exists, and are restored only if it outlives the salvage without them. A salvage that rejects no store
 //! has chosen no side, and so forgets too.
 
+use std::time::Duration;
+
 use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::query::INSPECT_MAX;
 use sixfold_protocol::salvage::Step;
-use sixfold_protocol::timing::QUARANTINE_POLL;
 use sixfold_protocol::{InodeId, Version, is_planted};
 use sixfold_store::WalRecord;
 
@@ -31,6 +32,8 @@ use crate::node::Local;
 /// entry that arrived late. Beyond this many in one run, the peers are more likely to be wrong than the store is,
 /// so it keeps its copies.
 const QUARANTINES_MAX: u64 = 1000;
+/// How often quarantined copies are checked.
+const QUARANTINE_POLL: Duration = Duration::from_secs(1);
 
 /// Puts a copy in quarantine. Returns false if it has to stay as it is.
 pub(super) fn quarantine(local: &mut Local, inode: InodeId) -> crate::Result<bool> {

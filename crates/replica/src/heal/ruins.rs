@@ -10,12 +10,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sixfold_protocol::entry::ReplicaState;
-use sixfold_protocol::timing::{RUINED_AFTER_GRACE_PERIODS, SLOW_ENTRY_MAX};
+use sixfold_protocol::timing::SLOW_ENTRY_MAX;
 use sixfold_protocol::{DATA_FRAGMENTS, InodeId, Instant, SET_SIZE, Version};
 use sixfold_store::WalRecord;
 
 use super::repair::whole;
 use super::{Healer, Result, RetryReason, View};
+
+/// An inode counts as ruined once its repair has failed for this many of garbage collection's grace periods, although no
+/// server is missing or impaired. That is 20 s in an idle set.
+const RUINED_AFTER_GRACE_PERIODS: u32 = 8;
 
 /// The inodes on which the passes have been failing for no fault of any server.
 #[derive(Default)]

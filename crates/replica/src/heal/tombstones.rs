@@ -4,9 +4,10 @@
 //! the inode. Until then a peer may hold a live copy, and needs the tombstone to learn of the deletion. So while a
 //! peer is down this task does nothing at all, and the tombstones wait in the store's queue, on disk.
 
+use std::time::Duration;
+
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::INSPECT_MAX;
-use sixfold_protocol::timing::{TOMBSTONE_LONG_PAUSE, TOMBSTONE_PAUSE, TOMBSTONE_POLL};
 use sixfold_protocol::{FORGETFUL_MAX, InodeId, SET_SIZE, Version, unless_planted};
 use sixfold_store::WalRecord;
 
@@ -15,6 +16,12 @@ use super::{Healer, Result, View};
 
 /// How many tombstones are in memory at once.
 const BATCH: usize = 32 * INSPECT_MAX;
+/// The pause after each batch of tombstones, which leaves the servers time for their clients.
+const TOMBSTONE_PAUSE: Duration = Duration::from_millis(100);
+/// The pause if none of them could be erased, as when a peer is still catching up.
+const TOMBSTONE_LONG_PAUSE: Duration = Duration::from_secs(2);
+/// How often to check whether there are tombstones, and whether all peers are back.
+const TOMBSTONE_POLL: Duration = Duration::from_millis(500);
 
 impl Healer {
     pub(super) async fn erase_tombstones_for_ever(self) {

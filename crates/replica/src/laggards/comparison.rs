@@ -9,10 +9,7 @@ use std::time::Duration;
 
 use sixfold_protocol::query::Answer;
 use sixfold_protocol::time::Peak;
-use sixfold_protocol::timing::{
-    IDLE_AFTER, LAG_ALONE_FOR, LAG_MAX, LAG_MIN, PROBE_EVERY, PROBE_IDLE_EVERY, PROBE_OVERLOADED_EVERY,
-    PROBE_TICK, RELAPSE_WITHIN, REPORTED_FOR, STANDING_QUEUE_MIN,
-};
+use sixfold_protocol::timing::{IDLE_AFTER, LAG_MAX, PROBE_TICK, REPORTED_FOR, STANDING_QUEUE_MIN};
 use sixfold_protocol::{BootId, Instant, SET_SIZE, ServerId};
 
 /// A peer is late while a round trip or a sync takes this many times the longest that the median peer has lately taken.
@@ -21,6 +18,18 @@ const LATE_TIMES: u32 = 3;
 const DRAIN_DIVISOR: u32 = 4;
 /// Each relapse makes a report last this many times as long. A starved server is quick whenever it has no work.
 const RELAPSE_TIMES: u32 = 4;
+/// How often a server that has work probes its peers.
+const PROBE_EVERY: Duration = Duration::from_millis(50);
+/// The same for a server that has none.
+const PROBE_IDLE_EVERY: Duration = Duration::from_millis(200);
+/// In an overloaded set the pause doubles with each round, up to this, so that the probes do not add to the load.
+const PROBE_OVERLOADED_EVERY: Duration = Duration::from_secs(2);
+/// A peer that is less than this behind the others is never late, however quick they are.
+const LAG_MIN: Duration = Duration::from_millis(10);
+/// No peer is reported if another has lagged within this time.
+const LAG_ALONE_FOR: Duration = Duration::from_secs(1);
+/// A peer has relapsed if it lags again this soon after a report has ended.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(30);
 
 pub(super) struct Comparison {
     peers: BTreeMap<ServerId, Peer>,

@@ -1,4 +1,4 @@
-# Shared by ./quickstart, ./check and .ci/run: installs what is missing if it may, and names it if not.
+# Shared by ./quickstart, ./check, scripts/lint and .ci/run: installs what is missing if it may, and names it if not.
 
 fail() {
   printf '%s: %s\n' "${0##*/}" "$*" >&2
@@ -12,16 +12,16 @@ is_root() { [ "$(id -u)" = 0 ]; }
 # Runs a command as root, unless that would need a password.
 as_root() { if is_root; then "$@"; else has sudo && sudo --non-interactive "$@"; fi; }
 
-# Usage: need PROGRAM DEBIAN-PACKAGE...
-need() {
-  local program=$1
-  shift
-  has "$program" && return
-  echo "Installing $*, for $program." >&2
-  has apt-get && as_root apt-get update -qq >&2 &&
-    as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends "$@" >&2 ||
-    fail "$program is missing. On Debian: sudo apt-get install $*"
+install_packages() {
+  echo "Installing $*." >&2
+  if ! { has apt-get && as_root apt-get update -qq &&
+    as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends "$@"; } >&2; then
+    fail "some programs are missing. On Debian: sudo apt-get install $*"
+  fi
 }
+
+# Usage: need PROGRAM DEBIAN-PACKAGE...
+need() { has "$1" || install_packages "${@:2}"; }
 
 need_rust() {
   local oldest=1.95 found
@@ -38,4 +38,38 @@ need_fuse() {
   [ -e /dev/fuse ] || as_root modprobe fuse 2>/dev/null ||
     fail "/dev/fuse is missing. Run 'sudo modprobe fuse', or start the container with --device /dev/fuse --cap-add SYS_ADMIN"
   [ -w /dev/fuse ] || fail "you may not use /dev/fuse. Run this as root, or: sudo chmod 666 /dev/fuse"
+}
+
+need_test_programs() {
+  local pair missing=()
+  # An ordinary user's path lacks mkfs and ip.
+  PATH=$PATH:/usr/sbin:/sbin
+  # Each is a program, with its Debian package if that has another name.
+  for pair in dpkg-deb:dpkg fio fusermount3:fuse3 git ip:iproute2 make mkfs.ext4:e2fsprogs mkfs.xfs:xfsprogs mount \
+    prometheus ps:procps python3 rsync script:bsdutils setfattr:attr sqlite3 strace strip:binutils tmux \
+    unshare:util-linux xz:xz-utils; do
+    has "${pair%:*}" || missing+=("${pair#*:}")
+  done
+  [ ${#missing[@]} = 0 ] || install_packages "${missing[@]}"
+  # Until Debian 13, it came with Prometheus.
+  need promtool promtool
+}
+
+# Usage: need_crate NAME VERSION
+need_crate() {
+  PATH=$PATH:$PWD/target/tools/bin
+  has "$1" || cargo install --locked --root target/tools "$1@$2"
+}
+
+# Their versions are fixed, since each release finds new faults.
+need_python_linters() {
+  local folder=$PWD/target/tools/python
+  need python3 python3
+  if ! cmp --silent scripts/linters.txt "$folder/linters.txt"; then
+    python3 -c 'import ensurepip' 2>/dev/null || install_packages python3-venv
+    python3 -m venv "$folder"
+    "$folder/bin/pip" install --quiet --disable-pip-version-check --requirement scripts/linters.txt
+    cp scripts/linters.txt "$folder"
+  fi
+  PATH=$folder/bin:$PATH
 }

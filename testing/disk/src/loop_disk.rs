@@ -31,6 +31,14 @@ impl LoopDisk {
     }
 
     fn new(mkfs: &mut Command) -> Option<Self> {
+        let disk = Self::make(mkfs);
+        if disk.is_none() {
+            eprintln!("skipped: this test needs root, loop devices and {}", mkfs.get_program().display());
+        }
+        disk
+    }
+
+    fn make(mkfs: &mut Command) -> Option<Self> {
         if !rustix::process::geteuid().is_root() || !Path::new("/dev/loop-control").exists() {
             return None;
         }

@@ -4,6 +4,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, lchown, symlink};
 use std::path::Path;
 
+use crate::posix::may_switch_user;
 use crate::support::{BASE_PORT, Cluster, sixfold};
 
 const NOBODY: Option<u32> = Some(65534);
@@ -31,7 +32,7 @@ fn a_folder_that_others_may_write_to_is_refused_and_so_is_one_beneath_it() {
 
 #[test]
 fn root_refuses_another_users_folder_or_link_anywhere_on_the_way() {
-    if !rustix::process::geteuid().is_root() {
+    if !may_switch_user() {
         return;
     }
     let place = Cluster::planned();
@@ -57,7 +58,7 @@ fn root_refuses_another_users_folder_or_link_anywhere_on_the_way() {
 /// The owner of such a folder can swap the store for one whose files are links, and root would write through them.
 #[test]
 fn a_server_that_root_starts_by_hand_refuses_another_users_data_folder() {
-    if !rustix::process::geteuid().is_root() {
+    if !may_switch_user() {
         return;
     }
     let cluster = Cluster::up("--sets 1 --mounts 0");
@@ -71,7 +72,7 @@ fn a_server_that_root_starts_by_hand_refuses_another_users_data_folder() {
 /// Each command gets a sound path but for one thing, and must name that thing.
 #[test]
 fn no_command_of_roots_goes_by_a_path_that_another_user_controls() {
-    if !rustix::process::geteuid().is_root() {
+    if !may_switch_user() {
         return;
     }
     let place = Cluster::planned();

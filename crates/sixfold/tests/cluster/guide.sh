@@ -1,4 +1,5 @@
 #!/usr/bin/env bash
+# shellcheck disable=SC2033 # Here ssh is a function, which can call other functions.
 # Runs the commands of docs/DEPLOYMENT.md as they stand, with two clients working throughout the changes.
 #
 # Each machine is a set of namespaces with the package unpacked in it. Only ssh, scp and systemctl are stand-ins.

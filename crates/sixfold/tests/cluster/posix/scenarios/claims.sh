@@ -7,8 +7,8 @@ REFUSED="mv: cannot (move|overwrite) .*: Directory not empty|mv: cannot overwrit
 claim_jobs() {
   for job in $JOBS; do
     # Nobody can win this way, since `done` is not empty.
-    if ((job % 5 == 0)); then tolerate "$LOST|$REFUSED" mv -T queue/$job done; fi
-    if attempt "$LOST" mv queue/$job done; then echo $job >>claimed; fi
+    if ((job % 5 == 0)); then tolerate "$LOST|$REFUSED" mv -T queue/$job "done"; fi
+    if attempt "$LOST" mv queue/$job "done"; then echo $job >>claimed; fi
   done
 }
 

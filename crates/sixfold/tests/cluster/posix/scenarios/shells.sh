@@ -61,7 +61,7 @@ for job in "${!FIRST_USES[@]}"; do
   exec {held}<&-
 
   # The shell's own machine moves it on.
-  on a mv $new done
+  on a mv $new "done"
   tell "after $use and a second move" 'env pwd -P' /tmp/a/done/$job
   expect "the tmpfs after $use and a second move" "$(ls a/done/$job/scratch)" mounted
   expect "job $job on c" "$(cat c/done/$job/{log,result})" $'early\nlate\nmade'

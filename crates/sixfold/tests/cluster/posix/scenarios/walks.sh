@@ -6,7 +6,8 @@ FLEETING=".*/(job|note).*"
 GONE="$FLEETING: $ENOENT"
 
 move_job() {
-  local stages=($STAGES)
+  local stages
+  read -ra stages <<<"$STAGES"
   mv tree/${stages[(ROUND - 1) % 3]}/job tree/${stages[ROUND % 3]}
 }
 

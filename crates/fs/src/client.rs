@@ -1,5 +1,6 @@
 //! The handle through which programs use a volume. Its calls are in `file`, `lookup`, `names`, `rename` and `repair`.
 
+mod allocate;
 mod file;
 mod lookup;
 mod names;

@@ -30,6 +30,8 @@ pub struct InodeState {
     pub tx_records: Vec<TxRecord>,
     /// How many of the inode's items are [`LockRecord`]s.
     pub file_locks: u32,
+    /// How many of those have [lapsed](LockRecord::lapsed_at), if any have.
+    pub lapsed_locks: Option<u32>,
     /// Only a set's counter of inode numbers has this.
     pub numbering: Option<Box<Numbering>>,
     /// The `seq` after which this leader last changed the mode, owner or group. It is not stored.
@@ -79,11 +81,15 @@ impl InodeState {
             Life::Alive(attrs) => (metadata::Life::Alive, attrs.size, attrs.stripes, attrs.links),
             Life::Gone => (metadata::Life::Gone, 0, 0, 0),
         };
-        let is_settled =
-            links > 0 && self.intents.is_empty() && self.tx_records.is_empty() && self.file_locks == 0;
+        let is_locked = self.is_locked();
+        let is_settled = links > 0 && self.intents.is_empty() && self.tx_records.is_empty() && !is_locked;
         let is_dying = links == 1 && self.edits().any(|edit| matches!(edit, Edit::Unlink(_)));
-        let is_locked = self.file_locks > 0;
         Metadata { life, length, stripes, low_water_mark: 0, is_settled, is_dying, is_locked, state }
+    }
+
+    /// Whether a file lock is held or waited for by a client that has not fallen silent.
+    pub fn is_locked(&self) -> bool {
+        self.file_locks > self.lapsed_locks.unwrap_or(0)
     }
 
     /// The attributes, if the inode is alive.
@@ -296,8 +302,7 @@ impl FileLock {
     }
 }
 
-/// An item with the locks that one owner holds on a file, or with one lock that it waits for. Its key is their
-/// [`id`](FileLock::id).
+/// An item with the locks that one owner holds on a file, or with one lock that it waits for.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct LockRecord {
     /// The fencing token: the serial that the record first had. It lasts until the owner has unlocked its last byte.
@@ -306,6 +311,9 @@ pub struct LockRecord {
     pub place: Option<u64>,
     /// There is at least one, and all have the same owner and serial.
     pub locks: Vec<FileLock>,
+    /// When the servers found that its client had fallen silent, or had given the serial up. Locks that have
+    /// **lapsed** keep no other client out, but stay their owner's until one asks for them.
+    pub lapsed_at: Option<WallTime>,
 }
 
 /// What has come of a request that waits for a lock.

@@ -16,7 +16,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use sixfold_fs::Client;
 use sixfold_fs::inode::{InodeState, Life};
-use sixfold_fs::ops::{CollectOrphan, Hold, RevokeFileLocks};
+use sixfold_fs::ops::{CollectOrphan, Hold, LapseFileLocks};
 use sixfold_fs::transaction::{conclude, resolve_abandoned};
 use sixfold_log::recovery::is_in_sync;
 use sixfold_protocol::query::Inspected;
@@ -37,7 +37,7 @@ pub(crate) struct GarbageCollector {
 enum Step {
     Recover,
     CollectOrphan,
-    RevokeFileLocks,
+    LapseFileLocks,
     FinishTransactions,
 }
 
@@ -137,15 +137,15 @@ impl GarbageCollector {
                 && peers().filter(|view| view.absent.contains(owner)).count() >= READ_QUORUM
         };
         let absent = now.locks.iter().filter(|lock| is_absent(&lock.client)).copied();
-        let revoked: BTreeSet<_> = absent
+        let lapsed: BTreeSet<_> = absent
             .filter(|_| !is_planted!("never-revoke-a-silent-clients-locks"))
             .chain(now.given_up.iter().copied())
             .collect();
-        if !revoked.is_empty() {
+        if !lapsed.is_empty() {
             steps.extend(self.begin(
                 inode,
-                Step::RevokeFileLocks,
-                client.apply(inode, RevokeFileLocks(revoked)),
+                Step::LapseFileLocks,
+                client.apply(inode, LapseFileLocks(lapsed)),
             ));
         }
         let transactions = self.finish_transactions(inode, &before, &after, present);

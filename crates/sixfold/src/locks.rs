@@ -158,7 +158,9 @@ fn held_file_locks(survey: &Survey, server: ServerId, inode: InodeId, version: V
         && page.end > keys.start
     {
         let records = page.items.iter().flat_map(|(_, value)| wire::decode::<LockRecord>(value));
-        held.extend(records.filter(|record| record.place.is_none()).flat_map(|record| record.locks));
+        // A lapsed lock keeps nobody out.
+        let holders = records.filter(|record| record.place.is_none() && record.lapsed_at.is_none());
+        held.extend(holders.flat_map(|record| record.locks));
         keys.start = page.end;
     }
     held

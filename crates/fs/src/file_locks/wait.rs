@@ -14,6 +14,7 @@ use sixfold_protocol::{InodeId, Instant, unless_planted};
 
 use crate::inode::{FileLock, Standing};
 use crate::ops::{AwaitFileLock, Queueing, RevokeFileLocks, WithdrawFileLock};
+use crate::retries::Retries;
 use crate::{Client, Conflict, Error, Result};
 
 /// How one stay in the queue has ended.
@@ -30,9 +31,7 @@ enum Left {
 
 impl Client {
     /// Takes a lock on a file that is [open](Self::open), and waits its turn for as long as that takes. Returns false
-    /// if `interrupt` comes first.
-    ///
-    /// After [`LogError::Unknown`](crate::LogError::Unknown) the owner has lost any other locks that it had on the file.
+    /// if `interrupt` comes first. An unknown outcome costs what it does in [`try_file_lock`](Self::try_file_lock).
     pub async fn wait_for_file_lock(
         &self,
         inode: InodeId,
@@ -73,7 +72,7 @@ impl Client {
         mut interrupt: Pin<&mut MaybeDone<impl Future>>,
     ) -> Result<Left> {
         let issued = self.now();
-        let mut last = self.take_file_lock(inode, lock, Queueing::Join(lock.serial)).await?;
+        let mut last = self.join_queue(inode, lock).await?;
         if last == Standing::Granted {
             return Ok(Left::Merged);
         }
@@ -101,6 +100,25 @@ impl Client {
                 }
             }
             last = standing;
+        }
+    }
+
+    /// A waiter cannot queue behind a lapsed lock. If that is this client's own, it is renewed or cleared away.
+    async fn join_queue(&self, inode: InodeId, lock: &FileLock) -> Result<Standing> {
+        let mut retries = Retries::default();
+        loop {
+            match self.take_file_lock(inode, lock, Queueing::Join(lock.serial)).await {
+                Err(Error::Conflict(Conflict::FileLock(own))) => self.settle_own(inode, &own).await,
+                result => return result,
+            }
+            retries.next(self, inode).await?;
+        }
+    }
+
+    async fn settle_own(&self, inode: InodeId, lapsed: &FileLock) {
+        if !self.clear_own_unlocked(inode, lapsed).await {
+            // If this fails, the lock is met again.
+            _ = self.confirm_file_locks(inode, lapsed.owner).await;
         }
     }
 

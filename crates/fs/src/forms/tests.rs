@@ -79,6 +79,7 @@ fn states() -> Vec<u8> {
         intents: intents(),
         tx_records: vec![TxRecord { tx: TX, others: vec![INODE] }],
         file_locks: 2,
+        lapsed_locks: None,
         numbering: None,
         permissions_changed_after: Some(3),
         decoded_locks: Default::default(),
@@ -147,7 +148,7 @@ fn answers() -> Vec<u8> {
 
 #[test]
 fn no_stored_encoding_changes_without_a_new_version_of_the_format() {
-    let record = LockRecord { token: 7, place: Some(8), locks: vec![LOCK] };
+    let record = LockRecord { token: 7, place: Some(8), locks: vec![LOCK], lapsed_at: None };
     let locks = [LOCK.id().key().0.to_vec(), wire::encode(&record)].concat();
     let digests = [&states()[..], &wire::encode(&ENTRY), &answers(), &locks]
         .map(|bytes| format!("{:016x}", xxh3_64(bytes)));

@@ -22,6 +22,9 @@ use crate::inode::{FILE_LOCKS_MAX, FileLock, InodeState, Standing};
 use crate::{Conflict, validate};
 
 /// Gives the lowest of the held locks that are in the way of this one, if any.
+///
+/// If only lapsed locks are, it fails with [`Conflict::FileLock`]. To call those bytes free takes a
+/// [`ContestFileLock`], or their owner could come back and still have them.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct TestFileLock(pub FileLock);
 
@@ -35,11 +38,38 @@ impl Operation for TestFileLock {
 
     fn apply(&self, inode: &mut View) -> Step<Option<FileLock>> {
         inode.attrs()?;
-        Ok(Table::of(inode)?.lowest_conflict(&self.0).cloned())
+        let table = Table::of(inode)?;
+        match (table.lowest_conflict(&self.0), table.lapsed_conflicts(&self.0).next()) {
+            (None, Some(lapsed)) => refuse(Conflict::FileLock(Box::new(lapsed.clone()))),
+            (held, _) => Ok(held.cloned()),
+        }
     }
 
     fn reads(&self, state: &InodeState) -> Reads {
         Reads { items: (state.file_locks > 0).then(|| Key::family(Key::ADVISORY_LOCKS)), ..Reads::default() }
+    }
+}
+
+/// Like [`TestFileLock`], but takes away other clients' lapsed locks if nothing else is in the way.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct ContestFileLock(pub FileLock);
+
+impl Operation for ContestFileLock {
+    type Output = Option<FileLock>;
+    const PROPERTIES: Properties = Properties::IDEMPOTENT_WRITE;
+
+    fn validate(&self, sender: Sender) -> Checked {
+        validate::own_lock(sender, &self.0.id()).and_then(|()| validate::file_lock(&self.0))
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<Option<FileLock>> {
+        inode.attrs()?;
+        let mut table = Table::load(inode)?;
+        if let Some(other) = table.lowest_conflict(&self.0).or(table.own_lapsed_conflict(&self.0)) {
+            return Ok(Some(other.clone()));
+        }
+        table.evict_lapsed(&self.0);
+        table.store(inode).map(|()| None)
     }
 }
 
@@ -75,10 +105,15 @@ impl Operation for TakeFileLock {
     fn apply(&self, inode: &mut View) -> Step<Standing> {
         let Self { lock, token, queueing } = self;
         inode.attrs()?;
-        if !matches!(queueing, Queueing::Leave(_)) {
+        let has_waited = matches!(queueing, Queueing::Leave(_));
+        if !has_waited {
             inode.check_room(Growth::Slight)?;
         }
         let mut table = Table::load(inode)?;
+        if !has_waited && let Some(own) = table.own_lapsed_conflict(lock) {
+            let lowest = table.lowest_conflict(lock).filter(|_| *queueing == Queueing::Ignore);
+            return refuse(Conflict::FileLock(Box::new(lowest.unwrap_or(own).clone())));
+        }
         if let Queueing::Join(serial) = *queueing
             && let Some(standing) = table.obstacle(lock, u64::MAX)
         {
@@ -183,7 +218,30 @@ impl Operation for FreeFileLock {
     }
 }
 
-/// Frees file locks, and places in the queue, whose client has fallen silent or has given them up.
+/// Lets the locks [lapse](crate::inode::LockRecord::lapsed_at) whose client has fallen silent or has given them
+/// up. Its waiters lose their places.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct LapseFileLocks(pub BTreeSet<AdvisoryLockId>);
+
+impl Operation for LapseFileLocks {
+    type Output = ();
+    const PROPERTIES: Properties = Properties::WRITE;
+
+    fn validate(&self, sender: Sender) -> Checked {
+        count("the number of file locks that lapse", self.0.len(), FILE_LOCKS_MAX)?;
+        sender.needs(Role::Admin)
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<()> {
+        let mut table = Table::load(inode)?;
+        for id in &self.0 {
+            table.lapse(*id, inode.wall());
+        }
+        table.store(inode)
+    }
+}
+
+/// Frees file locks, and places in the queue, without their tokens.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct RevokeFileLocks(pub BTreeSet<AdvisoryLockId>);
 

@@ -117,7 +117,7 @@ impl Census {
                 return Err(format!("the copies of inode {inode} have not healed: {replica_states:?}"));
             }
             let state = InodeState::decode(*inode, metadata).map_err(|error| error.to_string())?;
-            let is_plain = state.intents.is_empty() && state.tx_records.is_empty() && state.file_locks == 0;
+            let is_plain = state.intents.is_empty() && state.tx_records.is_empty() && !state.is_locked();
             match state.life {
                 inode::Life::Alive(attrs) if attrs.links > 0 && is_plain && metadata.is_settled => {
                     _ = alive.insert(*inode, attrs)

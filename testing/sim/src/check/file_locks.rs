@@ -142,14 +142,17 @@ impl FileLocks {
             (Verb::Take, Ending::Unknown(_) | Ending::Pending | Ending::Crashed) => {
                 if let Some(held) = next.held.get_mut(&caller) {
                     held.modes(&call.bytes).iter_mut().flatten().for_each(|mode| *mode &= call.exclusive);
-                    held.fence(observed.end);
                 }
             }
             (Verb::Free, Ending::Ok(Output::Done)) => {
                 let freed_any = next.free(caller, call, observed);
                 (!(freed_any && has_lost)).then_some(())?;
             }
-            (Verb::Free, Ending::Ok(Output::LockWasLost) | Ending::Unknown(_)) if may_have_lost => {
+            // The rest of its locks may stand. If a rival gets any of them, that fences the program.
+            (Verb::Free, Ending::Unknown(_)) if may_have_lost => {
+                next.free(caller, call, observed).then_some(())?
+            }
+            (Verb::Free, Ending::Ok(Output::LockWasLost)) if may_have_lost => {
                 next.free(caller, call, observed).then_some(())?;
                 next.held.entry(caller).and_modify(|held| held.fence(observed.end));
             }

@@ -3,20 +3,26 @@
 //! A waiter is granted its lock once no holder and no earlier waiter is in its way. The second condition keeps readers from
 //! starving a writer. It does not apply to an owner that holds a lock on the file already, because the earlier waiter may be
 //! waiting for that very owner.
+//!
+//! A lapsed record is in nobody's way. The log entry that grants a conflicting lock removes it, and so its token.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use sixfold_log::Object;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::metadata::AdvisoryLockId;
-use sixfold_protocol::{unless_planted, wire};
+use sixfold_protocol::{WallTime, unless_planted, wire};
 
 use crate::inode::{FILE_LOCKS_MAX, FileLock, InodeState, LockRecord, Standing};
 use crate::ops::Step;
 use crate::{Error, validate};
+
+/// A change to a file's locks clears away those that lapsed longer ago than this.
+const LAPSED_KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// A file's table as its leader last read or wrote it. Every waiter asks for news every few seconds, and to decode all
 /// the records for each would keep the leader from its other inodes.
@@ -27,11 +33,29 @@ pub struct DecodedLocks(OnceLock<Arc<Table>>);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Table {
+    /// Lapsed ones too.
     holders: Vec<LockRecord>,
     /// The locks that are waited for, by their places.
     queue: BTreeMap<u64, FileLock>,
     /// The records that must be written or removed. Only these go into the log entry.
-    changed: BTreeSet<AdvisoryLockId>,
+    changed: BTreeSet<Slot>,
+}
+
+/// Where a record is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Slot {
+    Live(AdvisoryLockId),
+    /// Its key is one byte longer. So it names no lock to a replica, which leaves it alone.
+    Lapsed(AdvisoryLockId),
+}
+
+impl Slot {
+    fn key(self) -> Key {
+        match self {
+            Self::Live(id) => id.key(),
+            Self::Lapsed(id) => id.key().next(),
+        }
+    }
 }
 
 impl Table {
@@ -65,24 +89,35 @@ impl Table {
         if self.changed.is_empty() {
             return Ok(());
         }
-        for (id, value) in self.take_changes() {
-            inode.store_item(id.key(), value);
+        self.prune_lapsed(inode.wall());
+        for (key, value) in self.take_changes() {
+            inode.store_item(key, value);
         }
         let state = inode.state_mut();
         state.file_locks = (self.holders.len() + self.queue.len()) as u32;
+        let lapsed = self.holders.iter().filter(|record| record.has_lapsed()).count() as u32;
+        state.lapsed_locks = (lapsed > 0).then_some(lapsed);
         state.decoded_locks = DecodedLocks(Arc::new(self).into());
         Ok(())
     }
 
+    /// Lapsed locks must not fill the table, nor stay for ever.
+    fn prune_lapsed(&mut self, now: WallTime) {
+        let ranges = self.holders.iter().map(|record| record.locks.len()).sum::<usize>();
+        let is_full = ranges + self.queue.len() > FILE_LOCKS_MAX;
+        let is_old = |at: WallTime| now.0.saturating_sub(at.0) > LAPSED_KEPT_FOR.as_nanos() as i128;
+        self.remove_holders(|record| record.lapsed_at.is_some_and(|at| is_full || is_old(at)));
+    }
+
     /// The records that have changed, each encoded unless it has been removed.
-    fn take_changes(&mut self) -> BTreeMap<AdvisoryLockId, Option<Bytes>> {
+    fn take_changes(&mut self) -> BTreeMap<Key, Option<Bytes>> {
         let changed = std::mem::take(&mut self.changed);
-        let holders = self.holders.iter().filter(|record| changed.contains(&record.id())).cloned();
-        let waiters = self.queue.iter().filter(|(_, lock)| changed.contains(&lock.id()));
+        let holders = self.holders.iter().filter(|record| changed.contains(&record.slot())).cloned();
+        let waiters = self.queue.iter().filter(|(_, lock)| changed.contains(&Slot::Live(lock.id())));
         let records =
             holders.chain(waiters.map(|(place, lock)| LockRecord::first(lock.clone(), Some(*place))));
-        let mut changes = BTreeMap::from_iter(changed.iter().map(|id| (*id, None)));
-        changes.extend(records.map(|record| (record.id(), Some(wire::encode(&record).into()))));
+        let mut changes = BTreeMap::from_iter(changed.iter().map(|slot| (slot.key(), None)));
+        changes.extend(records.map(|record| (record.slot().key(), Some(wire::encode(&record).into()))));
         changes
     }
 
@@ -91,6 +126,7 @@ impl Table {
             if self.obstacle(&self.queue[&place], place).is_none()
                 && let Some(lock) = self.queue.remove(&place)
             {
+                self.evict_lapsed(&lock);
                 self.add_holder(LockRecord::first(lock, None));
             }
         }
@@ -114,18 +150,42 @@ impl Table {
         })
     }
 
+    pub(super) fn lapsed_conflicts(&self, wanted: &FileLock) -> impl Iterator<Item = &FileLock> {
+        let lapsed = self.holders.iter().filter(|record| record.has_lapsed());
+        lapsed.flat_map(|record| &record.locks).filter(|lapsed| conflict(lapsed, wanted))
+    }
+
+    /// A client that asks is not silent, and must not take a lock from one of its own programs.
+    pub(super) fn own_lapsed_conflict(&self, wanted: &FileLock) -> Option<&FileLock> {
+        self.lapsed_conflicts(wanted).find(|lapsed| lapsed.owner.client == wanted.owner.client)
+    }
+
+    /// Removes each lapsed record that has a lock in the way of this one.
+    pub(super) fn evict_lapsed(&mut self, wanted: &FileLock) {
+        self.remove_holders(|it| it.has_lapsed() && it.locks.iter().any(|lapsed| conflict(lapsed, wanted)));
+    }
+
+    /// Lets a holder's locks lapse, or removes a waiter.
+    pub(super) fn lapse(&mut self, id: AdvisoryLockId, now: WallTime) {
+        self.remove_waiter(id);
+        for record in self.remove_holders(|record| record.id() == id && !record.has_lapsed()) {
+            self.add_holder(LockRecord { lapsed_at: Some(now), ..record });
+        }
+    }
+
     pub(super) fn enqueue(&mut self, lock: FileLock) {
         let place = unless_planted!(
             self.queue.last_key_value().map_or(0, |(last, _)| last.saturating_add(1)),
             "queue-serve-the-newest-first",
             self.queue.first_key_value().map_or(1 << 40, |(first, _)| first - 1)
         );
-        self.changed.insert(lock.id());
+        self.changed.insert(Slot::Live(lock.id()));
         self.queue.insert(place, lock);
     }
 
     /// Adds a lock to those with this token, in place of whatever they have on its bytes.
     pub(super) fn lock(&mut self, token: u64, mut lock: FileLock) {
+        self.evict_lapsed(&lock);
         let mut locks =
             self.take_out(AdvisoryLockId { serial: token, ..lock.id() }, &lock.bytes, lock.serial);
         locks.retain(|held| {
@@ -137,29 +197,36 @@ impl Table {
             !merges
         });
         locks.push(lock);
-        self.add_holder(LockRecord { token, place: None, locks });
+        self.add_holder(LockRecord { token, place: None, locks, lapsed_at: None });
     }
 
     pub(super) fn unlock(&mut self, token: AdvisoryLockId, bytes: &Range<u64>, serial: u64) {
         let locks = self.take_out(token, bytes, serial);
         if !locks.is_empty() {
-            self.add_holder(LockRecord { token: token.serial, place: None, locks });
+            self.add_holder(LockRecord { token: token.serial, place: None, locks, lapsed_at: None });
         }
     }
 
     /// Removes a holder or a waiter, if it is there.
     pub(super) fn remove(&mut self, id: AdvisoryLockId) {
-        self.changed.extend(self.holders.extract_if(.., |record| record.id() == id).map(|_| id));
-        self.changed.extend(self.queue.extract_if(.., |_, lock| lock.id() == id).map(|_| id));
+        self.remove_holders(|record| record.id() == id);
+        self.remove_waiter(id);
+    }
+
+    fn remove_waiter(&mut self, id: AdvisoryLockId) {
+        self.changed.extend(self.queue.extract_if(.., |_, lock| lock.id() == id).map(|_| Slot::Live(id)));
+    }
+
+    fn remove_holders(&mut self, chosen: impl Fn(&LockRecord) -> bool) -> Vec<LockRecord> {
+        let removed = Vec::from_iter(self.holders.extract_if(.., |record| chosen(record)));
+        self.changed.extend(removed.iter().map(LockRecord::slot));
+        removed
     }
 
     /// Removes the holder with this token. Returns what is left of its locks without `bytes`, under a new `serial`.
     fn take_out(&mut self, token: AdvisoryLockId, bytes: &Range<u64>, serial: u64) -> Vec<FileLock> {
         let mut kept = Vec::new();
-        for held in
-            self.holders.extract_if(.., |record| record.has_token(token)).flat_map(|record| record.locks)
-        {
-            self.changed.insert(held.id());
+        for held in self.remove_holders(|it| it.has_token(token)).into_iter().flat_map(|it| it.locks) {
             let Range { start, end } = held.bytes;
             let pieces = [start..end.min(bytes.start), start.max(bytes.end)..end];
             let pieces = pieces.into_iter().filter(|piece| !piece.is_empty());
@@ -169,22 +236,30 @@ impl Table {
     }
 
     fn add_holder(&mut self, record: LockRecord) {
-        self.changed.insert(record.id());
+        self.changed.insert(record.slot());
         self.holders.push(record);
     }
 
     fn held(&self) -> impl Iterator<Item = &FileLock> {
-        self.holders.iter().flat_map(|record| &record.locks)
+        self.holders.iter().filter(|record| !record.has_lapsed()).flat_map(|record| &record.locks)
     }
 }
 
 impl LockRecord {
     fn first(lock: FileLock, place: Option<u64>) -> Self {
-        Self { token: lock.serial, place, locks: vec![lock] }
+        Self { token: lock.serial, place, locks: vec![lock], lapsed_at: None }
     }
 
     fn id(&self) -> AdvisoryLockId {
         self.locks[0].id()
+    }
+
+    fn slot(&self) -> Slot {
+        if self.has_lapsed() { Slot::Lapsed(self.id()) } else { Slot::Live(self.id()) }
+    }
+
+    fn has_lapsed(&self) -> bool {
+        self.lapsed_at.is_some()
     }
 
     fn has_token(&self, token: AdvisoryLockId) -> bool {
@@ -224,9 +299,8 @@ fn records(inode: &mut Object<InodeState>, keys: Range<Key>) -> Step<Vec<LockRec
     let items = inode.items(keys, FILE_LOCKS_MAX)?;
     let decode = |(key, value): (Key, Bytes)| {
         let record: LockRecord = inode.decode(&key, &value)?;
-        let id = AdvisoryLockId::from_key(&key);
-        let is_sound = |lock: &FileLock| Some(lock.id()) == id && validate::file_lock(lock).is_ok();
-        if record.locks.is_empty() || !record.locks.iter().all(is_sound) {
+        let is_sound = |lock: &FileLock| lock.id() == record.id() && validate::file_lock(lock).is_ok();
+        if record.locks.is_empty() || record.slot().key() != key || !record.locks.iter().all(is_sound) {
             return Err(inode.damaged(&key).into());
         }
         Ok(record)

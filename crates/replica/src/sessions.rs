@@ -24,7 +24,10 @@ use sixfold_protocol::timing::{
     SILENCE_MAX, SLOW_HOLDER_MAX, outlasting,
 };
 use sixfold_protocol::watch::{FEW_APPENDERS, Interest, Watcher};
-use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId, unless_planted};
+use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId, WRITE_QUORUM, unless_planted};
+
+/// For this long after a server has lost touch with its set, it blames the network for its clients' silence.
+const OUTAGE_EXCUSES_FOR: Duration = Duration::from_secs(3600);
 
 /// The client of each open session. The server's home reads this from its own thread.
 #[derive(Clone, Default)]
@@ -51,6 +54,8 @@ pub(crate) struct Sessions {
     started_at: Instant,
     /// When the server last ran.
     ran_at: Instant,
+    /// When it last heard enough peers for a write, if it ever has.
+    in_touch_at: Option<Instant>,
     /// By then the clients from before a restart have had their time to come back.
     knows_all_at: Instant,
     /// And by then they have had as long to tell of their open files, which they can do only once they are welcomed.
@@ -76,6 +81,8 @@ struct Session {
     is_healer: bool,
     /// When anything last came from the client. Its pings may be queued behind its own log entries.
     heard_at: Instant,
+    /// Its silence until then was not its own fault.
+    excused_at: Instant,
     /// Whether the client was present at the last tick.
     was_present: bool,
     /// When the client sent its latest ping, by this server's clock.
@@ -109,7 +116,7 @@ enum State {
 impl Session {
     /// Whether the client's open references and advisory locks still count. They outlast its connection and its lease.
     fn is_present(&self, now: Instant) -> bool {
-        now - self.heard_at < OPEN_REF_LEASE
+        now - self.heard_at.max(self.excused_at) < OPEN_REF_LEASE
     }
 
     /// A ping that arrives later after the last one than it was sent has been queued, and is news only as of its sending.
@@ -133,6 +140,7 @@ impl Sessions {
             server,
             started_at,
             ran_at,
+            in_touch_at: None,
             knows_all_at,
             knows_open_files_at: knows_all_at + outlasting(LEASE_MAX),
             reported_through,
@@ -188,6 +196,7 @@ impl Sessions {
             state,
             is_healer: false,
             heard_at,
+            excused_at: now,
             was_present: true,
             pinged_at: now,
             ping_stamp: None,
@@ -305,6 +314,7 @@ impl Sessions {
 
     /// Returns the sessions that have been silent so long that the caller must remove them.
     pub(crate) fn tick(&mut self, now: Instant) -> Vec<LinkId> {
+        self.excuse_outage(now);
         for session in self.by_link.values_mut() {
             let is_present = session.is_present(now);
             if std::mem::replace(&mut session.was_present, is_present) && !is_present {
@@ -317,8 +327,24 @@ impl Sessions {
         self.reported_through = openers.map(|session| session.reported_through).min().unwrap_or(now);
         self.links(|session| match session.state {
             State::Closed => !session.is_present(now),
-            State::Waiting | State::Open => now - session.heard_at >= SILENCE_MAX,
+            State::Waiting | State::Open => now - session.heard_at >= SILENCE_MAX && !session.is_present(now),
         })
+    }
+
+    /// While this server hears too few peers, the network may be down. Its clients get their whole time again afterwards.
+    fn excuse_outage(&mut self, now: Instant) {
+        let heard = self.by_link.values().filter(|it| now - it.heard_at < outlasting(LEASE_MAX));
+        let is_peer = |host: &ServerId| host.set() == self.server.set() && *host != self.server;
+        let peers = BTreeSet::from_iter(heard.filter_map(|it| it.hello.host).filter(is_peer));
+        if peers.len() + 1 >= WRITE_QUORUM {
+            self.in_touch_at = Some(now);
+        } else if self.in_touch_at.is_some_and(|at| now - at < OUTAGE_EXCUSES_FOR) {
+            for session in self.by_link.values_mut() {
+                if session.is_present(now) && !session.referenced.is_empty() {
+                    session.excused_at = now;
+                }
+            }
+        }
     }
 
     pub(crate) fn remove(&mut self, link: LinkId) {

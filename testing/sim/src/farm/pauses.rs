@@ -188,6 +188,32 @@ fn a_mount_that_waits_out_a_pause_of_all_servers_keeps_its_open_file_and_its_loc
     (0..20).for_each(|seed| keeps_file_and_lock(seed, Some(0..SET_SIZE), (7 + 3 * seed as u32) * SECOND));
 }
 
+/// Nobody reaches anybody, and the servers' ports come back first. Another machine wants the lock all the while.
+#[test]
+fn an_outage_of_the_network_costs_no_mount_its_open_file_or_its_lock() {
+    for seed in 0..12 {
+        let mut farm = Farm::new(seed);
+        let (file, mounts) = (farm.make_file(), farm.mounts(2));
+        let _open = farm.client(mounts[0]).open(file);
+        assert!(farm.try_lock(mounts[0], file));
+        farm.call(mounts[0], async move |client| client.append(file, LINE).await);
+        farm.unlink_file(mounts[0]);
+        farm.pass(10 * SECOND);
+        let of_holder = both_ways((0..SET_SIZE).map(|server| (mounts[0], server)));
+        let of_servers = both_ways((0..SET_SIZE).flat_map(|one| (0..one).map(move |other| (one, other))));
+        farm.world.network.block(&of_holder);
+        farm.world.network.block(&of_servers);
+        farm.pass((5 + 5 * seed as u32) * SECOND);
+        farm.world.network.unblock(&of_servers);
+        farm.pass(2 * SECOND);
+        assert!(!farm.try_lock(mounts[1], file), "seed {seed}");
+        farm.world.network.unblock(&of_holder);
+        farm.pass(15 * SECOND);
+        assert_eq!(farm.read_line(mounts[0], file), LINE, "seed {seed}");
+        assert!(!farm.try_lock(mounts[1], file), "seed {seed}");
+    }
+}
+
 /// Such a file never leaves the queue of garbage collection, whose grace period must not add to the lease.
 #[test]
 fn a_dead_mount_soon_loses_its_lock_on_a_file_that_keeps_changing() {

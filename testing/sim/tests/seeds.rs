@@ -1,5 +1,6 @@
 //! The seeds that every change must pass.
 
+use rayon::prelude::*;
 use sixfold_sim::{Detail, Runs, Summary, simulate, simulate_all};
 
 /// `journal/bugs/checks/bugs-found.md` says what went wrong with each.
@@ -100,9 +101,9 @@ fn promises_hold_while_servers_limp() {
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    for seed in REGRESSIONS.concat() {
+    REGRESSIONS.concat().into_par_iter().for_each(|seed| {
         assert_eq!(simulate(seed, Runs::Drawn, Detail::Silent).verdict, Ok(()), "seed {seed}");
-    }
+    });
 }
 
 #[test]

@@ -5,6 +5,8 @@
 //! version = 3
 //! sets = [["a:7400", "b:7400", "c:7400", "d:7400", "e:7400", "f:7400"]]
 //! revoked = ["9d1e6a0b7c55f2e4"]
+//! level = 2
+//! floor = 2
 //! signature = "c41f..."
 //!
 //! [server_credentials]
@@ -23,7 +25,8 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use sixfold_format::Map;
+use sixfold_format::{Map, Sparse};
+use sixfold_protocol::level::{Level, Stage};
 use sixfold_protocol::wire::{self, Form, Malformed};
 use sixfold_protocol::{CredentialId, SET_SIZE, ServerId, SetId, VolumeId};
 use sixfold_transport::random;
@@ -43,6 +46,7 @@ pub struct Volume {
     // instead of 1.9. Off because anybody on the network could then read and alter files. Turn it on only to measure
     // that cost. See journal/decisions/encryption.md.
     insecure: bool,
+    stage: Stage,
     /// In hexadecimal. Only a credential can tell whether it is the authority's.
     signature: Option<String>,
 }
@@ -67,6 +71,8 @@ pub enum VolumeError {
     Address(String),
     #[error("two servers have the address {0}")]
     SharedAddress(String),
+    #[error("a volume's level is at least 1 and at most its floor, which is {}, not {}", .0.floor, .0.level)]
+    Stage(Stage),
 }
 
 /// The layout of the volume file.
@@ -79,15 +85,25 @@ struct Text {
     waiting_sets: usize,
     revoked: Vec<String>,
     insecure: bool,
+    #[serde(skip_serializing_if = "is_first")]
+    level: Level,
+    #[serde(skip_serializing_if = "is_first")]
+    floor: Level,
     signature: Option<String>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     server_credentials: BTreeMap<String, String>,
+}
+
+/// A release from before levels refuses a file that names one.
+fn is_first(level: &Level) -> bool {
+    *level == Level::FIRST
 }
 
 sixfold_format::forms! {
     struct TextForm for Text {
         0 id: String, 1 version: u64, 2 sets: Vec<Vec<String>>, 3 waiting_sets: usize, 4 revoked: Vec<String>, 5 insecure: bool,
         6 signature: Option<String>, 7 server_credentials: Map<String, String>,
+        8 level: Sparse<wire::forms::Level>, 9 floor: Sparse<wire::forms::Level>,
     }
 }
 
@@ -105,7 +121,7 @@ impl Volume {
 
     /// A volume on servers at these addresses. Each is `HOST:PORT`, and each six in a row are a set.
     pub fn new(id: VolumeId, addresses: &[String]) -> Result<Self, VolumeError> {
-        Self::from_sets(id, &in_sets(addresses))
+        Ok(Self { stage: Stage::at(Level::NEWEST), ..Self::from_sets(id, &in_sets(addresses))? })
     }
 
     fn from_sets(id: VolumeId, sets: &[Vec<String>]) -> Result<Self, VolumeError> {
@@ -135,6 +151,7 @@ impl Volume {
             revoked,
             server_credentials,
             insecure,
+            stage: Stage::default(),
             signature,
         })
     }
@@ -180,18 +197,24 @@ impl Volume {
         Self { insecure, ..self.next() }
     }
 
+    /// The next version, in which the upgrade has come at least as far as `stage`.
+    pub fn with_stage(&self, stage: Stage) -> Self {
+        Self { stage: self.stage.joined_with(stage), ..self.next() }
+    }
+
     /// Makes `credential` the only one of `server`, in a version that has yet to be signed.
     pub(crate) fn appoint(&mut self, server: ServerId, credential: CredentialId) {
         self.revoked.extend(self.server_credentials.insert(server, credential));
     }
 
     /// Whether this is a later description of the same volume. One that closes a set never is, since files may
-    /// be there, and nor is one that undoes a revocation. Signing a description makes it a later one.
+    /// be there, and nor is one that undoes a revocation or an upgrade. Signing a description makes it a later one.
     pub fn supersedes(&self, other: &Self) -> bool {
         let rank = |volume: &Self| (volume.version, volume.signature.is_some());
         self.id == other.id
             && rank(self) > rank(other)
             && self.open_sets() >= other.open_sets()
+            && self.stage.joined_with(other.stage) == self.stage
             && self.keeps_revocations_of(other)
     }
 
@@ -226,6 +249,7 @@ impl Volume {
             revoked,
             server_credentials,
             insecure,
+            stage,
             signature: _,
         } = self;
         let mut lines = vec![format!(
@@ -237,12 +261,20 @@ impl Volume {
         lines.extend(
             server_credentials.iter().map(|(server, credential)| format!("server {server} {credential}")),
         );
+        if *stage != Stage::default() {
+            lines.push(format!("level {}, floor {}", stage.level, stage.floor));
+        }
         lines.join("\n")
     }
 
     /// The number of this description, which rises with every change.
     pub fn version(&self) -> u64 {
         self.version
+    }
+
+    /// The volume's level and floor.
+    pub fn stage(&self) -> Stage {
+        self.stage
     }
 
     /// Whether a credential is on the list of revoked ones. [`Credential::is_revoked`](crate::Credential::is_revoked) also
@@ -312,7 +344,18 @@ impl TryFrom<Text> for Volume {
     type Error = VolumeError;
 
     fn try_from(
-        Text { id, version, sets, waiting_sets, revoked, insecure, signature, server_credentials }: Text,
+        Text {
+            id,
+            version,
+            sets,
+            waiting_sets,
+            revoked,
+            insecure,
+            level,
+            floor,
+            signature,
+            server_credentials,
+        }: Text,
     ) -> Result<Self, VolumeError> {
         let volume = Self::from_sets(id.parse().map_err(VolumeError::Id)?, &sets)?;
         let revoked =
@@ -326,7 +369,11 @@ impl TryFrom<Text> for Volume {
         };
         let server_credentials =
             server_credentials.into_iter().map(parse).collect::<Result<_, _>>().map_err(VolumeError::Id)?;
-        Ok(Self { version, waiting_sets, revoked, server_credentials, insecure, signature, ..volume })
+        let stage = Stage { level, floor };
+        if !(Level::FIRST..=floor).contains(&level) {
+            return Err(VolumeError::Stage(stage));
+        }
+        Ok(Self { version, waiting_sets, revoked, server_credentials, insecure, stage, signature, ..volume })
     }
 }
 
@@ -341,6 +388,8 @@ impl From<Volume> for Text {
             waiting_sets: volume.waiting_sets,
             revoked: volume.revoked.iter().map(ToString::to_string).collect(),
             insecure: volume.insecure,
+            level: volume.stage.level,
+            floor: volume.stage.floor,
             server_credentials: volume.server_credentials.iter().map(spell).collect(),
             signature: volume.signature,
         }
@@ -389,6 +438,7 @@ mod tests {
             ("a:1", "a", "HOST:PORT"),
             ("a:1", "a:70000", "HOST:PORT"),
             ("a:1", "b:1", "two servers have the address b:1"),
+            ("sets", "level = 2\nsets", "at most its floor"),
             ("sets", "stes", "unknown field `stes`"),
         ] {
             let error = Volume::parse(&GOOD.replace(right, wrong)).unwrap_err().to_string();

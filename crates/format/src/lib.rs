@@ -327,6 +327,34 @@ impl<F: Form> Form for Option<F> {
     }
 }
 
+/// The form of a field that takes no bytes while it has its default value, and has that value if it is
+/// missing. So to add such a field changes no encoding until the field is used.
+pub struct Sparse<F>(PhantomData<F>);
+
+impl<F: Form<Live: Default + PartialEq>> Form for Sparse<F> {
+    type Live = F::Live;
+
+    #[inline]
+    fn write(live: &F::Live, sink: &mut impl Sink) {
+        if Self::is_absent(live) { sink.null() } else { F::write(live, sink) }
+    }
+
+    #[inline]
+    fn read(reader: &mut TokenReader) -> Result<F::Live, Flaw> {
+        if reader.null() { Ok(F::Live::default()) } else { F::read(reader) }
+    }
+
+    #[inline]
+    fn absent() -> Option<F::Live> {
+        Some(F::Live::default())
+    }
+
+    #[inline]
+    fn is_absent(live: &F::Live) -> bool {
+        *live == F::Live::default()
+    }
+}
+
 /// Writes two values as the form `(A, B)` does.
 #[inline]
 pub fn write_pair<A: Form, B: Form>(first: &A::Live, second: &B::Live, sink: &mut impl Sink) {

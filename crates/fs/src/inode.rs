@@ -84,7 +84,7 @@ impl InodeState {
         let is_locked = self.is_locked();
         let is_settled = links > 0 && self.intents.is_empty() && self.tx_records.is_empty() && !is_locked;
         let is_dying = links == 1 && self.edits().any(|edit| matches!(edit, Edit::Unlink(_)));
-        Metadata { life, length, stripes, low_water_mark: 0, is_settled, is_dying, is_locked, state }
+        Metadata { life, length, stripes, is_settled, is_dying, is_locked, state, ..Metadata::default() }
     }
 
     /// Whether a file lock is held or waited for by a client that has not fallen silent.

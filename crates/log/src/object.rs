@@ -78,8 +78,8 @@ impl<'a, S: StateMachine> Object<'a, S> {
     /// Ends the batch. Returns what it has changed, if anything, and what its waiting operations need.
     pub(crate) fn finish(self) -> (Option<Batch>, Vec<Want>) {
         if self.batch.is_some() {
-            let low_water_mark = self.cache.metadata.low_water_mark;
-            self.cache.metadata = Metadata { low_water_mark, ..self.cache.state.to_metadata() };
+            let Metadata { low_water_mark, stamp, .. } = self.cache.metadata;
+            self.cache.metadata = Metadata { low_water_mark, stamp, ..self.cache.state.to_metadata() };
         }
         (self.batch, self.wants)
     }

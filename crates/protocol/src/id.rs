@@ -55,6 +55,14 @@ number!(
     TermId(u64), "{:016x}"
 );
 number!(
+    /// The time between two snapshots of a volume.
+    Era(u32), "{}"
+);
+number!(
+    /// A tree whose use of room is counted apart. Project 0 has all that is in no such tree.
+    ProjectId(u32), "{}"
+);
+number!(
     /// A placement group: inodes that are always on the same set and have the same home, and would move together.
     GroupId(u16), "{}"
 );

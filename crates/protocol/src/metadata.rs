@@ -8,7 +8,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::id::{Era, ProjectId};
 use crate::item::Key;
+use crate::level::Level;
 use crate::{ClientId, InodeId};
 
 /// Everything about an object but its items and stripes.
@@ -30,6 +32,22 @@ pub struct Metadata {
     pub is_locked: bool,
     /// The state machine's own encoding of its state. It is empty until a log entry first changes that state.
     pub state: Bytes,
+    /// What the log notes of the object, whatever its state.
+    pub stamp: Stamp,
+}
+
+/// When an object was written, and on whose account. Below [`Level::STAMPS`] it is the default, which takes
+/// no bytes. No level has snapshots or quotas yet, so eras and projects must be 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The highest level at which it has been changed. Its state and items need no later one to be read.
+    pub level: Level,
+    /// The era of its last change.
+    pub era: Era,
+    /// The era in which it was made.
+    pub born: Era,
+    /// The project that its room counts against.
+    pub project: ProjectId,
 }
 
 impl Metadata {

@@ -14,7 +14,7 @@ use minicbor::data::Type;
 pub use sixfold_format::{Form, Malformed};
 
 /// The version of the messages. Both ends of a connection state it first, and must agree.
-pub const VERSION: u32 = 19;
+pub const VERSION: u32 = 20;
 
 /// The most bytes in one message. A recovery entry or a promise can carry several large log entries.
 pub const MESSAGE_BYTES_MAX: usize = 32 << 20;

@@ -8,8 +8,8 @@ pub(crate) mod row;
 use std::ops::Range;
 use std::sync::Arc;
 
-use sixfold_format::{Blob, Flaw, Form, Map, Set, Shared, Sink, TokenReader, forms};
-use sixfold_protocol::{FRAGMENT, STRIPE, chronicle, entry, generation, id, item, metadata, runs};
+use sixfold_format::{Blob, Flaw, Form, Map, Set, Shared, Sink, Sparse, TokenReader, forms};
+use sixfold_protocol::{FRAGMENT, STRIPE, chronicle, entry, generation, id, item, level, metadata, runs};
 
 use crate::disk::Disk;
 use crate::error::Result;
@@ -25,9 +25,12 @@ pub(crate) type Migration = fn(&Arc<dyn Disk>, Identity) -> Result<()>;
 /// The first version that can be read.
 pub(crate) const OLDEST_FORMAT: u32 = 7;
 /// One migration for each version after [`OLDEST_FORMAT`], in order.
-pub(crate) const MIGRATIONS: &[Migration] = &[migrate::to_format_8, migrate::to_format_9];
+pub(crate) const MIGRATIONS: &[Migration] =
+    &[migrate::to_format_8, migrate::to_format_9, migrate::to_format_10];
 /// The version of all that a store writes, including the state machine's values, which it keeps as opaque bytes.
 pub const FORMAT: u32 = OLDEST_FORMAT + MIGRATIONS.len() as u32;
+/// The newest version whose encodings and volume the tests have stored. A later one may still change.
+pub const SETTLED_FORMAT: u32 = 9;
 
 forms! {
     pub(crate) struct InodeId(u64) for id::InodeId;
@@ -39,8 +42,14 @@ forms! {
 
     struct Metadata for metadata::Metadata {
         0 life: Life, 1 length: u64, 2 stripes: u64, 3 low_water_mark: u64, 4 is_settled: bool, 5 is_dying: bool,
-        7 state: Blob, 8 is_locked: bool,
+        7 state: Blob, 8 is_locked: bool, 9 stamp: Sparse<Stamp>,
     }
+    struct Stamp for metadata::Stamp {
+        0 level: Level, 1 era: Sparse<Era>, 2 born: Sparse<Era>, 3 project: Sparse<ProjectId>,
+    }
+    struct Level(u16) for level::Level;
+    struct Era(u32) for id::Era;
+    struct ProjectId(u32) for id::ProjectId;
     enum Life for metadata::Life { 0 Unborn, 1 Alive, 2 Gone }
 
     struct LogEntry for entry::LogEntry {
@@ -88,7 +97,10 @@ forms! {
         #[default] 9 carried_holes: Vec<(InodeId, Range<u64>)>, #[default] 10 carried_inodes: Vec<InodeId>,
         #[default] 11 format: u32,
     }
-    pub(crate) struct SegmentRow for segments::SegmentRow { 0 number: u64, 1 live_bytes: u64, 2 length: u64 }
+    pub(crate) struct SegmentRow for segments::SegmentRow {
+        0 number: u64, 1 live_bytes: u64, 2 length: u64, 3 drive: Option<DriveId>,
+    }
+    struct DriveId(u64) for segments::DriveId;
     struct Start for wal_batch::Start { 0 file: bool, 1 number: u64 }
     struct Counts for replicas::Counts {
         0 inodes: u64, 1 files: u64, 2 tombstones: u64, 3 quarantined: u64, 4 unsettled_bytes: u64,

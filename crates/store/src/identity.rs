@@ -3,13 +3,14 @@
 //! The file has one block with eight copies of a label, whose layout no format may change. So a flipped
 //! bit never passes for another server or version, and never makes a store take over a stranger's data.
 
-use std::fmt;
+use std::path::Path;
 use std::sync::Arc;
+use std::{fmt, io};
 
 use sixfold_protocol::{ServerId, VolumeId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::disk::{BLOCK, Blocks, Disk, FileName};
+use crate::disk::{BLOCK, Blocks, Disk, FileName, FolderDisk};
 use crate::error::{Result, StoreError};
 use crate::format::{FORMAT, Migration, OLDEST_FORMAT};
 
@@ -35,6 +36,12 @@ impl Identity {
     /// The seed of the store's checksums. It leaves out the format's version, or a migration would void them all.
     pub(crate) fn seed(self) -> u64 {
         xxh3_64(&self.label(0))
+    }
+
+    /// The format and the owner of the store in a data folder, if it has one whose label can be read. This
+    /// neither locks nor changes the folder.
+    pub fn of_folder(folder: &Path) -> io::Result<Option<(u32, Self)>> {
+        Ok(FolderDisk::peek(folder, FileName::Identity)?.chunks_exact(SECTOR).find_map(Self::parse))
     }
 
     pub(crate) fn write(self, disk: &dyn Disk) -> Result<()> {
@@ -88,7 +95,7 @@ impl Identity {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{FolderDisk, Options, Store};
+    use crate::{Options, Store};
 
     const IDENTITY: Identity = Identity { volume: VolumeId(1), server: ServerId(2) };
 

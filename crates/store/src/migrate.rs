@@ -3,19 +3,21 @@
 use std::sync::Arc;
 
 use sixfold_protocol::InodeId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Identity;
 use crate::checkpoint::span_rows;
-use crate::disk::{BLOCK, Batch, Disk};
+use crate::disk::{BLOCK, Batch, Blocks, Disk, FileName};
 use crate::error::{Result, StoreError};
 use crate::format::{self, row};
 use crate::lock_keys;
 use crate::segments::SegmentChanges;
 use crate::storage::Storage;
-use crate::superblock::NumberedSuperblock;
+use crate::superblock::{CHECKSUM, NumberedSuperblock};
 
 /// A migration commits about this many rows at a time.
 const BATCH_ROWS: usize = 100_000;
+const FORMAT_9_SLOT: u64 = 3 * BLOCK;
 
 /// Cuts long spans into parts, and makes the rows of segments and of locks' keys.
 /// The WAL needs nothing: the store's first checkpoint seals it.
@@ -54,10 +56,29 @@ pub(crate) fn to_format_8(disk: &Arc<dyn Disk>, identity: Identity) -> Result<()
 /// ones, so the folder is still sound in format 8 if this is cut short.
 pub(crate) fn to_format_9(disk: &Arc<dyn Disk>, identity: Identity) -> Result<()> {
     open_index_of_format(8, disk, identity)?;
-    let Some(newest) = NumberedSuperblock::read_newest(&**disk, identity.seed(), BLOCK)? else {
-        return Ok(());
-    };
-    NumberedSuperblock { number: newest.number | 1, ..newest }.write(&**disk, identity.seed())
+    let Some(newest) = read_old_superblock(&**disk, identity.seed(), BLOCK)? else { return Ok(()) };
+    let (body, mut slot) = (newest.body(), Blocks::zeros(FORMAT_9_SLOT));
+    let (checksum, rest) = slot.split_at_mut(CHECKSUM);
+    rest[..body.len()].copy_from_slice(&body);
+    checksum.copy_from_slice(&xxh3_64_with_seed(rest, identity.seed()).to_le_bytes());
+    Ok(disk.write_and_sync(FileName::Superblock, FORMAT_9_SLOT, &slot)?)
+}
+
+/// Moves the superblock to a larger slot once more. No row changes, since every new field has a default.
+pub(crate) fn to_format_10(disk: &Arc<dyn Disk>, identity: Identity) -> Result<()> {
+    open_index_of_format(9, disk, identity)?;
+    let newest = read_old_superblock(&**disk, identity.seed(), FORMAT_9_SLOT)?;
+    newest.map_or(Ok(()), |newest| newest.write(&**disk, identity.seed()))
+}
+
+/// The newer of two slots whose checksums cover their padding too, numbered for a second slot.
+fn read_old_superblock(disk: &dyn Disk, seed: u64, slot_bytes: u64) -> Result<Option<NumberedSuperblock>> {
+    let slots = Blocks::read(disk, FileName::Superblock, 2 * slot_bytes)?;
+    let newest = (slots.chunks_exact(slot_bytes as usize).map(|slot| slot.split_at(CHECKSUM)))
+        .filter(|(checksum, rest)| **checksum == xxh3_64_with_seed(rest, seed).to_le_bytes())
+        .filter_map(|(_, rest)| NumberedSuperblock::from_body(rest))
+        .max_by_key(|found| found.number);
+    Ok(newest.map(|newest| NumberedSuperblock { number: newest.number | 1, ..newest }))
 }
 
 /// A backup from before a migration that is copied over the folder takes the identity back, but leaves the newer index in

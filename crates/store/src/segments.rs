@@ -25,7 +25,14 @@ pub(crate) struct SegmentRow {
     pub live_bytes: u64,
     /// The file is at least this long. Once a file's loss has been noted, nothing is expected of it, and this is 0.
     pub length: u64,
+    /// The drive that has the file, and so every address in it. Without one, the store's own folder has it.
+    /// No level has drives yet.
+    pub drive: Option<DriveId>,
 }
+
+/// Names a drive, wherever it is mounted.
+#[derive(Clone, Copy)]
+pub(crate) struct DriveId(pub u64);
 
 /// What one commit does to the segments' rows, by number.
 #[derive(Default)]
@@ -58,9 +65,11 @@ impl SegmentChanges {
     pub(crate) fn write(self, storage: &Storage, batch: &mut Batch) -> Result<()> {
         for (number, change) in self.0 {
             let old = storage.get::<format::SegmentRow>(&row::segment(number))?;
-            let (live_bytes, length) = old.map_or((0, 0), |old| (old.live_bytes, old.length));
+            let (live_bytes, length, drive) =
+                old.map_or((0, 0, None), |old| (old.live_bytes, old.length, old.drive));
             let live_bytes = (live_bytes + change.added_bytes).saturating_sub(change.removed_bytes);
-            batch.extend([SegmentRow { number, live_bytes, length: length.max(change.length) }.to_write()]);
+            let length = length.max(change.length);
+            batch.extend([SegmentRow { number, live_bytes, length, drive }.to_write()]);
         }
         Ok(())
     }

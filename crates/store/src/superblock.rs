@@ -12,9 +12,9 @@ use crate::error::Result;
 use crate::format;
 use crate::storage::Storage;
 
-const SLOT: u64 = 3 * BLOCK;
-/// A slot begins with a checksum of the rest: a length of two bytes, and a [`NumberedSuperblock`].
-const CHECKSUM: usize = size_of::<u64>();
+const SLOT: u64 = 8 * BLOCK;
+/// A slot begins with a checksum of what follows: a length of two bytes, and a [`NumberedSuperblock`].
+pub(crate) const CHECKSUM: usize = size_of::<u64>();
 
 /// The superblock as it is on disk. One write is under way at a time, so a torn write can harm only one slot.
 pub(crate) struct SuperblockFile {
@@ -50,7 +50,9 @@ impl Notes {
 impl SuperblockFile {
     /// Reads the newer of the slots that pass their checksums. If neither does, starts from `fallback`.
     pub(crate) fn read(storage: &Storage, fallback: Superblock) -> Result<Self> {
-        let newest = NumberedSuperblock::read_newest(storage.disk(), storage.seed(), SLOT)?;
+        let slots = Blocks::read(storage.disk(), FileName::Superblock, 2 * SLOT)?;
+        let parse = |slot| NumberedSuperblock::parse(slot, storage.seed());
+        let newest = slots.chunks_exact(SLOT as usize).filter_map(parse).max_by_key(|found| found.number);
         let synced = newest.unwrap_or(NumberedSuperblock { number: 0, superblock: fallback, notes: None });
         Ok(Self { synced, is_writing: false, is_probing: false })
     }
@@ -85,7 +87,7 @@ impl SuperblockFile {
         (self.synced, self.is_writing, self.is_probing) = (written, false, false);
     }
 
-    /// Writes on the caller's thread, while the store is being opened.
+    /// Writes on the caller's thread, while the store is being opened. This gives the whole slot its room.
     pub(crate) fn write_now(
         &mut self,
         superblock: Superblock,
@@ -93,7 +95,7 @@ impl SuperblockFile {
         storage: &Storage,
     ) -> Result<()> {
         self.synced = NumberedSuperblock { number: self.synced.number + 1, superblock, notes };
-        self.synced.write(storage.disk(), storage.seed())
+        self.synced.write_padded(storage.disk(), storage.seed(), SLOT)
     }
 
     /// Notes at once that the store has lost data.
@@ -107,25 +109,38 @@ impl SuperblockFile {
 }
 
 impl NumberedSuperblock {
-    /// Reads a file whose slots have this size.
-    pub(crate) fn read_newest(disk: &dyn Disk, seed: u64, slot_bytes: u64) -> Result<Option<Self>> {
-        let slots = Blocks::read(disk, FileName::Superblock, 2 * slot_bytes)?;
-        let parse = |slot: &[u8]| {
-            let (checksum, rest) = slot.split_first_chunk::<CHECKSUM>()?;
-            (u64::from_le_bytes(*checksum) == xxh3_64_with_seed(rest, seed)).then_some(())?;
-            let (length, rest) = rest.split_first_chunk()?;
-            format::NumberedSuperblock::parse(rest.get(..u16::from_le_bytes(*length).into())?).ok()
-        };
-        Ok(slots.chunks_exact(slot_bytes as usize).filter_map(parse).max_by_key(|found| found.number))
+    fn parse(slot: &[u8], seed: u64) -> Option<Self> {
+        let (checksum, rest) = slot.split_first_chunk::<CHECKSUM>()?;
+        let body = rest.get(..size_of::<u16>() + usize::from(u16::from_le_bytes(*rest.first_chunk()?)))?;
+        if u64::from_le_bytes(*checksum) != xxh3_64_with_seed(body, seed) {
+            return None;
+        }
+        Self::from_body(body)
     }
 
-    pub(crate) fn write(&self, disk: &dyn Disk, seed: u64) -> Result<()> {
+    /// Reads what [`body`](Self::body) has made, and ignores any bytes after it.
+    pub(crate) fn from_body(body: &[u8]) -> Option<Self> {
+        let (length, rest) = body.split_first_chunk()?;
+        format::NumberedSuperblock::parse(rest.get(..u16::from_le_bytes(*length).into())?).ok()
+    }
+
+    /// What a slot has after its checksum.
+    pub(crate) fn body(&self) -> Vec<u8> {
         let bytes = format::NumberedSuperblock::to_bytes(self);
-        let body = [&(bytes.len() as u16).to_le_bytes()[..], &bytes].concat();
-        let mut slot = Blocks::zeros(SLOT);
-        let (checksum, rest) = slot.split_at_mut(CHECKSUM);
-        rest[..body.len()].copy_from_slice(&body);
-        checksum.copy_from_slice(&xxh3_64_with_seed(rest, seed).to_le_bytes());
+        [&(bytes.len() as u16).to_le_bytes()[..], &bytes].concat()
+    }
+
+    /// Writes only the blocks of the slot that it needs.
+    pub(crate) fn write(&self, disk: &dyn Disk, seed: u64) -> Result<()> {
+        self.write_padded(disk, seed, 0)
+    }
+
+    fn write_padded(&self, disk: &dyn Disk, seed: u64, bytes_min: u64) -> Result<()> {
+        let body = self.body();
+        let used = [&xxh3_64_with_seed(&body, seed).to_le_bytes()[..], &body].concat();
+        assert!(used.len() as u64 <= SLOT, "a superblock would overwrite the one before");
+        let mut slot = Blocks::zeros(bytes_min.max(used.len() as u64));
+        slot[..used.len()].copy_from_slice(&used);
         Ok(disk.write_and_sync(FileName::Superblock, self.number % 2 * SLOT, &slot)?)
     }
 }

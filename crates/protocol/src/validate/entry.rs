@@ -8,7 +8,8 @@ use super::{
 };
 use crate::entry::{Change, Extent, FragmentRange, LogEntry, Redundancy};
 use crate::item::Key;
-use crate::metadata::Metadata;
+use crate::level::Level;
+use crate::metadata::{Metadata, Stamp};
 use crate::runs::Runs;
 use crate::unless_planted;
 use crate::wire::{self, MESSAGE_BYTES_MAX};
@@ -71,6 +72,8 @@ pub(super) fn entry<P: Payloads>(
 
 /// Returns the highest `seq` that the metadata names. The state machine answers for all but the low-water mark.
 pub(super) fn metadata<P: Payloads>(metadata: &Metadata) -> Result<u64, Invalid> {
+    let level = metadata.stamp.level.clamp(Level::FIRST, Level::NEWEST);
+    ensure(metadata.stamp == Stamp { level, ..Stamp::default() }, "a stamp has what no level allows")?;
     Ok(P::check_state(metadata)?.max(metadata.low_water_mark))
 }
 

@@ -7,11 +7,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sixfold_format::{Blob, Flaw, Form, Map, Set, Shared, Sink, TokenReader, Wide, forms};
+use sixfold_format::{Blob, Flaw, Form, Map, Set, Shared, Sink, Sparse, TokenReader, Wide, forms};
 
 use crate::{
-    FRAGMENT, STRIPE, activity, chronicle, entry, error, generation, histogram, id, inventory, item, message,
-    metadata, query, read_lease, relay, runs, salvage, time, watch,
+    FRAGMENT, STRIPE, activity, chronicle, entry, error, generation, histogram, id, inventory, item, level,
+    message, metadata, query, read_lease, relay, runs, salvage, time, watch,
 };
 
 crate::encoded! {
@@ -179,8 +179,14 @@ forms! {
     struct Page for item::Page { 0 items: Vec<(Key, Blob)>, 1 end: Key }
     struct Metadata for metadata::Metadata {
         0 life: Life, 1 length: u64, 2 stripes: u64, 3 low_water_mark: u64, 4 is_settled: bool, 5 is_dying: bool,
-        6 is_locked: bool, 7 state: Blob,
+        6 is_locked: bool, 7 state: Blob, 8 stamp: Sparse<Stamp>,
     }
+    struct Stamp for metadata::Stamp {
+        0 level: Level, 1 era: Sparse<Era>, 2 born: Sparse<Era>, 3 project: Sparse<ProjectId>,
+    }
+    pub struct Level(u16) for level::Level;
+    struct Era(u32) for id::Era;
+    struct ProjectId(u32) for id::ProjectId;
     enum Life for metadata::Life { 0 Unborn, 1 Alive, 2 Gone }
     struct Change for entry::Change<FRAGMENT> {
         0 metadata: Metadata, 1 items: Map<Key, Option<Blob>>, 2 holes: Vec<Range<u64>>, 3 runs: Runs<FRAGMENT>,

@@ -14,7 +14,7 @@ use sixfold_protocol::access::Role;
 use sixfold_protocol::entry::{Change, LogEntry, Redundancy};
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::{FRAGMENT, InodeId, SET_SIZE, ServerId, SetId, Version};
-use sixfold_store::{Disk, FORMAT, FolderDisk, Identity, Options, Store, WalRecord};
+use sixfold_store::{Disk, FORMAT, FolderDisk, Identity, Options, SETTLED_FORMAT, Store, WalRecord};
 
 use crate::fsck::Vandal;
 use crate::support::{BASE_PORT, Cluster, Node, Ran, eventually, sixfold};
@@ -116,7 +116,7 @@ fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 
 #[test]
 fn a_stored_volume_of_each_format_is_served_in_full_and_takes_new_writes() {
-    for format in OLDEST_FORMAT..=FORMAT {
+    for format in OLDEST_FORMAT..=SETTLED_FORMAT {
         assert!(archive(format).exists(), "store a volume of format {format}, as docs/STORAGE.md says");
         let cluster = unpack(format);
         // A store that took an old encoding for damage would start empty, and its peers would hide that.

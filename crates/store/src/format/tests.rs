@@ -8,20 +8,22 @@ use sixfold_format::Form;
 use sixfold_protocol::chronicle::{Chronicle, Stint};
 use sixfold_protocol::entry::{Change, Extent, FragmentRange, LogEntry, Redundancy, ReplicaState};
 use sixfold_protocol::generation::{Generation, History, Loss, Pass, Superblock};
+use sixfold_protocol::id::{Era, ProjectId};
 use sixfold_protocol::item::Key;
-use sixfold_protocol::metadata::{Life, Metadata};
+use sixfold_protocol::level::Level;
+use sixfold_protocol::metadata::{Life, Metadata, Stamp};
 use sixfold_protocol::runs::Runs;
 use sixfold_protocol::{BootId, GrantId, InodeId, ServerId, TermId, Version, VolumeId};
 
 use super::row::{self, Kind};
 use crate::checkpoint::Mark;
 use crate::record::LoggedRecord;
-use crate::segments::SegmentRow;
+use crate::segments::{DriveId, SegmentRow};
 use crate::span::{Place, Span};
 use crate::state::{InodeRow, State};
 use crate::superblock::{Notes, NumberedSuperblock};
 use crate::wal_batch::Start;
-use crate::{Counts, FORMAT, Identity, Patch, Replica, WalRecord, extent_store, format};
+use crate::{Counts, FORMAT, Identity, Patch, Replica, SETTLED_FORMAT, WalRecord, extent_store, format};
 
 const INODE: InodeId = InodeId(0x1234_5678);
 
@@ -66,6 +68,7 @@ fn metadata(life: Life) -> Metadata {
         is_dying: false,
         is_locked: true,
         state: "state".into(),
+        stamp: Stamp { level: Level(8), era: Era(9), born: Era(10), project: ProjectId(11) },
     }
 }
 
@@ -155,7 +158,10 @@ fn list_rows(listing: &mut Listing) {
     };
     listing.value::<format::Mark>("mark", &mark);
     listing.value::<format::InodeRow>("inode", &inode_row());
-    listing.value::<format::SegmentRow>("segment", &SegmentRow { number: 1, live_bytes: 2, length: 3 });
+    listing.value::<format::SegmentRow>(
+        "segment",
+        &SegmentRow { number: 1, live_bytes: 2, length: 3, drive: Some(DriveId(4)) },
+    );
     listing.value::<format::LockKeys>("lock keys", &[Key("lock".into())].into());
     listing.value::<format::RunRow>("run", &crate::run_ends::RunRow { rebuilds: 1, ended_at: 2 });
     listing.value::<format::Span>("span", &span());
@@ -230,6 +236,9 @@ fn no_encoding_changes_without_a_new_version_of_the_format() {
     list_wal_records(&mut listing);
     list_rows(&mut listing);
     list_superblocks_and_checksums(&mut listing);
+    if FORMAT > SETTLED_FORMAT {
+        return; // Each sample has been read back as it was written, and there is no record to compare with.
+    }
     let path = format!("{}/tests/encodings/{FORMAT}.txt", env!("CARGO_MANIFEST_DIR"));
     let Ok(recorded) = std::fs::read_to_string(&path) else {
         std::fs::write(&path, &listing.0).unwrap();

@@ -4,7 +4,7 @@
 //! Those are in `/proc`, and cannot change while the thread waits for our answer. Most checks do not depend on
 //! them, so they are read only when one has failed as undetermined.
 //!
-//! `/proc` cannot show a caller from outside our PID namespace, nor the identity that the kernel has borrowed
+//! `/proc` may hide a caller from us, and cannot show the identity that the kernel has borrowed
 //! for a stacked file system. For those the kernel's own check stands in, as far as the node's record shows that
 //! the kernel made it against the present permissions. Whatever is still in doubt is refused. A borrowed identity
 //! usually has other ids than its thread, but overlayfs may lend root all the capabilities that root in a container
@@ -35,7 +35,6 @@ static OWN_UID_MAP: LazyLock<Option<String>> =
 pub(crate) struct Requester {
     pub(crate) uid: u32,
     gid: u32,
-    /// Zero for a thread outside our PID namespace.
     pub(crate) thread: u32,
 }
 

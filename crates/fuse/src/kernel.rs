@@ -20,7 +20,9 @@ use sixfold_protocol::InodeId;
 
 pub(crate) use self::linux::Linux;
 pub(crate) use self::refresher::{BY_NUMBER_NAME, Goal, Miss, OPENS_HANDLES, Route};
-pub(crate) use self::terms::{OPEN_FLAGS, SPARES_MOUNTS, is_at_least, negotiate};
+pub(crate) use self::terms::{
+    OPEN_FLAGS, REQUEST_PAGES, SPARES_MOUNTS, is_at_least, may_fill_a_request, negotiate, page_bytes,
+};
 use crate::mount_point::Device;
 
 /// The kernel that the volume is mounted on. A call about a node that it has forgotten does nothing.
@@ -40,7 +42,6 @@ pub(crate) trait Kernel: Send + Sync {
     fn drop_pages(&self, node: INodeNo, bytes: Range<u64>) -> BoxFuture<'_, ()>;
 
     /// Waits until the write, truncation or `lseek` that has a file's lock has let go of it.
-    #[allow(dead_code, reason = "page leases are about to use it")]
     fn barrier(&self, file: INodeNo) -> BoxFuture<'_, ()>;
 
     /// Drops a name, so that the kernel forgets its node unless a program has that. This waits for the
@@ -56,6 +57,9 @@ pub(crate) trait Kernel: Send + Sync {
         route: Route,
         goal: Goal,
     ) -> BoxFuture<'_, Result<KernelCopy, Miss>>;
+
+    /// Returns once the mount has read every request that the kernel has queued by now.
+    fn drain(&self) -> BoxFuture<'_, ()>;
 
     /// Whether a request comes from a [refresh](Self::refresh). It must then never wait for another.
     fn is_own_thread(&self, thread: u32) -> bool;

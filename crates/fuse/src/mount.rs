@@ -13,9 +13,9 @@ use crate::handles::Handles;
 use crate::kernel::Kernel;
 use crate::meter::Meter;
 use crate::nodes::Nodes;
-use crate::ops::{Journals, WriteBacks};
+use crate::ops::{Journals, LongWrites, WriteBacks};
 use crate::programs::{Lockers, Survivors};
-use crate::quirks::{Entered, KernelTree, LongWrites, OpenNodes, Pages, ProcReaders, Rings, Sizes};
+use crate::quirks::{Entered, KernelTree, OpenNodes, Pages, ProcReaders, Rings, Sizes};
 
 /// It reaches the world only through its `client` and its `kernel`.
 pub(crate) struct Mount {

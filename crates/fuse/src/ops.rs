@@ -7,6 +7,7 @@ mod lock_shares;
 mod names;
 mod open;
 mod page_io;
+mod pieces;
 mod read;
 mod set_attrs;
 mod shared_memory;
@@ -20,6 +21,7 @@ use sixfold_protocol::InodeId;
 pub(crate) use file_locks::{FileLocks, SetLock, WHOLE_FILE};
 pub(crate) use journals::Journals;
 pub(crate) use names::{Place, new_inode};
+pub(crate) use pieces::{LongWrites, Piece};
 pub(crate) use write_back::WriteBacks;
 pub(crate) use xattrs::XattrReply;
 

@@ -17,7 +17,6 @@ mod repeats;
 mod short_reads;
 mod sizes;
 mod source;
-mod submission;
 pub(crate) mod submounts;
 mod syscall;
 mod tree;
@@ -26,15 +25,16 @@ mod waking;
 mod working_directories;
 
 pub(crate) use attributes::{
-    BY_NUMBER, Entered, Following, Landing, LongWrites, MappedRead, OpenNodes, Truncation, uses_size,
+    BY_NUMBER, Entered, Following, Landing, MappedRead, OpenNodes, Truncation, uses_size,
 };
 pub(crate) use buffers::files_mapped_by;
 pub(crate) use history::Lookup;
 pub(crate) use link_count::LinkCount;
-pub(crate) use pages::{Pages, page_bytes};
+pub(crate) use pages::Pages;
 pub(crate) use permissions::ToldPermissions;
 pub(crate) use proc_readers::ProcReaders;
 pub(crate) use short_reads::{Rings, ShortReads};
 pub(crate) use sizes::Sizes;
-pub(crate) use syscall::{IS_PROC_OURS, is_opening_to_read, is_removing};
+pub(crate) use source::{Source, Transfer};
+pub(crate) use syscall::{IS_PROC_OURS, Syscall, is_opening_to_read, is_removing};
 pub(crate) use tree::KernelTree;

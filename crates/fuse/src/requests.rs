@@ -11,12 +11,12 @@ use std::sync::{Arc, OnceLock, mpsc};
 
 use bytes::Bytes;
 use fuser::*;
+use sixfold_fs::NewInode;
 use sixfold_fs::inode::{FileLock, Kind};
-use sixfold_fs::{NewInode, Write};
 
 use crate::caller::Requester;
 use crate::dispatch::{Dispatcher, bytes};
-use crate::ops::{Position, SetLock, WHOLE_FILE, new_inode};
+use crate::ops::{Piece, Position, SetLock, WHOLE_FILE, new_inode};
 use crate::programs::ReadOrigin;
 use crate::quirks::BY_NUMBER;
 use crate::reply::{DirectRead, LastingEntry};
@@ -218,12 +218,13 @@ impl Filesystem for Requests {
         let drop_set_id = how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         let (data, to) = (Bytes::copy_from_slice(data), |inode| Position { inode, node: ino, offset });
         if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            return self.on_inode("write", request, ino, reply, |inode| self.mount.clone().write_back(to(inode), handle, data));
+            return self.on_inode("write-back", request, ino, reply, |inode| self.mount.clone().write_back(to(inode), handle, data));
         }
-        let write = Write { offset: Some(offset), data, drop_set_id };
+        let (thread, has_o_append) = (request.pid(), flags.0 & libc::O_APPEND != 0);
         self.mount.note_write_request(ino);
         self.on_inode("write", request, ino, reply, |inode| {
-            self.mount.clone().write(to(inode), (handle, flags.0 & libc::O_APPEND != 0), write, Requester::of(request))
+            let piece = Piece { to: to(inode), data, handle, thread, has_o_append, drop_set_id };
+            self.mount.clone().write(piece, Requester::of(request))
         });
     }
 
@@ -289,7 +290,7 @@ impl Filesystem for Requests {
         reply: ReplyEmpty,
     ) {
         self.mount.pages.note_release(ino, flags);
-        self.mount.forget_writes(handle);
+        self.mount.long_writes.forget(handle);
         self.on_inode("close", request, ino, reply, |inode| self.locks.clone().release(inode, handle));
     }
 

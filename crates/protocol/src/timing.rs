@@ -386,8 +386,6 @@ pub const TRUNCATION_HOLD_UP_MAX: Duration = millis(50);
 /// For how long after its answer a caller of `stat` is taken to be waiting for a processor. A higher value only makes more
 /// writes read the size.
 pub const CALLER_DELAY_MAX: Duration = secs(60);
-/// How long a mount waits to read a caller's memory, which may be a mapping of a file that is slow to read.
-pub const CALLER_MEMORY_WAIT_MAX: Duration = secs(5);
 /// How long a read for the page cache waits to learn its caller's system call, which an `execve` can hide for a while.
 pub const READER_LOOK_MAX: Duration = secs(5);
 /// How often to check on a thread that is only waiting for a processor.

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::path::PathBuf;
 
 use fuser::INodeNo;
 use futures::FutureExt;
@@ -19,6 +20,7 @@ const NOTIFIERS_MAX: usize = 256;
 const PROC_READERS_MAX: usize = 16;
 
 pub(crate) struct Linux {
+    path: PathBuf,
     device: Device,
     /// A notification keeps its descriptor open, so this is one from which no request is read.
     channel: OwnedFd,
@@ -33,6 +35,7 @@ impl Linux {
         let channel = notifications::open_again(&channel).unwrap_or(channel);
         let readers = |name| Waiters::new(name, PROC_READERS_MAX, None, connection.clone());
         Self {
+            path: mount_point.path.clone(),
             device: mount_point.device,
             notifiers: Waiters::new("notifier", NOTIFIERS_MAX, Some(channel.as_raw_fd()), connection.clone()),
             channel,
@@ -81,6 +84,12 @@ impl Kernel for Linux {
         goal: Goal,
     ) -> BoxFuture<'_, Result<KernelCopy, Miss>> {
         self.refresher.refresh(inode, node, route, goal).boxed()
+    }
+
+    fn drain(&self) -> BoxFuture<'_, ()> {
+        // The kernel checks no permission for this question, and the mount answers it by itself.
+        let path = self.path.clone();
+        self.notify(move |_| rustix::fs::lgetxattr(path, "security.sixfold", &mut [0_u8; 0]))
     }
 
     fn is_own_thread(&self, thread: u32) -> bool {

@@ -1,7 +1,7 @@
 //! What the kernel may cache, and what it is asked to do differently from its defaults.
 
-use std::io;
 use std::sync::LazyLock;
+use std::{fs, io};
 
 use fuser::{FopenFlags, InitFlags, KernelConfig};
 use sixfold_protocol::IO_BYTES_MAX;
@@ -15,6 +15,8 @@ pub(crate) const OPEN_FLAGS: FopenFlags =
 const NEEDED: InitFlags = InitFlags::FUSE_AUTO_INVAL_DATA
     .union(InitFlags::FUSE_POSIX_LOCKS)
     .union(InitFlags::FUSE_FLOCK_LOCKS)
+    // Without this, `io_uring` repeats the bytes of a read that reaches the end of its file.
+    .union(InitFlags::FUSE_ASYNC_DIO)
     .union(InitFlags::FUSE_MAX_PAGES);
 
 /// Each of these saves requests or waiting, but for the last, which allows a shared `mmap`. `O_TRUNC` is left
@@ -29,16 +31,46 @@ const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
 /// has been moved during the lookup. Older kernels do so only after `EINTR` or `ENOMEM` (`fuse_dentry_revalidate`).
 pub(crate) static SPARES_MOUNTS: LazyLock<bool> = LazyLock::new(|| is_at_least([7, 3]));
 
+/// The most pages of a caller's memory that one request holds. Linux has had the setting since 6.13.
+pub(crate) static REQUEST_PAGES: LazyLock<u64> = LazyLock::new(|| {
+    let limit = fs::read_to_string("/proc/sys/fs/fuse/max_pages_limit").unwrap_or_default();
+    limit.trim().parse().unwrap_or(256).min(pages_wanted())
+});
+
+/// A call's buffers can take this many pages more than its bytes need.
+const SPARE_PAGES: u64 = 2 * libc::UIO_MAXIOV as u64;
+
+/// With so many, the kernel cuts no write that one log entry can hold. `fuser` reads at most 16 MiB.
+fn pages_wanted() -> u64 {
+    (IO_BYTES_MAX as u64 / page_bytes() + SPARE_PAGES).min((16 << 20) / page_bytes())
+}
+
+/// Whether the kernel may have cut a call after so many bytes. Each page of a request holds at least one.
+pub(crate) fn may_fill_a_request(bytes: usize) -> bool {
+    let whole_pages = REQUEST_PAGES.saturating_sub(SPARE_PAGES);
+    bytes as u64 >= whole_pages * page_bytes() + (*REQUEST_PAGES - whole_pages)
+}
+
+/// The size of the kernel's pages.
+pub(crate) fn page_bytes() -> u64 {
+    rustix::param::page_size() as u64
+}
+
 /// Agrees terms with the kernel.
 pub(crate) fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
     let too_old = |lack| io::Error::other(format!("this kernel's FUSE is too old: it lacks {lack}"));
-    config.set_max_write(IO_BYTES_MAX as u32).map_err(|_| too_old("large writes".into()))?;
+    let request_bytes = *REQUEST_PAGES * page_bytes();
+    if request_bytes < IO_BYTES_MAX as u64 {
+        return Err(io::Error::other(format!(
+            "the kernel would cut writes short; set fs.fuse.max_pages_limit to {}",
+            pages_wanted()
+        )));
+    }
+    config.set_max_write(request_bytes as u32).map_err(|_| too_old("large writes".into()))?;
     // A release is a background request. If it were held back, a program's next call would find its closed file still locked.
     _ = config.set_max_background(u16::MAX);
     // A prefetch must end with its call, or it would keep a closed file's locks.
     config.remove_capabilities(InitFlags::FUSE_ASYNC_READ);
-    // The pieces of a large append must come one after another.
-    config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
     let flags = NEEDED | (WANTED & config.capabilities());
     config.add_capabilities(flags).map_err(|lack| too_old(format!("{lack:?}")))
 }

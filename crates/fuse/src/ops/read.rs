@@ -53,7 +53,8 @@ impl Mount {
         let asked = from.offset..from.offset.saturating_add(length.into());
         if !data.is_empty()
             && let Some(start) = short_reads.start(&asked)
-            && self.rings.may_read(thread, length, &self.client).await
+            && self.rings.are_used()
+            && !self.call_behind(from.node, thread).await.is_some_and(|call| call.may_read(length))
         {
             let whole = self.fetch(Position { offset: start, ..from }, (asked.end - start) as u32).await?;
             let rest = short_reads.rest(&asked, start, &whole).ok_or(Errno::EINTR)?;

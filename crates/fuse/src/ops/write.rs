@@ -2,31 +2,58 @@
 
 use std::sync::Arc;
 
-use fuser::{Errno, FallocateFlags, FileHandle};
+use fuser::{Errno, FallocateFlags};
 use sixfold_fs::ops::Allocate;
 use sixfold_fs::{Client, Error, Write};
 use sixfold_protocol::{IO_BYTES_MAX, InodeId, STRIPE};
 
 use super::Position;
+use super::pieces::{Piece, Series, Turn};
 use crate::caller::Requester;
 use crate::failure::Result;
+use crate::kernel::page_bytes;
 use crate::mount::Mount;
-use crate::quirks::{Landing, page_bytes};
+use crate::quirks::Landing;
 
 impl Mount {
-    /// Commits one request's part of a program's write. Returns how many of its bytes are written.
-    pub(crate) async fn write(
+    /// Commits a piece, and returns how many of its bytes are written.
+    ///
+    /// Not `async` itself, so that pieces are on record in the order in which they came.
+    pub(crate) fn write(
         self: Arc<Self>,
-        to: Position,
-        through: (FileHandle, bool),
-        piece: Write,
+        piece: Piece,
+        caller: Requester,
+    ) -> impl Future<Output = Result<u32>> {
+        let series = self.long_writes.arrive(&piece);
+        async move {
+            let turn = &mut *series.turn.lock().await;
+            if let Some(outcome) = turn.outcome {
+                return Ok(outcome?);
+            }
+            let written = self.write_in_turn(&piece, &series, turn, caller).await;
+            turn.note_result(&piece, &written);
+            if turn.call.is_none() {
+                self.long_writes.end(&piece, &series, turn.outcome.is_some());
+            }
+            written
+        }
+    }
+
+    async fn write_in_turn(
+        self: &Arc<Self>,
+        piece: &Piece,
+        series: &Series,
+        turn: &mut Turn,
         caller: Requester,
     ) -> Result<u32> {
+        let Piece { to, drop_set_id, .. } = *piece;
+        let mut call = self.call_of(piece, series, turn.call.take()).await;
+        turn.is_append = call.landing != Landing::AtOffset;
         self.journals.guard(to.inode, || self.tree.database_name(to.node)).await?;
-        let mut call = self.begin_piece(to, &piece.data, through, caller.thread).await;
-        while let Some(data) = self.next_part(&mut call, to.offset, &piece.data).await {
+        while let Some(data) = self.next_part(&mut call, piece, series).await {
             let (length, offset) = (data.len() as u64, Some(call.committed));
-            match self.commit_write(call.landing, to.inode, Write { offset, data, ..piece }, caller).await {
+            match self.commit_write(call.landing, to.inode, Write { offset, data, drop_set_id }, caller).await
+            {
                 Ok(start) => {
                     call.advance(start, length);
                     // The kernel drops these pages only under the writer's node, and older kernels only before the write.
@@ -39,14 +66,13 @@ impl Mount {
             }
         }
         self.tell_siblings(to.inode, to.node).await;
-        let piece_end = to.offset + piece.data.len() as u64;
-        let kernel_end = piece_end.min(call.committed);
+        let kernel_end = piece.end().min(call.committed);
         self.note_written(to, call.landed_end, kernel_end, caller.thread).await;
         if call.landing == Landing::Unknown {
             self.note_possible_append(to.node, call.landed_end);
         }
-        if kernel_end == piece_end {
-            self.end_piece(call, piece_end, through.0, caller.thread);
+        if kernel_end == piece.end() && call.may_go_on_from(kernel_end) {
+            turn.call = Some(call);
         }
         Ok((kernel_end - to.offset) as u32)
     }

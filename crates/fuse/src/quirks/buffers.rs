@@ -12,25 +12,9 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 
 use fuser::INodeNo;
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
-use super::submission::field;
 use super::syscall::Syscall;
 use crate::mount_point::Device;
-
-const VECTORS_MAX: u64 = libc::UIO_MAXIOV as u64;
-
-/// The arguments of one read.
-#[derive(Clone, Copy)]
-pub(super) struct ReadCall {
-    pub(super) descriptor: u32,
-    /// Nothing stands for the descriptor's position, which moves only when the call returns.
-    pub(super) offset: Option<u64>,
-    /// The address and length of a buffer, or of a list of `iovec`s.
-    pub(super) address: u64,
-    pub(super) count: u64,
-    pub(super) is_vectored: bool,
-}
 
 /// Bytes of a file and the place in memory that they have, or are about to get.
 #[derive(Debug, PartialEq)]
@@ -62,11 +46,16 @@ impl BufferOwner {
         bytes: Range<u64>,
         is_source: impl Fn(INodeNo) -> bool,
     ) -> Option<Vec<MappedPart>> {
-        let calls = call.reads(self.thread)?.into_iter();
-        let calls = calls.filter(|call| self.file_of(call.descriptor).is_some_and(&is_source));
-        let mut candidates = calls.filter_map(|call| self.buffers(call, bytes.clone()));
-        // Nothing says which of the reads in an `io_submit` has sent the request.
-        let buffers = candidates.next().filter(|_| candidates.next().is_none())?;
+        let read = call.read(self.thread).filter(|read| read.file(self.device).is_some_and(is_source))?;
+        let (skipped, mut offset) = (bytes.start.checked_sub(read.start()?)?, bytes.start);
+        let mut buffers = Vec::new();
+        for addresses in read.source()?.parts(skipped..skipped + bytes.end - bytes.start) {
+            buffers.push(Span { offset, addresses: addresses.clone() });
+            offset += addresses.end - addresses.start;
+        }
+        if offset < bytes.end {
+            return None;
+        }
         let addresses = buffers.iter().flat_map(|buffer| [buffer.addresses.start, buffer.addresses.end]);
         let mappings = self.mappings(addresses.clone().min()?..addresses.max()?)?;
         let pairs = buffers.iter().flat_map(|buffer| mappings.iter().map(move |mapping| (buffer, mapping)));
@@ -77,42 +66,6 @@ impl BufferOwner {
             Some(MappedPart { of_reply: start..end, file: *file, offset: mapping.offset_of(shared.start) })
         });
         Some(parts.collect())
-    }
-
-    /// Gives nothing for a file system that is stacked on the mount, which may read into buffers of its own.
-    fn file_of(&self, descriptor: u32) -> Option<INodeNo> {
-        let path = format!("/proc/{}/fd/{descriptor}", self.thread);
-        let seen = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
-        ((seen.stx_dev_major, seen.stx_dev_minor) == self.device).then_some(INodeNo(seen.stx_ino))
-    }
-
-    /// Where a call puts these bytes of its file, if it asks for them all. The kernel cuts a large call into several requests.
-    fn buffers(&self, call: ReadCall, bytes: Range<u64>) -> Option<Vec<Span>> {
-        let mut offset = call.offset.or_else(|| self.position(call.descriptor))?;
-        let mut spans = Vec::new();
-        for [address, length] in self.vectors(call)? {
-            let filled = offset..offset.checked_add(length)?;
-            if let Some(Range { start, end }) = overlap(&filled, &bytes) {
-                let addresses = address.checked_add(start - offset)?..address.checked_add(end - offset)?;
-                spans.push(Span { offset: start, addresses });
-            }
-            offset = filled.end;
-        }
-        (spans.first()?.offset == bytes.start && bytes.end <= offset).then_some(spans)
-    }
-
-    fn position(&self, descriptor: u32) -> Option<u64> {
-        let text = fs::read_to_string(format!("/proc/{}/fdinfo/{descriptor}", self.thread)).ok()?;
-        text.lines().find_map(|line| line.strip_prefix("pos:"))?.trim().parse().ok()
-    }
-
-    fn vectors(&self, ReadCall { address, count, is_vectored, .. }: ReadCall) -> Option<Vec<[u64; 2]>> {
-        if !is_vectored {
-            return Some(vec![[address, count]]);
-        }
-        let memory = File::open(format!("/proc/{}/mem", self.thread)).ok()?;
-        let word = |index: u64| field(&memory, address, index * 8).map(u64::from_ne_bytes);
-        (0..count.min(VECTORS_MAX)).map(|index| Some([word(2 * index)?, word(2 * index + 1)?])).collect()
     }
 
     /// The writable shared mappings of this mount's files that have any of these addresses, and perhaps others.

@@ -23,12 +23,8 @@ use sixfold_protocol::timing::ESTALE_REPEAT_MAX;
 use super::syscall::Syscall;
 use crate::ops::Place;
 
-/// The kernel gives this number for every thread outside the mount's process namespace.
-pub(crate) const HIDDEN: u32 = 0;
-
-/// A rename has two names. All hidden threads share one history, which therefore keeps more lookups.
+/// A rename has two names.
 const LOOKUPS_MAX: usize = 2;
-const HIDDEN_LOOKUPS_MAX: usize = 64;
 /// Threads that have ended are cleared out when there are this many histories, or twice as many as last time.
 const PRUNE_AT_MIN: usize = 1024;
 
@@ -49,8 +45,6 @@ pub(crate) struct Context {
     pub(crate) source: Option<Lookup>,
     /// The rename's other directory, if it has two. The caller then holds the kernel's rename lock.
     pub(crate) other_dir: Option<INodeNo>,
-    /// The thread is [`HIDDEN`], so nothing is known, and any lookup may be for a rename.
-    pub(crate) is_hidden: bool,
 }
 
 /// A system call that has met `ESTALE`, or may have.
@@ -96,14 +90,11 @@ impl RequestHistory {
             history.lookups.remove(index);
             history.lookups_since_getattr -= usize::from(index < history.lookups_since_getattr);
         }
-        if thread == HIDDEN {
-            return Context { is_hidden: true, ..Context::default() };
-        }
         let source = history.lookups.front().filter(|_| history.lookups_since_getattr > 0);
         let other_dir =
             source.map(|lookup| lookup.place.node).or(history.checked).filter(|dir| *dir != place.node);
         history.is_past_target = source.is_some();
-        Context { source: source.cloned(), other_dir, is_hidden: false }
+        Context { source: source.cloned(), other_dir }
     }
 
     pub(crate) fn note_lookup(&mut self, thread: u32, lookup: Lookup) {
@@ -111,7 +102,7 @@ impl RequestHistory {
         if !lookup.inode.is_directory() {
             history.file = Some(lookup.clone());
         }
-        history.lookups.truncate(if thread == HIDDEN { HIDDEN_LOOKUPS_MAX } else { LOOKUPS_MAX } - 1);
+        history.lookups.truncate(LOOKUPS_MAX - 1);
         history.lookups.push_front(lookup);
         history.lookups_since_getattr = (history.lookups_since_getattr + 1).min(history.lookups.len());
     }

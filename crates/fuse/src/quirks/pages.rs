@@ -26,7 +26,7 @@ use sixfold_protocol::{InodeId, WallTime};
 use super::ProcReaders;
 use super::twins::Twins;
 use super::waking::{Progress, Waking};
-use crate::kernel::Kernel;
+use crate::kernel::{Kernel, page_bytes};
 
 /// The memory for twins. Beyond it the kernel is made to drop the pages that were read longest ago.
 const TWIN_BYTES_MAX: usize = 256 << 20;
@@ -436,9 +436,4 @@ impl Pages {
     fn with<R>(&self, node: INodeNo, work: impl FnOnce(&mut Cached) -> R) -> Option<R> {
         self.files.lock().get_mut(&node).map(work)
     }
-}
-
-/// The size of the kernel's pages.
-pub(crate) fn page_bytes() -> u64 {
-    rustix::param::page_size() as u64
 }

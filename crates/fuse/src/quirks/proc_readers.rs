@@ -9,6 +9,9 @@ use futures::future::{Either, select};
 use sixfold_fs::Client;
 
 use crate::kernel::{Kernel, Lane};
+use crate::mount::Mount;
+
+const CALLER_MEMORY_WAIT_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub(crate) struct ProcReaders {
@@ -41,5 +44,15 @@ impl ProcReaders {
         let timer = pin!(self.client.sleep(limit));
         let Either::Left((seen, _)) = select(pin!(self.read(lane, read)), timer).await else { return None };
         seen
+    }
+}
+
+impl Mount {
+    /// Runs `read`, which looks at a caller's memory.
+    pub(crate) async fn read_memory<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        self.proc.look(Lane::Memory, CALLER_MEMORY_WAIT_MAX, read).await
     }
 }

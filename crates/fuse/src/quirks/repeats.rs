@@ -13,11 +13,8 @@ use sixfold_protocol::Instant;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::KEPT_FOR_REPEAT;
 
-use super::history::HIDDEN;
-
-/// A call has two names at most, and a directory for each. All hidden threads count as one.
+/// A call has two names at most, and a directory for each.
 const KEPT_MAX: usize = 4;
-const HIDDEN_KEPT_MAX: usize = 64;
 
 #[derive(Clone)]
 pub(super) struct Repeats {
@@ -68,7 +65,7 @@ impl Repeats {
     pub(super) fn keep(&self, thread: u32, node: INodeNo, open: Open) {
         if let Some(Repeat { kept, .. }) = self.by_thread.lock().get_mut(&thread) {
             kept.retain(|(other, _)| *other != node);
-            kept.truncate(if thread == HIDDEN { HIDDEN_KEPT_MAX } else { KEPT_MAX } - 1);
+            kept.truncate(KEPT_MAX - 1);
             kept.push_front((node, open));
         }
     }

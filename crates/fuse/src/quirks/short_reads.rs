@@ -13,12 +13,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use fuser::PollEvents;
 use parking_lot::Mutex;
-use sixfold_fs::Client;
 use sixfold_protocol::IO_BYTES_MAX;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::page_bytes;
-use super::syscall::Syscall;
+use crate::kernel::page_bytes;
 
 /// The kernel does not ask for the rest if it knows of no more bytes, so most short reads are never followed up.
 const REMEMBERED_MAX: usize = 1024;
@@ -37,11 +35,6 @@ impl Rings {
 
     pub(crate) fn are_used(&self) -> bool {
         self.0.load(Ordering::Relaxed)
-    }
-
-    /// Whether a thread's request for `length` bytes may come from a ring.
-    pub(crate) async fn may_read(&self, thread: u32, length: u32, client: &Client) -> bool {
-        self.are_used() && !Syscall::of(thread, client).await.is_some_and(|call| call.may_read(length))
     }
 }
 

@@ -355,7 +355,7 @@ impl Sizes {
         self.with(node, |told| told.least < size) == Some(true)
     }
 
-    pub(super) fn is_surely_inside(&self, node: INodeNo, offset: u64) -> bool {
+    pub(crate) fn is_surely_inside(&self, node: INodeNo, offset: u64) -> bool {
         self.with(node, |told| offset < told.least_written) == Some(true)
     }
 

@@ -1,101 +1,135 @@
-//! Reads the bytes that a thread is writing from that thread's memory.
+//! Reads the buffers of a thread's read or write from that thread's memory.
 //!
 //! The memory may be a mapping of a file on this mount, so no task may call what reads it.
 
-use std::fs;
 use std::ops::Range;
 
-use sixfold_protocol::IO_BYTES_MAX;
+use fuser::INodeNo;
+use procfs_core::FromRead;
+use procfs_core::process::{LimitValue, Limits};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
-use super::page_bytes;
-use super::submission::Submission;
+use crate::kernel::{REQUEST_PAGES, page_bytes};
+use crate::mount_point::Device;
 
 /// Linux writes at most this in one call, rounded down to a page (`MAX_RW_COUNT`).
 const CALL_BYTES_MAX: u64 = i32::MAX as u64;
+/// A longer list of an `io_submit` is not read.
+const SUBMITTED_MAX: u64 = 4096;
 
-/// The arguments of a call that say where its bytes are.
-#[derive(Clone, Copy)]
-pub(super) enum Buffers {
-    One { address: u64, length: u64 },
-    Listed { list_at: u64, count: u64 },
-    Submitted { list_at: u64, count: u64 },
+/// The arguments of one read or write.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Transfer {
+    pub(crate) thread: u32,
+    pub(crate) descriptor: u32,
+    /// Nothing stands for the descriptor's position, which moves only when the call returns.
+    pub(crate) offset: Option<u64>,
+    /// The address and length of a buffer, or of a list of `iovec`s.
+    pub(crate) address: u64,
+    pub(crate) count: u64,
+    pub(crate) is_vectored: bool,
+    pub(crate) flags: i32,
 }
 
 /// The buffers of one call.
-pub(super) struct Source {
+pub(crate) struct Source {
     thread: u32,
     addresses: Vec<Range<u64>>,
 }
 
-/// The most pages of a caller's memory that one request holds.
-pub(super) fn request_pages() -> u64 {
-    IO_BYTES_MAX as u64 / page_bytes()
-}
-
-impl Buffers {
-    /// Whether a call whose first request has so many bytes may have more, as far as its arguments show.
-    pub(super) fn may_exceed(self, request_bytes: u64) -> bool {
-        match self {
-            Self::Submitted { .. } => request_bytes > IO_BYTES_MAX as u64 - page_bytes(),
-            Self::One { length, .. } => length > request_bytes,
-            Self::Listed { count, .. } => {
-                request_bytes / page_bytes() + count.saturating_mul(2) >= request_pages()
+impl Transfer {
+    /// The writes among the `iocb`s of an `io_submit`. This reads memory.
+    pub(crate) fn submitted(thread: u32, list_at: u64, count: u64) -> Option<Vec<Self>> {
+        const WRITE: u16 = 1;
+        const VECTORED_WRITE: u16 = 8;
+        if count > SUBMITTED_MAX || cfg!(target_endian = "big") {
+            return None;
+        }
+        let mut writes = Vec::new();
+        for request_at in words(thread, list_at, count)? {
+            let [_, key, kind, address, count, offset] = words(thread, request_at, 6)?[..] else {
+                return None;
+            };
+            let (descriptor, flags, is_vectored) =
+                ((kind >> 32) as u32, (key >> 32) as i32, kind as u16 != WRITE);
+            if [WRITE, VECTORED_WRITE].contains(&(kind as u16)) {
+                writes.push(Self {
+                    thread,
+                    descriptor,
+                    offset: Some(offset),
+                    address,
+                    count,
+                    is_vectored,
+                    flags,
+                });
             }
         }
+        Some(writes)
     }
 
-    /// Whether an `io_submit` has a list of buffers that may fill a request with so few bytes. No task may call this.
-    pub(super) fn has_long_list(self, thread: u32, request_bytes: u64) -> bool {
-        let Self::Submitted { list_at, count } = self else { return false };
-        let writes = Submission { thread, list_at, count }.writes().unwrap_or_default();
-        writes.iter().any(|(_, it)| matches!(it, Self::Listed { .. }) && it.may_exceed(request_bytes))
+    /// Whether the arguments show that a request of the call with so many bytes is its last.
+    pub(crate) fn is_one_request_of(&self, bytes: u64) -> bool {
+        if !self.is_vectored {
+            return self.count == bytes;
+        }
+        self.count.saturating_mul(2) < REQUEST_PAGES.saturating_sub(bytes / page_bytes())
+    }
+
+    /// The kernel's number for the call's file. Gives nothing for another file system, even a stacked one.
+    pub(crate) fn file(&self, device: Device) -> Option<INodeNo> {
+        let path = format!("/proc/{}/fd/{}", self.thread, self.descriptor);
+        let seen = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
+        if (seen.stx_dev_major, seen.stx_dev_minor) == device { Some(INodeNo(seen.stx_ino)) } else { None }
+    }
+
+    /// Where the call starts in its file, unless it is an append.
+    pub(crate) fn start(&self) -> Option<u64> {
+        self.offset.or_else(|| {
+            let text =
+                std::fs::read_to_string(format!("/proc/{}/fdinfo/{}", self.thread, self.descriptor)).ok()?;
+            text.lines().find_map(|line| line.strip_prefix("pos:"))?.trim().parse().ok()
+        })
+    }
+
+    /// This reads memory.
+    pub(crate) fn source(&self) -> Option<Source> {
+        let pairs = match self.is_vectored {
+            true => words(self.thread, self.address, 2 * self.count.min(libc::UIO_MAXIOV as u64))?,
+            false => vec![self.address, self.count],
+        };
+        Source::new(self.thread, &pairs)
     }
 }
 
 impl Source {
-    /// `offset` is where the call starts in its file, unless it may be an append.
-    pub(super) fn new(thread: u32, buffers: Buffers, offset: Option<u64>) -> Option<Self> {
-        let one = |address: u64, length| Some(address..address.checked_add(length)?);
-        let addresses = match buffers {
-            Buffers::Submitted { list_at, count } => {
-                return Self::new(thread, Submission { thread, list_at, count }.write_at(offset)?, offset);
-            }
-            Buffers::One { address, length } => vec![one(address, length)?],
-            Buffers::Listed { list_at, count } => {
-                let length = count.min(libc::UIO_MAXIOV as u64) * size_of::<libc::iovec>() as u64;
-                let list = Self { thread, addresses: vec![one(list_at, length)?] }.read(0..length);
-                let (words, _) = list.as_chunks().0.as_chunks();
-                let buffer =
-                    |words: &[[u8; 8]; 2]| one(u64::from_ne_bytes(words[0]), u64::from_ne_bytes(words[1]));
-                words.iter().map(buffer).collect::<Option<_>>()?
-            }
-        };
-        Some(Self { thread, addresses })
+    /// `pairs` has each buffer's address and length.
+    fn new(thread: u32, pairs: &[u64]) -> Option<Self> {
+        let buffer = |&[address, length]: &[u64; 2]| Some(address..address.checked_add(length)?);
+        Some(Self { thread, addresses: pairs.as_chunks().0.iter().map(buffer).collect::<Option<_>>()? })
     }
 
     /// How many bytes the kernel will write, if it starts at `offset`.
-    pub(super) fn length_from(&self, offset: u64) -> Option<u64> {
+    pub(crate) fn length_from(&self, offset: u64) -> Option<u64> {
         let length = self.addresses.iter().fold(0, |sum, it| u64::saturating_add(sum, it.end - it.start));
-        let length_max = CALL_BYTES_MAX / page_bytes() * page_bytes();
-        Some(length.min(length_max).min(self.file_size_limit()?.saturating_sub(offset)))
-    }
-
-    fn file_size_limit(&self) -> Option<u64> {
-        let limits = fs::read_to_string(format!("/proc/{}/limits", self.thread)).ok()?;
-        match limits.lines().find_map(|line| line.strip_prefix("Max file size"))?.split_whitespace().next()? {
-            "unlimited" => Some(u64::MAX),
-            bytes => bytes.parse().ok(),
+        let length = length.min(CALL_BYTES_MAX / page_bytes() * page_bytes());
+        match Limits::from_file(format!("/proc/{}/limits", self.thread)).ok()?.max_file_size.soft_limit {
+            LimitValue::Unlimited => Some(length),
+            LimitValue::Value(size_max) => Some(length.min(size_max.saturating_sub(offset))),
         }
     }
 
     /// Whether the first `length` bytes leave no room in a request.
-    pub(super) fn fills_a_request(&self, length: u64) -> bool {
+    pub(crate) fn fills_a_request(&self, length: u64) -> bool {
         let pages = |part: Range<u64>| part.end.div_ceil(page_bytes()) - part.start / page_bytes();
-        self.parts(0..length).map(pages).sum::<u64>() >= request_pages()
+        self.parts(0..length).map(pages).sum::<u64>() >= *REQUEST_PAGES
+    }
+
+    pub(crate) fn starts_with(&self, bytes: &[u8]) -> bool {
+        self.read(0..bytes.len() as u64) == bytes
     }
 
     /// These of the call's bytes, up to the first that the thread itself could not read.
-    pub(super) fn read(&self, bytes: Range<u64>) -> Vec<u8> {
+    pub(crate) fn read(&self, bytes: Range<u64>) -> Vec<u8> {
         let mut data = vec![0_u8; (bytes.end - bytes.start) as usize];
         let own = libc::iovec { iov_base: data.as_mut_ptr().cast(), iov_len: data.len() };
         let theirs = Vec::from_iter(self.parts(bytes).map(|part| libc::iovec {
@@ -111,7 +145,7 @@ impl Source {
     }
 
     /// The addresses of these of the call's bytes.
-    fn parts(&self, bytes: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    pub(crate) fn parts(&self, bytes: Range<u64>) -> impl Iterator<Item = Range<u64>> {
         let mut before = 0_u64;
         let parts = self.addresses.iter().map(move |buffer| {
             let length = buffer.end - buffer.start;
@@ -121,4 +155,9 @@ impl Source {
         });
         parts.filter(|part| !part.is_empty())
     }
+}
+
+fn words(thread: u32, address: u64, count: u64) -> Option<Vec<u64>> {
+    let bytes = Source::new(thread, &[address, 8 * count])?.read(0..8 * count);
+    Some(bytes.as_chunks().0.get(..count as usize)?.iter().copied().map(u64::from_ne_bytes).collect())
 }

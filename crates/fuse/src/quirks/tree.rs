@@ -9,13 +9,12 @@ use sixfold_fs::inode::Attrs;
 use sixfold_fs::item::{DirEntry, Name};
 use sixfold_fs::{Client, Error, Rename};
 use sixfold_protocol::InodeId;
-use sixfold_protocol::timing::{CALLER_MEMORY_WAIT_MAX, THREAD_POLL};
+use sixfold_protocol::timing::THREAD_POLL;
 
 use super::ProcReaders;
 use super::history::{Lookup, RequestHistory, Risk};
 use super::link_count::LinkCount;
 use super::repeats::Repeats;
-use super::source::Source;
 use super::syscall::Syscall;
 use super::{submounts, working_directories};
 use crate::failure::{Failure, Result};
@@ -78,13 +77,13 @@ impl KernelTree {
         }
         found.false_ancestor = self.false_ancestor(inode, context.other_dir, thread).await?;
         // A rename between two directories holds the lock that a move needs.
-        found.may_move = !is_repeat && !context.is_hidden && context.other_dir.is_none();
+        found.may_move = !is_repeat && context.other_dir.is_none();
         let mut call = None;
         if self.nodes.lock().needs_move(inode, place) {
             call = Syscall::of(thread, &self.client).await;
             found.may_keep = !found.is_private && !call.as_ref().is_some_and(Syscall::keeps_no_node);
             // A name that is in use there has been moved already, and an alias would drop it.
-            if found.may_move && self.is_to_be_made(place, call.as_ref(), thread).await {
+            if found.may_move && call.as_ref().is_some_and(Syscall::makes_a_name) {
                 found.may_move = self.is_in_use(inode, place).await;
             }
         }
@@ -101,21 +100,6 @@ impl KernelTree {
         }
         history.note_lookup(thread, lookup);
         Ok((node, result))
-    }
-
-    /// Whether this may be the name that a `mkdir` or the like is to make. The kernel repeats such a call after `ESTALE` from
-    /// any lookup but that one (`filename_create`).
-    async fn is_to_be_made(&self, place: &Place, call: Option<&Syscall>, thread: u32) -> bool {
-        let Some(path) = call.and_then(Syscall::new_path) else {
-            return false;
-        };
-        let read = move || Some(Source::new(thread, path, None)?.read(0..libc::PATH_MAX as u64));
-        let bytes =
-            self.proc.look(Lane::Memory, CALLER_MEMORY_WAIT_MAX, read).await.flatten().unwrap_or_default();
-        let path = bytes.split(|&byte| byte == 0).next().unwrap_or_default();
-        path.rsplit(|&byte| byte == b'/')
-            .find(|name| !name.is_empty())
-            .is_none_or(|name| *name == *place.name)
     }
 
     /// Whether the kernel may be repeating the thread's call after `ESTALE`.

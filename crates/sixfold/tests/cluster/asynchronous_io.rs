@@ -70,7 +70,17 @@ pub(crate) fn submit_list(file: impl AsFd, buffers: &[io::IoSlice], offset: u64)
 
 /// Gives one `io_submit` two such writes.
 pub(crate) fn submit_lists(writes: [(&File, &[io::IoSlice], u64); 2]) {
-    submit_all(&writes.map(|(file, buffers, offset)| list_request(file, buffers, offset))).unwrap();
+    submit_all(&writes.map(|(file, buffers, offset)| list_request(file, buffers, offset)), || ()).unwrap();
+}
+
+/// A write through `io_submit`, with `meanwhile` between its submission and the wait for it.
+pub(crate) fn write_around(
+    file: impl AsFd,
+    bytes: &[u8],
+    offset: u64,
+    meanwhile: impl FnOnce(),
+) -> Result<usize> {
+    submit_all(&[list_request(file, &[io::IoSlice::new(bytes)], offset)], meanwhile)
 }
 
 fn list_request(file: impl AsFd, buffers: &[io::IoSlice], offset: u64) -> [u64; 8] {
@@ -99,12 +109,12 @@ pub(crate) fn read_around(
 }
 
 fn submit(request: [u64; 8]) -> Result<usize> {
-    submit_all(&[request])
+    submit_all(&[request], || ())
 }
 
 /// Runs one or two `iocb`s, and gives the result of the last to end. Each thread keeps its context, because destroying one
 /// takes tens of milliseconds.
-fn submit_all(requests: &[[u64; 8]]) -> Result<usize> {
+fn submit_all(requests: &[[u64; 8]], meanwhile: impl FnOnce()) -> Result<usize> {
     thread_local!(static CONTEXT: LazyLock<u64> = LazyLock::new(|| {
         let mut context = 0;
         // SAFETY: the kernel writes one word.
@@ -115,7 +125,9 @@ fn submit_all(requests: &[[u64; 8]]) -> Result<usize> {
     let requests = Vec::from_iter(requests.iter().map(std::ptr::from_ref));
     // SAFETY: a request has the layout of an `iocb` and the event that of an `io_event`, and the buffers outlive the wait.
     unsafe {
-        for _ in 0..checked(syscall(libc::SYS_io_submit, context, requests.len(), requests.as_ptr()))? {
+        let submitted = checked(syscall(libc::SYS_io_submit, context, requests.len(), requests.as_ptr()))?;
+        meanwhile();
+        for _ in 0..submitted {
             while checked(syscall(libc::SYS_io_getevents, context, 1_u64, 1_u64, &raw mut event, 0_u64))
                 != Ok(1)
             {}

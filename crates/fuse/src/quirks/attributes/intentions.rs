@@ -14,7 +14,6 @@ use sixfold_protocol::{InodeId, WallTime};
 
 use super::{Goal, Mount, Syscall};
 use crate::failure::{Failure, Result};
-use crate::ops::Position;
 
 /// Where a write must land.
 #[derive(Clone, Copy, PartialEq)]
@@ -36,33 +35,6 @@ pub(crate) enum Truncation {
 }
 
 impl Mount {
-    /// A request has the `O_APPEND` of its descriptor, but neither `RWF_APPEND` nor `RWF_NOAPPEND` (`fuse_write_flags`).
-    /// `/proc` shows those among the arguments of a synchronous call, or in the memory of a caller of `io_submit`.
-    pub(crate) async fn landing(
-        &self,
-        Position { node, offset, .. }: Position,
-        handle: FileHandle,
-        has_o_append: bool,
-        thread: u32,
-    ) -> Landing {
-        if self.sizes.is_surely_inside(node, offset) {
-            return Landing::AtOffset;
-        }
-        match self.write_flags(thread).await {
-            Some(flags) if flags & libc::RWF_NOAPPEND != 0 => Landing::AtOffset,
-            Some(flags) if flags & libc::RWF_APPEND != 0 => Landing::AtEnd,
-            _ if has_o_append => Landing::AtEnd,
-            None if self.may_be_kernels_end(node, handle, offset) => Landing::Unknown,
-            _ => Landing::AtOffset,
-        }
-    }
-
-    async fn write_flags(&self, thread: u32) -> Option<i32> {
-        let call = Syscall::of(thread, &self.client).await?;
-        let Some(submission) = call.submission(thread) else { return call.write_flags() };
-        self.read_memory(move || submission.write_flags()).await?
-    }
-
     /// Notes where a write whose landing was unknown has stopped. The next piece of the same call starts there.
     pub(crate) fn note_possible_append(&self, node: INodeNo, end: u64) {
         self.sizes.with_ends(node, |ends| ends.note_told(end));
@@ -127,7 +99,7 @@ impl Mount {
         }
     }
 
-    fn may_be_kernels_end(&self, node: INodeNo, handle: FileHandle, size: u64) -> bool {
+    pub(crate) fn may_be_kernels_end(&self, node: INodeNo, handle: FileHandle, size: u64) -> bool {
         let includes = |since| self.sizes.with_ends(node, |ends| ends.includes(size, since));
         self.handles.caught_up_at(handle).and_then(includes).unwrap_or(true)
     }

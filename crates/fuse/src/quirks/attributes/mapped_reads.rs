@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use sixfold_protocol::InodeId;
 
-use super::{Mount, Syscall};
+use super::Mount;
 use crate::ops::Position;
 use crate::quirks::buffers::{BufferOwner, MappedPart};
 
@@ -30,7 +30,7 @@ impl Mount {
     }
 
     async fn mapped_parts(&self, from: Position, length: u64, thread: u32) -> Option<Vec<MappedPart>> {
-        let (call, tree) = (Syscall::of(thread, &self.client).await?, self.tree.clone());
+        let (call, tree) = (self.call_behind(from.node, thread).await?, self.tree.clone());
         let reader = BufferOwner { thread, device: tree.device()? };
         let bytes = from.offset..from.offset + length;
         let find = move || reader.mapped_parts(&call, bytes, |file| tree.inode(file) == from.inode);

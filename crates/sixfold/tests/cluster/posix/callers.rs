@@ -16,7 +16,7 @@ use rustix::process::{Gid, Uid};
 use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
 
 use super::{errno, may_switch_user, open, shell};
-use crate::support::{Cluster, PROGRAM};
+use crate::support::{Cluster, PROGRAM, Ran, unshare};
 
 const USER: u32 = 1234;
 
@@ -158,19 +158,37 @@ fn supplementary_groups_and_capabilities_count() {
 }
 
 #[test]
-fn a_caller_outside_the_mounts_pid_namespace_keeps_its_groups() {
+fn a_caller_outside_the_mounts_pid_namespace_is_refused_and_the_log_has_the_cure() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let script = format!(
+        "mkdir apart; echo text >mnt/0/file; trap 'umount --lazy apart' EXIT
+        read -r < <(exec unshare --pid --fork {PROGRAM} mount --volume volume.toml apart 2>apart.log)
+        for call in cat stat touch rm; do ! LC_ALL=C $call apart/file; done 2>&1 | grep -c 'Permission denied'
+        until grep -c 'PID namespace.*--pid host' apart.log; do sleep 0.1; ((SECONDS < 60)); done | tail -1
+        cat mnt/0/file"
+    );
+    assert_eq!(shell(&cluster.dir, &script), "4\n1\ntext\n");
+}
+
+/// Mount and callers share a PID namespace, and `/proc` belongs to another.
+#[test]
+fn a_caller_that_proc_does_not_show_keeps_its_groups() {
     if !may_switch_user() {
         return;
     }
     let cluster = Cluster::up("--sets 1 --mounts 1");
     let script = format!(
         "mkdir apart; trap 'cd /; umount --lazy {}/apart' EXIT
-        read -r < <(exec unshare --pid --fork {PROGRAM} mount --volume volume.toml apart 2>/dev/null)
+        read -r < <(exec {PROGRAM} mount --volume volume.toml apart 2>/dev/null)
         cd apart
         {USE_RIGHTS}",
         cluster.dir.display()
     );
-    assert_eq!(shell(&cluster.dir, &script), "one\nb\n2755\n");
+    let mut bash = unshare("--pid --fork bash -euo pipefail -c");
+    assert_eq!(Ran::new(bash.arg(script).current_dir(&cluster.dir)).succeeded(), "one\nb\n2755\n");
 }
 
 #[test]

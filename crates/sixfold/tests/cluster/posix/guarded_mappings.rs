@@ -163,7 +163,6 @@ exit('the lock has gone')",
 }
 
 #[test]
-#[ignore = "known issue: queued-prefetch"]
 fn a_flock_goes_with_its_last_close_although_another_thread_has_prefetched() {
     run_with_prefetch(
         "file, done = locked(), threading.Event()

@@ -19,7 +19,7 @@ use sixfold_protocol::watch::FEW_APPENDERS;
 
 use super::{may_switch_user, together};
 use crate::asynchronous_io::{Interface, truncate_through_ring};
-use crate::support::{Cluster, Node, PROGRAM, eventually, unshare};
+use crate::support::{Cluster, Node, PROGRAM, eventually};
 
 /// A file that one machine has open, with "old." in it as far as that machine's kernel knows.
 struct Log {
@@ -52,12 +52,12 @@ impl Log {
     }
 }
 
-/// A further mount in a PID namespace of its own, from which `/proc` hides every caller.
+/// A further mount that may not trace its callers, so that `/proc` hides their calls and their memory.
 pub(super) struct BlindMount(pub(super) PathBuf);
 
 impl BlindMount {
     pub(super) fn new(cluster: &Cluster) -> Self {
-        Self::under(unshare("--pid --fork"), cluster, "blind")
+        super::unprivileged::mount_without("-sys_ptrace", cluster, "blind")
     }
 
     /// A mount that is run by a `command` which takes some other power from it.

@@ -1,4 +1,4 @@
-//! A hidden caller gets a kernel inode for each name of a file. Those must not drift apart.
+//! Programs that have opened one file by different names see the same size and the same pages.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -87,6 +87,6 @@ fn sqlite_in_wal_mode_loses_no_commit_when_it_is_opened_by_another_path() {
     for count in 1..=10 {
         assert_eq!(programs[count % 2].run(ADD_TAKE), count.to_string());
     }
-    let refusal = Sqlite::open_in(&blind.0.join("linked")).run("insert into takes values (1);");
-    assert!(refusal.contains("lock"), "{refusal}");
+    assert_eq!(Sqlite::open_in(&blind.0.join("linked")).run(ADD_TAKE), "11");
+    assert_eq!(programs[0].run(ADD_TAKE), "12");
 }

@@ -12,7 +12,7 @@ use sixfold_protocol::STRIPE;
 
 use super::stale_ends::BlindMount;
 use super::{may_switch_user, open, shell, together};
-use crate::asynchronous_io::{Interface, read_around, submit_list, submit_lists};
+use crate::asynchronous_io::{Interface, read_around, submit_list, submit_lists, write_around};
 use crate::support::{Cluster, Node, noise};
 
 const MEBIBYTE: usize = 1 << 20;
@@ -270,4 +270,55 @@ fn a_plain_read_of_the_rest_of_a_buffer_sees_the_newest_bytes() {
     Interface::all().into_iter().for_each(|it| assert_eq!(it.read(&reader, &mut [0], 0), Ok(1)));
     writer.write_all_at(b"new.+", 0).unwrap();
     assert_eq!(reader.read_at(&mut buffer[4..], 4).unwrap(), 1);
+}
+
+#[test]
+fn an_asynchronous_read_that_reaches_the_end_has_each_byte_once() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let file = open(&cluster, 0);
+    file.write_all_at(b"abcde", 0).unwrap();
+    for interface in Interface::all() {
+        let mut buffer = [0; 9];
+        assert_eq!((interface.read(&file, &mut buffer, 0), &buffer), (Ok(5), b"abcde\0\0\0\0"));
+    }
+}
+
+#[test]
+fn a_large_asynchronous_write_tears_no_stripe() {
+    let cluster = Cluster::up("--sets 1");
+    for interface in Interface::all() {
+        overwrite_beside_a_reader(&open(&cluster, 0), &open(&cluster, 1), |file, memory| {
+            let bytes = &memory[16..][..3 * MEBIBYTE - 100];
+            assert_eq!(interface.write(file, bytes, 100, 0), Ok(bytes.len()));
+        });
+    }
+}
+
+/// The kernel sends all the pieces of such a call at once.
+#[test]
+fn a_large_asynchronous_append_has_its_pieces_in_order() {
+    let cluster = Cluster::up("--sets 1");
+    let (plain, mut expected) = (open(&cluster, 0), Vec::new());
+    let appending = File::options().append(true).open(cluster.path(0, "file")).unwrap();
+    for interface in Interface::all() {
+        for (file, flags) in [(&appending, 0), (&plain, libc::RWF_APPEND)] {
+            let bytes = noise(expected.len() as u64, 4 * MEBIBYTE + 77);
+            assert_eq!(interface.write(file, &bytes, 0, flags), Ok(bytes.len()));
+            expected.extend(bytes);
+        }
+    }
+    assert!(fs::read(cluster.path(1, "file")).unwrap() == expected);
+}
+
+/// The thread's `/proc` then shows the append, while the mount serves the earlier write.
+#[test]
+fn an_asynchronous_write_is_not_taken_for_the_append_that_its_thread_goes_on_to() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let file = open(&cluster, 0);
+    file.set_len(1000).unwrap();
+    for round in 0..200 {
+        let append = || assert_eq!(pwritev2(&file, &[IoSlice::new(b"x")], 0, ReadWriteFlags::APPEND), Ok(1));
+        assert_eq!(write_around(&file, b"x", 999 + round, append), Ok(1));
+    }
+    assert_eq!(file.metadata().unwrap().len(), 1200);
 }

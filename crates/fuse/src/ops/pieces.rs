@@ -1,0 +1,306 @@
+//! Cuts a long write at the edges of stripes, wherever the kernel has cut it.
+//!
+//! The kernel sends a call in **pieces**, each with as many pages of the caller's memory as a request holds.
+//! A piece can end inside a stripe, and nothing marks the last. So the mount commits ahead of the piece in
+//! hand, and skips those bytes when their turn comes. It finds them in one of two ways:
+//!
+//! - A plain call sends each piece only when the last has been answered. The mount reads the caller's memory.
+//! - An asynchronous call sends all its pieces at once, and may return. The mount joins those.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::{Errno, FileHandle};
+use parking_lot::Mutex;
+use sixfold_protocol::hash::HashMap;
+use sixfold_protocol::{IO_BYTES_MAX, STRIPE};
+
+use super::Position;
+use crate::failure::Result;
+use crate::kernel::may_fill_a_request;
+use crate::mount::Mount;
+use crate::quirks::{Landing, Source, Syscall, Transfer};
+
+/// One request's part of a program's write.
+pub(crate) struct Piece {
+    pub(crate) to: Position,
+    pub(crate) data: Bytes,
+    pub(crate) handle: FileHandle,
+    pub(crate) thread: u32,
+    pub(crate) has_o_append: bool,
+    pub(crate) drop_set_id: bool,
+}
+
+impl Piece {
+    pub(super) fn end(&self) -> u64 {
+        self.to.offset + self.data.len() as u64
+    }
+}
+
+/// By handle and thread, where the next piece of the latest series would start.
+#[derive(Default)]
+pub(crate) struct LongWrites(Mutex<HashMap<(FileHandle, u32), Sequel>>);
+
+type Sequel = (u64, Arc<Series>);
+
+/// Pieces that may belong to one call. They take turns, in the order in which they came.
+#[derive(Default)]
+pub(super) struct Series {
+    pub(super) turn: tokio::sync::Mutex<Turn>,
+    /// The data of the pieces that have not had their turn.
+    waiting: Mutex<VecDeque<Bytes>>,
+}
+
+/// What a piece leaves for the next.
+#[derive(Default)]
+pub(super) struct Turn {
+    pub(super) call: Option<WriteCall>,
+    pub(super) is_append: bool,
+    /// The answer to every further piece of an append that has stopped, so that none of its bytes are skipped.
+    pub(super) outcome: Option<std::result::Result<u32, Errno>>,
+}
+
+impl Turn {
+    pub(super) fn note_result(&mut self, piece: &Piece, written: &Result<u32>) {
+        self.outcome = match written {
+            Ok(length) if self.is_append && (*length as usize) < piece.data.len() => Some(Ok(0)),
+            Err(failure) if self.is_append => Some(Err(failure.errno())),
+            _ => None,
+        };
+    }
+}
+
+/// How far a program's write has come. The offsets are the kernel's, also for an append that lands elsewhere.
+pub(super) struct WriteCall {
+    pub(super) landing: Landing,
+    /// Those that are known.
+    bytes: Range<u64>,
+    rest: Rest,
+    /// The joined pieces that may be calls of their own, and short enough to be atomic.
+    whole: Vec<Range<u64>>,
+    /// The call is committed up to this offset.
+    pub(super) committed: u64,
+    /// Where those bytes stop in the file.
+    pub(super) landed_end: u64,
+    /// The call may have more bytes than are known.
+    pub(super) is_open_ended: bool,
+}
+
+/// Where the bytes after the present piece are.
+enum Rest {
+    Memory(Transfer, Arc<Source>),
+    Waiting,
+}
+
+impl LongWrites {
+    /// This must be called in the order of the kernel's requests.
+    pub(super) fn arrive(&self, piece: &Piece) -> Arc<Series> {
+        let (sequels, key) = (&mut *self.0.lock(), (piece.handle, piece.thread));
+        let series = match sequels.remove(&key) {
+            Some((offset, series)) if offset == piece.to.offset => series,
+            _ => Arc::default(),
+        };
+        series.waiting.lock().push_back(piece.data.clone());
+        if may_fill_a_request(piece.data.len()) {
+            sequels.insert(key, (piece.end(), series.clone()));
+        }
+        series
+    }
+
+    /// Has no later piece join a series that `has_stopped`, or whose last piece this is.
+    pub(super) fn end(&self, piece: &Piece, series: &Arc<Series>, has_stopped: bool) {
+        let (sequels, key) = (&mut *self.0.lock(), (piece.handle, piece.thread));
+        let is_over =
+            |(offset, it): &Sequel| Arc::ptr_eq(it, series) && (has_stopped || *offset == piece.end());
+        if sequels.get(&key).is_some_and(is_over) {
+            sequels.remove(&key);
+        }
+    }
+
+    /// Forgets the calls on a handle that has been closed.
+    pub(crate) fn forget(&self, handle: FileHandle) {
+        self.0.lock().retain(|(through, _), _| *through != handle);
+    }
+}
+
+impl WriteCall {
+    /// Notes that the next `length` bytes have been committed at `start`.
+    pub(super) fn advance(&mut self, start: u64, length: u64) {
+        (self.committed, self.landed_end) = (self.committed + length, start.saturating_add(length));
+    }
+
+    pub(super) fn may_go_on_from(&self, offset: u64) -> bool {
+        offset < self.bytes.end || self.is_open_ended
+    }
+
+    /// Adds a piece to the bytes that are known.
+    fn join(&mut self, length: usize) {
+        let bytes = self.bytes.end..self.bytes.end + length as u64;
+        (self.bytes.end, self.is_open_ended) = (bytes.end, may_fill_a_request(length));
+        if length + STRIPE <= IO_BYTES_MAX {
+            self.whole.push(bytes);
+        }
+    }
+
+    /// Where the next commit must stop.
+    fn next_cut(&self) -> u64 {
+        let most = self.committed + IO_BYTES_MAX as u64;
+        if self.bytes.end <= most {
+            return self.bytes.end;
+        }
+        let edge = |offset| offset - offset % STRIPE as u64;
+        let whole_around =
+            |offset| self.whole.iter().find(|bytes| bytes.start < offset && offset < bytes.end);
+        match whole_around(edge(most)).map(|bytes| bytes.start) {
+            Some(start) if edge(start) > self.committed && whole_around(edge(start)).is_none() => edge(start),
+            Some(start) => start,
+            None => edge(most),
+        }
+    }
+}
+
+impl Mount {
+    /// The call to which a piece belongs, once it has its turn. `earlier` is the call of the piece before.
+    pub(super) async fn call_of(
+        &self,
+        piece: &Piece,
+        series: &Series,
+        earlier: Option<WriteCall>,
+    ) -> WriteCall {
+        let (Position { node, offset, .. }, length) = (piece.to, piece.data.len());
+        series.waiting.lock().pop_front();
+        let is_first = earlier.as_ref().is_none_or(|call| !call.is_open_ended);
+        let earlier = match earlier.filter(|call| piece.end() <= call.bytes.end) {
+            Some(joined @ WriteCall { rest: Rest::Waiting, .. }) => return joined,
+            earlier => earlier,
+        };
+        let is_inside = self.sizes.is_surely_inside(node, offset);
+        let needs_look = !is_inside || earlier.is_some() || may_fill_a_request(length);
+        let seen = if needs_look { self.call_behind(node, piece.thread).await } else { None };
+        let transfer = seen.as_ref().and_then(|call| call.write(piece.thread));
+        if let Some(call) = earlier
+            && matches!(call.rest, Rest::Memory(same, _) if seen.is_none() || transfer == Some(same))
+        {
+            return call;
+        }
+        let mut call = WriteCall {
+            landing: if is_inside { Landing::AtOffset } else { self.landing(piece, seen).await },
+            bytes: offset..offset,
+            rest: Rest::Waiting,
+            whole: Vec::new(),
+            committed: offset,
+            landed_end: offset,
+            is_open_ended: true,
+        };
+        call.join(length);
+        if let Some(transfer) = transfer.filter(|_| call.is_open_ended) {
+            if transfer.is_one_request_of(length as u64) {
+                call.is_open_ended = false;
+            } else if is_first {
+                self.find_in_memory(&mut call, piece, transfer).await;
+            }
+        }
+        if call.is_open_ended {
+            self.kernel.drain().await;
+        }
+        if matches!(call.rest, Rest::Waiting) {
+            self.join_waiting(&mut call, piece, series);
+        }
+        call
+    }
+
+    /// A request has the `O_APPEND` of its descriptor, but neither `RWF_APPEND` nor `RWF_NOAPPEND`.
+    async fn landing(&self, piece: &Piece, seen: Option<Syscall>) -> Landing {
+        let may_be_end = self.may_be_kernels_end(piece.to.node, piece.handle, piece.to.offset);
+        match self.write_flags(piece, seen).await {
+            Some(libc::RWF_NOAPPEND) => Landing::AtOffset,
+            Some(libc::RWF_APPEND) if may_be_end => Landing::AtEnd,
+            _ if piece.has_o_append => Landing::AtEnd,
+            None if may_be_end => Landing::Unknown,
+            _ => Landing::AtOffset,
+        }
+    }
+
+    /// Those two flags. The piece may be from an earlier call, so they count only if the bytes are the same.
+    async fn write_flags(&self, piece: &Piece, seen: Option<Syscall>) -> Option<i32> {
+        const FLAGS: i32 = libc::RWF_APPEND | libc::RWF_NOAPPEND;
+        let (call, thread, data) = (seen?, piece.thread, piece.data.clone());
+        if call.splices() || call.write(thread).is_some_and(|write| write.flags & FLAGS == 0) {
+            return Some(0);
+        }
+        self.read_memory(move || {
+            let mut writes = call.writes(thread)?;
+            writes.retain(|write| write.source().is_some_and(|source| source.starts_with(&data)));
+            let flags = writes.first()?.flags & FLAGS;
+            if writes.iter().all(|write| write.flags & FLAGS == flags) { Some(flags) } else { None }
+        })
+        .await?
+    }
+
+    /// Extends a plain call from its first piece to all its bytes.
+    async fn find_in_memory(&self, call: &mut WriteCall, piece: &Piece, transfer: Transfer) -> Option<()> {
+        let (Position { inode, node, offset }, data) = (piece.to, piece.data.clone());
+        let (device, is_append) = (self.kernel.device(), call.landing == Landing::AtEnd);
+        let find = move || {
+            let source = transfer.source()?;
+            // The thread may also have an asynchronous call under way, or be writing for a stacked file system.
+            let is_its_own = [inode.0, node.0].contains(&transfer.file(device)?.0)
+                && (is_append || transfer.start()? == offset)
+                && source.starts_with(&data);
+            let length = match source.fills_a_request(data.len() as u64) {
+                _ if !is_its_own => return None,
+                true => source.length_from(offset)?,
+                false => 0,
+            };
+            Some((source, length))
+        };
+        let (source, length) = self.read_memory(find).await??;
+        call.bytes.end = call.bytes.end.max(offset + length);
+        (call.rest, call.is_open_ended) = (Rest::Memory(transfer, Arc::new(source)), false);
+        Some(())
+    }
+
+    /// Extends a call by the pieces that wait behind it. To join those of two calls does no harm, unless only
+    /// the second is an append. An append keeps its thread waiting, so no other call can follow it.
+    fn join_waiting(&self, call: &mut WriteCall, piece: &Piece, series: &Series) {
+        let lengths = Vec::from_iter(series.waiting.lock().iter().map(Bytes::len));
+        for length in lengths {
+            if call.landing == Landing::AtOffset
+                && self.may_be_kernels_end(piece.to.node, piece.handle, call.bytes.end)
+            {
+                return;
+            }
+            call.join(length);
+        }
+    }
+
+    /// The bytes to commit next, unless the piece has been committed in full.
+    pub(super) async fn next_part(
+        &self,
+        call: &mut WriteCall,
+        piece: &Piece,
+        series: &Series,
+    ) -> Option<Bytes> {
+        let (start, end) = (call.committed, call.next_cut());
+        if start >= piece.end() {
+            return None;
+        }
+        let sent = piece.data.slice((start - piece.to.offset) as usize..);
+        if end <= piece.end() {
+            return Some(sent.slice(..(end - start) as usize));
+        }
+        let mut part = sent.to_vec();
+        if let Rest::Memory(_, source) = &call.rest {
+            let (source, unsent) = (source.clone(), piece.end() - call.bytes.start..end - call.bytes.start);
+            // This stops at a bad address, as the kernel will.
+            part.extend(self.read_memory(move || source.read(unsent)).await.unwrap_or_default());
+        } else {
+            for data in series.waiting.lock().iter() {
+                part.extend_from_slice(&data[..data.len().min((end - start) as usize - part.len())]);
+            }
+        }
+        Some(part.into())
+    }
+}

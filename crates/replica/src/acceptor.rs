@@ -232,6 +232,11 @@ impl Acceptor {
             cx.outbox.reply_about(link, inode, reply);
             None
         });
+        let answer = unless_planted!(
+            answer,
+            "accept-log-entries-without-a-grant",
+            answer.filter(|_| link != LinkId(u64::MAX))
+        );
         self.log_before_reply(cx, inode, WalRecord::Accept(entry), answer)?;
         Ok(())
     }

@@ -143,7 +143,12 @@ impl Worker {
     }
 
     fn records(&mut self) -> Vec<Record> {
-        self.channel.receive().expect("a worker has died, or one of its calls hangs")
+        match self.channel.receive() {
+            Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => {
+                panic!("a worker has stalled for {PATIENCE:?}")
+            }
+            records => records.expect("a worker has died"),
+        }
     }
 
     fn run(&mut self, phrases: Vec<Phrase>) -> Vec<Record> {

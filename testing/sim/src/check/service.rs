@@ -52,7 +52,7 @@ impl Service {
         if observed.end - observed.start
             > self.wait_max + paused + observed.call.patience().unwrap_or_default()
         {
-            return Err(format!("a call took over {:?}: {observed}", self.wait_max));
+            return Err(format!("a call stalled for over {:?}: {observed}", self.wait_max));
         }
         Ok(())
     }

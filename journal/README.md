@@ -36,6 +36,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [no-loans](decisions/no-loans.md) | The kernel remembers no directories | current |
 | [nodes](decisions/nodes.md) | Which kernel inode a lookup gets | current |
 | [overload](decisions/overload.md) | Overload | current |
+| [parallel-changes](decisions/parallel-changes.md) | A tree that many changes can edit at once | current |
 | [permissions](decisions/permissions.md) | Checking permissions where the operation runs | current |
 | [permits](decisions/permits.md) | Checking permissions on a hot directory | current |
 | [read-leases](decisions/read-leases.md) | Read leases | current |

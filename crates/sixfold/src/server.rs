@@ -1,5 +1,7 @@
 //! `sixfold server`: one server.
 
+mod old_peers;
+
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
@@ -10,8 +12,9 @@ use sixfold_cluster::{Access, credential_path};
 use sixfold_protocol::ServerId;
 use sixfold_protocol::access::Role;
 use sixfold_server::{Probe, ServeError, with_kept_volume};
-use sixfold_store::{FolderDisk, Format, StoreError};
+use sixfold_store::{FolderDisk, Format, Options, StoreError};
 
+use self::old_peers::check_no_peer_is_from_before_levels;
 use crate::access::{load_credential, load_volume};
 use crate::metrics::{self, Page};
 use crate::process::{SERVER_NICENESS, ask_for_priority, on_termination, say};
@@ -44,6 +47,12 @@ pub(crate) struct Args {
     // journal/decisions/wrong-folders.md.
     #[arg(long, value_name = "AS", num_args = 0..=1, default_missing_value = "replacement")]
     format: Option<FormatAs>,
+    /// Migrate a store of disk format 7 although its WAL is not empty. Anybody who could write to the volume
+    /// can have forged records in that WAL.
+    // Gains an upgrade without the old program. Off because a forged record cannot be told from a real one.
+    // Turn it on for one start, if the old program is gone. See journal/decisions/old-stores.md.
+    #[arg(long)]
+    replay_old_wal: bool,
     /// Listen here, and not at this server's address in the volume file.
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
@@ -77,6 +86,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         format!("the volume has no server {server}: its servers are 0 to {}", volume.servers().count() - 1)
     })?;
     let address = args.listen.as_deref().unwrap_or(address);
+    check_no_peer_is_from_before_levels(&access, server, &args.data)?;
     let listener = sixfold_transport::listen(address)
         .with_context(|| format!("server {server} cannot listen on {address}"))?;
     let metrics = args.metrics.listen()?;
@@ -92,7 +102,9 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         FormatAs::Replacement => Format::Replacement,
         FormatAs::New => Format::New,
     });
-    let Err(error) = sixfold_server::serve(&access, server, &listener, &args.data, format, Box::new(ready));
+    let options = Options { replay_old_wal: args.replay_old_wal, ..Options::default() };
+    let Err(error) =
+        sixfold_server::serve(&access, server, &listener, &args.data, format, options, Box::new(ready));
     let error = match error {
         ServeError::Open(StoreError::Unformatted) => anyhow!("{error}. {UNFORMATTED}"),
         error => error.into(),

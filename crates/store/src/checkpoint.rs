@@ -30,7 +30,7 @@ use crate::segments::SegmentChanges;
 use crate::span::{Dead, Place, Span, Spans, not_empty};
 use crate::storage::Storage;
 use crate::tombstones::QueueChange;
-use crate::wal_batch::Start;
+use crate::wal_batch::{Firsts, Start};
 
 /// The mark is one row, and while punching lags there can be more freed ranges than a row holds. The ranges beyond this many are
 /// punched too, but keep their space if the server stops first.
@@ -63,6 +63,10 @@ pub(crate) struct Mark {
     pub carried_inodes: Vec<InodeId>,
     /// The format that the store had. It is 0 if that was before format 9.
     pub format: u32,
+    /// Counts the checkpoints since format 10. The superblock [allows](crate::superblock) each beforehand.
+    pub number: u64,
+    /// How the WAL's files began.
+    pub wal_firsts: Firsts,
 }
 
 /// Stripes of an inode that have been deleted.

@@ -2,7 +2,6 @@
 
 mod edit_log;
 mod folder;
-mod last_commit;
 mod lsm;
 
 use std::collections::BTreeMap;
@@ -27,6 +26,8 @@ pub enum FileName {
     Superblock,
     /// Exists if the index was found damaged.
     Damaged,
+    /// How many commits the index could have had, in format 9. It is not among the [`Disk::files`].
+    LastCommit,
     /// One of the WAL's two files.
     Wal(bool),
     /// A copy of a WAL file, from when the WAL was last found damaged.
@@ -41,6 +42,7 @@ impl fmt::Display for FileName {
             Self::Identity => write!(f, "identity"),
             Self::Superblock => write!(f, "superblock"),
             Self::Damaged => write!(f, "damaged"),
+            Self::LastCommit => write!(f, "index/last-commit"),
             Self::Wal(file) => write!(f, "wal-{}", u8::from(file)),
             Self::DamagedWal(file) => write!(f, "damaged-wal-{}", u8::from(file)),
             Self::Segment(number) => write!(f, "extents-{number:08}"),
@@ -77,6 +79,10 @@ pub trait Disk: Send + Sync + 'static {
     fn remove(&self, file: FileName) -> io::Result<()>;
     /// Opens the index, or makes an empty one.
     fn open_index(&self) -> Result<Box<dyn Index>>;
+    /// One row of the index, which must not be open. Unlike opening it, this leaves all its files as they are.
+    fn peek_row(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        self.open_index()?.get(key)
+    }
     /// Moves all files and the closed index out of the way in one step, beside any that were set aside before.
     fn set_aside(&self) -> io::Result<()>;
     /// Whether anything has been set aside, and not deleted.

@@ -38,6 +38,14 @@ pub enum StoreError {
         }
     )]
     Format(u32),
+    /// The folder has format 7, and records in its WAL.
+    #[error(
+        "the data folder has format 7, and has been left as it is, because its WAL is not empty and a user \
+         could have forged records in it. Start the set with the program that wrote it, stop every mount, wait \
+         five seconds, and stop the servers. If that program is gone, and you trust all who could write to \
+         the volume, start this server once with --replay-old-wal"
+    )]
+    UnsealedWal,
     /// Bytes of the index or the identity that were synced have been read, and are wrong or missing. Drop the store and
     /// open it again: it will then set its files aside and start empty, to be filled from the other servers.
     ///

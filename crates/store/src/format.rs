@@ -15,12 +15,13 @@ use crate::disk::Disk;
 use crate::error::Result;
 use crate::span::Place;
 use crate::{
-    Identity, checkpoint, migrate, record, replicas, run_ends, segments, span, state, superblock, wal_batch,
+    Identity, Options, checkpoint, migrate, record, replicas, run_ends, segments, span, state, superblock,
+    wal_batch,
 };
 
 /// Brings a store from one version to the next, before anything else reads it. The new version is recorded only
 /// afterwards, so after a crash a migration runs again, and must cope with what it has done already.
-pub(crate) type Migration = fn(&Arc<dyn Disk>, Identity) -> Result<()>;
+pub(crate) type Migration = fn(&Arc<dyn Disk>, Identity, &Options) -> Result<()>;
 
 /// The first version that can be read.
 pub(crate) const OLDEST_FORMAT: u32 = 7;
@@ -95,7 +96,7 @@ forms! {
         0 start: Start, 1 serial: u64, 2 extent_store_end: u64, 3 freed: Vec<Range<u64>>, 4 stranded_bytes: u64,
         5 counts: Counts, 6 queued_tombstones: Range<u64>, 7 scrub_cursor: Vec<u8>, 8 wal_secret: Option<u64>,
         #[default] 9 carried_holes: Vec<(InodeId, Range<u64>)>, #[default] 10 carried_inodes: Vec<InodeId>,
-        #[default] 11 format: u32,
+        #[default] 11 format: u32, 12 number: Sparse<u64>, 13 wal_firsts: Sparse<[u64; 2]>,
     }
     pub(crate) struct SegmentRow for segments::SegmentRow {
         0 number: u64, 1 live_bytes: u64, 2 length: u64, 3 drive: Option<DriveId>,
@@ -110,7 +111,10 @@ forms! {
     pub(crate) struct NumberedSuperblock for superblock::NumberedSuperblock {
         0 number: u64, 1 superblock: Superblock, 2 notes: Option<Notes>,
     }
-    struct Notes for superblock::Notes { 0 wal_synced_below: u64, 1 is_unverified: bool, #[default] 2 damaged: Vec<(InodeId, Range<u64>)> }
+    struct Notes for superblock::Notes {
+        0 wal_synced_below: u64, 1 is_unverified: bool, #[default] 2 damaged: Vec<(InodeId, Range<u64>)>,
+        3 last_checkpoint: Option<u64>,
+    }
     pub(crate) struct Superblock for generation::Superblock {
         0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6], 3 last_pass: Option<Pass>,
         #[default] 4 chronicle: Shared<Chronicle>, #[default] 5 matched_runs: [Option<BootId>; 6],

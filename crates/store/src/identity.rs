@@ -10,6 +10,7 @@ use std::{fmt, io};
 use sixfold_protocol::{ServerId, VolumeId};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::Options;
 use crate::disk::{BLOCK, Blocks, Disk, FileName, FolderDisk};
 use crate::error::{Result, StoreError};
 use crate::format::{FORMAT, Migration, OLDEST_FORMAT};
@@ -50,7 +51,12 @@ impl Identity {
 
     /// Returns whether the disk has a label that can be read, and if so brings the store up to the newest format.
     /// A store of another server, or of a format that `migrations` do not cover, is an error and is not written to.
-    pub(crate) fn check_and_migrate(self, disk: &Arc<dyn Disk>, migrations: &[Migration]) -> Result<bool> {
+    pub(crate) fn check_and_migrate(
+        self,
+        disk: &Arc<dyn Disk>,
+        migrations: &[Migration],
+        options: &Options,
+    ) -> Result<bool> {
         let block = Blocks::read(&**disk, FileName::Identity, BLOCK)?;
         let Some((format, found)) = block.chunks_exact(SECTOR).find_map(Self::parse) else {
             return Ok(false);
@@ -66,7 +72,7 @@ impl Identity {
         }
         for (migrate, format) in due.iter().zip(format + 1..) {
             tracing::info!(format, "migrating the store to a newer format");
-            migrate(disk, self)?;
+            migrate(disk, self, options)?;
             disk.write_and_sync(FileName::Identity, 0, &self.block(format))?;
         }
         Ok(true)
@@ -95,7 +101,7 @@ impl Identity {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Options, Store};
+    use crate::Store;
 
     const IDENTITY: Identity = Identity { volume: VolumeId(1), server: ServerId(2) };
 
@@ -128,13 +134,13 @@ mod tests {
 
     #[test]
     fn migrations_run_in_order_and_go_on_from_the_one_that_failed() {
-        let succeed: Migration = |_, _| Ok(());
-        let fail: Migration = |_, _| Err(std::io::Error::other("cut short").into());
+        let succeed: Migration = |_, _, _| Ok(());
+        let fail: Migration = |_, _, _| Err(std::io::Error::other("cut short").into());
         let folder = tempfile::tempdir().unwrap();
         let disk: Arc<dyn Disk> = Arc::new(disk_of(&folder, OLDEST_FORMAT));
-        assert!(IDENTITY.check_and_migrate(&disk, &[succeed, fail, succeed]).is_err());
+        assert!(IDENTITY.check_and_migrate(&disk, &[succeed, fail, succeed], &Options::tiny()).is_err());
         assert!(has_format(&*disk, OLDEST_FORMAT + 1));
-        assert!(IDENTITY.check_and_migrate(&disk, &[fail, succeed, succeed]).unwrap());
+        assert!(IDENTITY.check_and_migrate(&disk, &[fail, succeed, succeed], &Options::tiny()).unwrap());
         assert!(has_format(&*disk, OLDEST_FORMAT + 3));
     }
 }

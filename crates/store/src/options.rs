@@ -33,6 +33,8 @@ pub struct Options {
     pub scrub_rest: Duration,
     /// How long the server keeps a copy in quarantine, unless it runs out of room.
     pub quarantine: Duration,
+    /// Replays a WAL of format 7, in which a user can have forged batches. Otherwise such a store is refused.
+    pub replay_old_wal: bool,
 }
 
 impl Default for Options {
@@ -50,6 +52,7 @@ impl Default for Options {
             scrub_bytes_per_second: 16 << 20,
             scrub_rest: Duration::from_secs(600),
             quarantine: Duration::from_hours(24),
+            replay_old_wal: false,
         }
     }
 }
@@ -95,6 +98,7 @@ impl Options {
             scrub_bytes_per_second: 256 << 10,
             scrub_rest: Duration::from_secs(5),
             quarantine: Duration::from_secs(20),
+            replay_old_wal: false,
         }
     }
 }

@@ -20,13 +20,14 @@ use crate::error::{Result, StoreError};
 use crate::extent_store::{ExtentStore, SEGMENT};
 use crate::format::{self, MIGRATIONS, row};
 use crate::memtable::Memtables;
+use crate::migrate::unsealed_wal;
 use crate::record::LoggedRecord;
 use crate::replicas::Replicas;
 use crate::span::Span;
 use crate::storage::Storage;
 use crate::superblock::SuperblockFile;
 use crate::wal::Wal;
-use crate::wal_batch::WalFiles;
+use crate::wal_batch::{Seal, WalFiles};
 use crate::{Identity, Options, read};
 
 /// How far beyond the extent store's files the WAL may point, as it does when the last of them have been lost.
@@ -86,7 +87,7 @@ impl Recovered {
         options: &Options,
         blank: Option<Superblock>,
     ) -> Result<Self> {
-        let has_identity = identity.check_and_migrate(&disk, MIGRATIONS)?;
+        let has_identity = identity.check_and_migrate(&disk, MIGRATIONS, options)?;
         let files = disk.files()?;
         let is_new = files.iter().all(|&file| file == FileName::Identity);
         let damaged = |why: &str| Err(StoreError::Damaged(why.into()));
@@ -110,11 +111,17 @@ impl Recovered {
             true => blank.unwrap_or(with_loss(Some(Loss::Empty))),
             false => with_loss(Some(Loss::Damaged)),
         };
-        let mut superblock = SuperblockFile::read(&storage, fallback)?;
+        let mut superblock = SuperblockFile::read(&storage, fallback, mark.number)?;
 
-        let wal_files = WalFiles::read(&storage, mark.wal_secret)?;
-        let replay = wal_files.replay(mark.start, superblock.notes().map(|notes| notes.wal_synced_below))?;
-        if replay.cut_short {
+        let seal = mark.wal_secret.map_or(unsealed_wal::seal(storage.seed()), Seal::of_secret);
+        let wal_files = WalFiles::read(storage.disk(), seal)?;
+        let replay = match mark.wal_secret {
+            Some(_) => {
+                wal_files.replay(mark.start, superblock.notes().map(|notes| notes.wal_synced_below))?
+            }
+            None => unsealed_wal::replay(&wal_files, mark.start)?,
+        };
+        if replay.cut_short || wal_files.is_older_than(mark.wal_firsts) {
             // This is synced first. Once the WAL has started afresh, nothing else would show the loss.
             superblock.write_damaged(&storage)?;
             tracing::error!("the WAL is damaged; going back to the last record before the damage");
@@ -130,7 +137,7 @@ impl Recovered {
         let mut recovered = Self {
             replicas: Replicas::open(storage.clone(), &mark, options.cached_replicas)?,
             memtables: Memtables::default(),
-            wal: Wal::new(secret, replay.next, wal_files.lengths()),
+            wal: Wal::new(secret, replay.next, wal_files.lengths(), wal_files.firsts()),
             extent_store: ExtentStore::new(mark.extent_store_end),
             storage,
             superblock,

@@ -52,7 +52,7 @@ impl CheckpointTimer {
 pub(crate) struct JobQueue {
     now: Instant,
     ready: VecDeque<StoreWork>,
-    /// A checkpoint that waits for the bulk fragments that its rows will name to be synced.
+    /// A checkpoint that waits for syncs: of the bulk fragments that its rows will name, and of its number.
     checkpoint: Option<Box<Checkpoint>>,
     /// The memtable of a checkpoint that no compaction has followed yet.
     uncompacted: Option<Arc<Memtable>>,
@@ -73,12 +73,16 @@ impl JobQueue {
         }
     }
 
-    pub(crate) fn pop(&mut self, extent_store: &ExtentStore) -> Option<StoreWork> {
+    pub(crate) fn pop(
+        &mut self,
+        extent_store: &ExtentStore,
+        is_checkpoint_allowed: bool,
+    ) -> Option<StoreWork> {
         if let Some(pack) = self.ready.pop_front_if(|work| matches!(work, StoreWork::Pack(_))) {
             return Some(pack);
         }
         let is_ready = |next: &mut Box<Checkpoint>| extent_store.is_written_below(next.extent_store_end());
-        if let Some(checkpoint) = self.checkpoint.take_if(is_ready) {
+        if is_checkpoint_allowed && let Some(checkpoint) = self.checkpoint.take_if(is_ready) {
             return Some(StoreWork::Checkpoint(checkpoint));
         }
         if !self.is_compacting && self.uncompacted.is_some() {

@@ -68,6 +68,8 @@ pub struct Store {
     /// The first of the stripes that are known to be damaged: at most one more than the notes can list.
     damaged: Vec<(InodeId, Range<u64>)>,
     timer: CheckpointTimer,
+    /// The number of the last checkpoint that has begun.
+    checkpoint: u64,
     jobs: JobQueue,
     capacity: Capacity,
     has_discarded_aside: bool,
@@ -137,12 +139,14 @@ impl Store {
             scrubber: Scrubber::new(mark.scrub_cursor),
             repacker: Repacker::new(mark.stranded_bytes),
             timer: CheckpointTimer::default(),
+            checkpoint: mark.number,
             jobs: JobQueue::default(),
             has_discarded_aside: false,
             stats: Stats::default(),
         };
         store.reclaimer.handle_checkpoint(mark.freed, mark.extent_store_end);
         let mut checkpoint = store.freeze();
+        store.superblock.allow_now(store.checkpoint, &store.storage)?;
         checkpoint.run(&store.storage)?;
         store.finish_checkpoint(checkpoint)?;
         segments::check(&store.storage, &mut store.superblock)?;
@@ -173,6 +177,7 @@ impl Store {
             wal_synced_below: self.wal.synced_below(),
             is_unverified: self.is_unverified() || !is_listed,
             damaged: if is_listed { self.damaged.clone() } else { Vec::new() },
+            last_checkpoint: Some(self.checkpoint),
         }
     }
 
@@ -491,13 +496,17 @@ impl Store {
         if self.is_checkpoint_needed() {
             self.begin_checkpoint();
         }
+        let is_checkpoint_allowed = self.superblock.allows(self.checkpoint);
+        if !is_checkpoint_allowed && !self.superblock.is_writing() {
+            self.write_superblock(&self.superblock().clone());
+        }
         if let Some(pack) = self.extent_store.poll_pack(self.memtables.dead()) {
             self.wal.release(&self.extent_store);
             self.jobs.push(StoreWork::Pack(pack));
         }
         let work = (self.wal.poll_batch(&self.options).map(StoreWork::WalBatch))
             .or_else(|| self.replicas.poll_prefetch(&mut self.prefetcher).map(StoreWork::Prefetch))
-            .or_else(|| self.jobs.pop(&self.extent_store))
+            .or_else(|| self.jobs.pop(&self.extent_store, is_checkpoint_allowed))
             .or_else(|| self.reclaimer.poll_punch().map(StoreWork::Punch))
             .or_else(|| self.poll_repack())?;
         Some(Job::new(self.storage.clone(), work))
@@ -584,7 +593,10 @@ impl Store {
         let room = self.extent_store.reserve(self.memtables.unwritten_bytes(), self.memtables.dead());
         let memtable = self.memtables.freeze();
         let (changed, tombstones) = self.replicas.begin_checkpoint(memtable.deltas().map(|(inode, _)| inode));
+        self.checkpoint += 1;
         let mark = Mark {
+            number: self.checkpoint,
+            wal_firsts: self.wal.firsts(),
             start: self.wal.switch_files(self.options.wal_kept_bytes()),
             serial: self.wal.serial(),
             extent_store_end: room.end,

@@ -1,4 +1,8 @@
 //! The [`Superblock`] on disk: two slots that are written in turn, so that a torn write leaves the one before.
+//!
+//! It also says how new the index can be. The index's files are numbered, and the highest wins, so a backup
+//! that is copied over a folder replaces all but the index. A checkpoint therefore runs only once a superblock
+//! with its number is synced, and an index that has a later one is from another time.
 
 use std::ops::Range;
 
@@ -8,7 +12,7 @@ use sixfold_protocol::generation::{Loss, Superblock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::disk::{BLOCK, Blocks, Disk, FileName};
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::format;
 use crate::storage::Storage;
 
@@ -41,6 +45,8 @@ pub(crate) struct Notes {
     pub is_unverified: bool,
     /// Stripes that are known to be damaged. If there are too many to list, the store is unverified instead.
     pub damaged: Vec<(InodeId, Range<u64>)>,
+    /// The number of the last checkpoint that may have run. It is missing before format 10.
+    pub last_checkpoint: Option<u64>,
 }
 
 impl Notes {
@@ -49,10 +55,18 @@ impl Notes {
 
 impl SuperblockFile {
     /// Reads the newer of the slots that pass their checksums. If neither does, starts from `fallback`.
-    pub(crate) fn read(storage: &Storage, fallback: Superblock) -> Result<Self> {
+    /// `checkpoint` is the number of the last one that the index has.
+    pub(crate) fn read(storage: &Storage, fallback: Superblock, checkpoint: u64) -> Result<Self> {
         let slots = Blocks::read(storage.disk(), FileName::Superblock, 2 * SLOT)?;
         let parse = |slot| NumberedSuperblock::parse(slot, storage.seed());
-        let newest = slots.chunks_exact(SLOT as usize).filter_map(parse).max_by_key(|found| found.number);
+        let good = Vec::from_iter(slots.chunks_exact(SLOT as usize).filter_map(parse));
+        // A slot that has rotted may have been the newer, and have allowed one checkpoint more.
+        let unread = 2 - good.len() as u64;
+        let newest = good.into_iter().max_by_key(|found| found.number);
+        let allowed = newest.as_ref().and_then(|newest| newest.notes.as_ref()?.last_checkpoint);
+        if allowed.is_some_and(|allowed| checkpoint > allowed + unread) {
+            return Err(StoreError::of_two_times());
+        }
         let synced = newest.unwrap_or(NumberedSuperblock { number: 0, superblock: fallback, notes: None });
         Ok(Self { synced, is_writing: false, is_probing: false })
     }
@@ -63,6 +77,28 @@ impl SuperblockFile {
 
     pub(crate) fn notes(&self) -> Option<Notes> {
         self.synced.notes.clone()
+    }
+
+    /// Whether the checkpoint with this number may run.
+    pub(crate) fn allows(&self, checkpoint: u64) -> bool {
+        self.synced
+            .notes
+            .as_ref()
+            .and_then(|notes| notes.last_checkpoint)
+            .is_none_or(|last| checkpoint <= last)
+    }
+
+    pub(crate) fn is_writing(&self) -> bool {
+        self.is_writing
+    }
+
+    /// Allows a checkpoint at once, while the store is being opened.
+    pub(crate) fn allow_now(&mut self, checkpoint: u64, storage: &Storage) -> Result<()> {
+        if self.allows(checkpoint) {
+            return Ok(());
+        }
+        let notes = self.notes().map(|notes| Notes { last_checkpoint: Some(checkpoint), ..notes });
+        self.write_now(self.synced().clone(), notes, storage)
     }
 
     /// Returns what to write, unless the disk has all this already or another is being written.
@@ -179,7 +215,12 @@ mod tests {
         let superblock =
             Superblock { loss: Some(Loss::Old), history, peers, last_pass, matched_runs, chronicle };
         let damaged = vec![(InodeId(u64::MAX), u64::MAX - 1..u64::MAX); Notes::DAMAGED_MAX];
-        let notes = Some(Notes { wal_synced_below: u64::MAX, is_unverified: true, damaged });
+        let notes = Some(Notes {
+            wal_synced_below: u64::MAX,
+            is_unverified: true,
+            damaged,
+            last_checkpoint: Some(u64::MAX),
+        });
         let numbered = NumberedSuperblock { number: u64::MAX, superblock, notes };
         assert!(CHECKSUM + size_of::<u16>() + format::NumberedSuperblock::size(&numbered) <= SLOT as usize);
     }

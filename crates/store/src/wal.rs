@@ -14,7 +14,7 @@ use sixfold_protocol::InodeId;
 use crate::disk::BLOCK;
 use crate::extent_store::ExtentStore;
 use crate::record::LoggedRecord;
-use crate::wal_batch::{self, Seal, Start, WalBatch};
+use crate::wal_batch::{self, Firsts, Seal, Start, WalBatch};
 use crate::{Options, WalRecord};
 
 /// The buffer of a larger batch is not kept for another.
@@ -33,6 +33,7 @@ pub(crate) struct Wal {
     number: u64,
     /// How much of each file has ever been written.
     lengths: [u64; 2],
+    firsts: Firsts,
     /// The serial of the last record.
     serial: u64,
     /// Whether records that nobody waits for get a batch of their own.
@@ -66,13 +67,14 @@ enum Held {
 }
 
 impl Wal {
-    pub(crate) fn new(secret: u64, start: Start, lengths: [u64; 2]) -> Self {
+    pub(crate) fn new(secret: u64, start: Start, lengths: [u64; 2], firsts: Firsts) -> Self {
         Self {
             secret,
             file: start.file,
             offset: 0,
             number: start.number,
             lengths,
+            firsts,
             serial: 0,
             draining: false,
             gathering: Group::default(),
@@ -159,6 +161,10 @@ impl Wal {
         self.number - u64::from(self.writing.is_some())
     }
 
+    pub(crate) fn firsts(&self) -> Firsts {
+        self.firsts
+    }
+
     pub(crate) fn secret(&self) -> u64 {
         self.secret
     }
@@ -187,7 +193,7 @@ impl Wal {
             *length = end;
         }
         Some(WalBatch {
-            seal: Seal::Secret(self.secret),
+            seal: Seal::of_secret(self.secret),
             file: self.file,
             offset,
             number,
@@ -196,7 +202,10 @@ impl Wal {
         })
     }
 
-    pub(crate) fn handle_synced(&mut self, WalBatch { mut records, .. }: WalBatch) {
+    pub(crate) fn handle_synced(&mut self, WalBatch { file, offset, number, mut records, .. }: WalBatch) {
+        if offset == 0 {
+            self.firsts[usize::from(file)] = number;
+        }
         let mut waiters = self.writing.take().unwrap_or_default();
         waiters.drain(..).for_each(|waiter| self.count_sync(waiter));
         if records.capacity() <= SPARE_BYTES_MAX {

@@ -34,24 +34,26 @@ pub(crate) struct Start {
 
 /// What tells a store's batches from all other bytes.
 #[derive(Clone, Copy)]
-pub(crate) enum Seal {
-    /// Drawn at random for each store, and kept only in its folder.
-    Secret(u64),
-    /// The store's seed, which anybody can work out. Format 7 wrote such batches, and they are replayed once.
-    Public(u64),
+pub(crate) struct Seal {
+    /// The first word of each batch.
+    pub word: u64,
+    /// With a batch's offset, the seed of its checksum.
+    pub key: u64,
 }
 
 impl Seal {
-    fn word(self) -> u64 {
-        let (Self::Secret(word) | Self::Public(word)) = self;
-        word
+    /// A secret is drawn at random for each store, and kept only in its folder.
+    pub(crate) fn of_secret(secret: u64) -> Self {
+        Self { word: secret, key: secret }
     }
 
     fn checksum(self, batch: &[u8], offset: u64) -> u64 {
-        let seed = if let Self::Secret(secret) = self { secret ^ offset } else { offset };
-        xxh3_64_with_seed(&batch[CHECKED_FROM..], seed)
+        xxh3_64_with_seed(&batch[CHECKED_FROM..], self.key ^ offset)
     }
 }
+
+/// By file, the number of the batch that is synced at its start, or 0 if none is known to be.
+pub(crate) type Firsts = [u64; 2];
 
 pub(crate) struct WalBatch {
     pub seal: Seal,
@@ -82,7 +84,7 @@ impl WalBatch {
     pub(crate) fn write(&self, storage: &Storage) -> io::Result<()> {
         let mut blocks = Blocks::zeros(self.length);
         let (header, rest) = blocks.split_at_mut(HEADER);
-        let words = [self.seal.word(), 0, self.number, self.records.len() as u64];
+        let words = [self.seal.word, 0, self.number, self.records.len() as u64];
         header.copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
         rest[..self.records.len()].copy_from_slice(&self.records);
         let checksum = self.seal.checksum(&blocks[..HEADER + self.records.len()], self.offset);
@@ -107,12 +109,11 @@ pub(crate) struct Replay<'a> {
 }
 
 impl WalFiles {
-    pub(crate) fn read(storage: &Storage, secret: Option<u64>) -> Result<Self> {
+    pub(crate) fn read(disk: &dyn Disk, seal: Seal) -> Result<Self> {
         let read = |file| {
             let name = FileName::Wal(file);
-            Blocks::read(storage.disk(), name, storage.disk().length(name)?)
+            Blocks::read(disk, name, disk.length(name)?)
         };
-        let seal = secret.map_or(Seal::Public(storage.seed()), Seal::Secret);
         Ok(Self { files: [read(false)?, read(true)?], seal })
     }
 
@@ -132,14 +133,38 @@ impl WalFiles {
         self.files.each_ref().map(|file| file.len() as u64)
     }
 
+    pub(crate) fn firsts(&self) -> Firsts {
+        [false, true].map(|file| self.batch_at(file, 0).map_or(0, |(number, _)| number))
+    }
+
+    /// Whether a file begins with a batch that had been overwritten when `firsts` was noted. Rot cannot bring
+    /// one back, so the file is an old copy.
+    pub(crate) fn is_older_than(&self, firsts: Firsts) -> bool {
+        self.firsts().into_iter().zip(firsts).any(|(found, noted)| (1..noted).contains(&found))
+    }
+
     /// `synced_below` is what the superblock has noted, if anything: the files exist, and all batches below that number
     /// were synced.
     pub(crate) fn replay(&self, start: Start, synced_below: Option<u64>) -> Result<Replay<'_>> {
-        // A forged number could make format 7 count from 0 or 1 again. The index is none the older for that.
-        let has_wrapped = matches!(self.seal, Seal::Public(_)) && start.number < 2;
-        if !has_wrapped && self.batch_at(start.file, 0).is_some_and(|(number, _)| number > start.number) {
+        self.check_index_is_not_older(start)?;
+        self.follow(start, synced_below, |file, end, _| self.numbers_from(file, end).map(|it| it.1).max())
+    }
+
+    pub(crate) fn check_index_is_not_older(&self, start: Start) -> Result<()> {
+        if self.firsts()[usize::from(start.file)] > start.number {
             return Err(StoreError::Damaged("the index is older than the WAL".into()));
         }
+        Ok(())
+    }
+
+    /// Reads batches for as long as each has the next number. `latest_beyond` is then given a file, where it
+    /// has ended, and the number that is missing, and finds the highest number that lies further on.
+    pub(crate) fn follow(
+        &self,
+        start: Start,
+        synced_below: Option<u64>,
+        latest_beyond: impl Fn(bool, u64, u64) -> Option<u64>,
+    ) -> Result<Replay<'_>> {
         let (mut records, mut next) = (Vec::new(), start.number);
         let mut ends = [(start.file, 0), (!start.file, 0)];
         for (file, offset) in &mut ends {
@@ -158,7 +183,8 @@ impl WalFiles {
                 }
             }
         }
-        let later = ends.into_iter().filter_map(|(file, end)| self.latest_beyond(file, end, next)).max();
+        let later = ends.into_iter().filter_map(|(file, end)| latest_beyond(file, end, next)).max();
+        let later = later.filter(|&number| number >= next);
         let lacks_synced = synced_below.is_some_and(|synced| next < synced || self.lengths().contains(&0));
         let highest = later.max(synced_below).unwrap_or(next).max(next);
         let next = Start { file: start.file, number: highest.saturating_add(SKIPPED_AT_START) };
@@ -173,67 +199,17 @@ impl WalFiles {
         })
     }
 
-    /// The highest number from `next` on among a file's batches beyond `end`, where replay has stopped.
-    fn latest_beyond(&self, file: bool, end: u64, next: u64) -> Option<u64> {
-        let offsets = (end..self.lengths()[usize::from(file)]).step_by(BLOCK as usize);
-        let mut batches = offsets.filter_map(|offset| Some((offset, self.batch_at(file, offset)?.0)));
-        let latest = match self.seal {
-            Seal::Secret(_) => batches.map(|(_, number)| number).max(),
-            // Such a batch may be forged, unless it starts the file. So only the first counts, which lies in no good
-            // batch, and only if the batches that its number skips would have fitted before it.
-            Seal::Public(_) => batches.next().and_then(|(offset, number)| {
-                (offset == 0 || number.saturating_sub(next) <= (offset - end) / BLOCK).then_some(number)
-            }),
-        };
-        latest.filter(|&number| number >= next)
+    /// The offset and number of each batch in a file, from an offset on.
+    pub(crate) fn numbers_from(&self, file: bool, from: u64) -> impl Iterator<Item = (u64, u64)> {
+        let offsets = (from..self.lengths()[usize::from(file)]).step_by(BLOCK as usize);
+        offsets.filter_map(move |offset| Some((offset, self.batch_at(file, offset)?.0)))
     }
 
     fn batch_at(&self, file: bool, offset: u64) -> Option<(u64, &[u8])> {
         let bytes = self.files[usize::from(file)].get(offset as usize..)?;
         let [seal, checksum, number, length] = bytes.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
         let batch = bytes.get(..HEADER.checked_add(length as usize)?)?;
-        let good = seal == self.seal.word() && checksum == self.seal.checksum(batch, offset);
+        let good = seal == self.seal.word && checksum == self.seal.checksum(batch, offset);
         good.then(|| (number, &batch[HEADER..]))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use super::*;
-    use crate::FolderDisk;
-
-    #[test]
-    fn a_format_7_store_whose_numbers_a_forger_has_wrapped_round_keeps_its_index() {
-        let folder = tempfile::tempdir().unwrap();
-        let storage = Storage::open(Arc::new(FolderDisk::open(&folder).unwrap()), 7).unwrap();
-        let seal = Seal::Public(storage.seed());
-        let old = WalBatch { seal, file: true, offset: 0, number: 500, records: Vec::new(), length: BLOCK };
-        old.write(&storage).unwrap();
-        let files = WalFiles::read(&storage, None).unwrap();
-        assert!(files.replay(Start { file: true, number: 1 }, None).unwrap().next.number > 500);
-        assert!(matches!(files.replay(Start { file: true, number: 2 }, None), Err(StoreError::Damaged(_))));
-    }
-
-    #[test]
-    #[ignore = "known issue: forged-old-wal"]
-    fn a_forged_batch_just_beyond_the_end_of_a_format_7_wal_is_no_sign_of_damage() {
-        let folder = tempfile::tempdir().unwrap();
-        let storage = Storage::open(Arc::new(FolderDisk::open(&folder).unwrap()), 7).unwrap();
-        let seal = Seal::Public(storage.seed());
-        let batch = |offset, number| WalBatch {
-            seal,
-            file: true,
-            offset,
-            number,
-            records: Vec::new(),
-            length: BLOCK,
-        };
-        let (real, left_by_an_old_item) = (batch(0, 5), batch(2 * BLOCK, 7));
-        real.write(&storage).and_then(|()| left_by_an_old_item.write(&storage)).unwrap();
-        let files = WalFiles::read(&storage, None).unwrap();
-        let replay = files.replay(Start { file: true, number: 5 }, None).unwrap();
-        assert!(!replay.cut_short, "a user's bytes have made an upgraded store call its WAL damaged");
     }
 }

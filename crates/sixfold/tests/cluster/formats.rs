@@ -2,10 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::TcpListener;
 use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, SystemTime};
 
 use rustix::fs::{CWD, FileType, Mode, XattrFlags, getxattr, mknodat, setxattr};
@@ -17,7 +20,7 @@ use sixfold_protocol::{FRAGMENT, InodeId, SET_SIZE, ServerId, SetId, Version};
 use sixfold_store::{Disk, FORMAT, FolderDisk, Identity, Options, SETTLED_FORMAT, Store, WalRecord};
 
 use crate::fsck::Vandal;
-use crate::support::{BASE_PORT, Cluster, Node, Ran, eventually, sixfold};
+use crate::support::{BASE_PORT, Cluster, Node, PROGRAM, Ran, eventually, sixfold};
 
 mod from_7;
 
@@ -75,12 +78,15 @@ fn check_tree(top: &Path) {
     assert_eq!((getxattr(top.join("link"), "user.take", &mut value), &value), (Ok(2), b"12"));
 }
 
-/// Unpacks a stored volume, and issues credentials for it, since no key is stored.
+/// Unpacks a stored volume at the cluster's address, and issues credentials for it, since no key is stored.
 fn unpack(format: u32) -> Cluster {
     let cluster = Cluster::planned();
     Ran::new(Command::new("tar").arg("-xoJf").arg(archive(format)).arg("-C").arg(&cluster.dir)).succeeded();
     let volume = Volume::load(&cluster.volume_file()).unwrap();
     let authority = Authority::generate(volume.id());
+    let addresses =
+        Vec::from_iter(volume.servers().map(|it| format!("{}:{}", cluster.host, BASE_PORT + it.0)));
+    authority.sign(volume.with_addresses(&addresses).unwrap()).save(&cluster.volume_file()).unwrap();
     fs::create_dir(cluster.dir.join("credentials")).unwrap();
     for role in
         [Role::Admin, Role::Client, Role::ReadOnly].into_iter().chain(volume.servers().map(Role::Server))
@@ -94,9 +100,14 @@ fn identity(cluster: &Cluster, server: u16) -> Identity {
     Identity { volume: Volume::load(&cluster.volume_file()).unwrap().id(), server: ServerId(server) }
 }
 
+/// The stored volume of format 7 has a full WAL.
+fn trusting() -> Options {
+    Options { replay_old_wal: true, ..Options::default() }
+}
+
 fn open_store(cluster: &Cluster, server: u16) -> Store {
     let disk = FolderDisk::open(cluster.data(server.into())).unwrap();
-    Store::open(disk, identity(cluster, server), Options::default()).unwrap()
+    Store::open(disk, identity(cluster, server), trusting()).unwrap()
 }
 
 /// The first byte of each key in a server's index, which says what kind of row it is.
@@ -157,6 +168,49 @@ fn a_backup_of_an_older_format_is_noticed_over_the_store_that_has_been_migrated(
         assert!(loss.is_some(), "a folder from two times has opened, format {format}");
         assert!(cluster.data(0).join("sixfold-damaged.1").exists());
     }
+}
+
+#[test]
+fn a_backup_that_was_copied_over_a_store_of_format_9_is_noticed_by_the_migration() {
+    let cluster = unpack(9);
+    for (server, allowed, is_noticed) in [(1, 9_u64, false), (2, 8, true)] {
+        let (data, commits) = (cluster.data(server.into()), Some(9_u64.to_le_bytes().to_vec().into()));
+        let index = FolderDisk::open(&data).unwrap().open_index();
+        index.unwrap().commit([(vec![u8::MAX; 2], commits)].into()).unwrap();
+        let note = [allowed, !allowed].map(u64::to_le_bytes);
+        fs::write(data.join("sixfold-store/index/last-commit"), note.as_flattened()).unwrap();
+        assert_eq!(open_store(&cluster, server).superblock().loss.is_some(), is_noticed);
+        assert_eq!(data.join("sixfold-damaged.1").exists(), is_noticed);
+    }
+}
+
+/// Runs a server until it has failed or is ready.
+fn try_server(cluster: &Cluster, id: usize, flags: &[&str]) -> Result<(), String> {
+    let mut server = Command::new(PROGRAM);
+    server.args(["server", "--id", &id.to_string()]).args(flags).arg("--volume").arg(cluster.volume_file());
+    server.arg("--data").arg(cluster.data(id)).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut server = server.spawn().unwrap();
+    let is_ready = server.stdout.as_mut().unwrap().read(&mut [0]).unwrap() > 0;
+    server.kill().unwrap();
+    let complaint = String::from_utf8(server.wait_with_output().unwrap().stderr).unwrap();
+    if is_ready { Ok(()) } else { Err(complaint) }
+}
+
+#[test]
+fn a_server_among_peers_from_before_levels_leaves_its_disk_alone_and_says_what_to_do() {
+    let cluster = unpack(9);
+    let (before, old_peer) = (contents(&cluster.data(0)), TcpListener::bind((cluster.host, BASE_PORT + 4)));
+    let greeting = thread::spawn(move || {
+        let (mut socket, _) = old_peer.unwrap().accept().unwrap();
+        socket.write_all(b"sixfold\n\x13\0\0\0").unwrap();
+        _ = socket.read_to_end(&mut Vec::new());
+    });
+    let refusal = try_server(&cluster, 0, &[]).unwrap_err();
+    assert!(refusal.contains("runs on server 4") && refusal.contains("stop every server"), "{refusal}");
+    assert!(contents(&cluster.data(0)) == before);
+    greeting.join().unwrap();
+    try_server(&cluster, 0, &[]).unwrap();
+    assert_eq!(Identity::of_folder(&cluster.data(0)).unwrap().unwrap().0, FORMAT);
 }
 
 #[test]

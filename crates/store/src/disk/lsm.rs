@@ -30,7 +30,6 @@ use lsm_tree::verify::{IntegrityError, verify_integrity};
 use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Guard, SeqNo, SequenceNumberCounter, Table, TableId};
 use parking_lot::Mutex;
 
-use super::last_commit::LastCommit;
 use super::{Batch, Index, Scan, edit_log};
 use crate::error::{Result, StoreError};
 
@@ -52,16 +51,12 @@ const SLICED_PASSES_MAX: usize = 16;
 /// How often a purge measures the room that it has taken.
 const MEASURE_EVERY: Duration = Duration::from_millis(20);
 
-/// The row that counts the index's commits. It lies beyond all that a store scans.
-const COMMITS_KEY: &[u8] = &[u8::MAX; 2];
-
 /// The reads that have begun since some moment. Each holds a sender, and nothing is ever sent.
 type Reads = (mpsc::Sender<()>, mpsc::Receiver<()>);
 
 pub(super) struct LsmIndex {
     tree: AnyTree,
     sequence: SequenceNumberCounter,
-    last_commit: LastCommit,
     compacting: Mutex<()>,
     /// About this many bytes of rows have been deleted since the last purge.
     deleted_bytes: AtomicU64,
@@ -81,11 +76,6 @@ impl LsmIndex {
     }
 
     fn open_on(fs: Arc<dyn Fs>, folder: &Path) -> Result<Self> {
-        let index = Self::open_or_mend(fs, folder)?;
-        index.last_commit.check(index.commits()?).map(|()| index)
-    }
-
-    fn open_or_mend(fs: Arc<dyn Fs>, folder: &Path) -> Result<Self> {
         match Self::try_open(fs.clone(), folder) {
             Err(error) if blames_the_files(&error) => read_every_file(&*fs, folder)?,
             opened => return opened.map_err(failure),
@@ -122,11 +112,9 @@ impl LsmIndex {
         let (compacting, is_purging, too_little_room, measuring) = Default::default();
         let purge_bytes = tree.disk_space().into();
         let reads = Mutex::new(mpsc::channel());
-        let last_commit = LastCommit::new(folder);
         Ok(Self {
             tree,
             sequence,
-            last_commit,
             compacting,
             deleted_bytes,
             is_purging,
@@ -309,20 +297,7 @@ impl LsmIndex {
         self.tree.current_version().iter_tables().map(Table::id).collect()
     }
 
-    /// The library's sequence numbers would not do, since a compaction may set them back to zero.
-    fn commits(&self) -> Result<u64> {
-        let row = self.get(COMMITS_KEY)?;
-        Ok(row.and_then(|row| row.first_chunk().copied()).map_or(0, u64::from_le_bytes))
-    }
-
-    fn ingest(&self, mut batch: Batch) -> Result<()> {
-        let commits = self.commits()? + 1;
-        batch.insert(COMMITS_KEY.to_vec(), Some(Bytes::copy_from_slice(&commits.to_le_bytes())));
-        self.last_commit.allow(commits)?;
-        self.add_run(batch).map_err(failure)
-    }
-
-    fn add_run(&self, batch: Batch) -> lsm_tree::Result<()> {
+    fn ingest(&self, batch: Batch) -> lsm_tree::Result<()> {
         let mut ingestion = self.tree.ingestion()?;
         for (key, value) in batch {
             match value {
@@ -367,7 +342,9 @@ impl Index for LsmIndex {
     fn commit(&self, mut batch: Batch) -> Result<()> {
         self.make_way_for_a_run()?;
         let deleted_bytes = self.drop_needless_deletions(&mut batch).map_err(|error| self.diagnose(error))?;
-        self.ingest(batch)?;
+        if !batch.is_empty() {
+            self.ingest(batch).map_err(failure)?;
+        }
         self.deleted_bytes.fetch_add(deleted_bytes, Relaxed);
         self.is_purging.fetch_or(self.is_purge_due(), Relaxed);
         self.measure();
@@ -503,36 +480,6 @@ mod tests {
             index.compact().unwrap();
             assert!(index.tree.disk_space() < 100_000 && !index.is_purging());
             assert_eq!(index.scan(vec![0]..vec![1]).count(), 1);
-        }
-    }
-
-    #[test]
-    fn an_older_note_of_the_last_commit_is_noticed_after_a_purge_and_a_restart() {
-        let folder = tempfile::tempdir().unwrap();
-        let (index, note) = (LsmIndex::open(folder.path()).unwrap(), folder.path().join("last-commit"));
-        (0..10).for_each(|_| index.commit(numbered(0..100, Some(&[7; 6000]))).unwrap());
-        let older = fs::read(&note).unwrap();
-        index.commit(numbered(1..100, None)).and_then(|()| index.merge_all()).unwrap();
-        drop(index);
-        LsmIndex::open(folder.path()).unwrap().commit(numbered(0..1, Some(b"new"))).unwrap();
-        fs::write(note, older).unwrap();
-        assert!(matches!(LsmIndex::open(folder.path()), Err(StoreError::Damaged(_))));
-    }
-
-    /// A commit that fails leaves the note as a backup finds it that is taken during a commit.
-    #[test]
-    fn a_note_from_during_a_commit_allows_that_commit_and_no_later_one() {
-        let (folder, faulty) = (tempfile::tempdir().unwrap(), FaultFs::new(StdFs));
-        let (faults, note) = (faulty.injector(), folder.path().join("last-commit"));
-        let index = LsmIndex::open_on(Arc::new(faulty), folder.path()).unwrap();
-        faults.arm(FaultRule::new(FaultOp::Write, Fault::Error(ErrorKind::StorageFull)));
-        index.commit(numbered(0..1, Some(b"new"))).unwrap_err();
-        let during = fs::read(&note).unwrap();
-        drop(index);
-        for is_noticed in [false, true] {
-            LsmIndex::open(folder.path()).unwrap().commit(numbered(0..1, Some(b"new"))).unwrap();
-            fs::write(&note, &during).unwrap();
-            assert_eq!(matches!(LsmIndex::open(folder.path()), Err(StoreError::Damaged(_))), is_noticed);
         }
     }
 

@@ -155,6 +155,8 @@ fn list_rows(listing: &mut Listing) {
         carried_holes: vec![(INODE, 18..19)],
         carried_inodes: vec![INODE],
         format: 21,
+        number: 22,
+        wal_firsts: [23, 24],
     };
     listing.value::<format::Mark>("mark", &mark);
     listing.value::<format::InodeRow>("inode", &inode_row());
@@ -220,7 +222,12 @@ fn list_superblocks_and_checksums(listing: &mut Listing) {
             },
         );
     }
-    let notes = Some(Notes { wal_synced_below: 2, is_unverified: true, damaged: vec![(INODE, 3..4)] });
+    let notes = Some(Notes {
+        wal_synced_below: 2,
+        is_unverified: true,
+        damaged: vec![(INODE, 3..4)],
+        last_checkpoint: Some(5),
+    });
     let numbered = NumberedSuperblock { number: 1, superblock: Superblock::default(), notes };
     listing.value::<format::NumberedSuperblock>("numbered superblock", &numbered);
     let seed = Identity { volume: VolumeId(1), server: ServerId(2) }.seed();

@@ -83,7 +83,7 @@ fn a_backup_that_is_copied_over_a_newer_store_is_set_aside() {
         let restore = || backup.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
         restore();
         (0..2).for_each(|_| assert_eq!(open(&folder).superblock().loss, Some(Loss::Damaged)));
-        assert!(folder.path().join("sixfold-damaged.1/index/last-commit").exists());
+        assert!(folder.path().join("sixfold-damaged.1/index/tables").exists());
         fs::remove_dir_all(folder.path().join("sixfold-damaged.1")).unwrap();
 
         files(folder.path()).into_iter().for_each(|path| fs::remove_file(path).unwrap());
@@ -94,7 +94,6 @@ fn a_backup_that_is_copied_over_a_newer_store_is_set_aside() {
 }
 
 #[test]
-#[ignore = "known issue: overlaid-backup"]
 fn a_backup_without_a_note_of_its_last_commit_is_noticed_over_a_newer_store() {
     let (folder, mut now) = (filled(), Instant(0));
     let mut store = open(&folder);
@@ -108,9 +107,64 @@ fn a_backup_without_a_note_of_its_last_commit_is_noticed_over_a_newer_store() {
     assert!(open(&folder).superblock().loss.is_some(), "a folder from two times has opened");
 }
 
-/// A checkpoint does not wait for the WAL. So a sound folder can look just like the one in the test above.
 #[test]
-fn a_power_cut_may_leave_a_newer_index_beside_an_unchanged_wal_and_superblock() {
+fn a_backup_is_noticed_over_a_newer_store_whichever_file_is_left_out() {
+    for number in 0.. {
+        let (folder, mut now) = (filled(), Instant(0));
+        let mut store = open(&folder);
+        let mut backup = contents(&folder);
+        let Some(left_out) = backup.keys().nth(number).cloned() else { return assert!(number >= 7) };
+        backup.remove(&left_out);
+        sync(&mut store, FILE, WalRecord::Learn(write(2, 0..1)));
+        rest(&mut store, &mut now);
+        drop(store);
+        backup.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        assert!(open(&folder).superblock().loss.is_some(), "without {left_out:?}");
+    }
+}
+
+#[test]
+fn a_backup_from_during_a_checkpoint_allows_that_checkpoint_and_no_later_one() {
+    for is_noticed in [false, true] {
+        let (folder, mut now) = (filled(), Instant(0));
+        let (mut store, path) = (open(&folder), folder.path().join("sixfold-store/superblock"));
+        sync(&mut store, FILE, WalRecord::Learn(write(2, 0..1)));
+        store.tick(now);
+        now = now + store.options().idle;
+        store.tick(now);
+        let jobs = Vec::from_iter(std::iter::from_fn(|| store.poll_job()));
+        assert!(jobs.iter().any(|job| job.is_superblock()), "no checkpoint has begun");
+        jobs.into_iter().for_each(|job| store.handle_done(job.run()).unwrap());
+        assert_eq!(store.stats().checkpoints, 0);
+        let during = fs::read(&path).unwrap();
+        run_jobs(&mut store);
+        if is_noticed {
+            inodes().for_each(|inode| store.log(inode, delete(2 + u64::from(inode == FILE))).unwrap());
+            rest(&mut store, &mut now);
+        }
+        drop(store);
+        fs::write(&path, during).unwrap();
+        assert_eq!(open(&folder).superblock().loss.is_some(), is_noticed);
+    }
+}
+
+#[test]
+fn either_slot_of_the_superblock_may_rot_just_after_a_checkpoint() {
+    for slot in 0..2 {
+        let folder = filled();
+        let path = folder.path().join("sixfold-store/superblock");
+        let mut bytes = fs::read(&path).unwrap();
+        let start = slot * bytes.len() / 2;
+        bytes[start] ^= 1;
+        fs::write(path, bytes).unwrap();
+        let mut store = open(&folder);
+        assert_eq!((store.superblock().loss, committed(&mut store, FILE)), (None, version(1)));
+    }
+}
+
+/// A checkpoint waits for the superblock, and not for the WAL.
+#[test]
+fn a_power_cut_may_leave_a_newer_index_beside_an_unchanged_wal_but_not_an_unchanged_superblock() {
     let (folder, mut now) = (filled(), Instant(0));
     let mut store = open(&folder);
     let mut before = contents(&folder);
@@ -119,7 +173,9 @@ fn a_power_cut_may_leave_a_newer_index_beside_an_unchanged_wal_and_superblock() 
     let unwritten = store.poll_job().filter(|job| job.is_urgent()).expect("the WAL has a batch");
     rest(&mut store, &mut now);
     drop((unwritten, store));
-    assert!(before.iter().all(|(path, bytes)| fs::read(path).unwrap() == *bytes));
+    for (path, bytes) in before {
+        assert_eq!(fs::read(&path).unwrap() != bytes, path.ends_with("superblock"), "{path:?}");
+    }
     let mut store = open(&folder);
     assert_eq!((store.superblock().loss, committed(&mut store, FILE)), (None, version(2)));
 }

@@ -5,10 +5,10 @@ use std::path::PathBuf;
 
 use sixfold_disk::MemoryDisk;
 use sixfold_protocol::generation::Loss;
-use sixfold_store::{BLOCK, Disk, FolderDisk, Index, Options, Store};
+use sixfold_store::{BLOCK, Disk, FolderDisk, Index, Store};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{identity, open_store, unpack};
+use super::{contents, identity, open_store, trusting, try_server, unpack};
 use crate::support::Cluster;
 
 fn store_file(cluster: &Cluster, server: usize, name: &str) -> PathBuf {
@@ -42,6 +42,33 @@ fn live_wal(cluster: &Cluster, server: usize) -> (PathBuf, Vec<u8>, Vec<Header>)
         .map(parse)
         .max_by_key(|(.., headers)| headers[0].1[2])
         .unwrap()
+}
+
+#[test]
+fn a_wal_that_is_not_empty_is_refused_unchanged_until_the_operator_vouches_for_it() {
+    let cluster = unpack(7);
+    let before = contents(&cluster.data(5));
+    for flags in [&[][..], &["--format"], &["--format=new"]] {
+        let refusal = try_server(&cluster, 5, flags).unwrap_err();
+        assert!(
+            refusal.contains("the program that wrote it") && refusal.contains("--replay-old-wal"),
+            "{refusal}"
+        );
+        let after = contents(&cluster.data(5));
+        assert_eq!(Vec::from_iter(after.keys()), Vec::from_iter(before.keys()));
+        assert!(after == before, "with {flags:?}");
+    }
+    try_server(&cluster, 5, &["--replay-old-wal"]).unwrap();
+    try_server(&cluster, 5, &[]).unwrap();
+    assert_eq!(open_store(&cluster, 5).superblock().loss, None);
+}
+
+/// Server 0 of a stored volume has had one more checkpoint than the others.
+#[test]
+fn an_empty_wal_needs_no_flag() {
+    let cluster = unpack(7);
+    try_server(&cluster, 0, &[]).unwrap();
+    assert_eq!(open_store(&cluster, 0).superblock().loss, None);
 }
 
 #[test]
@@ -98,12 +125,12 @@ fn copy_to_memory(cluster: &Cluster, server: usize) -> MemoryDisk {
 
 #[test]
 fn the_power_may_fail_at_any_sync_of_the_migration() {
-    [7, 8].map(unpack).into_iter().for_each(cut_the_power_at_each_sync);
+    [7, 8, 9].into_iter().map(unpack).for_each(cut_the_power_at_each_sync);
 }
 
 fn cut_the_power_at_each_sync(cluster: Cluster) {
     let (disk, identity) = (copy_to_memory(&cluster, 5), identity(&cluster, 5));
-    let (before, open) = (disk.snapshot(), || Store::open(disk.clone(), identity, Options::default()));
+    let (before, open) = (disk.snapshot(), || Store::open(disk.clone(), identity, trusting()));
     let summary = |store: Store| {
         let superblock = store.superblock();
         let first_run = superblock.history.runs.first().map(|run| (run.boot, run.number));

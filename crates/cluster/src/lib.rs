@@ -9,12 +9,14 @@ mod connection;
 mod credential;
 mod hearsay;
 mod policy;
+mod release;
 mod volume;
 
 pub use access::{Access, AccessError, credential_path};
 pub use connection::{Connection, OpenError, Options, client_config};
 pub use credential::{Authority, Credential, CredentialError};
 pub use hearsay::credible;
+pub use release::{check_spoken_levels, spoken_levels};
 pub use volume::{Volume, VolumeError, replace_file};
 
 /// A machine that runs as a member of a volume.

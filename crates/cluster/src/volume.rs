@@ -121,7 +121,10 @@ impl Volume {
 
     /// A volume on servers at these addresses. Each is `HOST:PORT`, and each six in a row are a set.
     pub fn new(id: VolumeId, addresses: &[String]) -> Result<Self, VolumeError> {
-        Ok(Self { stage: Stage::at(Level::NEWEST), ..Self::from_sets(id, &in_sets(addresses))? })
+        Ok(Self {
+            stage: Stage::at(crate::spoken_levels().newest),
+            ..Self::from_sets(id, &in_sets(addresses))?
+        })
     }
 
     fn from_sets(id: VolumeId, sets: &[Vec<String>]) -> Result<Self, VolumeError> {

@@ -384,7 +384,16 @@ fn a_request_beyond_the_callers_principal_never_reaches_the_server() {
     let (server, address) = Node::server();
     let hello = |client, host| {
         let (volume, name) = (VolumeId(1), String::new());
-        Request::Hello(Hello { volume, server: SERVER, client, serial: 1, host, name, read_only: false })
+        Request::Hello(Hello {
+            volume,
+            server: SERVER,
+            client,
+            serial: 1,
+            host,
+            name,
+            read_only: false,
+            levels: Default::default(),
+        })
     };
     let refusal = |role, request: &dyn Fn(ClientId) -> Request| {
         let access = access(volume(&address), role);
@@ -482,8 +491,14 @@ fn a_caller_is_listened_to_about_the_volume_only_for_the_authoritys_signature() 
         }
         let newer = AUTHORITY.sign(newer);
         assert_eq!(access(newer.clone(), role).publish()[0], Ok(newer));
-        assert!(matches!(server.next(), Event::Reconfigured(1)));
-        assert!(matches!(client.next(), Event::Reconfigured(1)));
+        assert!(matches!(
+            server.next(),
+            Event::Reconfigured(sixfold_protocol::machine::Configuration { sets: 1, .. })
+        ));
+        assert!(matches!(
+            client.next(),
+            Event::Reconfigured(sixfold_protocol::machine::Configuration { sets: 1, .. })
+        ));
         client.act([Action::Send(SERVER, Request::Goodbye)]);
         assert_eq!(server.next_caller(), link);
     }
@@ -634,7 +649,10 @@ fn a_delegate_hears_of_a_new_volume_from_its_own_server() {
     let pair = Pair::start();
     let newer = AUTHORITY.sign(volume(&pair.address).with_sets_open());
     assert_eq!(access(newer.clone(), Role::Admin).offer(SERVER).unwrap(), newer);
-    assert!(matches!(pair.delegate_hears(), Event::Reconfigured(1)));
+    assert!(matches!(
+        pair.delegate_hears(),
+        Event::Reconfigured(sixfold_protocol::machine::Configuration { sets: 1, .. })
+    ));
 }
 
 /// Answers each request by sending the next number to every client that it has heard from.

@@ -4,6 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use sixfold_protocol::access::Role;
+use sixfold_protocol::level::{Level, Levels, Stage};
 use sixfold_protocol::{ClientId, InodeId, ServerId, VolumeId};
 
 /// How a client uses locks. All three keep every promise, and the clients of one volume may differ. With any of them, a client uses the
@@ -53,6 +54,10 @@ pub struct Config {
     pub volume: VolumeId,
     /// How many of its sets take new inodes.
     pub sets: usize,
+    /// Its level and floor, as far as they are known.
+    pub stage: Stage,
+    /// What this client speaks.
+    pub levels: Levels,
     /// It must be new at every start, or a new operation could match an old one in a reply cache.
     pub id: ClientId,
     /// The name that operators see.
@@ -76,6 +81,8 @@ impl Config {
         Self {
             volume,
             sets,
+            stage: Stage::at(Level::NEWEST),
+            levels: Levels::default(),
             id,
             name,
             locking: Locking::default(),

@@ -9,6 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use sixfold_protocol::entry::Batch;
 use sixfold_protocol::item::{Key, Page};
+use sixfold_protocol::level::Level;
 use sixfold_protocol::message::Want;
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::stripes_of;
@@ -78,7 +79,8 @@ impl<'a, S: StateMachine> Object<'a, S> {
     /// Ends the batch. Returns what it has changed, if anything, and what its waiting operations need.
     pub(crate) fn finish(self) -> (Option<Batch>, Vec<Want>) {
         if self.batch.is_some() {
-            let Metadata { low_water_mark, stamp, .. } = self.cache.metadata;
+            let Metadata { low_water_mark, mut stamp, .. } = self.cache.metadata;
+            stamp.level = self.level();
             self.cache.metadata = Metadata { low_water_mark, stamp, ..self.cache.state.to_metadata() };
         }
         (self.batch, self.wants)
@@ -101,6 +103,12 @@ impl<'a, S: StateMachine> Object<'a, S> {
     /// The time on the leader's steady clock.
     pub fn now(&self) -> Instant {
         self.now
+    }
+
+    /// The level at which operations run, which is all that they may know of releases. The object's last leader
+    /// may have heard of it before this one.
+    pub fn level(&self) -> Level {
+        self.sessions.level().max(self.cache.metadata.stamp.level)
     }
 
     /// The time of day.

@@ -25,6 +25,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use sixfold_protocol::level::{Level, Stage};
 use sixfold_protocol::message::{Participation, Space};
 use sixfold_protocol::timing::{CLIENT_PAUSE_MIN, CUT_OFF_AFTER, surely_within};
 use sixfold_protocol::{
@@ -250,6 +251,20 @@ impl Sessions {
 
     pub(crate) fn servers(&self) -> impl Iterator<Item = ServerId> + use<> {
         (0..self.sessions.len() as u16).map(ServerId)
+    }
+
+    pub(crate) fn note_stage(&mut self, stage: Stage) {
+        self.config.stage = stage;
+    }
+
+    /// The level that says what this client may send and store.
+    pub(crate) fn level(&self) -> Level {
+        let newest = self.config.levels.newest;
+        sixfold_protocol::unless_planted!(
+            self.config.stage.level.min(newest),
+            "upgrade-write-at-the-releases-level",
+            newest
+        )
     }
 
     pub(crate) fn grow(&mut self, sets: usize) {

@@ -10,8 +10,15 @@
 //! servers of a set know, such a node has no quorum there, even if one of the five forgets.
 
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+use crate::timing::{LEASE_MAX, outlasting};
+
+/// How long after five servers of each set have the floor its level may begin. By then every lease of a node
+/// that they have shut out has ended.
+pub const FLOOR_SETTLES_IN: Duration = outlasting(LEASE_MAX);
 
 /// A step in what a volume's nodes may send and store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 pub use sixfold_machine::{LinkId, Machine};
 
 use crate::ServerId;
+use crate::level::Stage;
 use crate::message::{Reply, Request};
 
 /// Names the messages that Sixfold's machines exchange.
@@ -13,8 +14,16 @@ impl sixfold_machine::Messages for Sixfold {
     type ServerId = ServerId;
     type Request = Request;
     type Reply = Reply;
+    type Configuration = Configuration;
+}
+
+/// What a machine is told of a new description of the volume.
+#[derive(Clone, Copy, Debug)]
+pub struct Configuration {
     /// How many of the volume's sets take new inodes.
-    type Configuration = usize;
+    pub sets: usize,
+    /// Its level and floor.
+    pub stage: Stage,
 }
 
 /// Something that happened to a client or a server.

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::entry::{Extent, FragmentRange, LogEntry, ReplicaState};
 use crate::generation::{Lineage, Synced};
 use crate::item::{Key, Page};
+use crate::level::Levels;
 use crate::metadata::Metadata;
 use crate::query::{Answer, Query};
 use crate::read_lease::{Part, ReadLease};
@@ -133,6 +134,8 @@ pub struct Hello {
     pub name: String,
     /// It only reads, and so gets no lock that a writer wants. Nobody with a read-only credential may say otherwise.
     pub read_only: bool,
+    /// What its release speaks.
+    pub levels: Levels,
 }
 
 /// A time for which a client trusts its locks.

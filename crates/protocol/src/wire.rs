@@ -2,9 +2,10 @@
 //!
 //! Each is encoded through a [form](sixfold_format) of its own, so a change to a live type changes no byte by itself.
 //!
-//! - A form may gain a field that is an `Option` or has a default, if a peer that ignores the field still acts rightly.
-//!   Old and new releases then go on talking to each other.
-//! - Any other change, such as a new variant or a new meaning for a field, raises [`VERSION`].
+//! - A form may gain a field that is an `Option` or has a default, if a peer that ignores the field still acts
+//!   rightly. That never holds for a part of an inode, which a leader writes back.
+//! - Any other change, such as a new variant or a new meaning for a field, needs a new [level](crate::level),
+//!   and is sent only once the volume has that level.
 //! - No form may contain itself, or a peer could nest it until the decoder's stack overflows.
 
 pub mod forms;
@@ -13,7 +14,8 @@ use minicbor::Decoder;
 use minicbor::data::Type;
 pub use sixfold_format::{Form, Malformed};
 
-/// The version of the messages. Both ends of a connection state it first, and must agree.
+/// Both ends of a connection state this first, and must agree. It is the same in every release that has
+/// [levels](crate::level), and must stay so.
 pub const VERSION: u32 = 20;
 
 /// The most bytes in one message. A recovery entry or a promise can carry several large log entries.

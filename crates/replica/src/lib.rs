@@ -39,6 +39,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sixfold_protocol::histogram::Histogram;
+use sixfold_protocol::level::{Levels, Stage};
 use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::Request;
 use sixfold_protocol::query::Health;
@@ -62,6 +63,10 @@ type Result<T> = std::result::Result<T, StoreError>;
 pub struct Config {
     /// The volume that it belongs to.
     pub volume: VolumeId,
+    /// The volume's level and floor when the server starts.
+    pub stage: Stage,
+    /// What its release speaks.
+    pub levels: Levels,
     /// Which server it is.
     pub id: ServerId,
     /// Must be random, and new at every start.
@@ -160,6 +165,11 @@ impl ReplicaServer {
     /// Notes that a client's connection has broken.
     pub fn handle_closed(&mut self, link: LinkId) {
         self.node.lock().handle_closed(link);
+    }
+
+    /// Goes by a new level or floor, and ends the sessions of the clients that cannot.
+    pub fn handle_stage(&mut self, stage: Stage) {
+        self.node.lock().handle_stage(stage);
     }
 
     /// Notes what a peer's ticket clock showed in a pong.

@@ -30,6 +30,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use sixfold_protocol::generation::Lineage;
+use sixfold_protocol::level::{Levels, Stage};
 use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::{InodeReply, InodeRequest, Reply, Request};
 use sixfold_protocol::query::Health;
@@ -66,6 +67,8 @@ pub(crate) struct ServerState {
     lineage: Lineage,
     told: Told,
     sessions: Sessions,
+    stage: Stage,
+    levels: Levels,
     limits: PeerLimits,
     shard: Shard,
     room: Room,
@@ -83,7 +86,7 @@ pub(crate) struct ServerState {
 
 impl ServerState {
     pub(crate) fn new(config: Config, store: Store, clock: Arc<dyn Clock>) -> Self {
-        let (Config { volume, id, boot, limits, signer }, now) = (config, clock.now());
+        let (Config { volume, stage, levels, id, boot, limits, signer }, now) = (config, clock.now());
         let peering = Peering::new(id, boot, store.superblock().clone()).begin_at(store.next_batch());
         Self {
             clock,
@@ -94,6 +97,8 @@ impl ServerState {
             peering,
             store,
             sessions: Sessions::new(volume, id, limits.evictions, now),
+            stage,
+            levels,
             limits: PeerLimits::new(limits),
             shard: Shard::new(limits, now),
             room: Room::default(),

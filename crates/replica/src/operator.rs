@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use sixfold_protocol::activity::Activity;
+use sixfold_protocol::level::Levels;
 use sixfold_protocol::query::{Answer, Health};
 use sixfold_protocol::salvage::{Plan, Step};
 use sixfold_store::Store;
@@ -55,7 +56,7 @@ pub(crate) fn request_pass(backlog: &mut Backlog, store: &mut Store) -> Answer {
     Answer::AntiEntropy(pass)
 }
 
-pub(crate) fn activity(cx: &Context, health: Health, locks: &LockTable) -> Answer {
+pub(crate) fn activity(cx: &Context, health: Health, locks: &LockTable, levels: Levels) -> Answer {
     let waits = locks.waits(cx.now);
     Answer::Activity(Box::new(Activity {
         health,
@@ -64,6 +65,7 @@ pub(crate) fn activity(cx: &Context, health: Health, locks: &LockTable) -> Answe
         flushes: cx.stats.flushes.clone(),
         waiters: waits.len() as u64,
         longest_wait: waits.into_iter().max().unwrap_or_default(),
+        levels,
         callers: as_many_as_fit(cx.sessions.callers(cx.now)),
     }))
 }

@@ -574,6 +574,7 @@ impl Sessions {
             client: hello.client,
             name: hello.name.clone(),
             host: hello.host,
+            levels: hello.levels,
             silent: now - *heard_at,
             usage: usage
                 .as_ref()

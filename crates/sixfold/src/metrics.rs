@@ -44,7 +44,7 @@ const MICROS: f64 = 1e6;
 #[derive(clap::Args)]
 #[group(skip)]
 pub(crate) struct Args {
-    /// Serve metrics for Prometheus here, to anybody who asks. They name no file.
+    /// Serve metrics for Prometheus here, to anybody who asks. They name no file. An empty value serves none.
     // Gains graphs and alerts; what serving them costs was not measured. Off because the page needs no credential. Turn
     // it on in production, at an address that only the monitoring can reach. See journal/bugs/commands/metrics-server.md.
     #[arg(long, value_name = "HOST:PORT")]
@@ -57,7 +57,7 @@ pub(crate) struct Endpoint(Option<(Runtime, tokio::net::TcpListener)>);
 impl Args {
     pub(crate) fn listen(&self) -> Result<Endpoint> {
         let bind = |at: &String| bind(at).with_context(|| format!("cannot serve metrics on {at}"));
-        Ok(Endpoint(self.metrics.as_ref().map(bind).transpose()?))
+        Ok(Endpoint(self.metrics.as_ref().filter(|at| !at.is_empty()).map(bind).transpose()?))
     }
 }
 

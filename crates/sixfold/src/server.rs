@@ -97,6 +97,9 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         _ = started.send(probe.clone());
         metrics.serve(move || probe.read().map(|(stats, health)| Page::of_server(server, &stats, &health)));
         say(format_args!("Server {server} is listening on {address}."));
+        if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
+            tracing::warn!(%error, "cannot tell systemd that the server is ready");
+        }
     };
     let format = args.format.map(|format| match format {
         FormatAs::Replacement => Format::Replacement,

@@ -94,6 +94,8 @@ pub enum Runs {
     Waits,
     /// Only one in which servers limp, which no seed draws.
     Limps,
+    /// Only one in which the volume is upgraded amid faults, which no seed draws.
+    Upgrades,
 }
 
 /// What came of many seeds.
@@ -115,6 +117,7 @@ pub fn simulate(seed: u64, runs: Runs, detail: Detail) -> Report {
         Runs::Names => run::run_names,
         Runs::Waits => run::run_lock_waits,
         Runs::Limps => run::run_limps,
+        Runs::Upgrades => run::run_upgrade,
     };
     catch_unwind(|| run(seed, detail)).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());

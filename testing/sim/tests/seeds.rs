@@ -100,6 +100,13 @@ fn promises_hold_while_servers_limp() {
 }
 
 #[test]
+fn promises_hold_while_the_level_is_raised_amid_faults() {
+    let summary = simulate_all(0..60, Runs::Upgrades, 10);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    assert_reached(&summary, &["upgrade.entries_stamped", "upgrade.old_client_served", "disk.empty"]);
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     REGRESSIONS.concat().into_par_iter().for_each(|seed| {
         assert_eq!(simulate(seed, Runs::Drawn, Detail::Silent).verdict, Ok(()), "seed {seed}");

@@ -206,7 +206,8 @@ impl Sessions {
             ..Session::default()
         };
         let Config { volume, id: client, host, read_only, .. } = self.config;
-        let hello = Hello { volume, server, client, serial, host, read_only, name: self.config.name.clone() };
+        let (name, levels) = (self.config.name.clone(), self.config.levels);
+        let hello = Hello { volume, server, client, serial, host, read_only, name, levels };
         self.act(Action::Connect(server));
         self.act(Action::Send(server, Request::Hello(hello)));
         self.ping(server, now);

@@ -194,10 +194,20 @@ fn inspected<P: Payloads>(
 }
 
 fn activity(activity: &Activity) -> Checked {
-    let Activity { health: _, entries: _, recalls: _, flushes: _, waiters: _, longest_wait: _, callers } =
-        activity;
-    callers.iter().try_for_each(|ClientActivity { client: _, name, host: _, silent: _, usage: report }| {
-        text(name)?;
-        report.iter().try_for_each(|report| usage(report))
-    })
+    let Activity {
+        health: _,
+        entries: _,
+        recalls: _,
+        flushes: _,
+        waiters: _,
+        longest_wait: _,
+        callers,
+        levels: _,
+    } = activity;
+    callers.iter().try_for_each(
+        |ClientActivity { client: _, name, host: _, silent: _, usage: report, levels: _ }| {
+            text(name)?;
+            report.iter().try_for_each(|report| usage(report))
+        },
+    )
 }

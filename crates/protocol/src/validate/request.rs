@@ -79,7 +79,7 @@ impl Validator {
 
     /// The server compares the volume, the server and the serial with what it knows.
     fn hello(&mut self, hello: &Hello) -> Checked {
-        let Hello { volume: _, server: _, client, serial: _, host, name, read_only } = hello;
+        let Hello { volume: _, server: _, client, serial: _, host, name, read_only, levels: _ } = hello;
         ensure(self.client.is_none(), "a connection has only one hello")?;
         self.own(*client)?;
         if !read_only {

@@ -39,7 +39,7 @@ forms! {
     struct HeldAdvisoryLocks for message::HeldAdvisoryLocks { 0 issued: u64, 1 serials: Set<u64> }
     struct Hello for message::Hello {
         0 volume: VolumeId, 1 server: ServerId, 2 client: ClientId, 3 serial: u64, 4 host: Option<ServerId>,
-        5 name: String, 6 read_only: bool,
+        5 name: String, 6 read_only: bool, 7 levels: Levels,
     }
     struct Lease for message::Lease { 0 from: Instant, 1 lasts: Duration }
     enum InodeRequest for message::InodeRequest {
@@ -185,6 +185,7 @@ forms! {
         0 level: Level, 1 era: Sparse<Era>, 2 born: Sparse<Era>, 3 project: Sparse<ProjectId>,
     }
     pub struct Level(u16) for level::Level;
+    struct Levels for level::Levels { 0 oldest: Level, 1 newest: Level }
     struct Era(u32) for id::Era;
     struct ProjectId(u32) for id::ProjectId;
     enum Life for metadata::Life { 0 Unborn, 1 Alive, 2 Gone }
@@ -224,11 +225,11 @@ forms! {
 
     struct Activity for activity::Activity {
         0 health: Health, 1 entries: u64, 2 recalls: u64, 3 flushes: Histogram, 4 waiters: u64,
-        5 longest_wait: Duration, 6 callers: Vec<ClientActivity>,
+        5 longest_wait: Duration, 6 callers: Vec<ClientActivity>, 7 levels: Levels,
     }
     struct ClientActivity for activity::ClientActivity {
         0 client: ClientId, 1 name: String, 2 host: Option<ServerId>, 3 silent: Duration,
-        4 usage: Option<Box<Usage>>,
+        4 usage: Option<Box<Usage>>, 5 levels: Levels,
     }
     struct Usage for activity::Usage {
         0 span: Duration, 1 latency: Histogram, 2 failures: u64, 3 read_bytes: u64, 4 written_bytes: u64,

@@ -2,6 +2,7 @@ use std::sync::Arc;
 
 use super::*;
 use crate::entry::{Change, LogEntry, Redundancy};
+use crate::level::{Level, Levels};
 use crate::message::{Hello, InodeReply, InodeRequest, Reply, Request};
 use crate::{ClientId, FRAGMENT, InodeId, ServerId, TermId, Version, VolumeId};
 
@@ -9,7 +10,16 @@ const AT: Version = Version { epoch: 1, seq: 2, term: TermId(3) };
 
 fn hello() -> Request {
     let (volume, server, client) = (VolumeId(1), ServerId(2), ClientId(3));
-    Request::Hello(Hello { volume, server, client, serial: 4, host: None, name: "a".into(), read_only: true })
+    Request::Hello(Hello {
+        volume,
+        server,
+        client,
+        serial: 4,
+        host: None,
+        name: "a".into(),
+        read_only: true,
+        levels: Levels::up_to(Level(6)),
+    })
 }
 
 fn append(bytes: usize) -> Request {
@@ -27,7 +37,7 @@ fn hex(value: &impl Encoded) -> String {
 #[test]
 fn messages_keep_their_bytes_within_a_version() {
     assert_eq!(VERSION, 20, "for a new version, record its number here and its bytes below");
-    assert_eq!(hex(&hello()), "8200818701020304f66161f5");
+    assert_eq!(hex(&hello()), "8200818801020304f66161f5820506");
     assert_eq!(hex(&Reply::Inode(InodeId(8), InodeReply::Accepted(AT, 4))), "820682088209828301020304");
     assert_eq!(
         hex(&append(FRAGMENT)).replace(&"07".repeat(FRAGMENT), "_"),

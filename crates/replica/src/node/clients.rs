@@ -2,6 +2,7 @@
 
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::generation::Lineage;
+use sixfold_protocol::level::Stage;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Hello, Lease, Reply};
 use sixfold_protocol::query::Answer;
@@ -15,6 +16,11 @@ impl ServerState {
     pub(super) fn handle_hello(&mut self, link: LinkId, hello: Hello) {
         if let Err(reason) = self.sessions.check(&hello) {
             return self.reject(link, reason);
+        }
+        if let Err(misfit) =
+            unless_planted!(self.stage.admits(hello.levels), "upgrade-welcome-any-release", Ok(()))
+        {
+            return self.reject(link, misfit.to_string());
         }
         if self.sessions.is_evicted(hello.client) {
             return self.turn_out(link);
@@ -98,6 +104,16 @@ impl ServerState {
         }
         self.sessions.links_of(client).into_iter().for_each(|link| self.turn_out(link));
         Answer::Done
+    }
+
+    /// A release that is shut out keeps its grants until its lease ends, like any whose connection breaks.
+    pub(crate) fn handle_stage(&mut self, stage: Stage) {
+        self.stage = stage;
+        for link in [self.sessions.open_links(), self.sessions.waiting()].concat() {
+            if let Some(Err(misfit)) = self.sessions.hello(link).map(|hello| stage.admits(hello.levels)) {
+                self.reject(link, misfit.to_string());
+            }
+        }
     }
 
     pub(super) fn turn_out(&mut self, link: LinkId) {

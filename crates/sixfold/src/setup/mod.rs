@@ -1,4 +1,4 @@
-//! `sixfold volume` and `sixfold credential`: making a volume, and changing it while it runs.
+//! `sixfold volume`, `credential` and `upgrade`: making a volume, and changing it while it runs.
 //!
 //! Every command checks first, and asks if it finds a `risk`. If it then fails or is killed, running it again
 //! finishes it.
@@ -6,6 +6,7 @@
 mod admin_dir;
 pub(crate) mod credential;
 mod risk;
+pub(crate) mod upgrade;
 pub(crate) mod volume;
 
 use std::path::PathBuf;

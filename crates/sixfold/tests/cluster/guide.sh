@@ -26,7 +26,7 @@ systemctl() {
     kill "$(</run/server.pid)"
     flock /run/server.lock true
   fi
-  export "$(sed -n 's/^Environment=//p' "$unit")"
+  while read -r setting; do export "${setting?}"; done < <(sed -n 's/^Environment=//p' "$unit")
   for file in $(sed -n 's/^EnvironmentFile=-//p' "$unit"); do
     if [ -e "$file" ]; then export "$(<"$file")"; fi
   done

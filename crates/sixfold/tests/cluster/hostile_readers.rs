@@ -54,6 +54,7 @@ impl Deaf {
             host: None,
             name,
             read_only: true,
+            levels: Default::default(),
         })]);
         session
     }

@@ -64,8 +64,16 @@ impl Peer {
     pub(crate) fn open(access: &Access) -> Self {
         let (client, volume) = (access.principal().client_id(random()), access.volume().id());
         let read_only = access.principal().role == Role::ReadOnly;
-        let hello =
-            |server| Hello { volume, server, client, read_only, serial: 1, host: None, name: "peer".into() };
+        let hello = |server| Hello {
+            volume,
+            server,
+            client,
+            read_only,
+            serial: 1,
+            host: None,
+            name: "peer".into(),
+            levels: Default::default(),
+        };
         let greet = |server| [Action::Connect(server), Action::Send(server, Request::Hello(hello(server)))];
         let (actions, (sender, replies)) = (SetId(0).servers().flat_map(greet).collect(), mpsc::channel());
         let puppet = Puppet { actions, ping_at: Instant(0), tickets: HashMap::new(), replies: sender };

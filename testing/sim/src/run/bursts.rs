@@ -105,7 +105,7 @@ impl Run {
     }
 
     /// Without these, nobody would be looking at the moment when a lease ends or a late message lands.
-    fn plan_peeks(&mut self, gap: Duration) {
+    pub(super) fn plan_peeks(&mut self, gap: Duration) {
         let peeks = self.plan.peeks_per_second * gap.as_millis() as u32 / 1000;
         for _ in 0..peeks {
             let node = self.any_client();
@@ -124,7 +124,7 @@ impl Run {
         }
     }
 
-    fn plan_faults(&mut self, eventful: bool) {
+    pub(super) fn plan_faults(&mut self, eventful: bool) {
         match self.plan.scenario.clone() {
             Scenario::LostServer if eventful => {
                 let forgets = [Fault::Forget(Damage::Empty), Fault::Forget(Damage::Rollback)];

@@ -21,6 +21,7 @@ mod overtaken_rename;
 mod recovery;
 #[cfg(test)]
 mod salvage;
+mod upgrade;
 mod wrong_folders;
 
 use std::collections::BTreeSet;
@@ -32,6 +33,7 @@ use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::LEASE_MAX;
 
 use self::bursts::{Cue, Task};
+pub(crate) use self::upgrade::run_upgrade;
 use crate::agenda::Agenda;
 use crate::call::{Call, Ending, Handle, Output, Place};
 use crate::check::Service;

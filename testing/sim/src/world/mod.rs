@@ -7,6 +7,7 @@ mod clock;
 mod drive;
 mod forwards;
 mod leases;
+mod levels;
 mod network;
 mod node;
 mod trap;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use sixfold_fs::{Client, Config, Locking};
 use sixfold_protocol::access::Role;
+use sixfold_protocol::level::Stage;
 use sixfold_protocol::machine::{Action, Event};
 use sixfold_protocol::message::{InodeReply, InodeRequest, Reply, Request};
 use sixfold_protocol::query::Query;
@@ -75,6 +77,8 @@ pub(crate) struct World {
     /// By set, the server that has lost synced data, and how.
     forgetful: Vec<Option<(NodeId, Damage)>>,
     attacker: Option<Attacker>,
+    /// During an upgrade, the last stage that the administrator has signed.
+    signed: Option<Stage>,
     /// What a planted bug keeps each node from sending for a while.
     held_back: Vec<(NodeId, Action)>,
     pub(crate) network: Network,
@@ -105,6 +109,7 @@ impl World {
             nodes: Vec::new(),
             forgetful: vec![None; plan.sets],
             attacker: None,
+            signed: None,
             held_back: Vec::new(),
             trap: None,
             news: Vec::new(),
@@ -130,8 +135,16 @@ impl World {
 
     fn add_node_with(&mut self, host: Option<ServerId>, locking: Locking, read_only: bool) -> NodeId {
         let Plan { sets, cache_bytes, disk_micros, .. } = self.plan;
-        let config =
-            Config { host, locking, read_only, cache_bytes, ..Config::new(VolumeId(1), sets, ClientId(0)) };
+        let (levels, stage) = self.installation();
+        let config = Config {
+            host,
+            locking,
+            read_only,
+            cache_bytes,
+            levels,
+            stage,
+            ..Config::new(VolumeId(1), sets, ClientId(0))
+        };
         let clock = MachineClock::new(self.time.clone(), self.plan.clocks_drift, &mut self.rng);
         let lies =
             self.plan.scenario.has(Fault::Ambush) || self.plan.scenario.has(Fault::Forget(Damage::LostSyncs));
@@ -355,6 +368,7 @@ impl World {
             damage = Damage::FlippedBits;
         }
         *budget = Some((server, damage));
+        self.forget_stage(server);
     }
 
     pub(crate) fn note(&mut self, line: std::fmt::Arguments) {
@@ -372,6 +386,7 @@ impl World {
         while let Some(socket) = self.nodes[id].readable.pop_front() {
             while let Some((from, event)) = self.network.receive(socket) {
                 received += 1;
+                self.pass_stage_on(from, id);
                 self.trace.event(now, from, id, &event);
                 if let Event::Request(link, request) = &event
                     && !self.admit(from, id, *link, request)
@@ -471,6 +486,7 @@ impl World {
         }
         self.attacker.iter_mut().for_each(|attacker| attacker.overhear(*inode, request));
         self.inodes.insert(*inode);
+        self.watch_stamp(request);
         self.nodes[id].votes.note_sent(*inode, request);
         if let InodeRequest::Forward(forward) = request {
             let deadline = self.nodes[node_of(*server)].clock.true_time_of(forward.start_by);

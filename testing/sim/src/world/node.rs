@@ -46,6 +46,9 @@ impl Process {
                 {
                     called.0 &= !BY_HOME;
                     home.handle(event);
+                } else if let Event::Reconfigured(configuration) = event {
+                    server.handle(event);
+                    home.handle(Event::Reconfigured(configuration));
                 } else if Home::wants(&event) {
                     home.handle(event);
                 } else {

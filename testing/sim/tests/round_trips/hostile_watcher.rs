@@ -17,7 +17,16 @@ fn a_reader_that_watches_again_and_again_leaves_a_writer_most_of_its_time() {
     let mut world = Lockstep::new(Locking::Home);
     for server in SetId(0).servers() {
         let (client, name) = (ClientId(9), String::new());
-        let hello = Hello { volume: VOLUME, server, client, serial: 1, host: None, name, read_only: true };
+        let hello = Hello {
+            volume: VOLUME,
+            server,
+            client,
+            serial: 1,
+            host: None,
+            name,
+            read_only: true,
+            levels: Default::default(),
+        };
         world.send_as_stranger(server, Request::Hello(hello));
     }
     let (client, file, (ended, times)) = (world.clients[0].clone(), world.file, mpsc::channel());

@@ -148,6 +148,7 @@ impl Lockstep {
                     host: Some(peer),
                     name: String::new(),
                     read_only: false,
+                    levels: Default::default(),
                 };
                 let greeting = Greeting { boot: BootId(1), votes: true, superblock: Superblock::default() };
                 machine.handle(Event::Request(link, Request::Hello(hello)));

@@ -1,6 +1,6 @@
 //! Programs that write and read through several mounts while a test does its damage. Every call is kept.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -23,7 +23,10 @@ pub(super) struct Load<'a> {
     cluster: &'a Cluster,
     calls: Arc<Mutex<Vec<Call>>>,
     stopping: Arc<AtomicBool>,
-    programs: Vec<JoinHandle<()>>,
+    /// The mount on which no program is to run.
+    resting: Arc<AtomicUsize>,
+    /// Each with its mount.
+    programs: Vec<(usize, JoinHandle<()>)>,
     excused: Vec<Errno>,
 }
 
@@ -31,19 +34,46 @@ impl<'a> Load<'a> {
     /// Returns once every program is at work. Any error but the `excused` will fail the test.
     pub(super) fn start(cluster: &'a Cluster, excused: &[Errno]) -> Self {
         let (calls, stopping, programs) = Default::default();
-        let mut load = Self { cluster, calls, stopping, programs, excused: excused.into() };
+        let resting = Arc::new(COLD.into());
+        let mut load = Self { cluster, calls, stopping, resting, programs, excused: excused.into() };
         for subject in Subject::all(BUSY.len()) {
-            let (writer, mut version) = (Writer::create(subject, &cluster.path(subject.writer, "")), 0);
-            let mount = (subject.writer + 1) % BUSY.len();
-            let mut reader = Reader::open(subject, &cluster.path(mount, "")).unwrap();
-            load.repeat(mount, subject, move || Outcome::Read(reader.read().map_err(errno)));
-            load.repeat(subject.writer, subject, move || {
-                version += 1;
-                Outcome::Wrote(version, writer.write(version).map_err(errno))
-            });
+            load.keep_writing(subject, Writer::create(subject, &cluster.path(subject.writer, "")), 0);
+            load.keep_reading(subject);
         }
         load.await_progress(&BUSY);
         load
+    }
+
+    /// Ends the programs on one mount for the time of `work`, as an operator does who takes a machine off the farm.
+    pub(super) fn without(&mut self, mount: usize, work: impl FnOnce()) {
+        self.resting.store(mount, Ordering::SeqCst);
+        for (_, program) in self.programs.extract_if(.., |(theirs, _)| *theirs == mount) {
+            eventually("the call returns", || program.is_finished());
+            program.join().unwrap_or_else(|e| panic::resume_unwind(e));
+        }
+        work();
+        self.resting.store(COLD, Ordering::SeqCst);
+        for subject in Subject::all(BUSY.len()) {
+            if subject.writer == mount {
+                let is_its_write = |call: &&Call| call.subject == subject && call.is_write();
+                let version = self.calls.lock().unwrap().iter().filter(is_its_write).count() as u64;
+                self.keep_writing(subject, Writer::open(subject, &self.cluster.path(mount, "")), version);
+            } else if reader_of(subject) == mount {
+                self.keep_reading(subject);
+            }
+        }
+    }
+
+    fn keep_writing(&mut self, subject: Subject, writer: Writer, mut version: u64) {
+        self.repeat(subject.writer, subject, move || {
+            version += 1;
+            Outcome::Wrote(version, writer.write(version).map_err(errno))
+        });
+    }
+
+    fn keep_reading(&mut self, subject: Subject) {
+        let mut reader = Reader::open(subject, &self.cluster.path(reader_of(subject), "")).unwrap();
+        self.repeat(reader_of(subject), subject, move || Outcome::Read(reader.read().map_err(errno)));
     }
 
     /// Waits until every program on these mounts has had several more calls succeed.
@@ -97,10 +127,10 @@ impl<'a> Load<'a> {
 
     pub(super) fn stop(&mut self) {
         self.stopping.store(true, Ordering::SeqCst);
-        eventually("every call returns", || self.programs.iter().all(JoinHandle::is_finished));
+        eventually("every call returns", || self.programs.iter().all(|(_, it)| it.is_finished()));
         self.programs
             .drain(..)
-            .for_each(|program| program.join().unwrap_or_else(|e| panic::resume_unwind(e)));
+            .for_each(|(_, program)| program.join().unwrap_or_else(|e| panic::resume_unwind(e)));
     }
 
     /// Ends the load, reads what it has left through a new mount, and checks the whole history.
@@ -124,9 +154,9 @@ impl<'a> Load<'a> {
 
     /// Starts a program, which lasts as long as the load and its mount.
     fn repeat(&mut self, mount: usize, subject: Subject, mut call: impl FnMut() -> Outcome + Send + 'static) {
-        let (calls, stopping) = (self.calls.clone(), self.stopping.clone());
-        self.programs.push(thread::spawn(move || {
-            while !stopping.load(Ordering::SeqCst) {
+        let (calls, stopping, resting) = (self.calls.clone(), self.stopping.clone(), self.resting.clone());
+        let program = thread::spawn(move || {
+            while !stopping.load(Ordering::SeqCst) && resting.load(Ordering::SeqCst) != mount {
                 let (began, outcome) = (Instant::now(), call());
                 let call = Call { mount, subject, began, ended: Instant::now(), outcome };
                 calls.lock().unwrap().push(call);
@@ -135,7 +165,8 @@ impl<'a> Load<'a> {
                 }
                 thread::sleep(REST);
             }
-        }));
+        });
+        self.programs.push((mount, program));
     }
 }
 
@@ -144,6 +175,10 @@ impl Drop for Load<'_> {
     fn drop(&mut self) {
         self.stopping.store(true, Ordering::SeqCst);
     }
+}
+
+fn reader_of(subject: Subject) -> usize {
+    (subject.writer + 1) % BUSY.len()
 }
 
 fn errno(error: io::Error) -> Errno {

@@ -12,6 +12,7 @@ mod load;
 mod servers;
 mod slow_calls;
 mod subject;
+mod upgrades;
 
 use crate::support::Cluster;
 

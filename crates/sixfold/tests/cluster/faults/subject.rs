@@ -81,11 +81,15 @@ pub(super) struct Writer {
 impl Writer {
     /// Makes the subject, at version 0.
     pub(super) fn create(subject: Subject, root: &Path) -> Self {
-        let (path, appends) = (subject.path(root), subject.kind == Kind::Append);
-        let file = File::options().create(true).write(true).append(appends).open(&path).unwrap();
-        let writer = Self { subject, path, file };
+        let writer = Self::open(subject, root);
         writer.write(0).unwrap();
         writer
+    }
+
+    pub(super) fn open(subject: Subject, root: &Path) -> Self {
+        let (path, appends) = (subject.path(root), subject.kind == Kind::Append);
+        let file = File::options().create(true).write(true).append(appends).open(&path).unwrap();
+        Self { subject, path, file }
     }
 
     pub(super) fn write(&self, version: u64) -> io::Result<()> {

@@ -1,11 +1,10 @@
-//! The handle through which programs use a volume. Its calls are in `file`, `lookup`, `names`, `rename` and `repair`.
+//! The handle through which programs use a volume. Its calls are in `file`, `lookup`, `names` and `rename`.
 
 mod allocate;
 mod file;
 mod lookup;
 mod names;
 mod rename;
-mod repair;
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -31,7 +30,6 @@ use crate::listings::Listings;
 use crate::numbers::InodeNumbers;
 use crate::ops::{Op, Operation, Output, Request, Stat};
 use crate::retries::Retries;
-use crate::tallies::Tallies;
 use crate::transaction::{self, Coordinator};
 use crate::{Conflict, Error, InodeState, Result, Stats};
 
@@ -59,7 +57,6 @@ struct Shared {
     bookmarks: Bookmarks,
     closes: Closes,
     coordinator: Coordinator,
-    tallies: Tallies,
     stats: Mutex<Stats>,
 }
 
@@ -84,11 +81,6 @@ impl Client {
     /// The same client, whose changes to any file fail once `program` has lost a file lock.
     pub fn for_program(self, program: Arc<dyn Program>) -> Self {
         Self { program: Some(program), ..self }
-    }
-
-    /// A clone for work in the background, which belongs to no user, program or call.
-    pub(crate) fn for_itself(&self) -> Self {
-        Self { identity: Identity::default(), program: None, is_admitted: false, ..self.clone() }
     }
 
     /// Waits until the servers have room for a call of several steps on these `inodes`. Returns a clone to make the steps
@@ -189,6 +181,12 @@ impl Client {
         }
     }
 
+    /// A number that looks random. It comes from the client's id, which is drawn when the client starts.
+    pub(crate) fn draw(&self) -> u64 {
+        let id = self.new_id();
+        xxhash_rust::xxh3::xxh3_64_with_seed(&id.counter.to_le_bytes(), id.client.0)
+    }
+
     pub(crate) fn count(&self, count: impl FnOnce(&mut Stats)) {
         count(&mut self.shared.stats.lock());
     }
@@ -207,10 +205,6 @@ impl Client {
 
     pub(crate) fn coordinator(&self) -> &Coordinator {
         &self.shared.coordinator
-    }
-
-    pub(crate) fn tallies(&self) -> &Tallies {
-        &self.shared.tallies
     }
 }
 

@@ -59,6 +59,8 @@ pub enum Error {
     Log(LogError),
     #[error("a call on inode {0} met a conflict at every try, and has changed nothing; run `sixfold fsck`")]
     TooManyRetries(InodeId),
+    #[error("inode {0} does not list that name, so it can only be removed; run `sixfold fsck --repair`")]
+    StaleName(InodeId),
 }
 
 /// What another operation has put in the way of this one. The client deals with these, and programs never see them.
@@ -97,6 +99,14 @@ impl Error {
         matches!(self, Self::Log(LogError::Unknown { .. }))
     }
 
+    /// Whether an inode cannot be read although all its servers answer.
+    pub(crate) fn is_ruin(&self) -> bool {
+        match self {
+            Self::Log(LogError::Undecided { down, .. }) => down.is_empty(),
+            error => matches!(error, Self::Log(LogError::Damaged(_))),
+        }
+    }
+
     /// For an error in a step that the caller cannot see: whatever became of the step, the caller's change was not
     /// made.
     pub(crate) fn nothing_changed(self) -> Self {
@@ -115,7 +125,7 @@ impl Error {
     pub(crate) fn may_be_outdated(&self) -> bool {
         use Error::{
             Denied, Exists, FileLockLost, Gone, Invalid, IsDirectory, NotDirectory, NotEmpty, NotFound,
-            NotPermitted,
+            NotPermitted, StaleName,
         };
         matches!(
             self,
@@ -129,6 +139,7 @@ impl Error {
                 | Denied
                 | FileLockLost(_)
                 | NotPermitted
+                | StaleName(_)
         )
     }
 }

@@ -13,6 +13,7 @@ use sixfold_protocol::{ClientId, InodeId, Instant, OpId, STRIPE, WallTime};
 
 pub use crate::numbers::{Count, Numbering};
 use crate::ops::{DecodedLocks, Edit, Queued};
+use crate::pointer::PackedSum;
 
 /// The most ranges that may be locked or waited for on one file. Each lock and unlock looks at them all.
 pub const FILE_LOCKS_MAX: usize = 4096;
@@ -34,6 +35,8 @@ pub struct InodeState {
     pub lapsed_locks: Option<u32>,
     /// Only a set's counter of inode numbers has this.
     pub numbering: Option<Box<Numbering>>,
+    /// Sums up the items that list the inode's names.
+    pub pointers: PackedSum,
     /// The `seq` after which this leader last changed the mode, owner or group. It is not stored.
     #[serde(skip)]
     pub permissions_changed_after: Option<u64>,
@@ -97,6 +100,20 @@ impl InodeState {
         if let Life::Alive(attrs) = self.life { Some(attrs) } else { None }
     }
 
+    /// How many entries should lead to the inode `id`.
+    pub fn names(&self, id: InodeId) -> u32 {
+        match self.attrs().filter(|_| id != InodeId::ROOT && !id.is_counter()) {
+            Some(attrs) if attrs.kind == Kind::Directory => attrs.links.min(1),
+            Some(attrs) => attrs.links,
+            None => 0,
+        }
+    }
+
+    /// How many of those have no pointer, because they were made before disk format 10.
+    pub fn unlisted_names(&self, id: InodeId) -> u32 {
+        self.names(id).saturating_sub(self.pointers.count)
+    }
+
     /// Gives since when a transaction's intent has been known to stand. An operation is thus only as patient as the intent
     /// is young, and does not wait afresh for each of several that were abandoned together.
     ///
@@ -113,9 +130,14 @@ impl InodeState {
         now
     }
 
-    /// Dates the `count` oldest intents to a later change, so that they do not take the times back when they are carried out.
-    pub(crate) fn postdate_intents(&mut self, count: usize, time: WallTime) {
-        self.intents.iter_mut().take(count).for_each(|intent| intent.time = time);
+    /// Dates the `count` oldest intents to a later change, so that they do not take the times back when they are
+    /// carried out.
+    pub(crate) fn postdate_intents(&mut self, count: usize, time: WallTime, moves_mtime: bool) {
+        for intent in self.intents.iter_mut().take(count) {
+            let keeps_mtime = !moves_mtime && intent.edits.iter().any(Edit::changes_name);
+            intent.mtime = if keeps_mtime { intent.mtime.or(Some(intent.time)) } else { None };
+            intent.time = time;
+        }
     }
 
     /// Keeps new edits of one `kind` back until those that are under way have been resolved.
@@ -179,12 +201,12 @@ pub struct Attrs {
     pub mtime: WallTime,
     /// When anything last changed.
     pub ctime: WallTime,
+    /// Drawn at birth, to tell the inode from a lost one that had its id. It is 0 if the inode was made before
+    /// disk format 10.
+    pub generation: u32,
 }
 
 impl Attrs {
-    /// The link count of a directory whose subdirectories cannot be counted just now. ext4 and Btrfs use it in that sense.
-    pub const UNCOUNTED_LINKS: u32 = 1;
-
     /// An empty file of root's with one name, born at `time`.
     pub fn new(kind: Kind, mode: u16, time: WallTime) -> Self {
         Self {
@@ -200,6 +222,7 @@ impl Attrs {
             atime: time,
             mtime: time,
             ctime: time,
+            generation: 0,
         }
     }
 
@@ -236,12 +259,24 @@ pub struct Intent {
     pub deciders: Vec<Decider>,
     /// What is to happen here.
     pub edits: Vec<Edit>,
-    /// When the inode voted, or has changed since. A directory's times move to this if the transaction commits. A read that finds
-    /// the transaction committed, but cannot resolve the intent, shows this as any inode's ctime.
+    /// When the inode voted, or has changed since. The ctime moves to this if the transaction commits.
     pub time: WallTime,
+    /// Where a directory's mtime moves, if not to `time`, because what has changed since is none of its names.
+    pub mtime: Option<WallTime>,
 }
 
 impl Intent {
+    /// Whether a `stat` of `inode` shows this intent only once it is resolved (rule 14). Every path through a
+    /// directory needs its `stat`, which therefore must not need another set.
+    pub(crate) fn shows_once_resolved(&self, inode: InodeId) -> bool {
+        self.only_moves_times_or_subdirectories()
+            && self.deciders.iter().any(|it| it.inode.set() != inode.set())
+    }
+
+    pub(crate) fn only_moves_times_or_subdirectories(&self) -> bool {
+        self.edits.iter().all(|edit| matches!(edit, Edit::SetName(_) | Edit::Move(_) | Edit::Touch(_)))
+    }
+
     /// The place in a name's queue that this intent is, if it is one.
     pub(crate) fn place(&self) -> Option<&Queued> {
         if let [Edit::Queued(place)] = &self.edits[..] { Some(place) } else { None }

@@ -8,6 +8,7 @@ use sixfold_protocol::item::Key;
 use sixfold_protocol::{ClientId, InodeId, wire};
 
 use crate::inode::Kind;
+use crate::pointer::Stamp;
 
 /// A name in a directory, or of an extended attribute.
 pub type Name = Bytes;
@@ -29,13 +30,20 @@ pub struct DirEntry {
     pub inode: InodeId,
     /// The inode's type, which never changes.
     pub kind: Kind,
+    /// Which of the inode's links this is. An entry from before disk format 10 has zeros.
+    pub stamp: Stamp,
 }
 
 impl DirEntry {
+    /// An entry without a stamp.
+    pub const fn new(inode: InodeId, kind: Kind) -> Self {
+        Self { inode, kind, stamp: Stamp { id: 0, renames: 0 } }
+    }
+
     /// Decodes a stored entry, unless no honest client could have made it. Any writer can store any bytes, and a mount
     /// hands the id to the kernel, for which 0, 1 and the ids of aliases have other meanings.
     pub(crate) fn decode(value: &[u8]) -> Option<Self> {
-        wire::decode(value).ok().filter(|&Self { inode, kind }| {
+        wire::decode(value).ok().filter(|&Self { inode, kind, stamp: _ }| {
             inode > InodeId::ROOT && inode < InodeId::END && inode.is_directory() == (kind == Kind::Directory)
         })
     }
@@ -53,6 +61,8 @@ pub enum Family {
     Target,
     /// For each client, the records of the last few transactions that this directory voted for.
     VoteSlot,
+    /// The inode's own [names](crate::pointer), by their ids.
+    Pointer,
 }
 
 impl Family {

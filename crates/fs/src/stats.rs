@@ -14,6 +14,8 @@ sixfold_log::counts! {
     transactions_aborted,
     /// Reads that went by what the deciders said, because an intent could not be resolved.
     reads_past_intents,
+    /// Changes of subdirectories that a `stat` left out of a link count, because an outage kept them unresolved.
+    links_in_doubt,
     /// Requests for a block of inode numbers.
     number_requests,
 }

@@ -49,6 +49,7 @@ pub(crate) struct Coordinator {
 }
 
 /// A change of one or two names. The edits of the inodes that lose or change a name follow from these.
+#[derive(Clone)]
 pub(crate) struct Transaction {
     /// The name that is made, replaced or removed. Its directory is always a decider.
     pub(crate) target: (InodeId, SetName),
@@ -60,13 +61,22 @@ pub(crate) struct Transaction {
     pub(crate) inherited_group: Option<InheritedGroup>,
     /// Whether any file will do as the victim, so that the transaction can queue for its name.
     pub(crate) takes_any_victim: bool,
+    /// The entry that goes is known to be stale, so what it leads to has no part.
+    pub(crate) spares_victim: bool,
 }
 
 impl Transaction {
     /// A transaction that points a name elsewhere.
     pub(crate) fn new((dir, name): &Place, from: Option<DirEntry>, to: Option<DirEntry>) -> Self {
         let target = (*dir, SetName { name: name.clone(), from, to });
-        Self { target, source: None, arrival: None, inherited_group: None, takes_any_victim: false }
+        Self {
+            target,
+            source: None,
+            arrival: None,
+            inherited_group: None,
+            takes_any_victim: false,
+            spares_victim: false,
+        }
     }
 
     /// The same, with a second name.
@@ -154,7 +164,8 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
             Err(error) => return Err(error),
         };
         retries.next(client, dir).await?;
-        let was_outdated = conflict == Conflict::Outdated && refusal.is_none();
+        let was_outdated =
+            conflict == Conflict::Outdated && matches!(refusal, None | Some(Error::StaleName(_)));
         let was_outranked = matches!(conflict, Conflict::Outranked { .. });
         lessons.learn(client, conflict).await?;
         // A call that goes on losing lays its holds anew, since somebody may have taken them for abandoned. But those that merely
@@ -180,8 +191,7 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
 
 /// The rank of a call that begins now. It lies between that of a link and that of a pause.
 fn rank_of_new_call(client: &Client) -> u64 {
-    let OpId { client: seed, counter } = client.new_id();
-    let random = xxhash_rust::xxh3::xxh3_64_with_seed(&counter.to_le_bytes(), seed.0);
+    let random = client.draw();
     let age = (u64::MAX - client.ticket().0) >> (TIE_BREAK_BITS + 2);
     (1 << 62) | (age << TIE_BREAK_BITS) | (random >> (u64::BITS - TIE_BREAK_BITS))
 }

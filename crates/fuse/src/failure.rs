@@ -59,7 +59,7 @@ fn errno(error: &Error) -> Errno {
         Error::NotAtEnd => Errno::EINTR,
         Error::NoXattr => Errno::ENODATA,
         // The kernel answers this by walking the path again, if the call had one.
-        Error::Gone(_) => Errno::ESTALE,
+        Error::Gone(_) | Error::StaleName(_) => Errno::ESTALE,
         Error::NoInodeNumbers | Error::Log(LogError::Full(_) | LogError::Reclaiming(_)) => Errno::ENOSPC,
         Error::Log(LogError::ReadOnly { .. } | LogError::LostData { is_readable: true, .. }) => Errno::EROFS,
         Error::FileLockLost(_) | Error::Conflict(_) | Error::TooManyRetries(_) | Error::Log(_) => Errno::EIO,

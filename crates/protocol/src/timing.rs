@@ -303,8 +303,6 @@ pub const GOSSIP_EVERY: Duration = secs(5);
 pub const SYNC_POLL: Duration = millis(1);
 /// The pause between two lines of the list of files that cannot be rebuilt. The log takes any line this often.
 pub const NAME_LOSSES_EVERY: Duration = secs(1);
-/// A wall clock that has moved so far against the steady clock has been set.
-pub const CLOCK_STEP_MIN: Duration = secs(1);
 /// The pause after a repair that failed.
 pub const REPAIR_RETRY_AFTER: Duration = millis(100);
 /// The pause between two rounds of garbage collection.
@@ -336,10 +334,6 @@ pub const SLOW_DECIDER_POLL: Duration = millis(250);
 /// A transaction whose intent has taken this long may be waiting for a lost reader. It has the leases on its later inodes
 /// recalled meanwhile.
 pub const RECALL_AHEAD_AFTER: Timeout = Timeout::new(100, 3);
-/// How often at most a mount advances the tallies of two sets, or looks at those that are not known to agree.
-pub const TALLY_EVERY: Duration = millis(1000);
-/// How long a removal or a rename waits for such a look.
-pub const TALLY_PATIENCE: Duration = millis(500);
 /// How long a create waits for a counter of inode numbers while its set can write. That outlasts a change of home.
 pub const RESERVE_WITHIN: Timeout = Timeout::new(2000, 10);
 /// The same, once every home has declined. None of them is asked again for [`SHUN_FOR`].

@@ -86,10 +86,6 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let signalled = end.clone();
     on_termination(move || drop(signalled.send(None)))?;
     let read_only = args.read_only || access.principal().role == Role::ReadOnly;
-    if !read_only {
-        let client = connection.client().clone();
-        connection.block_on(async move { client.keep_tallies() });
-    }
     let options = sixfold_fuse::Options {
         allow_other: args.allow_other,
         read_only,

@@ -1,4 +1,4 @@
-//! Resolves paths and lists directories, for commands that have no mount.
+//! Resolves paths, for commands that have no mount.
 
 use std::ffi::OsStr;
 use std::fs;
@@ -6,21 +6,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::ensure;
-use sixfold_fs::ops::Listed;
 use sixfold_fs::{Client, Error, Result};
 use sixfold_protocol::{InodeId, VolumeId};
-
-/// Every entry of a directory.
-pub(crate) async fn list_all(client: &Client, dir: InodeId) -> Result<Vec<Listed>> {
-    let mut entries = Vec::<Listed>::new();
-    loop {
-        let page = client.list(dir, entries.last().map_or(0, |last| last.position)).await?;
-        if page.is_empty() {
-            return Ok(entries);
-        }
-        entries.extend(page);
-    }
-}
 
 /// Turns a path under a mount on this machine into one from the top of the volume. Any other path is taken to
 /// be so already. One under a mount of another volume is an error.

@@ -8,9 +8,9 @@ use sixfold_model::names::Question::{Lookup, Stat};
 use sixfold_model::names::scenarios::*;
 use sixfold_model::names::{
     Call, Faults, Flaw, LEASE_IS_CURRENT, LINEARIZABLE, LINK_HAS_NAME, NAME_HAS_LINK, NO_LOOP, Names,
-    Program, Read,
+    Program, Read, doubt, pointers,
 };
-use sixfold_model::search::{NO_DEADLOCK, NO_LIVELOCK, Promise};
+use sixfold_model::search::{NO_DEADLOCK, NO_LIVELOCK, Promise, search};
 
 fn hold(title: &str, scenarios: &[Names]) {
     println!("{title}: {} states in {} scenarios", search_each(scenarios).unwrap(), scenarios.len());
@@ -206,4 +206,33 @@ fn every_rule_about_leases_is_needed() {
     ] {
         breaks(flaw, without_faults([program]), LEASE_IS_CURRENT);
     }
+}
+
+#[test]
+fn pointers_follow_names_and_no_stale_name_takes_its_file_along() {
+    use pointers::Flaw::*;
+    use pointers::{POINTERS_MATCH, Pointers, TRUE_NAME_KEEPS_FILE, TRUE_NAME_MOVES};
+    println!("{} states", search(&Pointers { calls: 4, restores: true, flaw: None }).unwrap());
+    for (flaw, promise) in [
+        (RemovalIgnoresStamp, TRUE_NAME_KEEPS_FILE),
+        (StaleNameIsRenamed, TRUE_NAME_KEEPS_FILE),
+        (UnresolvedRenameIsIgnored, TRUE_NAME_MOVES),
+        (LastResolveWins, POINTERS_MATCH),
+        (RemovalKeepsRenames, POINTERS_MATCH),
+        (RenamePassesLink, TRUE_NAME_MOVES),
+    ] {
+        let flawed = Pointers { calls: 3, restores: promise == TRUE_NAME_KEEPS_FILE, flaw: Some(flaw) };
+        assert_eq!(search(&flawed).map_err(|found| found.promise), Err(promise), "{flaw:?}");
+    }
+}
+
+#[test]
+fn a_stat_in_doubt_shows_nothing_that_is_taken_back() {
+    use doubt::Flaw::*;
+    use doubt::{Doubt, NOTHING_TAKEN_BACK, RETURNED_CALL_SHOWS};
+    search(&Doubt(None)).unwrap();
+    for flaw in [Guesses, ShowsVerdict, DefersResolve] {
+        assert_eq!(search(&Doubt(Some(flaw))).unwrap_err().promise, NOTHING_TAKEN_BACK, "{flaw:?}");
+    }
+    assert_eq!(search(&Doubt(Some(ReturnsEarly))).unwrap_err().promise, RETURNED_CALL_SHOWS);
 }

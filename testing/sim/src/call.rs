@@ -133,6 +133,11 @@ pub(crate) enum Output {
         size: u64,
         links: u32,
     },
+    /// A directory's link count, without so many changes whose calls cannot have succeeded.
+    StatInDoubt {
+        links: u32,
+        left_out: u32,
+    },
     Found(Handle),
     Letters(Vec<u8>),
     Conflict(Conflict),
@@ -153,6 +158,7 @@ impl fmt::Debug for Output {
             Self::Permissions { group, mode } => write!(f, "group {group}, mode {mode:o}"),
             Self::Bytes(bytes) => write!(f, "{} bytes", bytes.len()),
             Self::Stat { size, links } => write!(f, "size {size}, {links} links"),
+            Self::StatInDoubt { links, left_out } => write!(f, "{links} links, without {left_out} changes"),
             Self::Found(handle) => write!(f, "{handle:?}"),
             Self::Letters(letters) => write!(f, "[{}]", letters.escape_ascii()),
         }
@@ -286,10 +292,11 @@ impl Call {
                 client.set_attrs(inode, SetAttrs { mode: Some(mode), ..SetAttrs::default() }).await?;
             }
             Self::Stat(_) => {
+                let doubts_before = client.stats().links_in_doubt;
                 let Attrs { size, links, .. } = client.stat(inode).await?;
-                // Such an answer is allowed only where an outage's error is.
-                if inode.is_directory() && links == Attrs::UNCOUNTED_LINKS {
-                    return Err(sixfold_fs::LogError::Interrupted { inode, down: Vec::new() }.into());
+                let left_out = (client.stats().links_in_doubt - doubts_before) as u32;
+                if inode.is_directory() && left_out > 0 {
+                    return Ok(Output::StatInDoubt { links, left_out });
                 }
                 return Ok(Output::Stat { size, links });
             }
@@ -440,7 +447,7 @@ mod tests {
         let vote = |deciders, decides| {
             let deciders = vec![Decider { inode: root, role: Role::Directory, seen: 0 }; deciders];
             let edits = vec![SetName { name: "a".into(), from: None, to: None }.into()];
-            let intent = Intent { tx, slot: 0, rank: 0, deciders, edits, time: WallTime(0) };
+            let intent = Intent { tx, slot: 0, rank: 0, deciders, edits, time: WallTime(0), mtime: None };
             Op::from(Vote { decides, ..Vote::new(intent) })
         };
         let unlink = |letter| Call::Unlink(Place { dir: Handle::ROOT, letter });
@@ -455,7 +462,7 @@ mod tests {
         let other = Handle { tag: 1, inode: InodeId(3) };
         let [a, b, c] =
             [(Handle::ROOT, b'a'), (other, b'b'), (other, b'c')].map(|(dir, letter)| Place { dir, letter });
-        let file = Some(DirEntry { inode: InodeId(2), kind: Kind::File });
+        let file = Some(DirEntry::new(InodeId(2), Kind::File));
         let votes = [(a, file, None), (b, None, file)]
             .map(|(at, from, to)| (at.dir.inode, [Edit::from(SetName { name: at.name(), from, to })]));
         let is_voted_for = |call: Call, votes: &[(InodeId, [Edit; 1])]| {
@@ -473,16 +480,16 @@ mod tests {
     #[test]
     fn a_create_or_an_unlink_is_voted_for_only_together_with_its_own_file() {
         let (at, inode) = (Place { dir: Handle::ROOT, letter: b'a' }, InodeId(2));
-        let file = Some(DirEntry { inode, kind: Kind::File });
+        let file = Some(DirEntry::new(inode, Kind::File));
         let is_voted_for = |call: Call, from, to, of_file: Edit| {
             let votes = [[SetName { name: at.name(), from, to }.into()], [of_file]];
             call.is_voted_for(|voter| &votes[usize::from(voter == inode)])
         };
         let attrs = Attrs { uid: 7, ..Attrs::new(Kind::File, 0, WallTime(0)) };
-        let birth = || Birth { attrs, target: Bytes::new() }.into();
+        let birth = || Birth { attrs, target: Bytes::new(), pointer: None }.into();
         assert!(is_voted_for(Call::Create(at, 7, Kind::File), None, file, birth()));
         assert!(!is_voted_for(Call::Create(at, 8, Kind::File), None, file, birth()));
-        assert!(is_voted_for(Call::Unlink(at), file, None, Unlink.into()));
-        assert!(!is_voted_for(Call::Rmdir(at), file, None, Unlink.into()));
+        assert!(is_voted_for(Call::Unlink(at), file, None, Unlink::default().into()));
+        assert!(!is_voted_for(Call::Rmdir(at), file, None, Unlink::default().into()));
     }
 }

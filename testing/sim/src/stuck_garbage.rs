@@ -107,6 +107,7 @@ fn intents(count: u64, decider: InodeId, edit: &Edit) -> Vec<Intent> {
         deciders: vec![Decider { inode: decider, role: inode::Role::Directory, seen: 0 }],
         edits: vec![edit.clone()],
         time: WallTime(0),
+        mtime: None,
     };
     (0..count).map(intent).collect()
 }
@@ -145,8 +146,12 @@ fn a_dead_clients_lock_is_freed_on_a_file_whose_intents_wait_for_a_ruined_inode(
 #[test]
 fn inodes_with_huge_metadata_do_not_hide_those_that_are_inspected_after_them() {
     let mut pair = Pair::new(0);
-    let birth =
-        Birth { attrs: Attrs::new(Kind::Symlink, 0, WallTime(0)), target: vec![1; 4000].into() }.into();
+    let birth = Birth {
+        attrs: Attrs::new(Kind::Symlink, 0, WallTime(0)),
+        target: vec![1; 4000].into(),
+        pointer: None,
+    }
+    .into();
     let huge = linked(intents(300, InodeId::new(1, SetId(7), false), &birth));
     let nameless = Attrs { links: 0, ..Attrs::new(Kind::File, 0, WallTime(0)) };
     let orphan = InodeState { life: Life::Alive(nameless), ..InodeState::default() };

@@ -21,10 +21,18 @@ const SECOND_SET: Range<NodeId> = SET_SIZE..2 * SET_SIZE;
 fn leave_intent(farm: &mut Farm, mount: NodeId, name: impl Into<Bytes>, decider: InodeId) {
     let name = name.into();
     let vote = farm.answer(mount, async move |client| {
-        let to = Some(DirEntry { inode: InodeId::new(1 << 30, SetId(0), false), kind: Kind::File });
+        let to = Some(DirEntry::new(InodeId::new(1 << 30, SetId(0), false), Kind::File));
         let edits = vec![SetName { name, from: None, to }.into()];
         let deciders = vec![Decider { inode: decider, role: Role::Directory, seen: 0 }];
-        let intent = Intent { tx: client.new_id(), slot: 0, rank: 0, deciders, edits, time: client.wall() };
+        let intent = Intent {
+            tx: client.new_id(),
+            slot: 0,
+            rank: 0,
+            deciders,
+            edits,
+            time: client.wall(),
+            mtime: None,
+        };
         client.apply(ROOT, Vote::new(intent)).await
     });
     vote.unwrap();
@@ -98,7 +106,7 @@ fn leave_move_in_doubt(farm: &mut Farm, mount: NodeId, dir: InodeId) {
     let renamed = farm.answer(mount, async move |client| {
         client.rename(ROOT, "file".into(), dir, "file".into(), Rename::Replace).await
     });
-    assert!(renamed.is_err_and(|error| error.is_unknown()));
+    assert!(renamed.as_ref().is_err_and(|error| error.is_unknown()), "{renamed:?}");
 }
 
 #[test]
@@ -186,7 +194,6 @@ fn a_change_of_an_extended_attribute_leaves_a_directorys_mtime_alone() {
 }
 
 #[test]
-#[ignore = "known issue: late-mtime"]
 fn a_rename_of_a_directory_leaves_its_mtime_alone() {
     assert_mtime_stays(async |client, _| {
         client.rename(ROOT, "dir".into(), ROOT, "new".into(), Rename::Replace).await.map(drop)
@@ -209,7 +216,6 @@ fn a_directory_has_a_stat_although_an_intent_in_it_waits_for_a_set_that_is_down(
 }
 
 #[test]
-#[ignore = "known issue: stat-in-doubt"]
 fn a_directory_never_shows_the_times_of_a_change_that_did_not_happen() {
     let mut farm = Farm::slower_with(0, |plan| Plan { sets: 2, ..plan });
     let mount = farm.idle_mount();
@@ -227,11 +233,14 @@ fn a_directory_has_a_stat_although_the_move_of_a_subdirectory_is_in_doubt() {
     let mut farm = Farm::slower_with(0, |plan| Plan { sets: 2, ..plan });
     let mount = farm.idle_mount();
     let dir = directory_in(&mut farm, mount, SetId(1));
-    farm.create(mount, ROOT, "file", new(Kind::Directory));
+    while farm.create(mount, ROOT, "file", new(Kind::Directory)).set() != ROOT.set() {
+        farm.answer(mount, async |client| client.rmdir(ROOT, "file".into()).await).unwrap();
+    }
+    let before = farm.answer(mount, async |client| client.stat(ROOT).await.unwrap());
     leave_move_in_doubt(&mut farm, mount, dir);
     let stat = farm.answer(mount, async |client| client.stat(ROOT).await);
     assert!(stat.is_ok(), "a directory is lost with another set: {stat:?}");
-    assert_eq!(stat.unwrap().links, 1, "the count of subdirectories is a guess");
+    assert_eq!(stat.unwrap(), before, "the times or the count of subdirectories are a guess");
     SECOND_SET.for_each(|server| farm.world.resume(server));
     farm.pass(3 * SECOND);
     farm.answer(mount, async |client| {
@@ -247,8 +256,8 @@ fn a_move_that_two_directories_decide_is_finished_after_its_client_has_died() {
         let mut farm = Farm::slower(0);
         let (mount, other) = (farm.idle_mount(), farm.idle_mount());
         let dir = farm.create(mount, ROOT, "dir", new(Kind::Directory));
-        let file =
-            Some(DirEntry { inode: farm.create(mount, ROOT, "file", new(Kind::File)), kind: Kind::File });
+        farm.create(mount, ROOT, "file", new(Kind::File));
+        let file = farm.answer(mount, async |client| client.entry(ROOT, &"file".into()).await.unwrap());
         farm.answer(mount, async move |client| {
             let deciders =
                 Vec::from([dir, ROOT].map(|inode| Decider { inode, role: Role::Directory, seen: 0 }));
@@ -259,6 +268,7 @@ fn a_move_that_two_directories_decide_is_finished_after_its_client_has_died() {
                 deciders,
                 edits: Vec::new(),
                 time: client.wall(),
+                mtime: None,
             };
             for (inode, from, to) in [(ROOT, file, None), (dir, None, file)].into_iter().take(voters) {
                 let edits = vec![SetName { name: "file".into(), from, to }.into()];

@@ -49,7 +49,7 @@ impl Client {
         }
         let mut retries = Retries::default();
         loop {
-            let DirEntry { inode, kind } = entry;
+            let DirEntry { inode, kind, .. } = entry;
             let has_only_permissions = permissions_suffice(inode);
             let attrs = if has_only_permissions {
                 self.permissions(inode).await

@@ -11,14 +11,15 @@ use crate::inode::{
 };
 use crate::item::DirEntry;
 use crate::ops::{
-    Ballot, Birth, HoldName, Link, Listed, Move, Output, PauseNames, Queued, SetName, Touch, Unlink,
+    Ballot, Birth, HoldName, Link, Listed, Move, Output, PauseNames, Queued, Repoint, SetName, Touch, Unlink,
 };
+use crate::pointer::{PackedSum, Pointer, Stamp};
 use crate::{Conflict, Error};
 
 // The samples name every field, so that a new field cannot be left out of them, and no two neighbours are equal.
 const TX: OpId = OpId { client: ClientId(1), counter: 2 };
 const INODE: InodeId = InodeId(3);
-const ENTRY: DirEntry = DirEntry { inode: INODE, kind: Kind::Symlink };
+const ENTRY: DirEntry = DirEntry::new(INODE, Kind::Symlink);
 const LOCK: FileLock = FileLock {
     owner: FileLockOwner { client: ClientId(1), token: 2, flock: true },
     bytes: 3..4,
@@ -42,15 +43,16 @@ fn attrs(kind: Kind) -> Attrs {
         atime,
         mtime,
         ctime,
+        generation: 0,
     }
 }
 
 fn intents() -> Vec<Intent> {
     let edits = [
         SetName { name: "name".into(), from: None, to: Some(ENTRY) }.into(),
-        Birth { attrs: attrs(Kind::File), target: "target".into() }.into(),
-        Link.into(),
-        Unlink.into(),
+        Birth { attrs: attrs(Kind::File), target: "target".into(), pointer: None }.into(),
+        Link::default().into(),
+        Unlink::default().into(),
         Move(INODE).into(),
         PauseNames.into(),
         Queued { name: "queued".into(), to: Some(ENTRY) }.into(),
@@ -65,6 +67,7 @@ fn intents() -> Vec<Intent> {
         deciders: deciders.into(),
         edits: vec![edit],
         time: WallTime(7),
+        mtime: None,
     };
     edits.map(intent).into()
 }
@@ -81,6 +84,7 @@ fn states() -> Vec<u8> {
         file_locks: 2,
         lapsed_locks: None,
         numbering: None,
+        pointers: Default::default(),
         permissions_changed_after: Some(3),
         decoded_locks: Default::default(),
         intents_seen_at: Default::default(),
@@ -159,20 +163,52 @@ fn no_stored_encoding_changes_without_a_new_version_of_the_format() {
 #[test]
 fn no_counters_encoding_changes_without_a_new_version_of_the_format() {
     let boots = std::array::from_fn(|slot| (slot > 0).then_some(sixfold_protocol::BootId(slot as u32)));
-    let numbering = Some(Box::new(Numbering {
-        by_clock: Count { end: 6, must_leap: false },
-        by_chance: Count { end: 8, must_leap: true },
+    let numbering = Numbering {
+        count: Count { end: 8, must_leap: true },
+        has_pointers: false,
         boots,
-        clock_origins: vec![WallTime(7)],
         lone_restart: Some(5),
-    }));
-    let digest = xxh3_64(&wire::encode(&InodeState { numbering, ..InodeState::default() }));
+    };
+    let state = InodeState { numbering: Some(Box::new(numbering)), ..InodeState::default() };
+    let mut bytes = wire::encode(&state);
+    // Format 9 had the origins of its leaders' clocks, and a second count, where there are now nulls.
+    let null = bytes.len() - 4;
+    bytes.splice(null..=null, [0x82, 6, 0xf4]);
+    bytes.splice(null - 2..=null - 2, [0x81, 0x82, 0, 7]);
+    let digest = xxh3_64(&bytes);
     assert_eq!(format!("{digest:016x}"), "6eaac0c769d6f6ec", "add a migration before changing this digest");
+    assert_eq!(wire::decode::<InodeState>(&bytes).unwrap(), state);
+}
+
+#[test]
+fn no_pointers_encoding_changes_without_a_new_version_of_the_format() {
+    let stamp = Stamp { id: 8, renames: 9 };
+    let to = Pointer { stamp, dir: INODE, name: "name".into() };
+    let pointer = || Some(to.clone());
+    let edits = vec![
+        SetName { name: "name".into(), from: None, to: Some(DirEntry { stamp, ..ENTRY }) }.into(),
+        Birth { attrs: Attrs { generation: 11, ..attrs(Kind::File) }, target: "".into(), pointer: pointer() }
+            .into(),
+        Link { pointer: pointer() }.into(),
+        Unlink { stamp: Some(stamp) }.into(),
+        Touch { pointer: pointer() }.into(),
+        Repoint { from: pointer(), to: to.clone(), adds_link: true }.into(),
+    ];
+    let state = InodeState {
+        intents: vec![Intent { edits, mtime: Some(WallTime(6)), ..intents().remove(0) }],
+        numbering: Some(Box::new(Numbering { has_pointers: true, ..Numbering::default() })),
+        pointers: PackedSum { count: 1, renames: 2, ids: 3 },
+        ..InodeState::default()
+    };
+    let inherited = Pointer::to(INODE, &to.name, ENTRY);
+    let item = [Pointer::key(inherited.stamp.id).0.to_vec(), wire::encode(&inherited)];
+    let digest = xxh3_64(&[wire::encode(&state), item.concat()].concat());
+    assert_eq!(format!("{digest:016x}"), "2fb066bf3ed89044", "add a migration before changing this digest");
 }
 
 #[test]
 fn the_encoding_of_a_touch_does_not_change_without_a_new_version_of_the_format() {
-    let intents = vec![Intent { edits: vec![Touch.into()], ..intents().remove(0) }];
+    let intents = vec![Intent { edits: vec![Touch::default().into()], ..intents().remove(0) }];
     let digest = xxh3_64(&wire::encode(&InodeState { intents, ..InodeState::default() }));
     assert_eq!(format!("{digest:016x}"), "dea6a5c0a7b480ac", "add a migration before changing this digest");
 }

@@ -63,7 +63,15 @@ mod tests {
     fn state(links: u32, laid: Option<(u64, Edit)>) -> InodeState {
         let intent = |(counter, edit)| {
             let tx = OpId { client: ClientId(1), counter };
-            Intent { tx, slot: 0, rank: 0, deciders: Vec::new(), edits: vec![edit], time: WallTime(0) }
+            Intent {
+                tx,
+                slot: 0,
+                rank: 0,
+                deciders: Vec::new(),
+                edits: vec![edit],
+                time: WallTime(0),
+                mtime: None,
+            }
         };
         let life = Life::Alive(Attrs { links, ..Attrs::new(Kind::File, 0, WallTime(0)) });
         let intents = Vec::from_iter(laid.map(intent));
@@ -72,10 +80,10 @@ mod tests {
 
     #[test]
     fn a_stat_passes_a_later_intent_only_with_a_count_that_was_true() {
-        let earlier = Earlier::of(&state(5, Some((1, Link.into()))));
-        assert!(!earlier.may_miscount(&state(6, Some((2, Link.into())))));
+        let earlier = Earlier::of(&state(5, Some((1, Link::default().into()))));
+        assert!(!earlier.may_miscount(&state(6, Some((2, Link::default().into())))));
         assert!(!earlier.may_miscount(&state(4, None)));
-        assert!(earlier.may_miscount(&state(5, Some((2, Link.into())))));
-        assert!(earlier.may_miscount(&state(6, Some((2, Unlink.into())))));
+        assert!(earlier.may_miscount(&state(5, Some((2, Link::default().into())))));
+        assert!(earlier.may_miscount(&state(6, Some((2, Unlink::default().into())))));
     }
 }

@@ -1,7 +1,9 @@
 //! The changes that a transaction can make to one inode. Each kind declares all its rules in its [`Rules`].
 //!
 //! An edit is checked when its inode votes. From then on its intent holds off everything that could make the check
-//! untrue, so making the edit needs no data and cannot fail.
+//! untrue, so making the edit cannot fail.
+//!
+//! An edit lacks its [pointer](crate::pointer) or its stamp only if it was stored before disk format 10.
 
 use bytes::Bytes;
 use serde::Deserialize;
@@ -11,10 +13,11 @@ use sixfold_protocol::{FILE_BYTES_MAX, InodeId, unless_planted, wire};
 
 use super::directory::search;
 use super::view::refuse;
-use super::{Step, View};
+use super::{Step, View, pointers};
 use crate::inode::{Attrs, Kind, Life};
 use crate::item::{DirEntry, Family, Name, TARGET_BYTES_MAX, entry_key};
 use crate::permission::Rights;
+use crate::pointer::{Pointer, Stamp};
 use crate::{Conflict, Error, validate};
 
 const LINKS_MAX: u32 = 65_000;
@@ -81,7 +84,7 @@ macro_rules! edits {
     };
 }
 
-edits! { SetName, Birth, Link, Unlink, Move, PauseNames, Queued, HoldName, Touch, }
+edits! { SetName, Birth, Link, Unlink, Move, PauseNames, Queued, HoldName, Touch, Repoint, }
 
 impl Edit {
     pub(crate) fn changes_stat(&self) -> bool {
@@ -103,7 +106,23 @@ impl Edit {
 
     /// Whether the edit changes one of the inode's own names, on the strength of a check that the inode has made.
     pub(crate) fn changes_own_name(&self) -> bool {
-        matches!(self, Self::Link(_) | Self::Unlink(_) | Self::Move(_))
+        matches!(
+            self,
+            Self::Link(_) | Self::Unlink(_) | Self::Move(_) | Self::Repoint(Repoint { adds_link: true, .. })
+        )
+    }
+
+    pub(crate) fn changes_pointers(&self) -> bool {
+        self.changes_own_name() || matches!(self, Self::Touch(_) | Self::Repoint(_))
+    }
+
+    /// The stamp of the inode's own name that the edit renames or removes.
+    pub(crate) fn ended_stamp(&self) -> Option<Stamp> {
+        match self {
+            Self::Unlink(unlink) => unlink.stamp,
+            Self::Touch(touch) => touch.stamp().map(Stamp::previous),
+            _ => None,
+        }
     }
 
     pub(crate) fn is_move(&self) -> bool {
@@ -188,11 +207,13 @@ pub struct Birth {
     pub attrs: Attrs,
     /// Where the inode points, if it is a symlink.
     pub target: Bytes,
+    pub pointer: Option<Pointer>,
 }
 
 impl Rules for Birth {
     fn validate(&self) -> Checked {
-        let Self { attrs, target } = self;
+        let Self { attrs, target, pointer } = self;
+        pointer.iter().try_for_each(validate::pointer)?;
         count("the length of a symlink's target", target.len(), TARGET_BYTES_MAX)?;
         validate::attrs(attrs)
     }
@@ -221,17 +242,26 @@ impl Rules for Birth {
         if self.attrs.kind == Kind::Symlink {
             inode.store_item(Family::Target.key(&[]), Some(self.target.clone()));
         }
+        if let Some(pointer) = &self.pointer {
+            pointers::add(inode, pointer);
+        }
     }
 }
 
 /// Counts one more name of a file.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct Link;
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+pub struct Link {
+    pub pointer: Option<Pointer>,
+}
 
 impl Rules for Link {
+    fn validate(&self) -> Checked {
+        self.pointer.iter().try_for_each(validate::pointer)
+    }
+
     /// The name that is going may be the file's last.
     fn waits_for(&self, laid: &Edit, _: InodeId) -> bool {
-        matches!(laid, Edit::Link(_) | Edit::Unlink(_))
+        matches!(laid, Edit::Link(_) | Edit::Unlink(_) | Edit::Repoint(_))
     }
 
     fn can_deadlock(&self, _: InodeId) -> bool {
@@ -256,17 +286,22 @@ impl Rules for Link {
 
     fn make(&self, inode: &mut View) {
         update(inode, |attrs| attrs.links = attrs.links.saturating_add(1));
+        if let Some(pointer) = &self.pointer {
+            pointers::add(inode, pointer);
+        }
     }
 }
 
-/// Counts one name fewer. A directory must be empty.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct Unlink;
+/// Counts one name fewer, unless that name is not the inode's own. A directory must be empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+pub struct Unlink {
+    pub stamp: Option<Stamp>,
+}
 
 impl Rules for Unlink {
     /// Two of these need not wait for each other, because a directory lets only one transaction take each name.
     fn waits_for(&self, laid: &Edit, inode: InodeId) -> bool {
-        matches!(laid, Edit::Link(_))
+        matches!(laid, Edit::Link(_) | Edit::Repoint(_))
             || inode.is_directory() && matches!(laid, Edit::SetName(_) | Edit::Move(_))
     }
 
@@ -292,13 +327,31 @@ impl Rules for Unlink {
     }
 
     fn make(&self, inode: &mut View) {
+        let is_own = match self.stamp {
+            Some(stamp) => pointers::is_own(inode, stamp).unwrap_or(false),
+            None => inode.state().unlisted_names(inode.id()) > 0,
+        };
+        if !is_own {
+            return;
+        }
+        if let Some(Stamp { id, .. }) = self.stamp {
+            if let Ok(Some(stored)) = pointers::stored_stamp(inode, id) {
+                pointers::remove(inode, stored);
+            }
+            // An earlier rename that is resolved later must not bring the pointer back.
+            for edit in inode.state_mut().intents.iter_mut().flat_map(|intent| &mut intent.edits) {
+                if let Edit::Touch(touch) = edit {
+                    touch.pointer.take_if(|pointer| pointer.stamp.id == id);
+                }
+            }
+        }
         update(inode, |attrs| {
             attrs.links = if attrs.kind == Kind::Directory { 0 } else { attrs.links.saturating_sub(1) }
         });
     }
 }
 
-/// Records that one of the inode's names moves, and into which directory.
+/// Gives an inode a say in the move of one of its names into this directory. A [`Touch`] comes with it.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Move(pub InodeId);
 
@@ -332,15 +385,34 @@ impl Rules for Move {
     }
 }
 
-/// Moves the ctime of a file that is renamed, and has no say in that. Only a `stat` waits for it.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct Touch;
+/// Moves the pointer and the ctime of an inode that is renamed. No change of the inode's attributes waits for it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+pub struct Touch {
+    /// The name after the rename.
+    pub pointer: Option<Pointer>,
+}
+
+impl Touch {
+    pub(super) fn stamp(&self) -> Option<Stamp> {
+        self.pointer.as_ref().map(|pointer| pointer.stamp)
+    }
+}
 
 impl Rules for Touch {
-    fn waits_for(&self, _: &Edit, _: InodeId) -> bool {
-        false
+    fn validate(&self) -> Checked {
+        self.pointer.iter().try_for_each(validate::pointer)
     }
 
+    /// Both have the lowest rank, so any vote may wait for them.
+    fn waits_for(&self, laid: &Edit, _: InodeId) -> bool {
+        let is_same_link = |made: &Pointer| self.stamp().is_some_and(|own| own.id == made.stamp.id);
+        match laid {
+            Edit::Link(link) => link.pointer.as_ref().is_none_or(is_same_link),
+            _ => matches!(laid, Edit::Repoint(_)),
+        }
+    }
+
+    /// Only a [`Repoint`] waits for this edit, and that is its transaction's first.
     fn can_deadlock(&self, _: InodeId) -> bool {
         false
     }
@@ -349,11 +421,90 @@ impl Rules for Touch {
         true
     }
 
+    /// If a stale name could be renamed, it could come to have the stamp of the true one.
     fn check(&self, inode: &mut View) -> Step<()> {
-        linked(inode).map(drop)
+        linked(inode)?;
+        match self.stamp() {
+            Some(stamp) if !pointers::is_own(inode, stamp.previous())? => {
+                Err(Error::StaleName(inode.id()).into())
+            }
+            _ => Ok(()),
+        }
     }
 
-    fn make(&self, _: &mut View) {}
+    /// Renames of one link may be resolved in any order, so the higher count wins.
+    fn make(&self, inode: &mut View) {
+        let Some(pointer) = &self.pointer else { return };
+        if let Ok(Some(stored)) = pointers::stored_stamp(inode, pointer.stamp.id) {
+            if unless_planted!(
+                stored.renames >= pointer.stamp.renames,
+                "pointers-let-the-last-resolve-win",
+                false
+            ) {
+                return;
+            }
+            pointers::remove(inode, stored);
+        }
+        pointers::add(inode, pointer);
+        update(inode, |attrs| attrs.parent = pointer.dir);
+    }
+}
+
+/// Sets a pointer, in place of `from`. No program can ask for this: it mends a tree, or fills in an old one.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Repoint {
+    pub from: Option<Pointer>,
+    pub to: Pointer,
+    /// The inode does not count the name yet.
+    pub adds_link: bool,
+}
+
+impl Rules for Repoint {
+    fn validate(&self) -> Checked {
+        let Self { from, to, adds_link: _ } = self;
+        from.iter().chain([to]).try_for_each(validate::pointer)
+    }
+
+    fn waits_for(&self, laid: &Edit, _: InodeId) -> bool {
+        laid.changes_pointers()
+    }
+
+    fn can_deadlock(&self, _: InodeId) -> bool {
+        true
+    }
+
+    /// Programs that copy what has changed go by the ctime, so filling in a pointer must not move it.
+    fn changes_stat(&self) -> bool {
+        self.adds_link
+    }
+
+    fn added_links(&self) -> i64 {
+        self.adds_link.into()
+    }
+
+    fn check(&self, inode: &mut View) -> Step<()> {
+        linked(inode)?;
+        if self.from.is_none() {
+            inode.check_room(Growth::Slight)?;
+        }
+        let is_counted = self.from.is_some() || inode.state().unlisted_names(inode.id()) > 0;
+        let id = self.from.as_ref().unwrap_or(&self.to).stamp.id;
+        if pointers::stored(inode, id)? != self.from || !(is_counted || self.adds_link) {
+            return refuse(Conflict::Outdated);
+        }
+        if self.adds_link { Link::default().check(inode) } else { Ok(()) }
+    }
+
+    fn make(&self, inode: &mut View) {
+        if let Some(from) = &self.from {
+            pointers::remove(inode, from.stamp);
+        }
+        pointers::add(inode, &self.to);
+        update(inode, |attrs| {
+            attrs.links = attrs.links.saturating_add(self.adds_link.into());
+            attrs.parent = self.to.dir;
+        });
+    }
 }
 
 /// Changes nothing, but keeps new edits of names out of a directory, so that a `chmod` gets its turn.

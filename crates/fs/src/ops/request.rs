@@ -101,7 +101,7 @@ impl Request {
         if op.properties().is_write {
             sender.needs(Role::Client)?;
         }
-        if inode.is_counter() && !matches!(op, Op::ReserveNumbers(_) | Op::UpdateTally(_)) {
+        if inode.is_counter() && !matches!(op, Op::ReserveNumbers(_)) {
             sender.needs(Role::Admin)?;
         }
         ensure(verdicts.is_empty() || self.may_pass_intents(), "a change rests on supposed verdicts")?;
@@ -285,8 +285,9 @@ mod tests {
             slot: 0,
             rank: 0,
             deciders: Vec::new(),
-            edits: vec![Link.into()],
+            edits: vec![Link::default().into()],
             time: WallTime(2),
+            mtime: None,
         }];
         let life = Life::Alive(Attrs::new(Kind::File, 0o644, WallTime(1)));
         let state = InodeState { life, intents, ..InodeState::default() };

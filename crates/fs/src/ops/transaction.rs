@@ -12,7 +12,7 @@ use sixfold_protocol::{ClientId, InodeId, LogError, OpId, TermId, unless_planted
 use super::directory::{has_entries, search};
 use super::edit::{Edit, Queued, SetName};
 use super::view::{refuse, wait_for};
-use super::{Operation, Step, View};
+use super::{Operation, Step, View, pointers};
 use crate::inode::{Attrs, Decider, InodeState, Intent, Kind, Life, Role, TxRecord};
 use crate::item::{DirEntry, Family, Name, entry_key, vote_slot_key};
 use crate::permission::inherited_group;
@@ -87,7 +87,7 @@ impl Operation for Vote {
         Properties {
             creates: edits.iter().any(|edit| matches!(edit, Edit::Birth(_))),
             // All who want a popular name ask the same victim.
-            prefers_home: matches!(edits[..], [Edit::Unlink(_) | Edit::Move(_) | Edit::Touch(_)]),
+            prefers_home: matches!(edits[..], [Edit::Unlink(_)] | [.., Edit::Touch(_)]),
             // The client is still waiting and so has not committed. If the intent was laid, it has been aborted.
             is_void_if_deleted: !decides,
             needs_no_credit: decides,
@@ -155,8 +155,9 @@ impl Operation for Vote {
         }
         self.check(inode, edits)?;
 
-        let intent = Intent { time: inode.wall(), ..self.intent.clone() };
+        let intent = Intent { time: inode.wall(), mtime: None, ..self.intent.clone() };
         if decides_alone {
+            fetch_pointers(inode, edits)?;
             inode.state_mut().intents.retain(|place| place.tx != *tx);
             let laid_before = inode.state().intents.len();
             carry_out(inode, &intent, laid_before);
@@ -273,7 +274,10 @@ impl Vote {
         }
         let victim = last.map_or(present, |(_, to)| to);
         // In any of these cases the call has more to decide than which file loses a link.
-        if victim == target.to || victim == target.from || victim.is_some_and(|it| it.kind == Kind::Directory)
+        let is_victim = |entry: Option<DirEntry>| entry.map(|it| it.inode) == victim.map(|it| it.inode);
+        if is_victim(target.to)
+            || is_victim(target.from)
+            || victim.is_some_and(|it| it.kind == Kind::Directory)
         {
             let after_last = last.map(|(tx, _)| Conflict::Outranked { inode: inode.id(), tx });
             return refuse(after_last.unwrap_or(Conflict::Outdated));
@@ -310,6 +314,14 @@ pub(super) fn wait_by_rank(inode: &View, waits_below: u64, in_the_way: impl Fn(&
     }
 }
 
+/// Stops the operation until the cache has what it takes to make these edits.
+fn fetch_pointers(inode: &mut View, edits: &[Edit]) -> Step<()> {
+    for stamp in edits.iter().filter_map(Edit::ended_stamp) {
+        pointers::stored_stamp(inode, stamp.id)?;
+    }
+    Ok(())
+}
+
 /// Makes the edits of a transaction that has committed, whose intent came after `laid_before` of those that remain.
 ///
 /// The inode's times move only now, since a call that fails must change nothing. They move to the time of the vote, which lies
@@ -317,9 +329,10 @@ pub(super) fn wait_by_rank(inode: &View, waits_below: u64, in_the_way: impl Fn(&
 fn carry_out(inode: &mut View, intent: &Intent, laid_before: usize) {
     intent.edits.iter().for_each(|edit| edit.rules().make(inode));
     if let Some(attrs) = inode.state().attrs().filter(|_| intent.edits.iter().any(Edit::moves_ctime)) {
-        let mtime = if intent.edits.iter().any(Edit::changes_name) { intent.time } else { attrs.mtime };
+        let moves_mtime = intent.edits.iter().any(Edit::changes_name);
+        let mtime = if moves_mtime { intent.mtime.unwrap_or(intent.time) } else { attrs.mtime };
         inode.state_mut().life = Life::Alive(Attrs { mtime, ctime: intent.time, ..attrs });
-        inode.state_mut().postdate_intents(laid_before, intent.time);
+        inode.state_mut().postdate_intents(laid_before, intent.time, moves_mtime);
     }
 }
 
@@ -423,6 +436,9 @@ impl Operation for Resolve {
         let Some(index) = inode.state().intents.iter().position(|intent| intent.tx == self.tx) else {
             return Ok(false);
         };
+        if self.committed && inode.state().pointers.count > 1 {
+            fetch_pointers(inode, &inode.state().intents[index].edits.clone())?;
+        }
         let intents = &mut inode.state_mut().intents;
         let intent = intents.remove(index);
         if let Some(dropped) = intent.place() {

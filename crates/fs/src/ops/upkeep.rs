@@ -4,87 +4,83 @@ use std::ops::Range;
 
 use serde::Deserialize;
 use sixfold_log::{ExpiredReplies, Properties};
-use sixfold_protocol::access::Role;
 use sixfold_protocol::read_lease::Part;
-use sixfold_protocol::validate::{Checked, Sender};
-use sixfold_protocol::{SetId, WallTime, wire};
 
 use super::transaction::clear_vote_slots;
 use super::{Operation, Step, View};
-use crate::inode::{Attrs, Life};
-use crate::item::Family;
+use crate::Error;
+use crate::inode::{Attrs, Life, Numbering};
 use crate::numbers::Circumstances;
-use crate::{Error, Tally};
 
 /// Gives a block of inode numbers that nobody else will use. A set's counter has the end of the last block as its size,
-/// and an administrator can raise the count by raising that. The argument is the client's time.
+/// and an administrator can raise the count by raising that.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct ReserveNumbers(pub WallTime);
+pub struct ReserveNumbers {
+    pub random: u64,
+    /// The client has had no block from this counter.
+    pub is_first: bool,
+}
 
 impl Operation for ReserveNumbers {
     type Output = Range<u64>;
     const PROPERTIES: Properties = Properties::WRITE;
-    no_limits!(0);
+    no_limits!(random, is_first);
 
     fn apply(&self, inode: &mut View) -> Step<Range<u64>> {
-        let (attrs, asked_at, term) = (inode.attrs()?, self.0, inode.term().map_or(0, |term| term.0));
-        // A virtual machine that is reverted with its memory draws the same terms again.
-        let random = xxhash_rust::xxh3::xxh3_64_with_seed(&asked_at.0.to_le_bytes(), term);
-        let leader =
-            Circumstances { boots: inode.boots(), now: inode.now(), wall: inode.wall(), asked_at, random };
-        let block = inode.state_mut().numbering.get_or_insert_default().take_block(attrs.size, &leader);
-        inode.store_attrs(Attrs { size: block.end, ..attrs });
-        Ok(block)
+        // A virtual machine that is reverted with its memory draws the same terms again, so the client draws too.
+        let random = self.random ^ inode.term().map_or(0, |term| term.0);
+        let leader = Circumstances { boots: inode.boots(), is_newcomer: self.is_first, random };
+        with_numbering(inode, |numbering, taken| numbering.take_block(taken, &leader))
     }
 }
 
-/// Takes a step on the [`Tally`] that a counter keeps for the set `peer`, whose own is `theirs`. Gives the result.
-///
-/// A tally is an extended attribute of the counter. Advancing it twice does no harm.
+/// Has a counter leap from at least this number before its next block. Gives its count.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct UpdateTally {
-    pub peer: SetId,
-    pub step: TallyStep,
-    pub theirs: Tally,
+pub struct RaiseNumbers(pub u64);
+
+impl Operation for RaiseNumbers {
+    type Output = u64;
+    const PROPERTIES: Properties = Properties::IDEMPOTENT_WRITE;
+    no_limits!(0);
+
+    fn apply(&self, inode: &mut View) -> Step<u64> {
+        with_numbering(inode, |numbering, taken| {
+            numbering.note_taken(taken);
+            numbering.note_taken(self.0);
+            numbering.count.must_leap = true;
+            numbering.count.end
+        })
+    }
 }
 
-/// What to do with a [`Tally`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-pub enum TallyStep {
-    /// Nothing. This too counts as a write, so that no client gets a lease on the counter.
-    Look,
-    /// Counts one more, unless the set has gone back. The sign of that must stay.
-    Advance,
-    /// Counts on from what the peer has heard. The caller must have mended the tree.
-    Resume,
+/// Notes on a counter that the volume's names have been given their pointers.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct NoteFilledIn;
+
+impl Operation for NoteFilledIn {
+    type Output = ();
+    const PROPERTIES: Properties = Properties::IDEMPOTENT_WRITE;
+    no_limits!();
+
+    fn apply(&self, inode: &mut View) -> Step<()> {
+        with_numbering(inode, |numbering, taken| {
+            numbering.note_taken(taken);
+            numbering.has_pointers = true;
+        })
+    }
 }
 
-impl Operation for UpdateTally {
-    type Output = Tally;
-    const PROPERTIES: Properties =
-        Properties { prefers_home: true, is_step: true, ..Properties::IDEMPOTENT_WRITE };
-
-    fn validate(&self, sender: Sender) -> Checked {
-        let Self { peer: _, step, theirs: _ } = self;
-        if *step == TallyStep::Resume { sender.needs(Role::Admin) } else { Ok(()) }
+/// Changes a counter. `change` is also given its size.
+fn with_numbering<T>(inode: &mut View, change: impl FnOnce(&mut Numbering, u64) -> T) -> Step<T> {
+    if !inode.id().is_counter() {
+        return Err(Error::Invalid.into());
     }
-
-    fn apply(&self, inode: &mut View) -> Step<Tally> {
-        if !inode.id().is_counter() {
-            return Err(Error::Invalid.into());
-        }
-        let (attrs, theirs) = (inode.attrs()?, self.theirs);
-        let key = Family::Xattr.key(format!("tally.{}", self.peer.0).as_bytes());
-        let tally: Tally = inode.item(&key)?.and_then(|value| wire::decode(&value).ok()).unwrap_or_default();
-        if self.step == TallyStep::Look || self.step == TallyStep::Advance && tally.own < theirs.heard {
-            return Ok(tally);
-        }
-        let tally =
-            Tally { own: tally.own.max(theirs.heard).saturating_add(1), heard: tally.heard.max(theirs.own) };
-        inode.store_item(key, Some(wire::encode(&tally).into()));
-        inode.store_attrs(attrs);
-        Ok(tally)
-    }
+    let attrs = inode.attrs()?;
+    let new = || Box::new(Numbering { has_pointers: attrs.size == 0, ..Numbering::default() });
+    let numbering = inode.state_mut().numbering.get_or_insert_with(new);
+    let (output, size) = (change(numbering, attrs.size), numbering.count.end);
+    inode.store_attrs(Attrs { size, ..attrs });
+    Ok(output)
 }
 
 /// Changes nothing, but takes the lock from every other client.
@@ -139,40 +135,6 @@ impl Operation for CollectOrphan {
             inode.end_life();
         }
         Ok(())
-    }
-}
-
-/// Raises a file's link count to the number of its names, if it is still what it was when those were counted. Says whether it was.
-///
-/// A count that is too low would let the file be deleted while it has a name. One that is too high only keeps it for too long.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct RaiseLinks {
-    pub from: u32,
-    pub to: u32,
-}
-
-impl Operation for RaiseLinks {
-    type Output = bool;
-    const PROPERTIES: Properties = Properties::WRITE;
-
-    fn validate(&self, sender: Sender) -> Checked {
-        let Self { from: _, to: _ } = self;
-        sender.needs(Role::Admin)
-    }
-
-    fn changes(&self) -> Vec<Part> {
-        vec![Part::Stable]
-    }
-
-    fn apply(&self, inode: &mut View) -> Step<bool> {
-        inode.wait_for_intents(|_| true)?;
-        let attrs = inode.attrs()?;
-        let is_too_low =
-            !inode.id().is_directory() && attrs.links == self.from && (1..self.to).contains(&self.from);
-        if is_too_low {
-            inode.store_attrs(Attrs { links: self.to, ..attrs });
-        }
-        Ok(is_too_low)
     }
 }
 

@@ -103,8 +103,9 @@ impl<'a, 'b> View<'a, 'b> {
     /// Stores new attributes, which moves the ctime.
     pub(super) fn store_attrs(&mut self, attrs: Attrs) -> Attrs {
         let attrs = Attrs { ctime: self.wall(), ..attrs };
+        let moves_mtime = self.state().attrs().is_some_and(|before| before.mtime != attrs.mtime);
         self.state_mut().life = Life::Alive(attrs);
-        self.state_mut().postdate_intents(usize::MAX, attrs.ctime);
+        self.state_mut().postdate_intents(usize::MAX, attrs.ctime, moves_mtime);
         attrs
     }
 

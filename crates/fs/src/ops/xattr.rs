@@ -6,7 +6,7 @@ use serde::Deserialize;
 use sixfold_log::{Growth, Properties, Reads};
 use sixfold_protocol::validate::{Checked, Sender, count};
 
-use super::{Edit, Operation, Step, View};
+use super::{Operation, Step, View};
 use crate::item::{Family, Name, XATTR_BYTES_MAX};
 use crate::{Error, Rights, validate};
 
@@ -91,8 +91,6 @@ impl Operation for SetXattr {
                 return Err(Error::ValueTooLarge.into());
             }
         }
-        // An intent that this overtook would be dated to it, and would take the mtime along.
-        inode.wait_under_pause(Edit::changes_name)?;
         inode.store_item(Family::Xattr.key(&self.name), self.value.clone());
         inode.store_attrs(attrs);
         Ok(())

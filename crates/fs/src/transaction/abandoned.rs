@@ -2,15 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::{join_all, try_join, try_join_all};
 use sixfold_protocol::timing::{
     INTENT_PATIENCE, OWN_ATTEMPT_POLL, RECONNECT_AFTER, SLOW_DECIDER_POLL, WAIT_MAX,
 };
 use sixfold_protocol::{InodeId, OpId, unless_planted};
 
-use crate::inode::{Attrs, Intent, TxRecord};
+use crate::inode::{Intent, TxRecord};
 use crate::ops::{
-    Decide, Edit, Forget, HasIntent, HasVoted, Op, Operation, Output, Request, Resolve, ResolveNow, Stat,
+    Decide, Forget, HasIntent, HasVoted, Op, Operation, Output, Request, Resolve, ResolveNow, Stat,
 };
 use crate::retries::Retries;
 use crate::{Client, Conflict, Error, Result};
@@ -63,7 +63,8 @@ async fn outlasts_slow_deciders(client: &Client, inode: InodeId, intent: &Intent
 
 /// Resolves the intents that a record names, after which `decider` no longer needs the record.
 pub async fn conclude(client: &Client, decider: InodeId, record: TxRecord) -> Result<()> {
-    resolve(client, record.tx, record.others, true).await?;
+    let (near, far): (Vec<_>, _) = record.others.into_iter().partition(|other| other.set() == decider.set());
+    try_join(resolve(client, record.tx, near, true), carry_out_now(client, record.tx, &far)).await?;
     client.apply(decider, Forget(vec![record.tx])).await
 }
 
@@ -75,6 +76,13 @@ pub(super) async fn resolve(
 ) -> Result<()> {
     let resolves = inodes.into_iter().map(|inode| client.apply(inode, Resolve { tx, committed }));
     join_all(resolves).await.into_iter().try_for_each(|resolved| resolved.map(drop))
+}
+
+/// Carries out intents so that nobody sees one take effect before that is committed (rule 14).
+pub(super) async fn carry_out_now(client: &Client, tx: OpId, inodes: &[InodeId]) -> Result<()> {
+    let resolves =
+        inodes.iter().map(|inode| client.apply(*inode, ResolveNow(Resolve { tx, committed: true })));
+    join_all(Vec::from_iter(resolves)).await.into_iter().try_for_each(|resolved| resolved.map(drop))
 }
 
 /// Resolves the intents of this client's own attempt, which an outage has left on `inodes`, as soon as their sets are back.
@@ -125,31 +133,29 @@ async fn read_past(
     request: &Request,
 ) -> Result<Option<Output>> {
     client.count(|stats| stats.reads_past_intents += 1);
-    let (mut intents, mut last_round) = (vec![intent], None);
+    // Each has a flag, which is set once a `stat` has chosen to leave it out.
+    let (mut intents, mut last_round) = (vec![(intent, false)], None);
     let mut retries = Retries::default();
     loop {
-        let ask = async |intent: &Intent| {
-            let committed = match request.op == Op::Stat(Stat) && may_stay_in_doubt(inode, intent) {
-                true => verdict_if_in_reach(client, inode, intent).await,
-                false => Some(verdict(client, inode, intent, |question| question).await?),
+        let asked = intents.iter_mut().map(|(intent, is_left_out)| async move {
+            let committed = match request.op {
+                _ if *is_left_out => None,
+                Op::Stat(Stat) => verdict_for_stat(client, inode, intent).await?,
+                _ => Some(verdict(client, inode, intent, |question| question).await?),
             };
-            Ok::<_, Error>(committed)
-        };
-        let answers = try_join_all(intents.iter().map(ask)).await?;
-        let judged = || intents.iter().zip(&answers);
-        let is_uncounted =
-            judged().any(|(intent, answer)| answer.is_none() && intent.edits.iter().any(Edit::changes_links));
-        let verdicts = Vec::from_iter(judged().map(|(intent, answer)| (intent.tx, answer.unwrap_or(true))));
+            if committed.is_none() && !std::mem::replace(is_left_out, true) {
+                let links = intent.edits.iter().map(|edit| edit.rules().added_links()).sum::<i64>();
+                client.count(|stats| stats.links_in_doubt += links.unsigned_abs());
+            }
+            Ok::<_, Error>((intent.tx, committed == Some(true)))
+        });
+        let verdicts = try_join_all(Vec::from_iter(asked)).await?;
         let mut supposing = request.clone();
         supposing.verdicts.clone_from(&verdicts);
-        let mut result = client.send_once(inode, supposing).await;
-        if is_uncounted && let Ok(Output::Attrs(attrs)) = &mut result {
-            attrs.links = Attrs::UNCOUNTED_LINKS;
-        }
-        match result {
+        match client.send_once(inode, supposing).await {
             Err(Error::Conflict(Conflict::Outdated)) => return Ok(None),
             Err(Error::Conflict(Conflict::Blocked(another))) => {
-                intents.push(*another);
+                intents.push((*another, false));
                 retries.note_progress();
             }
             Err(error @ Error::Log(_)) => return Err(error),
@@ -162,22 +168,26 @@ async fn read_past(
     }
 }
 
-/// Whether a `stat` can do without the verdict. Every path through a directory needs its `stat`, and would otherwise be lost
-/// with the decider. So times are shown as moved, and a count of subdirectories as unknown.
-fn may_stay_in_doubt(inode: InodeId, intent: &Intent) -> bool {
-    intent.edits.iter().all(|edit| match edit {
-        Edit::SetName(_) | Edit::Touch(_) => true,
-        Edit::Move(_) => !inode.is_directory(),
-        _ => false,
-    })
-}
-
-/// The verdict, unless a decider cannot be read.
-async fn verdict_if_in_reach(client: &Client, asker: InodeId, intent: &Intent) -> Option<bool> {
-    if intent.deciders.iter().any(|decider| client.is_out_of_reach(decider.inode.set())) {
-        return None;
+/// The verdict that a `stat` is to go by, or `None` if it is to show the inode as it was before the intent.
+async fn verdict_for_stat(client: &Client, inode: InodeId, intent: &Intent) -> Result<Option<bool>> {
+    let ask = || verdict(client, inode, intent, |question| question);
+    if intent.shows_once_resolved(inode) {
+        // Another client may not reach the deciders, so what they say is shown only by storing it.
+        let is_in_reach = || intent.deciders.iter().all(|it| !client.is_out_of_reach(it.inode.set()));
+        if client.is_writable(inode.set()) && is_in_reach() && ask().await == Ok(true) {
+            _ = client.apply_once(inode, ResolveNow(Resolve { tx: intent.tx, committed: true })).await;
+        }
+        return Ok(None);
     }
-    verdict(client, asker, intent, |question| question).await.ok()
+    match ask().await {
+        // A decider that is ruined must not take all that lies below this directory with it.
+        Err(error)
+            if error.is_ruin() && inode.is_directory() && intent.only_moves_times_or_subdirectories() =>
+        {
+            Ok(None)
+        }
+        committed => committed.map(Some),
+    }
 }
 
 /// Whether every decider of an intent on `asker` says yes. An intent that has no deciders never commits.

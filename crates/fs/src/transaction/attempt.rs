@@ -7,18 +7,19 @@ use futures::future::{join, join_all, pending, select, try_join_all};
 use sixfold_protocol::timing::{INTENT_PATIENCE, RECALL_AHEAD_AFTER};
 use sixfold_protocol::{InodeId, OpId, TermId, is_planted, unless_planted};
 
-use super::abandoned::{resolve, resolve_after_outage};
+use super::abandoned::{carry_out_now, resolve, resolve_after_outage};
 use super::{Lessons, Transaction, ancestry};
 use crate::inode::{Decider, Intent, Role};
 use crate::item::DirEntry;
 use crate::ops::{
     Ballot, Conditions, Decide, Edit, HasIntent, HasVoted, LockTerm, Move, Outcome, RecallLeases, Resolve,
-    SetName, Touch, Turn, Unlink, Vote,
+    ResolveNow, SetName, Touch, Turn, Unlink, Vote,
 };
+use crate::pointer::Pointer;
 use crate::{Client, Conflict, Error, Locking, LogError, Result};
 
 /// A link never waits once its file has voted. So any victim's vote may wait for a link, even if its transaction has
-/// meanwhile been queued.
+/// meanwhile been queued. The same goes for a step of a mend.
 const LINK_RANK: u64 = 0;
 
 pub(super) struct Attempt<'a> {
@@ -43,7 +44,7 @@ pub(super) struct Attempt<'a> {
 impl<'a> Attempt<'a> {
     pub(super) fn new(client: &'a Client, transaction: Transaction, lessons: &'a Lessons) -> Self {
         let tx = client.new_id();
-        let rank = if matches!(transaction.arrival, Some(Edit::Link(_))) {
+        let rank = if matches!(transaction.arrival, Some(Edit::Link(_) | Edit::Repoint(_))) {
             unless_planted!(LINK_RANK, "transaction-08-rank-a-link-like-any-call", lessons.rank)
         } else {
             lessons.rank
@@ -66,12 +67,27 @@ impl<'a> Attempt<'a> {
             "transaction-04-drop-the-intents-of-a-commit-in-doubt",
             false
         );
-        if outcome.is_ok() || is_in_doubt {
-            let sets = self.parts.iter().filter(|(inode, edits)| matters_if_undone(**inode, edits));
-            self.client.note_crossing(sets.map(|(inode, _)| inode.set()));
-        }
+        let shown = if outcome.is_ok() { self.show_across_sets().await } else { Ok(()) };
         self.resolve_later((!is_in_doubt).then_some(outcome.is_ok()));
-        outcome.map(|()| self.transaction)
+        outcome.and(shown).map(|()| self.transaction)
+    }
+
+    /// Carries out the intents that a `stat` would otherwise leave out if it could not reach a decider (rule 14).
+    async fn show_across_sets(&mut self) -> Result<()> {
+        if self.laid.iter().all(|inode| inode.set() == self.directory().set()) {
+            return Ok(());
+        }
+        let is_awaited = |(inode, edits): &(&InodeId, &Vec<Edit>)| {
+            edits.iter().any(Edit::changes_stat) && self.intent(edits.to_vec()).shows_once_resolved(**inode)
+        };
+        let awaited = Vec::from_iter(self.parts.iter().filter(is_awaited).map(|(inode, _)| *inode));
+        if carry_out_now(self.client, self.tx, &awaited).await.is_err() {
+            let sets = BTreeSet::from_iter(awaited.iter().map(|inode| inode.set()));
+            let down = sets.into_iter().flat_map(|set| self.client.down(set)).collect();
+            return Err(LogError::Unknown { inode: self.directory(), down }.into());
+        }
+        self.laid.retain(|inode| !awaited.contains(inode));
+        Ok(())
     }
 
     /// Asks for every vote, in an attempt that has no deciders and so changes nothing (rule 13). Gives a refusal that was made
@@ -104,19 +120,28 @@ impl<'a> Attempt<'a> {
         outcome
     }
 
-    /// Works out each inode's edits. One that is merely renamed votes too, so that its ctime moves exactly if its name does.
+    /// Works out each inode's edits. One that is merely renamed votes too, so that its pointer and its
+    /// ctime move exactly if its name does.
     fn find_parts(&mut self) {
-        let Transaction { target, source, arrival, .. } = &self.transaction;
+        let Transaction { target, source, arrival, spares_victim, .. } = &self.transaction;
         let mut edits = Vec::<(InodeId, Edit)>::new();
         let names = || source.iter().chain([target]);
-        for (_, SetName { from, to, .. }) in names() {
-            let Some(DirEntry { inode, .. }) = from.filter(|_| from != to) else { continue };
-            let edit = match names().find(|(_, other)| other.to == *from) {
-                None => Unlink.into(),
-                Some((dir, _)) if self.has_a_say(inode) => Move(*dir).into(),
-                Some(_) => Touch.into(),
+        let made =
+            || names().filter_map(|(dir, it)| Some((it.to?.inode, Pointer::to(*dir, &it.name, it.to?))));
+        for (dir, SetName { name, from, to }) in names() {
+            let Some(entry @ DirEntry { inode, .. }) = from.filter(|_| from != to && !spares_victim) else {
+                continue;
             };
-            edits.push((inode, edit));
+            let stamp = Pointer::to(*dir, name, entry).stamp;
+            match made().find(|(moved, pointer)| *moved == inode && pointer.stamp == stamp.next()) {
+                None => edits.push((inode, Unlink { stamp: Some(stamp) }.into())),
+                Some((_, pointer)) => {
+                    if self.has_a_say(inode) {
+                        edits.push((inode, Move(pointer.dir).into()));
+                    }
+                    edits.push((inode, Touch { pointer: Some(pointer) }.into()));
+                }
+            }
         }
         edits.extend(target.1.to.map(|entry| entry.inode).zip(arrival.clone()));
         // The target's edit must be its directory's last, because that is the one which takes turns.
@@ -382,7 +407,7 @@ impl<'a> Attempt<'a> {
         let (&Self { client, tx, slot, .. }, dir) = (self, self.directory());
         let question = |decider| HasVoted { tx, slot, decider, asker: dir };
         let committed = client.apply_once(second.inode, Decide(question(second))).await?;
-        if client.apply(dir, Resolve { tx, committed }).await? {
+        if client.apply(dir, ResolveNow(Resolve { tx, committed })).await? {
             return Ok(committed);
         }
         unless_planted!(
@@ -417,17 +442,15 @@ impl<'a> Attempt<'a> {
 
     fn intent(&self, edits: Vec<Edit>) -> Intent {
         let &Self { tx, slot, rank, .. } = self;
-        Intent { tx, slot, rank, deciders: self.deciders.clone(), edits, time: self.client.wall() }
-    }
-}
-
-/// Whether a restore that took these edits back, and not the rest, could leave a live inode with wrong names. A birth, or the
-/// removal of a directory, leaves at worst an orphan or a name that leads nowhere.
-fn matters_if_undone(inode: InodeId, edits: &[Edit]) -> bool {
-    match edits {
-        [Edit::Birth(_) | Edit::Touch(_)] => false,
-        [Edit::Unlink(_)] => !inode.is_directory(),
-        _ => true,
+        Intent {
+            tx,
+            slot,
+            rank,
+            deciders: self.deciders.clone(),
+            edits,
+            time: self.client.wall(),
+            mtime: None,
+        }
     }
 }
 

@@ -25,8 +25,15 @@ impl Pause {
     /// Lays the pause, in place of an earlier one that somebody has taken for abandoned and cleared away.
     pub(crate) async fn lay(&mut self, client: &Client) -> Result<()> {
         let (tx, time) = (*self.tx.insert(client.new_id()), client.wall());
-        let intent =
-            Intent { tx, slot: 0, rank: RANK, deciders: Vec::new(), edits: vec![PauseNames.into()], time };
+        let intent = Intent {
+            tx,
+            slot: 0,
+            rank: RANK,
+            deciders: Vec::new(),
+            edits: vec![PauseNames.into()],
+            time,
+            mtime: None,
+        };
         client.apply(self.dir, Vote::new(intent)).await.map(drop).map_err(Error::nothing_changed)
     }
 

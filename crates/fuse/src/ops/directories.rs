@@ -23,7 +23,7 @@ impl Mount {
         let dot = |position, name, inode| Listed {
             position,
             name: Name::from_static(name),
-            entry: DirEntry { inode, kind: Kind::Directory },
+            entry: DirEntry::new(inode, Kind::Directory),
         };
         let mut lines = Vec::new();
         if after < HERE {

@@ -375,7 +375,7 @@ impl KernelTree {
 
     /// Whether a rename's source and target were two names of one file at one moment. The kernel's own answer is then right.
     async fn are_hard_links(&self, source: &Lookup, place: &Place, inode: InodeId, attrs: &Attrs) -> bool {
-        let (entry, names) = (DirEntry { inode, kind: attrs.kind }, [&source.place, place]);
+        let (entry, names) = (DirEntry::new(inode, attrs.kind), [&source.place, place]);
         source.inode == inode
             && !inode.is_directory()
             && attrs.links > 1

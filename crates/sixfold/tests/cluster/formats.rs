@@ -146,7 +146,9 @@ fn a_stored_volume_of_each_format_is_served_in_full_and_takes_new_writes() {
         make_tree(&cluster.path(0, "new"));
         check_tree(&cluster.path(0, "new"));
         cluster.tool("heal --wait 120").succeeded();
-        cluster.tool("fsck").succeeded();
+        eventually("every inode lists its names", || {
+            cluster.tool("fsck --json").succeeded().contains(r#""unlisted_names": 0"#)
+        });
 
         // With two servers gone, the parity fragments are decoded too.
         cluster.kill([1, 2].map(Node::Server));

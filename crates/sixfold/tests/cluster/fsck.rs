@@ -2,17 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::{Duration, Instant};
 
 use serde_json::Value;
 use sixfold_cluster::{Connection, Options};
 use sixfold_fs::inode::{self, Decider, Intent, Kind};
 use sixfold_fs::item::DirEntry;
-use sixfold_fs::ops::{Ballot, Edit, Link, Move, SetAttrs, SetName, Unlink, Vote};
+use sixfold_fs::ops::{Ballot, Edit, Link, Move, Repoint, SetAttrs, SetName, Unlink, Vote};
+use sixfold_fs::pointer::Pointer;
 use sixfold_protocol::access::Role;
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::{InodeId, OpId, ServerId, SetId, Version, WallTime};
@@ -33,7 +33,7 @@ impl Vandal {
     }
 
     pub(crate) fn intend_to_link(&self, inode: InodeId, decider: InodeId) {
-        self.vote(inode, Link.into(), decider, None);
+        self.vote(inode, Link::default().into(), decider, None);
     }
 
     /// Whether a server has not even a tombstone of an inode.
@@ -45,8 +45,15 @@ impl Vandal {
 
     fn vote(&self, inode: InodeId, edit: Edit, decider: InodeId, decides: Option<Vec<InodeId>>) {
         let deciders = vec![Decider { inode: decider, role: inode::Role::Directory, seen: u64::MAX }];
-        let intent =
-            Intent { tx: self.tx(), slot: 0, rank: 0, deciders, edits: vec![edit], time: WallTime(0) };
+        let intent = Intent {
+            tx: self.tx(),
+            slot: 0,
+            rank: 0,
+            deciders,
+            edits: vec![edit],
+            time: WallTime(0),
+            mtime: None,
+        };
         let (client, vote) = (self.0.client().clone(), Vote { decides, ..Vote::new(intent) });
         assert_eq!(self.0.block_on(async move { client.apply(inode, vote).await }), Ok(Ballot::Voted));
     }
@@ -55,12 +62,35 @@ impl Vandal {
         self.vote(inode, edit.into(), inode, Some(Vec::new()));
     }
 
+    fn entry(&self, dir: InodeId, name: &'static str) -> Option<DirEntry> {
+        let client = self.0.client().clone();
+        self.0.block_on(async move { client.entry(dir, &name.into()).await }).unwrap()
+    }
+
+    /// Points a name elsewhere. The entry that it makes is of a link that the inode has never heard of.
     fn point(&self, dir: InodeId, name: &'static str, from: Option<InodeId>, to: Option<InodeId>) {
-        let entry = |inode: InodeId| DirEntry {
-            inode,
-            kind: if inode.is_directory() { Kind::Directory } else { Kind::File },
+        let entry = |inode: InodeId| {
+            DirEntry::new(inode, if inode.is_directory() { Kind::Directory } else { Kind::File })
         };
-        self.edit(dir, SetName { name: name.into(), from: from.map(entry), to: to.map(entry) });
+        let present = self.entry(dir, name);
+        assert_eq!(present.map(|entry| entry.inode), from);
+        self.edit(dir, SetName { name: name.into(), from: present, to: to.map(entry) });
+    }
+
+    /// Renames in the top directory, and puts the old entry back as a restore would.
+    fn half_undo_rename(&self, cluster: &Cluster, from: &'static str, to: &str) {
+        let entry = self.entry(InodeId::ROOT, from);
+        fs::rename(cluster.path(0, from), cluster.path(0, to)).unwrap();
+        self.edit(InodeId::ROOT, SetName { name: from.into(), from: None, to: entry });
+    }
+
+    /// Moves a directory from the top into one that is inside it.
+    fn make_loop(&self, name: &'static str, dir: InodeId) {
+        let entry = self.entry(InodeId::ROOT, name).unwrap();
+        let [from, to] = [InodeId::ROOT, dir].map(|dir| Pointer::to(dir, &name.into(), entry));
+        self.point(InodeId::ROOT, name, Some(entry.inode), None);
+        self.edit(dir, SetName { name: name.into(), from: None, to: Some(entry) });
+        self.edit(entry.inode, Repoint { from: Some(from), to, adds_link: false });
     }
 }
 
@@ -111,7 +141,6 @@ fn a_name_that_leads_nowhere_can_be_removed_on_a_mount() {
 }
 
 #[test]
-#[ignore = "known issue: partial-restore"]
 fn a_file_outlasts_a_name_that_it_did_not_count() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     let (file, vandal) = (make(&cluster, "new"), Vandal::new(&cluster));
@@ -119,6 +148,23 @@ fn a_file_outlasts_a_name_that_it_did_not_count() {
     fs::remove_file(cluster.path(0, "old")).unwrap();
     let links = cluster.path(0, "new").metadata().map(|it| it.nlink());
     assert!(matches!(links, Ok(1)), "a file that has a name is being deleted: {links:?}");
+}
+
+#[test]
+fn a_name_from_before_a_rename_cannot_be_renamed_and_is_removed_or_replaced_without_its_file() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let (vandal, path) = (Vandal::new(&cluster), |name| cluster.path(0, name));
+    for (old, new) in [("removed", "one"), ("replaced", "other")] {
+        make(&cluster, old);
+        vandal.half_undo_rename(&cluster, old, new);
+    }
+    assert_eq!(fs::rename(path("removed"), path("fork")).unwrap_err().raw_os_error(), Some(libc::ESTALE));
+    fs::remove_file(path("removed")).unwrap();
+    make(&cluster, "draft");
+    fs::rename(path("draft"), path("replaced")).unwrap();
+    assert_eq!(["one", "other"].map(|name| path(name).metadata().unwrap().nlink()), [1, 1]);
+    let report = report(&cluster, "");
+    assert_eq!((&report["clean"], &report["files"]), (&true.into(), &3.into()), "{report}");
 }
 
 #[test]
@@ -153,21 +199,21 @@ fn a_repair_leaves_each_directory_one_name_and_every_file_within_reach() {
     vandal.point(inbox, "old", None, Some(twice));
     vandal.point(below, "above", None, Some(twice));
     vandal.edit(stray, Move(inbox));
-    // The name that this directory's parent confirms is out of reach, so the other one must stay.
+    // A directory keeps the name that it lists, although that is out of reach.
     vandal.point(InodeId::ROOT, "lost", Some(lost), None);
     vandal.point(inbox, "back", None, Some(back));
     vandal.point(InodeId::ROOT, "ring", Some(ring), None);
     vandal.point(link, "ring", None, Some(ring));
     vandal.edit(ring, Move(link));
     vandal.point(InodeId::ROOT, "orphan", Some(orphan), None);
-    vandal.edit(orphan, Link);
+    vandal.edit(orphan, Link::default());
 
     assert_eq!(report(&cluster, "--repair")["clean"], true);
     let (first, second) = if ring < link { ("ring/", "link/") } else { ("ring/link/", "ring/") };
     let other = if ring < link { "ring/link/" } else { "ring/" };
     let expected = [
         ("inbox/file".into(), "inbox/file".into()),
-        ("inbox/back/file".into(), "lost/back/file".into()),
+        (format!("lost+found/{lost}/back/file"), "lost/back/file".into()),
         ("twice/file".into(), "twice/file".into()),
         ("twice/below/file".into(), "twice/below/file".into()),
         ("stray/file".into(), "stray/file".into()),
@@ -181,7 +227,7 @@ fn a_repair_leaves_each_directory_one_name_and_every_file_within_reach() {
     assert_eq!(cluster.path(0, "lost+found").metadata().unwrap().mode() & 0o777, 0o700);
     fs::remove_dir_all(cluster.path(0, "lost+found")).unwrap();
     let report = report(&cluster, "");
-    assert_eq!((&report["clean"], &report["files"]), (&true.into(), &5.into()), "{report}");
+    assert_eq!((&report["clean"], &report["files"]), (&true.into(), &4.into()), "{report}");
 }
 
 /// The right folders can turn up after a salvage, and bring back the names that a repair has had to replace.
@@ -216,30 +262,33 @@ fn a_repair_takes_nothing_out_of_a_private_directory_that_is_lost() {
     assert_eq!(paths, [format!("lost+found/{private}/deal/pay/file")]);
 }
 
+/// A directory was moved out of another, which was then removed. That one has come back, with its entry.
 #[test]
-fn a_repair_hides_nothing_in_a_lost_directory_that_is_no_more_private() {
+fn a_repair_hides_nothing_in_a_lost_directory_however_private_that_is() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     let vandal = Vandal::new(&cluster);
     for (top, modes) in [("a", [0o770, 0o770]), ("b", [0o700, 0o700]), ("c", [0o700, 0o770])] {
-        let [dir, old, shot, _, new] = ["/", "/old/", "/old/shot/", "/old/shot/file", "/new/"]
+        let [dir, old, ..] = ["/", "/old/", "/old/shot/", "/old/shot/file", "/new/"]
             .map(|name| make(&cluster, &format!("{top}{name}")));
+        let path = |name| cluster.path(0, &format!("{top}/{name}"));
         for (name, mode) in ["old", "new"].into_iter().zip(modes) {
-            fs::set_permissions(cluster.path(0, &format!("{top}/{name}")), PermissionsExt::from_mode(mode))
-                .unwrap();
+            fs::set_permissions(path(name), PermissionsExt::from_mode(mode)).unwrap();
         }
-        vandal.point(new, "shot", None, Some(shot));
+        let entry = vandal.entry(old, "shot");
+        fs::rename(path("old/shot"), path("new/shot")).unwrap();
+        vandal.edit(old, SetName { name: "shot".into(), from: None, to: entry });
         vandal.point(dir, "old", Some(old), None);
     }
     assert_eq!(report(&cluster, "--repair")["clean"], true);
     let stays = ["a", "b", "c"].map(|top| cluster.path(0, &format!("{top}/new/shot/file")).exists());
-    assert_eq!(stays, [true, true, false]);
+    assert_eq!(stays, [true; 3]);
 }
 
 #[test]
 fn a_second_repair_passes_over_the_names_that_the_first_has_made() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     let (file, vandal) = (make(&cluster, "file"), Vandal::new(&cluster));
-    vandal.edit(file, Link);
+    vandal.edit(file, Link::default());
     assert_eq!(report(&cluster, "--repair")["clean"], true);
     vandal.point(InodeId::ROOT, "file", Some(file), None);
     assert_eq!(report(&cluster, "--repair")["clean"], true);
@@ -249,7 +298,7 @@ fn a_second_repair_passes_over_the_names_that_the_first_has_made() {
 fn a_file_that_has_lost_one_of_its_names_can_be_deleted_after_a_repair() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     let (file, vandal) = (make(&cluster, "file"), Vandal::new(&cluster));
-    vandal.edit(file, Link);
+    vandal.edit(file, Link::default());
     assert_eq!(report(&cluster, "--repair")["clean"], true);
     for name in ["file", &format!("lost+found/{file}.2")] {
         fs::remove_file(cluster.path(0, name)).unwrap();
@@ -269,7 +318,7 @@ fn an_orphan_is_not_put_where_others_can_see_it_nor_while_it_may_have_a_name() {
     let give_to_root = SetAttrs { uid: Some(0), ..SetAttrs::default() };
     let client = vandal.0.client().clone();
     vandal.0.block_on(async move { client.apply(open, give_to_root).await }).unwrap();
-    cluster.tool("fsck --repair --wait 0").failed_with(&["orphan", "cannot be listed"]);
+    cluster.tool("fsck --repair --wait 0").failed_with(&["cannot be listed"]);
     assert!(!found.exists());
 
     fs::remove_dir(cluster.path(0, "dir/undecodable")).unwrap();
@@ -289,28 +338,32 @@ fn a_repair_replaces_a_lost_and_found_that_leads_nowhere() {
     assert_eq!(files_below(&cluster, ""), [(format!("lost+found/{file}"), "file".into())].into());
 }
 
-/// A name that is moving can show twice in a census, or not at all.
+/// A name that is moving can show twice in a pass, or not at all.
 #[test]
-fn nothing_is_mended_while_the_volume_changes() {
-    let cluster = Cluster::up("--sets 1 --mounts 1");
-    let (file, vandal) = (make(&cluster, "new"), Vandal::new(&cluster));
-    vandal.point(InodeId::ROOT, "old", None, Some(file));
+fn a_repair_mends_what_is_wrong_and_nothing_else_while_names_move() {
+    let cluster = Cluster::up("--mounts 1");
+    let [file, ..] = ["new", "a/", "b/", "a/file", "a/dir/"].map(|name| make(&cluster, name));
+    Vandal::new(&cluster).point(InodeId::ROOT, "old", None, Some(file));
     cluster.tool("fsck").failed_with(&["counts 1 links, but has 2"]);
-    let busy = File::create(cluster.path(0, "busy")).unwrap();
-    let (repair, slowest) = thread::scope(|scope| {
-        let repair = scope.spawn(|| cluster.tool("fsck --repair --wait 0"));
-        let (mut slowest, mut written_at) = (Duration::ZERO, Instant::now());
-        while !repair.is_finished() {
-            busy.write_all_at(b"text", 0).unwrap();
-            slowest = slowest.max(std::mem::replace(&mut written_at, Instant::now()).elapsed());
+    let repairs = thread::scope(|scope| {
+        let repairs = scope.spawn(|| [(); 5].map(|()| cluster.tool("fsck --repair")));
+        while !repairs.is_finished() {
+            for (from, to) in
+                [("a/file", "b/file"), ("a/dir", "b/dir"), ("b/file", "a/file"), ("b/dir", "a/dir")]
+            {
+                fs::rename(cluster.path(0, from), cluster.path(0, to)).unwrap();
+            }
         }
-        (repair.join().unwrap(), slowest)
+        repairs.join().unwrap()
     });
-    // Censuses are half a second apart. If the writer has stalled, the volume may really have kept still.
-    if slowest < Duration::from_millis(250) {
-        repair.failed_with(&["the volume is changing"]);
-        assert_eq!(cluster.path(0, "new").metadata().unwrap().nlink(), 1);
-    }
+    let count_steps = |repair: Ran| {
+        let steps = String::from_utf8_lossy(&repair.output.stderr).matches("sixfold: inode").count();
+        repair.succeeded();
+        steps
+    };
+    assert_eq!(repairs.map(count_steps), [1, 0, 0, 0, 0]);
+    assert_eq!(cluster.path(0, "new").metadata().unwrap().nlink(), 2);
+    assert_eq!(Vec::from_iter(files_below(&cluster, "").into_keys()), ["a/file", "new", "old"]);
 }
 
 /// A restore of one set brings back the old name of a file that has been moved, and that lives on another set.
@@ -332,23 +385,34 @@ fn a_file_outlasts_a_name_that_it_did_not_count_once_its_count_is_raised() {
 #[test]
 fn every_planted_fault_is_reported_and_nothing_else() {
     let cluster = Cluster::up("--mounts 1");
-    let names =
-        ["orphan", "extra", "outer/", "outer/inner/", "stray/", "home/", "intended", "leaked/", "sound"];
-    let [orphan, extra, outer, inner, stray, home, intended, leaked, _] =
+    let names = [
+        "orphan",
+        "extra",
+        "outer/",
+        "outer/inner/",
+        "stray/",
+        "home/",
+        "intended",
+        "leaked/",
+        "old",
+        "sound",
+    ];
+    let [orphan, extra, outer, inner, stray, home, intended, leaked, moved, _] =
         names.map(|name| make(&cluster, name));
-    assert_eq!(report(&cluster, "")["files"], 4);
+    assert_eq!(report(&cluster, "")["files"], 5);
 
     // The servers cannot tidy up a transaction that involves a set which does not exist.
     let (vandal, nowhere) = (Vandal::new(&cluster), InodeId::new(1, SetId(99), false));
     vandal.point(InodeId::ROOT, "orphan", Some(orphan), None);
-    vandal.edit(extra, Link);
-    vandal.point(InodeId::ROOT, "outer", Some(outer), None);
-    vandal.point(inner, "outer", None, Some(outer));
+    vandal.edit(extra, Link::default());
+    vandal.make_loop("outer", inner);
+    vandal.half_undo_rename(&cluster, "old", "new");
     vandal.edit(stray, Move(home));
     vandal.point(home, "dangling", None, Some(nowhere));
     vandal.intend_to_link(intended, nowhere);
+    let stamp = vandal.entry(InodeId::ROOT, "leaked").map(|entry| entry.stamp);
     vandal.point(InodeId::ROOT, "leaked", Some(leaked), None);
-    vandal.vote(leaked, Unlink.into(), leaked, Some(vec![nowhere]));
+    vandal.vote(leaked, Unlink { stamp }.into(), leaked, Some(vec![nowhere]));
 
     let report = report(&cluster, "--wait 15");
     let problems = report["problems"].as_array().unwrap().iter();
@@ -361,6 +425,7 @@ fn every_planted_fault_is_reported_and_nothing_else() {
         ("loop", outer),
         ("loop", inner),
         ("wrong-parent", stray),
+        ("stale-name", moved),
         ("dangling-name", home),
         ("leftover-intent", intended),
         ("leftover-commit", leaked),
@@ -404,11 +469,11 @@ fn renames_under_way_are_no_fault_and_hide_none() {
         let checks = scope.spawn(|| {
             let sound = cluster.tool("fsck");
             // A client that vanishes leaves its last log entry prepared, until the servers settle it.
-            Vandal::new(&cluster).edit(surplus, Link);
+            Vandal::new(&cluster).edit(surplus, Link::default());
             let left_behind = cluster.tool("fsck --wait 15");
             let vandal = Vandal::new(&cluster);
-            vandal.edit(surplus, Unlink);
-            vandal.edit(extra, Link);
+            vandal.edit(surplus, Unlink::default());
+            vandal.edit(extra, Link::default());
             (sound, left_behind, cluster.tool("fsck --wait 2"))
         });
         let checks = checks.join();

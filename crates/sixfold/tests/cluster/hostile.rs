@@ -188,13 +188,20 @@ fn a_false_count_of_inode_numbers_does_not_stop_creates() {
 /// Makes an edit of one inode, with none of the other parts of its transaction.
 async fn edit_alone(client: &Client, inode: InodeId, edit: Edit) -> sixfold_fs::Result<()> {
     let deciders = vec![Decider { inode, role: inode::Role::Directory, seen: 0 }];
-    let intent =
-        Intent { tx: client.new_id(), slot: 0, rank: 0, deciders, edits: vec![edit], time: WallTime(0) };
+    let intent = Intent {
+        tx: client.new_id(),
+        slot: 0,
+        rank: 0,
+        deciders,
+        edits: vec![edit],
+        time: WallTime(0),
+        mtime: None,
+    };
     client.apply(inode, Vote { decides: Some(Vec::new()), ..Vote::new(intent) }).await.map(drop)
 }
 
 async fn add_name(client: &Client, name: String, inode: InodeId, kind: Kind) -> sixfold_fs::Result<()> {
-    let to = Some(DirEntry { inode, kind });
+    let to = Some(DirEntry::new(inode, kind));
     edit_alone(client, InodeId::ROOT, SetName { name: name.into(), from: None, to }.into()).await
 }
 
@@ -210,7 +217,7 @@ fn a_mount_outlives_inodes_whose_attributes_are_absurd() {
             let inode = InodeId::new((1 << 40) + number as u64, SetId(0), is_directory);
             let plain = Attrs::new(kinds[number / 4], 0o7777, WallTime(time));
             let attrs = Attrs { links, size, uid: links, device: u32::MAX, parent: inode, ..plain };
-            edit_alone(&client, inode, Birth { attrs, target: "\0".into() }.into()).await?;
+            edit_alone(&client, inode, Birth { attrs, target: "\0".into(), pointer: None }.into()).await?;
             add_name(&client, number.to_string(), inode, kinds[usize::from(is_directory)]).await?;
         }
         Ok(())

@@ -27,8 +27,7 @@ fn file_state() -> InodeState {
 fn a_false_cached_reply_crashes_no_mount() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     fs::write(cluster.path(0, "a"), "").unwrap();
-    let file =
-        DirEntry { inode: InodeId(fs::metadata(cluster.path(0, "a")).unwrap().ino()), kind: Kind::File };
+    let file = DirEntry::new(InodeId(fs::metadata(cluster.path(0, "a")).unwrap().ino()), Kind::File);
     thread::sleep(Duration::from_secs(1));
 
     // The directory's reply cache shows the mount's id.

@@ -9,8 +9,10 @@
 //! answer to a read, must be one that the reference had at some moment of the call.
 
 mod client;
+pub mod doubt;
 mod finish;
 mod flaws;
+pub mod pointers;
 mod reader;
 pub mod scenarios;
 mod state;

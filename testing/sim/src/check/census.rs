@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sixfold_fs::Client;
 use sixfold_fs::inode::{self, Attrs, InodeState, Kind};
+use sixfold_fs::ops::ListPointers;
+use sixfold_fs::pointer::{Pointer, PointerSum};
 use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::message::{Data, Want};
 use sixfold_protocol::metadata::Life;
@@ -17,6 +19,10 @@ pub(crate) struct Census {
     copies: BTreeMap<InodeId, Vec<Inspected>>,
     /// What the names in each directory lead to.
     children: BTreeMap<InodeId, Vec<InodeId>>,
+    /// For each inode, the pointers that would match those names, in the order of their ids.
+    names: BTreeMap<InodeId, Vec<Pointer>>,
+    /// The pointers that each inode has.
+    pointers: BTreeMap<InodeId, Vec<Pointer>>,
 }
 
 impl Census {
@@ -67,14 +73,28 @@ impl Census {
                 return Err(format!("inode {inode} counts {} stripes but has {stored}", attrs.stripes));
             }
         }
+        for &inode in alive.keys().filter(|inode| !inode.is_counter()) {
+            let mut from = Some(0);
+            while let Some(id) = from {
+                let page = client.apply(inode, ListPointers(id)).await;
+                let page = page.map_err(|error| format!("listing the pointers of {inode}: {error}"))?;
+                from = page.next();
+                census.pointers.entry(inode).or_default().extend(page.pointers);
+            }
+        }
         for dir in alive.into_keys().filter(|inode| inode.is_directory()) {
             let listed = client.list(dir, 0).await.map_err(|error| format!("listing {dir}: {error}"))?;
             census.children.insert(dir, listed.iter().map(|line| line.entry.inode).collect());
+            for line in listed {
+                let names = census.names.entry(line.entry.inode).or_default();
+                names.push(Pointer::to(dir, &line.name, line.entry));
+                names.sort_by_key(|name| name.stamp.id);
+            }
         }
         Ok(census)
     }
 
-    /// Finds any orphan, loop, dangling name or wrong count. Only the `revivable` inodes may be orphans.
+    /// Finds any orphan, loop, dangling name, wrong count or wrong pointer. Only the `revivable` inodes may be orphans.
     pub(crate) fn check(&self, revivable: &BTreeSet<InodeId>) -> Result<(), String> {
         let alive = self.alive()?;
         let mut links = BTreeMap::from([(InodeId::ROOT, 2)]);
@@ -98,7 +118,24 @@ impl Census {
             None => Err(format!("inode {inode} cannot be reached from the root")),
             Some(found) if *found == attrs.links => Ok(()),
             Some(found) => Err(format!("inode {inode} counts {} links but has {found}", attrs.links)),
-        })
+        })?;
+        self.names.iter().try_for_each(|(inode, names)| self.check_pointers(*inode, names))
+    }
+
+    fn check_pointers(&self, inode: InodeId, names: &[Pointer]) -> Result<(), String> {
+        let pointers = self.pointers.get(&inode).map_or(&[][..], Vec::as_slice);
+        if pointers != names {
+            return Err(format!("inode {inode} lists {pointers:?}, but its names are {names:?}"));
+        }
+        let mut sum = PointerSum { count: names.len() as u32, ..PointerSum::default() };
+        for Pointer { stamp, .. } in names {
+            sum.stamps.id = sum.stamps.id.wrapping_add(stamp.id);
+            sum.stamps.renames += stamp.renames;
+        }
+        match InodeState::decode(inode, &self.copies[&inode][0].metadata).map(|state| state.pointer_sum()) {
+            Ok(stored) if stored == sum => Ok(()),
+            stored => Err(format!("inode {inode} sums {pointers:?} up as {stored:?}")),
+        }
     }
 
     /// The inodes that exist, provided that the servers agree and have nothing left to tidy.
@@ -204,6 +241,19 @@ mod tests {
     }
 
     #[test]
+    fn wrong_pointers_are_caught() {
+        let pointer = |dir| vec![Pointer { stamp: Default::default(), dir, name: "file".into() }];
+        let list = |dir| {
+            complaint(|census| {
+                census.names.insert(FILE, pointer(DIR));
+                census.pointers.insert(FILE, pointer(dir));
+            })
+        };
+        assert!(list(InodeId::ROOT).contains("but its names are"));
+        assert!(list(DIR).contains("sums"));
+    }
+
+    #[test]
     fn a_server_that_lags_is_caught() {
         let lag = |census: &mut Census| census.copies.get_mut(&FILE).unwrap()[5].replica_state.last.seq = 1;
         assert!(complaint(lag).contains("not healed"));
@@ -217,6 +267,7 @@ mod tests {
             rank: 0,
             deciders: vec![],
             time: WallTime(0),
+            mtime: None,
             edits: vec![],
         };
         let intend = |metadata: &mut InodeState| metadata.intents.push(intent.clone());

@@ -201,6 +201,9 @@ impl Reference {
             (Call::Stat(_), Output::Stat { size, links }) => {
                 (*directory || *size == contents.size) && *links == self.links(tag)
             }
+            (Call::Stat(_), Output::StatInDoubt { links, left_out }) => {
+                links.abs_diff(self.links(tag)) <= *left_out
+            }
             (Call::Permissions(_), Output::Permissions { group, mode }) => {
                 (*group, *mode) == (inode.group, inode.mode())
             }

@@ -36,6 +36,18 @@ impl Farm {
         self.pass(3 * SECOND);
     }
 
+    fn make_directory_on_another_set(&mut self) -> InodeId {
+        self.make(async |client| {
+            for name in 0.. {
+                let dir = create(&client, InodeId::ROOT, format!("{name}"), Kind::Directory).await?;
+                if dir.set() != InodeId::ROOT.set() {
+                    return Ok(dir);
+                }
+            }
+            unreachable!()
+        })
+    }
+
     fn move_clocks(&mut self, nanos: i64) {
         (0..SET_SIZE).for_each(|server| self.world.jump_clock(server, nanos));
     }
@@ -55,7 +67,9 @@ fn a_set_that_goes_back_just_after_a_crowd_has_begun_to_create_gives_out_no_id_a
     let mut farm = Farm::new(1);
     let backup = farm.back_up();
     let crowd = farm.mounts(300);
-    let reserve = async |client: Client| client.apply(InodeId::VOLUME, ReserveNumbers(client.wall())).await;
+    let reserve = async |client: Client| {
+        client.apply(InodeId::VOLUME, ReserveNumbers { random: client.id().0, is_first: true }).await
+    };
     let taken = crowd.iter().map(|&mount| farm.call(mount, reserve).0.end).max().unwrap();
     crowd.iter().for_each(|&mount| farm.world.stop(mount, Stop::Crash));
     farm.restore(&backup);
@@ -109,16 +123,20 @@ fn a_backup_that_is_restored_again_and_again_with_its_clocks_gives_out_no_id_twi
     }
 }
 
-/// Random leaps would put half of these in the wrong order.
+/// Another set has a name for each lost file. Random leaps would put half of these in the wrong order.
 #[test]
-fn a_backup_that_is_restored_again_and_again_with_right_clocks_passes_all_lost_ids() {
-    let mut farm = Farm::new(1);
+fn a_backup_that_is_restored_again_and_again_passes_every_lost_id_that_has_a_name() {
+    let mut farm = Farm::of_sets(1, 2);
+    let dir = farm.make_directory_on_another_set();
     let backup = farm.back_up();
-    let numbers = [(); 10].map(|()| {
+    for round in 0..10 {
+        let lost = farm.make_named("lost");
+        farm.make(async move |client| client.link(lost, dir, format!("{round}").into()).await);
         farm.restore(&backup);
-        farm.make_named("after the restore").number()
-    });
-    assert!(numbers.is_sorted_by(|lost, new| lost < new), "{numbers:?}");
+        let admin = farm.admin();
+        farm.call(admin, |client| super::mends::mend_until_done(client, InodeId::ROOT.set()));
+        assert!(farm.make_named("after the restore").number() > lost.number());
+    }
 }
 
 /// A number that is drawn at random is lower than any counter's, and new only by the odds. The servers are back just as
@@ -165,22 +183,16 @@ fn a_writer_can_neither_delete_nor_ruin_the_counter() {
         farm.pass(SECOND);
         let make = async |client: Client| create(&client, InodeId::ROOT, "file", Kind::File).await;
         farm.attempt(mount, make).expect("a create has failed");
-        farm.call(mount, async |client| client.apply(InodeId::VOLUME, ReserveNumbers(client.wall())).await);
+        farm.call(mount, async |client| {
+            client.apply(InodeId::VOLUME, ReserveNumbers { random: client.id().0, is_first: true }).await
+        });
     }
 }
 
 #[test]
 fn the_first_create_of_a_mount_needs_only_the_set_of_its_directory() {
     let mut farm = Farm::of_sets(1, 2);
-    let dir = farm.make(async |client| {
-        for name in 0.. {
-            let dir = create(&client, InodeId::ROOT, format!("{name}"), Kind::Directory).await?;
-            if dir.set() != InodeId::ROOT.set() {
-                return Ok(dir);
-            }
-        }
-        unreachable!()
-    });
+    let dir = farm.make_directory_on_another_set();
     (0..2).for_each(|server| farm.world.stop(server, Stop::Crash));
     let mount = farm.mount();
     farm.pass(5 * SECOND);

@@ -8,6 +8,7 @@ mod hostile_writers;
 mod inode_numbers;
 mod limping;
 mod lock_moves;
+mod mends;
 mod mixes;
 mod pauses;
 mod rebuilds;

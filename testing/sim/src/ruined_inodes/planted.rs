@@ -24,7 +24,7 @@ const PLANTED_REPLIES: u64 = 1000;
 const CALL_MAX: Duration = WAIT_MAX.saturating_mul(4);
 
 fn entry(inode: InodeId) -> DirEntry {
-    DirEntry { inode, kind: if inode.is_directory() { Kind::Directory } else { Kind::File } }
+    DirEntry::new(inode, if inode.is_directory() { Kind::Directory } else { Kind::File })
 }
 
 /// The attacker's two files and two directories. In each directory the name `user.a` leads to the first file.

@@ -93,7 +93,15 @@ mod tests {
     fn counts(tries: u64, answer: Forwarded) -> bool {
         let (mut votes, tx) = (Votes::default(), OpId { client: ClientId(1), counter: 1 });
         let deciders = vec![Decider { inode: InodeId::ROOT, role: Role::Victim, seen: 0 }; 2];
-        let intent = Intent { tx, slot: 0, rank: 0, deciders, edits: vec![Unlink.into()], time: WallTime(0) };
+        let intent = Intent {
+            tx,
+            slot: 0,
+            rank: 0,
+            deciders,
+            edits: vec![Unlink::default().into()],
+            time: WallTime(0),
+            mtime: None,
+        };
         (0..tries).for_each(|serial| votes.note_try(InodeId::ROOT, &intent, Some(serial)));
         votes.note_answer(0, &answer);
         !votes.edits(tx, InodeId::ROOT).is_empty()

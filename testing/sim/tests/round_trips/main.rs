@@ -483,7 +483,7 @@ fn an_entry_that_does_not_decode_is_an_error_and_no_free_name() {
 #[test]
 fn items_that_no_operation_could_have_stored_are_errors() {
     let mut world = Lockstep::new(Locking::Eager);
-    let entry = sixfold_protocol::wire::encode(&DirEntry { inode: world.file, kind: Kind::File });
+    let entry = sixfold_protocol::wire::encode(&DirEntry::new(world.file, Kind::File));
     let oversized = Some(Bytes::from(vec![1; XATTR_BYTES_MAX + 1]));
     world.forged = vec![
         // A listing cannot resume after the last position.

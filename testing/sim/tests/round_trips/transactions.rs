@@ -63,7 +63,15 @@ fn delete_file(world: &mut Lockstep) {
 
 fn intent(client: &Client, deciders: &[(InodeId, Role)], edit: impl Into<Edit>) -> Intent {
     let deciders = deciders.iter().map(|&(inode, role)| Decider { inode, role, seen: 0 }).collect();
-    Intent { tx: client.new_id(), slot: 0, rank: 0, deciders, edits: vec![edit.into()], time: WallTime(0) }
+    Intent {
+        tx: client.new_id(),
+        slot: 0,
+        rank: 0,
+        deciders,
+        edits: vec![edit.into()],
+        time: WallTime(0),
+        mtime: None,
+    }
 }
 
 /// Rule 3. It takes a thread that stalls between the two votes, so the test sends the vote itself.
@@ -74,7 +82,7 @@ fn a_new_inode_that_has_said_no_is_never_born() {
 
 fn ask_and_then_give_birth(under_own_lock: bool) {
     let (mut world, new) = (world(), InodeId::new(1 << 40, SetId(0), false));
-    let birth = Birth { attrs: Attrs::new(Kind::File, 0, WallTime(0)), target: Bytes::new() };
+    let birth = Birth { attrs: Attrs::new(Kind::File, 0, WallTime(0)), target: Bytes::new(), pointer: None };
     let intent = intent(&world.clients[1], &[(ROOT, Role::Directory), (new, Role::NewInode)], birth);
     if under_own_lock {
         world.clients[1].advise_lock(new);
@@ -109,8 +117,7 @@ fn an_unlink_that_has_queued_takes_no_link_from_the_file_that_it_first_thought_o
 }
 
 /// Has client 0 vote on a name, for a transaction of this rank that goes no further. Gives how many rounds that took.
-fn hold(world: &mut Lockstep, dir: InodeId, name: Bytes, file: Option<InodeId>, rank: u64) -> usize {
-    let entry = file.map(|inode| DirEntry { inode, kind: Kind::File });
+fn hold(world: &mut Lockstep, dir: InodeId, name: Bytes, entry: Option<DirEntry>, rank: u64) -> usize {
     let intent = Intent { rank, ..intent(&world.clients[0], &[], SetName { name, from: entry, to: entry }) };
     let vote = Vote { waits_below: rank, ..Vote::new(intent) };
     world.call(0, async move |client, _| client.apply(dir, vote).await.unwrap()).1.len()
@@ -133,10 +140,12 @@ fn a_link_drops_its_intent_before_it_waits_for_the_lowest_rank() {
 fn a_queued_replace_gives_way_to_an_intent_on_its_target() {
     let mut world = world();
     let dir = world.create_kind(ROOT, "dir".into(), Kind::Directory);
-    let moved = world.create_kind(dir, NAME, Kind::File);
+    world.create_kind(dir, NAME, Kind::File);
     world.call(1, async move |client, _| client.lookup(dir, NAME).await).0.unwrap();
     world.call(0, async |client, _| client.unlink(ROOT, NAME).await).0.unwrap();
-    let victim = world.create(NAME);
+    world.create(NAME);
+    let [moved, victim] = [dir, ROOT]
+        .map(|dir| world.call(0, async move |client, _| client.entry(dir, &NAME).await).0.unwrap().unwrap());
     assert!(has_name(&mut world));
 
     let replace =
@@ -230,7 +239,7 @@ fn an_unlink_that_was_aborted_takes_no_credit_for_the_next() {
 #[test]
 fn a_vote_that_takes_its_turn_cannot_lay_an_intent() {
     let mut world = world();
-    let to = Some(DirEntry { inode: InodeId(77), kind: Kind::File });
+    let to = Some(DirEntry::new(InodeId(77), Kind::File));
     let mut intent =
         intent(&world.clients[1], &[(InodeId(78), Role::Directory)], SetName { name: NAME, from: None, to });
     let mut vote = |intent: &Intent, turn| {

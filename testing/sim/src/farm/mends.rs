@@ -1,0 +1,153 @@
+//! A tree whose sets are from different times is mended, and loses nothing that any set still has.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use fastrand::Rng;
+use sixfold_fs::inode::Kind;
+use sixfold_fs::ops::ListPointers;
+use sixfold_fs::pointer::Pointer;
+use sixfold_fs::{Client, Rename, Result, tree};
+use sixfold_protocol::{InodeId, SET_SIZE, SetId};
+
+use super::{Farm, MILLISECOND, SECOND, create, on_cases};
+use crate::world::Stop;
+
+/// The names of each inode that can be reached from the top.
+type Names = BTreeMap<InodeId, Vec<Pointer>>;
+
+async fn read_names(client: Client) -> Result<Names> {
+    let (mut names, mut dirs) = (Names::new(), vec![InodeId::ROOT]);
+    while let Some(dir) = dirs.pop() {
+        for line in client.list(dir, 0).await? {
+            let known = names.entry(line.entry.inode).or_default();
+            if line.entry.inode.is_directory() && known.is_empty() {
+                dirs.push(line.entry.inode);
+            }
+            known.push(Pointer::to(dir, &line.name, line.entry));
+            known.sort_by_key(|name| name.stamp.id);
+        }
+    }
+    Ok(names)
+}
+
+/// Makes random calls on a few names in each directory. Many are refused.
+async fn change_names(client: Client, mut rng: Rng, calls: usize) -> Result<()> {
+    for _ in 0..calls {
+        let names = read_names(client.clone()).await?;
+        let dirs =
+            Vec::from_iter(names.keys().copied().filter(|it| it.is_directory()).chain([InodeId::ROOT]));
+        let (dir, name) = (dirs[rng.usize(..dirs.len())], Bytes::from(rng.u8(..4).to_string()));
+        let old = rng.choice(&names).map(|(inode, names)| (*inode, names[rng.usize(..names.len())].clone()));
+        let how = [Rename::Replace, Rename::Replace, Rename::Exchange][rng.usize(..3)];
+        _ = match (rng.u8(..12), old) {
+            (0..5, Some((_, old))) => client.rename(old.dir, old.name, dir, name, how).await,
+            (5, Some((inode, _))) => client.link(inode, dir, name).await.map(drop),
+            (6..8, Some((inode, old))) if inode.is_directory() => client.rmdir(old.dir, old.name).await,
+            (6..8, Some((_, old))) => client.unlink(old.dir, old.name).await,
+            (8..10, _) => create(&client, dir, name, Kind::File).await.map(drop),
+            _ => create(&client, dir, name, Kind::Directory).await.map(drop),
+        };
+    }
+    Ok(())
+}
+
+impl Farm {
+    /// Returns the names that a new mount leaves. It dies at once, so its last intents stay unresolved.
+    fn change_names(&mut self, calls: usize) -> Names {
+        let (mount, rng) = (self.mount(), self.rng.fork());
+        let (names, _) = self.call(mount, async move |client| {
+            change_names(client.clone(), rng, calls).await?;
+            read_names(client).await
+        });
+        self.world.stop(mount, Stop::Crash);
+        names
+    }
+}
+
+pub(super) async fn mend_until_done(client: Client, set: SetId) -> Result<tree::Report> {
+    loop {
+        match tree::mend(&client, &[set]).await {
+            Ok(report) => return Ok(report),
+            Err(_) => client.sleep(SECOND).await,
+        }
+    }
+}
+
+/// Another mend runs beside the one that counts, and dies at a random moment.
+#[test]
+fn a_mend_keeps_every_file_and_every_name_that_a_restore_has_not_taken() {
+    on_cases(128, |seed| {
+        let (mut farm, set) = (Farm::of_sets(seed, 2), SetId(seed as u16 % 2));
+        let servers = Vec::from_iter((0..SET_SIZE).map(|slot| usize::from(set.server(slot).0)));
+        let backed_up = farm.change_names(60);
+        let backup = Vec::from_iter(servers.iter().map(|&server| farm.world.drive(server).disk.snapshot()));
+        let latest = farm.change_names(60);
+        // A restore of its decider takes an unresolved call back whole, so that the latest names prove nothing.
+        let is_resolved = seed % 8 >= 2;
+        if is_resolved {
+            let reader = farm.mount();
+            for &inode in latest.keys() {
+                farm.call(reader, async move |client| client.stat(inode).await);
+            }
+        }
+        farm.pass_some_of(if is_resolved { 20 * SECOND } else { SECOND });
+        for (&server, folder) in servers.iter().zip(&backup) {
+            farm.world.stop(server, Stop::PowerCut);
+            farm.world.drive(server).disk.restore(folder);
+        }
+        for &server in &servers {
+            farm.world.start(server);
+        }
+        farm.pass(5 * SECOND);
+
+        let (rival, admin) = (farm.admin(), farm.admin());
+        farm.begin(rival, move |client| mend_until_done(client, set));
+        let mending = farm.begin(admin, async move |client| {
+            assert_eq!(mend_until_done(client, set).await?.problems, [], "case {seed}");
+            Ok(())
+        });
+        farm.pass_some_of(500 * MILLISECOND);
+        farm.world.stop(rival, Stop::Crash);
+        farm.pass(40 * SECOND);
+        mending.0.try_recv().map_err(|_| "the mend has not ended")?.expect("it has returned `Ok`");
+
+        let (found, _) = farm.call(admin, async |client| tree::check(&client, &|_| {}).await);
+        if !found.problems.is_empty() {
+            return Err(format!("a check finds {:?}", found.problems));
+        }
+        let (mended, _) = farm.call(admin, read_names);
+        for (&inode, names) in &mended {
+            let (page, _) = farm.call(admin, async move |client| client.apply(inode, ListPointers(0)).await);
+            assert_eq!(page.pointers, *names, "case {seed}");
+        }
+        if !is_resolved {
+            return Ok(());
+        }
+        let survives =
+            |inode: InodeId| inode == InodeId::ROOT || inode.set() != set || backed_up.contains_key(&inode);
+        let places =
+            |names: &Names| BTreeSet::from_iter(names.values().flatten().map(|it| (it.dir, it.name.clone())));
+        let (old_places, taken) = (places(&backed_up), places(&mended));
+        for (&inode, names) in latest.iter().filter(|(inode, _)| survives(**inode)) {
+            let kept = mended.get(&inode).ok_or(format!("inode {inode} is lost"))?;
+            for name in names.iter().filter(|name| survives(name.dir) && !kept.contains(name)) {
+                // A restored directory gets a name back if the inode knows of it, and the backup has no rival.
+                let place = (name.dir, name.name.clone());
+                let has_rival = old_places.contains(&place) && taken.contains(&place);
+                let is_taken_by_restore = name.dir.set() == set && (inode.set() == set || has_rival);
+                if !(is_taken_by_restore || is_out_of_loop(inode, name, kept)) {
+                    return Err(format!("inode {inode} has lost {name:?}, and is {kept:?}"));
+                }
+            }
+        }
+        Ok(())
+    });
+}
+
+/// Only a directory that was inside itself is renamed by a mend.
+fn is_out_of_loop(inode: InodeId, name: &Pointer, kept: &[Pointer]) -> bool {
+    inode.is_directory()
+        && kept[0].stamp.renames == name.stamp.renames + 1
+        && kept[0].name == inode.to_string()
+}

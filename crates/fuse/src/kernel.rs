@@ -3,7 +3,6 @@
 //! [`Linux`] is the real thing. Nothing else in the mount holds the device or starts a call that may wait for
 //! the mount itself, so a simulated kernel can take its place.
 
-mod descriptors;
 mod linux;
 mod notifications;
 mod refresher;

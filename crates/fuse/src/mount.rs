@@ -62,7 +62,7 @@ impl Mount {
         let proc = ProcReaders::new(client.clone(), kernel.clone());
         let nodes = Arc::new(Nodes::new());
         let handles = Arc::new(Handles::new(client.clone()));
-        let tree = Arc::new(KernelTree::new(client.clone(), nodes.clone(), proc.clone(), kernel.device()));
+        let tree = Arc::new(KernelTree::new(client.clone(), nodes.clone(), proc.clone(), kernel.clone()));
 
         let pages = Arc::new(Pages::new(client.clone(), kernel.clone(), proc.clone()));
 

@@ -4,10 +4,12 @@
 
 mod naming;
 
+use std::time::Instant;
+
 use fuser::INodeNo;
 use parking_lot::{Mutex, MutexGuard};
-use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
+use sixfold_protocol::{InodeId, WallTime};
 
 pub(crate) use self::naming::Found;
 use self::naming::Naming;
@@ -37,13 +39,15 @@ pub(crate) struct NodeRecord {
     /// No lookup gets this node again. It lasts while the threads that have it do.
     is_retired: bool,
     naming: Naming,
+    /// The ctime that lookups have found, and since when. A move changes it.
+    ctime: Option<(WallTime, Instant)>,
 
     pub(crate) permissions: Option<ToldPermissions>,
 }
 
 impl NodeRecord {
     fn new(inode: InodeId, number: INodeNo, naming: Naming) -> Self {
-        Self { inode, number, lookups: 0, is_retired: false, naming, permissions: None }
+        Self { inode, number, lookups: 0, is_retired: false, naming, ctime: None, permissions: None }
     }
 }
 
@@ -102,7 +106,6 @@ impl NodeTable {
         let inode = record.inode;
         record.lookups = record.lookups.saturating_sub(lookups);
         if record.lookups > 0 {
-            record.naming.note_handed_back();
             return None;
         }
         self.unlist(number);
@@ -113,6 +116,20 @@ impl NodeTable {
             self.by_inode.remove(&inode);
         }
         record
+    }
+
+    pub(crate) fn note_ctime(&mut self, number: INodeNo, ctime: WallTime) {
+        if let Some(record) = self.get_mut(number).filter(|it| it.ctime.is_none_or(|(old, _)| old != ctime)) {
+            record.ctime = Some((ctime, Instant::now()));
+        }
+    }
+
+    /// Whether an inode that has this `ctime` now is known to have kept its names from `since` on.
+    pub(crate) fn has_stayed(&self, inode: InodeId, ctime: WallTime, since: Instant) -> bool {
+        self.of(inode)
+            .iter()
+            .filter_map(|it| it.ctime)
+            .any(|(known, seen_at)| known == ctime && seen_at <= since)
     }
 
     fn add(&mut self, inode: InodeId, naming: Naming) -> INodeNo {

@@ -14,21 +14,19 @@ mod permissions;
 mod proc_readers;
 mod refreshes;
 mod repeats;
+pub(crate) mod searches;
 mod short_reads;
 mod sizes;
 mod source;
-pub(crate) mod submounts;
 mod syscall;
 mod tree;
 mod twins;
 mod waking;
-mod working_directories;
 
 pub(crate) use attributes::{
     BY_NUMBER, Entered, Following, Landing, MappedRead, OpenNodes, Truncation, uses_size,
 };
 pub(crate) use buffers::files_mapped_by;
-pub(crate) use history::Lookup;
 pub(crate) use link_count::LinkCount;
 pub(crate) use pages::Pages;
 pub(crate) use permissions::ToldPermissions;

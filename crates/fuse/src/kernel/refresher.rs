@@ -25,10 +25,10 @@ use sixfold_protocol::hash::HashSet;
 use sixfold_protocol::timing::THREAD_POLL;
 use sixfold_transport::Pool;
 
+use super::KernelCopy;
 use super::waiters::give_up_descriptors;
-use super::{KernelCopy, descriptors};
 use crate::mount_point::{Device, MountPoint};
-use crate::quirks::submounts;
+use crate::quirks::searches;
 
 const THREADS_MAX: usize = 64;
 /// Each try fails only if yet another reply or write overtakes the try.
@@ -162,7 +162,7 @@ impl Shared {
                 let top = openat(CWD, path, flags, Mode::empty()).ok();
                 top.filter(|top| self.is_of(top, InodeId::ROOT, INodeNo::ROOT))
             };
-            top_at(&self.mount_point).or_else(|| submounts::tops(self.device).iter().find_map(top_at))
+            top_at(&self.mount_point).or_else(|| searches::tops(self.device).iter().find_map(top_at))
         };
         let open = |path: &[u8]| openat(top()?, path, flags, Mode::empty()).ok();
         let by_handle = || OPENS_HANDLES.then(|| open_node(&top()?, node).ok())?;
@@ -173,7 +173,8 @@ impl Shared {
                 by_handle().or_else(|| open(format!("{}/{}", *BY_NUMBER_NAME, node.0).as_bytes()))
             }
             Route::Path(path) => open(path),
-            Route::Descriptor => descriptors::reopen(self.device, [inode.0, node.0]),
+            Route::Descriptor => searches::descriptors_of(self.device, [inode.0, node.0])
+                .find_map(|link| openat(CWD, link, flags, Mode::empty()).ok()),
         }
     }
 

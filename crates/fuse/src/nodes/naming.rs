@@ -24,7 +24,7 @@ use sixfold_protocol::hash::KeyedHasher;
 
 use super::{NodeRecord, NodeTable};
 use crate::ops::{Place, is_database_name};
-use crate::quirks::{LinkCount, Lookup};
+use crate::quirks::LinkCount;
 
 /// The part of a record that says where the kernel has the node.
 pub(super) enum Naming {
@@ -44,14 +44,12 @@ pub(super) struct File {
 pub(super) struct Directory {
     /// Where the kernel last had the directory for certain.
     place: Place,
-    /// The kernel has since been asked to move the directory to another parent, and may have done so.
-    may_have_moved: bool,
+    /// The kernel has since been asked to move the directory to this other parent, and may have done so.
+    moving_to: Option<Box<Place>>,
     /// The refresher has failed to move the node away from `place`.
     is_stranded: bool,
     /// When this machine last renamed the directory. A lookup that began earlier is no news of its place.
     renamed_at: Option<Instant>,
-    /// When the kernel last handed back a lookup of the node.
-    forgotten_at: Option<Instant>,
     opens: u32,
 }
 
@@ -87,7 +85,7 @@ impl<'a> Found<'a> {
 
 impl NodeTable {
     /// Chooses the node for a name and counts the lookup. Also says whether that asks the kernel to move the
-    /// node from another parent, which must then be [confirmed](Self::confirm_move).
+    /// node from another parent, which must then be [confirmed](Self::note_reached).
     pub(crate) fn enter(&mut self, found: &Found) -> (INodeNo, bool) {
         let number = self
             .choose(found)
@@ -113,9 +111,10 @@ impl NodeTable {
         if dir.was_renamed_since(found.began) {
             return (number, false);
         }
-        dir.may_have_moved = dir.needs_move(found.place);
-        let is_moving = dir.may_have_moved;
-        if !is_moving {
+        let is_moving = dir.needs_move(found.place);
+        if is_moving {
+            dir.moving_to = Some(Box::new(found.place.clone()));
+        } else {
             self.put(number, found.place);
         }
         (number, is_moving)
@@ -125,8 +124,15 @@ impl NodeTable {
     fn put(&mut self, number: INodeNo, place: &Place) {
         self.unlist(number);
         let Some(dir) = self.directory_mut(number) else { return };
-        (dir.place, dir.may_have_moved, dir.is_stranded) = (place.clone(), false, false);
+        (dir.place, dir.moving_to, dir.is_stranded) = (place.clone(), None, false);
         self.directories.insert(hash_of(place), number);
+    }
+
+    /// Notes that a thread has got to a directory's node by this name.
+    pub(crate) fn note_reached(&mut self, number: INodeNo, place: &Place) {
+        if self.directory_mut(number).is_some_and(|dir| dir.moving_to.as_deref() == Some(place)) {
+            self.put(number, place);
+        }
     }
 
     pub(super) fn unlist(&mut self, number: INodeNo) {
@@ -167,10 +173,10 @@ impl NodeTable {
         first.or_else(|| usable.find(|node| fits(node))).map(|node| node.number)
     }
 
-    /// Whether the kernel may have the node that lookups of this directory are offered under another parent.
-    pub(crate) fn needs_move(&self, inode: InodeId, place: &Place) -> bool {
-        let first = self.of(inode).iter().find(|node| !node.is_retired);
-        first.and_then(NodeRecord::directory).is_some_and(|dir| dir.needs_move(place))
+    /// The node that lookups of this directory are offered, if the kernel may have it under another parent.
+    pub(crate) fn node_to_move(&self, inode: InodeId, place: &Place) -> Option<(INodeNo, Place)> {
+        let first = self.of(inode).iter().find(|node| !node.is_retired)?;
+        first.directory().filter(|dir| dir.needs_move(place)).map(|dir| (first.number, dir.place.clone()))
     }
 
     /// Makes this the node that lookups are offered.
@@ -191,16 +197,6 @@ impl NodeTable {
     /// Counts a lookup of a node by its number, and returns whether there is such a node.
     pub(crate) fn enter_by_number(&mut self, number: INodeNo) -> bool {
         self.get_mut(number).map(|node| node.lookups += 1).is_some()
-    }
-
-    /// Whether the kernel has handed back a lookup of this directory's node since then.
-    pub(crate) fn was_handed_back(&self, number: INodeNo, since: Instant) -> bool {
-        let dir = self.get(number).and_then(NodeRecord::directory);
-        dir.is_none_or(|dir| dir.forgotten_at.is_some_and(|at| at >= since))
-    }
-
-    pub(crate) fn confirm_move(&mut self, Lookup { place, node, .. }: Lookup) {
-        self.put(node, &place);
     }
 
     /// Follows a rename on this machine, after which the kernel moves the node that it had found.
@@ -264,7 +260,7 @@ impl NodeTable {
     pub(crate) fn path_to(&self, place: &Place) -> Option<Vec<u8>> {
         let (mut path, mut top) = ([b"/", &place.name[..]].concat(), place.node);
         for (node, above) in self.path_up(place.node) {
-            self.get(node)?.directory().filter(|dir| !dir.may_have_moved)?;
+            self.get(node)?.directory().filter(|dir| dir.moving_to.is_none())?;
             (path, top) = ([b"/", &above.name[..], &path].concat(), above.node);
         }
         (top == INodeNo::ROOT).then_some(path)
@@ -284,7 +280,7 @@ impl NodeTable {
     /// Whether the kernel may have this inode under this name now.
     pub(crate) fn may_have_at(&self, inode: InodeId, place: &Place) -> bool {
         self.of(inode).iter().filter(|node| !node.is_retired).any(|node| match &node.naming {
-            Naming::Directory(dir) => dir.may_have_moved || dir.place == *place,
+            Naming::Directory(dir) => dir.moving_to.is_some() || dir.place == *place,
             Naming::Root => false,
             Naming::Other(file) => file.only_name.is_none_or(|name| name == hash_of(place)),
         })
@@ -312,18 +308,11 @@ impl Naming {
         }
         Self::Directory(Directory {
             place: place.clone(),
-            may_have_moved: false,
+            moving_to: None,
             is_stranded: false,
             renamed_at: None,
-            forgotten_at: None,
             opens: 0,
         })
-    }
-
-    pub(super) fn note_handed_back(&mut self) {
-        if let Self::Directory(dir) = self {
-            dir.forgotten_at = Some(Instant::now());
-        }
     }
 }
 
@@ -337,7 +326,7 @@ impl NodeRecord {
 impl Directory {
     /// The kernel needs no lock to give a node another name under the same parent.
     fn needs_move(&self, to: &Place) -> bool {
-        self.may_have_moved || self.place.node != to.node
+        self.moving_to.is_some() || self.place.node != to.node
     }
 
     fn was_renamed_since(&self, time: Instant) -> bool {

@@ -124,7 +124,7 @@ impl Mount {
         is_for_open_file: bool,
     ) -> Result<FileAttr> {
         let thread = caller.thread;
-        self.ensure_move(thread, None).await;
+        self.ensure_move(thread, node, None).await?;
         self.watch_if_entered(inode, node, caller).await;
         let created = self.created.lock().remove(&thread).filter(|attr| attr.ino == node);
         let read = async {

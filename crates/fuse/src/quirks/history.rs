@@ -47,14 +47,19 @@ pub(crate) struct Context {
     pub(crate) other_dir: Option<INodeNo>,
 }
 
+/// A directory's node that another machine has moved.
+pub(crate) struct DueMove {
+    pub(crate) node: INodeNo,
+    /// The lookup that has found it at its new place, and was answered with the node or a stand-in.
+    pub(crate) found: Option<Lookup>,
+}
+
 /// A system call that has met `ESTALE`, or may have.
 #[derive(Clone)]
 pub(crate) struct Risk {
     /// The call, unless `/proc` hides it. The thread's requests belong to it until `/proc` shows another.
     pub(crate) call: Option<Syscall>,
     pub(crate) at: Instant,
-    /// A lookup that has asked the kernel to move a directory's node, while nothing shows how that has ended.
-    pub(crate) pending_move: Option<Lookup>,
 }
 
 #[derive(Default)]
@@ -67,7 +72,6 @@ pub(crate) struct RequestHistory {
 struct ThreadHistory {
     /// The node of the thread's last `GETATTR`.
     checked: Option<INodeNo>,
-    checked_at: Option<Instant>,
     /// The last different names that the thread found, the newest first.
     lookups: VecDeque<Lookup>,
     /// How many of `lookups` came after that `GETATTR`.
@@ -77,8 +81,8 @@ struct ThreadHistory {
     risk: Option<Risk>,
     /// The thread's last lookup was for a rename's target, and that rename has not been sent.
     is_past_target: bool,
-    /// A directory's node, and its old place, that the kernel must move before the thread's next request is answered.
-    to_follow: Option<(INodeNo, Place)>,
+    /// What the kernel must follow before the thread's next request is answered.
+    to_follow: Option<DueMove>,
 }
 
 impl RequestHistory {
@@ -107,14 +111,12 @@ impl RequestHistory {
         history.lookups_since_getattr = (history.lookups_since_getattr + 1).min(history.lookups.len());
     }
 
-    pub(crate) fn note_getattr(&mut self, thread: u32, node: INodeNo) {
+    /// Gives the name by which the thread has just come to this directory, if it has.
+    pub(crate) fn note_getattr(&mut self, thread: u32, node: INodeNo) -> Option<Place> {
         let history = self.of(thread);
-        (history.checked, history.lookups_since_getattr) = (Some(node), 0);
-        history.checked_at = Some(Instant::now());
-    }
-
-    pub(crate) fn has_checked_since(&self, thread: u32, time: Instant) -> bool {
-        self.by_thread.get(&thread).is_some_and(|history| history.checked_at > Some(time))
+        history.checked = Some(node);
+        let last = history.lookups.iter().take(std::mem::take(&mut history.lookups_since_getattr)).next();
+        last.filter(|last| last.node == node && last.inode.is_directory()).map(|last| last.place.clone())
     }
 
     /// Notes that the thread's call will look nothing more up.
@@ -128,12 +130,16 @@ impl RequestHistory {
         self.by_thread.get(&thread).is_some_and(|history| history.is_past_target)
     }
 
-    pub(crate) fn follow_next(&mut self, thread: u32, node: INodeNo, from: &Place) {
-        self.of(thread).to_follow = Some((node, from.clone()));
+    pub(crate) fn follow_next(&mut self, thread: u32, due: DueMove) {
+        self.of(thread).to_follow = Some(due);
     }
 
-    pub(crate) fn take_to_follow(&mut self, thread: u32) -> Option<(INodeNo, Place)> {
-        self.by_thread.get_mut(&thread)?.to_follow.take()
+    /// A move would wait in the kernel for the name that the thread is `looking_up`.
+    pub(crate) fn take_to_follow(&mut self, thread: u32, looking_up: Option<&Place>) -> Option<DueMove> {
+        self.by_thread
+            .get_mut(&thread)?
+            .to_follow
+            .take_if(|due| due.found.as_ref().is_none_or(|found| Some(&found.place) != looking_up))
     }
 
     pub(crate) fn last_file(&self, thread: u32) -> Option<Lookup> {
@@ -146,12 +152,6 @@ impl RequestHistory {
 
     pub(crate) fn risk(&self, thread: u32) -> Option<Risk> {
         self.by_thread.get(&thread)?.risk.clone().filter(|risk| risk.at.elapsed() < ESTALE_REPEAT_MAX)
-    }
-
-    /// Ends the thread's risk, if its pending move is of this node.
-    pub(crate) fn take_move(&mut self, thread: u32, node: INodeNo) -> Option<Lookup> {
-        let is_of_node = |risk: &mut Risk| risk.pending_move.as_ref().is_some_and(|it| it.node == node);
-        self.by_thread.get_mut(&thread)?.risk.take_if(is_of_node)?.pending_move
     }
 
     /// Whether the thread has just come to this node by a name, and not by `.`, `..` or a descriptor.
@@ -216,7 +216,7 @@ mod tests {
         let (mut history, thread) = (RequestHistory::default(), std::process::id());
         history.note_lookup(thread, lookup(3, "a", 6));
         // No thread's number is as high as these.
-        (1 << 23..).take(10 * PRUNE_AT_MIN).for_each(|other| history.note_getattr(other, INodeNo(3)));
+        (1 << 23..).take(10 * PRUNE_AT_MIN).for_each(|other| _ = history.note_getattr(other, INodeNo(3)));
         assert!(history.by_thread.len() <= PRUNE_AT_MIN);
         assert!(history.begin_lookup(thread, &lookup(3, "b", 6).place).source.is_some());
     }

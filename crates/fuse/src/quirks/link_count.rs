@@ -9,32 +9,24 @@
 //! `refresher` has made the kernel take the present count.
 //!
 //! The kernel subtracts when the caller of `unlink` wakes (`fuse_entry_unlinked`), even from a count that already lacks that
-//! link. So a reply with such a count waits for that [`Remover`].
+//! link. So until then the kernel is made to discard replies.
 
 use std::time::Instant;
 
 pub(crate) struct LinkCount {
     min: u32,
-    /// The kernel can subtract an unlink twice, if its caller was not seen to wake.
+    /// The kernel can subtract an unlink twice, if the file has gained a name meanwhile.
     has_lost_a_link: bool,
-    remover: Option<Remover>,
+    /// The removals that the kernel may yet subtract.
+    subtractions: u32,
     /// When the kernel last got a reply that it cannot discard. It discards the replies to all earlier requests.
     exact_at: Option<Instant>,
-}
-
-/// A thread that is removing one of the file's names, and may not have subtracted it yet.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) struct Remover {
-    pub(crate) thread: u32,
-    /// The count before the removal.
-    links: u32,
-    pub(crate) answered_at: Option<Instant>,
 }
 
 impl LinkCount {
     /// For a node that has not been given to the kernel yet.
     pub(crate) fn new() -> Self {
-        Self { min: u32::MAX, has_lost_a_link: false, remover: None, exact_at: None }
+        Self { min: u32::MAX, has_lost_a_link: false, subtractions: 0, exact_at: None }
     }
 
     /// Notes a reply that the kernel may discard, to a request that arrived at `began`.
@@ -46,27 +38,24 @@ impl LinkCount {
 
     /// Notes the reply to a `link` or a `SETATTR`. Their callers hold the kernel lock that an `unlink` needs.
     pub(crate) fn note_exact(&mut self, links: u32) {
-        *self = Self { min: links, has_lost_a_link: false, remover: None, exact_at: Some(Instant::now()) };
+        *self = Self { min: links, has_lost_a_link: false, exact_at: Some(Instant::now()), ..*self };
     }
 
-    /// Must come before one of the file's names is removed or replaced, by a thread whose lookup has found so many `links`.
-    pub(crate) fn begin_unlink(&mut self, thread: u32, links: u32) {
+    /// Must come before one of the file's names is removed or replaced, by a thread that has found so many `links`.
+    /// Returns whether the mount must learn when the kernel has subtracted it.
+    pub(crate) fn begin_unlink(&mut self, links: u32) -> bool {
+        let has_other_names = links.max(self.min) > 1;
         self.has_lost_a_link = true;
-        self.remover = Some(Remover { thread, links: links.max(self.min), answered_at: None });
+        self.subtractions += u32::from(has_other_names);
+        has_other_names
     }
 
-    /// Must come just before the removal is answered, whatever its result.
-    pub(crate) fn answer_remover(&mut self) {
-        self.remover.iter_mut().for_each(|remover| remover.answered_at = Some(Instant::now()));
+    pub(crate) fn note_subtracted(&mut self) {
+        self.subtractions = self.subtractions.saturating_sub(1);
     }
 
-    /// The thread that may yet subtract a link which this count already lacks.
-    pub(crate) fn remover_of(&self, links: u32) -> Option<Remover> {
-        self.remover.filter(|remover| (1..remover.links).contains(&links))
-    }
-
-    pub(crate) fn note_finished(&mut self, remover: Remover) {
-        self.remover.take_if(|other| *other == remover);
+    pub(crate) fn is_about_to_fall(&self) -> bool {
+        self.subtractions > 0
     }
 
     pub(crate) fn end_unlink(&mut self) {

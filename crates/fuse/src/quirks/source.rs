@@ -7,8 +7,8 @@ use std::ops::Range;
 use fuser::INodeNo;
 use procfs_core::FromRead;
 use procfs_core::process::{LimitValue, Limits};
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
+use super::searches::number_behind;
 use crate::kernel::{REQUEST_PAGES, page_bytes};
 use crate::mount_point::Device;
 
@@ -77,9 +77,7 @@ impl Transfer {
 
     /// The kernel's number for the call's file. Gives nothing for another file system, even a stacked one.
     pub(crate) fn file(&self, device: Device) -> Option<INodeNo> {
-        let path = format!("/proc/{}/fd/{}", self.thread, self.descriptor);
-        let seen = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
-        if (seen.stx_dev_major, seen.stx_dev_minor) == device { Some(INodeNo(seen.stx_ino)) } else { None }
+        number_behind(format!("/proc/{}/fd/{}", self.thread, self.descriptor).as_ref(), device)
     }
 
     /// Where the call starts in its file, unless it is an append.

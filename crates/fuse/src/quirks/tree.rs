@@ -6,19 +6,18 @@ use std::time::{Duration, Instant};
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
 use sixfold_fs::inode::Attrs;
-use sixfold_fs::item::{DirEntry, Name};
+use sixfold_fs::item::DirEntry;
 use sixfold_fs::{Client, Error, Rename};
 use sixfold_protocol::InodeId;
-use sixfold_protocol::timing::THREAD_POLL;
 
 use super::ProcReaders;
-use super::history::{Lookup, RequestHistory, Risk};
+use super::history::{Context, DueMove, Lookup, RequestHistory, Risk};
 use super::link_count::LinkCount;
 use super::repeats::Repeats;
+use super::searches;
 use super::syscall::Syscall;
-use super::{submounts, working_directories};
 use crate::failure::{Failure, Result};
-use crate::kernel::{Lane, SPARES_MOUNTS};
+use crate::kernel::{Kernel, Lane, SPARES_MOUNTS};
 use crate::mount_point::Device;
 use crate::nodes::{Found, Nodes};
 use crate::ops::Place;
@@ -27,19 +26,19 @@ use crate::ops::Place;
 pub(crate) struct KernelTree {
     client: Client,
     nodes: Arc<Nodes>,
-    history: Mutex<RequestHistory>,
+    pub(super) history: Mutex<RequestHistory>,
     repeats: Repeats,
-    device: Device,
+    kernel: Arc<dyn Kernel>,
     proc: ProcReaders,
 }
 
 impl KernelTree {
-    pub(crate) fn new(client: Client, nodes: Arc<Nodes>, proc: ProcReaders, device: Device) -> Self {
-        Self { repeats: Repeats::new(client.clone()), client, nodes, history: Mutex::default(), device, proc }
+    pub(crate) fn new(client: Client, nodes: Arc<Nodes>, proc: ProcReaders, kernel: Arc<dyn Kernel>) -> Self {
+        Self { repeats: Repeats::new(client.clone()), client, nodes, history: Mutex::default(), kernel, proc }
     }
 
     pub(crate) fn device(&self) -> Option<Device> {
-        Some(self.device)
+        Some(self.kernel.device())
     }
 
     pub(crate) fn inode(&self, node: INodeNo) -> InodeId {
@@ -50,11 +49,10 @@ impl KernelTree {
     pub(crate) async fn lookup<F: Future<Output = Result<sixfold_fs::Found>>>(
         &self,
         place: &Place,
-        thread: u32,
+        (thread, is_own): (u32, bool),
         search: impl Fn() -> F,
     ) -> Result<(INodeNo, sixfold_fs::Found)> {
         let (began, context) = (Instant::now(), &self.history.lock().begin_lookup(thread, place));
-        context.source.iter().for_each(|source| self.note_use(thread, source.node));
         let is_repeat = self.is_repeat(thread).await;
         if is_repeat {
             self.repeats.expect(thread);
@@ -76,75 +74,75 @@ impl KernelTree {
             found.is_private = source.inode == inode;
         }
         found.false_ancestor = self.false_ancestor(inode, context.other_dir, thread).await?;
-        // A rename between two directories holds the lock that a move needs.
-        found.may_move = !is_repeat && context.other_dir.is_none();
-        let mut call = None;
-        if self.nodes.lock().needs_move(inode, place) {
-            call = Syscall::of(thread, &self.client).await;
-            found.may_keep = !found.is_private && !call.as_ref().is_some_and(Syscall::keeps_no_node);
-            // A name that is in use there has been moved already, and an alias would drop it.
-            if found.may_move && call.as_ref().is_some_and(Syscall::makes_a_name) {
-                found.may_move = self.is_in_use(inode, place).await;
+        let moved = self.nodes.lock().node_to_move(inode, place);
+        let gets_stand_in = match &moved {
+            Some(_) if is_own => {
+                found.may_move = true;
+                false
             }
-        }
+            Some((_, from)) => self.plan_move(&mut found, from, (thread, context), is_repeat).await,
+            None => false,
+        };
 
         let (node, is_moving) = self.nodes.lock().enter(&found);
-        open.into_iter().for_each(|open| self.repeats.keep(thread, node, open));
+        self.nodes.lock().note_ctime(node, attrs.ctime);
+        if let Some(open) = open {
+            self.repeats.keep(thread, node, open);
+        }
         let lookup = Lookup { place: place.clone(), inode, node, links: attrs.links, began };
         let mut history = self.history.lock();
-        if is_moving {
-            history.set_risk(
-                thread,
-                Some(Risk { call, at: Instant::now(), pending_move: Some(lookup.clone()) }),
-            );
+        if let Some((moved, _)) = moved.filter(|_| (is_moving || gets_stand_in) && !is_own) {
+            history.follow_next(thread, DueMove { node: moved, found: Some(lookup.clone()) });
         }
         history.note_lookup(thread, lookup);
         Ok((node, result))
     }
 
-    /// Whether the kernel may be repeating the thread's call after `ESTALE`.
+    /// Decides what to answer for a directory that the kernel has at another place, `from`. Returns whether that
+    /// is a **stand-in**: an alias that only shows that the name exists.
     ///
-    /// The kernel does not report whether it has moved a directory's node. So a call that asked for a move, and has not
-    /// [reached the node](Self::note_use), is taken to have failed. But the kernel has not tried the move if it has handed
-    /// the node back, as it does when it had another node under the name (`fuse_dentry_revalidate`).
-    async fn is_repeat(&self, thread: u32) -> bool {
-        let Some(mut risk) = self.history.lock().risk(thread) else { return false };
-        let mut is_repeat = Syscall::of(thread, &self.client).await == risk.call;
-        if is_repeat && let Some(lookup) = risk.pending_move.take() {
-            // The kernel queues its `FORGET` first, but may deliver its next lookup before that.
-            self.client.sleep(THREAD_POLL).await;
-            is_repeat = !self.nodes.lock().was_handed_back(lookup.node, risk.at);
+    /// If the kernel cannot move the node it repeats the call, unless that is to make this very name
+    /// (`filename_create`). Such a call gets a stand-in, and so `EEXIST`.
+    async fn plan_move(
+        &self,
+        found: &mut Found<'_>,
+        from: &Place,
+        (thread, context): (u32, &Context),
+        is_repeat: bool,
+    ) -> bool {
+        let call = Syscall::of(thread, &self.client).await;
+        // A rename between two directories holds the lock that a move needs. An alias would hide a mount.
+        if context.other_dir.is_some() || is_repeat && !self.has_mount_at(from).await {
+            found.may_keep = !found.is_private && !call.as_ref().is_some_and(Syscall::keeps_no_node);
+            return false;
         }
-        self.history.lock().set_risk(thread, is_repeat.then_some(risk));
+        // The kernel would drop a node that it has moved already.
+        found.may_move = context.source.is_some()
+            || call.is_some_and(|call| !call.makes_a_name())
+            || self.nodes.lock().may_have_at(found.inode, found.place);
+        found.is_private |= !found.may_move;
+        !found.may_move
+    }
+
+    /// Whether the kernel may be repeating the thread's call after `ESTALE`.
+    async fn is_repeat(&self, thread: u32) -> bool {
+        let Some(risk) = self.history.lock().risk(thread) else { return false };
+        let is_repeat = Syscall::of(thread, &self.client).await == risk.call;
+        if !is_repeat {
+            self.history.lock().set_risk(thread, None);
+        }
         is_repeat
     }
 
-    /// Where the thread has asked the kernel to move a node that it has not reached, and whether that node is open.
-    pub(super) fn take_doubtful_move(&self, thread: u32, unless_to: Option<&Place>) -> Option<(Place, bool)> {
-        let mut history = self.history.lock();
-        let mut risk = history.risk(thread)?;
-        let lookup = risk.pending_move.take_if(|lookup| Some(&lookup.place) != unless_to)?;
-        history.set_risk(thread, Some(risk));
-        Some((lookup.place, self.nodes.lock().is_open_directory(lookup.node)))
-    }
-
-    /// Where the kernel has a directory, if it could still follow a move.
-    pub(super) fn place_to_follow_from(&self, node: INodeNo) -> Option<Place> {
-        self.nodes.lock().place_to_follow_from(node).cloned()
-    }
-
-    /// Whether the thread, if it is in a rename, may have taken that call's locks.
-    pub(super) fn is_past_target(&self, thread: u32) -> bool {
-        self.history.lock().is_past_target(thread)
+    /// Notes that the thread's call must not meet `ESTALE` again.
+    pub(super) async fn note_risk(&self, thread: u32) {
+        let call = Syscall::of(thread, &self.client).await;
+        self.history.lock().set_risk(thread, Some(Risk { call, at: Instant::now() }));
     }
 
     /// Notes that the thread's next request must have the kernel follow this directory.
-    pub(super) fn follow_next(&self, thread: u32, node: INodeNo, from: &Place) {
-        self.history.lock().follow_next(thread, node, from);
-    }
-
-    pub(super) fn take_to_follow(&self, thread: u32) -> Option<(INodeNo, Place)> {
-        self.history.lock().take_to_follow(thread)
+    pub(super) fn follow_next(&self, thread: u32, node: INodeNo) {
+        self.history.lock().follow_next(thread, DueMove { node, found: None });
     }
 
     /// The error for a lookup, such that an outage detaches no mount.
@@ -163,40 +161,14 @@ impl KernelTree {
         }
     }
 
-    /// Notes that the refresher has tried to move a directory's node away from this place.
-    pub(super) fn note_tried(&self, node: INodeNo, from: &Place) {
-        self.nodes.lock().note_tried(node, from);
-    }
-
     /// The directory's node that the kernel may have under this name.
     pub(crate) fn directory_at(&self, place: &Place) -> Option<INodeNo> {
         self.nodes.lock().directory_at(place)
     }
 
-    /// Notes that the kernel is about to drop whatever directory it has under this name.
-    pub(super) fn note_dropped(&self, place: &Place) {
-        self.nodes.lock().note_dropped(place);
-    }
-
-    /// The name under which the kernel last had a directory.
-    pub(super) fn last_name(&self, dir: InodeId) -> Option<Name> {
-        self.nodes.lock().path_up(INodeNo(dir.0)).next().map(|(_, place)| place.name.clone())
-    }
-
     /// A name that a file has had, if a database's journal or shared memory could have that name.
     pub(crate) fn database_name(&self, node: INodeNo) -> Option<Place> {
         self.nodes.lock().database_name(node).cloned()
-    }
-
-    /// Lets the thread's next lookup ask for a move, although an earlier one has failed.
-    pub(super) fn allow_moves(&self, thread: u32) {
-        self.history.lock().set_risk(thread, None);
-    }
-
-    /// Notes that a thread has reached a node. This must be called in the order of the kernel's requests.
-    pub(crate) fn note_use(&self, thread: u32, node: INodeNo) {
-        let moved = self.history.lock().take_move(thread, node);
-        moved.into_iter().for_each(|lookup| self.nodes.lock().confirm_move(lookup));
     }
 
     /// The node for a name that a request has made, or has lost a race to make.
@@ -226,12 +198,10 @@ impl KernelTree {
 
     /// Notes a thread's `GETATTR`. This must be called in the order of the kernel's requests.
     pub(crate) fn note_getattr(&self, thread: u32, node: INodeNo) {
-        self.history.lock().note_getattr(thread, node);
-    }
-
-    /// Whether a thread has sent a `GETATTR` since then, and so has finished with any earlier answer.
-    pub(super) fn has_checked_since(&self, thread: u32, time: Instant) -> bool {
-        self.history.lock().has_checked_since(thread, time)
+        let reached = self.history.lock().note_getattr(thread, node);
+        if let Some(place) = reached {
+            self.nodes.lock().note_reached(node, &place);
+        }
     }
 
     /// Does nothing for a directory.
@@ -262,7 +232,7 @@ impl KernelTree {
         thread: u32,
         remove: impl FnOnce(Option<InodeId>) -> F,
     ) -> Result<()> {
-        let victim = self.in_hand(thread, place);
+        let victim = self.history.lock().found_at(thread, place);
         self.change_names(victim.as_ref(), &[], thread, remove).await?;
         victim.into_iter().for_each(|victim| self.nodes.lock().note_removal(victim.node));
         Ok(())
@@ -276,7 +246,7 @@ impl KernelTree {
         thread: u32,
         rename: impl FnOnce(Option<InodeId>) -> F,
     ) -> Result<Vec<InodeId>> {
-        let names = [from, to].map(|place| self.in_hand(thread, place));
+        let names = [from, to].map(|place| self.history.lock().found_at(thread, place));
         self.change_names(names[1].as_ref().filter(|_| how == Rename::Replace), &names, thread, rename)
             .await?;
         let moved = names[..if how == Rename::Exchange { 2 } else { 1 }].iter().flatten();
@@ -289,11 +259,6 @@ impl KernelTree {
             None => {}
         }
         Ok(moved)
-    }
-
-    fn in_hand(&self, thread: u32, place: &Place) -> Option<Lookup> {
-        let found = self.history.lock().found_at(thread, place);
-        found.inspect(|lookup| self.note_use(thread, lookup.node))
     }
 
     /// Runs a change of names, and answers `ESTALE` where the kernel would misread the true answer:
@@ -314,7 +279,7 @@ impl KernelTree {
         let is_repeat = self.is_repeat(thread).await;
         self.history.lock().end_call(thread);
         let result = match victim {
-            Some(victim) => self.remove_victim(victim, thread, is_repeat, change).await,
+            Some(victim) => self.remove_victim(victim, is_repeat, change).await,
             None => change(None).await,
         };
         match result {
@@ -323,15 +288,13 @@ impl KernelTree {
             Err(Error::Gone(_)) => {}
             result => return Ok(result?),
         }
-        let call = Syscall::of(thread, &self.client).await;
-        self.history.lock().set_risk(thread, Some(Risk { call, at: Instant::now(), pending_move: None }));
+        self.note_risk(thread).await;
         Err(Errno::ESTALE.into())
     }
 
     async fn remove_victim<F: Future<Output = sixfold_fs::Result<()>>>(
         &self,
         &Lookup { node, inode, links, .. }: &Lookup,
-        thread: u32,
         is_repeat: bool,
         change: impl FnOnce(Option<InodeId>) -> F,
     ) -> sixfold_fs::Result<()> {
@@ -339,9 +302,16 @@ impl KernelTree {
         let is_open = self.nodes.lock().is_open_directory(node);
         let must_spare =
             is_open || inode.is_directory() && is_shared && (!is_repeat || self.is_worked_in(node).await);
-        self.with_link_count(node, |count| count.begin_unlink(thread, links));
+        let is_awaited = self.with_link_count(node, |count| count.begin_unlink(links));
         let result = change(must_spare.then_some(inode)).await;
-        self.with_link_count(node, LinkCount::answer_remover);
+        if is_awaited == Some(true) {
+            // The remover has the file's lock until it has subtracted the link.
+            let (kernel, nodes) = (self.kernel.clone(), self.nodes.clone());
+            self.client.spawn(async move {
+                kernel.barrier(node).await;
+                nodes.lock().link_count(node).map(LinkCount::note_subtracted);
+            });
+        }
         result
     }
 
@@ -387,8 +357,8 @@ impl KernelTree {
     /// names at one moment. The kernel would refuse by itself for `RENAME_NOREPLACE`, and if just one of the two is a
     /// directory, although the target may have come only after the source went.
     ///
-    /// The kernel would drop a name that it has, so one that is in use is never hidden. Such a target was there before the source
-    /// was looked up, so the refusal is wrong only if the target left and came back.
+    /// The kernel would drop a name that it has, so one that is in use is never hidden. The refusal is right if that
+    /// target has been there since before the source was looked up. If it may have left, the call starts again.
     async fn may_hide_target(
         &self,
         source: &Lookup,
@@ -404,7 +374,21 @@ impl KernelTree {
         if !would_refuse || source.inode == target {
             return Ok(would_refuse);
         }
-        Ok(!self.leads_to(&source.place, source.inode).await? && !self.is_in_use(target, place).await)
+        if self.leads_to(&source.place, source.inode).await? {
+            return Ok(false);
+        }
+        if !self.is_in_use(target, place).await {
+            return Ok(true);
+        }
+        let ctime = self.client.stat(target).await?.ctime;
+        if self.nodes.lock().has_stayed(target, ctime, source.began) {
+            return Ok(false);
+        }
+        if !*SPARES_MOUNTS || self.is_repeat(thread).await {
+            return Err(Errno::EINTR.into());
+        }
+        self.note_risk(thread).await;
+        Err(Errno::ESTALE.into())
     }
 
     /// Whether it would do harm if the kernel dropped this name of an inode.
@@ -437,7 +421,7 @@ impl KernelTree {
                 if !self.has_mount_at(&path[top].1).await {
                     return Ok(Some(path[top].0));
                 }
-                self.follow_next(thread, *node, place);
+                self.follow_next(thread, *node);
                 return Err(Errno::EINTR.into());
             }
         }
@@ -453,18 +437,18 @@ impl KernelTree {
 
     /// Whether a program is seen to have this directory for its working directory.
     pub(super) async fn is_worked_in(&self, node: INodeNo) -> bool {
-        let dirs = self.search(working_directories::on).await.unwrap_or_default();
+        let dirs = self.search(searches::working_directories).await.unwrap_or_default();
         dirs.into_iter().any(|dir| self.inode(dir) == self.inode(node))
     }
 
     /// Whether something may be mounted at or beneath this name.
     pub(super) async fn has_mount_at(&self, place: &Place) -> bool {
         let path = self.nodes.lock().path_to(place).unwrap_or(b"/".into());
-        self.search(move |device| submounts::exist_at(device, &path)).await == Some(true)
+        self.search(move |device| searches::exist_at(device, &path)).await == Some(true)
     }
 
     async fn has_submounts(&self) -> bool {
-        self.search(|device| submounts::exist_at(device, b"/")).await == Some(true)
+        self.search(|device| searches::exist_at(device, b"/")).await == Some(true)
     }
 
     /// Runs a search of every process in `/proc`. That takes long, and one of them may be waiting for the mount.

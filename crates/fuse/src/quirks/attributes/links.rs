@@ -1,10 +1,8 @@
 //! Keeps the kernel's copy of a [link count](super::super::link_count) from falling too low, since `link` refuses by it.
 
 use fuser::INodeNo;
-use sixfold_protocol::timing::THREAD_POLL;
 
 use super::{Goal, Mount, Syscall};
-use crate::quirks::waking::{Progress, Waking};
 
 impl Mount {
     /// Makes the kernel count every link of the file that the thread has found last, if the thread's call depends on that.
@@ -22,18 +20,10 @@ impl Mount {
         }
     }
 
-    /// Must come before a reply with this count. The remover needs no such reply, so the wait needs no limit.
+    /// Must come before a reply with this count, which may already lack a link that the kernel will subtract.
     pub(super) async fn wait_for_remover(&self, node: INodeNo, links: u32) {
-        let mut waking = Waking::default();
-        while let Some(remover) = self.tree.with_link_count(node, |count| count.remover_of(links)).flatten() {
-            if let Some(answered_at) = remover.answered_at
-                && (self.tree.has_checked_since(remover.thread, answered_at)
-                    || self.proc.progress(remover.thread, &mut waking).await != Progress::Runnable)
-            {
-                self.tree.with_link_count(node, |count| count.note_finished(remover));
-                return;
-            }
-            self.client.sleep(THREAD_POLL).await;
+        if links > 0 && self.tree.with_link_count(node, |count| count.is_about_to_fall()) == Some(true) {
+            self.kernel.void_replies(node).await;
         }
     }
 }

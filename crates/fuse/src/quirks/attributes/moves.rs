@@ -24,24 +24,39 @@ use crate::kernel::SPARES_MOUNTS;
 use crate::ops::Place;
 
 impl Mount {
-    /// Holds a thread back, if it has asked the kernel to move a directory's node and has not been seen to reach that
-    /// node, until the refresher has made the move. The thread's repeat of its call then needs no alias.
-    ///
-    /// `looking_up` is the name that the thread is asking for. The refresher would wait for that name in the kernel.
-    pub(crate) async fn ensure_move(&self, thread: u32, looking_up: Option<&Place>) {
-        if self.kernel.is_own_thread(thread) {
-            return self.tree.allow_moves(thread);
+    /// Makes a move that had to wait for the answer to the thread's last lookup. Must come before its next
+    /// request is served, which is a `GETATTR` of `node`, or is `looking_up` a name in it.
+    pub(crate) async fn ensure_move(
+        &self,
+        thread: u32,
+        node: INodeNo,
+        looking_up: Option<&Place>,
+    ) -> failure::Result<()> {
+        let Some(due) = self.tree.history.lock().take_to_follow(thread, looking_up) else { return Ok(()) };
+        let Some(found) = due.found else {
+            self.follow(due.node).await;
+            return Ok(());
+        };
+        let uses_stand_in = found.node == node && node != due.node;
+        if uses_stand_in || self.nodes.lock().node_to_move(found.inode, &found.place).is_some() {
+            let is_open = self.nodes.lock().is_open_directory(due.node);
+            self.walk_to(found.inode, if is_open { FOLLOW_OPEN_MAX } else { FOLLOW_MAX }).await;
+            if uses_stand_in || found.node == due.node {
+                self.tree.note_risk(thread).await;
+            }
         }
-        self.follow_if_due(thread).await;
-        if let Some((place, is_open)) = self.tree.take_doubtful_move(thread, looking_up) {
-            let limit = if is_open { FOLLOW_OPEN_MAX } else { FOLLOW_MAX };
-            self.refresh_within(limit, place.dir, place.node, Goal::Child(place.name)).await;
-        }
+        // The kernel then walks the path again.
+        if uses_stand_in { Err(Errno::ESTALE.into()) } else { Ok(()) }
+    }
+
+    /// Where the kernel has a directory, if it could still follow a move.
+    fn place_to_follow_from(&self, node: INodeNo) -> Option<Place> {
+        self.nodes.lock().place_to_follow_from(node).cloned()
     }
 
     /// Must come before the reply to a directory's `GETATTR`. `parent` is its present parent, if that has been read.
     pub(super) async fn ensure_parent(&self, node: INodeNo, parent: Option<InodeId>, thread: u32) {
-        let Some(place) = self.tree.place_to_follow_from(node) else { return };
+        let Some(place) = self.place_to_follow_from(node) else { return };
         if parent == Some(place.dir) || self.kernel.is_own_thread(thread) {
             return;
         }
@@ -51,10 +66,10 @@ impl Mount {
             return;
         }
         // A rename takes the locks that a move needs only after its walks. Any other call has locked at most this directory.
-        if self.tree.is_past_target(thread) {
+        if self.tree.history.lock().is_past_target(thread) {
             self.walk_to(dir, FOLLOW_MAX).await;
         } else {
-            self.follow(node, &place).await;
+            self.follow(node).await;
         }
     }
 
@@ -70,7 +85,7 @@ impl Mount {
     ///
     /// A rename here may hold the lock that the move needs, and be waiting for that very machine. The move is then left to finish by itself.
     pub(super) async fn follow_if_moved(self: &Arc<Self>, dir: InodeId, node: INodeNo) {
-        let Some(place) = self.tree.place_to_follow_from(node) else { return };
+        let Some(place) = self.place_to_follow_from(node) else { return };
         let (this, began, (finish, mut finished)) = (self.clone(), Instant::now(), oneshot::channel::<()>());
         self.client.spawn(async move {
             if this.in_time(this.tree.leads_to(&place, dir)).await == Some(false) {
@@ -82,13 +97,6 @@ impl Mount {
             && began.elapsed() < FOLLOW_NOTICE_MAX
             && self.moves_being_announced.load(Ordering::Relaxed) == 0
         {}
-    }
-
-    /// Makes a move that had to wait for the reply to the thread's last request.
-    pub(super) async fn follow_if_due(&self, thread: u32) {
-        if let Some((node, from)) = self.tree.take_to_follow(thread) {
-            self.follow(node, &from).await;
-        }
     }
 
     /// Must come before a lookup is answered with `found`. If the kernel has another directory there, it drops that one. So a directory
@@ -114,21 +122,22 @@ impl Mount {
             self.walk_to(dir, FOLLOW_OPEN_MAX).await;
             let has_left = self.tree.directory_at(place) != Some(node);
             if !has_left {
-                self.tree.follow_next(thread, node, place);
+                self.tree.follow_next(thread, node);
             }
             return if has_left && *SPARES_MOUNTS { Ok(()) } else { Err(Errno::EINTR.into()) };
         }
         if is_alive && self.tree.is_worked_in(node).await {
-            self.tree.follow_next(thread, node, place);
+            self.tree.follow_next(thread, node);
         }
-        self.tree.note_dropped(place);
+        self.nodes.lock().note_dropped(place);
         Ok(())
     }
 
     /// Each move gets one try, so that a directory which cannot be followed does not hold up call after call.
-    async fn follow(&self, node: INodeNo, from: &Place) {
+    async fn follow(&self, node: INodeNo) {
+        let Some(from) = self.place_to_follow_from(node) else { return };
         self.walk_to(self.tree.inode(node), FOLLOW_OPEN_MAX).await;
-        self.tree.note_tried(node, from);
+        self.nodes.lock().note_tried(node, &from);
     }
 
     async fn walk_to(&self, dir: InodeId, limit: Duration) {
@@ -152,7 +161,8 @@ impl Mount {
 
     /// A directory does not record its name. It usually keeps it in a move, and otherwise its parent must be listed.
     async fn name_in(&self, parent: InodeId, dir: InodeId) -> Result<Name> {
-        if let Some(name) = self.tree.last_name(dir)
+        let last_name = self.nodes.lock().path_up(INodeNo(dir.0)).next().map(|(_, place)| place.name.clone());
+        if let Some(name) = last_name
             && self.client.entry(parent, &name).await?.is_some_and(|entry| entry.inode == dir)
         {
             return Ok(name);

@@ -214,7 +214,6 @@ fn a_call_that_makes_a_moved_directorys_name_is_told_that_it_exists() {
 }
 
 #[test]
-#[ignore = "known issue: mkdir-estale"]
 fn a_hidden_call_that_makes_a_moved_directorys_name_is_told_that_it_exists() {
     if may_switch_user() {
         let cluster = cluster("mkdir 0 1; touch 0/file 1/file");
@@ -451,7 +450,6 @@ fn a_rename_is_not_refused_for_a_target_that_came_back_after_its_source_had_gone
 }
 
 #[test]
-#[ignore = "known issue: returning-target"]
 fn a_rename_is_not_refused_for_a_mount_point_that_came_back_after_its_source_had_gone() {
     if may_switch_user() {
         race_with_a_target_that_comes_back(Container::start);

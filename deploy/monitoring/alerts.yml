@@ -9,15 +9,18 @@ groups:
         annotations:
           summary: "The server at {{ $labels.instance }} is down. One more failure in its set would stop writes."
           runbook: A dead server
+      - record: set:sixfold_server_working:count
+        expr: count by (set) (sixfold_server_info unless on (instance) sixfold_server_working == 0)
       - alert: SixfoldSetCannotWrite
-        # A set with no server up has no series to count. It shows as six targets more than the other sets explain.
+        # A server that is up does not count if it takes no part, or if its disk hangs. A set with no working server has
+        # no series to count. It shows as six targets more than the other sets explain.
         expr: |
-          count by (set) (sixfold_server_info) < 5
-          or 0 * (count(up{job="sixfold-server"}) / 6 - (count(count by (set) (sixfold_server_info)) or vector(0)) >= 1)
+          set:sixfold_server_working:count < 5
+          or 0 * (count(up{job="sixfold-server"}) / 6 - (count(set:sixfold_server_working:count) or vector(0)) >= 1)
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ with $labels.set }}Set {{ . }}{{ else }}A set{{ end }} has {{ $value }} servers up. Writes need 5, and reads 4."
+          summary: "{{ with $labels.set }}Set {{ . }}{{ else }}A set{{ end }} has {{ $value }} working servers. Writes need 5, and reads 4."
           runbook: A dead server
       - alert: SixfoldSetHasLostData
         expr: sum by (set) (sixfold_server_lost_data * on (instance) group_left (set) sixfold_server_info) >= 2
@@ -26,6 +29,27 @@ groups:
         annotations:
           summary: "{{ $value }} servers of set {{ $labels.set }} have lost data. Two stop writes, and three stop reads."
           runbook: Several servers have lost data
+      - alert: SixfoldSetIsFull
+        expr: min by (set) (sixfold_server_free_bytes * on (instance) group_left (set) sixfold_server_info) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Set {{ $labels.set }} has no room for new data."
+          runbook: A full volume
+      - alert: SixfoldFilesAreDamaged
+        expr: max by (set) (sixfold_server_damaged_inodes * on (instance) group_left (set) sixfold_server_info) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} files of set {{ $labels.set }} are beyond repair."
+          runbook: Several servers have lost data
+      - alert: SixfoldDiskHangs
+        expr: sixfold_server_sync_seconds >= 5
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "A sync at {{ $labels.instance }} has lasted {{ $value | humanizeDuration }}."
+          runbook: A dead disk
       - alert: SixfoldHealingIsSlow
         expr: sixfold_server_in_sync == 0
         for: 30m

@@ -1,19 +1,21 @@
 //! What a node needs to take part in a volume: where the servers are, and a credential.
+//!
+//! A node believes the volume file that its operator gives it. A description from the network is believed for the
+//! authority's signature alone, since whoever shows it may hold a credential that was revoked without this node's knowledge.
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{self, Sender};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, mpsc};
 use std::thread;
 
 use sixfold_protocol::access::{Principal, Role};
 use sixfold_protocol::message::Reply;
 use sixfold_protocol::relay::Signer;
-use sixfold_protocol::{SET_SIZE, ServerId, VolumeId};
+use sixfold_protocol::{ServerId, VolumeId};
 use sixfold_transport::{Channel, Fault, Outgoing, Policy, connect};
 
+use crate::claim::Claim;
 use crate::credential::{is_revoked, principal_named};
-use crate::hearsay::Hearsay;
 use crate::policy::{Packet, is_unsaved_volume};
 use crate::{Credential, CredentialError, Volume, VolumeError};
 
@@ -22,7 +24,8 @@ use crate::{Credential, CredentialError, Volume, VolumeError};
 pub struct Access {
     volume: Volume,
     credential: Credential,
-    hearsay: Arc<Mutex<Hearsay>>,
+    /// Present in a process that runs as a server. All its clones share this.
+    claim: Option<Arc<Claim>>,
     /// Whether this node is a server that has its newest description only in memory. All its clones share this.
     is_unsaved: Arc<AtomicBool>,
 }
@@ -58,7 +61,7 @@ impl Access {
         if volume.is_insecure() {
             credential.allow_cleartext();
         }
-        Ok(Self { volume, credential, hearsay: Arc::default(), is_unsaved: Arc::default() })
+        Ok(Self { volume, credential, claim: None, is_unsaved: Arc::default() })
     }
 
     /// Reads a volume file, and the credential for a role that is kept beside it.
@@ -66,20 +69,19 @@ impl Access {
         Self::new(Volume::load(volume_file)?, Credential::load(&credential_path(volume_file, role))?)
     }
 
-    /// Learns the volume from whichever of these servers first gives a description that is to be believed.
+    /// Learns the volume from whichever of these servers first gives a description that is signed.
     pub fn fetch(addresses: &[String], credential: Credential) -> Result<Self, AccessError> {
         let (sender, answers) = mpsc::channel();
-        inquire(addresses, &credential, sender, true);
-        let (mut hearsay, mut faults) = (Hearsay::default(), String::new());
-        for (address, answer) in answers {
+        for address in addresses {
+            let (address, sender, credential) = (address.clone(), sender.clone(), credential.clone());
+            thread::spawn(move || drop(sender.send((inquire(&address, &credential), address))));
+        }
+        drop(sender);
+        let mut faults = String::new();
+        for (answer, address) in answers {
             let fault = match answer {
-                Ok((server, volume)) if hearsay.confirms(server, &volume) => {
-                    return Ok(Self {
-                        volume,
-                        credential,
-                        hearsay: Arc::default(),
-                        is_unsaved: Arc::default(),
-                    });
+                Ok(volume) if volume.is_signed() => {
+                    return Ok(Self { volume, credential, claim: None, is_unsaved: Arc::default() });
                 }
                 Ok(_) => "its description is not signed; `sixfold volume show` hands out one that is".into(),
                 Err(fault) => fault.to_string(),
@@ -91,8 +93,29 @@ impl Access {
 
     /// The same credential, with another description of the volume.
     pub fn with_volume(&self, volume: Volume) -> Self {
-        let (hearsay, is_unsaved) = (self.hearsay.clone(), self.is_unsaved.clone());
-        Self { volume, credential: self.credential.clone(), hearsay, is_unsaved }
+        let (claim, is_unsaved) = (self.claim.clone(), self.is_unsaved.clone());
+        Self { volume, credential: self.credential.clone(), claim, is_unsaved }
+    }
+
+    /// For a process that is to run as a server. It opens no session until another server has called it, which shows
+    /// that it is at its address, and is no copy that runs elsewhere.
+    pub fn claiming_address(&self) -> Self {
+        Self { claim: Some(Arc::default()), ..self.clone() }
+    }
+
+    pub(crate) fn claim(&self) -> Option<&Claim> {
+        self.claim.as_deref()
+    }
+
+    /// Whether a process answers as `server`, at that server's address.
+    pub fn answers(&self, server: ServerId) -> bool {
+        self.knock(server).is_ok()
+    }
+
+    /// Connects to a server, and blocks until it has proved to be that very server.
+    pub(crate) fn knock(&self, server: ServerId) -> Result<Channel, Fault> {
+        let channel = connect(self.address(server).ok_or(Fault::NoSuchServer)?, self.endpoint())?;
+        self.authorize(channel.peer(), Some(server)).map(|()| channel)
     }
 
     /// Notes whether a server has its newest description on disk. It says so whenever it shows the description.
@@ -104,26 +127,21 @@ impl Access {
         self.is_unsaved.load(Ordering::SeqCst)
     }
 
-    /// What to go by after a peer has shown a description, if that is a later one and is to be [believed](crate::hearsay).
+    /// What to go by after a peer has shown a description, if that is a later one and is signed.
     ///
-    /// A server counts on its peers to tell it of revocations. So it does not go on with one whose revocations it cannot
-    /// confirm yet, or that peer's greeting would pass for proof that there are none.
+    /// A server counts on its peers to tell it of revocations. So it does not go on with one that has further revocations
+    /// from before there were signatures, or that peer's greeting would pass for proof that there are none.
     pub(crate) fn hear(&self, peer: Role, volume: Volume) -> Result<Option<Self>, Fault> {
-        if !volume.supersedes(&self.volume) {
+        let is_among_servers = matches!(peer, Role::Server(_)) && self.own_id().is_some();
+        let has_further_revocations = is_among_servers && !self.volume.keeps_revocations_of(&volume);
+        if !volume.supersedes(&self.volume) && !has_further_revocations {
             return Ok(None);
         }
-        let volume = self.credential.strip_false_signature(volume);
-        let is_believed = match peer {
-            Role::Server(server) if self.volume.signature().is_none() => {
-                let is_confirmed = self.hearsay.lock().is_ok_and(|mut it| it.confirms(server, &volume));
-                if !is_confirmed && self.own_id().is_some() && !self.volume.keeps_revocations_of(&volume) {
-                    return Err(Fault::Unconfirmed);
-                }
-                is_confirmed
-            }
-            _ => volume.signature().is_some(),
-        };
-        Ok(is_believed.then(|| self.with_volume(volume)))
+        match self.credential.verifies(&volume) {
+            true if volume.supersedes(&self.volume) => Ok(Some(self.with_volume(volume))),
+            false if has_further_revocations => Err(Fault::Unconfirmed),
+            _ => Ok(None),
+        }
     }
 
     /// Whether the description shuts this very credential out.
@@ -146,7 +164,7 @@ impl Access {
     }
 
     /// Offers this description to every server, and returns the one that each then holds, or why it did not answer.
-    /// Only those that are [`credible`](crate::credible) may be acted on.
+    /// Only those that are [signed](Volume::is_signed) may be acted on.
     pub fn publish(&self) -> Vec<Result<Volume, String>> {
         thread::scope(|scope| {
             let offers: Vec<_> =
@@ -158,13 +176,14 @@ impl Access {
 
     /// Offers this description to one server, and returns the one that the server then holds.
     pub fn offer(&self, server: ServerId) -> Result<Volume, Fault> {
-        Ok(describe(self.call(server)?, &self.credential, Some(self))?.volume)
+        Ok(describe(self.knock(server)?, &self.credential, Some(self))?.volume)
     }
 
     /// Those of `servers` that have this description on disk, and so will still go by it after a restart.
     pub fn saved_on(&self, servers: &[ServerId]) -> Vec<ServerId> {
         let has_saved = |server| {
-            let shown = self.call(server).and_then(|channel| describe(channel, &self.credential, Some(self)));
+            let shown =
+                self.knock(server).and_then(|channel| describe(channel, &self.credential, Some(self)));
             shown.is_ok_and(|shown| shown.is_saved && shown.volume == self.volume).then_some(server)
         };
         thread::scope(|scope| {
@@ -184,33 +203,22 @@ impl Signer for Access {
         signer.is_some_and(|name| self.authorize(&name, Some(server)).is_ok())
     }
 
+    fn was_signed_by(&self, server: ServerId, statement: &[u8], signature: &[u8]) -> bool {
+        let signer = self.credential.endpoint().signer_of(statement, signature);
+        signer.and_then(|name| principal_named(&name)).is_some_and(|it| it.role == Role::Server(server))
+    }
+
     fn description_version(&self) -> u64 {
         self.volume.version()
     }
 }
 
-/// An address, and which server is there and what it holds.
-type Answer = (String, Result<(ServerId, Volume), Fault>);
-
-/// Asks each address for its description, on a thread of its own. One that is not signed needs witnesses, so the servers
-/// of its first set are asked too, if `may_follow`.
-fn inquire(addresses: &[String], credential: &Credential, answers: Sender<Answer>, may_follow: bool) {
-    for address in addresses {
-        let (address, answers, credential) = (address.clone(), answers.clone(), credential.clone());
-        thread::spawn(move || {
-            let answer = connect(&address, credential.endpoint()).and_then(|channel| {
-                let role = principal_named(channel.peer()).map(|principal| principal.role);
-                let Some(Role::Server(server)) = role else { return Err(Fault::UnknownProtocol) };
-                Ok((server, describe(channel, &credential, None)?.volume))
-            });
-            if let Ok((_, volume)) = &answer
-                && may_follow
-                && volume.signature().is_none()
-            {
-                inquire(&volume.addresses()[..SET_SIZE], &credential, answers.clone(), false);
-            }
-            drop(answers.send((address, answer)));
-        });
+/// Asks whichever server is at an address for its description.
+fn inquire(address: &str, credential: &Credential) -> Result<Volume, Fault> {
+    let channel = connect(address, credential.endpoint())?;
+    match principal_named(channel.peer()) {
+        Some(Principal { role: Role::Server(_), .. }) => Ok(describe(channel, credential, None)?.volume),
+        _ => Err(Fault::UnknownProtocol),
     }
 }
 

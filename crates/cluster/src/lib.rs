@@ -5,9 +5,9 @@
 //! validates every message. A program that uses a volume without mounting it starts from [`Connection`].
 
 mod access;
+mod claim;
 mod connection;
 mod credential;
-mod hearsay;
 mod policy;
 mod release;
 mod volume;
@@ -15,7 +15,6 @@ mod volume;
 pub use access::{Access, AccessError, credential_path};
 pub use connection::{Connection, OpenError, Options, client_config};
 pub use credential::{Authority, Credential, CredentialError};
-pub use hearsay::credible;
 pub use release::{check_spoken_levels, spoken_levels};
 pub use volume::{Volume, VolumeError, replace_file};
 

@@ -13,8 +13,8 @@
 //! 3 = "07b3e1d09a6c4f28"
 //! ```
 //!
-//! Every change raises the version, and is signed by the volume's authority. A node goes by the highest version that it
-//! [believes](crate::hearsay), but never by one that would undo a revocation.
+//! Every change raises the version, and is signed by the volume's authority. A node goes by the highest signed version
+//! that it is shown, but never by one that would undo a revocation.
 
 mod merge;
 
@@ -232,6 +232,11 @@ impl Volume {
     /// A server's one credential, if one has been named since the volume was made.
     pub fn server_credential(&self, server: ServerId) -> Option<CredentialId> {
         self.server_credentials.get(&server).copied()
+    }
+
+    /// Whether it bears a signature. One that is not the authority's is taken off whatever a server shows.
+    pub fn is_signed(&self) -> bool {
+        self.signature.is_some()
     }
 
     pub(crate) fn signature(&self) -> Option<&str> {

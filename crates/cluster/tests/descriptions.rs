@@ -5,6 +5,7 @@ use std::path::Path;
 
 use sixfold_cluster::{Access, Authority, Credential, Volume};
 use sixfold_protocol::access::Role;
+use sixfold_protocol::generation::History;
 use sixfold_protocol::message::Reply;
 use sixfold_protocol::relay::Signer;
 use sixfold_protocol::validate::Validator;
@@ -67,20 +68,16 @@ fn a_signed_description_gives_way_only_to_a_signed_one_that_keeps_its_revocation
 }
 
 #[test]
-fn a_volume_from_before_signatures_takes_the_word_of_three_servers() {
+fn a_volume_from_before_signatures_takes_the_word_of_no_number_of_servers() {
     let authority = Authority::generate(ID);
     let node = Access::new(first_version(), authority.issue_in_memory(Role::Client)).unwrap();
     let next = first_version().with_revoked(CredentialId(7));
     assert!(!believes(&node, 5, &next.with_sets_open()));
-    assert_eq!(
-        [0, 0, 0, 1, 2].map(|server| believes(&node, server, &next)),
-        [false, false, false, false, true]
-    );
+    assert!((0..6).all(|server| !believes(&node, server, &next)));
     assert!(believes(&node, 0, &authority.sign(first_version())));
 }
 
 #[test]
-#[ignore = "known issue: unsigned-description"]
 fn three_stolen_credentials_do_not_keep_a_node_with_an_unsigned_file_from_the_signed_description() {
     let authority = Authority::generate(ID);
     let mut node = Access::new(first_version(), authority.issue_in_memory(Role::Client)).unwrap();
@@ -153,15 +150,10 @@ fn a_read_only_mount_shows_no_description_that_is_larger_than_its_frames_may_be(
 
 /// A copy of the administrator's folder from before a revocation can sign a description that lacks it.
 #[test]
-fn a_signature_undoes_no_revocation_that_three_servers_have_shown() {
+fn a_signature_undoes_no_revocation_of_an_unsigned_file() {
     let authority = Authority::generate(ID);
-    let node = Access::new(first_version(), authority.issue_in_memory(Role::Client)).unwrap();
     let revoking = first_version().with_revoked(CredentialId(7));
-    let Some(Ok(Incoming::Membership(node))) =
-        [0, 1, 2].map(|server| show(&node, server, &revoking)).into_iter().next_back()
-    else {
-        panic!("the node is deaf to a revocation")
-    };
+    let node = Access::new(revoking, authority.issue_in_memory(Role::Client)).unwrap();
     let signed = authority.sign(first_version().with_revoked(CredentialId(8)));
     assert!(!believes(&node, 3, &signed), "a revoked credential is good again");
 }
@@ -169,12 +161,14 @@ fn a_signature_undoes_no_revocation_that_three_servers_have_shown() {
 /// Two such peers and one that has missed the revocation would otherwise be the three that a new disk waits for.
 #[test]
 fn a_server_counts_on_no_peer_whose_unsigned_revocations_it_cannot_confirm() {
-    let credential = Authority::generate(ID).issue_in_memory(Role::Server(ServerId(5)));
-    let node = Access::new(first_version(), credential).unwrap();
+    let authority = Authority::generate(ID);
     let next = first_version().with_revoked(CredentialId(7));
-    assert!(show(&node, 4, &first_version().with_sets_open()).is_ok());
-    assert!([0, 1].into_iter().all(|server| show(&node, server, &next).is_err()));
-    assert!(believes(&node, 2, &next));
+    for own in [first_version(), authority.sign(first_version())] {
+        let node = Access::new(own, authority.issue_in_memory(Role::Server(ServerId(5)))).unwrap();
+        assert!(show(&node, 4, &first_version().with_sets_open()).is_ok());
+        assert!((0..5).all(|server| show(&node, server, &next).is_err()));
+        assert!(believes(&node, 2, &authority.sign(next.clone())));
+    }
 }
 
 #[test]
@@ -213,4 +207,16 @@ fn a_signature_counts_only_from_the_named_server_and_only_until_that_is_revoked(
     }
     let informed = asker.with_volume(first_version().with_revoked(source.principal().credential));
     assert!(!informed.is_signed_by(server, b"said", &signature));
+    assert!(informed.was_signed_by(server, b"said", &signature));
+    assert!(!informed.was_signed_by(ServerId(2), b"said", &signature));
+}
+
+#[test]
+fn the_longest_signature_fits_in_a_history() {
+    let (authority, mut next) = (
+        Authority::generate(ID),
+        edited(&first_version(), "version = 1", &format!("version = {}", i64::MAX)),
+    );
+    let credential = load("credential", &authority.appoint(ServerId(u16::MAX), &mut next), Credential::load);
+    assert!(Access::new(next, credential.unwrap()).unwrap().sign(b"").len() <= History::SIGNATURE_BYTES_MAX);
 }

@@ -3,11 +3,12 @@
 use sixfold_protocol::histogram::Histogram;
 
 /// Declares a `Stats` of counters that can be added up, with one more field that has a `merge` method.
+/// Each counter's comment is its help on the metrics page.
 #[macro_export]
 macro_rules! counts {
     ($(#[$meta:meta])* $more:ident: $type:ty; $($(#[$doc:meta])* $name:ident,)*) => {
         /// Counts since the client started.
-        #[derive(Clone, Debug, Default, serde::Serialize)]
+        #[derive(Clone, Debug, Default, serde::Serialize, documented::DocumentedFields)]
         pub struct Stats {
             $(#[$meta])* pub $more: $type,
             $($(#[$doc])* pub $name: u64,)*

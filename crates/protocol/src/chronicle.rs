@@ -7,7 +7,7 @@
 use serde::Deserialize;
 
 use crate::generation::Loss;
-use crate::{BootId, SET_SIZE};
+use crate::{BootId, SET_SIZE, ServerId};
 
 /// One store's time from a start of its server, or from the discovery of a loss, until the next of either.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -69,6 +69,21 @@ impl Chronicle {
         stints.drain(..stints.len().saturating_sub(Self::STINTS_MAX));
     }
 
+    /// What a server signs of its own stints. Signatures outlive releases, so this is neither the disk's layout nor the wire's.
+    pub fn statement(&self, server: ServerId) -> Vec<u8> {
+        let mut text = format!("sixfold stints of server {server}");
+        for Stint { number, boot, resumed_at, started_at, loss, has_voted, caught_up } in
+            &self.stints[server.slot()]
+        {
+            let loss = loss.map_or(0, |loss| loss as u8 + 1);
+            text += &format!("\n{number} {} {resumed_at} {started_at} {loss} {has_voted}", boot.0);
+            for latest in caught_up.iter().flatten() {
+                text += &format!(" {latest}");
+            }
+        }
+        text.into_bytes()
+    }
+
     /// Whether, in some slot, this no longer reaches back to anything that `other` has.
     pub fn has_outgrown(&self, other: &Self) -> bool {
         self.stints
@@ -84,5 +99,33 @@ impl Chronicle {
             Some((last.number, last.caught_up.is_some(), last.loss.is_some(), last.has_voted))
         };
         progress(self) > progress(other)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Every signature that a server has on disk would fail its check if this changed.
+    #[test]
+    fn the_signed_statement_is_as_it_always_was() {
+        let (mut chronicle, loss, caught_up) =
+            (Chronicle::default(), Some(Loss::Rejected), Some([9; SET_SIZE]));
+        chronicle.note(
+            1,
+            Stint {
+                number: 1,
+                boot: BootId(2),
+                resumed_at: 3,
+                started_at: 4,
+                loss,
+                has_voted: true,
+                caught_up,
+            },
+        );
+        assert_eq!(
+            chronicle.statement(ServerId(7)),
+            b"sixfold stints of server 7\n1 2 3 4 5 true 9 9 9 9 9 9"
+        );
     }
 }

@@ -6,10 +6,12 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::chronicle::Chronicle;
-use crate::{BootId, SET_SIZE};
+use crate::relay::Signer;
+use crate::{BootId, SET_SIZE, ServerId};
 
 /// One moment in the life of a store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -40,11 +42,36 @@ pub struct History {
     pub runs: Vec<Generation>,
     /// Runs that ended at or before this number are no longer listed.
     pub unlisted_through: u64,
+    /// Its server's signature, in a greeting and in a peer's memory of that greeting.
+    pub signature: Option<Bytes>,
 }
 
 impl History {
     /// The most runs that are listed. The six histories of a superblock must fit in its slot on disk.
     pub const RUNS_MAX: usize = 16;
+
+    /// The longest signature. It has its server's certificate in it.
+    pub const SIGNATURE_BYTES_MAX: usize = 768;
+
+    /// The same history, with the signature of `server`, whose key `signer` has.
+    pub fn signed(&self, server: ServerId, signer: &dyn Signer) -> Self {
+        Self { signature: Some(signer.sign(&self.statement(server)).into()), ..self.clone() }
+    }
+
+    /// Whether `server` has said that its store had this history. It may have been given another credential since.
+    pub fn is_signed_by(&self, server: ServerId, signer: &dyn Signer) -> bool {
+        self.signature.as_ref().is_some_and(|it| signer.was_signed_by(server, &self.statement(server), it))
+    }
+
+    /// Signatures outlive releases, so this is neither the disk's layout nor the wire's.
+    fn statement(&self, server: ServerId) -> Vec<u8> {
+        let mut text = format!("sixfold history of server {server} after {}", self.unlisted_through);
+        for Generation { rebuilds, boot, number, ended_at } in &self.runs {
+            let end = ended_at.map_or("running".into(), |batch| batch.to_string());
+            text += &format!("\n{rebuilds} {} {number} {end}", boot.0);
+        }
+        text.into_bytes()
+    }
 
     /// The newest generation, unless the store has never changed.
     pub fn latest(&self) -> Option<Generation> {
@@ -161,6 +188,8 @@ pub struct Superblock {
     pub matched_runs: [Option<BootId>; SET_SIZE],
     /// All that the store has heard of its set's restarts and repairs.
     pub chronicle: Arc<Chronicle>,
+    /// By slot, that server's signature of its stints in the chronicle.
+    pub stint_signatures: [Option<Bytes>; SET_SIZE],
 }
 
 /// An anti-entropy pass that has finished. The store then had all that its peers had, whatever it had lost before.
@@ -179,6 +208,8 @@ pub struct Greeting {
     pub boot: BootId,
     /// Whether it grants locks and accepts log entries.
     pub votes: bool,
+    /// How far its write-ahead log has come, as in [`Synced`].
+    pub batches: u64,
     /// Its history is one that it has synced, so that a power cut cannot make it look old.
     pub superblock: Superblock,
 }
@@ -232,6 +263,16 @@ mod tests {
         assert!(!copy.includes(remembered));
         assert!(!after(&copy, 3, 100).includes(remembered));
         assert!(!History::default().includes(remembered));
+    }
+
+    /// Every memory that a server has on disk would fail its check if this changed.
+    #[test]
+    fn the_signed_statement_is_as_it_always_was() {
+        let history = after(&ended(&after(&History::default(), 1, 3), 10), 2, 1);
+        assert_eq!(
+            history.statement(ServerId(7)),
+            b"sixfold history of server 7 after 0\n0 1 3 10\n0 2 4 running"
+        );
     }
 
     fn ended(history: &History, wal_batch: u64) -> History {

@@ -217,6 +217,27 @@ impl Health {
             && !self.disk_hangs()
     }
 
+    /// Whether it can be one of the five that a write needs, if it has room.
+    pub fn counts_for_writes(&self) -> bool {
+        self.participation == Participation::Voting && !self.disk_hangs()
+    }
+
+    /// Whether it can be one of the four that any read needs. A store that is being rebuilt votes only on the inodes
+    /// that it has repaired, and it takes four others to repair one.
+    pub fn counts_for_reads(&self) -> bool {
+        self.counts_for_writes() && self.loss.is_none()
+    }
+
+    /// Whether its disk has no room for new data.
+    pub fn is_full(&self) -> bool {
+        self.space.free_bytes == 0 && self.space.total_bytes > 0
+    }
+
+    /// How many inodes are ruined, disputed or unrepairable.
+    pub fn count_beyond_repair(&self) -> u64 {
+        self.unrepairable.saturating_add(self.disputed).saturating_add(self.ruined)
+    }
+
     /// Whether its disk has stopped. The server still answers, but can accept no write.
     pub fn disk_hangs(&self) -> bool {
         self.sync_seconds >= HANGS_AFTER.as_secs()

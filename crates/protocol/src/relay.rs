@@ -79,6 +79,9 @@ pub trait Signer: Debug + Send + Sync {
     /// Whether `server` has made this signature, with a credential that is still good.
     fn is_signed_by(&self, server: ServerId, statement: &[u8], signature: &[u8]) -> bool;
 
+    /// Whether `server` has made this signature, with any credential that it has ever had.
+    fn was_signed_by(&self, server: ServerId, statement: &[u8], signature: &[u8]) -> bool;
+
     /// The version of the volume's description by which this server tells good credentials from revoked ones.
     fn description_version(&self) -> u64;
 }

@@ -204,6 +204,7 @@ mod tests {
                 |peer| if peer < put_back && slot >= put_back { stand_in } else { right }.clone();
             let (loss, peers) = ((slot < put_back).then_some(loss), std::array::from_fn(remembered));
             Greeting {
+                batches: 0,
                 boot: BootId(9),
                 votes: false,
                 superblock: Superblock { loss, history: right.clone(), peers, ..Superblock::default() },

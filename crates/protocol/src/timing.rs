@@ -282,9 +282,11 @@ pub const REPLICA_IDLE_TICK: Duration = millis(100);
 pub const ADVANCE_EVERY: Duration = millis(250);
 /// How often a server greets each peer.
 pub const GREET_EVERY: Duration = secs(2);
-/// A server that has heard too few peers for this long may have missed a revocation, and serves nobody. Mounts may
-/// still reach it, so this outlasts the reboot of a switch.
-pub const REVOCATIONS_KNOWN_FOR: Duration = secs(300);
+/// A server that has heard too few peers for this long may have missed a revocation, and serves nobody. Each answer
+/// counts from when it was asked for.
+pub const REVOCATIONS_KNOWN_FOR: Duration = secs(8);
+/// So this long after four servers of a set have a revocation, the other two serve that credential no more.
+pub const REVOKED_WITHIN: Duration = outlasting(REVOCATIONS_KNOWN_FOR);
 /// The pause after a greeting that failed.
 pub const GREET_AGAIN_AFTER: Duration = millis(100);
 /// Long enough for an unlink to be resolved and its file collected as an orphan, or for the news that a log entry is

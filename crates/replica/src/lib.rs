@@ -78,7 +78,7 @@ pub struct Config {
 }
 
 /// Counts since the server started.
-#[derive(Clone, Debug, Default, serde::Serialize)]
+#[derive(Clone, Debug, Default, serde::Serialize, documented::DocumentedFields)]
 pub struct Stats {
     /// Locks granted.
     pub grants: u64,
@@ -98,7 +98,7 @@ pub struct Stats {
     pub entries_learned: u64,
     /// Inodes copied from the other servers.
     pub repaired_inodes: u64,
-    /// Bytes copied for those inodes.
+    /// Bytes copied from the other servers.
     pub repaired_bytes: u64,
     /// Repairs that ended by learning the log entries that had arrived meanwhile.
     pub repairs_bridged: u64,
@@ -172,9 +172,9 @@ impl ReplicaServer {
         self.node.lock().handle_stage(stage);
     }
 
-    /// Notes what a peer's ticket clock showed in a pong.
-    pub fn handle_ticket(&mut self, peer: ServerId, ticket: Ticket) {
-        self.node.lock().handle_ticket(peer, ticket);
+    /// Notes that a peer has answered the ping that was `sent` then, and what its ticket clock showed.
+    pub fn handle_pong(&mut self, peer: ServerId, sent: Instant, ticket: Ticket) {
+        self.node.lock().handle_pong(peer, sent, ticket);
     }
 
     /// Notes how long this server's own pings to its set have lately been queued, for its pongs to pass on.
@@ -235,6 +235,11 @@ impl ReplicaServer {
     /// Its state, as `sixfold status` shows it.
     pub fn health(&self) -> Health {
         self.node.lock().health()
+    }
+
+    /// Starts a sync, unless one was asked for lately, so that its health will show a hung disk even while nobody writes.
+    pub fn test_disk(&mut self) {
+        self.node.lock().test_disk();
     }
 
     /// What it keeps for its clients.

@@ -35,7 +35,7 @@ use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::{InodeReply, InodeRequest, Reply, Request};
 use sixfold_protocol::query::Health;
 use sixfold_protocol::relay::Signer;
-use sixfold_protocol::timing::{REPLICA_IDLE_TICK, REPLICA_TICK};
+use sixfold_protocol::timing::{HANGS_AFTER, REPLICA_IDLE_TICK, REPLICA_TICK};
 use sixfold_protocol::{Clock, InodeId, Instant, ServerId, Ticket};
 use sixfold_store::{Store, StoreError};
 
@@ -61,6 +61,8 @@ pub(crate) struct ServerState {
     clock: Arc<dyn Clock>,
     now: Instant,
     ticked_at: Instant,
+    /// The disk is not tested again before then.
+    disk_tested_until: Instant,
     store: Store,
     peering: Peering,
     /// What clients were last told.
@@ -92,6 +94,7 @@ impl ServerState {
             clock,
             now,
             ticked_at: now,
+            disk_tested_until: now,
             lineage: peering.lineage(&store),
             told: Told::default(),
             peering,
@@ -325,9 +328,9 @@ impl ServerState {
         self.shard.handle_done(&mut context!(self), done)
     }
 
-    pub(crate) fn handle_ticket(&mut self, server: ServerId, ticket: Ticket) {
+    pub(crate) fn handle_pong(&mut self, server: ServerId, sent: Instant, ticket: Ticket) {
         self.now = self.clock.now();
-        self.peering.note_heard(server, self.now);
+        self.peering.note_heard(server, sent.min(self.now));
         if server.set() == self.peering.id().set() {
             self.shard.locks.follow_ticket_clock(ticket, self.now);
         }
@@ -358,6 +361,14 @@ impl ServerState {
         self.shard.review_damage(&mut context!(self));
         let sync_age = self.shard.jobs.any_sync_age(self.now);
         operator::health(&context!(self), &self.shard.backlog, sync_age)
+    }
+
+    pub(crate) fn test_disk(&mut self) {
+        if self.now >= self.disk_tested_until {
+            self.disk_tested_until = self.now + HANGS_AFTER;
+            let proven = self.shard.backlog.finished_pass();
+            operator::probe_disk(&mut self.shard.backlog, &mut self.store, proven);
+        }
     }
 
     pub(crate) fn footprint(&self) -> Footprint {

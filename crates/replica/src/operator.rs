@@ -49,11 +49,16 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Hea
 /// In an idle set a pass writes nothing, and would finish on a disk that hangs. So this one counts only after a sync.
 pub(crate) fn request_pass(backlog: &mut Backlog, store: &mut Store) -> Answer {
     let pass = backlog.request_pass();
+    probe_disk(backlog, store, pass - 1);
+    Answer::AntiEntropy(pass)
+}
+
+/// Has the store sync. Until it has, no pass after the `proven` one counts.
+pub(crate) fn probe_disk(backlog: &mut Backlog, store: &mut Store, proven: u64) {
     if !store.is_probing() {
-        backlog.last_pass_before_probe = pass - 1;
+        backlog.last_pass_before_probe = proven;
         store.probe();
     }
-    Answer::AntiEntropy(pass)
 }
 
 pub(crate) fn activity(cx: &Context, health: Health, locks: &LockTable, levels: Levels) -> Answer {

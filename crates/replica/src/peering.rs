@@ -13,6 +13,8 @@
 //!   wrong ones. It is treated like an old store once its peers rule out such a fork, or if a pass has repaired it
 //!   already. Otherwise an operator decides.
 
+mod alibis;
+mod proofs;
 mod stints;
 
 use std::collections::BTreeSet;
@@ -53,6 +55,8 @@ pub(crate) struct Peering {
     /// The part of its history that has reached the disk. Peers are shown only this, because a peer that remembered a
     /// generation which a power cut then undid would take the store for an old copy.
     synced: History,
+    /// That history as it was last signed.
+    signed: History,
     /// The loss from which the store has caught up, until the superblock that says so is synced. The loss counts until
     /// then. Otherwise an operator who was told that server 0 is healed could replace the disk of server 1, and a crash
     /// would bring the loss of server 0 back as a second one.
@@ -99,6 +103,9 @@ struct Peer {
     /// The last anti-entropy pass relied on the peer, which has been intact and on the same folder ever since.
     is_witness: bool,
     is_being_greeted: bool,
+    /// How many commits the store had counted when the last greeting was sent.
+    commits_when_greeted: u64,
+    sighting: Option<alibis::Sighting>,
     greet_at: Instant,
 }
 
@@ -128,6 +135,7 @@ impl Peering {
             id,
             boot,
             synced: superblock.history.clone(),
+            signed: History::default(),
             stored_stint: superblock.chronicle.stints[id.slot()].last().copied(),
             rebuilds: superblock.history.rebuilds(),
             superblock,
@@ -204,10 +212,11 @@ impl Peering {
         self.peers.iter().filter(|peer| peer.greeting.is_some()).count() >= WITNESSES_MIN
     }
 
-    /// A peer passes a new description on before it says anything else.
-    pub(crate) fn note_heard(&mut self, peer: ServerId, now: Instant) {
+    /// A peer passes a new description on before it says anything else. Its answer may then wait in a socket for
+    /// any time, so it counts from when it was `asked` for.
+    pub(crate) fn note_heard(&mut self, peer: ServerId, asked: Instant) {
         if self.is_peer(peer) {
-            self.peers[peer.slot()].heard_until = now + REVOCATIONS_KNOWN_FOR;
+            self.peers[peer.slot()].heard_until = asked + REVOCATIONS_KNOWN_FOR;
         }
     }
 
@@ -303,12 +312,6 @@ impl Peering {
         self.is_vouched_for && self.losses() <= SET_SIZE - READ_QUORUM
     }
 
-    pub(crate) fn greeting(&self) -> Greeting {
-        let superblock =
-            Superblock { loss: self.loss(), history: self.synced.clone(), ..self.superblock.clone() };
-        Greeting { boot: self.boot, votes: self.votes, superblock }
-    }
-
     /// Takes note of a peer's greeting, and says whether that has shown this store to have lost data.
     pub(crate) fn handle_greeting(&mut self, peer: ServerId, greeting: &Greeting) -> bool {
         if self.salvage.take_if(|(_, plan)| plan.boots[peer.slot()] != greeting.boot).is_some() {
@@ -389,26 +392,28 @@ impl Peering {
     }
 
     fn is_current(&self, slot: usize) -> bool {
-        let Some(Greeting { boot, superblock, .. }) = &self.peers[slot].greeting else { return false };
+        let Some(greeting) = &self.peers[slot].greeting else { return false };
         let in_reach = self.peers.iter().filter(|peer| peer.is_reachable);
         let superblocks = in_reach.filter_map(|peer| Some(&peer.greeting.as_ref()?.superblock));
-        let mut remembered = superblocks.chain([&self.superblock]).filter_map(|it| it.peers[slot].latest());
-        // A later generation of the same run only shows that the peer's last greeting is no longer its newest.
-        remembered.all(|it| superblock.history.includes(it) || it.boot == *boot)
+        superblocks.chain([&self.superblock]).all(|it| !proofs::condemns(&it.peers[slot], greeting))
     }
 
     /// A peer that is due a greeting, and is not being greeted already.
-    pub(crate) fn poll_greeting(&mut self, now: Instant) -> Option<ServerId> {
+    pub(crate) fn poll_greeting(&mut self, now: Instant, commits: u64) -> Option<ServerId> {
         let is_due = |peer: &Peer| !peer.is_being_greeted && now >= peer.greet_at;
         let slot = (0..SET_SIZE).find(|&slot| slot != self.id.slot() && is_due(&self.peers[slot]))?;
         (self.peers[slot].is_being_greeted, self.peers[slot].greet_at) = (true, now + GREET_EVERY);
+        self.peers[slot].commits_when_greeted = commits;
         Some(self.id.set().server(slot))
     }
 
-    pub(crate) fn note_greeted(&mut self, peer: ServerId, has_answered: bool, now: Instant) {
+    pub(crate) fn note_greeted(&mut self, peer: ServerId, answer: Option<&Greeting>, now: Instant) {
+        if let Some(answer) = answer {
+            self.note_sighting(peer, answer);
+        }
         let peer = &mut self.peers[peer.slot()];
         peer.is_being_greeted = false;
-        if !has_answered {
+        if answer.is_none() {
             (peer.is_reachable, peer.greet_at) = (false, now + GREET_AGAIN_AFTER);
             self.judge_peers();
         }
@@ -483,24 +488,6 @@ impl Peering {
         let (own, witnesses) =
             (self.synced.latest().filter(|_| self.loss().is_none()), self.peers.each_ref().map(generation));
         self.superblock.last_pass = own.map(|own| Pass { own, witnesses });
-    }
-
-    /// By slot, the run in which each peer has last greeted this server.
-    pub(crate) fn runs(&self) -> [Option<BootId>; SET_SIZE] {
-        self.peers.each_ref().map(|peer| Some(peer.greeting.as_ref()?.boot))
-    }
-
-    /// Notes that a pass has found this store nowhere ahead of most of its `witnesses`, which were in these `runs` when it began.
-    /// A server that has just started hears of them only during its first pass.
-    pub(crate) fn note_matched(&mut self, witnesses: &[ServerId], runs: [Option<BootId>; SET_SIZE]) {
-        let is_witness = |slot: usize| witnesses.iter().any(|witness| witness.slot() == slot);
-        let run = |slot: usize| runs[slot].or(self.peers[slot].first_boot);
-        self.superblock.matched_runs = std::array::from_fn(|slot| run(slot).filter(|_| is_witness(slot)));
-    }
-
-    /// Whether a peer has kept running, and so has lost nothing, since such a pass.
-    pub(crate) fn has_matched(&self, peer: ServerId, boot: BootId) -> bool {
-        self.superblock.matched_runs[peer.slot()] == Some(boot)
     }
 
     /// Whether a pass that has repaired the store's loss relied on this peer, and was right to.
@@ -609,7 +596,7 @@ mod tests {
             }
             peering.handle_greeting(
                 ServerId(peer),
-                &Greeting { boot: BootId(peer.into()), votes: true, superblock },
+                &Greeting { boot: BootId(peer.into()), votes: true, batches: 0, superblock },
             );
         }
         peering.review(true);
@@ -631,7 +618,7 @@ mod tests {
     fn greeting_of(peer: u16, history: History, remembered: History) -> Greeting {
         let mut superblock = Superblock { history, ..Superblock::default() };
         superblock.peers[0] = remembered;
-        Greeting { boot: BootId(peer.into()), votes: true, superblock }
+        Greeting { boot: BootId(peer.into()), votes: true, batches: 0, superblock }
     }
 
     /// Server 0 starts on a folder that knew each peer in the run which `boot_of` gives.

@@ -15,11 +15,11 @@ use crate::context::Context;
 /// How many clients are asked at a time. The others have their turn if these bring too few answers.
 const CARRIERS_MAX: usize = 16;
 /// This long before its knowledge of revocations runs out, the server begins to ask its peers through its clients.
-const ROLL_CALL_AHEAD: Duration = Duration::from_secs(60);
+const ROLL_CALL_AHEAD: Duration = Duration::from_secs(5);
 /// It turns to other clients this often.
 const ROLL_CALL_EVERY: Duration = Duration::from_millis(500);
 /// It then asks a new question, since an answer is news only as of the first time that its question was asked.
-const ROLL_CALL_LASTS: Duration = Duration::from_secs(10);
+const ROLL_CALL_LASTS: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct RollCall {

@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::thread;
+use std::{fs, io, thread};
 
 use sixfold_cluster::{Access, Volume};
 use sixfold_protocol::relay::Signer;
@@ -23,6 +23,14 @@ pub fn with_kept_volume(access: &Access, folder: &Path) -> Access {
         kept.supersedes(given) || kept.id() == given.id() && !given.keeps_revocations_of(kept)
     });
     kept.map_or_else(|| access.clone(), |kept| access.with_volume(kept))
+}
+
+/// Removes the copy of the volume file from a data folder, whose store is to run among other servers than before.
+pub fn forget_kept_volume(folder: &Path) -> io::Result<()> {
+    match fs::remove_file(folder.join(KEPT_VOLUME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
 }
 
 /// Keeps the newest description in the data folder, and passes it on, until the last clone is dropped.
@@ -73,6 +81,10 @@ impl Signer for Keeper {
 
     fn is_signed_by(&self, server: ServerId, statement: &[u8], signature: &[u8]) -> bool {
         self.lock().access.is_signed_by(server, statement, signature)
+    }
+
+    fn was_signed_by(&self, server: ServerId, statement: &[u8], signature: &[u8]) -> bool {
+        self.lock().access.was_signed_by(server, statement, signature)
     }
 
     fn description_version(&self) -> u64 {

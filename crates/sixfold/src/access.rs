@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use sixfold_cluster::{Access, Credential, Volume, credential_path};
 use sixfold_protocol::access::Role;
 
-use crate::trust;
+use crate::{advice, trust};
 
 const USUAL_PORT: u16 = 7400;
 
@@ -46,6 +46,7 @@ impl Args {
 
     /// Unless a credential has been named, it is the one that is kept for the role `usual`.
     pub(crate) fn load(&self, usual: Role) -> Result<Access> {
+        advice::remember(self.volume.as_deref(), &self.server, self.credential.as_deref());
         let volume = self.volume.as_deref().map(load_volume).transpose()?;
         let kept = self.volume.as_ref().map(|file| credential_path(file, usual));
         let credential = load_credential(&self.credential.clone().or(kept).context("name a credential")?)?;

@@ -11,6 +11,7 @@ use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{READ_QUORUM, SET_SIZE, ServerId};
 
+use crate::advice::command;
 use crate::callers::Callers;
 use crate::process::{self, Progress};
 use crate::survey::{Heard, POLL_EVERY, Survey};
@@ -77,9 +78,7 @@ fn choose(callers: &Callers, wanted: &str) -> Result<ClientActivity> {
         one.client.to_string() == wanted || one.name.split(' ').next() == Some(wanted)
     };
     match &callers.all().filter(is_wanted).collect::<Vec<_>>()[..] {
-        [] => bail!(
-            "no server that answers knows a client {wanted:?}; `sixfold top` and `sixfold locks` name them"
-        ),
+        [] => bail!("no server that answers knows a client {wanted:?}; {} names them", command("top")),
         [ClientActivity { host: Some(server), .. }] => {
             bail!("that is a part of server {server}; restart the server instead")
         }

@@ -14,6 +14,7 @@ use sixfold_protocol::query::Health;
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{ServerId, SetId};
 
+use crate::advice::command;
 use crate::process::{Progress, say};
 use crate::salvage;
 use crate::survey::{AntiEntropyPasses, Heard, POLL_EVERY, Survey};
@@ -83,9 +84,13 @@ fn awaited(unfinished: &[ServerId], health: &[Heard<Health>]) -> Vec<ServerId> {
     (0..).zip(health).filter(|(_, health)| is_short(health)).map(|(server, _)| ServerId(server)).collect()
 }
 
-fn describe_rest(health: &[Heard<Health>]) -> &'static str {
+fn describe_rest(health: &[Heard<Health>]) -> String {
     let is_damaged = health.iter().flatten().any(|health| health.unrepairable + health.ruined > 0);
-    if is_damaged { " that is left. Some files cannot be rebuilt; see `sixfold status`" } else { "" }
+    if is_damaged {
+        format!(" that is left. Some files cannot be rebuilt; see {}", command("status"))
+    } else {
+        String::new()
+    }
 }
 
 fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>]) -> String {
@@ -110,7 +115,7 @@ fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>]) -> String {
         .flatten()
         .any(|health| health.participation == Participation::LostData || health.disputed > 0)
     {
-        line += "; several servers have lost data, so see `sixfold status`";
+        line += &format!("; several servers have lost data, so see {}", command("status"));
     }
     line
 }

@@ -1,7 +1,7 @@
 //! Metrics for Prometheus. `docs/MONITORING.md` lists them.
 //!
-//! Every count in the `Stats` of the client, the server and the store is published under its own name, so a
-//! new one needs nothing here.
+//! Every count in the `Stats` of the client, the server and the store is published under its own name, with its
+//! comment as its help. So a new one needs nothing here.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -11,16 +11,16 @@ use std::time::Duration;
 use std::{fmt, thread};
 
 use anyhow::{Context, Result};
+use documented::DocumentedFields;
 use hyper::header::CONTENT_TYPE;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
-use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet, text};
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet, prometheus_text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
-use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::{Metric, Registry};
 use serde::Serialize;
 use serde_json::Value;
@@ -37,7 +37,7 @@ const CONNECTIONS_MAX: usize = 64;
 const PATIENCE: Duration = Duration::from_secs(10);
 const REQUEST_BYTES_MAX: usize = 8192;
 const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(20);
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const TEXT_FORMAT: &str = "text/plain; version=0.0.4; charset=utf-8";
 /// Histograms count times in microseconds, and Prometheus in seconds.
 const MICROS: f64 = 1e6;
 
@@ -109,9 +109,9 @@ async fn accept_for_ever(
 
 fn respond(page: Option<Page>) -> Response<String> {
     let mut response = Response::new(String::new());
-    match page.map(|page| text::encode(response.body_mut(), &page.0)) {
+    match page.map(|page| prometheus_text::encode(response.body_mut(), &page.0)) {
         Some(Ok(())) => {
-            _ = response.headers_mut().insert(CONTENT_TYPE, OPEN_METRICS.parse().expect("it is ASCII"))
+            _ = response.headers_mut().insert(CONTENT_TYPE, TEXT_FORMAT.parse().expect("it is ASCII"))
         }
         _ => *response.status_mut() = StatusCode::SERVICE_UNAVAILABLE,
     }
@@ -124,19 +124,37 @@ pub(crate) struct Page(Registry);
 impl Page {
     pub(crate) fn of_server(server: ServerId, stats: &sixfold_server::Stats, health: &Health) -> Self {
         let (mut page, stats) = (Self::of_client(&stats.client), &stats.replica);
-        page.add("server", Info::new([("server", server.0), ("set", server.set().0)]));
-        page.gauge("server_in_sync", health.is_in_sync().into());
-        page.gauge("server_lost_data", health.loss.is_some().into());
-        page.gauge("server_quarantined_inodes", health.quarantined);
-        page.gauge("server_behind_inodes", health.behind);
-        page.gauge("server_ruined_inodes", health.ruined);
-        page.gauge("server_inodes", health.inodes);
-        page.gauge("server_tombstones", stats.store.held.tombstones);
-        page.gauge("server_sessions", health.sessions);
-        page.gauge("server_disk_bytes", health.space.total_bytes);
-        page.gauge("server_free_bytes", health.space.free_bytes);
-        page.add("server_lock_wait_seconds", Buckets(stats.lock_waits.clone(), MICROS));
-        page.add("server_flush_seconds", Buckets(stats.flushes.clone(), MICROS));
+        let labels = [("server", server.0), ("set", server.set().0)]
+            .map(|(name, id)| (name.into(), id.to_string().into()));
+        let labelled = page.0.sub_registry_with_labels(labels.into_iter());
+        labelled.register("server_info", "Which server this is, and of which set", ConstGauge::new(1));
+        for (name, help, value) in [
+            ("in_sync", "Whether it has caught up with its peers", health.is_in_sync().into()),
+            ("working", "Whether it votes, and its disk answers", health.counts_for_writes().into()),
+            ("lost_data", "Whether its store is empty, old or damaged", health.loss.is_some().into()),
+            ("sync_seconds", "How long its oldest sync has been under way", health.sync_seconds),
+            ("quarantined_inodes", "Copies that it keeps aside", health.quarantined),
+            ("behind_inodes", "Inodes that it knows it has to repair", health.behind),
+            ("ruined_inodes", "Inodes whose copies cannot be made to agree", health.ruined),
+            ("damaged_inodes", "Inodes that it cannot repair, for any reason", health.count_beyond_repair()),
+            ("inodes", "Inodes that it stores", health.inodes),
+            ("tombstones", "Deleted inodes that it has yet to erase", stats.store.held.tombstones),
+            ("sessions", "Clients that are connected to it", health.sessions),
+            ("disk_bytes", "The size of its disk", health.space.total_bytes),
+            ("free_bytes", "The room that is left for new data", health.space.free_bytes),
+        ] {
+            page.add(&format!("server_{name}"), help, ConstGauge::new(value as f64));
+        }
+        page.add(
+            "server_lock_wait_seconds",
+            "From a request for a lock to its grant",
+            Buckets(stats.lock_waits.clone(), MICROS),
+        );
+        page.add(
+            "server_flush_seconds",
+            "One write and sync of the WAL",
+            Buckets(stats.flushes.clone(), MICROS),
+        );
         page.counters("server", stats);
         page.counters("store", &stats.store);
         page
@@ -145,36 +163,51 @@ impl Page {
     pub(crate) fn of_mount(totals: &Totals, stats: &sixfold_fs::Stats) -> Self {
         let mut page = Self::of_client(stats);
         let calls = totals.calls.iter().map(|(call, &(count, time))| (call.to_string(), count, time));
-        page.add("mount_call_seconds", Calls(calls.collect()));
-        page.add("mount_latency_seconds", Buckets(totals.latency.clone(), MICROS));
-        page.add("mount_failures", ConstCounter::new(totals.failures));
-        page.add("mount_read_bytes", ConstCounter::new(totals.read_bytes));
-        page.add("mount_written_bytes", ConstCounter::new(totals.written_bytes));
+        page.add("mount_call_seconds", "Requests from the kernel, by kind", Calls(calls.collect()));
+        page.add(
+            "mount_latency_seconds",
+            "How long requests took, but for file locks",
+            Buckets(totals.latency.clone(), MICROS),
+        );
+        page.add(
+            "mount_failures",
+            "Requests that got EIO, EROFS or ENOSPC",
+            ConstCounter::new(totals.failures),
+        );
+        page.add("mount_read_bytes", "Bytes that programs read", ConstCounter::new(totals.read_bytes));
+        page.add("mount_written_bytes", "Bytes that programs wrote", ConstCounter::new(totals.written_bytes));
         page
     }
 
     fn of_client(stats: &sixfold_fs::Stats) -> Self {
         let mut page = Self(Registry::with_prefix("sixfold"));
-        page.add("messages_received", ConstCounter::new(sixfold_transport::messages_received()));
+        page.add(
+            "messages_received",
+            "Requests and replies that came over the network",
+            ConstCounter::new(sixfold_transport::messages_received()),
+        );
         page.counters("client", stats);
-        page.add("client_batch_operations", Buckets(stats.batches.clone(), 1.0));
+        page.counters("client", &stats.log);
+        page.add(
+            "client_batch_operations",
+            "Operations answered by one log entry",
+            Buckets(stats.batches.clone(), 1.0),
+        );
         page
     }
 
-    fn counters(&mut self, part: &str, stats: &impl Serialize) {
+    fn counters<S: Serialize + DocumentedFields>(&mut self, part: &str, stats: &S) {
         let Ok(Value::Object(fields)) = serde_json::to_value(stats) else { return };
-        for (name, count) in fields.into_iter().filter_map(|(name, count)| Some((name, count.as_u64()?))) {
-            self.add(&format!("{part}_{name}"), ConstCounter::new(count));
+        for (name, help) in S::FIELD_NAMES.iter().zip(S::FIELD_DOCS) {
+            if let Some(count) = fields.get(*name).and_then(Value::as_u64) {
+                self.add(&format!("{part}_{name}"), help, ConstCounter::new(count));
+            }
         }
     }
 
-    fn gauge(&mut self, name: &str, value: u64) {
-        self.add(name, ConstGauge::new(value as f64));
-    }
-
-    /// The library ends the name of a counter with `_total`, and that of an [`Info`] with `_info`.
-    fn add(&mut self, name: &str, metric: impl Metric) {
-        self.0.register(name, "See docs/MONITORING.md", metric);
+    /// The library ends the name of a counter with `_total`, and each help with a full stop.
+    fn add(&mut self, name: &str, help: &str, metric: impl Metric) {
+        self.0.register(name, help.trim_end_matches('.').replace('\n', " "), metric);
     }
 }
 

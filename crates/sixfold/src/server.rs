@@ -53,7 +53,7 @@ pub(crate) struct Args {
     // Turn it on for one start, if the old program is gone. See journal/decisions/old-stores.md.
     #[arg(long)]
     replay_old_wal: bool,
-    /// Listen here, and not at this server's address in the volume file.
+    /// Listen here, if this server's address in the volume file leads here but cannot be listened on.
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
     #[command(flatten)]
@@ -85,6 +85,17 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let address = volume.address(server).with_context(|| {
         format!("the volume has no server {server}: its servers are 0 to {}", volume.servers().count() - 1)
     })?;
+    // Without `--listen`, a second claimant fails to open the port.
+    if args.listen.is_some() && access.answers(server) {
+        if let Err(error @ StoreError::InUse(_)) = FolderDisk::identify(&args.data) {
+            bail!(error);
+        }
+        bail!(
+            "server {server} is running already, at {address}, and a volume takes only one. If {} is a backup, read it \
+             with `sixfold backup open`",
+            args.data.display()
+        );
+    }
     let address = args.listen.as_deref().unwrap_or(address);
     check_no_peer_is_from_before_levels(&access, server, &args.data)?;
     let listener = sixfold_transport::listen(address)
@@ -95,7 +106,11 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     on_termination(move || stop(&running))?;
     let ready = |probe: Probe| {
         _ = started.send(probe.clone());
-        metrics.serve(move || probe.read().map(|(stats, health)| Page::of_server(server, &stats, &health)));
+        metrics.serve(move || {
+            let (stats, health) = probe.read()?;
+            probe.test_disk();
+            Some(Page::of_server(server, &stats, &health))
+        });
         say(format_args!("Server {server} is listening on {address}."));
         if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
             tracing::warn!(%error, "cannot tell systemd that the server is ready");

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use serde::Serialize;
 use sixfold_cluster::Volume;
 use sixfold_protocol::generation::Loss;
@@ -14,6 +14,7 @@ use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{DATA_FRAGMENTS, FORGETFUL_MAX, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
 use crate::access::Inquiry;
+use crate::advice::command;
 use crate::process;
 use crate::survey::{Absence, Heard, Survey};
 use crate::words::{name_servers, size};
@@ -28,10 +29,11 @@ pub(crate) fn run(args: &Inquiry) -> Result<()> {
     let health = survey.proven_health(PATIENCE);
     let report = Report::new(&survey.volume(), health);
     process::report(&report, args.json)?;
-    ensure!(
-        report.sets.iter().all(|set| set.condition == Condition::Healthy),
-        "not every server is up and in sync"
-    );
+    if let Some(set) =
+        report.sets.iter().filter(|set| set.condition != Condition::Healthy).max_by_key(|set| set.condition)
+    {
+        bail!("set {} is {}", set.id, set.condition.words().0);
+    }
     Ok(())
 }
 
@@ -42,6 +44,7 @@ enum Condition {
     Healthy,
     Healing,
     Degraded,
+    Full,
     Damaged,
     ReadOnly,
     Unavailable,
@@ -57,6 +60,10 @@ impl Condition {
                 ("healing", "Reads and writes work. Until it ends, some files have less to spare.")
             }
             Self::Degraded => ("degraded", "Reads and writes work, but one more failure would stop writes."),
+            Self::Full => (
+                "full",
+                "A set has run out of room, so writes to its files can be refused. Reading and deleting work.",
+            ),
             Self::Damaged => {
                 ("damaged", "Some files cannot be read in full, or the servers disagree about them.")
             }
@@ -118,29 +125,21 @@ impl Report {
     }
 }
 
-fn votes(health: &Health) -> bool {
-    health.participation == Participation::Voting && !health.disk_hangs()
-}
-
-/// A store that is being rebuilt votes only on the inodes that it has repaired, and it takes four others to repair one.
-fn is_complete(health: &Health) -> bool {
-    votes(health) && health.loss.is_none()
-}
-
 impl Set {
     fn new(id: SetId, servers: Vec<Server>) -> Self {
         let up = || servers.iter().filter_map(|server| server.health.as_ref());
-        let (voters, complete) =
-            (up().filter(|it| votes(it)).count(), up().filter(|it| is_complete(it)).count());
+        let (voters, complete) = (
+            up().filter(|it| it.counts_for_writes()).count(),
+            up().filter(|it| it.counts_for_reads()).count(),
+        );
         let condition = match voters {
             _ if up().filter(|health| health.loss.is_some()).count() > SET_SIZE - READ_QUORUM => {
                 Condition::Stopped
             }
             _ if complete < READ_QUORUM => Condition::Unavailable,
             READ_QUORUM => Condition::ReadOnly,
-            _ if up().any(|health| health.unrepairable + health.disputed + health.ruined > 0) => {
-                Condition::Damaged
-            }
+            _ if up().any(|health| health.count_beyond_repair() > 0) => Condition::Damaged,
+            _ if up().any(Health::is_full) => Condition::Full,
             WRITE_QUORUM => Condition::Degraded,
             _ if servers.iter().all(|server| server.in_sync) => Condition::Healthy,
             _ => Condition::Healing,
@@ -158,6 +157,7 @@ impl Set {
     /// What to do about a loss of data on more servers than the set can repair by itself.
     fn advice_on_losses(&self) -> Vec<String> {
         let (mut advice, id) = (Vec::new(), self.id);
+        let salvage = command(format!("heal --salvage {id}"));
         let lost = self.servers_that(|health| health.loss.is_some());
         let disputing = self.servers_that(|health| health.disputed > 0);
         let diverged = self.servers_that(|health| health.loss == Some(Loss::Diverged));
@@ -191,7 +191,7 @@ impl Set {
         }
         if !advice.is_empty() {
             advice.push(format!(
-                "if these are the newest folders that are left, run `sixfold heal --salvage {id}`. It first says \
+                "if these are the newest folders that are left, run {salvage}. It first says \
                  what it would keep and lose, and asks."
             ));
         }
@@ -205,7 +205,7 @@ impl Set {
         if !self.servers_that(|health| health.ruined > 0).is_empty() {
             advice.push(format!(
                 "restore the files of set {id} that are beyond repair under new names. Their copies disagree, which a \
-                 faulty client can cause. No other file is affected. `sixfold heal --salvage {id}` says what it could \
+                 faulty client can cause. No other file is affected. {salvage} says what it could \
                  keep of them, and asks."
             ));
         }
@@ -219,9 +219,12 @@ fn advice(sets: &[Set]) -> Vec<String> {
     let mut advice: Vec<_> = sets.iter().flat_map(Set::advice_on_losses).collect();
     let needs_operator = !advice.is_empty();
     if !down.is_empty() {
-        let down = name_servers(down);
+        let (first, down) = (down[0], name_servers(down));
         advice.push(format!("start {down}, or repair the network. Keep each data folder if you can."));
-        advice.push("if a machine is gone for good, use `sixfold volume replace`.".into());
+        advice.push(format!(
+            "if server {first} is gone for good, give its place to another HOST with {}.",
+            command(format!("volume replace {first} HOST"))
+        ));
     }
     let hung = Vec::from_iter(sets.iter().flat_map(|set| set.servers_that(Health::disk_hangs)));
     if !hung.is_empty() {
@@ -230,7 +233,7 @@ fn advice(sets: &[Set]) -> Vec<String> {
     if !needs_operator
         && servers().flat_map(|server| &server.health).any(|it| !it.is_in_sync() && !it.disk_hangs())
     {
-        advice.push("let the servers catch up; `sixfold heal` shows their progress.".into());
+        advice.push(format!("let the servers catch up; {} shows their progress.", command("heal")));
     }
     for set in sets.iter().filter(|set| set.free_bytes == Some(0)) {
         let crowded = set.servers_that(|it| it.space.free_bytes == 0 && it.loss == Some(Loss::Damaged));
@@ -261,7 +264,9 @@ impl fmt::Display for Set {
         if let Some(free_bytes) = self.free_bytes {
             write!(f, ", {} free", size(free_bytes))?;
         }
-        if self.condition == Condition::Degraded && self.servers_that(is_complete).len() == READ_QUORUM {
+        if self.condition == Condition::Degraded
+            && self.servers_that(Health::counts_for_reads).len() == READ_QUORUM
+        {
             write!(f, "\n    until the rebuild ends, one more failure would stop reads too")?;
         }
         for server in self.servers.iter().filter(|server| !server.in_sync) {
@@ -373,6 +378,21 @@ mod tests {
             health.resize(SET_SIZE, Ok(Health { finished_pass: 1, ..Health::default() }));
             let report = Report::new(&volume, health);
             assert_eq!((report.condition, report.to_string().contains("stop reads")), (expected, down == 1));
+        }
+    }
+
+    #[test]
+    fn a_full_set_is_not_healthy_and_hides_nothing_worse() {
+        let addresses: Vec<_> = (1..=SET_SIZE).map(|port| format!("a:{port}")).collect();
+        let mut full = Health { finished_pass: 1, ..Health::default() };
+        full.space.total_bytes = 1 << 40;
+        for (down, expected) in [(0, Condition::Full), (1, Condition::Full), (2, Condition::ReadOnly)] {
+            let mut health = vec![Err(Absence::Silent); down];
+            health.resize(SET_SIZE, Ok(full.clone()));
+            assert_eq!(
+                Report::new(&Volume::new(VolumeId(1), &addresses).unwrap(), health).condition,
+                expected
+            );
         }
     }
 

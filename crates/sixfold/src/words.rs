@@ -1,5 +1,7 @@
 //! Figures and names, as the commands print them.
 
+use std::ffi::OsStr;
+
 use sixfold_protocol::ServerId;
 
 /// A size as people say it.
@@ -18,6 +20,11 @@ pub(crate) fn name_servers(servers: impl IntoIterator<Item = ServerId>) -> Strin
 /// Removes control characters. A client chooses its name and its files' names, and must not steer a terminal with them.
 pub(crate) fn printable(text: &str) -> String {
     text.replace(char::is_control, "?")
+}
+
+/// One word of a command that is to be pasted into a shell.
+pub(crate) fn quoted(word: impl AsRef<OsStr>) -> String {
+    shlex::try_quote(&word.as_ref().to_string_lossy()).expect("no path or argument holds a NUL").into_owned()
 }
 
 /// A time as people say it.

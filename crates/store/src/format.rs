@@ -117,7 +117,8 @@ forms! {
     }
     pub(crate) struct Superblock for generation::Superblock {
         0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6], 3 last_pass: Option<Pass>,
-        #[default] 4 chronicle: Shared<Chronicle>, #[default] 5 matched_runs: [Option<BootId>; 6],
+        #[default] 4 chronicle: Shared<Chronicle>,
+        #[default] 5 matched_runs: [Option<BootId>; 6], #[default] 6 stint_signatures: [Option<Blob>; 6],
     }
     struct Chronicle for chronicle::Chronicle { 0 stints: [Vec<Stint>; 6] }
     struct Stint for chronicle::Stint {
@@ -127,7 +128,7 @@ forms! {
     pub(crate) struct RunRow for run_ends::RunRow { 0 rebuilds: u64, 1 ended_at: u64 }
     struct Pass for generation::Pass { 0 own: Generation, 1 witnesses: [Option<Generation>; 6] }
     enum Loss for generation::Loss { 0 Empty, 1 Old, 2 Damaged, 3 Diverged, 4 Rejected }
-    struct History for generation::History { 0 runs: Vec<Generation>, 1 unlisted_through: u64 }
+    struct History for generation::History { 0 runs: Vec<Generation>, 1 unlisted_through: u64, 2 signature: Option<Blob> }
     struct Generation for generation::Generation { 0 rebuilds: u64, 1 boot: BootId, 2 number: u64, 3 ended_at: Option<u64> }
 }
 

@@ -56,6 +56,10 @@ pub(crate) struct Replicas {
     unsettled_changes: BTreeMap<InodeId, bool>,
     tombstones: TombstoneQueue,
     counts: Counts,
+    /// How often any inode's committed version has changed since the store was opened.
+    commits: u64,
+    /// No inode that has left the cache had a later [`Cached::last_commit`].
+    last_evicted_commit: u64,
 }
 
 /// How many inodes a store holds.
@@ -115,6 +119,8 @@ pub(crate) struct Cached {
     state: Arc<State>,
     /// The index has the state once this many checkpoints have finished.
     due: u64,
+    /// The count of commits when its committed version last changed, or some later one.
+    last_commit: u64,
     /// The rows that the index has, once the last checkpoint that began has finished.
     rows: Rows,
     /// What the state adds to its bucket's digest, and to the counts.
@@ -209,6 +215,8 @@ impl Replicas {
             unsettled_changes: BTreeMap::new(),
             tombstones: TombstoneQueue::new(mark.queued_tombstones.clone()),
             counts: mark.counts,
+            commits: 0,
+            last_evicted_commit: 0,
         })
     }
 
@@ -238,16 +246,21 @@ impl Replicas {
 
     /// Lets `change` alter an inode, which the next checkpoint must then write.
     pub(crate) fn update(&mut self, inode: InodeId, change: impl FnOnce(&mut State)) -> Result<()> {
-        let due = self.begun + 1;
+        let (due, commit) = (self.begun + 1, self.commits + 1);
         let cached = self.load(inode)?;
         cached.due = due;
         let state = Arc::make_mut(&mut cached.state);
-        let was_unsettled = state.is_unsettled();
+        let (was_unsettled, committed) = (state.is_unsettled(), state.replica().replica_state.committed);
         change(state);
+        let is_commit = state.replica().replica_state.committed != committed;
         let (digest, counts, is_unsettled) =
             (state.digest(inode), Counts::of(inode, state), state.is_unsettled());
         let (old_digest, old_counts) =
             (replace(&mut cached.digest, digest), replace(&mut cached.counts, counts));
+        if is_commit {
+            cached.last_commit = commit;
+            self.commits = commit;
+        }
         self.digests[usize::from(bucket_of(inode))] ^= old_digest ^ digest;
         if let Some(audit) = self.audits.get_mut(&bucket_of(inode)).filter(|audit| inode < audit.next) {
             audit.digest ^= old_digest ^ digest;
@@ -282,6 +295,14 @@ impl Replicas {
 
     pub(crate) fn has_prepared_in_cache(&self) -> bool {
         self.cache.values().any(|cached| !cached.state.replica().prepared.is_empty())
+    }
+
+    pub(crate) fn commits(&self) -> u64 {
+        self.commits
+    }
+
+    pub(crate) fn last_commit(&mut self, inode: InodeId) -> Result<u64> {
+        Ok(self.load(inode)?.last_commit)
     }
 
     pub(crate) fn counts(&self) -> Counts {
@@ -433,7 +454,7 @@ impl Replicas {
     /// Returns the inode's place in the cache.
     fn admit(&mut self, inode: InodeId, cached: Cached) -> usize {
         self.evict();
-        self.cache.insert_full(inode, cached).0
+        self.cache.insert_full(inode, Cached { last_commit: self.last_evicted_commit, ..cached }).0
     }
 
     /// Moves the clock's hand past a few inodes, since passing all at once would stop the server for milliseconds.
@@ -442,10 +463,11 @@ impl Replicas {
         let has_room = self.cache.len() < self.capacity;
         for _ in 0..EVICTION_STEP.min(self.cache.len()) {
             let place = if self.hand < self.cache.len() { self.hand } else { 0 };
-            let Cached { due, rows, used, .. } = &mut self.cache[place];
+            let Cached { due, rows, used, last_commit, .. } = &mut self.cache[place];
             let needed = *due > self.finished || rows.bulk;
             let worth_room = has_room && (rows.inode || rows.tombstone);
             if !(std::mem::take(used) || needed || worth_room) {
+                self.last_evicted_commit = self.last_evicted_commit.max(*last_commit);
                 self.cache.swap_remove_index(place);
             }
             self.hand = place + 1;
@@ -462,7 +484,7 @@ impl Cached {
         }
         let state = row.map_or_else(|| Ok(State::absent(inode)), |row| state_in(row, inode))?;
         let (rows, digest, counts) = (state.rows(), state.digest(inode), Counts::of(inode, &state));
-        Ok(Self { state: Arc::new(state), due: 0, rows, digest, counts, used: true })
+        Ok(Self { state: Arc::new(state), due: 0, last_commit: 0, rows, digest, counts, used: true })
     }
 }
 

@@ -77,7 +77,7 @@ pub struct Store {
 }
 
 /// What a store holds, and what it has done since it was opened.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, documented::DocumentedFields)]
 pub struct Stats {
     /// The inodes that it holds.
     #[serde(skip)]
@@ -217,6 +217,16 @@ impl Store {
     /// The number that the next WAL batch will get.
     pub fn next_batch(&self) -> u64 {
         self.wal.next_batch()
+    }
+
+    /// How often any inode's committed version has changed since the store was opened.
+    pub fn commits(&self) -> u64 {
+        self.replicas.commits()
+    }
+
+    /// A count of [`commits`](Self::commits) by which an inode had its present committed version.
+    pub fn last_commit(&mut self, inode: InodeId) -> Result<u64> {
+        self.replicas.last_commit(inode)
     }
 
     /// The least that [`next_batch`](Self::next_batch) can be when the store is next opened, unless it has lost a batch that

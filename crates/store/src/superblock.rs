@@ -197,8 +197,13 @@ mod tests {
             number: u64::MAX,
             ended_at: Some(u64::MAX),
         };
-        let history = History { runs: vec![largest; History::RUNS_MAX], unlisted_through: u64::MAX };
+        let history = History {
+            runs: vec![largest; History::RUNS_MAX],
+            unlisted_through: u64::MAX,
+            signature: Some(vec![0; History::SIGNATURE_BYTES_MAX].into()),
+        };
         let last_pass = Some(Pass { own: largest, witnesses: [Some(largest); 6] });
+        let stint_signatures = std::array::from_fn(|_| history.signature.clone());
         let peers = std::array::from_fn(|_| history.clone());
         let (caught_up, matched_runs) = (Some([u32::MAX; 6]), [Some(largest.boot); 6]);
         let stint = Stint {
@@ -212,8 +217,15 @@ mod tests {
         };
         let chronicle =
             Chronicle { stints: std::array::from_fn(|_| vec![stint; Chronicle::STINTS_MAX]) }.into();
-        let superblock =
-            Superblock { loss: Some(Loss::Old), history, peers, last_pass, matched_runs, chronicle };
+        let superblock = Superblock {
+            loss: Some(Loss::Old),
+            history,
+            peers,
+            last_pass,
+            matched_runs,
+            chronicle,
+            stint_signatures,
+        };
         let damaged = vec![(InodeId(u64::MAX), u64::MAX - 1..u64::MAX); Notes::DAMAGED_MAX];
         let notes = Some(Notes {
             wal_synced_below: u64::MAX,

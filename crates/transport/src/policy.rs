@@ -2,7 +2,7 @@
 
 use sixfold_machine::Messages;
 
-use crate::{Channel, Endpoint, Fault, connect};
+use crate::{Channel, Endpoint, Fault};
 
 pub(crate) type ServerId<P> = <<P as Policy>::Messages as Messages>::ServerId;
 pub(crate) type Request<P> = <<P as Policy>::Messages as Messages>::Request;
@@ -95,10 +95,7 @@ pub trait Policy: Clone + Send + Sync + 'static {
     fn note_adopted(&self) -> <Self::Messages as Messages>::Configuration;
 
     /// Connects to a server, and blocks until it has proved to be that very server.
-    fn call(&self, server: ServerId<Self>) -> Result<Channel, Fault> {
-        let channel = connect(self.address(server).ok_or(Fault::NoSuchServer)?, self.endpoint())?;
-        self.authorize(channel.peer(), Some(server)).map(|()| channel)
-    }
+    fn call(&self, server: ServerId<Self>) -> Result<Channel, Fault>;
 }
 
 /// The terms on which a server serves one caller.

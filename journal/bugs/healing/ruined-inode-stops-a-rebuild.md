@@ -32,3 +32,5 @@ The first form of this fix [took sound inodes for ruined](sound-inode-called-rui
 **The cost.** Two more fields in a server's health.
 
 **The tests.** `disks_can_be_replaced_beside_one_ruined_inode`, `an_old_disk_catches_up_although_it_disputes_a_ruined_inode`, `a_rebuild_does_not_take_a_file_for_ruined_while_peers_are_down` and `a_ruined_inode_is_named`.
+
+"No rule can tell" was too strong: see [what the peers last reported](../../decisions/alibis.md).

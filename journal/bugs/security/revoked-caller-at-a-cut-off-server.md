@@ -20,7 +20,7 @@ The time was first 20 s. Thirteen kinds of outage and partition were then tried,
 
 That cost [has since gone](cut-off-server-stops-serving.md) wherever a mount reaches the peers.
 
-**What is left** is the known issue `cut-off-servers`: a thief is served for those minutes, unless an honest mount [brings the news](revocation-stops-cut-off-servers.md).
+**What was left** was the known issue `cut-off-servers`: a thief is served for those minutes, unless an honest mount [brings the news](revocation-stops-cut-off-servers.md).
 A server that only the thief reaches sees the same whether or not there has been a revocation. So it can only stop after some time, and the command can only wait for that.
 
 We built the server's half of that: a time of 8 s, and a roll call from the third second on. We also wrote a wait of 8 s for a `credential revoke` that has missed a server, but never compiled or ran it.
@@ -30,6 +30,10 @@ Pongs and greetings would have to count from when they were asked for. And the b
 
 We did not keep the shorter time by itself either. Every server would lose its grants whenever its peers were silent for 8 s, in every volume, with or without a thief. That has not been through the simulator's whole batch of seeds, nor tried on real processes.
 
+**The second fix** is that shorter time, with what it lacked. Only pongs and roll calls count, each from when its question was sent, so nothing that has waited in a socket is news.
+`credential revoke` and `volume replace` wait 8.25 s if they have missed a server. The cost stands: a server loses its grants when neither its peers nor a mount's roll call have answered for 8 s.
+`a_pong_is_news_of_revocations_only_as_of_its_ping` stages the pause, and `a_server_that_a_revocation_has_missed_serves_no_thief_once_the_command_has_returned` does so on real processes.
+
 A description that is not signed is [another matter](unsigned-description.md).
 
-**The tests.** The server's `revocations` tests, and `a_server_counts_on_no_peer_whose_unsigned_revocations_it_cannot_confirm`. `a_mount_creates_and_writes_although_no_home_can_for_minutes` in the simulator guards the time, and the known issue has a test too.
+**The tests.** The server's `revocations` tests, and `a_server_counts_on_no_peer_whose_unsigned_revocations_it_cannot_confirm`. `a_mount_creates_and_writes_although_no_home_can_for_minutes` in the simulator guards the time.

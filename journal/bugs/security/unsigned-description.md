@@ -20,4 +20,9 @@ can stage just that for a node that reaches only them, and the node has no list 
 
 Both let a revoked credential back in, with no theft of a server's key. That is worse than an attack which needs three such keys, and which `sixfold volume show` ends for every node that has heard its result.
 
-**The test.** `three_stolen_credentials_do_not_keep_a_node_with_an_unsigned_file_from_the_signed_description` is expected to fail.
+**The fix** is the first attempt, with what it lacked. Nothing unsigned is believed, and the rule of three is deleted. A server with an older file is not deaf, because it breaks off with every peer that shows further
+unsigned revocations, even if its own file is signed. It then has too few peers to serve anybody. The administrator's command does not believe those servers either. It names them, and the operator, who can
+tell a server from a thief, carries the file. The price is one command after an upgrade, before mounts can start with `--server`.
+
+**The tests.** `three_stolen_credentials_do_not_keep_a_node_with_an_unsigned_file_from_the_signed_description`, and on real processes
+`a_volume_from_before_signatures_keeps_its_revocations_and_hands_them_on_only_once_they_are_signed`.

@@ -20,6 +20,10 @@ impl Signer for SimulatedSigner {
         Self(server).sign(statement) == signature
     }
 
+    fn was_signed_by(&self, server: ServerId, statement: &[u8], signature: &[u8]) -> bool {
+        self.is_signed_by(server, statement, signature)
+    }
+
     fn description_version(&self) -> u64 {
         1
     }

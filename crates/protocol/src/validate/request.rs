@@ -68,6 +68,10 @@ impl Validator {
             Request::Surrender(server, surrender) => sender
                 .is("a surrendered lease", surrender.client)
                 .and_then(|()| ensure(server.set() == self.set, "a peer is of another set")),
+            // A server's credential lies on a machine that all can reach, and no server needs these.
+            Request::Query(_, Query::Salvage(..) | Query::Evict(_)) => sender
+                .needs(Role::Admin)
+                .and_then(|()| ensure(sender.role == Role::Admin, "a server may neither salvage nor evict")),
             Request::Query(_, asked) => sender.needs(asked.role()).and_then(|()| query(self.set, asked)),
             Request::BulkFetch(BulkFetch { client, inode, serial: _, at: _, stripes: wanted }) => self
                 .own(*client)
@@ -235,11 +239,23 @@ fn query(set: SetId, query: &Query) -> Checked {
     }
 }
 
-/// A server is believed about generations: it can make its peers take themselves for old, and so stop its set.
-pub(super) fn greeting(Greeting { boot: _, votes: _, superblock }: &Greeting) -> Checked {
-    let Superblock { loss: _, history, peers, last_pass: _, matched_runs: _, chronicle: told } = superblock;
+/// The server that is greeted checks the signatures, if it comes to rely on them.
+pub(super) fn greeting(Greeting { boot: _, votes: _, batches: _, superblock }: &Greeting) -> Checked {
+    let Superblock {
+        loss: _,
+        history,
+        peers,
+        last_pass: _,
+        matched_runs: _,
+        chronicle: told,
+        stint_signatures,
+    } = superblock;
     chronicle(told)?;
-    peers.iter().chain([history]).try_for_each(|History { runs, unlisted_through: _ }| {
+    let mut histories = peers.iter().chain([history]);
+    for signature in histories.clone().map(|it| &it.signature).chain(stint_signatures).flatten() {
+        count("the length of a signature", signature.len(), History::SIGNATURE_BYTES_MAX)?;
+    }
+    histories.try_for_each(|History { runs, unlisted_through: _, signature: _ }| {
         count("the number of runs in a history", runs.len(), History::RUNS_MAX)
     })
 }

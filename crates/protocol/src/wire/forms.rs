@@ -214,13 +214,14 @@ forms! {
         5 caught_up: Option<[u32; 6]>, 6 started_at: u64,
     }
     struct Synced for generation::Synced { 0 boot: BootId, 1 batches: u64 }
-    struct History for generation::History { 0 runs: Vec<Generation>, 1 unlisted_through: u64 }
+    struct History for generation::History { 0 runs: Vec<Generation>, 1 unlisted_through: u64, 2 signature: Option<Blob> }
     enum Loss for generation::Loss { 0 Empty, 1 Old, 2 Damaged, 3 Diverged, 4 Rejected }
     struct Superblock for generation::Superblock {
-        0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6], 3 chronicle: Shared<Chronicle>; without last_pass, matched_runs
+        0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6], 3 chronicle: Shared<Chronicle>,
+        4 stint_signatures: [Option<Blob>; 6]; without last_pass, matched_runs
     }
     struct Greeting for generation::Greeting {
-        0 boot: BootId, 1 votes: bool, 2 superblock: Superblock,
+        0 boot: BootId, 1 votes: bool, 2 superblock: Superblock, 3 batches: u64,
     }
 
     struct Activity for activity::Activity {

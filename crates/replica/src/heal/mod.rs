@@ -116,8 +116,8 @@ impl Healer {
     /// Starts a task for each greeting that is due, each surrendered lease, and as many wanted repairs as may run at once.
     pub(crate) fn start_tasks(&self) {
         let local = &mut self.local();
-        while let Some(peer) = local.poll_greeting() {
-            self.spawn(self.clone().greet(peer, local.peering().greeting()));
+        while let Some((peer, greeting)) = local.poll_greeting() {
+            self.spawn(self.clone().greet(peer, greeting));
         }
         while let Some((peer, surrender)) = local.surrenders().poll() {
             self.spawn(self.clone().pass_on(peer, surrender));

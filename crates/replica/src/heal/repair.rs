@@ -316,17 +316,18 @@ pub(super) fn decided_version(views: &[View], is_salvage: bool) -> Option<(Versi
     tombstone.or(newest).map(|(version, metadata)| (version, metadata.clone()))
 }
 
-/// Discards a copy whose `committed` version three peers lack although they have kept running since before it arrived here.
-/// They can have lost nothing, so that version never was on five servers. Returns whether it has.
+/// Discards a copy whose `committed` version three peers lack although they cannot have lost it. That version
+/// then never was on five servers. Returns whether it has.
 fn discard_if_false(
     local: &mut Local,
     inode: InodeId,
     committed: Version,
     views: &[View],
 ) -> crate::Result<bool> {
-    let has_kept_running =
-        |(peer, view): &&View| view.voter.is_some_and(|boot| local.peering().has_matched(*peer, boot));
-    let steady = views.iter().filter(has_kept_running).map(|(_, view)| &view.replica_state);
+    let commit = local.last_commit(inode)?;
+    let has_alibi =
+        |(peer, view): &&View| view.voter.is_some_and(|boot| local.peering().has_alibi(*peer, boot, commit));
+    let steady = views.iter().filter(has_alibi).map(|(_, view)| &view.replica_state);
     // A repair needs four sources. Until it has them, the copy may be one of too few that have the version before.
     let is_false = !may_be_committed(committed, steady) && four_agree(views);
     if is_false {

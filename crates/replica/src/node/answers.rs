@@ -36,7 +36,9 @@ impl ServerState {
             Query::Claims(inode) => Answer::Claims(self.shard.locks.claims(inode, self.now)),
             Query::Report(usage) => self.sessions.keep_report(link, usage, self.now),
             Query::AntiEntropy => operator::request_pass(&mut self.shard.backlog, &mut self.store),
-            Query::Superblock => Answer::Greeting(Box::new(self.peering.greeting())),
+            Query::Superblock => {
+                Answer::Greeting(Box::new(self.peering.greeting(&self.store, &*self.signer)))
+            }
             Query::Holdings(scope) => {
                 return self.list(Lister { link, serial, with_quarantined: true }, scope);
             }

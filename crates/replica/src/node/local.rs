@@ -63,6 +63,10 @@ impl<'a> Local<'a> {
         self.0.store.replica(inode)
     }
 
+    pub(crate) fn last_commit(&mut self, inode: InodeId) -> Result<u64> {
+        self.0.store.last_commit(inode)
+    }
+
     pub(crate) fn is_forgotten(&mut self, inode: InodeId) -> Result<bool> {
         self.0.store.is_forgotten(inode)
     }
@@ -194,15 +198,19 @@ impl<'a> Local<'a> {
         self.peering().loss().is_some() && !self.peering().votes_on(inode)
     }
 
-    /// A peer that is due a greeting. Call [`note_greeted`](Self::note_greeted) when it has answered, or failed to.
-    pub(crate) fn poll_greeting(&mut self) -> Option<ServerId> {
-        let now = self.now();
-        self.0.peering.poll_greeting(now)
+    /// A peer that is due a greeting, and that greeting. Call [`note_greeted`](Self::note_greeted)
+    /// when it has answered, or failed to.
+    pub(crate) fn poll_greeting(&mut self) -> Option<(ServerId, Greeting)> {
+        let node = &mut *self.0;
+        Some((
+            node.peering.poll_greeting(node.now, node.store.commits())?,
+            node.peering.greeting(&node.store, &*node.signer),
+        ))
     }
 
     pub(crate) fn note_greeted(&mut self, peer: ServerId, answer: Option<&Greeting>) {
         let node = &mut *self.0;
-        node.peering.note_greeted(peer, answer.is_some(), node.now);
+        node.peering.note_greeted(peer, answer, node.now);
         answer.into_iter().for_each(|greeting| node.handle_greeting(peer, greeting));
     }
 

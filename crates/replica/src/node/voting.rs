@@ -20,11 +20,11 @@ impl ServerState {
             return Answer::Unable;
         };
         self.handle_greeting(peer, greeting);
-        Answer::Greeting(Box::new(self.peering.greeting()))
+        Answer::Greeting(Box::new(self.peering.greeting(&self.store, &*self.signer)))
     }
 
     pub(super) fn handle_greeting(&mut self, peer: ServerId, greeting: &Greeting) {
-        self.peering.note_heard(peer, self.now);
+        let greeting = &self.peering.without_slander(peer, greeting, &*self.signer);
         let is_found_old = self.peering.handle_greeting(peer, greeting);
         if is_found_old && self.peering.votes() {
             self.void_grants();

@@ -55,6 +55,10 @@ impl Peering {
                 Arc::make_mut(&mut self.superblock.chronicle).stints[slot].clone_from(&told.stints[slot]);
                 self.greet_all();
             }
+            if is_news || slot == peer.slot() && told.stints[slot] == self.superblock.chronicle.stints[slot] {
+                self.superblock.stint_signatures[slot]
+                    .clone_from(&greeting.superblock.stint_signatures[slot]);
+            }
         }
     }
 
@@ -81,6 +85,7 @@ impl Peering {
         self.stint = Some(stint);
         if chronicle.stints[slot].last() != Some(&stint) {
             Arc::make_mut(&mut self.superblock.chronicle).note(slot, stint);
+            self.superblock.stint_signatures[slot] = None;
             self.greet_all();
         }
     }

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use sixfold_fs::ops::{self, SetAttrs};
 use sixfold_protocol::machine::{Event, LinkId, Machine};
-use sixfold_protocol::message::{BulkFetch, Forward, InodeReply, InodeRequest, Reply, Request, Want};
+use sixfold_protocol::message::{BulkFetch, Forward, InodeReply, InodeRequest, Lease, Reply, Request, Want};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::relay::{Finding, Question, Subject};
-use sixfold_protocol::timing::REVOCATIONS_KNOWN_FOR;
+use sixfold_protocol::timing::{LEASE_MAX, REVOCATIONS_KNOWN_FOR};
 use sixfold_protocol::{BootId, ClientId, Instant, OpId, ServerId, Version};
 
 use crate::rig::{INODE, Rig, access, answers, entry, granted, lock};
@@ -121,11 +121,27 @@ fn a_server_that_is_cut_off_grants_no_lock_and_takes_no_log_entry() {
 }
 
 #[test]
-#[ignore = "known issue: cut-off-servers"]
 fn a_server_grants_no_lock_once_it_has_been_cut_off_for_as_long_as_a_revocation_takes() {
     let mut rig = Rig::new();
     rig.silent = (1..6).map(ServerId).collect();
     (0..100).for_each(|_| drop(rig.pass(Duration::from_millis(100))));
+    rig.hello(1, 1);
+    assert!(granted(&rig.send(1, lock(1))).is_none(), "a credential that may be revoked has been served");
+}
+
+/// The server stands still, as if paused, and then reads the answers that have waited in its sockets.
+#[test]
+fn a_pong_is_news_of_revocations_only_as_of_its_ping() {
+    let mut rig = Rig::new();
+    let ping = Request::Ping(Lease { from: rig.now(), lasts: LEASE_MAX });
+    rig.silent = (1..6).map(ServerId).collect();
+    rig.pass(REVOCATIONS_KNOWN_FOR);
+    let peers = std::mem::take(&mut rig.silent);
+    for &peer in &peers {
+        rig.play_peer(peer, ping.clone());
+    }
+    rig.silent = peers;
+    rig.pass(Duration::ZERO);
     rig.hello(1, 1);
     assert!(granted(&rig.send(1, lock(1))).is_none(), "a credential that may be revoked has been served");
 }

@@ -112,7 +112,11 @@ impl Rig {
         }
     }
 
-    fn play_peer(&mut self, peer: ServerId, request: Request) {
+    pub(crate) fn now(&self) -> sixfold_protocol::Instant {
+        sixfold_protocol::Clock::now(&*self.clock)
+    }
+
+    pub(crate) fn play_peer(&mut self, peer: ServerId, request: Request) {
         let reply = match request {
             _ if self.silent.contains(&peer) => return,
             Request::Hello(_) if !self.starting.contains(&peer) => Reply::Welcome,
@@ -129,7 +133,8 @@ impl Rig {
                 }
             }
             Request::Query(serial, Query::Greet(_)) => {
-                let greeting = Greeting { boot: PEERS_BOOT, votes: true, superblock: Superblock::default() };
+                let greeting =
+                    Greeting { boot: PEERS_BOOT, votes: true, batches: 0, superblock: Superblock::default() };
                 Reply::Answer(serial, Answer::Greeting(greeting.into()))
             }
             Request::Query(serial, Query::Probe(padding)) => {

@@ -5,6 +5,7 @@
 //! credentials/              one for each role and server
 //! locking                   the mode in which it is mounted
 //! new                       exists until the servers of a new volume have all been formatted
+//! read-only                 exists if the mounts are to refuse every change
 //! metrics                   the first address for metrics, if they are wanted
 //! server/I/{pid,log,data}   server I
 //! client/I/{pid,log}        the process that mounts mnt/I
@@ -30,9 +31,11 @@ use sixfold_protocol::{InodeId, SET_SIZE, ServerId, VolumeId};
 use sixfold_transport::random;
 
 use super::node::{self, DevProcess};
+use crate::advice::program;
 use crate::setup::AdminDir;
 use crate::survey::Survey;
 use crate::trust;
+use crate::words::quoted;
 
 const FIRST_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7400);
 const START_PATIENCE: Duration = Duration::from_secs(60);
@@ -110,6 +113,14 @@ impl Cluster {
         self.dir.join("new")
     }
 
+    fn read_only_file(&self) -> PathBuf {
+        self.dir.join("read-only")
+    }
+
+    pub(crate) fn data_folder(&self, server: ServerId) -> PathBuf {
+        self.server(server.0.into()).subject().into()
+    }
+
     pub(crate) fn volume(&self) -> Result<Volume> {
         Ok(Volume::load(&self.volume_file())?)
     }
@@ -137,24 +148,40 @@ impl Cluster {
         started.map(|()| clients.iter().map(|client| client.subject().into()).collect())
     }
 
+    /// Starts only these servers, whose folders must hold stores, and one read-only mount. Returns its mount point.
+    pub(crate) fn up_to_read(&self, servers: &[ServerId]) -> Result<PathBuf> {
+        self.start_on(servers, |_| None)?;
+        Survey::start(&Access::load(&self.volume_file(), Role::Admin)?)?.health_within(START_PATIENCE);
+        fs::write(self.read_only_file(), "").context("cannot note that the mounts are read-only")?;
+        self.remount(0)
+    }
+
     /// Starts the servers that are not running, and returns how many were started.
     pub(crate) fn start_servers(&self) -> Result<usize> {
         let volume = self.volume()?;
-        let servers: Vec<_> = volume.servers().map(|server| self.server(server.0.into())).collect();
         // A set that is not open has never held a file.
         let first_new = if self.new_file().exists() { 0 } else { volume.open_sets() * SET_SIZE };
-        let started = node::start_all(&servers, |index, command| {
-            let format = if index >= first_new { "--format=new" } else { "--format=replacement" };
-            command
-                .args(["server", format, "--id", &index.to_string(), "--volume"])
-                .arg(self.volume_file())
-                .args(self.metrics_flag(index))
-                .arg("--data");
+        let started = self.start_on(&Vec::from_iter(volume.servers()), |index| {
+            Some(if index >= first_new { "--format=new" } else { "--format=replacement" })
         })?;
         if self.new_file().exists() {
             fs::remove_file(self.new_file()).context("cannot note that the servers have been formatted")?;
         }
         Ok(started)
+    }
+
+    /// `format` gives the flag, if any, with which the server of that number may take an empty folder.
+    fn start_on(
+        &self,
+        servers: &[ServerId],
+        format: impl Fn(usize) -> Option<&'static str>,
+    ) -> Result<usize> {
+        let nodes = Vec::from_iter(servers.iter().map(|server| self.server(server.0.into())));
+        node::start_all(&nodes, |place, command| {
+            let index = usize::from(servers[place].0);
+            command.arg("server").args(format(index)).args(["--id", &index.to_string(), "--volume"]);
+            command.arg(self.volume_file()).args(self.metrics_flag(index)).arg("--data");
+        })
     }
 
     /// Starts a client unless it is running, and returns its mount point.
@@ -165,6 +192,18 @@ impl Cluster {
 
     pub(crate) fn down(&self) -> Result<()> {
         self.stop(|_| true)
+    }
+
+    /// Deletes what [`up_to_read`](Self::up_to_read) needs and makes, once the cluster is down. Links are not followed.
+    pub(crate) fn delete(&self) -> Result<()> {
+        let folders = ["server", "client", "credentials", "mnt"].map(|name| self.dir.join(name));
+        for path in
+            folders.into_iter().chain([self.volume_file(), self.read_only_file()]).filter(|it| it.exists())
+        {
+            let removed = if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) };
+            removed.with_context(|| format!("cannot delete {}", path.display()))?;
+        }
+        Ok(())
     }
 
     /// Clients are stopped first, so that they can still release their locks at the servers.
@@ -188,6 +227,9 @@ impl Cluster {
         node::start_all(clients, |index, command| {
             command.args(["mount", "--locking", &locking, "--volume"]).arg(self.volume_file());
             command.args(self.metrics_flag(first_place + index));
+            if self.read_only_file().exists() {
+                command.arg("--read-only");
+            }
         })?;
         Ok(())
     }
@@ -202,8 +244,10 @@ impl Cluster {
         let locking = shape.locking.unwrap_or(self.locking());
         ensure!(
             !is_running || (old.as_ref() == Some(&volume) && locking == self.locking()),
-            "the cluster in {} is running with other settings; stop it first with `sixfold dev down`",
-            self.dir.display()
+            "the cluster in {} is running with other settings; stop it first with `{} dev down --dir {}`",
+            self.dir.display(),
+            program(),
+            quoted(&self.dir)
         );
         if old.is_none() {
             fs::write(self.new_file(), "").context("cannot note that the volume is new")?;

@@ -9,7 +9,9 @@ use anyhow::Result;
 use clap::ArgGroup;
 
 pub(crate) use self::cluster::{Cluster, Shape};
+use crate::advice::program;
 use crate::process::say;
+use crate::words::quoted;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -73,17 +75,16 @@ pub(crate) fn run(command: Command) -> Result<()> {
 }
 
 fn introduce(cluster: &Cluster, mounts: &[PathBuf]) -> Result<()> {
-    let program = std::env::args_os().next().map_or("sixfold".into(), PathBuf::from);
-    let (program, dir) = (program.display(), cluster.dir().display());
+    let (program, dir) = (program(), quoted(cluster.dir()));
     let servers = cluster.volume()?.servers().count();
     say(format_args!("The cluster is up in {dir}, with {servers} servers. Mounts: {}.", mounts.len()));
     say("\nThings to try:");
     if let Some((first, last)) = mounts.first().zip(mounts.last()) {
-        say(format_args!("  echo hello > {}/greeting", first.display()));
+        say(format_args!("  echo hello > {}/greeting", quoted(first)));
         say(format_args!("  kill -9 $(cat {dir}/server/0/pid)"));
-        say(format_args!("  cat {}/greeting", last.display()));
+        say(format_args!("  cat {}/greeting", quoted(last)));
     }
-    say(format_args!("  {program} status --volume {}", cluster.volume_file().display()));
+    say(format_args!("  {program} status --volume {}", quoted(cluster.volume_file())));
     say(format_args!("  {program} dev start --dir {dir} --servers"));
     say(format_args!("  {program} dev down --dir {dir}"));
     Ok(())

@@ -14,11 +14,12 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use sixfold_cluster::{Access, Authority, Credential, Volume, credential_path, credible, replace_file};
+use sixfold_cluster::{Access, Authority, Credential, Volume, credential_path, replace_file};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::{CredentialId, READ_QUORUM, ServerId, SetId};
 
 use crate::access::{load_credential, load_volume};
+use crate::advice::{self, command};
 use crate::process::say;
 use crate::trust;
 use crate::words::name_servers;
@@ -72,6 +73,7 @@ impl AdminDir {
     }
 
     pub(crate) fn open(file: &Path) -> Result<Self> {
+        advice::remember(Some(file), &[], None);
         trust::check_folder(&folder(file))?;
         trust::check_file(&credential_path(file, AUTHORITY))?;
         let (_lock, volume) = (lock(file)?, load_volume(file)?);
@@ -172,9 +174,12 @@ impl AdminDir {
             self.adopt(self.volume.clone())?;
         }
         let (held, ours) = (self.access()?.publish(), &self.volume);
-        let is_news = |theirs: &&Volume| *theirs != ours && !ours.supersedes(theirs);
-        let next = match credible(&held).into_iter().find(is_news) {
-            None => return Ok(held),
+        let is_news = |theirs: &&Volume| theirs.is_signed() && *theirs != ours && !ours.supersedes(theirs);
+        let next = match held.iter().flatten().find(is_news) {
+            None => {
+                self.warn_of_unsigned_revocations(&held);
+                return Ok(held);
+            }
             Some(theirs) if theirs.supersedes(ours) => theirs.clone(),
             Some(theirs) => {
                 eprintln!(
@@ -188,6 +193,23 @@ impl AdminDir {
         self.synchronize()
     }
 
+    /// Those servers take no description that lacks their revocations. Only the operator can tell whether they are thieves.
+    fn warn_of_unsigned_revocations(&self, held: &Held) {
+        let has_more = |server: &ServerId| {
+            held[usize::from(server.0)].as_ref().is_ok_and(|theirs| !self.volume.keeps_revocations_of(theirs))
+        };
+        let servers = Vec::from_iter(self.volume.servers().filter(has_more));
+        if !servers.is_empty() {
+            eprintln!(
+                "sixfold: warning: nobody has signed the revocations on {}, and this folder lacks them. Read \
+                 sixfold-volume.toml in such a server's data folder. If it is right, copy it to {} and run this command \
+                 again. If not, delete it and restart that server",
+                name_servers(servers),
+                self.file.display()
+            );
+        }
+    }
+
     /// Signs `volume`, and writes it to the volume file. No server is told yet.
     pub(crate) fn adopt(&mut self, volume: Volume) -> Result<()> {
         let volume = self.authority.sign(volume);
@@ -197,8 +219,9 @@ impl AdminDir {
     }
 
     /// Succeeds once four servers of each of `sets` have the description on disk. Every quorum then includes one of those
-    /// servers, which refuses a revoked client and tells any other client of the change.
-    pub(crate) fn publish(&mut self, sets: &[SetId]) -> Result<()> {
+    /// servers, which refuses a revoked client and tells any other client of the change. Returns the rest of `sets`' servers,
+    /// as far as they do not go by it yet.
+    pub(crate) fn publish(&mut self, sets: &[SetId]) -> Result<Vec<ServerId>> {
         let (held, version) = (self.synchronize()?, self.volume.version());
         let is_informed = |server: &ServerId| held[usize::from(server.0)].as_ref() == Ok(&self.volume);
         let informed = Vec::from_iter(self.volume.servers().filter(is_informed));
@@ -208,7 +231,8 @@ impl AdminDir {
             ensure!(
                 set.servers().filter(is_informed).count() >= READ_QUORUM,
                 "too few servers of set {set} have version {version}. It will spread to them when they are \
-                 back; `sixfold volume show` says who has it"
+                 back; {} says who has it",
+                command("volume show")
             );
             ensure!(
                 set.servers().filter(|server| saved.contains(server)).count() >= READ_QUORUM,
@@ -217,7 +241,7 @@ impl AdminDir {
                 name_servers(set.servers().filter(|server| is_informed(server) && !saved.contains(server)))
             );
         }
-        Ok(())
+        Ok(sets.iter().flat_map(|set| set.servers()).filter(|server| !is_informed(server)).collect())
     }
 }
 

@@ -1,12 +1,18 @@
 //! `sixfold credential`: who may use a volume.
 
+use std::thread;
+
 use anyhow::{Result, bail, ensure};
 use sixfold_cluster::credential_path;
+use sixfold_protocol::ServerId;
 use sixfold_protocol::access::Role;
+use sixfold_protocol::timing::REVOKED_WITHIN;
 
 use super::risk::{self, Consent};
 use super::{AdminDir, Args};
+use crate::advice::command;
 use crate::process::say;
+use crate::words::name_servers;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -60,13 +66,15 @@ fn issue(admin_dir: &AdminDir, name: &str, role: Role) -> Result<bool> {
         // Two processes that both passed for one server could each grant the same lock.
         if let Some((other, _)) = admin_dir.good_credentials(role)?.iter().find(|(other, _)| other != name) {
             bail!(
-                "server {server} has the credential {other}; use `sixfold volume replace` to give it another"
+                "server {server} has the credential {other}; use {} to give it another",
+                command(format!("volume replace {server} HOST"))
             );
         }
         // A credential that this folder lacks may be in use all the same.
         ensure!(
             admin_dir.can_keep(name, role)?,
-            "use `sixfold volume replace` to give server {server} a credential"
+            "use {} to give server {server} a credential",
+            command(format!("volume replace {server} HOST"))
         );
     }
     admin_dir.issue(name, role)
@@ -89,9 +97,23 @@ fn revoke(admin_dir: &mut AdminDir, name: &str, consent: Consent) -> Result<()> 
         consent.ask(risk::of_going_unheard(&held, &sets, server).into_iter().chain(loss))?;
         admin_dir.adopt(next)?;
     }
-    admin_dir.publish(&sets)?;
+    let unheard = admin_dir.publish(&sets)?;
+    outwait(unheard.into_iter().filter(|&unheard| Some(unheard) != server));
     if let Some(server) = server {
-        say(format_args!("Server {server} is shut out. Next: `sixfold volume replace {server} HOST`."));
+        say(format_args!(
+            "Server {server} is shut out. Next: {}.",
+            command(format!("volume replace {server} HOST"))
+        ));
     }
     Ok(())
+}
+
+/// Waits until the servers that a published revocation has not reached have either heard of it, or stopped serving.
+pub(super) fn outwait(unheard: impl IntoIterator<Item = ServerId>) {
+    let unheard = Vec::from_iter(unheard);
+    if !unheard.is_empty() {
+        let (unheard, seconds) = (name_servers(unheard), REVOKED_WITHIN.as_secs());
+        say(format_args!("Waiting {seconds} s for {unheard} to hear of that, or to stop serving."));
+        thread::sleep(REVOKED_WITHIN);
+    }
 }

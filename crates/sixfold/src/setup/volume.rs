@@ -13,9 +13,11 @@ use sixfold_protocol::{SET_SIZE, ServerId, SetId, VolumeId};
 use sixfold_transport::random;
 
 use super::admin_dir::Held;
+use super::credential::outwait;
 use super::risk::{self, Consent};
 use super::{AdminDir, Args};
 use crate::access::address;
+use crate::advice::command;
 use crate::process::say;
 use crate::survey::{POLL_EVERY, Survey};
 use crate::words::name_servers;
@@ -115,13 +117,16 @@ fn replace(file: &Path, server: ServerId, address: String, consent: Consent) -> 
     must_hear.retain(|&set| risk::of_going_unheard(&held, &[set], Some(server)).is_empty());
     consent.ask(unheard.into_iter().chain(risk::of_losing(&admin_dir, server)?))?;
     let appointed = admin_dir.appoint(next, &[server])?;
-    admin_dir.publish(&must_hear).context("the new server has no credential yet; run this command again")?;
+    let unheard = admin_dir
+        .publish(&must_hear)
+        .context("the new server has no credential yet; run this command again")?;
+    outwait(unheard.into_iter().filter(|&unheard| unheard != server));
     admin_dir.hand_out(appointed)?;
     say(format_args!(
         "Every earlier credential of server {server} is revoked, even one that was never used."
     ));
     introduce(file, admin_dir.volume(), [server]);
-    say("It fills itself from the others; `sixfold heal` shows how far it is.");
+    say(format_args!("It fills itself from the others; {} shows how far it is.", command("heal")));
     Ok(())
 }
 
@@ -148,8 +153,8 @@ fn add_set(file: &Path, addresses: &[String], consent: Consent) -> Result<()> {
         admin_dir.hand_out(appointed)?;
     }
     introduce(file, admin_dir.volume(), added.servers());
-    say("Then run `sixfold volume open`.");
-    admin_dir.publish(&sets)
+    say(format_args!("Then run {}.", command("volume open")));
+    admin_dir.publish(&sets).map(drop)
 }
 
 fn open(mut admin_dir: AdminDir, consent: Consent) -> Result<()> {
@@ -185,7 +190,7 @@ fn first_unready(admin_dir: &AdminDir, held: &Held) -> Result<Option<(ServerId, 
                 "its store has to catch up, because {loss}. The servers of a new set must be started on empty \
                  folders, with --format=new"
             ),
-            Ok(_) => "it is not in sync with the rest of its set; see `sixfold status`".into(),
+            Ok(_) => format!("it is not in sync with the rest of its set; see {}", command("status")),
             Err(absence) => absence.to_string(),
         };
         Some((server, cause))

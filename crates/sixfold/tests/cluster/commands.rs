@@ -83,3 +83,21 @@ fn bench_starts_and_removes_a_cluster_of_its_own_and_counts_what_peak_costs_it()
     assert!(report["floor"]["kinds"]["hot-write"]["served"].as_u64() > Some(0), "{report}");
     assert_eq!(place.dir.read_dir().unwrap().count(), 0);
 }
+
+#[test]
+fn advice_can_be_pasted_as_it_stands() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    std::fs::write(cluster.path(0, "file"), "work").unwrap();
+    cluster.dev("down").succeeded();
+    (0..3).for_each(|server| std::fs::remove_dir_all(cluster.data(server)).unwrap());
+    cluster.dev("start --servers").succeeded();
+    let credential = cluster.dir.join("the admin's $key; true");
+    std::fs::copy(cluster.credential("admin"), &credential).unwrap();
+    let by_server = format!("status --server {}:{BASE_PORT} --credential {{}}", cluster.host);
+    for status in [cluster.tool("status"), crate::support::sixfold(&by_server, &[&credential])] {
+        let text = String::from_utf8(status.output.stdout).unwrap();
+        let advice = text.split('`').find(|part| part.contains("--salvage")).expect(&text);
+        crate::support::Ran::new(std::process::Command::new("sh").args(["-c", advice]))
+            .failed_with(&["nothing has been changed"]);
+    }
+}

@@ -32,13 +32,13 @@ fn naive_client(access: &Access) -> Runtime<Client> {
 
 #[test]
 fn a_missing_wrong_or_lesser_credential_is_refused_by_name() {
-    let (cluster, other) = (Cluster::up("--sets 1 --mounts 0"), Cluster::planned());
-    other.tool("volume create a b c d e f").succeeded();
+    let cluster = Cluster::up("--sets 1 --mounts 0");
+    let other = crate::errors::other_volume(&cluster);
     let run = |command: &str, credential| {
         sixfold(&format!("{command} --server {}:{BASE_PORT} --credential {{}}", cluster.host), &[credential])
     };
     let [missing, client, admin] = ["missing", "client", "admin"].map(|name| cluster.credential(name));
-    let (foreign, not_one) = (other.credential("admin"), cluster.volume_file());
+    let (foreign, not_one) = (sixfold_cluster::credential_path(&other, "admin"), cluster.volume_file());
     run("mount /nowhere", &missing).failed_with(&["missing.pem", "No such file"]);
     run("mount /nowhere", &not_one).failed_with(&["two certificates and a private key"]);
     run("mount /nowhere", &foreign).failed_with(&["not issued for the same volume"]);

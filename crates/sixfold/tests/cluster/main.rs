@@ -2,6 +2,7 @@
 
 mod appends;
 mod asynchronous_io;
+mod backups;
 mod budgets;
 mod busy_link;
 mod changes;

@@ -1,5 +1,6 @@
 //! A real Prometheus scrapes a real cluster, and the shipped rules and dashboard work on what it finds.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -10,6 +11,8 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 
+use crate::disks::hang_syncs;
+use crate::posix::may_switch_user;
 use crate::support::{Cluster, Node, Ran, eventually};
 
 const FIRST_PORT: u16 = 29740;
@@ -108,6 +111,55 @@ fn every_dashboard_query_has_data_and_lost_servers_raise_alerts() {
 }
 
 #[test]
+fn hung_disks_raise_alerts_although_nobody_writes() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up(&format!("--sets 1 --mounts 0 --metrics-port {FIRST_PORT}"));
+    cluster.tool("heal --wait 120").succeeded();
+    let prometheus = Prometheus::start(&cluster);
+    let alert = |name: &str| format!("ALERTS{{alertname=\"Sixfold{name}\"}}");
+    let is_well = || {
+        prometheus.has_data("set:sixfold_server_working:count == 6")
+            && !prometheus.has_data(&alert("SetCannotWrite"))
+    };
+    eventually("all is well", is_well);
+    let hung = [0, 1].map(|server| hang_syncs(&cluster, server));
+    eventually("the alerts are raised", || {
+        prometheus.has_data(&alert("SetCannotWrite"))
+            && prometheus.has_data(&format!("count({}) == 2", alert("DiskHangs")))
+    });
+    assert!(prometheus.has_data("sum(up) == 6"));
+    for (mut strace, _messages) in hung {
+        strace.kill().and_then(|()| strace.wait()).unwrap();
+    }
+    eventually("all is well again", is_well);
+}
+
+#[test]
+fn each_metric_has_its_own_help_and_passes_prometheuss_check() {
+    let cluster = Cluster::up(&format!("--sets 1 --mounts 1 --metrics-port {FIRST_PORT}"));
+    fs::write(cluster.path(0, "file"), "work").unwrap();
+    for port in [FIRST_PORT, FIRST_PORT + 6] {
+        let (page, file) = (scrape(&cluster, port), cluster.dir.join("page"));
+        fs::write(&file, &page).unwrap();
+        Ran::new(Command::new("promtool").args(["check", "metrics"]).stdin(File::open(file).unwrap()))
+            .succeeded();
+        let helps = page.lines().filter_map(|line| Some(line.strip_prefix("# HELP ")?.split_once(' ')?.1));
+        let metrics = page.matches("# TYPE ").count();
+        assert!(metrics > 30 && BTreeSet::from_iter(helps).len() == metrics, "{page}");
+    }
+}
+
+fn scrape(cluster: &Cluster, port: u16) -> String {
+    let (mut socket, mut response) = (TcpStream::connect((cluster.host, port)).unwrap(), String::new());
+    socket.set_read_timeout(Some(SCRAPE_TIMEOUT)).unwrap();
+    socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    socket.read_to_string(&mut response).unwrap();
+    response.split_once("\r\n\r\n").unwrap().1.into()
+}
+
+#[test]
 fn idle_and_slow_sockets_do_not_silence_the_metrics() {
     let cluster = Cluster::up(&format!("--sets 1 --mounts 1 --metrics-port {FIRST_PORT}"));
     for port in [FIRST_PORT, FIRST_PORT + 6] {
@@ -115,10 +167,7 @@ fn idle_and_slow_sockets_do_not_silence_the_metrics() {
         // More than a node keeps open. Were they served in turn, the scrape would wait for minutes.
         let mut idle: Vec<_> = (0..100).map(|_| connect()).collect();
         idle.iter_mut().step_by(2).for_each(|socket| _ = socket.write_all(b"GET /metr"));
-        let (mut scrape, mut page) = (connect(), String::new());
-        scrape.set_read_timeout(Some(SCRAPE_TIMEOUT)).unwrap();
-        scrape.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
-        scrape.read_to_string(&mut page).unwrap();
+        let page = scrape(&cluster, port);
         assert!(page.contains("\nsixfold_client_calls_total "), "{page}");
     }
 }
@@ -126,10 +175,13 @@ fn idle_and_slow_sockets_do_not_silence_the_metrics() {
 #[test]
 fn the_critical_alert_fires_whenever_a_set_has_fewer_than_five_servers_and_only_then() {
     let (place, job) = (Cluster::planned(), r#"job="sixfold-server""#);
-    // Each server is up, or goes down after a minute, or has never been seen.
+    // Each server is up, or goes down after a minute, or has never been seen, or has a disk that hangs after a minute.
     let cases = [
         ("uuuuuu duuuuu", None),
         ("uuuuuu dduuuu", Some("Set 1 has 4")),
+        ("uuuuuh huuuuu", None),
+        ("uuuuuu hduuuu", Some("Set 1 has 4")),
+        ("uuuuuu hhhhhh", Some("A set has 0")),
         ("dddddu", Some("Set 0 has 1")),
         ("dddddd", Some("A set has 0")),
         ("nnnnnn", Some("A set has 0")),
@@ -138,13 +190,15 @@ fn the_critical_alert_fires_whenever_a_set_has_fewer_than_five_servers_and_only_
     let tests = cases.map(|(servers, summary)| {
         let series = servers.replace(' ', "").chars().enumerate().flat_map(|(server, state)| {
             let (up, info) = match state {
-                'u' => ("1x40", "1x40"),
+                'u' | 'h' => ("1x40", "1x40"),
                 'd' => ("1x4 0x35", "1x4 stale"),
                 _ => ("0x40", "_"),
             };
+            let working = if state == 'h' { "1x4 0x35" } else { info };
             let labels = format!(r#"{job}, instance="{server}""#);
             [
                 json!({ "series": format!("up{{{labels}}}"), "values": up }),
+                json!({ "series": format!("sixfold_server_working{{{labels}}}"), "values": working }),
                 json!({ "series": format!(r#"sixfold_server_info{{{labels}, set="{}"}}"#, server / 6), "values": info }),
             ]
         }).collect::<Vec<_>>();
@@ -153,7 +207,7 @@ fn the_critical_alert_fires_whenever_a_set_has_fewer_than_five_servers_and_only_
             if let Some(rest) = summary.strip_prefix("Set ") {
                 labels["set"] = json!(rest[..1]);
             }
-            let summary = format!("{summary} servers up. Writes need 5, and reads 4.");
+            let summary = format!("{summary} working servers. Writes need 5, and reads 4.");
             json!({ "exp_labels": labels, "exp_annotations": { "summary": summary, "runbook": "A dead server" } })
         });
         let expected = json!({ "alertname": "SixfoldSetCannotWrite", "eval_time": "9m", "exp_alerts": Vec::from_iter(alerts) });

@@ -8,6 +8,7 @@ use rustix::process::Signal;
 use sixfold_cluster::{Access, Authority, Connection, Credential, Options, Volume};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
+use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::{InodeId, Instant, SET_SIZE, ServerId, VolumeId};
 use sixfold_transport::{ServerIo, listen};
 
@@ -34,7 +35,13 @@ fn is_refused_by_all(access: &Access, servers: impl IntoIterator<Item = u16>) ->
 
 /// As in docs/DEPLOYMENT.md, a server has the volume file that it was installed with, and its newer one is on its disk.
 /// The thief is sure to reach the new disk's server first, because its peers are paused.
-fn replace_a_disk_after_a_revocation(cluster: &Cluster, installed: Vec<u8>, thief: &Access) {
+/// Once they run again, `signed` is given the description that they had, and returns the one that all must come to.
+fn replace_a_disk_after_a_revocation(
+    cluster: &Cluster,
+    installed: Vec<u8>,
+    thief: &Access,
+    signed: impl FnOnce(Volume) -> Volume,
+) {
     let (revoked, others) = (kept(cluster, 0).unwrap(), [0, 1, 2, 4, 5].map(Node::Server));
     // The thief's description has a higher version, and revokes the real clients. It may well list the thief.
     let client = cluster.access(Role::Client).principal().credential;
@@ -51,6 +58,7 @@ fn replace_a_disk_after_a_revocation(cluster: &Cluster, installed: Vec<u8>, thie
     thieves.iter().for_each(|thief| drop(thief.offer(ServerId(3))));
     others.into_iter().for_each(|server| cluster.signal(server, Signal::CONT));
 
+    let revoked = signed(revoked);
     eventually("the server has a newer description", || kept(cluster, 3).is_some());
     assert!((0..SET_SIZE).all(|server| kept(cluster, server).as_ref() == Some(&revoked)));
     eventually("it refuses the thief", || is_refused_by_all(&thieves[0], 0..6));
@@ -64,11 +72,11 @@ fn a_revocation_outlasts_the_replacement_of_a_disk() {
     eventually("all have heard", || {
         cluster.tool("volume show").succeeded().matches("has version 2").count() == SET_SIZE
     });
-    replace_a_disk_after_a_revocation(&cluster, installed, &thief);
+    replace_a_disk_after_a_revocation(&cluster, installed, &thief, |revoked| revoked);
 }
 
 #[test]
-fn a_volume_from_before_signatures_keeps_its_revocations_and_is_signed_by_the_next_command() {
+fn a_volume_from_before_signatures_keeps_its_revocations_and_hands_them_on_only_once_they_are_signed() {
     let cluster = Cluster::up("--sets 1 --mounts 0");
     cluster.dev("down").succeeded();
     let text = fs::read_to_string(cluster.volume_file()).unwrap();
@@ -79,17 +87,35 @@ fn a_volume_from_before_signatures_keeps_its_revocations_and_is_signed_by_the_ne
     let revoked = thief.volume().with_revoked(thief.principal().credential);
     (0..SET_SIZE).for_each(|server| revoked.save(&cluster.data(server).join("sixfold-volume.toml")).unwrap());
     cluster.dev("start --servers").succeeded();
-    replace_a_disk_after_a_revocation(&cluster, installed.into(), &thief);
-
     let client = Credential::load(&cluster.credential("client")).unwrap();
-    assert_eq!(Access::fetch(&revoked.addresses()[..1], client).unwrap().volume(), &revoked);
-    // The administrator's file is still the one that was installed.
-    cluster.tool("volume show").succeeded();
-    let signed = Volume::load(&cluster.volume_file()).unwrap();
-    assert!(signed.supersedes(&revoked) && signed.version() == revoked.version());
-    eventually("all have it", || {
-        (0..SET_SIZE).all(|server| kept(&cluster, server).as_ref() == Some(&signed))
+    let fetch = || Access::fetch(&revoked.addresses()[..1], client.clone());
+    replace_a_disk_after_a_revocation(&cluster, installed.into(), &thief, |revoked| {
+        eventually("the new disk's server breaks off with its peers", || {
+            cluster.log(Node::Server(3)).contains("revocations that nobody has signed")
+        });
+        assert!(fetch().is_err_and(|error| error.to_string().contains("not signed")));
+        // The administrator's file is still the one that was installed.
+        let shown = cluster.tool("volume show").output;
+        assert!(String::from_utf8_lossy(&shown.stderr).contains("revocations on servers 0, 1, 2, 4, 5"));
+        assert!(is_refused_by_all(&thief, [0, 1, 2, 4, 5]));
+        let connection = Connection::start(&thief, Options::default()).unwrap();
+        eventually("the new disk's server answers the thief, and shows it nothing", || {
+            let (client, query) = (connection.client().clone(), Query::Inspect(vec![InodeId::ROOT]));
+            let answer = connection.block_on(async move { client.ask(ServerId(3), query).await });
+            answer.inspect(|answer| assert_eq!(*answer, Answer::Unable)).is_ok()
+        });
+        connection.close();
+
+        fs::copy(cluster.data(0).join("sixfold-volume.toml"), cluster.volume_file()).unwrap();
+        cluster.tool("volume show").succeeded();
+        let signed = Volume::load(&cluster.volume_file()).unwrap();
+        assert!(signed.supersedes(&revoked) && signed.version() == revoked.version());
+        eventually("all have it", || {
+            (0..SET_SIZE).all(|server| kept(&cluster, server).as_ref() == Some(&signed))
+        });
+        signed
     });
+    assert_eq!(Some(fetch().unwrap().volume()), kept(&cluster, 0).as_ref());
 }
 
 /// "The command succeeds once four servers of every set have it." A server's credential is an admin's at every set.
@@ -222,4 +248,25 @@ fn a_description_that_the_disk_refused_is_saved_later() {
     eventually("it fails", || cluster.log(Node::Server(0)).contains("cannot use the volume file"));
     fs::remove_dir(obstacle).unwrap();
     eventually("it is saved", || kept(&cluster, 0).is_some_and(|kept| kept.version() == 2));
+}
+
+/// Server 5 is paused while the command runs, and its peers are gone when it wakes.
+#[test]
+fn a_server_that_a_revocation_has_missed_serves_no_thief_once_the_command_has_returned() {
+    let cluster = Cluster::up("--sets 1 --mounts 0");
+    let thief = Connection::start(&cluster.access(Role::Admin), Options::default()).unwrap();
+    let inspect = || {
+        let (client, query) = (thief.client().clone(), Query::Inspect(vec![InodeId::ROOT]));
+        thief.block_on(async move { client.ask(ServerId(5), query).await })
+    };
+    eventually("the credential works", || matches!(inspect(), Ok(Answer::Inspected(_))));
+    cluster.pause(Node::Server(5));
+    // The peers' old connections would otherwise hold the revocation for it.
+    cluster.kill((0..5).map(Node::Server));
+    cluster.dev("start --servers").succeeded();
+    assert!(cluster.tool("credential revoke admin").succeeded().contains("Waiting 8 s for server 5"));
+    cluster.kill((0..5).map(Node::Server));
+    cluster.signal(Node::Server(5), Signal::CONT);
+    eventually("it answers", || inspect().inspect(|answer| assert_eq!(*answer, Answer::Unable)).is_ok());
+    thief.close();
 }

@@ -190,7 +190,8 @@ fn list_rows(listing: &mut Listing) {
 fn list_superblocks_and_checksums(listing: &mut Listing) {
     let generation = |number| Generation { rebuilds: 1, boot: BootId(2), number, ended_at: Some(6) };
     for loss in [Loss::Empty, Loss::Old, Loss::Damaged, Loss::Diverged, Loss::Rejected] {
-        let history = History { runs: vec![generation(3)], unlisted_through: 4 };
+        let history =
+            History { runs: vec![generation(3)], unlisted_through: 4, signature: Some("said".into()) };
         let mut peers: [History; 6] = Default::default();
         peers[1].runs.push(generation(5));
         let pass = Pass { own: generation(3), witnesses: peers.each_ref().map(History::latest) };
@@ -219,6 +220,7 @@ fn list_superblocks_and_checksums(listing: &mut Listing) {
                 last_pass,
                 matched_runs,
                 chronicle: chronicle.into(),
+                stint_signatures: [None, Some("seen".into()), None, None, None, None],
             },
         );
     }

@@ -4,13 +4,16 @@ use sixfold_fs::inode::{Attrs, InodeState, Kind, Life};
 use sixfold_fs::item::{Family, entry_key};
 use sixfold_fs::{Client, Error, Locking};
 use sixfold_protocol::access::Role;
+use sixfold_protocol::chronicle::{Chronicle, Stint};
 use sixfold_protocol::entry::Change;
+use sixfold_protocol::generation::Superblock;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::validate::ITEM_BYTES_MAX;
-use sixfold_protocol::{InodeId, SET_SIZE, SetId, Ticket, WallTime};
+use sixfold_protocol::{BootId, InodeId, SET_SIZE, SetId, Ticket, WallTime};
 
 use super::{Farm, LINE, MILLISECOND, SECOND, create, slowest};
+use crate::signer::SimulatedSigner;
 use crate::world::{NodeId, Stop};
 
 fn planted(index: u64) -> InodeId {
@@ -162,6 +165,7 @@ fn a_rebuild_beside_dozens_of_entries_that_never_settle_takes_no_longer_than_bes
     farm.pass(SECOND);
     // Otherwise server 4 could prove those commits false, and the entries would settle.
     farm.restart(0..3);
+    farm.restart(4..5);
     farm.world.start(5);
     let deadline = farm.world.now() + 120 * SECOND;
     while farm.world.server(5).health().loss.is_some() && farm.world.now() < deadline {
@@ -189,16 +193,69 @@ fn refused_tickets_raise_no_storm_at_slow_servers() {
     assert!((1..=3 * 10 * 50).contains(&refused) && slowest < SECOND);
 }
 
-#[test]
-#[ignore = "known issue: lying-server"]
-fn a_set_goes_on_once_a_server_that_has_called_all_stores_old_is_gone() {
+/// A thief with server 0's credential tells its `lies` and goes. Server 0 is down meanwhile, and so are the others in
+/// `returning`, which start again afterwards.
+fn outlast_thief(returning: &[usize], lies: impl Fn(&mut Superblock)) -> Farm {
     let mut farm = Farm::new(0);
     let (file, writer) = (farm.make_file(), farm.mount());
-    farm.world.stop(0, Stop::Crash);
-    farm.world.attack_with(Role::Server(SetId(0).server(0)), |attacker, _| attacker.call_all_stores_old());
+    if !returning.is_empty() {
+        farm.call(writer, async move |client| client.append(file, LINE).await);
+    }
+    (0..SET_SIZE)
+        .filter(|it| *it == 0 || returning.contains(it))
+        .for_each(|it| farm.world.stop(it, Stop::Crash));
+    let mut superblock = Superblock::default();
+    lies(&mut superblock);
+    farm.world.attack_with(Role::Server(SetId(0).server(0)), |attacker, _| {
+        attacker.greet_all_with(superblock.clone())
+    });
     farm.pass(SECOND);
     farm.world.end_attack();
+    if !returning.is_empty() {
+        let read = farm.attempt(writer, async move |client| client.read(file, 0, LINE.len()).await);
+        assert!(read.is_ok(), "one server's word has made a mount refuse its set: {read:?}");
+    }
+    returning.iter().for_each(|&server| farm.world.start(server));
     farm.pass(60 * SECOND);
     let appended = farm.attempt(writer, async move |client| client.append(file, LINE).await);
     assert!(appended.is_ok(), "one server's word has stopped its set: {appended:?}");
+    farm
+}
+
+#[test]
+fn a_set_goes_on_once_a_server_that_has_called_all_stores_old_is_gone() {
+    outlast_thief(&[], |lies| lies.peers.iter_mut().for_each(|history| history.advance(BootId(1), 1)));
+}
+
+#[test]
+fn a_thiefs_own_signature_proves_nothing_of_other_stores() {
+    outlast_thief(&[], |lies| {
+        for (accused, history) in SetId(0).servers().zip(&mut lies.peers) {
+            history.advance(BootId(1), 1);
+            *history = history.signed(accused, &SimulatedSigner(SetId(0).server(0)));
+        }
+    });
+}
+
+#[test]
+fn a_server_whose_history_a_thief_has_made_up_comes_back() {
+    for (rebuilds, is_signed) in [(1, false), (1, true), (u64::MAX, true)] {
+        let mut farm = outlast_thief(&[0], |lies| {
+            lies.history.advance(BootId(1), rebuilds);
+            if is_signed {
+                lies.history = lies.history.signed(SetId(0).server(0), &SimulatedSigner(SetId(0).server(0)));
+            }
+        });
+        farm.await_health().unwrap();
+    }
+}
+
+#[test]
+fn a_thief_cannot_make_up_the_restarts_of_a_server_that_is_down() {
+    outlast_thief(&[0, 1], |lies| {
+        let (boot, loss) = (BootId(1), None);
+        let stint =
+            Stint { number: 100, boot, resumed_at: 0, started_at: 0, loss, has_voted: true, caught_up: None };
+        lies.chronicle = Chronicle { stints: std::array::from_fn(|_| vec![stint]) }.into();
+    });
 }

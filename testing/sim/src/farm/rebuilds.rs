@@ -195,7 +195,7 @@ fn an_old_disk_catches_up_although_it_disputes_a_ruined_inode() {
     );
 }
 
-/// In the first case server 5 disputes the inode, because three peers have restarted and may have lost its commit. In the
+/// In the first case server 5 disputes the inode, because three peers have restarted with it and may have lost its commit. In the
 /// second it cannot copy it.
 #[test]
 fn a_salvage_mends_or_removes_an_inode_whose_commit_too_few_servers_have() {
@@ -212,6 +212,7 @@ fn a_salvage_mends_or_removes_an_inode_whose_commit_too_few_servers_have() {
             farm.plant(1, 0..5);
             farm.pass(SECOND);
             farm.restart(0..3);
+            farm.restart(5..SET_SIZE);
         }
         farm.pass(90 * SECOND);
         let health = farm.world.server(5).health();
@@ -253,7 +254,6 @@ fn a_false_commit_is_replaced_by_the_true_one_although_its_server_restarts() {
 }
 
 #[test]
-#[ignore = "known issue: disputed-commit"]
 fn a_false_commit_is_repaired_although_three_peers_restart_before_it_is_noticed() {
     on_cases(12, |seed| {
         // No anti-entropy pass may fall between the lie and the restarts, and passes are ten seconds apart.
@@ -267,6 +267,18 @@ fn a_false_commit_is_repaired_although_three_peers_restart_before_it_is_noticed(
         farm.pass(20 * SECOND);
         farm.await_health()
     });
+}
+
+#[test]
+#[ignore = "known issue: disputed-commit"]
+fn a_false_commit_is_repaired_although_its_server_restarts_with_three_peers() {
+    let mut farm = Farm::new(0);
+    farm.plant(2, 5..SET_SIZE);
+    farm.plant(1, 0..5);
+    farm.pass(SECOND);
+    farm.restart(2..SET_SIZE);
+    farm.pass(20 * SECOND);
+    farm.await_health().unwrap();
 }
 
 /// Eight mounts append to a file each, until the power fails and takes two disks. Returns each file's acknowledged size.

@@ -116,7 +116,7 @@ fn a_writer_notices_disks_that_go_back_to_when_their_peers_last_heard_them() {
     writer.assert_refuses();
 }
 
-/// The other five hear just what they hear in the known issue `lying-server`, but here it is true.
+/// The other five hear what a thief might tell them, but here it bears their own signatures.
 #[test]
 fn five_old_disks_serve_nobody_even_after_the_only_server_that_knew_better_has_gone() {
     let mut writer = Writer::new(Locking::Home, |_| (), 5 * SECOND);
@@ -147,6 +147,36 @@ fn a_true_commit_is_kept_by_the_one_server_that_has_not_lost_it() {
         health.disputed + health.ruined == 1,
         "the last copy of an acknowledged write is gone: {health:?}"
     );
+}
+
+/// Server 4 keeps running, and greets its peers until they go back, at any moment around the greetings that follow the commit.
+#[test]
+fn peers_that_have_lost_a_true_commit_have_no_alibi() {
+    on_cases(40, |case| {
+        let mut farm = Farm::new(case);
+        let (file, mount) = (farm.make_file(), farm.world.add_node(None, Locking::PerOp));
+        farm.call(mount, async move |client| client.write(file, 0, vec![1; NEW.len()].into()).await);
+        farm.pass(15 * SECOND);
+        farm.world.stop(5, Stop::PowerCut);
+        farm.pass(2 * SECOND);
+        farm.pass_some_of(2 * SECOND);
+        let old = farm.folders();
+        farm.call(mount, async move |client| client.write(file, 0, NEW).await);
+        farm.pass(Duration::from_millis(1 + case * 5));
+        farm.world.stop(mount, Stop::Crash);
+        let repaired = farm.world.server(4).health().repaired_inodes;
+        for (server, folder) in old.iter().enumerate().take(4) {
+            farm.world.stop(server, Stop::PowerCut);
+            farm.world.drive(server).disk.restore(folder);
+            farm.world.start(server);
+        }
+        farm.world.start(5);
+        farm.pass(40 * SECOND);
+        match farm.world.server(4).health() {
+            health if health.repaired_inodes == repaired => Ok(()),
+            health => Err(format!("the last copy of an acknowledged write is gone: {health:?}")),
+        }
+    });
 }
 
 #[test]

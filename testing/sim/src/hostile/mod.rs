@@ -170,15 +170,11 @@ impl Attacker {
         self.send_as_is(ServerId(forge.below(SET_SIZE) as u16), greeting);
     }
 
-    /// Tells every server that it remembers a run of that server which never was.
+    /// Greets every server with what the thief likes.
     #[cfg(test)]
-    pub(crate) fn call_all_stores_old(&mut self) {
-        use sixfold_protocol::BootId;
-        use sixfold_protocol::generation::{Greeting, Superblock};
-
-        let mut superblock = Superblock::default();
-        superblock.peers.iter_mut().for_each(|history| history.advance(BootId(1), 1));
-        let greeting = Greeting { boot: BootId(1), votes: true, superblock };
+    pub(crate) fn greet_all_with(&mut self, superblock: sixfold_protocol::generation::Superblock) {
+        let boot = sixfold_protocol::BootId(1);
+        let greeting = sixfold_protocol::generation::Greeting { boot, votes: true, batches: 0, superblock };
         for server in SetId(0).servers() {
             self.send_as_is(server, Request::Query(0, Query::Greet(greeting.clone().into())));
         }

@@ -19,7 +19,7 @@ use sixfold_protocol::query::Query;
 use sixfold_protocol::time::ManualClock;
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{
-    BootId, ClientId, InodeId, SET_SIZE, STRIPE, ServerId, SetId, Ticket, VolumeId, wire,
+    BootId, ClientId, Clock, InodeId, SET_SIZE, STRIPE, ServerId, SetId, Ticket, VolumeId, wire,
 };
 use sixfold_server::{Home, Limits, Server};
 use sixfold_sim::signer::SimulatedSigner;
@@ -150,7 +150,8 @@ impl Lockstep {
                     read_only: false,
                     levels: Default::default(),
                 };
-                let greeting = Greeting { boot: BootId(1), votes: true, superblock: Superblock::default() };
+                let greeting =
+                    Greeting { boot: BootId(1), votes: true, batches: 0, superblock: Superblock::default() };
                 machine.handle(Event::Request(link, Request::Hello(hello)));
                 machine.handle(Event::Request(link, Request::Query(0, Query::Greet(greeting.into()))));
             }
@@ -200,7 +201,7 @@ impl Lockstep {
     pub(crate) fn round(&mut self) -> Round {
         self.time.pass(self.round_takes);
         for server in &mut self.servers {
-            SetId(0).servers().for_each(|peer| server.handle_ticket(peer, Ticket(0)));
+            SetId(0).servers().for_each(|peer| server.handle_pong(peer, self.time.now(), Ticket(0)));
         }
         let mut round = Round::new();
         for client in 0..CLIENTS {

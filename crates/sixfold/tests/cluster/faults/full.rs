@@ -79,3 +79,10 @@ fn only_live_data_fills_the_disks() {
         write_file(File::create(&path).unwrap(), 240);
     }
 }
+
+#[test]
+fn status_calls_a_full_set_full() {
+    let cluster = cluster_on_small_disks();
+    assert!((0..1000).any(|piece| write_piece(&cluster, piece).is_err()));
+    cluster.tool("status").failed_with(&["set 0: full", "delete some files"]);
+}

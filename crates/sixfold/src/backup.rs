@@ -1,0 +1,170 @@
+//! `sixfold backup`: reading copies of the servers' data folders, while the volume that they came from runs.
+//!
+//! The copies become a cluster on loopback, laid out as `sixfold dev` does it. It has the volume's id, which the stores
+//! demand, but an authority of its own. So no node of it can complete a handshake with a node of the live volume.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::{Ipv4Addr, TcpListener};
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use sixfold_cluster::Volume;
+use sixfold_protocol::{READ_QUORUM, SET_SIZE, ServerId, SetId, VolumeId};
+use sixfold_store::FolderDisk;
+
+use crate::advice::program;
+use crate::dev::Cluster;
+use crate::process::say;
+use crate::setup::AdminDir;
+use crate::words::quoted;
+
+/// An empty file that marks a cluster's folder as one that `close` may delete.
+const MARK: &str = "opened-backup";
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Mount a backup on this machine, read-only. It needs no volume file and no credential.
+    Open {
+        #[command(flatten)]
+        place: Place,
+        /// Run on the folders themselves, which changes them. Otherwise they are copied into --dir first.
+        // Gains the time and room of a copy, where the file system has no reflinks; nothing was measured. Off because
+        // servers replay, migrate and repair their folders. Turn it on for folders that are already throwaway copies,
+        // such as a restore from tape. See journal/decisions/second-claimants.md.
+        #[arg(long)]
+        in_place: bool,
+        /// Copies of data folders, in any order: at least four of each set, from set 0 up.
+        #[arg(value_name = "FOLDER", required = true)]
+        folders: Vec<PathBuf>,
+    },
+    /// Unmount a backup, and delete all that `open` made.
+    Close {
+        #[command(flatten)]
+        place: Place,
+    },
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Place {
+    /// A new or empty folder, for the copies, the logs and the mount.
+    #[arg(long, default_value = "/var/tmp/sixfold-backup")]
+    dir: PathBuf,
+}
+
+pub(crate) fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Open { place, in_place, folders } => open(&place.dir, &Backup::find(&folders)?, in_place),
+        Command::Close { place } => {
+            close(&Cluster::open(&place.dir)?)?;
+            say("The backup is closed.");
+            Ok(())
+        }
+    }
+}
+
+/// Data folders of one volume, of which each set has enough to be read.
+struct Backup {
+    volume: VolumeId,
+    sets: u16,
+    folders: BTreeMap<ServerId, PathBuf>,
+}
+
+impl Backup {
+    fn find(paths: &[PathBuf]) -> Result<Self> {
+        let (mut volume, mut folders) = (None, BTreeMap::new());
+        for path in paths {
+            let name = path.display();
+            let identity =
+                FolderDisk::identify(path).with_context(|| format!("cannot open {name} as a backup"))?;
+            let first = *volume.get_or_insert(identity.volume);
+            ensure!(
+                identity.volume == first,
+                "{name} belongs to {identity}, and the first folder to volume {first}"
+            );
+            if let Some(other) = folders.insert(identity.server, path.canonicalize()?) {
+                bail!(
+                    "{} and {name} both belong to server {}; name only one",
+                    other.display(),
+                    identity.server
+                );
+            }
+        }
+        let (volume, last) = volume.zip(folders.keys().next_back()).context("name some folders")?;
+        let sets = last.set().0 + 1;
+        for set in (0..sets).map(SetId) {
+            let count = set.servers().filter(|server| folders.contains_key(server)).count();
+            ensure!(
+                count >= READ_QUORUM,
+                "{count} of these folders belong to set {set}, and reading takes {READ_QUORUM}"
+            );
+        }
+        Ok(Self { volume, sets, folders })
+    }
+
+    /// Returns the mount point.
+    fn start(&self, cluster: &Cluster, in_place: bool) -> Result<PathBuf> {
+        for (&server, folder) in &self.folders {
+            let data = cluster.data_folder(server);
+            fs::create_dir_all(data.with_file_name(""))?;
+            if in_place {
+                symlink(folder, &data)?;
+            } else {
+                copy(folder, &data).context("where room is short, name another --dir, or see --in-place")?;
+            }
+            sixfold_server::forget_kept_volume(&data).with_context(|| {
+                format!("cannot remove the live volume's description from {}", data.display())
+            })?;
+        }
+        let addresses =
+            free_addresses(usize::from(self.sets) * SET_SIZE).context("cannot find free ports")?;
+        AdminDir::create(&cluster.volume_file(), Volume::new(self.volume, &addresses)?)?;
+        cluster.up_to_read(&Vec::from_iter(self.folders.keys().copied()))
+    }
+}
+
+fn open(dir: &Path, backup: &Backup, in_place: bool) -> Result<()> {
+    let nearest =
+        std::path::absolute(dir)?.ancestors().find_map(|it| it.canonicalize().ok()).unwrap_or_default();
+    ensure!(!backup.folders.values().any(|it| nearest.starts_with(it)), "--dir must lie outside the backup");
+    let cluster = Cluster::create(dir)?;
+    let (dir, mark) = (cluster.dir(), cluster.dir().join(MARK));
+    let closing = format!("{} backup close --dir {}", program(), quoted(dir));
+    ensure!(!mark.exists(), "a backup is open there already; name another --dir, or run `{closing}`");
+    ensure!(fs::read_dir(dir)?.next().is_none(), "{} is not empty; name another --dir", dir.display());
+    fs::write(mark, "")?;
+    let mount = backup.start(&cluster, in_place).or_else(|error| {
+        cluster.down()?;
+        Err(error.context(format!("the backup did not open; `{closing}` deletes its copies and logs")))
+    })?;
+    say(format_args!("The backup of volume {} is mounted at {}, read-only.", backup.volume, mount.display()));
+    say(format_args!("It ends with set {}. Any files on later sets cannot be read.", backup.sets - 1));
+    say(format_args!("Next: copy out what you need, and run `{closing}`."));
+    Ok(())
+}
+
+/// Deletes only what `open` makes, and follows no link. Somebody may have copied files out into the same folder.
+fn close(cluster: &Cluster) -> Result<()> {
+    let mark = cluster.dir().join(MARK);
+    ensure!(mark.exists(), "no backup is open in {}", cluster.dir().display());
+    cluster.down()?;
+    cluster.delete()?;
+    Ok(fs::remove_file(mark)?)
+}
+
+/// A store's files have large holes, which `cp` keeps. It also shares their blocks where the file system can.
+fn copy(from: &Path, to: &Path) -> Result<()> {
+    let mut command = std::process::Command::new("cp");
+    command.args(["--recursive", "--dereference", "--reflink=auto", "--no-target-directory", "--"]);
+    let status = command.args([from, to]).status().context("cannot run cp")?;
+    ensure!(status.success(), "cannot copy {}", from.display());
+    Ok(())
+}
+
+/// On an address that outgoing connections do not use, so that none takes a port before its server has.
+fn free_addresses(count: usize) -> std::io::Result<Vec<String>> {
+    let host = Ipv4Addr::new(127, 6, sixfold_transport::random() as u8, 6);
+    let listeners = (0..count).map(|_| TcpListener::bind((host, 0))).collect::<Result<Vec<_>, _>>()?;
+    listeners.iter().map(|listener| Ok(listener.local_addr()?.to_string())).collect()
+}

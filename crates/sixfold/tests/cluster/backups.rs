@@ -1,0 +1,161 @@
+//! Copies of the servers' folders are started, or opened, beside the live volume.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use crate::support::{BASE_PORT, Cluster, Node, PROGRAM, Ran, eventually, noise, sixfold};
+
+const SHOTS: u64 = 12;
+
+/// A live cluster in which each shot has been overwritten since the folders that are returned were copied.
+fn backed_up(sets: usize) -> (Cluster, Vec<PathBuf>) {
+    let cluster = Cluster::up(&format!("--sets {sets} --mounts 1"));
+    for shot in 0..SHOTS {
+        fs::create_dir(cluster.path(0, &shot.to_string())).unwrap();
+        fs::write(cluster.path(0, &format!("{shot}/frame")), noise(shot, 100_000)).unwrap();
+    }
+    // Each folder then holds a description that is newer than any first one, with the live addresses.
+    cluster.tool("credential revoke read-only").succeeded();
+    cluster.dev("down").succeeded();
+    let copies = Vec::from_iter((0..6 * sets).map(|server| cluster.dir.join(format!("copy {server}"))));
+    for (server, copy) in copies.iter().enumerate() {
+        Ran::new(Command::new("cp").arg("-a").arg(cluster.data(server)).arg(copy)).succeeded();
+    }
+    cluster.dev("up --mounts 1").succeeded();
+    for shot in 0..SHOTS {
+        fs::write(cluster.path(0, &format!("{shot}/frame")), "newer").unwrap();
+    }
+    (cluster, copies)
+}
+
+#[track_caller]
+fn assert_is_unharmed(cluster: &Cluster) {
+    assert_eq!(fs::read(cluster.path(0, "0/frame")).unwrap(), b"newer");
+    fs::write(cluster.path(0, "later"), "work").unwrap();
+    cluster.tool("heal --wait 60").succeeded();
+    cluster.tool("status").succeeded();
+    for server in 0..6 {
+        let log = cluster.log(Node::Server(server));
+        assert!(!log.contains("has lost data") && !log.contains("counts for nothing"), "{log}");
+    }
+}
+
+fn checksums(folders: &[PathBuf]) -> String {
+    Ran::new(Command::new("find").args(folders).args(["-type", "f", "-exec", "cksum", "{}", "+"])).succeeded()
+}
+
+/// Starts a copy as the live server was started, but at another port.
+fn claimant(cluster: &Cluster, server: usize, copy: &Path) -> Command {
+    let (mut command, port) = (Command::new(PROGRAM), BASE_PORT + 100 + server as u16);
+    command.args(["server", &format!("--id={server}"), &format!("--listen={}:{port}", cluster.host)]);
+    command.arg("--volume").arg(cluster.volume_file()).arg("--data").arg(copy);
+    command
+}
+
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+struct Opened(PathBuf);
+
+impl Opened {
+    fn new(dir: PathBuf, flags: &[&str], folders: &[PathBuf]) -> Self {
+        open(&dir, flags, folders).succeeded();
+        Self(dir)
+    }
+
+    #[track_caller]
+    fn assert_has_old_shots(&self) {
+        for shot in 0..SHOTS {
+            assert!(fs::read(self.0.join(format!("mnt/0/{shot}/frame"))).unwrap() == noise(shot, 100_000));
+        }
+    }
+}
+
+impl Drop for Opened {
+    fn drop(&mut self) {
+        sixfold("backup close --dir {}", &[&self.0]).succeeded();
+    }
+}
+
+fn open(dir: &Path, flags: &[&str], folders: &[PathBuf]) -> Ran {
+    Ran::new(Command::new(PROGRAM).args(["backup", "open", "--dir"]).arg(dir).args(flags).args(folders))
+}
+
+#[test]
+fn a_second_claimant_is_refused_and_told_why() {
+    let (cluster, copies) = backed_up(1);
+    let before = checksums(&copies);
+    for (server, copy) in copies.iter().enumerate() {
+        let reason = format!("server {server} is running already, at {}", cluster.host);
+        Ran::new(&mut claimant(&cluster, server, copy)).failed_with(&[&reason, "sixfold backup open"]);
+    }
+    assert_eq!(checksums(&copies), before);
+    assert_is_unharmed(&cluster);
+}
+
+#[test]
+fn copies_that_started_while_the_live_servers_were_down_take_no_part() {
+    let (cluster, copies) = backed_up(1);
+    cluster.dev("down").succeeded();
+    let log = |server| cluster.dir.join(format!("copy-{server}.log"));
+    let _running = Vec::from_iter(copies.iter().enumerate().map(|(server, copy)| {
+        let log = File::create(log(server)).unwrap();
+        Running(claimant(&cluster, server, copy).stdout(Stdio::null()).stderr(log).spawn().unwrap())
+    }));
+    let all_say = |words| (0..6).all(|server| fs::read_to_string(log(server)).unwrap().contains(words));
+    eventually("the copies run", || all_say("serving"));
+    cluster.dev("up --mounts 1").succeeded();
+    eventually("the copies say why they wait", || {
+        fs::write(cluster.path(0, "busy"), "work").unwrap();
+        all_say("no other server has called this one")
+    });
+    assert_is_unharmed(&cluster);
+}
+
+#[test]
+fn a_backup_opens_beside_the_live_volume_and_changes_neither() {
+    let (cluster, mut copies) = backed_up(2);
+    copies.reverse();
+    let (before, dir) = (checksums(&copies), cluster.dir.join("opened"));
+    let opened = Opened::new(dir.clone(), &[], &copies);
+    opened.assert_has_old_shots();
+    assert_eq!(fs::write(dir.join("mnt/0/new"), "").unwrap_err().kind(), ErrorKind::ReadOnlyFilesystem);
+    open(&dir, &[], &copies).failed_with(&["open there already"]);
+    assert_is_unharmed(&cluster);
+    fs::copy(dir.join("mnt/0/0/frame"), dir.join("rescued")).unwrap();
+    drop(opened);
+    assert_eq!(Vec::from_iter(fs::read_dir(&dir).unwrap().map(|it| it.unwrap().file_name())), ["rescued"]);
+    assert_eq!(checksums(&copies), before);
+}
+
+#[test]
+fn four_folders_of_a_set_open_in_place_and_outlast_the_closing() {
+    let (cluster, copies) = backed_up(1);
+    for _ in 0..2 {
+        Opened::new(cluster.dir.join("opened"), &["--in-place"], &copies[1..5]).assert_has_old_shots();
+    }
+    assert_is_unharmed(&cluster);
+}
+
+#[test]
+fn what_is_no_backup_is_refused_and_left_alone() {
+    let (cluster, copies) = backed_up(1);
+    let (dir, before) = (cluster.dir.join("opened"), checksums(&copies));
+    let with = |odd: PathBuf| [&copies[..5], &[odd]].concat();
+    open(&dir, &[], &copies[..3]).failed_with(&["3 of these folders belong to set 0"]);
+    open(&dir, &[], &with(copies[0].clone())).failed_with(&["both belong to server 0"]);
+    open(&dir, &["--in-place"], &with(cluster.data(5))).failed_with(&["server/5/data", "in use"]);
+    open(&dir, &[], &with(cluster.dir.join("credentials"))).failed_with(&["credentials as a backup"]);
+    open(&copies[0].join("inner"), &[], &copies).failed_with(&["outside the backup"]);
+    open(&cluster.dir, &[], &copies).failed_with(&["is not empty"]);
+    sixfold("backup close --dir {}", &[&cluster.dir]).failed_with(&["no backup is open"]);
+    assert!(!dir.exists() && checksums(&copies) == before);
+    assert_is_unharmed(&cluster);
+}

@@ -11,6 +11,7 @@ Language models wrote the code and the entries, and made every check that they r
 
 | Entry | Decision | Status |
 |---|---|---|
+| [alibis](decisions/alibis.md) | Proving a commit false after its witnesses have restarted | current |
 | [bulk-data](decisions/bulk-data.md) | Bulk data: where the time goes | current |
 | [credentials](decisions/credentials.md) | Credentials, and a description that spreads by itself | current |
 | [credits](decisions/credits.md) | Credits for reads and for forwarded calls, and a connection for bulk | current |
@@ -44,6 +45,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [replica](decisions/replica.md) | The replica, apart from the server | current |
 | [runtime](decisions/runtime.md) | The runtime: one mutex, and whoever holds it sends | current |
 | [salvage](decisions/salvage.md) | A salvage that asks | current |
+| [second-claimants](decisions/second-claimants.md) | A server is the process that its peers reach | current |
 | [seeing](decisions/seeing.md) | Seeing from the mounts, evicting by lease, and checking a moving tree | current |
 | [setting-aside](decisions/setting-aside.md) | When a store is set aside | current |
 | [simulator](decisions/simulator.md) | A simulator that can tell when it is blind | current |

@@ -89,6 +89,7 @@ pub(crate) struct ServerState {
 impl ServerState {
     pub(crate) fn new(config: Config, store: Store, clock: Arc<dyn Clock>) -> Self {
         let (Config { volume, stage, levels, id, boot, limits, signer }, now) = (config, clock.now());
+        let stage = stage.joined_with(Stage::at(store.level()));
         let peering = Peering::new(id, boot, store.superblock().clone()).begin_at(store.next_batch());
         Self {
             clock,
@@ -170,6 +171,12 @@ impl ServerState {
                 if self.charge(link, self.sessions.credential(link), Resource::OpenRefs, added) {
                     self.sessions.update_advisory_locks(link, held);
                 }
+            }
+            // One such entry would keep the release before from ever opening this store again.
+            Request::Inode(_, InodeRequest::Append { entry, .. })
+                if entry.change.metadata.stamp.level > self.stage.floor =>
+            {
+                self.reject(link, "a log entry has a level that the volume has not reached".into())
             }
             Request::Inode(inode, request) => self.handle_inode_request(link, inode, request)?,
             Request::RenewReadLeases(_) => self.reject(link, NO_HOME.into()),

@@ -120,7 +120,8 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         FormatAs::Replacement => Format::Replacement,
         FormatAs::New => Format::New,
     });
-    let options = Options { replay_old_wal: args.replay_old_wal, ..Options::default() };
+    let (replay_old_wal, level_max) = (args.replay_old_wal, sixfold_cluster::spoken_levels().newest);
+    let options = Options { replay_old_wal, level_max, ..Options::default() };
     let Err(error) =
         sixfold_server::serve(&access, server, &listener, &args.data, format, options, Box::new(ready));
     let error = match error {

@@ -12,6 +12,7 @@ use rangemap::RangeSet;
 use sixfold_format::Form;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::item::Key;
+use sixfold_protocol::level::Level;
 use sixfold_protocol::query::bucket_of;
 
 use crate::Options;
@@ -67,6 +68,8 @@ pub(crate) struct Mark {
     pub number: u64,
     /// How the WAL's files began.
     pub wal_firsts: Firsts,
+    /// See [`Store::level`](crate::Store::level).
+    pub level: Level,
 }
 
 /// Stripes of an inode that have been deleted.

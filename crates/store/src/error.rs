@@ -3,6 +3,8 @@
 use std::io;
 use std::path::PathBuf;
 
+use sixfold_protocol::level::Level;
+
 use crate::Identity;
 use crate::format::{FORMAT, OLDEST_FORMAT};
 
@@ -46,6 +48,9 @@ pub enum StoreError {
          the volume, start this server once with --replay-old-wal"
     )]
     UnsealedWal,
+    /// The folder holds something of this level, which is later than the program's.
+    #[error("the data folder needs level {0}, and this release ends before it; install a newer one")]
+    Level(Level),
     /// Bytes of the index or the identity that were synced have been read, and are wrong or missing. Drop the store and
     /// open it again: it will then set its files aside and start empty, to be filled from the other servers.
     ///

@@ -1,6 +1,6 @@
 //! The disk format: its version, its migrations, and the form of every value that reaches the disk.
 //!
-//! Any change to what is stored raises the version by adding a migration, even a new field with a default.
+//! Any change to what is stored needs a new level, and is written only once the volume has that level.
 //! `docs/STORAGE.md` has the steps. The keys of the index are in [`row`].
 
 pub(crate) mod row;
@@ -97,6 +97,7 @@ forms! {
         5 counts: Counts, 6 queued_tombstones: Range<u64>, 7 scrub_cursor: Vec<u8>, 8 wal_secret: Option<u64>,
         #[default] 9 carried_holes: Vec<(InodeId, Range<u64>)>, #[default] 10 carried_inodes: Vec<InodeId>,
         #[default] 11 format: u32, 12 number: Sparse<u64>, 13 wal_firsts: Sparse<[u64; 2]>,
+        14 level: Sparse<Level>,
     }
     pub(crate) struct SegmentRow for segments::SegmentRow {
         0 number: u64, 1 live_bytes: u64, 2 length: u64, 3 drive: Option<DriveId>,
@@ -144,6 +145,7 @@ struct StoredSpan {
     address_and_tail: Option<(u64, u16)>,
 }
 
+// Field 3 is kept for spans whose checksums lie apart from their fragments.
 forms! {
     struct StoredSpanForm for StoredSpan { 0 stripes: Range<u64>, 1 version: u64, 2 address_and_tail: Option<(u64, u16)> }
 }

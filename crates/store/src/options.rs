@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use sixfold_protocol::level::Level;
+
 use crate::disk::BLOCK;
 
 const SMALL_WAL_BYTES: u64 = 16 << 20;
@@ -35,6 +37,8 @@ pub struct Options {
     pub quarantine: Duration,
     /// Replays a WAL of format 7, in which a user can have forged batches. Otherwise such a store is refused.
     pub replay_old_wal: bool,
+    /// The highest level that the server speaks. A store that holds a later one is refused.
+    pub level_max: Level,
 }
 
 impl Default for Options {
@@ -53,6 +57,7 @@ impl Default for Options {
             scrub_rest: Duration::from_secs(600),
             quarantine: Duration::from_hours(24),
             replay_old_wal: false,
+            level_max: Level::NEWEST,
         }
     }
 }
@@ -99,6 +104,7 @@ impl Options {
             scrub_rest: Duration::from_secs(5),
             quarantine: Duration::from_secs(20),
             replay_old_wal: false,
+            level_max: Level::NEWEST,
         }
     }
 }

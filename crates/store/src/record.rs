@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use sixfold_protocol::entry::{FragmentRange, LogEntry, ReplicaState};
 use sixfold_protocol::item::Key;
+use sixfold_protocol::level::Level;
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::Fragments;
 use sixfold_protocol::wire::MESSAGE_BYTES_MAX;
@@ -151,6 +152,14 @@ impl LoggedRecord {
 impl WalRecord {
     pub(crate) fn entry(&self) -> Option<&LogEntry> {
         if let Self::Accept(entry) | Self::Learn(entry) = self { Some(entry) } else { None }
+    }
+
+    /// The level that a program must speak to keep all of the record.
+    pub(crate) fn level(&self) -> Level {
+        match self {
+            Self::Whole(_, metadata) => metadata.stamp.level,
+            _ => self.entry().map_or(Level::FIRST, |entry| entry.change.metadata.stamp.level),
+        }
     }
 
     /// The runs of fragments that the record writes, if they have at least `count` fragments.

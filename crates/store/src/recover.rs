@@ -13,6 +13,7 @@ use std::sync::Arc;
 use rangemap::RangeSet;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::generation::{Loss, Superblock};
+use sixfold_protocol::level::Level;
 
 use crate::checkpoint::Mark;
 use crate::disk::{Disk, FileName};
@@ -50,7 +51,7 @@ pub(crate) struct Recovered {
     pub memtables: Memtables,
     pub wal: Wal,
     pub extent_store: ExtentStore,
-    /// The mark of the last checkpoint.
+    /// The mark of the last checkpoint, with the level of the WAL's records.
     pub mark: Mark,
 }
 
@@ -73,6 +74,11 @@ pub(crate) fn recover<T>(
         }
         opened => opened,
     }
+}
+
+/// A store that opens rewrites rows, and would leave out the fields that it does not know.
+fn check_level(level: Level, options: &Options) -> Result<()> {
+    if level <= options.level_max { Ok(()) } else { Err(StoreError::Level(level)) }
 }
 
 fn with_loss(loss: Option<Loss>) -> Superblock {
@@ -104,6 +110,7 @@ impl Recovered {
             None if is_new => Mark::default(),
             None => return damaged("the index is empty, and the WAL is not"),
         };
+        check_level(mark.level, options)?;
         // The power may have failed while the store was being formatted. The WAL's files are made last.
         let is_unused = mark.counts.inodes == 0
             && files.iter().all(|file| matches!(file, FileName::Identity | FileName::Superblock));
@@ -145,13 +152,13 @@ impl Recovered {
         };
         let Mark { carried_inodes, carried_holes, .. } = &recovered.mark;
         recovered.replicas.carry(carried_inodes, carried_holes, &mut recovered.memtables)?;
-        recovered.replay(&replay.records, &files)?;
+        recovered.replay(&replay.records, &files, options)?;
         recovered.load_bulk_fragments(&files)?;
         Ok(recovered)
     }
 
     /// Applies the records, and moves the end of the extent store past every address that may have been written.
-    fn replay(&mut self, records: &[&[u8]], files: &[FileName]) -> Result<()> {
+    fn replay(&mut self, records: &[&[u8]], files: &[FileName], options: &Options) -> Result<()> {
         let segment_ends = files.iter().filter_map(|file| match file {
             FileName::Segment(number) => Some((number + 1) * SEGMENT),
             _ => None,
@@ -164,6 +171,8 @@ impl Recovered {
             if !logged.is_sound(files_end + LOST_EXTENT_STORE_BYTES_MAX) {
                 return Err(StoreError::Bug("a record in the WAL makes no sense".into()));
             }
+            check_level(logged.record.level(), options)?;
+            self.mark.level = self.mark.level.max(logged.record.level());
             let LoggedRecord { serial, inode, record, bulk } = logged;
             if serial > self.mark.serial {
                 placed.extend(bulk.iter().filter_map(Span::addresses));

@@ -9,6 +9,7 @@ use sixfold_protocol::entry::{Extent, FragmentRange};
 use sixfold_protocol::generation::{Superblock, Synced};
 use sixfold_protocol::inventory::{self, Scope};
 use sixfold_protocol::item::{Key, Page};
+use sixfold_protocol::level::Level;
 use sixfold_protocol::message::Space;
 use sixfold_protocol::{BootId, FRAGMENT, InodeId, Instant, Version, unless_planted};
 
@@ -70,6 +71,7 @@ pub struct Store {
     timer: CheckpointTimer,
     /// The number of the last checkpoint that has begun.
     checkpoint: u64,
+    level: Level,
     jobs: JobQueue,
     capacity: Capacity,
     has_discarded_aside: bool,
@@ -140,6 +142,7 @@ impl Store {
             repacker: Repacker::new(mark.stranded_bytes),
             timer: CheckpointTimer::default(),
             checkpoint: mark.number,
+            level: mark.level,
             jobs: JobQueue::default(),
             has_discarded_aside: false,
             stats: Stats::default(),
@@ -185,6 +188,7 @@ impl Store {
     pub fn log(&mut self, inode: InodeId, record: WalRecord) -> Result<()> {
         // Once in the WAL, a key that the index cannot hold would fail every checkpoint, also after a restart.
         record.keys().try_for_each(|key| check_key(row::INODE_PREFIX + key.0.len()))?;
+        self.level = self.level.max(record.level());
         let bulk = record.spans_of_at_least(self.options.bulk_fragments).into_iter();
         let bulk: Vec<_> = bulk.map(|span| self.extent_store.place(inode, span)).collect();
         if record.entry().is_some_and(|entry| !entry.change.runs.is_empty()) {
@@ -469,6 +473,11 @@ impl Store {
             && self.extent_store.unwritten_bytes() < self.options.unwritten_bytes_max()
     }
 
+    /// The highest level of anything that the store has ever held. That level has begun, whatever a volume file says.
+    pub fn level(&self) -> Level {
+        self.level
+    }
+
     /// The settings with which the store was opened.
     pub fn options(&self) -> &Options {
         &self.options
@@ -606,6 +615,7 @@ impl Store {
         self.checkpoint += 1;
         let mark = Mark {
             number: self.checkpoint,
+            level: self.level,
             wal_firsts: self.wal.firsts(),
             start: self.wal.switch_files(self.options.wal_kept_bytes()),
             serial: self.wal.serial(),

@@ -19,7 +19,7 @@ We looked for other framing that user bytes could imitate. Fragments, rows, the 
 **What the migration cannot do.** A format 7 WAL is replayed once without a secret. Beyond its end only the first batch counts as a sign of damage, and only with a number that fits its offset.
 But a forger who has guessed the last batch's number and offset leaves the same bytes as a real batch would, so no reader can tell them apart. After two idle seconds a checkpoint has moved the
 log to the start of a file, which no record can reach, so an idle volume is safe to upgrade. A store that the old program has already called damaged in this way keeps its files, and needs a salvage.
-`a_forged_batch_just_beyond_the_end_of_a_format_7_wal_is_no_sign_of_damage` shows what is left, and is expected to fail.
+`a_forged_batch_just_beyond_the_end_of_a_format_7_wal_is_no_sign_of_damage` showed what was left, until such a WAL [was refused](../../decisions/old-stores.md).
 
 **The cost.** Disk format 8.
 

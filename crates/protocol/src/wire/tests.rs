@@ -36,7 +36,7 @@ fn hex(value: &impl Encoded) -> String {
 /// If this fails, releases of one version can no longer understand each other.
 #[test]
 fn messages_keep_their_bytes_within_a_version() {
-    assert_eq!(VERSION, 20, "for a new version, record its number here and its bytes below");
+    assert_eq!(VERSION, 20, "releases with levels must all state one version");
     assert_eq!(hex(&hello()), "8200818801020304f66161f5820506");
     assert_eq!(hex(&Reply::Inode(InodeId(8), InodeReply::Accepted(AT, 4))), "820682088209828301020304");
     assert_eq!(

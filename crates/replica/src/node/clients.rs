@@ -108,6 +108,7 @@ impl ServerState {
 
     /// A release that is shut out keeps its grants until its lease ends, like any whose connection breaks.
     pub(crate) fn handle_stage(&mut self, stage: Stage) {
+        let stage = stage.joined_with(self.stage);
         self.stage = stage;
         for link in [self.sessions.open_links(), self.sessions.waiting()].concat() {
             if let Some(Err(misfit)) = self.sessions.hello(link).map(|hello| stage.admits(hello.levels)) {

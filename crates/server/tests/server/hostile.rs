@@ -5,6 +5,7 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 use sixfold_protocol::entry::{LogEntry, Redundancy, ReplicaState};
 use sixfold_protocol::item::Key;
+use sixfold_protocol::level::Level;
 use sixfold_protocol::message::{Data, HeldAdvisoryLocks, InodeReply, InodeRequest, Reply, Request, Want};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::validate::{OPEN_REFS_MAX, STEP_MAX};
@@ -55,6 +56,16 @@ fn nobody_writes_or_gets_a_promise_under_another_sessions_grant() {
     let grant = granted(&rig.send(HONEST, lock(HONEST))).unwrap();
     rig.send(HOSTILE, append(entry(Version::ZERO, Some(grant)), Version::ZERO));
     rig.send(HOSTILE, Request::Inode(INODE, InodeRequest::RequestPromise { grant, epoch: 5 }));
+    assert_eq!(replica_state(&mut rig), ReplicaState::default());
+}
+
+#[test]
+fn a_writer_cannot_take_a_store_to_a_level_that_the_volume_has_not_reached() {
+    let mut rig = Rig::at_first_level();
+    [HONEST, HOSTILE].into_iter().for_each(|client| drop(rig.hello(client, client)));
+    let mut stamped = entry(Version::ZERO, granted(&rig.send(HOSTILE, lock(HOSTILE))));
+    stamped.change.metadata.stamp.level = Level::STAMPS;
+    assert!(refusal(&rig.send(HOSTILE, append(stamped, Version::ZERO))).unwrap().contains("level"));
     assert_eq!(replica_state(&mut rig), ReplicaState::default());
 }
 

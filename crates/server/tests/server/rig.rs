@@ -9,6 +9,7 @@ use sixfold_disk::MemoryDisk;
 use sixfold_protocol::access::Role;
 use sixfold_protocol::entry::{Change, LogEntry, Redundancy, ReplicaState};
 use sixfold_protocol::generation::{Greeting, Superblock};
+use sixfold_protocol::level::{Level, Stage};
 use sixfold_protocol::machine::{Action, Event, LinkId, Machine};
 use sixfold_protocol::message::{Hello, InodeReply, InodeRequest, Lease, Lock, Mode, Reply, Request};
 use sixfold_protocol::metadata::Metadata;
@@ -67,10 +68,28 @@ impl Rig {
     }
 
     fn start(starting: impl IntoIterator<Item = ServerId>, limits: Limits, options: Options) -> Self {
+        Self::start_at(Level::NEWEST, starting, limits, options)
+    }
+
+    pub(crate) fn at_first_level() -> Self {
+        Self::start_at(
+            Level::FIRST,
+            None,
+            Limits { parked_bytes: 0, ..Limits::default() },
+            Options::default(),
+        )
+    }
+
+    fn start_at(
+        level: Level,
+        starting: impl IntoIterator<Item = ServerId>,
+        limits: Limits,
+        options: Options,
+    ) -> Self {
         let disk = MemoryDisk::default();
         let store = Store::open_or_format(disk.clone(), SERVER, options, sixfold_store::Format::New).unwrap();
         let mut client = sixfold_fs::Config::new(SERVER.volume, 1, ClientId(0));
-        client.host = Some(SERVER.server);
+        (client.host, client.stage) = (Some(SERVER.server), Stage::at(level));
         let clock = Arc::new(ManualClock::default());
         let authority = Authority::generate(SERVER.volume);
         let signer = Arc::new(access(&authority, SERVER.server));

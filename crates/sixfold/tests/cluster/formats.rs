@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, PermissionsExt, symlink};
+use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
@@ -186,12 +187,16 @@ fn a_backup_that_was_copied_over_a_store_of_format_9_is_noticed_by_the_migration
     }
 }
 
-/// Runs a server until it has failed or is ready.
-fn try_server(cluster: &Cluster, id: usize, flags: &[&str]) -> Result<(), String> {
+fn server_command(cluster: &Cluster, id: usize, flags: &[&str]) -> Command {
     let mut server = Command::new(PROGRAM);
     server.args(["server", "--id", &id.to_string()]).args(flags).arg("--volume").arg(cluster.volume_file());
     server.arg("--data").arg(cluster.data(id)).stdout(Stdio::piped()).stderr(Stdio::piped());
-    let mut server = server.spawn().unwrap();
+    server
+}
+
+/// Runs a server until it has failed or is ready.
+fn try_server(cluster: &Cluster, id: usize, flags: &[&str]) -> Result<(), String> {
+    let mut server = server_command(cluster, id, flags).spawn().unwrap();
     let is_ready = server.stdout.as_mut().unwrap().read(&mut [0]).unwrap() > 0;
     server.kill().unwrap();
     let complaint = String::from_utf8(server.wait_with_output().unwrap().stderr).unwrap();
@@ -213,6 +218,26 @@ fn a_server_among_peers_from_before_levels_leaves_its_disk_alone_and_says_what_t
     greeting.join().unwrap();
     try_server(&cluster, 0, &[]).unwrap();
     assert_eq!(Identity::of_folder(&cluster.data(0)).unwrap().unwrap().0, FORMAT);
+}
+
+#[test]
+fn a_server_tells_systemd_that_it_is_ready_only_once_its_store_is_open() {
+    let (cluster, name) = (unpack(7), format!("sixfold-test-{}", fastrand::u64(..)));
+    let path = std::env::temp_dir().join(name);
+    let systemd = UnixDatagram::bind(&path).unwrap();
+    let server = |id: usize| {
+        let mut server = server_command(&cluster, id, &["--metrics="]);
+        server.env("NOTIFY_SOCKET", &path).spawn().unwrap()
+    };
+    let (mut news, has_refused) = ([0; 64], !server(5).wait().unwrap().success());
+    systemd.set_nonblocking(true).unwrap();
+    assert!(has_refused && systemd.recv(&mut news).is_err());
+
+    let mut running = server(0);
+    systemd.set_nonblocking(false).and(systemd.set_read_timeout(Some(Duration::from_secs(60)))).unwrap();
+    let (heard, format) = (systemd.recv(&mut news), Identity::of_folder(&cluster.data(0)));
+    running.kill().and(running.wait()).and(fs::remove_file(&path)).unwrap();
+    assert_eq!((&news[..heard.unwrap()], format.unwrap().unwrap().0), (&b"READY=1\n"[..], FORMAT));
 }
 
 #[test]

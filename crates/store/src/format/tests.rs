@@ -156,6 +156,7 @@ fn list_rows(listing: &mut Listing) {
         carried_inodes: vec![INODE],
         format: 21,
         number: 22,
+        level: Level(25),
         wal_firsts: [23, 24],
     };
     listing.value::<format::Mark>("mark", &mark);
@@ -255,10 +256,7 @@ fn no_encoding_changes_without_a_new_version_of_the_format() {
     };
     let changed: Vec<_> =
         listing.0.lines().filter(|line| !recorded.lines().any(|old| old == *line)).collect();
-    assert!(
-        listing.0 == recorded,
-        "add a migration, as docs/STORAGE.md says; these have changed: {changed:#?}"
-    );
+    assert!(listing.0 == recorded, "add a level, as docs/STORAGE.md says; these have changed: {changed:#?}");
 }
 
 #[test]

@@ -26,6 +26,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [hostile-peers](decisions/hostile-peers.md) | One message that killed six servers | current |
 | [ids-and-tickets](decisions/ids-and-tickets.md) | Request ids and lock queues without a wall clock | current |
 | [leader](decisions/leader.md) | The leader of a log, in parts | current |
+| [levels](decisions/levels.md) | Levels: upgrades without a stop | current |
 | [limping-servers](decisions/limping-servers.md) | A server that limps | current |
 | [loans](decisions/loans.md) | What the kernel may remember | superseded |
 | [lock-queue](decisions/lock-queue.md) | A queue for file locks | current |
@@ -36,6 +37,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [names](decisions/names.md) | Names: the lock order and the commit protocol | current |
 | [no-loans](decisions/no-loans.md) | The kernel remembers no directories | current |
 | [nodes](decisions/nodes.md) | Which kernel inode a lookup gets | current |
+| [old-stores](decisions/old-stores.md) | Format 10, and what a server does with an older store | current |
 | [overload](decisions/overload.md) | Overload | current |
 | [parallel-changes](decisions/parallel-changes.md) | A tree that many changes can edit at once | current |
 | [permissions](decisions/permissions.md) | Checking permissions where the operation runs | current |

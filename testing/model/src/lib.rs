@@ -10,6 +10,7 @@
 //! - [`forward`]: a write operation that is sent to several homes happens at most once.
 //! - [`names`]: calls on names are atomic, keep the tree a tree, and end.
 //! - [`pages`]: a mapped file is one memory on all machines, whatever their kernels do meanwhile.
+//! - [`notices`]: a kernel has each change of an open file before anybody is shown that change, or else asks.
 //!
 //! Each has a `Flaw` type that weakens one rule at a time. The tests require the search to catch
 //! every flaw, which shows both that the rule is needed and that the model can fail.
@@ -20,6 +21,7 @@ pub mod leases;
 pub mod lives;
 pub mod names;
 pub mod pages;
+pub mod notices;
 pub mod queue;
 pub mod read_leases;
 pub mod search;

@@ -7,6 +7,7 @@ use sixfold_model::forward::{self, Forward};
 use sixfold_model::leases::{self, Leases};
 use sixfold_model::lives::{self, Lives};
 use sixfold_model::pages::{self, Pages};
+use sixfold_model::notices::{self, Notices};
 use sixfold_model::queue::{self, Queue};
 use sixfold_model::read_leases::{self, ReadLeases};
 use sixfold_model::search::{Model, NO_DEADLOCK, Promise, search};
@@ -213,5 +214,28 @@ fn every_rule_about_pages_is_needed() {
         (ServeUnderSmallerSize, COHERENT),
     ] {
         breaks(Pages { may_store: [true, false], events: 5, flaw: Some(flaw) }, promise);
+    }
+}
+
+#[test]
+fn a_holder_has_each_change_before_it_is_shown_or_knows_that_it_may_not() {
+    holds(Notices { flaw: None });
+}
+
+#[test]
+fn every_rule_about_notices_is_needed() {
+    use notices::Flaw::*;
+    for flaw in [
+        StandOnTwo,
+        ClearOnThree,
+        DropWhileVouching,
+        OneTimeoutWillDo,
+        AnswerAtOnce,
+        NoRepeat,
+        AnnounceBeforeNotice,
+        ReadOvertakes,
+        CountWithoutReading,
+    ] {
+        breaks(Notices { flaw: Some(flaw) }, notices::COPY_IS_CURRENT);
     }
 }

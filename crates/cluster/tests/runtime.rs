@@ -15,6 +15,7 @@ use sixfold_protocol::message::{
     BulkFetch, CREDIT_BYTES, Hello, InodeReply, InodeRequest, Reply, Request, Want,
 };
 use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::reference::Flags;
 use sixfold_protocol::wire::READ_ONLY_BYTES_MAX;
 use sixfold_protocol::{ClientId, Clock, FRAGMENT, InodeId, Instant, ServerId, Version, VolumeId};
 use sixfold_transport::{Outgoing, Policy, ServerIo, SystemClock, listen};
@@ -374,7 +375,8 @@ fn a_stranger_or_a_mute_caller_loses_only_its_own_connection() {
 fn a_peer_that_stops_reading_is_dropped() {
     let (_never_accepted, address) = port();
     let client = Node::client(&address);
-    let open_ref = Request::OpenRef { add: vec![InodeId(u64::MAX); 100_000], remove: Vec::new() };
+    let open_ref =
+        Request::References { serial: None, references: vec![(InodeId(u64::MAX), Flags::KEEPS); 100_000] };
     (0..100).for_each(|_| client.act([Action::Send(SERVER, open_ref.clone())]));
     assert!(client.next_fault().contains("unread"));
 }
@@ -429,7 +431,10 @@ fn a_large_request_from_a_read_only_client_is_not_even_decoded() {
     let (server, address) = Node::server();
     let reader = Node::caller(&access(volume(&address), Role::ReadOnly));
     let link = server.next_caller();
-    let open_ref = Request::OpenRef { add: vec![InodeId(0); READ_ONLY_BYTES_MAX], remove: Vec::new() };
+    let open_ref = Request::References {
+        serial: None,
+        references: vec![(InodeId(0), Flags::KEEPS); READ_ONLY_BYTES_MAX],
+    };
     reader.act([Action::Send(SERVER, open_ref)]);
     assert!(matches!(server.next(), Event::Closed(closed) if closed == link));
     // The validator would have given its reason first.
@@ -636,7 +641,10 @@ fn a_delegate_neither_waits_for_a_stuck_main_machine_nor_queues_for_it_without_l
     let pair = Pair::start();
     let link = pair.connect();
     pair.main.runtime.with(|_| {
-        let large = Request::OpenRef { add: vec![InodeId(u64::MAX); 100_000], remove: Vec::new() };
+        let large = Request::References {
+            serial: None,
+            references: vec![(InodeId(u64::MAX), Flags::KEEPS); 100_000],
+        };
         pair.delegate_acts((0..1000).map(numbered));
         (0..100).for_each(|_| pair.delegate_acts([Action::Send(SERVER, large.clone())]));
         assert!(matches!(pair.delegate_hears(), Event::Lost(SERVER)));

@@ -4,6 +4,7 @@ mod allocate;
 mod file;
 mod lookup;
 mod names;
+mod references;
 mod rename;
 
 use std::ops::Deref;
@@ -18,9 +19,10 @@ use sixfold_protocol::timing::{ROOM_POLL, ROOM_WAIT_MAX};
 use sixfold_protocol::validate::Sender;
 use sixfold_protocol::{Clock, InodeId, Instant, LogError, SetId};
 
-pub use self::file::{Capacity, Open, Watch};
+pub use self::file::{Capacity, Open};
 pub use self::lookup::Found;
 pub use self::names::{NewInode, Opened};
+pub use self::references::{Notice, Reference};
 pub use self::rename::Rename;
 use crate::bookmarks::Bookmarks;
 use crate::closes::Closes;

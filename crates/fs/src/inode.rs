@@ -49,9 +49,6 @@ pub struct InodeState {
     /// The intents for which an operation is waiting that cannot pause the inode, and that others like them would starve. It is not stored.
     #[serde(skip)]
     pub awaited: Vec<OpId>,
-    /// When this leader last changed the file's size, or else first wrote to it. It is not stored.
-    #[serde(skip)]
-    pub resized_at: Option<Instant>,
 }
 
 impl InodeState {

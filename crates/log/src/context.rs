@@ -7,10 +7,9 @@ use sixfold_protocol::{InodeId, Instant, WallTime};
 use crate::follow_ups::FollowUps;
 use crate::ids::Ids;
 use crate::lessor::{Lessor, Outlet};
-use crate::notices::Notices;
+use crate::references::References;
 use crate::session::{Session, Sessions};
 use crate::slow::SlowLog;
-use crate::watches::Watches;
 use crate::{Config, Stats};
 
 /// The time, and the parts of a client that all its inodes use.
@@ -22,8 +21,7 @@ pub(crate) struct Context<'a> {
     pub(crate) sessions: &'a mut Sessions,
     pub(crate) lessor: &'a mut Lessor,
     pub(crate) follow_ups: &'a mut FollowUps,
-    pub(crate) watches: &'a mut Watches,
-    pub(crate) notices: &'a mut Notices,
+    pub(crate) references: &'a mut References,
     pub(crate) ids: &'a mut Ids,
     pub(crate) stats: &'a mut Stats,
     pub(crate) slow_log: &'a mut SlowLog,

@@ -1,92 +1,187 @@
-//! Keeps the answer to a write back until the inode's [watchers](sixfold_protocol::watch) have heeded the change.
-//!
-//! The writer does this itself, after the commit. So it needs no lock, and holds up no other call.
+//! Passes notices on to this client's user and confirms them, and makes the user's own announcements.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use sixfold_protocol::message::{InodeRequest, Notify};
-use sixfold_protocol::timing::{NOTICE_PATIENCE, NOTICE_PATIENCE_MIN, OUTAGE_GRACE, SLOW_WRITE};
-use sixfold_protocol::watch::NOTIFY_QUORUM;
-use sixfold_protocol::{InodeId, Instant, SET_SIZE, ServerId};
+use futures::channel::{mpsc, oneshot};
+use sixfold_protocol::message::InodeRequest;
+use sixfold_protocol::metadata::Metadata;
+use sixfold_protocol::reference::{Flags, NOTICE_QUORUM, Notice, Notified};
+use sixfold_protocol::timing::OUTAGE_GRACE;
+use sixfold_protocol::{ClientId, InodeId, Instant, OpId, SET_SIZE, ServerId, Version};
 
-use crate::Properties;
 use crate::session::Sessions;
-use crate::watches::Watches;
 
-/// Gives a write's caller its answer.
-type Release = Box<dyn FnOnce() + Send>;
+/// Several servers may pass one notice on, and so many are remembered to know it again.
+const HEARD_MAX: usize = 4;
 
-/// By serial.
+/// What the holder of a reference is told about its inode.
+#[derive(Clone, Debug, PartialEq)]
+pub enum News<Value = Metadata> {
+    /// Another client has changed the inode. Nobody is shown that until this has been heeded, so the holder
+    /// must not wait for any call on the inode meanwhile.
+    Changed {
+        /// The flags for which that matters.
+        concerns: Flags,
+        /// The inode after the change.
+        value: Value,
+        /// Appends by several clients are under way at once.
+        is_race: bool,
+    },
+    /// Another client waits until the holders of this flag have heeded its announcement.
+    Announced(Flags),
+    /// Changes may very soon be shown to others without the holder's knowing.
+    OutOfTouch,
+    /// The holder must read the inode again.
+    Review {
+        /// It has been out of touch, or has yet to read the inode under its reference.
+        after_gap: bool,
+    },
+}
+
+/// An inode, a number for the confirmation, and the news.
+pub(crate) type Delivery = (InodeId, u64, News);
+
 #[derive(Default)]
-pub(crate) struct Notices(BTreeMap<u64, Notice>);
+pub(crate) struct Notices {
+    user: Option<mpsc::UnboundedSender<Delivery>>,
+    /// By the numbers of their news.
+    unheeded: BTreeMap<u64, Unheeded>,
+    number: u64,
+    /// By serial.
+    announcements: BTreeMap<u64, Announcement>,
+}
 
-struct Notice {
+/// What one reference has lately been told.
+#[derive(Default)]
+pub(crate) struct Heard {
+    /// The newest version, and the number of its news.
+    newest: (Version, u64),
+    announcements: VecDeque<(OpId, u64)>,
+}
+
+struct Unheeded {
+    is_question: bool,
+    owed: Vec<(ServerId, OpId)>,
+}
+
+struct Announcement {
     inode: InodeId,
-    notify: Notify,
-    is_write_back: bool,
-    answered: [bool; SET_SIZE],
-    /// The write is committed, so it succeeds even if the servers have gone since.
+    notice: Notice,
+    /// By slot, whether the flag is still held.
+    answers: [Option<bool>; SET_SIZE],
     until: Instant,
-    /// Absent once a write-back has stopped waiting.
-    release: Option<Release>,
+    done: oneshot::Sender<bool>,
 }
 
 impl Notices {
-    /// Has the servers tell of a write that `began` then and is now committed. `release` answers it when they have.
-    pub(crate) fn begin(
+    pub(crate) fn listen(&mut self) -> mpsc::UnboundedReceiver<Delivery> {
+        let (sender, receiver) = mpsc::unbounded();
+        self.user = Some(sender);
+        receiver
+    }
+
+    /// Gives the number with which the user will confirm the news, unless nobody is listening.
+    pub(crate) fn deliver(&mut self, inode: InodeId, news: News) -> Option<u64> {
+        self.number += 1;
+        self.user.as_ref()?.unbounded_send((inode, self.number, news)).ok()?;
+        Some(self.number)
+    }
+
+    /// An entry is committed only after its notice, so one that this client has `seen` is no news.
+    pub(crate) fn handle_notice(
         &mut self,
         sessions: &mut Sessions,
-        (inode, serial): (InodeId, u64),
-        write: &Properties,
-        (began, now): (Instant, Instant),
-        release: Release,
+        (server, sender, inode): (ServerId, ClientId, InodeId),
+        Notice { serial, change, value, is_race, .. }: Notice,
+        (heard, seen): (Option<&mut Heard>, Option<u64>),
     ) {
-        let Some(interest) = write.notifies else { return release() };
-        let spent =
-            (now - began).saturating_sub(SLOW_WRITE).min(NOTICE_PATIENCE.least() - NOTICE_PATIENCE_MIN);
-        let patience = sessions.allow(NOTICE_PATIENCE, inode.set(), now) - spent;
-        let notify = Notify { serial, interest, patience };
-        sessions.send_to_all(inode, InodeRequest::Notify(notify));
-        let (is_write_back, answered, until) = (write.is_write_back, [false; SET_SIZE], now + OUTAGE_GRACE);
-        self.0.insert(
-            notify.serial,
-            Notice { inode, notify, is_write_back, answered, until, release: Some(release) },
-        );
-    }
-
-    pub(crate) fn handle_notified(&mut self, server: ServerId, serial: u64) {
-        let Some(notice) = self.0.get_mut(&serial) else { return };
-        notice.answered[server.slot()] = true;
-        if notice.answered.iter().filter(|&&it| it).count() >= NOTIFY_QUORUM {
-            notice.release();
-            self.0.remove(&serial);
-        }
-    }
-
-    pub(crate) fn has_any(&self, inode: InodeId) -> bool {
-        self.0.values().any(|notice| notice.inode == inode)
-    }
-
-    pub(crate) fn tell_new_session(&self, sessions: &mut Sessions, server: ServerId) {
-        for notice in self.0.values().filter(|notice| notice.inode.set() == server.set()) {
-            sessions.send_about(notice.inode, server.slot(), InodeRequest::Notify(notice.notify));
-        }
-    }
-
-    /// Answers the writes that need wait no longer, and returns the next deadline.
-    pub(crate) fn run(&mut self, watches: &Watches, now: Instant) -> Option<Instant> {
-        self.0.retain(|_, notice| {
-            if now >= notice.until || notice.is_write_back && watches.is_heeding(notice.inode) {
-                notice.release();
+        let (id, mut unreferenced) = (OpId { client: sender, counter: serial }, Heard::default());
+        let (heard, concerns) = (heard.unwrap_or(&mut unreferenced), change.concerns);
+        let number = if let Some((version, value)) = value {
+            if version > heard.newest.0 && Some(version.seq) > seen {
+                let number = self.deliver(inode, News::Changed { concerns, value, is_race });
+                heard.newest = (version, self.expect(number, false));
             }
-            now < notice.until
-        });
-        self.0.values().next().map(|oldest| oldest.until)
+            heard.newest.1
+        } else if let Some((_, number)) = heard.announcements.iter().find(|(earlier, _)| *earlier == id) {
+            *number
+        } else {
+            let number = self.deliver(inode, News::Announced(concerns));
+            let number = self.expect(number, concerns != Flags::PLACE);
+            heard.announcements.truncate(HEARD_MAX - 1);
+            heard.announcements.push_front((id, number));
+            number
+        };
+        match self.unheeded.get_mut(&number) {
+            Some(unheeded) => unheeded.owed.push((server, id)),
+            None => sessions.send_about(inode, server.slot(), InodeRequest::Heeded(id)),
+        }
+    }
+
+    fn expect(&mut self, number: Option<u64>, is_question: bool) -> u64 {
+        self.unheeded.extend(number.map(|number| (number, Unheeded { is_question, owed: Vec::new() })));
+        number.unwrap_or(0)
+    }
+
+    pub(crate) fn is_question(&self, number: u64) -> bool {
+        self.unheeded.get(&number).is_some_and(|unheeded| unheeded.is_question)
+    }
+
+    pub(crate) fn confirm(&mut self, sessions: &mut Sessions, inode: InodeId, number: u64) {
+        for (server, id) in self.unheeded.remove(&number).into_iter().flat_map(|unheeded| unheeded.owed) {
+            sessions.send_about(inode, server.slot(), InodeRequest::Heeded(id));
+        }
+    }
+
+    /// Gives whether a holder still has the flag, once four servers have nobody left to tell.
+    pub(crate) fn announce(
+        &mut self,
+        sessions: &mut Sessions,
+        inode: InodeId,
+        notice: Notice,
+        now: Instant,
+    ) -> oneshot::Receiver<bool> {
+        let (done, answer) = oneshot::channel();
+        sessions.send_to_all(inode, InodeRequest::Notify(Box::new(notice.clone())));
+        let (serial, answers, until) = (notice.serial, [None; SET_SIZE], now + OUTAGE_GRACE);
+        self.announcements.insert(serial, Announcement { inode, notice, answers, until, done });
+        answer
+    }
+
+    /// Returns whether this answers an announcement, and not a leader's notice.
+    pub(crate) fn handle_notified(&mut self, server: ServerId, notified: &Notified) -> bool {
+        let Some(Announcement { answers, .. }) = self.announcements.get_mut(&notified.serial) else {
+            return false;
+        };
+        answers[server.slot()] = Some(notified.is_still_held);
+        if answers.iter().flatten().count() >= NOTICE_QUORUM
+            && let Some(announcement) = self.announcements.remove(&notified.serial)
+        {
+            announcement.end();
+        }
+        true
+    }
+
+    pub(crate) fn handle_welcome(&self, sessions: &mut Sessions, server: ServerId) {
+        for Announcement { inode, notice, .. } in self.announcements.values() {
+            if inode.set() == server.set() {
+                sessions.send_about(*inode, server.slot(), InodeRequest::Notify(Box::new(notice.clone())));
+            }
+        }
+    }
+
+    /// Ends the announcements whose servers have gone, and returns the next deadline.
+    pub(crate) fn run(&mut self, now: Instant) -> Option<Instant> {
+        while let Some(oldest) = self.announcements.first_entry().filter(|oldest| now >= oldest.get().until) {
+            oldest.remove().end();
+        }
+        self.announcements.values().next().map(|oldest| oldest.until)
     }
 }
 
-impl Notice {
-    fn release(&mut self) {
-        self.release.take().into_iter().for_each(|release| release());
+impl Announcement {
+    fn end(self) {
+        // A task that has gone away needs no answer.
+        _ = self.done.send(self.answers.contains(&Some(true)));
     }
 }

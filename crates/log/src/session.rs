@@ -355,7 +355,16 @@ mod tests {
         let pong = |from| {
             let (lease, (clock, ticket, disk_time, sync_age, batches, queue)) =
                 (Lease { from, lasts: LEASE_MAX }, Default::default());
-            Reply::Pong { lease, clock, ticket, disk_time, sync_age, batches, queue }
+            Reply::Pong {
+                lease,
+                clock,
+                ticket,
+                disk_time,
+                sync_age,
+                batches,
+                queue,
+                vouches_for: Duration::ZERO,
+            }
         };
         let (mut sessions, later) = (open_sessions(), START + Duration::from_millis(400));
         sessions.handle_reply(WAITED_FOR, pong(START), START);

@@ -65,7 +65,7 @@ counts! {
     renewals,
     /// Reads that were answered under a read lease.
     leased_reads,
-    /// Writes whose answers waited for the inode's watchers.
+    /// Notices that log entries have waited for.
     notices_sent,
     /// Log entries sent.
     entries,

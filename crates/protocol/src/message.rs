@@ -18,8 +18,8 @@ use crate::level::Levels;
 use crate::metadata::Metadata;
 use crate::query::{Answer, Query};
 use crate::read_lease::{Part, ReadLease};
+use crate::reference::{Audiences, Change, Flags, Notice, Notified};
 use crate::relay::{Offer, Question, Signed};
-use crate::watch::{Interest, Watcher};
 use crate::{
     BootId, ClientId, FRAGMENT, GrantId, InodeId, Instant, OpId, ServerId, TermId, Ticket, Version, VolumeId,
     unless_planted,
@@ -37,12 +37,13 @@ pub enum Request {
     Ping(Lease),
     /// Ends the session, and gives up everything that it holds.
     Goodbye,
-    /// Changes the list of inodes that this client has open.
-    OpenRef {
-        /// Now open. The set's [counter](InodeId::counter) stands for an inode that a slow search has yet to find.
-        add: Vec<InodeId>,
-        /// Now closed.
-        remove: Vec<InodeId>,
+    /// Changes some of this client's [references](crate::reference).
+    References {
+        /// Asks for [`Reply::Referenced`] with this number, and for pongs to vouch again if they have stopped.
+        serial: Option<u64>,
+        /// The flags of each from now on. The set's [counter](InodeId::counter) stands for an inode that a slow
+        /// search has yet to find.
+        references: Vec<(InodeId, Flags)>,
     },
     /// Concerns one inode's lock or log entries.
     Inode(InodeId, InodeRequest),
@@ -58,6 +59,8 @@ pub enum Request {
     Surrender(ServerId, Surrender),
     /// Asks where an earlier run of this server ended. The answer is [`Reply::EndOfRun`], if the store still goes on from there.
     EndOfRun(BootId),
+    /// The client counts on no vouch that it has been sent, so no notice need wait for it.
+    EndVouch,
 }
 
 impl Request {
@@ -193,13 +196,11 @@ pub enum InodeRequest {
         /// The part of the inode to read.
         want: Want,
     },
-    /// Begins a [watch](crate::watch), or changes its interest. The answer is [`InodeReply::Watching`] with this number.
-    Watch(u64, Interest),
-    /// Ends the watch.
-    Unwatch,
-    /// Has the other watchers told of a change that has been committed. The answer is [`InodeReply::Notified`].
-    Notify(Notify),
-    /// Answers [`InodeReply::Changed`].
+    /// Has a notice passed on to the holders of references. The answer is [`InodeReply::Notified`].
+    Notify(Box<Notice>),
+    /// Goes ahead of a release with log entries in flight. It has the last one's version, and what they change.
+    Unnoticed(Version, Change),
+    /// Confirms the [`InodeReply::Notice`] with this sender and serial.
     Heeded(OpId),
     /// Offers a server that is behind to read for it from peers that it may be unable to reach.
     OfferRelay(Offer),
@@ -207,17 +208,6 @@ pub enum InodeRequest {
     Attest(u64, Box<Question>),
     /// Brings back the answer to the [`Question`] with this number, if there is one.
     Relayed(u64, Option<Box<Signed>>),
-}
-
-/// A writer's word that it has changed an inode.
-#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
-pub struct Notify {
-    /// Higher than that of every notice that the writer has sent before.
-    pub serial: u64,
-    /// The least interest that includes the change.
-    pub interest: Interest,
-    /// How long to wait for a watcher. The server keeps it within its own bounds.
-    pub patience: Duration,
 }
 
 /// A request for an inode's lock.
@@ -286,8 +276,6 @@ pub enum Forwarded {
         result: Bytes,
         /// The client keeps changing the inode alone, and would do better with the lock itself.
         take_lock: bool,
-        /// Another client may be watching with this much interest, so the client must [notify](InodeRequest::Notify) it.
-        notifies: Option<Interest>,
         /// The `seq` of a committed entry, for the client's next [`Forward::seen`].
         seen: Option<u64>,
         /// By slot, how far the home knows each server to have come. The answer rests on nothing later.
@@ -384,6 +372,8 @@ pub enum Reply {
         batches: u64,
         /// The longest that its own pings to its set have lately been queued. No client's link adds to that.
         queue: Duration,
+        /// For this long from the ping, the server waits for the client to confirm any later notice.
+        vouches_for: Duration,
     },
     /// How full the disk is. Sent after the welcome, and again when it has changed enough to matter.
     Space(Space),
@@ -404,8 +394,8 @@ pub enum Reply {
     Lagging(Option<ServerId>),
     /// The answer to [`Request::EndOfRun`].
     EndOfRun(Synced),
-    /// The client has let a notice run out, and the server has forgotten all its watches.
-    WatchesEnded,
+    /// The server has the [`Request::References`] with this number.
+    Referenced(u64),
 }
 
 /// Whether a server grants locks and accepts log entries. One that does not still answers queries.
@@ -469,18 +459,17 @@ pub enum InodeReply {
     CannotPromise(GrantId),
     /// This log entry, and all before it, are synced here.
     ///
-    /// The number says how far the store had come by then, as in [`Synced`].
-    Accepted(Version, u64),
+    /// The number says how far the store had come by then, as in [`Synced`]. The audiences are absent if no log
+    /// entry could concern anybody.
+    Accepted(Version, u64, Option<Audiences>),
     /// Answers the fetch with this number; `None` if the server does not have that version.
     Fetched(u64, Option<Data>),
-    /// The server has recorded the watch with this number.
-    Watching(u64),
-    /// Goes ahead of [`Accepted`](Self::Accepted) if others watch the inode, and names those with the most interest.
-    Watched(Vec<Watcher>),
-    /// A watched inode has changed. The id has the writer, and the serial of its notice.
-    Changed(OpId),
-    /// The server's watchers have heeded the notice with this serial, or have let it run out.
-    Notified(u64),
+    /// Passes on this client's notice. The answer is [`InodeRequest::Heeded`].
+    Notice(ClientId, Box<Notice>),
+    /// Answers [`InodeRequest::Notify`].
+    Notified(Notified),
+    /// The client has let a notice run out, and its reference has lost [`Flags::FOLLOWS`] here.
+    Dropped,
     /// Has the client put a question to another server. The answer is [`InodeRequest::Relayed`].
     Relay(ServerId, Box<Question>),
     /// Answers the [`InodeRequest::Attest`] with this number; `None` if the server cannot.
@@ -509,6 +498,10 @@ pub struct Grant {
     pub waiter: Option<Waiter>,
     /// The fragments that the request asked for, at `replica_state.last`.
     pub fragments: Option<(Range<u64>, FragmentRange)>,
+    /// As in [`InodeReply::Accepted`].
+    pub audiences: Option<Audiences>,
+    /// What the last holder had yet to tell of, if it [has said](InodeRequest::Unnoticed).
+    pub unnoticed: Option<Change>,
 }
 
 /// What one server tells a recovery.

@@ -129,6 +129,8 @@ pub struct Notice {
     pub value: Option<(Version, Metadata)>,
     /// Appends by several clients are under way at once.
     pub is_race: bool,
+    /// An announcement may be for one client, whichever flags that has.
+    pub recipient: Option<ClientId>,
 }
 
 /// A server's word that it has nobody left to tell.

@@ -100,26 +100,24 @@ pub const OPEN_REPORTED_WITHIN: Duration = outlasting(OPEN_WITHIN.saturating_add
 /// The longest that a client whose pings lag can hold that up.
 pub const REPORT_LAG_MAX: Duration = secs(60);
 
-// Watches.
+// References and notices.
 
-/// How long a writer waits for a watcher to heed a change. It is as long as a read lease can hold a writer up.
-pub const NOTICE_PATIENCE: Timeout = HOSTED_LEASE;
-/// What a write has taken beyond this comes off that patience, because it may have waited for the same client's read lease.
-pub const SLOW_WRITE: Duration = millis(300);
-/// The least that is left of it.
-pub const NOTICE_PATIENCE_MIN: Duration = millis(250);
-/// A watcher that has been silent for this much longer than the whole patience has missed a ping.
-pub const PING_LATE_AFTER: Duration = millis(200);
-/// A watcher that answers within this time is not slow.
-pub const PROMPT_WATCHER: Duration = millis(50);
-/// Nobody waits for the watchers of a read-only credential that needs this long to make up for its slow answers.
-pub const SLOW_WATCHERS_DEBT_MAX: Duration = secs(5);
-/// A watch that began under a lock or a read lease is told to the servers once it has lasted this long.
-pub const WATCH_AFTER: Duration = millis(100);
-/// An overwrite counts as a new size for this long after the last one, of which a watcher may not have heard yet.
-pub const SIZE_SETTLES_AFTER: Duration = secs(1);
-/// How long a watch is kept after its last use, unless the inode changes.
-pub const UNUSED_WATCH_MAX: Duration = secs(2);
+/// How long a pong vouches for its client, counted from the ping, while its server has no queue. A silent holder of
+/// a reference can keep a write waiting for so long.
+pub const VOUCH_MIN: Duration = millis(850);
+/// A client stops counting on a vouch this much earlier, which leaves it time to make its kernel ask.
+pub const VOUCH_MARGIN: Duration = millis(50);
+/// How long a holder that goes on pinging has to confirm a notice, at least.
+pub const NOTICE_PATIENCE: Duration = millis(600);
+/// How long a reference may rest on a lock or a read lease. Halfway through, the servers are told of it.
+pub const COVER_USED_FOR: Duration = millis(200);
+/// How long a reference keeps flags after their last use, unless a notice comes for them.
+pub const UNUSED_FLAGS_MAX: Duration = secs(2);
+
+/// How long a pong vouches, if pings are queued for so long. Holders that lost touch would add to the overload.
+pub fn vouch_under(queue: Duration) -> Duration {
+    PING_GAP_MAX.saturating_add(queue.saturating_mul(3)).clamp(VOUCH_MIN, LEASE_MAX)
+}
 
 // Sessions and the failure detector.
 
@@ -458,10 +456,13 @@ const _: () = {
     // A client that does not answer the recall of its read lease holds a write up for less than that second too.
     assert!(ms(HOSTED_LEASE.least) + ms(LEADER_TICK) + ms(TURN_MAX.least) < 1000);
     // Nor does one that leaves a notice unanswered as well, and a watcher that pings on time never counts as silent.
-    assert!(ms(NOTICE_PATIENCE.least) + ms(PING_LATE_AFTER) + ms(HELD_UP) + ms(REPLICA_TICK) < 1000);
-    assert!(ms(SLOW_WRITE) + ms(NOTICE_PATIENCE.least) + ms(REPLICA_TICK) < 1000);
-    assert!(ms(HOSTED_LEASE.least) + ms(LEADER_TICK) + ms(NOTICE_PATIENCE_MIN) + ms(REPLICA_TICK) < 1000);
-    assert!(ms(PING_GAP_MAX) + ms(HELD_UP) < ms(NOTICE_PATIENCE.least) + ms(PING_LATE_AFTER));
+    assert!(ms(outlasting(VOUCH_MIN)) + ms(REPLICA_TICK) + ms(LEADER_TICK) < 1000);
+    assert!(
+        ms(HOSTED_LEASE.least) + ms(HEDGE_AFTER.least) + 2 * ms(LEADER_TICK) + ms(HELD_UP) + ms(REPLICA_TICK)
+            < 1000
+    );
+    // A client that pings as usual stays in touch, and finds out in time if it has gone deaf.
+    assert!(ms(PING_GAP_MAX) + ms(HELD_UP) + ms(VOUCH_MARGIN) < ms(VOUCH_MIN));
     // The same for a transaction, whose recalls at several homes must be over before anybody aborts it.
     assert!(
         ms(RECALL_AHEAD_AFTER.least) + ms(HOSTED_LEASE.least) + ms(LEADER_TICK) < ms(INTENT_PATIENCE.least)

@@ -35,8 +35,8 @@ pub const KEY_BYTES_MAX: usize = 512;
 pub const ITEM_BYTES_MAX: usize = 2 << 20;
 /// The most bytes in a client's name, or in the reason for a refusal.
 pub const TEXT_BYTES_MAX: usize = 1024;
-/// The most inodes that one [`OpenRef`](crate::message::Request::OpenRef) adds, and the most that it removes.
-pub const OPEN_REFS_MAX: usize = 2048;
+/// The most references in one [message](crate::message::Request::References).
+pub const REFERENCES_MAX: usize = 2048;
 /// No log entry has larger metadata.
 pub const METADATA_BYTES_MAX: usize = 3 << 19;
 /// The most that one message may raise an inode's epoch or sequence number. Failed recoveries would need a

@@ -24,7 +24,6 @@ use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{InodeReply, Promise};
 use sixfold_protocol::timing::{BUFFERED_MAX, LOG_GAP_MAX};
 use sixfold_protocol::validate::STEP_MAX;
-use sixfold_protocol::watch::{Interest, WATCHERS_NAMED_MAX};
 use sixfold_protocol::{GrantId, InodeId, Instant, Version, unless_planted};
 use sixfold_store::{Position, Replica, Store, WalRecord};
 
@@ -227,7 +226,7 @@ impl Acceptor {
             cx.room.expect(cx.now);
         }
         // The count of batches is filled in once the entry is synced.
-        let reply = InodeReply::Accepted(entry.version, 0);
+        let reply = InodeReply::Accepted(entry.version, 0, None);
         let answer = unless_planted!(Some((link, reply)), "answer-before-the-sync", {
             cx.outbox.reply_about(link, inode, reply);
             None
@@ -328,10 +327,10 @@ impl Acceptor {
             while let Some(synced) = unsynced.pop_front_if(|first| cx.store.is_synced(inode, first.position))
             {
                 let Some((link, mut reply)) = synced.reply else { continue };
-                if let InodeReply::Accepted(_, batches) = &mut reply {
+                if let InodeReply::Accepted(_, batches, audiences) = &mut reply {
                     *batches = cx.store.synced_batches();
                     told.note(cx.sessions.client(link), *batches);
-                    name_watchers(cx, link, inode);
+                    *audiences = cx.sessions.references.audiences(inode);
                 }
                 cx.outbox.reply_about(link, inode, reply);
             }
@@ -485,7 +484,7 @@ impl Acceptor {
                 && let Some(since) = since.take_if(|since| is_slow(now - *since))
             {
                 let what = match reply {
-                    InodeReply::Accepted(version, _) => format!("log entry {version:?}"),
+                    InodeReply::Accepted(version, ..) => format!("log entry {version:?}"),
                     _ => "promise".into(),
                 };
                 stalls.report(Wait::Entry, now, || {
@@ -494,15 +493,6 @@ impl Acceptor {
             }
         }
         Ok(())
-    }
-}
-
-/// Tells an inode's leader whether the authors of its log entries have anybody to notify.
-fn name_watchers(cx: &mut Context, leader: LinkId, inode: InodeId) {
-    let others = cx.sessions.watchers(inode, Interest::Attributes).filter(|(link, _)| *link != leader);
-    let named = Vec::from_iter(others.map(|(_, watcher)| watcher).take(WATCHERS_NAMED_MAX));
-    if !named.is_empty() {
-        cx.outbox.reply_about(leader, inode, InodeReply::Watched(named));
     }
 }
 

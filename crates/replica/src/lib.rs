@@ -23,6 +23,7 @@ mod peer_limits;
 mod peering;
 mod queries;
 mod reads;
+mod references;
 mod relays;
 mod roll_call;
 mod room;

@@ -161,11 +161,8 @@ impl ServerState {
             _ if self.sessions.has_ended(link) => {}
             _ if !self.sessions.is_open(link) => self.reject(link, NOT_OPEN.into()),
             Request::Goodbye => self.forget(link),
-            Request::OpenRef { add, remove } => {
-                if self.charge(link, self.sessions.credential(link), Resource::OpenRefs, add.len()) {
-                    self.sessions.update_open_refs(link, add, remove);
-                }
-            }
+            Request::References { serial, references } => self.handle_references(link, serial, references),
+            Request::EndVouch => self.sessions.end_vouch(link),
             Request::HeldAdvisoryLocks(held) => {
                 let added = held.serials.len().saturating_sub(self.sessions.count_advisory_locks(link));
                 if self.charge(link, self.sessions.credential(link), Resource::OpenRefs, added) {
@@ -226,14 +223,12 @@ impl ServerState {
             InodeRequest::Fetch { serial, at, want } => {
                 self.shard.reads.fetch(&mut context!(self), link, serial, inode, at, want)?;
             }
-            InodeRequest::Watch(serial, interest) => {
-                if self.charge(link, self.sessions.credential(link), Resource::OpenRefs, 1) {
-                    self.sessions.set_watch(link, inode, Some(interest));
-                    self.outbox.reply_about(link, inode, InodeReply::Watching(serial));
-                }
+            InodeRequest::Notify(notice) => {
+                self.shard.notices.send(&mut context!(self), link, inode, *notice)?
             }
-            InodeRequest::Unwatch => self.sessions.set_watch(link, inode, None),
-            InodeRequest::Notify(notify) => self.shard.notices.send(&mut context!(self), link, inode, notify),
+            InodeRequest::Unnoticed(version, change) => {
+                self.sessions.references.note_unnoticed(inode, version, change)
+            }
             InodeRequest::Heeded(id) => self.shard.notices.handle_heeded(&mut context!(self), link, id),
             InodeRequest::CatchUp => self.shard.backlog.want_if_room(inode, true),
             InodeRequest::OfferRelay(offer) => {
@@ -315,11 +310,7 @@ impl ServerState {
         for link in self.sessions.tick(self.now) {
             self.forget(link);
         }
-        for link in self.shard.notices.take_overdue(&context!(self)) {
-            tracing::warn!("{} has not heeded a change of a file that it has open", self.sessions.name(link));
-            self.end_watches(link);
-            self.outbox.reply(link, Reply::WatchesEnded);
-        }
+        self.drop_silent_holders();
         self.shard.tick(&mut context!(self))
     }
 
@@ -382,7 +373,7 @@ impl ServerState {
         Footprint {
             sessions: self.sessions.accounts().count(),
             locks: self.shard.locks.count(),
-            open_refs: self.sessions.count_open_refs(),
+            open_refs: self.sessions.references.count(),
             buffered_bytes: self.shard.acceptor.buffered_bytes(),
             wanted_repairs: self.shard.backlog.count_wanted(),
             evictions: self.sessions.count_evicted(),

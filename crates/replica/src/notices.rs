@@ -1,112 +1,187 @@
-//! Tells an inode's watchers of a change, and then the change's author that they have heeded it.
+//! Passes a notice on to an inode's holders, and answers its sender once nobody is left to tell.
 //!
-//! A watcher that lets a notice run out loses all its watches here. So a frozen machine holds up one write, however many
-//! files it has open.
+//! The guarantee is that a holder is waited for while any pong that it got before the notice vouches for it.
+//! After that its reference is dropped, and pongs stop vouching until it speaks of its references again. So a
+//! frozen machine holds up one write, however many files it has open.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::machine::LinkId;
-use sixfold_protocol::message::{InodeReply, Notify};
-use sixfold_protocol::timing::{
-    HELD_UP, LEASE_MAX, NOTICE_PATIENCE, NOTICE_PATIENCE_MIN, PING_LATE_AFTER, PROMPT_WATCHER,
-    SLOW_WATCHERS_DEBT_MAX,
-};
-use sixfold_protocol::{InodeId, Instant, OpId};
+use sixfold_protocol::message::InodeReply;
+use sixfold_protocol::reference::{Audiences, Change, Flags, Notice, Notified};
+use sixfold_protocol::timing::{HELD_UP, NOTICE_PATIENCE};
+use sixfold_protocol::{InodeId, Instant, OpId, unless_planted};
 
-use crate::context::{Context, Outbox};
+use crate::Result;
+use crate::context::Context;
 
-/// Beyond this many, a notice is sent but not waited for.
+/// A server takes no more from one credential. Their senders try again.
 const NOTICES_MAX: usize = 8192;
-/// A read-only credential's slow watchers may hold writers up for one part in this many of the time.
-const SLOW_WATCHERS_DIVISOR: u32 = 4;
+/// The same for a read-only credential, which sends one to run a program or to read without a home.
+const READ_ONLY_NOTICES_MAX: usize = 256;
+/// A holder that answers within this time is not slow.
+const PROMPT_HOLDER: Duration = Duration::from_millis(50);
+/// A read-only credential's slow holders may hold writers up for one part in this many of the time.
+const SLOW_HOLDERS_DIVISOR: u32 = 4;
+/// Nobody vouches for a read-only credential that needs this long to make up for its slow answers.
+const DEBT_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Notices {
-    pending: BTreeMap<OpId, Notice>,
-    /// For each read-only credential, when it will have made up for its slow answers. A writer is not limited so, since it
-    /// could as well keep the inode's lock.
+    pending: BTreeMap<OpId, Pending>,
+    counts: HashMap<CredentialPrefix, usize>,
+    /// For each read-only credential, when it will have made up for its slow answers. A writer is not
+    /// limited so, since it could as well keep the inode's lock.
     in_debt_until: HashMap<CredentialPrefix, Instant>,
 }
 
-struct Notice {
-    author: LinkId,
+struct Pending {
+    sender: LinkId,
     inode: InodeId,
+    change: Change,
     sent_at: Instant,
-    patience: Duration,
-    awaited: BTreeSet<LinkId>,
+    /// With the end of the vouches that each had been given by then.
+    awaited: BTreeMap<LinkId, Instant>,
+    /// Absent once a holder has been given up.
+    audiences: Option<Audiences>,
 }
 
 impl Notices {
-    pub(crate) fn send(&mut self, cx: &mut Context, author: LinkId, inode: InodeId, notify: Notify) {
-        let id = OpId { client: cx.sessions.client(author), counter: notify.serial };
-        let mut awaited = BTreeSet::new();
-        for (link, _) in cx.sessions.watchers(inode, notify.interest).filter(|(link, _)| *link != author) {
-            cx.outbox.reply_about(link, inode, InodeReply::Changed(id));
-            let debt = self.in_debt_until.get(&cx.sessions.credential(link));
-            if debt.is_none_or(|until| *until < cx.now + SLOW_WATCHERS_DEBT_MAX) {
-                awaited.insert(link);
+    pub(crate) fn send(
+        &mut self,
+        cx: &mut Context,
+        sender: LinkId,
+        inode: InodeId,
+        notice: Notice,
+    ) -> Result<()> {
+        let id = OpId { client: cx.sessions.client(sender), counter: notice.serial };
+        if !self.may_send(cx, sender, inode, &notice)? {
+            return Ok(());
+        }
+        let holders = match notice.recipient {
+            Some(client) => cx.sessions.links_of(client),
+            None => others(cx, inode, notice.change).collect(),
+        };
+        let mut awaited = BTreeMap::new();
+        for link in holders {
+            if cx.sessions.is_open(link) {
+                cx.outbox.reply_about(link, inode, InodeReply::Notice(id.client, Box::new(notice.clone())));
             }
+            awaited.insert(link, cx.sessions.vouch(link).until);
         }
-        if awaited.is_empty() || self.pending.len() >= NOTICES_MAX {
-            return cx.outbox.reply_about(author, inode, InodeReply::Notified(id.counter));
+        let audiences = cx.sessions.references.audiences(inode);
+        let pending = Pending { sender, inode, change: notice.change, sent_at: cx.now, awaited, audiences };
+        if self.pending.insert(id, pending).is_none() {
+            *self.counts.entry(id.client.credential()).or_default() += 1;
         }
-        let patience = notify.patience.clamp(NOTICE_PATIENCE_MIN, LEASE_MAX);
-        self.pending.insert(id, Notice { author, inode, sent_at: cx.now, patience, awaited });
+        self.answer_if_over(cx, id);
+        Ok(())
+    }
+
+    /// A restart forgets the references, which their holders count on until the last run's vouches are over.
+    ///
+    /// A read-only client may repeat the notice of a leader that has died, but is not believed about the value.
+    fn may_send(&self, cx: &mut Context, sender: LinkId, inode: InodeId, notice: &Notice) -> Result<bool> {
+        let is_read_only = is_read_only(cx, sender);
+        let most = if is_read_only { READ_ONLY_NOTICES_MAX } else { NOTICES_MAX };
+        let has_room = self.counts.get(&cx.sessions.credential(sender)).is_none_or(|count| *count < most);
+        if !has_room || !cx.sessions.has_outlasted_old_leases(cx.now) {
+            return Ok(false);
+        }
+        let Some((version, metadata)) = notice.value.as_ref().filter(|_| is_read_only) else {
+            return Ok(true);
+        };
+        if !cx.store.is_in_memory(inode) {
+            return Ok(false);
+        }
+        let copy = cx.store.replica(inode)?;
+        let last = copy.prepared.last().map_or(&copy.metadata, |entry| &entry.change.metadata);
+        Ok(copy.replica_state.last == *version && last == metadata)
     }
 
     pub(crate) fn handle_heeded(&mut self, cx: &mut Context, link: LinkId, id: OpId) {
-        let Some(notice) = self.pending.get_mut(&id) else { return };
-        let waited = notice.awaited.remove(&link).then(|| cx.now - notice.sent_at);
-        if notice.awaited.is_empty() {
-            notice.answer(cx.outbox, id);
-            self.pending.remove(&id);
+        let Some(pending) = self.pending.get_mut(&id) else { return };
+        if pending.awaited.remove(&link).is_some() {
+            let waited = cx.now - pending.sent_at;
+            self.charge(cx, link, waited);
+            self.answer_if_over(cx, id);
         }
-        self.charge(cx, link, waited.unwrap_or_default());
     }
 
-    /// Stops waiting for a session whose watches have ended.
-    pub(crate) fn forget_watcher(&mut self, outbox: &mut Outbox, link: LinkId) {
-        let is_over =
-            |_: &OpId, notice: &mut Notice| notice.awaited.remove(&link) && notice.awaited.is_empty();
-        self.pending.extract_if(.., is_over).for_each(|(id, notice)| notice.answer(outbox, id));
+    /// Stops waiting for the holders that have let a notice run out. The caller must drop their references.
+    pub(crate) fn take_overdue(&mut self, cx: &mut Context) -> Vec<(LinkId, InodeId)> {
+        let (mut overdue, mut waits) = (Vec::new(), BTreeMap::new());
+        for (&id, pending) in &self.pending {
+            for (&link, &vouched_until) in &pending.awaited {
+                if cx.now >= self.deadline(cx, link, pending.sent_at, vouched_until) {
+                    overdue.push((id, link, pending.inode));
+                    waits.insert(link, cx.now - pending.sent_at);
+                }
+            }
+        }
+        for (link, waited) in waits {
+            self.charge(cx, link, waited);
+        }
+        for &(id, link, _) in &overdue {
+            let pending = self.pending.get_mut(&id).expect("it awaits this holder");
+            pending.awaited.remove(&link);
+            pending.audiences = None;
+            self.answer_if_over(cx, id);
+        }
+        overdue.into_iter().map(|(_, link, inode)| (link, inode)).collect()
     }
 
-    /// The sessions that have let a notice run out. The caller must end their watches.
-    pub(crate) fn take_overdue(&mut self, cx: &Context) -> Vec<LinkId> {
-        let mut overdue = BTreeMap::new();
-        for notice in self.pending.values() {
-            let late = notice.awaited.iter().filter(|link| notice.has_run_out(cx, **link));
-            overdue.extend(late.map(|link| (*link, cx.now - notice.sent_at)));
-        }
-        overdue.iter().for_each(|(link, waited)| self.charge(cx, *link, *waited));
-        overdue.into_keys().collect()
+    /// A holder in good standing gets a moment even without a vouch, and longer if it goes on pinging.
+    fn deadline(&self, cx: &Context, link: LinkId, sent_at: Instant, vouched_until: Instant) -> Instant {
+        let vouch = cx.sessions.vouch(link);
+        let deadline = unless_planted!(
+            vouch.until.min(vouched_until.max(sent_at + NOTICE_PATIENCE)),
+            "notice-give-up-while-vouching",
+            sent_at
+        );
+        if vouch.has_lapsed || self.is_in_debt(cx, link) { deadline } else { deadline.max(sent_at + HELD_UP) }
+    }
+
+    pub(crate) fn is_in_debt(&self, cx: &Context, link: LinkId) -> bool {
+        self.in_debt_until.get(&cx.sessions.credential(link)).is_some_and(|until| *until >= cx.now + DEBT_MAX)
     }
 
     pub(crate) fn is_empty(&self) -> bool {
         self.pending.is_empty()
     }
 
+    fn answer_if_over(&mut self, cx: &mut Context, id: OpId) {
+        let Some(&Pending { sender, inode, change, audiences, .. }) =
+            self.pending.get(&id).filter(|pending| pending.awaited.is_empty())
+        else {
+            return;
+        };
+        self.pending.remove(&id);
+        self.counts.entry(id.client.credential()).and_modify(|count| *count -= 1);
+        let is_still_held = !change.concerns.intersects(Flags::FOLLOWS)
+            && others(cx, inode, change).any(|link| cx.sessions.is_present(link, cx.now));
+        let notified = Notified { serial: id.counter, told: audiences, is_still_held };
+        cx.outbox.reply_about(sender, inode, InodeReply::Notified(notified));
+    }
+
     fn charge(&mut self, cx: &Context, link: LinkId, waited: Duration) {
-        if waited > PROMPT_WATCHER && cx.sessions.hello(link).is_some_and(|hello| hello.read_only) {
+        if waited > PROMPT_HOLDER && is_read_only(cx, link) {
             let until = self.in_debt_until.entry(cx.sessions.credential(link)).or_default();
-            let debt = (*until - cx.now) + (waited - PROMPT_WATCHER) * SLOW_WATCHERS_DIVISOR;
-            *until = cx.now + debt.min(2 * SLOW_WATCHERS_DEBT_MAX);
+            let debt = (*until - cx.now) + (waited - PROMPT_HOLDER) * SLOW_HOLDERS_DIVISOR;
+            *until = cx.now + debt.min(2 * DEBT_MAX);
         }
     }
 }
 
-impl Notice {
-    fn answer(&self, outbox: &mut Outbox, id: OpId) {
-        outbox.reply_about(self.author, self.inode, InodeReply::Notified(id.counter));
-    }
+/// The sessions that a change concerns.
+fn others(cx: &Context, inode: InodeId, change: Change) -> impl Iterator<Item = LinkId> {
+    let holders = cx.sessions.references.holders(inode, change.concerns);
+    holders.filter(move |&link| Some(cx.sessions.client(link)) != change.author)
+}
 
-    /// A watcher whose pings have stopped gets less time, because an earlier write may have waited out its read leases.
-    fn has_run_out(&self, cx: &Context, link: LinkId) -> bool {
-        let is_silent =
-            cx.sessions.silence(link, cx.now) >= self.patience.max(NOTICE_PATIENCE.least()) + PING_LATE_AFTER;
-        cx.now - self.sent_at >= if is_silent { HELD_UP } else { self.patience }
-    }
+fn is_read_only(cx: &Context, link: LinkId) -> bool {
+    cx.sessions.hello(link).is_some_and(|hello| hello.read_only)
 }

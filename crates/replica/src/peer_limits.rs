@@ -17,7 +17,7 @@ pub struct Limits {
     pub sessions: usize,
     /// Locks that are held or waited for. The session that asks for one more is ended.
     pub locks: usize,
-    /// Open references, watches, and the advisory locks that sessions say they hold. The session that adds one more is ended.
+    /// References, and the advisory locks that sessions say they hold. The session that adds one more is ended.
     pub open_refs: usize,
     /// Promises on inodes that have no log entry, each of which takes a row until it is collected.
     pub bare_promises: usize,

@@ -19,15 +19,17 @@ use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{HeldAdvisoryLocks, Hello, Lease, Surrender};
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Answer;
+use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::{
     ACTIVITY_REPORT_EVERY, LEASE_MAX, OPEN_REF_LEASE, PING_GAP_MAX, REPORT_LAG_MAX, SERVER_PAUSE_MIN,
     SILENCE_MAX, SLOW_HOLDER_MAX, outlasting,
 };
-use sixfold_protocol::watch::{FEW_APPENDERS, Interest, Watcher};
 use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId, WRITE_QUORUM, unless_planted};
 
 /// For this long after a server has lost touch with its set, it blames the network for its clients' silence.
 const OUTAGE_EXCUSES_FOR: Duration = Duration::from_secs(3600);
+
+use crate::references::References;
 
 /// The client of each open session. The server's home reads this from its own thread.
 #[derive(Clone, Default)]
@@ -64,8 +66,7 @@ pub(crate) struct Sessions {
     reported_through: Instant,
     by_link: BTreeMap<LinkId, Session>,
     open: OpenSessions,
-    open_refs: BTreeSet<(InodeId, LinkId)>,
-    watches: BTreeSet<(InodeId, Interest, LinkId)>,
+    pub(crate) references: References,
     /// Inodes whose close [`Sessions::await_close`] was waiting for.
     closed: VecDeque<InodeId>,
     /// See [`Sessions::take_lapsed`].
@@ -93,16 +94,23 @@ struct Session {
     reported_through: Instant,
     /// By then every lease that the session has been given is over.
     expires_at: Instant,
-    /// The inodes that the client has open. A hash table would keep its largest size after they were closed.
-    referenced: BTreeSet<InodeId>,
-    watched: BTreeMap<InodeId, Interest>,
-    /// Those open inodes whose close garbage collection waits for.
+    vouch: Vouch,
+    /// The open inodes whose close garbage collection waits for.
     awaited: BTreeSet<InodeId>,
     /// For the awaited inodes on which the client holds advisory locks, those locks' serials.
     awaited_locks: BTreeMap<InodeId, BTreeSet<u64>>,
     advisory_locks: HeldAdvisoryLocks,
     /// The client's last report for `sixfold top`, and when that came.
     usage: Option<(Instant, Box<Usage>)>,
+}
+
+/// For how long a notice must wait for a session's client.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Vouch {
+    /// By then the client counts on no pong that it has been sent.
+    pub(crate) until: Instant,
+    /// Pongs do not vouch, because the client has let a notice run out, or has said that it hears nothing.
+    pub(crate) has_lapsed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -133,7 +141,7 @@ impl Session {
 
 impl Sessions {
     pub(crate) fn new(volume: VolumeId, server: ServerId, evictions_max: usize, started_at: Instant) -> Self {
-        let (by_link, open, open_refs, closed, lapsed, evicted) = Default::default();
+        let (by_link, open, references, closed, lapsed, evicted) = Default::default();
         let (ran_at, knows_all_at, reported_through) = (started_at, started_at + OPEN_REF_LEASE, started_at);
         Self {
             volume,
@@ -146,8 +154,7 @@ impl Sessions {
             reported_through,
             by_link,
             open,
-            open_refs,
-            watches: BTreeSet::new(),
+            references,
             closed,
             lapsed,
             evicted,
@@ -189,7 +196,7 @@ impl Sessions {
 
     /// Adds a session, which waits until [`open_if_ready`](Self::open_if_ready) opens it.
     pub(crate) fn add(&mut self, link: LinkId, hello: Hello, now: Instant) {
-        let (referenced, awaited, awaited_locks, advisory_locks, usage) = Default::default();
+        let (vouch, awaited, awaited_locks, advisory_locks, usage) = Default::default();
         let (state, heard_at, expires_at) = (State::Waiting, now, now);
         let session = Session {
             hello,
@@ -202,8 +209,7 @@ impl Sessions {
             ping_stamp: None,
             reported_through: now,
             expires_at,
-            referenced,
-            watched: BTreeMap::new(),
+            vouch,
             awaited,
             awaited_locks,
             advisory_locks,
@@ -260,7 +266,7 @@ impl Sessions {
             return false;
         };
         session.note_ping(lease.from, now);
-        if !session.referenced.contains(&InodeId::counter(self.server.set())) {
+        if self.references.flags(link, InodeId::counter(self.server.set())).is_empty() {
             session.reported_through = session.pinged_at;
         }
         session.expires_at = session.expires_at.max(
@@ -350,9 +356,7 @@ impl Sessions {
     pub(crate) fn remove(&mut self, link: LinkId) {
         let Some(mut session) = self.by_link.remove(&link) else { return };
         self.closed.extend(session.stop_awaiting());
-        for inode in session.referenced {
-            self.open_refs.remove(&(inode, link));
-        }
+        self.references.keep_only_of_all(link, Flags::empty());
     }
 
     /// Refuses a client's future sessions. Returns false if the list of such clients is full, or if the client runs
@@ -425,60 +429,52 @@ impl Sessions {
         self.by_link.iter().filter(|(_, session)| chosen(session)).map(|(link, _)| *link).collect()
     }
 
-    // Watches.
+    // Vouches.
 
-    /// Replaces a session's interest in an inode.
-    pub(crate) fn set_watch(&mut self, link: LinkId, inode: InodeId, interest: Option<Interest>) {
-        let Some(session) = self.by_link.get_mut(&link) else { return };
-        if let Some(old) = session.watched.remove(&inode) {
-            self.watches.remove(&(inode, old, link));
-        }
-        if let Some(interest) = interest {
-            session.watched.insert(inode, interest);
-            self.watches.insert((inode, interest, link));
-        }
-    }
-
-    pub(crate) fn end_watches(&mut self, link: LinkId) {
-        let watched = self.by_link.get_mut(&link).map(|session| std::mem::take(&mut session.watched));
-        for (inode, interest) in watched.unwrap_or_default() {
-            self.watches.remove(&(inode, interest, link));
-        }
-    }
-
-    /// The watchers of an inode that have at least this interest, those with the most first.
-    pub(crate) fn watchers(
-        &self,
-        inode: InodeId,
-        least: Interest,
-    ) -> impl Iterator<Item = (LinkId, Watcher)> {
-        let between =
-            |least, most| self.watches.range((inode, least, LinkId(0))..=(inode, most, LinkId(u64::MAX)));
-        let is_crowded = between(Interest::SizeAmongFew, Interest::SizeAmongFew).nth(FEW_APPENDERS).is_some();
-        let granted = move |asked| {
-            if is_crowded && asked == Interest::SizeAmongFew { Interest::Attributes } else { asked }
+    /// Gives for how long a pong that is about to be sent vouches, which is `wanted` or not at all.
+    pub(crate) fn vouch_for(&mut self, link: LinkId, wanted: Duration, now: Instant) -> Duration {
+        let Some(Session { vouch, .. }) = self.by_link.get_mut(&link).filter(|it| !it.vouch.has_lapsed)
+        else {
+            return Duration::ZERO;
         };
-        between(least, Interest::Contents)
-            .rev()
-            .map(move |&(_, asked, link)| {
-                (link, Watcher { client: self.client(link), interest: granted(asked) })
-            })
-            .take_while(move |(_, watcher)| watcher.interest >= least)
+        vouch.until = vouch.until.max(now + outlasting(wanted));
+        wanted
     }
 
-    // Open references and advisory locks, which garbage collection must respect.
+    /// A closed connection ends no vouch, because the client may not know of it.
+    pub(crate) fn vouch(&self, link: LinkId) -> Vouch {
+        let vouch = self.by_link.get(&link).map(|session| session.vouch).unwrap_or_default();
+        Vouch { has_lapsed: vouch.has_lapsed || !self.is_open(link), ..vouch }
+    }
 
-    pub(crate) fn update_open_refs(&mut self, link: LinkId, add: Vec<InodeId>, remove: Vec<InodeId>) {
+    /// The client has shown that it counts on none of this session's vouches.
+    pub(crate) fn end_vouch(&mut self, link: LinkId) {
+        self.by_link.entry(link).and_modify(|it| it.vouch = Vouch { until: Instant(0), has_lapsed: true });
+    }
+
+    /// Stops telling a session of an inode, and vouching for it. Returns whether it was in good standing.
+    pub(crate) fn drop_reference(&mut self, link: LinkId, inode: InodeId) -> bool {
+        self.references.keep_only(link, inode, !Flags::FOLLOWS);
+        self.by_link.get_mut(&link).is_some_and(|it| !std::mem::replace(&mut it.vouch.has_lapsed, true))
+    }
+
+    // References and advisory locks, which garbage collection must respect.
+
+    /// A client that `wants_answer` is listening again.
+    pub(crate) fn update_references(
+        &mut self,
+        link: LinkId,
+        references: Vec<(InodeId, Flags)>,
+        wants_answer: bool,
+    ) {
         let Some(session) = self.by_link.get_mut(&link) else { return };
-        for inode in add {
-            session.referenced.insert(inode);
-            self.open_refs.insert((inode, link));
-        }
-        for inode in remove {
-            session.referenced.remove(&inode);
-            self.closed.extend(session.awaited.take(&inode));
-            session.awaited_locks.remove(&inode);
-            self.open_refs.remove(&(inode, link));
+        session.vouch.has_lapsed &= !wants_answer;
+        for (inode, flags) in references {
+            self.references.set((link, session.hello.client), inode, flags);
+            if !flags.contains(Flags::KEEPS) {
+                self.closed.extend(session.awaited.take(&inode));
+                session.awaited_locks.remove(&inode);
+            }
         }
     }
 
@@ -521,8 +517,11 @@ impl Sessions {
     }
 
     fn openers(&self, inode: InodeId, now: Instant) -> impl Iterator<Item = LinkId> {
-        let refs = self.open_refs.range((inode, LinkId(0))..=(inode, LinkId(u64::MAX)));
-        refs.map(|(_, link)| *link).filter(move |link| self.by_link[link].is_present(now))
+        self.references.holders(inode, Flags::KEEPS).filter(move |&link| self.is_present(link, now))
+    }
+
+    pub(crate) fn is_present(&self, link: LinkId, now: Instant) -> bool {
+        self.by_link.get(&link).is_some_and(|session| session.is_present(now))
     }
 
     /// Has [`poll_closed`](Self::poll_closed) return an inode when a client closes it, gives up one of its advisory `locks`,
@@ -551,14 +550,10 @@ impl Sessions {
         std::mem::take(&mut self.lapsed)
     }
 
-    pub(crate) fn count_open_refs(&self) -> usize {
-        self.open_refs.len()
-    }
-
-    /// Each session, with its credential and its number of open references, watches and advisory locks.
+    /// Each session, with its credential and its number of references and advisory locks.
     pub(crate) fn accounts(&self) -> impl Iterator<Item = (LinkId, CredentialPrefix, usize)> {
-        let count = |it: &Session| it.referenced.len() + it.watched.len() + it.advisory_locks.serials.len();
-        self.by_link.iter().map(move |(link, it)| (*link, it.hello.client.credential(), count(it)))
+        let count = |link, it: &Session| self.references.count_for(link) + it.advisory_locks.serials.len();
+        self.by_link.iter().map(move |(link, it)| (*link, it.hello.client.credential(), count(*link, it)))
     }
 
     // What operators are shown.

@@ -186,7 +186,8 @@ impl Notices {
                 state.servers[number].has_reference = false;
             });
         } else if server.belief == Belief::Nothing {
-            let belief = if self.has(Flaw::CountWithoutReading) { Belief::Unbroken } else { Belief::Confirmed };
+            let belief =
+                if self.has(Flaw::CountWithoutReading) { Belief::Unbroken } else { Belief::Confirmed };
             next.step(format_args!("server {number} confirms the reference"), |state| {
                 state.servers[number] = Server { has_reference: true, belief, ..server };
             });

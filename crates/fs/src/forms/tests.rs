@@ -89,7 +89,6 @@ fn states() -> Vec<u8> {
         decoded_locks: Default::default(),
         intents_seen_at: Default::default(),
         awaited: Default::default(),
-        resized_at: None,
     };
     alive.into_iter().chain([Life::Unborn, Life::Gone]).flat_map(|life| wire::encode(&state(life))).collect()
 }

@@ -8,10 +8,10 @@ use bytes::Bytes;
 use serde::Deserialize;
 use sixfold_log::{COPY_BYTES, CommittedView, Data, Growth, Properties, Reads, ragged_ends};
 use sixfold_protocol::read_lease::Part;
+use sixfold_protocol::reference::Flags;
 use sixfold_protocol::runs::stripes_of;
 use sixfold_protocol::timing::REFILL_WAIT_MAX;
 use sixfold_protocol::validate::{Checked, Sender, count, ensure, range};
-use sixfold_protocol::watch::Interest;
 use sixfold_protocol::{FILE_BYTES_MAX, IO_BYTES_MAX, STRIPE, WallTime, unless_planted};
 
 use super::directory::entries_if_few;
@@ -23,8 +23,7 @@ use crate::item::{Family, TARGET_BYTES_MAX};
 use crate::{Conflict, Error};
 
 const STRIPE_BYTES: u64 = STRIPE as u64;
-const CHANGES_CONTENTS: Properties =
-    Properties { notifies: Some(Interest::SizeAmongFew), ..Properties::WRITE };
+const CHANGES_CONTENTS: Properties = Properties { concerns: Flags::PAGES, ..Properties::WRITE };
 
 /// Gives the attributes.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -68,12 +67,14 @@ impl Operation for StatToRead {
     }
 }
 
-/// Like [`Stat`], for a watcher. It overtakes no write that is in flight, since the servers may have accepted that write before
-/// they knew of the watch. As with [`StatToRead`], the link count and the ctime may be old.
+/// Like [`Stat`], for the holder of a new reference. It overtakes no write that is in flight, since the
+/// servers may have accepted that write before they knew of the reference.
+///
+/// As with [`StatToRead`], the link count and the ctime may be old.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct StatWatched;
+pub struct StatSettled;
 
-impl Operation for StatWatched {
+impl Operation for StatSettled {
     type Output = Attrs;
     const PROPERTIES: Properties = Properties { needs_no_credit: true, ..Properties::READ };
     no_limits!();
@@ -257,7 +258,7 @@ impl Patch {
 
 impl Operation for Patch {
     type Output = ();
-    const PROPERTIES: Properties = Properties { is_write_back: true, ..CHANGES_CONTENTS };
+    const PROPERTIES: Properties = CHANGES_CONTENTS;
 
     fn properties(&self) -> Properties {
         Properties {
@@ -310,7 +311,7 @@ pub enum SetTime {
 
 impl Operation for SetAttrs {
     type Output = Attrs;
-    const PROPERTIES: Properties = Properties { notifies: Some(Interest::Attributes), ..Properties::WRITE };
+    const PROPERTIES: Properties = Properties::WRITE;
     // The leader masks the mode, and the mount clamps a time to what the kernel can hold.
     no_limits!(mode, uid, gid, size, atime, mtime, drop_set_id, is_through_open_file);
 
@@ -483,9 +484,6 @@ fn zero(inode: &mut View, bytes: Range<u64>, attrs: Attrs) -> Step<Attrs> {
 }
 
 fn store_contents(inode: &mut View, attrs: Attrs, size: u64) -> Attrs {
-    if size != attrs.size || inode.state().resized_at.is_none() {
-        inode.state_mut().resized_at = Some(inode.now());
-    }
     // The count is exact, unless a faulty client has stored a false one.
     let (stripes, mtime) = (attrs.stripes.min(stripes_of(0..size).end), inode.wall());
     inode.store_attrs(Attrs { size, stripes, mtime, ..attrs })

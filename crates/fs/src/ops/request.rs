@@ -4,15 +4,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::Deserialize;
-use sixfold_log::{CommittedView, Object, Properties, Reads, StateMachine, Stop};
+use sixfold_log::{CommittedView, Object, Outline, Properties, Reads, StateMachine, Stop};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::metadata::{AdvisoryLockId, Metadata};
 use sixfold_protocol::read_lease::Part;
-use sixfold_protocol::timing::{INTENT_PATIENCE, SIZE_SETTLES_AFTER};
+use sixfold_protocol::timing::INTENT_PATIENCE;
 use sixfold_protocol::validate::{Checked, Invalid, Sender, count, ensure};
-use sixfold_protocol::watch::Interest;
-use sixfold_protocol::{InodeId, Instant, OpId, WallTime, unless_planted, wire};
+use sixfold_protocol::{InodeId, OpId, WallTime, unless_planted, wire};
 
 use super::earlier::Earlier;
 use super::file_lock::check_tokens;
@@ -181,9 +180,13 @@ impl StateMachine for InodeState {
         self.attrs().is_none_or(|attrs| attrs.size == 0).then(|| Family::DirEntry.keys())
     }
 
-    fn concerned(&self, declared: Interest, now: Instant) -> Interest {
-        let is_size_settled = self.resized_at.is_some_and(|at| now >= at + SIZE_SETTLES_AFTER);
-        if declared == Interest::SizeAmongFew && is_size_settled { Interest::Contents } else { declared }
+    fn outline(&self) -> Option<Outline> {
+        let attrs = self.attrs()?.shown();
+        let parent = if attrs.kind == Kind::Directory { attrs.parent.0 } else { 0 };
+        Some(Outline {
+            size: attrs.size,
+            attributes: [attrs.mode.into(), attrs.uid.into(), attrs.gid.into(), parent],
+        })
     }
 
     fn is_orphan(&self) -> bool {

@@ -21,7 +21,7 @@ use std::time::Instant;
 
 use fuser::{FileAttr, INodeNo};
 use sixfold_fs::inode::Attrs;
-use sixfold_fs::ops::{StatToRead, StatWatched};
+use sixfold_fs::ops::{StatSettled, StatToRead};
 use sixfold_fs::{Error, Found};
 use sixfold_protocol::InodeId;
 
@@ -249,7 +249,7 @@ impl Mount {
         let guard = self.sizes.lock_shared(node).await;
         let size = match opener.and_then(|thread| self.sizes.take_if_read_by(node, thread)) {
             Some(size) => size,
-            None => self.client.apply(inode, StatWatched).await?.size,
+            None => self.client.apply(inode, StatSettled).await?.size,
         };
         let is_too_large = self.raise_size(node, size).await;
         drop(guard);

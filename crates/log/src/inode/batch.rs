@@ -5,6 +5,7 @@ use std::cell::Cell;
 use sixfold_protocol::entry::Batch;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::message::{Forwarded, Want};
+use sixfold_protocol::reference::Change;
 use sixfold_protocol::{InodeId, LogError, TermId, Version, unless_planted};
 
 use super::Results;
@@ -34,6 +35,8 @@ pub(super) struct Ran<S: StateMachine> {
     /// The calls whose changes can wait for a later log entry.
     pub(super) deferrable: Results<S>,
     pub(super) changes: Option<Batch>,
+    /// Who must hear of those changes.
+    pub(super) unnoticed: Change,
     /// Whether there is any change that cannot wait.
     pub(super) is_urgent: bool,
     /// The reads that wait for an item to change.
@@ -59,6 +62,7 @@ pub(super) fn run<S: StateMachine>(
     let (mut parked, mut bytes, mut is_urgent) = (Vec::new(), 0, false);
     let (mut wants, mut wants_of_reads) = (Vec::new(), Vec::new());
     let (has_blocked, may_unblock) = (Cell::new(false), Cell::new(false));
+    let mut unnoticed = Change::default();
     let mut try_call = |mut call: Call<S>| {
         // Nothing can change a deleted inode, so a write to one needs no log entry.
         let is_allowed = !call.is_write()
@@ -77,6 +81,7 @@ pub(super) fn run<S: StateMachine>(
         if remote.is_none() {
             call.note_seen(Some(committed.seq));
         }
+        let before = object.state().outline();
         let tried = run_once(&mut object, &mut call, remote.unwrap_or(own));
         let list = if call.is_write() { &mut wants } else { &mut wants_of_reads };
         list.extend(object.drain_wants());
@@ -101,9 +106,10 @@ pub(super) fn run<S: StateMachine>(
             Tried::BelowLowWaterMark => Err(LogError::Unknown { inode, down: Vec::new() }.into()),
         };
         let changed = object.take_changed();
-        let declared = call.properties.notifies;
-        call.concerns =
-            declared.map(|it| if changed { object.state().concerned(it, object.now()) } else { it });
+        if changed && let Some((before, after)) = before.zip(object.state().outline()) {
+            let concerns = before.concerns(after) | call.properties.concerns;
+            unnoticed = unnoticed.and(Change { concerns, author: Some(call.id.client) });
+        }
         assert!(call.is_write() || !changed, "a read has changed its inode");
         may_unblock.set(may_unblock.get() || changed && has_blocked.get());
         bytes += call.bytes();
@@ -118,5 +124,5 @@ pub(super) fn run<S: StateMachine>(
     let (changes, _) = object.finish();
     wants.append(&mut wants_of_reads);
     too_old.into_iter().for_each(|call| call.hand_back(cx, Forwarded::BelowLowWaterMark(committed.seq), &[]));
-    Ran { results, deferrable, changes, is_urgent, parked, wants }
+    Ran { results, deferrable, changes, unnoticed, is_urgent, parked, wants }
 }

@@ -6,10 +6,12 @@
 
 use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::message::{InodeReply, InodeRequest, Lock, Mode, Waiter};
+use sixfold_protocol::reference::{Audiences, Change};
 use sixfold_protocol::relay::Offer;
 use sixfold_protocol::timing::PROMPT_EVERY;
 use sixfold_protocol::{GrantId, InodeId, Instant, SET_SIZE, TermId, Ticket, Version, WRITE_QUORUM};
 
+use super::notice::Reports;
 use crate::context::Context;
 
 /// For each server, the grant under which it may accept a log entry.
@@ -50,6 +52,9 @@ pub(super) struct Held {
     pub(super) id: GrantId,
     pub(super) state: ReplicaState,
     pub(super) waiter: Option<Waiter>,
+    /// As of when the server had the term's start, unless it knew that to be committed.
+    pub(super) audiences: Option<Box<Audiences>>,
+    pub(super) unnoticed: Option<Box<Change>>,
 }
 
 impl Grants {
@@ -124,8 +129,13 @@ impl Grants {
     pub(super) fn handle_reply(&mut self, slot: usize, reply: &InodeReply) {
         let follower = &mut self.followers[slot];
         match (reply, &mut follower.held) {
-            (InodeReply::Accepted(version, _), Some(held)) if version.term == self.request.term => {
-                held.state.last = *version
+            (InodeReply::Accepted(version, _, audiences), Some(held))
+                if version.term == self.request.term =>
+            {
+                (held.state.last, held.unnoticed) = (*version, None);
+                if *version == self.start {
+                    held.audiences = audiences.map(Box::new);
+                }
             }
             (InodeReply::Recall(id, waiter), Some(held)) if held.id == *id => held.waiter = Some(*waiter),
             (InodeReply::Revoked(id), Some(held)) if held.id == *id => *follower = Follower::default(),
@@ -227,6 +237,14 @@ impl Grants {
             let has_gap = state.last < self.followers[slot].missed;
             is_ours && !has_gap && state.promised <= self.start.epoch && !state.partial
         })
+    }
+
+    /// Who may not have heard of the version that the term starts from.
+    pub(super) fn unnoticed(&self) -> (Change, Reports) {
+        let in_sync = |slot| self.get(slot).filter(|_| self.is_in_sync(slot));
+        let change = (0..SET_SIZE).find_map(|slot| in_sync(slot)?.unnoticed.as_deref().copied());
+        let report = |slot| Some(in_sync(slot)?.audiences.as_deref().copied().unwrap_or_default());
+        (change.unwrap_or(Change::UNKNOWN), std::array::from_fn(report))
     }
 
     pub(super) fn count_in_sync(&self) -> usize {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::message::InodeRequest;
 use sixfold_protocol::read_lease::{Covered, Part, ReadLease};
-use sixfold_protocol::timing::{HEDGE_AFTER, PART_LEASE_USED_FOR, WATCH_AFTER};
+use sixfold_protocol::timing::{COVER_USED_FOR, HEDGE_AFTER, PART_LEASE_USED_FOR};
 use sixfold_protocol::{InodeId, Instant};
 
 use super::Inode;
@@ -81,10 +81,10 @@ impl<S: StateMachine> Leases<S> {
         }
     }
 
-    /// A lease that a watch rests on is left for the home to recall.
+    /// A lease that a reference rests on is left for the home to recall.
     fn give_back(&mut self, cx: &mut Context, part: Part) {
         if self.end(&part)
-            && !(part == Part::Whole && cx.watches.uncover(cx.sessions, self.inode))
+            && !(part == Part::Whole && cx.references.uncover(cx.sessions, self.inode))
             && cx.session(self.inode, self.slot).serial() == self.session
         {
             cx.sessions.send_about(self.inode, self.slot, InodeRequest::ReturnLease(part, self.serial));
@@ -254,11 +254,11 @@ impl<S: StateMachine> Inode<S> {
         self.is_ours() || self.is_leased_whole()
     }
 
-    /// Whether no other client can write unnoticed in the time that a new watch may take to reach the servers.
-    pub(crate) fn covers_watch(&mut self, cx: &Context) -> bool {
+    /// Whether no other client can write unnoticed in the time that a new reference may take to reach the servers.
+    pub(crate) fn is_covered(&mut self, cx: &Context) -> bool {
         let lasts = |leases: &Leases<S>| {
             let home = cx.session(self.id, leases.slot);
-            home.serial() == leases.session && cx.now + 2 * WATCH_AFTER < home.read_leases_until()
+            home.serial() == leases.session && cx.now + COVER_USED_FOR < home.read_leases_until()
         };
         self.lock.is_undisturbed(cx) || self.leases.as_ref().is_some_and(|it| it.is_whole && lasts(it))
     }

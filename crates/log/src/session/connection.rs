@@ -86,13 +86,13 @@ impl Sessions {
                 return Some(reply);
             }
             Reply::Renewal(renewal) => self.handle_renewal(server, renewal, now),
-            Reply::Inode(..) | Reply::Answer(..) | Reply::WatchesEnded => return Some(reply),
+            Reply::Inode(..) | Reply::Answer(..) | Reply::Referenced(_) => return Some(reply),
             Reply::Welcome => {
                 (session.state, session.rejected) = (State::Open, None);
                 self.note_change(server.set(), now);
                 return Some(reply);
             }
-            Reply::Pong { lease, clock, ticket, disk_time, sync_age, batches: _, queue } => {
+            Reply::Pong { lease, clock, ticket, disk_time, sync_age, batches: _, queue, vouches_for: _ } => {
                 let was_leased = session.is_leased(now);
                 session.arrived_through = lease.from.min(now);
                 session.presence.note_pong(session.arrived_through, now);
@@ -117,6 +117,7 @@ impl Sessions {
                     self.ping(server, now);
                 }
                 self.changed |= !was_leased && self[server].is_leased(now);
+                return Some(reply);
             }
             Reply::Space(space) => {
                 session.space = Some(space);

@@ -154,7 +154,7 @@ impl Sessions {
         let is_unanswered = pinged_at > arrived_through && now - pinged_at < PING_SKIPPED_WITHIN;
         let may_be_queued = clocks.is_none() || self[server].was_overloaded(now);
         if self.config.host.is_none() && is_unanswered && may_be_queued {
-            self.send(server, Request::OpenRef { add: Vec::new(), remove: Vec::new() });
+            self.send(server, Request::References { serial: None, references: Vec::new() });
         } else {
             self.ping(server, now);
         }

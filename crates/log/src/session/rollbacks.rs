@@ -87,7 +87,7 @@ impl Sessions {
         rollbacks.is_watching |= matches!(reply, Reply::Inode(..)) && !is_hosted;
         match (reply, boot) {
             (
-                &Reply::Pong { batches, .. } | &Reply::Inode(_, InodeReply::Accepted(_, batches)),
+                &Reply::Pong { batches, .. } | &Reply::Inode(_, InodeReply::Accepted(_, batches, _)),
                 Some(boot),
             ) => {
                 let store = &mut rollbacks.stores[server.slot()];

@@ -5,7 +5,7 @@
 //! and counts may have any value, and the arithmetic on them saturates.
 
 use super::entry::{entry, extents, fragment_range, item_key, key, metadata, runs, stripes};
-use super::request::{buckets, chronicle, greeting, lease, part, question, usage};
+use super::request::{buckets, chronicle, greeting, lease, notice, of_entries, part, question, usage};
 use super::{Checked, Payloads, TEXT_BYTES_MAX, count, ensure, in_set};
 use crate::SetId;
 use crate::activity::{Activity, Claim, ClientActivity};
@@ -13,11 +13,10 @@ use crate::inventory;
 use crate::item::Page;
 use crate::message::{Data, Forwarded, Grant, InodeReply, Needed, Promise, Reply, Space};
 use crate::query::{Answer, INSPECT_MAX, Inspected};
-use crate::timing::LAG_MAX;
+use crate::timing::{LAG_MAX, LEASE_MAX};
 
 use crate::read_lease::{Covered, ReadLease};
 use crate::relay::{Finding, Signed};
-use crate::watch::WATCHERS_NAMED_MAX;
 
 /// A signature comes with its maker's certificate.
 const SIGNATURE_BYTES_MAX: usize = 4096;
@@ -28,7 +27,7 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
         Reply::Welcome
         | Reply::Evicted
         | Reply::Receiving
-        | Reply::WatchesEnded
+        | Reply::Referenced(_)
         | Reply::Participation(_)
         | Reply::EndOfRun(_)
         | Reply::Space(Space {
@@ -47,7 +46,8 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
             ticket: _,
             batches: _,
             queue: _,
-        } => lease(given),
+            vouches_for,
+        } => ensure(*vouches_for <= LEASE_MAX, "a vouch is too long").and_then(|()| lease(given)),
         Reply::Lineage(given) => given.chronicle.as_deref().map_or(Ok(()), chronicle),
         Reply::Renewal(given) => lease(given),
         Reply::Lagging(peer) => ensure(peer.is_none_or(|peer| peer.set() == set), "a peer is of another set"),
@@ -70,9 +70,9 @@ fn inode_reply<P: Payloads>(set: SetId, reply: &InodeReply) -> Checked {
         | InodeReply::MovedUp(_)
         | InodeReply::Released
         | InodeReply::CannotPromise(_)
-        | InodeReply::Accepted(_, _) => Ok(()),
-        InodeReply::Watching(_) | InodeReply::Changed(_) | InodeReply::Notified(_) => Ok(()),
-        InodeReply::Watched(named) => count("the number of watchers", named.len(), WATCHERS_NAMED_MAX),
+        | InodeReply::Accepted(_, _, _) => Ok(()),
+        InodeReply::Notified(_) | InodeReply::Dropped => Ok(()),
+        InodeReply::Notice(_, given) => notice::<P>(given),
         InodeReply::Forwarded(_, given) => forwarded(given),
         InodeReply::Promised(_, given) => promise::<P>(given),
         InodeReply::Fetched(_, given) => given.iter().try_for_each(data),
@@ -94,9 +94,10 @@ pub(super) fn signed<P: Payloads>(Signed { finding, signature }: &Signed) -> Che
 }
 
 fn grant<P: Payloads>(
-    Grant { id: _, replica_state: _, metadata: last, waiter: _, fragments }: &Grant,
+    Grant { id: _, replica_state: _, metadata: last, waiter: _, fragments, audiences: _, unnoticed }: &Grant,
 ) -> Checked {
     metadata::<P>(last)?;
+    unnoticed.iter().try_for_each(of_entries)?;
     fragments.iter().try_for_each(|(brought, fragments)| {
         stripes(brought, Needed::STRIPES_MAX).and_then(|()| fragment_range(fragments))
     })
@@ -112,8 +113,7 @@ fn promise<P: Payloads>(
 /// The leader checks an answer as it decodes it.
 fn forwarded(forwarded: &Forwarded) -> Checked {
     match forwarded {
-        Forwarded::Done { result: _, take_lock: _, notifies: _, seen: _, synced: _ }
-        | Forwarded::Leased(_) => Ok(()),
+        Forwarded::Done { result: _, take_lock: _, seen: _, synced: _ } | Forwarded::Leased(_) => Ok(()),
         Forwarded::BelowLowWaterMark(_)
         | Forwarded::Kept
         | Forwarded::Late { in_doubt: _, has_moved: _ }

@@ -1,9 +1,9 @@
 //! What a client may say to a server.
 
-use super::entry::{entry, is_within_bounds, key, stripes};
+use super::entry::{entry, is_within_bounds, key, metadata, stripes};
 use super::reply::signed;
 use super::{
-    Checked, Invalid, OPEN_REFS_MAX, Payloads, Sender, TEXT_BYTES_MAX, count, ensure, in_set, range,
+    Checked, Invalid, Payloads, REFERENCES_MAX, Sender, TEXT_BYTES_MAX, count, ensure, in_set, range,
 };
 use crate::access::{Principal, Role};
 use crate::activity::{FileLockWait, FileUsage, Usage};
@@ -11,11 +11,11 @@ use crate::chronicle::Chronicle;
 use crate::generation::{Greeting, History, Superblock};
 use crate::inventory::{SCOPE_BUCKETS_MAX, Scope};
 use crate::message::{
-    BulkFetch, Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Notify, Request,
-    Want,
+    BulkFetch, Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Request, Want,
 };
 use crate::query::{BUCKETS, INSPECT_MAX, Query, bucket_of};
 use crate::read_lease::Part;
+use crate::reference::{Change, Flags, Notice};
 use crate::relay::{Offer, Question, Subject};
 use crate::timing::LEASE_MAX;
 use crate::{ClientId, InodeId, SetId};
@@ -52,11 +52,19 @@ impl Validator {
         let checked = match request {
             Request::Hello(hello) => self.hello(hello),
             Request::Ping(asked) => lease(asked),
-            Request::Goodbye | Request::RenewReadLeases(_) | Request::EndOfRun(_) => Ok(()),
-            Request::OpenRef { add, remove } => [add, remove].into_iter().try_for_each(|inodes| {
-                count("the number of open references in a message", inodes.len(), OPEN_REFS_MAX)?;
-                inodes.iter().try_for_each(|inode| in_set(self.set, *inode))
-            }),
+            Request::Goodbye | Request::EndVouch | Request::RenewReadLeases(_) | Request::EndOfRun(_) => {
+                Ok(())
+            }
+            Request::References { serial: _, references } => {
+                count("the number of references in a message", references.len(), REFERENCES_MAX).and_then(
+                    |()| {
+                        references.iter().try_for_each(|&(inode, flags)| {
+                            ensure(Flags::all().contains(flags), "a reference has an unknown flag")?;
+                            in_set(self.set, inode)
+                        })
+                    },
+                )
+            }
             Request::HeldAdvisoryLocks(HeldAdvisoryLocks { issued: _, serials }) => sender
                 .needs(Role::Client)
                 .and_then(|()| count("the number of file locks held", serials.len(), HeldAdvisoryLocks::MAX)),
@@ -131,8 +139,9 @@ fn inode_request<P: Payloads>(
             return Ok(Verdict::Ignore);
         }
         InodeRequest::Committed(_) | InodeRequest::CatchUp => {}
-        InodeRequest::Watch(_, _) | InodeRequest::Unwatch | InodeRequest::Heeded(_) => {}
-        InodeRequest::Notify(Notify { serial: _, interest: _, patience: _ }) => sender.needs(Role::Client)?,
+        InodeRequest::Heeded(_) => {}
+        InodeRequest::Notify(sent) => notify::<P>(sender, sent)?,
+        InodeRequest::Unnoticed(_, change) => sender.needs(Role::Client).and_then(|()| of_entries(change))?,
         InodeRequest::ReturnLease(returned, _) => part(returned)?,
         InodeRequest::Forward(forwarded) => forward::<P>(sender, inode, forwarded)?,
         InodeRequest::Fetch { serial: _, at: _, want: wanted } => want(wanted)?,
@@ -148,6 +157,31 @@ fn inode_request<P: Payloads>(
         InodeRequest::Relayed(_, relayed) => relayed.iter().try_for_each(|relayed| signed::<P>(relayed))?,
     }
     Ok(Verdict::Allow)
+}
+
+/// A reader may ask who writes a program. It may also repeat a notice, which the server compares with its copy.
+fn notify<P: Payloads>(sender: Sender, sent: &Notice) -> Checked {
+    let is_question = sent.value.is_none() && sent.change.concerns == Flags::WRITES;
+    let is_repeat = sent.value.is_some() && sent.change == Change::UNKNOWN && !sent.is_race;
+    if !(is_question || is_repeat) || sent.recipient.is_some() {
+        sender.needs(Role::Client)?;
+    }
+    notice::<P>(sent)
+}
+
+pub(super) fn notice<P: Payloads>(
+    Notice { serial: _, change, value, is_race: _, recipient }: &Notice,
+) -> Checked {
+    let Some((_, value)) = value else {
+        let is_known = [Flags::PLACE, Flags::WRITES, Flags::RUNS].contains(&change.concerns);
+        return ensure(is_known, "an announcement is for the wrong flags");
+    };
+    ensure(recipient.is_none(), "a log entry's notice is for one client")?;
+    of_entries(change).and_then(|()| metadata::<P>(value)).map(drop)
+}
+
+pub(super) fn of_entries(Change { concerns, author: _ }: &Change) -> Checked {
+    ensure(Flags::OF_ENTRIES.contains(*concerns), "a log entry's notice is for the wrong flags")
 }
 
 /// A ticket names no client, and the server turns away one that would overtake a long wait.

@@ -11,7 +11,7 @@ use sixfold_format::{Blob, Flaw, Form, Map, Set, Shared, Sink, Sparse, TokenRead
 
 use crate::{
     FRAGMENT, STRIPE, activity, chronicle, entry, error, generation, histogram, id, inventory, item, level,
-    message, metadata, query, read_lease, relay, runs, salvage, time, watch,
+    message, metadata, query, read_lease, reference, relay, runs, salvage, time,
 };
 
 crate::encoded! {
@@ -27,7 +27,7 @@ crate::encoded! {
 forms! {
     enum Request for message::Request {
         0 Hello(0 hello: Hello), 1 Ping(0 lease: Lease), 2 Goodbye,
-        3 OpenRef { 0 add: Vec<InodeId>, 1 remove: Vec<InodeId> },
+        14 References { 0 serial: Option<u64>, 1 references: Vec<(InodeId, Flags)> }, 15 EndVouch,
         4 Inode(0 inode: InodeId, 1 request: InodeRequest), 5 Query(0 serial: u64, 1 query: Query),
         6 HeldAdvisoryLocks(0 held_advisory_locks: HeldAdvisoryLocks), 7 RenewReadLeases(0 from: Instant),
         8 BulkFetch(0 fetch: BulkFetch), 9 Surrender(0 server: ServerId, 1 surrender: Surrender), 10 EndOfRun(0 boot: BootId),
@@ -48,7 +48,7 @@ forms! {
         4 Append { 0 entry: Shared<LogEntry>, 1 committed: Version }, 5 Committed(0 version: Version), 6 CatchUp,
         7 Forward(0 forward: Box<Forward>), 8 Fetch { 0 serial: u64, 1 at: Version, 2 want: Want },
         9 ReturnLease(0 part: Part, 1 serial: u64),
-        15 Watch(0 serial: u64, 1 interest: Interest), 16 Unwatch, 17 Notify(0 notify: Notify), 18 Heeded(0 id: OpId),
+        22 Notify(0 notice: Box<Notice>), 23 Unnoticed(0 version: Version, 1 change: NoticedChange), 18 Heeded(0 id: OpId),
         19 OfferRelay(0 offer: Offer), 20 Relayed(0 serial: u64, 1 signed: Option<Box<Signed>>),
         21 Attest(0 serial: u64, 1 question: Box<Question>),
     }
@@ -59,9 +59,14 @@ forms! {
         0 State(0 state: Box<Inspected>), 1 Data(0 data: Data), 2 Revocations { 0 server: ServerId, 1 version: u64, 2 votes: bool },
     }
     struct Signed for relay::Signed { 0 finding: Finding, 1 signature: Blob }
-    enum Interest for watch::Interest { 0 Attributes, 1 Contents, 2 SizeAmongFew, 3 Size }
-    struct Watcher for watch::Watcher { 0 client: ClientId, 1 interest: Interest }
-    struct Notify for message::Notify { 0 serial: u64, 1 interest: Interest, 2 patience: Duration }
+    struct Flags(u16) for reference::Flags;
+    struct Audiences([u64; 4]) for reference::Audiences;
+    struct NoticedChange for reference::Change { 0 concerns: Flags, 1 author: Option<ClientId> }
+    struct Notice for reference::Notice {
+        0 serial: u64, 1 change: NoticedChange, 2 value: Option<(Version, Metadata)>, 3 is_race: bool,
+        4 recipient: Option<ClientId>,
+    }
+    struct Notified for reference::Notified { 0 serial: u64, 1 told: Option<Audiences>, 2 is_still_held: bool }
     struct Lock for message::Lock {
         0 term: TermId, 1 ticket: Ticket, 2 mode: Mode, 3 fragments: Option<Needed>,
     }
@@ -72,7 +77,7 @@ forms! {
     }
     enum Forwarded for message::Forwarded {
         0 Done {
-            0 result: Blob, 1 take_lock: bool, 2 seen: Option<u64>, 3 synced: Box<[Option<Synced>; 6]>, 4 notifies: Option<Interest>,
+            0 result: Blob, 1 take_lock: bool, 2 seen: Option<u64>, 3 synced: Box<[Option<Synced>; 6]>,
         },
         1 BelowLowWaterMark(0 mark: u64),
         2 Late { 0 in_doubt: bool, 1 has_moved: bool }, 3 Declined { 0 in_doubt: bool },
@@ -98,12 +103,12 @@ forms! {
         0 Welcome, 1 Rejected(0 reason: String), 2 Evicted,
         3 Pong {
             0 lease: Lease, 1 clock: Instant, 2 ticket: Ticket, 3 disk_time: Duration, 4 sync_age: Duration, 5 batches: u64,
-            6 queue: Duration,
+            6 queue: Duration, 7 vouches_for: Duration,
         },
         4 Space(0 space: Space), 5 Participation(0 participation: Participation),
         6 Inode(0 inode: InodeId, 1 reply: InodeReply), 7 Answer(0 serial: u64, 1 answer: Answer),
         8 Renewal(0 lease: Lease), 9 Receiving, 10 Lineage(0 lineage: Box<Lineage>), 11 Lagging(0 peer: Option<ServerId>),
-        12 EndOfRun(0 end: Synced), 15 WatchesEnded,
+        12 EndOfRun(0 end: Synced), 16 Referenced(0 serial: u64),
     }
     enum Participation for message::Participation { 0 Voting, 1 Starting, 2 LostData }
     struct Space for message::Space {
@@ -114,17 +119,18 @@ forms! {
         2 TicketTooOld(0 term: TermId, 1 ticket: Ticket), 3 Forwarded(0 serial: u64, 1 forwarded: Forwarded),
         4 CaughtUp(0 grant: Box<Grant>), 5 Recall(0 grant: GrantId, 1 waiter: Waiter), 6 Revoked(0 grant: GrantId),
         7 Released, 8 Promised(0 grant: GrantId, 1 promise: Box<Promise>),
-        9 Accepted(0 version: Version, 1 batches: u64),
+        9 Accepted(0 version: Version, 1 batches: u64, 2 audiences: Option<Audiences>),
         10 Fetched(0 serial: u64, 1 data: Option<Data>), 11 RecallLease(0 part: Part, 1 serial: u64),
         12 WritersFirst(0 term: TermId),
         13 CannotPromise(0 grant: GrantId), 21 MovedUp(0 term: TermId),
-        17 Watching(0 serial: u64), 18 Watched(0 watchers: Vec<Watcher>), 19 Changed(0 id: OpId), 20 Notified(0 serial: u64),
+        14 Notice(0 sender: ClientId, 1 notice: Box<Notice>), 15 Notified(0 notified: Notified), 16 Dropped,
         22 Relay(0 source: ServerId, 1 question: Box<Question>), 23 Attested(0 serial: u64, 1 signed: Option<Box<Signed>>),
     }
     enum Waiter for message::Waiter { 0 Older, 1 Younger }
     struct Grant for message::Grant {
         0 id: GrantId, 1 replica_state: ReplicaState, 2 metadata: Metadata, 3 waiter: Option<Waiter>,
-        4 fragments: Option<(Range<u64>, FragmentRange)>,
+        4 fragments: Option<(Range<u64>, FragmentRange)>, 5 audiences: Option<Audiences>,
+        6 unnoticed: Option<NoticedChange>,
     }
     struct Promise for message::Promise {
         0 boot: BootId, 1 committed: Version, 2 metadata: Metadata, 3 prepared: Vec<Shared<LogEntry>>,

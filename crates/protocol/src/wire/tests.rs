@@ -4,6 +4,7 @@ use super::*;
 use crate::entry::{Change, LogEntry, Redundancy};
 use crate::level::{Level, Levels};
 use crate::message::{Hello, InodeReply, InodeRequest, Reply, Request};
+use crate::reference::Flags;
 use crate::{ClientId, FRAGMENT, InodeId, ServerId, TermId, Version, VolumeId};
 
 const AT: Version = Version { epoch: 1, seq: 2, term: TermId(3) };
@@ -38,7 +39,7 @@ fn hex(value: &impl Encoded) -> String {
 fn messages_keep_their_bytes_within_a_version() {
     assert_eq!(VERSION, 20, "releases with levels must all state one version");
     assert_eq!(hex(&hello()), "8200818801020304f66161f5820506");
-    assert_eq!(hex(&Reply::Inode(InodeId(8), InodeReply::Accepted(AT, 4))), "820682088209828301020304");
+    assert_eq!(hex(&Reply::Inode(InodeId(8), InodeReply::Accepted(AT, 4, None))), "820682088209828301020304");
     assert_eq!(
         hex(&append(FRAGMENT)).replace(&"07".repeat(FRAGMENT), "_"),
         "8204820882048285830102038301020386f6f6f6f6f6f68488820080000000f4f4f4408080818205590400_82008083010203"
@@ -73,6 +74,9 @@ fn a_long_list_is_refused_and_long_data_is_not() {
     let data = append(2 * TOKENS_MAX);
     assert_eq!(decode_bounded::<Request>(&encode(&data)).unwrap(), data);
     assert_eq!(size(&data), encode(&data).len());
-    let list = encode(&Request::OpenRef { add: vec![InodeId(0); TOKENS_MAX], remove: Vec::new() });
+    let list = encode(&Request::References {
+        serial: None,
+        references: vec![(InodeId(0), Flags::KEEPS); TOKENS_MAX],
+    });
     assert!(decode::<Request>(&list).is_ok() && decode_bounded::<Request>(&list).is_err());
 }

@@ -320,7 +320,18 @@ impl Holder {
         let (replica_state, copy) = (cx.replica_state(inode)?, cx.store.replica(inode)?);
         let metadata = copy.prepared.last().map_or(&copy.metadata, |entry| &entry.change.metadata).clone();
         let waiter = self.recalled.map(|(waiter, _)| waiter);
-        Ok(Box::new(Grant { id: self.grant, replica_state, metadata, waiter, fragments: None }))
+        let references = &cx.sessions.references;
+        let (audiences, unnoticed) =
+            (references.audiences(inode), references.unnoticed(inode, replica_state.last));
+        Ok(Box::new(Grant {
+            id: self.grant,
+            replica_state,
+            metadata,
+            waiter,
+            fragments: None,
+            audiences,
+            unnoticed,
+        }))
     }
 
     fn explain(&self, cx: &Context, link: LinkId) -> String {

@@ -1,11 +1,16 @@
 //! The beginning and the end of sessions, which concern the shard and the limits too.
 
+use std::time::Duration;
+
+use sixfold_protocol::InodeId;
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::generation::Lineage;
 use sixfold_protocol::level::Stage;
 use sixfold_protocol::machine::LinkId;
-use sixfold_protocol::message::{Hello, Lease, Reply};
+use sixfold_protocol::message::{Hello, InodeReply, Lease, Reply};
 use sixfold_protocol::query::Answer;
+use sixfold_protocol::reference::Flags;
+use sixfold_protocol::timing::vouch_under;
 use sixfold_protocol::{ClientId, ServerId, unless_planted};
 
 use super::{NOT_OPEN, ServerState};
@@ -29,6 +34,8 @@ impl ServerState {
         // may still trust the read leases that it gave under those grants, so its grants stay until their lease ends.
         for earlier in self.sessions.links_of(hello.client) {
             self.close(earlier);
+            self.sessions.end_vouch(earlier);
+            self.sessions.references.keep_only_of_all(earlier, Flags::KEEPS);
             if unless_planted!(hello.host.is_none(), "lease-08-free-a-homes-grants-at-its-new-session", true)
             {
                 self.shard.locks.release_all(earlier, &mut self.outbox);
@@ -67,7 +74,12 @@ impl ServerState {
         let (disk_time, sync_age) = (self.shard.jobs.disk_time(clock), self.shard.jobs.sync_age(clock));
         let (batches, queue) = (self.store.synced_batches(), self.queue);
         self.told.note(self.sessions.client(link), batches);
-        self.outbox.reply(link, Reply::Pong { lease, clock, ticket, disk_time, sync_age, batches, queue });
+        let mut vouches_for = Duration::ZERO;
+        if !self.shard.notices.is_in_debt(&context!(self), link) {
+            vouches_for = self.sessions.vouch_for(link, vouch_under(queue), self.now);
+        }
+        let pong = Reply::Pong { lease, clock, ticket, disk_time, sync_age, batches, queue, vouches_for };
+        self.outbox.reply(link, pong);
     }
 
     pub(super) fn handle_findings(&mut self, findings: Findings) {
@@ -138,12 +150,38 @@ impl ServerState {
         self.sessions.close(link);
         self.shard.locks.stop_waiting_for_all(link);
         self.shard.relays.handle_closed(link);
-        self.end_watches(link);
     }
 
-    pub(super) fn end_watches(&mut self, link: LinkId) {
-        self.sessions.end_watches(link);
-        self.shard.notices.forget_watcher(&mut self.outbox, link);
+    pub(super) fn handle_references(
+        &mut self,
+        link: LinkId,
+        serial: Option<u64>,
+        references: Vec<(InodeId, Flags)>,
+    ) {
+        let is_new = |(inode, flags): &&(InodeId, Flags)| {
+            !flags.is_empty() && self.sessions.references.flags(link, *inode).is_empty()
+        };
+        let added = references.iter().filter(is_new).count();
+        if self.charge(link, self.sessions.credential(link), Resource::OpenRefs, added) {
+            self.sessions.update_references(link, references, serial.is_some());
+            if let Some(serial) = serial {
+                self.outbox.reply(link, Reply::Referenced(serial));
+            }
+        }
+    }
+
+    pub(super) fn drop_silent_holders(&mut self) {
+        for (link, inode) in self.shard.notices.take_overdue(&mut context!(self)) {
+            if self.sessions.drop_reference(link, inode) {
+                tracing::warn!(
+                    "{} has not heeded a change of a file that it has open",
+                    self.sessions.name(link)
+                );
+            }
+            if self.sessions.is_open(link) {
+                self.outbox.reply_about(link, inode, InodeReply::Dropped);
+            }
+        }
     }
 
     /// Drops all that is left of a session whose client has said goodbye, or has been silent for several leases.

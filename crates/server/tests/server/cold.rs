@@ -84,7 +84,7 @@ fn a_release_does_not_overtake_the_entries_that_wait_for_their_inodes_row() {
         replies.extend(rig.send(WRITER, Request::Inode(INODE, InodeRequest::Release { confirm: false })));
         replies.extend(settle(&mut rig));
         let accepted = replies.iter().map(|reply| match reply {
-            (LinkId(WRITER), Reply::Inode(INODE, InodeReply::Accepted(version, _))) => *version,
+            (LinkId(WRITER), Reply::Inode(INODE, InodeReply::Accepted(version, ..))) => *version,
             other => panic!("{other:?}"),
         });
         assert_eq!(Vec::from_iter(accepted), versions);

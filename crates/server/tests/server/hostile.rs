@@ -8,7 +8,8 @@ use sixfold_protocol::item::Key;
 use sixfold_protocol::level::Level;
 use sixfold_protocol::message::{Data, HeldAdvisoryLocks, InodeReply, InodeRequest, Reply, Request, Want};
 use sixfold_protocol::query::{Answer, Query};
-use sixfold_protocol::validate::{OPEN_REFS_MAX, STEP_MAX};
+use sixfold_protocol::reference::Flags;
+use sixfold_protocol::validate::{REFERENCES_MAX, STEP_MAX};
 use sixfold_protocol::{FRAGMENT, GrantId, InodeId, STRIPE, SetId, TermId, Version};
 use sixfold_server::Limits;
 
@@ -108,8 +109,11 @@ fn open_references_that_collide_in_an_unkeyed_hash_cost_no_more_than_others() {
     const INVERSE: u64 = 0x7814_94a5_5daa_ed0d;
     let open_refs = |factor: u64| {
         let inodes = Vec::from_iter((1..=100_000u64).map(|it| InodeId((it << 9).wrapping_mul(factor))));
-        let message = |add: &[InodeId]| Request::OpenRef { add: add.into(), remove: Vec::new() };
-        inodes.chunks(OPEN_REFS_MAX).map(message).collect()
+        let message = |add: &[InodeId]| Request::References {
+            serial: None,
+            references: add.iter().map(|&inode| (inode, Flags::KEEPS)).collect(),
+        };
+        inodes.chunks(REFERENCES_MAX).map(message).collect()
     };
     assert_costs_alike(open_refs(INVERSE), open_refs(1));
 }

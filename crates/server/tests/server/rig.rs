@@ -142,6 +142,7 @@ impl Rig {
             Request::Ping(lease) => {
                 let (disk_time, sync_age, batches, queue) = Default::default();
                 Reply::Pong {
+                    vouches_for: Duration::ZERO,
                     lease,
                     clock: lease.from,
                     ticket: Ticket(0),

@@ -16,7 +16,8 @@ use sixfold_protocol::access::Role;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::message::{Forward, Hello, InodeRequest, Lease, Request, Want};
 use sixfold_protocol::query::{Answer, Query};
-use sixfold_protocol::validate::{ITEM_BYTES_MAX, OPEN_REFS_MAX};
+use sixfold_protocol::reference::Flags;
+use sixfold_protocol::validate::{ITEM_BYTES_MAX, REFERENCES_MAX};
 use sixfold_protocol::{ClientId, InodeId, Instant, OpId, ServerId, SetId, Version};
 use sixfold_transport::{Channel, Outgoing, Policy, SystemClock};
 
@@ -204,9 +205,11 @@ fn open_references_that_have_been_removed_take_no_memory() {
     let mut sessions: Vec<Deaf> = Vec::new();
     let mut add_and_remove = |number| {
         let mut session = Deaf::open(&cluster, number);
-        let lists = || inodes.chunks(OPEN_REFS_MAX).map(Vec::from);
-        assert!(session.send(lists().map(|add| Request::OpenRef { add, remove: Vec::new() })));
-        assert!(session.send(lists().map(|remove| Request::OpenRef { add: Vec::new(), remove })));
+        for flags in [Flags::KEEPS, Flags::empty()] {
+            let lists =
+                inodes.chunks(REFERENCES_MAX).map(|list| list.iter().map(|&it| (it, flags)).collect());
+            assert!(session.send(lists.map(|references| Request::References { serial: None, references })));
+        }
         sessions.push(session);
         sessions.iter_mut().for_each(|session| assert!(session.send([Request::Ping(Lease::default())])));
         peak_memory(&cluster)

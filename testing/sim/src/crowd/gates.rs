@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sixfold_fs::inode::Kind;
-use sixfold_fs::ops::StatWatched;
+use sixfold_fs::ops::StatSettled;
 use sixfold_fs::{Client, Result};
 use sixfold_protocol::{InodeId, SET_SIZE};
 
@@ -164,7 +164,7 @@ fn writes_that_wait_for_servers_hold_up_no_read() {
 fn a_watcher_does_not_wait_at_the_gate_for_the_news() {
     let mut gate = Gate::behind_a_queue(400 * MILLISECOND);
     gate.start_appends(Duration::ZERO);
-    let look = gate.start(async |client, file| client.apply(file, StatWatched).await);
+    let look = gate.start(async |client, file| client.apply(file, StatSettled).await);
     gate.assert_all_end(vec![look], true, SECOND);
 }
 

@@ -10,6 +10,7 @@ mod limping;
 mod lock_moves;
 mod mends;
 mod mixes;
+mod notices;
 mod pauses;
 mod rebuilds;
 mod recalls;
@@ -24,7 +25,6 @@ mod slowest_call;
 mod split_sets;
 mod streams;
 mod unsound_fifth;
-mod watches;
 
 use std::time::Duration;
 

@@ -19,6 +19,7 @@ use sixfold_protocol::message::{
     Forward, Hello, InodeReply, InodeRequest, Lease, Lock, Mode, Reply, Request,
 };
 use sixfold_protocol::query::Query;
+use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{
     ClientId, GrantId, InodeId, Instant, OpId, SET_SIZE, ServerId, SetId, TermId, Ticket, Version, WallTime,
@@ -413,7 +414,7 @@ impl Attacker {
                     continue;
                 }
                 1 => Request::Inode(inode, lock(Mode::Shared)),
-                2 => Request::OpenRef { add: vec![inode], remove: Vec::new() },
+                2 => Request::References { serial: None, references: vec![(inode, Flags::KEEPS)] },
                 3 => Request::Inode(inode, InodeRequest::Committed(version)),
                 4 => Request::Inode(inode, InodeRequest::CatchUp),
                 5 => Request::Query(0, Query::Evict(self.principal.client_id(self.serial))),

@@ -115,7 +115,6 @@ mod tests {
                 Forwarded::Done {
                     result: Default::default(),
                     take_lock: false,
-                    notifies: None,
                     seen: None,
                     synced: Default::default()
                 }

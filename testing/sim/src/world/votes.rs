@@ -113,7 +113,6 @@ mod tests {
             synced: Default::default(),
             result: InodeState::encode_answer(&answer),
             take_lock: false,
-            notifies: None,
             seen: None,
         };
         assert!(

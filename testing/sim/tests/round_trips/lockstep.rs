@@ -30,7 +30,7 @@ pub(crate) const ROUND: Duration = Duration::from_millis(1);
 pub(crate) const UNTIL_CHECKPOINT: Duration = Duration::from_secs(5);
 pub(crate) const NAME: Bytes = Bytes::from_static(b"file");
 
-const CLIENTS: usize = 2;
+const CLIENTS: usize = 4;
 const CALLERS: usize = CLIENTS + SET_SIZE;
 const STRANGER: LinkId = LinkId(1 << 40);
 
@@ -56,6 +56,8 @@ pub(crate) struct Lockstep {
     syncs_unanswered: (usize, bool),
     /// The encoded bytes of the messages about inodes, but for those between a home and its own server.
     pub(crate) wire_bytes: usize,
+    /// The number of those messages.
+    pub(crate) messages: usize,
     /// Three stripes long. Client 0 has written it often enough to have its lock.
     pub(crate) file: InodeId,
     /// The servers are sent bytes that do not decode in place of every item of this family.
@@ -102,7 +104,7 @@ impl Lockstep {
             )
         };
         let (servers, homes) = (0..SET_SIZE as u16).map(ServerId).map(server).collect();
-        let clients = [1, 2].map(|id| Client::new(config(id), time.clone()));
+        let clients = [1, 2, 11, 12].map(|id| Client::new(config(id), time.clone()));
         let links = std::array::from_fn(|caller| [LinkId(caller as u64); SET_SIZE]);
         let mut world = Self {
             time,
@@ -116,6 +118,7 @@ impl Lockstep {
             syncs_in_series: 0,
             syncs_unanswered: (0, false),
             wire_bytes: 0,
+            messages: 0,
             file: InodeId::ROOT,
             spoiled: None,
             forged: Vec::new(),
@@ -278,7 +281,7 @@ impl Lockstep {
     }
 
     fn perform(&mut self, from: usize, action: Action) {
-        self.wire_bytes += match &action {
+        let bytes = match &action {
             Action::Send(server, request @ Request::Inode(..)) if from != CLIENTS + server.slot() => {
                 wire::size(request)
             }
@@ -287,6 +290,8 @@ impl Lockstep {
             }
             _ => 0,
         };
+        self.wire_bytes += bytes;
+        self.messages += usize::from(bytes > 0);
         match action {
             Action::Connect(server) => self.links[from][server.slot()].0 += CALLERS as u64,
             Action::Send(_, Request::Inode(inode, _)) if from == 1 && self.lost_requests == Some(inode) => {}
@@ -323,7 +328,7 @@ impl Lockstep {
         }
     }
 
-    /// Sends a request as a client that hears nothing, and that is none of the two [`clients`](Self::clients).
+    /// Sends a request as a client that hears nothing, and that is none of the [`clients`](Self::clients).
     pub(crate) fn send_as_stranger(&mut self, server: ServerId, request: Request) {
         self.deliver(server, Event::Request(STRANGER, request));
     }

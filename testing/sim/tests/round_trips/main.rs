@@ -4,9 +4,9 @@ mod budgets;
 mod fetches;
 mod file_locks;
 mod hostile_lessee;
-mod hostile_watcher;
 mod lockstep;
 mod name_budgets;
+mod notices;
 mod read_leases;
 mod transactions;
 

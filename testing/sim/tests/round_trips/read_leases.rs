@@ -28,7 +28,7 @@ fn a_read_that_is_answered_after_the_lock_has_left_the_home_gets_no_lease() {
 
     // The lookup waits for the first `chmod` to commit, and by then the home has given the lock up for the second.
     // Just after such a handoff, rule 9 would withhold the lease anyway. So the commit must be slow.
-    let ([reader, writer], (answer, answered)) = (world.clients.clone(), channel());
+    let ([reader, writer, ..], (answer, answered)) = (world.clients.clone(), channel());
     world.disks_hang = true;
     reader.spawn(chmod(reader.clone(), dir, 0o750));
     world.round();

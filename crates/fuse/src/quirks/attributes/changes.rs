@@ -15,7 +15,7 @@ use futures::future::{Either, join, join_all, select};
 use parking_lot::Mutex;
 use sixfold_fs::Watch;
 use sixfold_fs::inode::Attrs;
-use sixfold_fs::ops::StatWatched;
+use sixfold_fs::ops::StatSettled;
 use sixfold_protocol::timing::{NOTICE_PATIENCE, THREAD_POLL, TRUNCATION_HOLD_UP_MAX, WRITERS_PASS_MAX};
 use sixfold_protocol::watch::Interest;
 use sixfold_protocol::{InodeId, WallTime};
@@ -171,7 +171,7 @@ impl Mount {
             return Ok(());
         }
         let guard = self.sizes.lock_shared(node).await;
-        let size = self.client.apply(inode, StatWatched).await?.size;
+        let size = self.client.apply(inode, StatSettled).await?.size;
         let is_too_large = self.sizes.max(node) > size;
         // A raise that is on record may have come too early.
         self.sizes.note_growth(node, size);
@@ -189,7 +189,7 @@ impl Mount {
     pub(crate) async fn follow_read(&self, Position { inode, node, .. }: Position) -> Result<()> {
         if let Some(watch) = self.watch_further(inode, node, Interest::Size).await {
             let guard = self.sizes.lock_shared(node).await;
-            let attrs = self.client.apply(inode, StatWatched).await?;
+            let attrs = self.client.apply(inode, StatSettled).await?;
             self.raise_size(node, attrs.size).await;
             drop(guard);
             self.keep_for_reads(inode, node, (Interest::Size, watch), &attrs);
@@ -203,7 +203,7 @@ impl Mount {
         Position { inode, node, .. }: Position,
     ) -> Result<()> {
         if let Some(watch) = self.watch_further(inode, node, Interest::Contents).await {
-            let attrs = self.client.apply(inode, StatWatched).await?;
+            let attrs = self.client.apply(inode, StatSettled).await?;
             self.keep_for_reads(inode, node, (Interest::Contents, watch), &attrs);
             if attrs.size > self.sizes.max(node) {
                 // A raise waits for the very pages that are being read.
@@ -273,7 +273,7 @@ impl Mount {
         // A `stat` that is under way may yet give the kernel an older size, which must be noted first.
         drop(self.sizes.lock_exclusive(node).await);
         let guard = self.sizes.lock_shared(node).await;
-        let Ok(attrs) = self.client.apply(inode, StatWatched).await else { return };
+        let Ok(attrs) = self.client.apply(inode, StatSettled).await else { return };
         self.sizes.note_followed(node, attrs.size);
         let is_too_large = !inode.is_directory() && self.raise_size(node, attrs.size).await;
         drop(guard);

@@ -1,0 +1,88 @@
+//! [References](sixfold_protocol::reference) to inodes, and the notices that they bring.
+
+use futures::{Stream, StreamExt};
+use sixfold_log::{News, StateMachine};
+use sixfold_protocol::InodeId;
+use sixfold_protocol::reference::Flags;
+
+use crate::inode::{Attrs, InodeState};
+use crate::ops::StatSettled;
+use crate::{Client, Result};
+
+/// While this lives, what concerns its flags comes up in [`Client::notices`].
+pub struct Reference {
+    client: Client,
+    inode: InodeId,
+    flags: Flags,
+}
+
+impl Reference {
+    /// Whether every change since the inode was last read for this reference has come up, or has yet to be
+    /// shown to anybody.
+    pub fn is_sure(&self) -> bool {
+        self.client.is_sure(self.inode, self.flags)
+    }
+
+    /// Tries once to make that so. If it takes a read, this gives the attributes from which the notices count.
+    pub fn stand(&self) -> impl Future<Output = Result<Option<Attrs>>> + use<> {
+        let (client, inode, flags) = (self.client.clone(), self.inode, self.flags);
+        async move {
+            if client.is_sure(inode, flags) {
+                return Ok(None);
+            }
+            client.review(inode).await.map(Some)
+        }
+    }
+}
+
+impl Drop for Reference {
+    fn drop(&mut self) {
+        self.client.drop_reference(self.inode, self.flags);
+    }
+}
+
+/// News for the holder of a reference. To drop this is to confirm it.
+pub struct Notice {
+    /// What it is about.
+    pub inode: InodeId,
+    /// A change has no attributes if it has deleted the inode.
+    pub news: News<Option<Attrs>>,
+    client: Client,
+    number: u64,
+}
+
+impl Drop for Notice {
+    fn drop(&mut self) {
+        self.client.heeded(self.inode, self.number);
+    }
+}
+
+impl Client {
+    /// Takes a reference. This waits for nothing, and costs nothing under the inode's lock or a lease on it.
+    pub fn refer(&self, inode: InodeId, flags: Flags) -> Reference {
+        self.add_reference(inode, flags);
+        Reference { client: self.clone(), inode, flags }
+    }
+
+    /// Reads the attributes from which the notices for an inode's references count. See [`News::Review`].
+    pub async fn review(&self, inode: InodeId) -> Result<Attrs> {
+        self.read_followed(inode, async { self.apply(inode, StatSettled).await }).await
+    }
+
+    /// The news for all of this client's references. Until this is called, notices are confirmed unseen.
+    pub fn notices(&self) -> impl Stream<Item = Notice> + Unpin + use<> {
+        let client = self.clone();
+        self.news().map(move |(inode, number, news)| {
+            let news = match news {
+                News::Changed { concerns, value, is_race } => {
+                    let value = InodeState::load(inode, &value).attrs().map(Attrs::shown);
+                    News::Changed { concerns, value, is_race }
+                }
+                News::Announced(flag) => News::Announced(flag),
+                News::OutOfTouch => News::OutOfTouch,
+                News::Review { after_gap } => News::Review { after_gap },
+            };
+            Notice { inode, news, client: client.clone(), number }
+        })
+    }
+}

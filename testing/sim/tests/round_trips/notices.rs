@@ -1,0 +1,85 @@
+//! What notices cost a writer, also if a read-only client follows its file and heeds nothing.
+
+use std::sync::mpsc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use sixfold_fs::{Locking, News};
+use sixfold_protocol::message::{Hello, Request};
+use sixfold_protocol::reference::Flags;
+use sixfold_protocol::timing::{NOTICE_PATIENCE, REPLICA_IDLE_TICK};
+use sixfold_protocol::{ClientId, SetId};
+
+use crate::lockstep::{Lockstep, ROUND, VOLUME};
+
+#[test]
+fn an_append_with_three_followers_takes_at_most_18_messages() {
+    const APPENDS: usize = 100;
+    let (mut world, (heard, sizes)) = (Lockstep::new(Locking::Home), mpsc::channel());
+    let _references = [0, 1, 2, 3].map(|number| {
+        let (client, heard) = (world.clients[number].clone(), heard.clone());
+        client.spawn(client.notices().for_each(move |notice| {
+            if let News::Changed { value: Some(attrs), .. } = notice.news {
+                heard.send((number, attrs.size)).unwrap();
+            }
+            async {}
+        }));
+        world.call(number, async |client, file| {
+            let reference = client.refer(file, Flags::ATTRIBUTES | Flags::SIZE);
+            reference.stand().await.unwrap();
+            reference
+        })
+    });
+    let append = |world: &mut Lockstep| {
+        world.call(0, async |client, file| client.append(file, "line".into()).await.unwrap() + 4).0
+    };
+    // The first takes the lock for the home, and recalls the followers' leases.
+    append(&mut world);
+    world.pass(10 * ROUND);
+    sizes.try_iter().for_each(drop);
+    let mut counts = Vec::from_iter((0..APPENDS).map(|_| {
+        let (before, end) = (world.messages, append(&mut world));
+        assert_eq!(Vec::from_iter(sizes.try_iter()), [(1, end), (2, end), (3, end)]);
+        world.messages - before
+    }));
+    // The home's pings tell its five peers of the last commit, whatever the rate of appends.
+    counts.retain(|count| *count > 18);
+    assert!(counts.len() <= APPENDS / 20 && counts.iter().all(|count| *count == 18 + 5), "{counts:?}");
+}
+
+#[test]
+fn a_reader_that_follows_again_and_again_leaves_a_writer_most_of_its_time() {
+    const ROUNDS: u32 = 20_000;
+    let mut world = Lockstep::new(Locking::Home);
+    for server in SetId(0).servers() {
+        let (client, name) = (ClientId(9), String::new());
+        let hello = Hello {
+            volume: VOLUME,
+            server,
+            client,
+            serial: 1,
+            host: None,
+            name,
+            read_only: true,
+            levels: Default::default(),
+        };
+        world.send_as_stranger(server, Request::Hello(hello));
+    }
+    let (client, file, (ended, times)) = (world.clients[0].clone(), world.file, mpsc::channel());
+    client.clone().spawn(async move {
+        loop {
+            let began = client.now();
+            client.write(file, 0, "line".into()).await.unwrap();
+            _ = ended.send(client.now() - began);
+        }
+    });
+    for _ in 0..ROUNDS {
+        let follow = Request::References { serial: Some(0), references: vec![(file, Flags::FOLLOWS)] };
+        SetId(0).servers().for_each(|server| world.send_as_stranger(server, follow.clone()));
+        world.round();
+    }
+    let delays = Vec::from_iter(times.try_iter().filter(|took| *took > 10 * ROUND));
+    assert!(delays.len() > 1, "the reader has delayed too little for this to prove anything");
+    assert!(delays.iter().all(|took| *took < NOTICE_PATIENCE + REPLICA_IDLE_TICK), "{delays:?}");
+    assert!(delays.iter().sum::<Duration>() < ROUND * ROUNDS * 2 / 5, "{delays:?}");
+}

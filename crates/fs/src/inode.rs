@@ -201,6 +201,8 @@ pub struct Attrs {
     /// Drawn at birth, to tell the inode from a lost one that had its id. It is 0 if the inode was made before
     /// disk format 10.
     pub generation: u32,
+    /// The file has lost its last execute bit, and so may be running without one.
+    pub was_executable: bool,
 }
 
 impl Attrs {
@@ -220,7 +222,13 @@ impl Attrs {
             mtime: time,
             ctime: time,
             generation: 0,
+            was_executable: false,
         }
+    }
+
+    /// Whether any machine can have run the file as a program.
+    pub fn may_be_running(&self) -> bool {
+        self.kind == Kind::File && (self.mode & 0o111 != 0 || self.was_executable)
     }
 
     /// The attributes as programs see them. A directory's count of entries lags behind its unresolved intents, so

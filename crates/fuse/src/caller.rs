@@ -56,6 +56,11 @@ impl Requester {
         Identity { uid: self.uid, gid: self.gid, privileges }
     }
 
+    pub(crate) fn is_in(self, group: u32) -> bool {
+        self.gid == group
+            || matches!(self.read_privileges(), Privileges::Known(known) if known.groups.contains(&group))
+    }
+
     /// What can be learnt without `/proc`. Nearly all of root's checks depend on its capabilities.
     fn privileges_at_hand(self) -> Privileges {
         if self.uid != 0 {

@@ -9,10 +9,11 @@ use sixfold_fs::{Client, Open};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
 
+use crate::notices::Following;
 use crate::ops::Place;
 use crate::paths::Paths;
 use crate::programs::{Process, Uptime};
-use crate::quirks::{Following, ShortReads};
+use crate::quirks::ShortReads;
 
 pub(crate) struct Handles {
     client: Client,
@@ -108,7 +109,7 @@ impl Handles {
     }
 
     pub(crate) fn node(&self, id: FileHandle) -> Option<INodeNo> {
-        self.table.lock().open.get(&id).map(|handle| handle.following.node())
+        self.table.lock().open.get(&id).map(|handle| handle.following.node)
     }
 
     pub(crate) fn is_open(&self, inode: InodeId) -> bool {
@@ -173,7 +174,7 @@ impl Handles {
     pub(crate) fn allow_write_back(&self, node: INodeNo, dropped_from: Instant) {
         for handle in self.table.lock().open.values_mut() {
             if matches!(handle.write_back, WriteBack::RefusedSince(since) if since < dropped_from)
-                && handle.following.node() == node
+                && handle.following.node == node
             {
                 handle.write_back = WriteBack::AllowedFrom(Instant::now());
             }

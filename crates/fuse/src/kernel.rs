@@ -33,8 +33,11 @@ pub(crate) trait Kernel: Send + Sync {
     /// This waits for the last page, if that is being read.
     fn raise(&self, node: INodeNo, size: u64) -> BoxFuture<'_, ()>;
 
+    /// The same for a file that nobody has open for reading, and that so has no page to wait for.
+    fn raise_unread(&self, node: INodeNo, size: u64);
+
     /// Makes the kernel discard the attributes in its reply to any request that it has sent by now.
-    fn void_replies(&self, node: INodeNo) -> BoxFuture<'_, ()>;
+    fn void_replies(&self, node: INodeNo);
 
     /// Drops each page that has any of these bytes, after writing it back if it has stores.
     /// This waits for those that are being read, and voids replies too.

@@ -3,11 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-use fuser::{FileAttr, INodeNo};
-use parking_lot::Mutex;
+use fuser::INodeNo;
 use sixfold_fs::Client;
-use sixfold_protocol::InodeId;
-use sixfold_protocol::hash::HashMap;
 
 use crate::handles::Handles;
 use crate::kernel::Kernel;
@@ -15,7 +12,7 @@ use crate::meter::Meter;
 use crate::nodes::Nodes;
 use crate::ops::{Journals, LongWrites, WriteBacks};
 use crate::programs::{Lockers, Survivors};
-use crate::quirks::{Entered, KernelTree, OpenNodes, Pages, ProcReaders, Rings, Sizes};
+use crate::quirks::{KernelTree, Pages, ProcReaders, Rings};
 
 /// It reaches the world only through its `client` and its `kernel`.
 pub(crate) struct Mount {
@@ -37,13 +34,6 @@ pub(crate) struct Mount {
     pub(crate) write_backs: WriteBacks,
 
     // The kernel's copy of attributes.
-    pub(crate) sizes: Sizes,
-    pub(crate) open_nodes: OpenNodes,
-    pub(crate) entered: Entered,
-    /// By thread, the file that its `CREATE` has made, until the `GETATTR` that follows in the same `open`.
-    pub(crate) created: Mutex<HashMap<u32, FileAttr>>,
-    /// For each change that a file's other nodes are heeding, the node through which it came.
-    pub(crate) telling: Mutex<Vec<(InodeId, INodeNo)>>,
     /// A file system that is stacked on the mount can ask for a directory's attributes within any call.
     pub(crate) may_be_a_layer: AtomicBool,
 
@@ -68,11 +58,6 @@ impl Mount {
 
         let lockers = Lockers::new(volume, &client, survivors, tree.clone(), handles.clone());
         Arc::new(Self {
-            sizes: Sizes::new(client.clone(), pages.clone(), kernel.clone(), proc.clone()),
-            open_nodes: OpenNodes::default(),
-            entered: Entered::default(),
-            created: Mutex::default(),
-            telling: Mutex::default(),
             may_be_a_layer: AtomicBool::new(false),
 
             write_backs: WriteBacks::new(
@@ -104,7 +89,7 @@ impl Mount {
     /// Starts the work that no request asks for.
     pub(crate) fn start(self: &Arc<Self>) {
         self.client.spawn(self.meter.clone().report_for_ever(self.client.clone(), self.handles.clone()));
-        self.client.spawn(self.clone().follow_changes_for_ever());
+        self.client.spawn(self.clone().heed_notices_for_ever());
     }
 
     /// The kernel hands back so many lookups of a node.
@@ -112,10 +97,8 @@ impl Mount {
         let mut table = self.nodes.lock();
         let Some(record) = table.forget(node, lookups) else { return };
         self.tree.forget(node);
-        self.sizes.forget(node);
         self.pages.forget(node);
-        let watch = self.entered.take(node);
         // A part of the record may call on the client as it is dropped.
-        drop((table, record, watch));
+        drop((table, record));
     }
 }

@@ -13,7 +13,7 @@ use sixfold_protocol::{InodeId, WallTime};
 
 pub(crate) use self::naming::Found;
 use self::naming::Naming;
-use crate::quirks::ToldPermissions;
+use crate::notices::NodeCopy;
 
 /// Far above any inode's id.
 const ALIAS_MIN: u64 = InodeId::END.0;
@@ -42,12 +42,13 @@ pub(crate) struct NodeRecord {
     /// The ctime that lookups have found, and since when. A move changes it.
     ctime: Option<(WallTime, Instant)>,
 
-    pub(crate) permissions: Option<ToldPermissions>,
+    /// Absent until the first reply with attributes.
+    pub(crate) copy: Option<Box<NodeCopy>>,
 }
 
 impl NodeRecord {
     fn new(inode: InodeId, number: INodeNo, naming: Naming) -> Self {
-        Self { inode, number, lookups: 0, is_retired: false, naming, ctime: None, permissions: None }
+        Self { inode, number, lookups: 0, is_retired: false, naming, ctime: None, copy: None }
     }
 }
 

@@ -21,6 +21,7 @@ use sixfold_protocol::InodeId;
 pub(crate) use file_locks::{FileLocks, SetLock, WHOLE_FILE};
 pub(crate) use journals::Journals;
 pub(crate) use names::{Place, new_inode};
+pub(crate) use open::OPEN_TO_RUN;
 pub(crate) use pieces::{LongWrites, Piece};
 pub(crate) use write_back::WriteBacks;
 pub(crate) use xattrs::XattrReply;

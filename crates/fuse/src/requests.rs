@@ -221,7 +221,7 @@ impl Filesystem for Requests {
             return self.on_inode("write-back", request, ino, reply, |inode| self.mount.clone().write_back(to(inode), handle, data));
         }
         let (thread, has_o_append) = (request.pid(), flags.0 & libc::O_APPEND != 0);
-        self.mount.note_write_request(ino);
+        self.mount.note_lock_holder(ino);
         self.on_inode("write", request, ino, reply, |inode| {
             let piece = Piece { to: to(inode), data, handle, thread, has_o_append, drop_set_id };
             self.mount.clone().write(piece, Requester::of(request))
@@ -233,7 +233,7 @@ impl Filesystem for Requests {
         offset: u64, length: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
     ) {
         let from = Position { inode: self.mount.nodes.inode(from), node: from, offset: from_offset };
-        self.mount.note_write_request(to);
+        self.mount.note_lock_holder(to);
         self.on_inode("copy", request, to, reply, |inode| {
             self.mount.clone().copy(from, Position { inode, node: to, offset }, length, Requester::of(request))
         });
@@ -244,9 +244,8 @@ impl Filesystem for Requests {
         reply: ReplyEmpty,
     ) {
         // Before Linux 6.1, an allocation that keeps the size may come without the inode's lock.
-        match mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
-            true => self.mount.note_lock_holder(ino),
-            false => self.mount.note_write_request(ino),
+        if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
+            self.mount.note_lock_holder(ino);
         }
         self.on_inode("fallocate", request, ino, reply, |inode| {
             self.mount.clone().allocate(Position { inode, node: ino, offset }, length, mode, Requester::of(request))
@@ -255,7 +254,6 @@ impl Filesystem for Requests {
 
     /// Every write is committed before it is answered, and the kernel has written its pages back by now.
     fn fsync(&self, request: &Request, ino: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.mount.note_lock_holder(ino);
         self.on_inode("fsync", request, ino, reply, |inode| {
             self.locks.clone().fsync((inode, handle), Requester::of(request).into())
         });

@@ -135,6 +135,11 @@ impl References {
         self.assess(inode, now);
     }
 
+    /// The flags that the servers have had ever since nobody was found with the flag that they exclude.
+    pub(crate) fn claimed(&mut self, inode: InodeId) -> Option<&mut Flags> {
+        self.all.get_mut(&inode).map(|reference| &mut reference.claimed)
+    }
+
     /// Must come before an inode's cover is given up. Returns whether a reference still rests on that cover.
     ///
     /// A lock may be released regardless, because each server gets the reference before the release.
@@ -189,7 +194,7 @@ impl References {
     }
 
     pub(crate) fn handle_welcome(&mut self, sessions: &mut Sessions, server: ServerId, now: Instant) {
-        self.vouches.handle_welcome(server);
+        self.vouches.handle_welcome(sessions, server);
         self.tell_again(sessions, server, self.of_set(server.set()), now);
     }
 

@@ -123,7 +123,8 @@ impl Notices {
             }
         }
         for (link, waited) in waits {
-            self.charge(cx, link, waited);
+            // The leader may have waited as long for another server first.
+            self.charge(cx, link, waited + HELD_UP);
         }
         for &(id, link, _) in &overdue {
             let pending = self.pending.get_mut(&id).expect("it awaits this holder");

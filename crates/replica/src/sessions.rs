@@ -345,8 +345,8 @@ impl Sessions {
         if peers.len() + 1 >= WRITE_QUORUM {
             self.in_touch_at = Some(now);
         } else if self.in_touch_at.is_some_and(|at| now - at < OUTAGE_EXCUSES_FOR) {
-            for session in self.by_link.values_mut() {
-                if session.is_present(now) && !session.referenced.is_empty() {
+            for (link, session) in &mut self.by_link {
+                if session.is_present(now) && self.references.count_for(*link) > 0 {
                     session.excused_at = now;
                 }
             }

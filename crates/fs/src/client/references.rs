@@ -64,6 +64,12 @@ impl Client {
         Reference { client: self.clone(), inode, flags }
     }
 
+    /// Takes a reference that [writes](Flags::WRITES) or [runs](Flags::RUNS) a file, unless another client does the other.
+    pub async fn claim(&self, inode: InodeId, flag: Flags) -> Option<Reference> {
+        let reference = self.refer(inode, flag);
+        self.is_unopposed(inode, flag).await.then_some(reference)
+    }
+
     /// Reads the attributes from which the notices for an inode's references count. See [`News::Review`].
     pub async fn review(&self, inode: InodeId) -> Result<Attrs> {
         self.read_followed(inode, async { self.apply(inode, StatSettled).await }).await

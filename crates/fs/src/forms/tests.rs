@@ -31,6 +31,7 @@ const LOCK: FileLock = FileLock {
 fn attrs(kind: Kind) -> Attrs {
     let [atime, mtime, ctime] = [-8, 9, 10].map(WallTime);
     Attrs {
+        was_executable: false,
         kind,
         mode: 1,
         uid: 2,

@@ -315,6 +315,11 @@ impl Operation for SetAttrs {
     // The leader masks the mode, and the mount clamps a time to what the kernel can hold.
     no_limits!(mode, uid, gid, size, atime, mtime, drop_set_id, is_through_open_file);
 
+    fn properties(&self) -> Properties {
+        let concerns = if self.size.is_some() { Flags::ATTRIBUTES } else { Flags::empty() };
+        Properties { concerns, ..Self::PROPERTIES }
+    }
+
     fn changes(&self) -> Vec<Part> {
         Vec::from_iter(
             (unless_planted!(self.changes_permissions(), "lease-07-change-leased-permissions", false)
@@ -339,6 +344,7 @@ impl Operation for SetAttrs {
         let time = |time: SetTime| if let SetTime::To(time) = time { time } else { inode.wall() };
         let attrs = Attrs {
             mode,
+            was_executable: attrs.may_be_running() && mode & 0o111 == 0,
             uid: self.uid.unwrap_or(attrs.uid),
             gid: self.gid.unwrap_or(attrs.gid),
             atime: self.atime.map_or(attrs.atime, time),

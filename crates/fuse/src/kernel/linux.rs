@@ -59,8 +59,12 @@ impl Kernel for Linux {
         self.notify(move |channel| notifications::raise(channel, node, size))
     }
 
-    fn void_replies(&self, node: INodeNo) -> BoxFuture<'_, ()> {
-        self.notify(move |channel| notifications::void_replies(channel, node))
+    fn raise_unread(&self, node: INodeNo, size: u64) {
+        _ = notifications::raise(self.channel.as_raw_fd(), node, size);
+    }
+
+    fn void_replies(&self, node: INodeNo) {
+        _ = notifications::void_replies(self.channel.as_raw_fd(), node);
     }
 
     fn drop_pages(&self, node: INodeNo, bytes: Range<u64>) -> BoxFuture<'_, ()> {

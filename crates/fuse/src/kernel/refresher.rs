@@ -68,13 +68,10 @@ pub(crate) enum Miss {
 pub(crate) enum Goal {
     Permissions,
     Links,
+    /// This takes no lock, which a call that is waiting for the refresh may have.
     Size,
-    /// The size, for a caller that holds the inode's lock, which a `chown` would wait for.
-    SizeWhileLocked,
-    /// Nothing new. The refresh only looks at the kernel's size, and fails if that is above this one.
-    SizeAtMost(u64),
-    /// Nothing new. The refresh only waits for the inode's lock, and asks for nothing that would make it wait for a page.
-    Unlocked,
+    /// Nothing new. The refresh only looks at the kernel's copy, and waits for no page.
+    Look,
     /// The node of the directory at this relative path. A program gets two tries at the locks for that, and the refresher
     /// goes on trying for as long as it is waited for.
     Child(Name),
@@ -190,15 +187,13 @@ impl Shared {
             let (mode, uid, gid) = (seen.stx_mode & 0o7777, seen.stx_uid, seen.stx_gid);
             Ok::<_, io::Error>((Permissions { inode: job.inode, mode, uid, gid }, seen))
         };
-        let only_looks = matches!(job.goal, Goal::SizeAtMost(_) | Goal::Unlocked);
         let (present, seen) =
-            look(if only_looks { AtFlags::STATX_DONT_SYNC } else { AtFlags::STATX_FORCE_SYNC })?;
+            look(if job.goal == Goal::Look { AtFlags::STATX_DONT_SYNC } else { AtFlags::STATX_FORCE_SYNC })?;
         let force = || chownat(&file, "", None, None, AtFlags::EMPTY_PATH);
         match &job.goal {
             Goal::Permissions if look(AtFlags::STATX_DONT_SYNC)?.0 == present => {}
-            Goal::Permissions | Goal::Links | Goal::Unlocked => force()?,
-            Goal::Size if force().is_ok() => {}
-            Goal::Size | Goal::SizeWhileLocked => {
+            Goal::Permissions | Goal::Links => force()?,
+            Goal::Size => {
                 // Once the copy matches a reply, the kernel discards every older reply that is still on its way.
                 let mut size = seen.stx_size;
                 let mut tries = 0..SIZE_TRIES_MAX;
@@ -207,8 +202,7 @@ impl Shared {
                     size = look(AtFlags::STATX_FORCE_SYNC)?.1.stx_size;
                 }
             }
-            Goal::SizeAtMost(size) if seen.stx_size <= *size => {}
-            Goal::SizeAtMost(_) => return Err(io::ErrorKind::FileTooLarge.into()),
+            Goal::Look => {}
             Goal::Child(name) => {
                 let stat = || statx(&file, &name[..], AtFlags::SYMLINK_NOFOLLOW, StatxFlags::BASIC_STATS);
                 while stat().err() == Some(Errno::STALE) && !job.done.is_canceled() {

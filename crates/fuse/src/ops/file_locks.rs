@@ -171,10 +171,9 @@ impl FileLocks {
 
     pub(crate) async fn fsync(
         self: Arc<Self>,
-        (inode, handle): (InodeId, FileHandle),
+        (_, handle): (InodeId, FileHandle),
         caller: Process,
     ) -> Result<()> {
-        self.mount.clone().wait_for_watchers(inode).await?;
         self.report_refused_stores(handle, caller).await
     }
 

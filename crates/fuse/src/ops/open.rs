@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use fuser::{FileHandle, FopenFlags, INodeNo, OpenFlags};
+use fuser::{FileAttr, FileHandle, FopenFlags, INodeNo, OpenFlags};
+use sixfold_fs::inode::Attrs;
 use sixfold_fs::{Error, Rights};
 use sixfold_protocol::InodeId;
 
@@ -10,10 +11,10 @@ use crate::caller::Requester;
 use crate::failure::Result;
 use crate::kernel;
 use crate::mount::Mount;
-use crate::quirks::uses_size;
+use crate::notices::claim_of;
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of a program that is to be run.
-const OPEN_TO_RUN: i32 = 0x20;
+pub(crate) const OPEN_TO_RUN: i32 = 0x20;
 
 impl Mount {
     /// Opens a file or a directory.
@@ -25,59 +26,58 @@ impl Mount {
         caller: Requester,
     ) -> Result<(FileHandle, FopenFlags)> {
         if inode.is_directory() {
-            let following = self.follow_open(inode, node, flags, caller).await;
-            match self.prepare_open(inode, node, flags, caller).await {
+            let mut checked = self.check_open(inode, flags, caller).await.map(drop);
+            // A new reference catches up by itself, which is soon enough for root, whom no owner refuses.
+            if checked.is_ok() && caller.uid != 0 {
+                checked = self.catch_up_size(inode, node).await;
+            }
+            match checked {
                 // The directory has been replaced since the lookup, and has nothing left to protect. `ESTALE` would use
                 // up the kernel's one retry.
                 Ok(()) | Err(Error::Gone(_)) => {}
                 Err(error) => return Err(error.into()),
             }
             self.tree.open_directory(node, caller.thread)?;
+            let following = self.follow_open(inode, node, flags);
             return Ok((self.handles.open(inode, flags, caller.into(), following), FopenFlags::empty()));
         }
         // This keeps the file while the checks take their time. After `ESTALE`, the kernel looks the name up again.
         let _open = self.client.open_found(inode, self.tree.age_of_lookup(caller.thread, node)).await?;
-        let following = self.follow_open(inode, node, flags, caller).await;
-        // From here on, an append keeps the kernel's size right for the new reader.
+        let attrs = self.check_open(inode, flags, caller).await?;
+        let _claim = self.claim(inode, &attrs, claim_of(flags)).await?;
+        let following = self.follow_open(inode, node, flags);
+        self.catch_up_size(inode, node).await?;
         self.pages.note_open(node, flags);
-        self.wait_for_copier(inode, node).await;
-        let prepared = self.prepare_open(inode, node, flags, caller).await;
-        prepared.inspect_err(|_| self.pages.note_release(node, flags))?;
+        self.wait_for_copier(node).await;
         Ok((self.handles.open(inode, flags, caller.into(), following), kernel::OPEN_FLAGS))
     }
 
     /// Checks that the caller may open the inode. Later reads and writes rest on this check.
-    async fn prepare_open(
+    async fn check_open(
         &self,
         inode: InodeId,
-        node: INodeNo,
         flags: OpenFlags,
         caller: Requester,
-    ) -> sixfold_fs::Result<()> {
+    ) -> sixfold_fs::Result<Attrs> {
         let attrs = self.client.permissions(inode).await?;
         self.act(caller, async |client| client.check_access(inode, &attrs, rights_to_open(flags))).await?;
-        self.give_permissions(inode, node, &attrs, caller.thread).await;
-        if uses_size(inode, flags) {
-            self.size_open(inode, node, caller.thread).await?;
-        }
-        Ok(())
+        Ok(attrs)
     }
 
-    /// The kernel goes on to ask for the file's attributes, and so learns of any change from before the watch.
     pub(super) async fn open_created(
-        &self,
+        self: &Arc<Self>,
         inode: InodeId,
-        node: INodeNo,
+        attr: FileAttr,
         flags: OpenFlags,
         caller: Requester,
-    ) -> FileHandle {
-        self.pages.note_open(node, flags);
-        self.wait_for_copier(inode, node).await;
-        let following = self.follow_open(inode, node, flags, caller).await;
-        if uses_size(inode, flags) {
-            self.size_later(inode, node);
-        }
-        self.handles.open(inode, flags, caller.into(), following)
+    ) -> (FileAttr, FileHandle) {
+        let following = self.follow_open(inode, attr.ino, flags);
+        self.begin_create_reply(&attr, caller.thread);
+        // The name has been made in any case. A reference that is not sure is reviewed when it can be.
+        _ = self.read_for_references(inode, attr.ino).await;
+        self.pages.note_open(attr.ino, flags);
+        self.wait_for_copier(attr.ino).await;
+        (attr, self.handles.open(inode, flags, caller.into(), following))
     }
 }
 

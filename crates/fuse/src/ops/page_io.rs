@@ -28,9 +28,7 @@ impl Mount {
         data: Bytes,
     ) -> Result<u32> {
         let length = data.len() as u32;
-        if self.write_backs.commit(to, handle, data).await? {
-            self.tell_siblings_of_stores(to.inode, to.node).await;
-        }
+        self.write_backs.commit(to, handle, data).await?;
         Ok(length)
     }
 }

@@ -21,7 +21,8 @@ use super::Position;
 use crate::failure::Result;
 use crate::kernel::may_fill_a_request;
 use crate::mount::Mount;
-use crate::quirks::{Landing, Source, Syscall, Transfer};
+use crate::notices::Landing;
+use crate::quirks::{Source, Syscall, Transfer};
 
 /// One request's part of a program's write.
 pub(crate) struct Piece {
@@ -176,7 +177,7 @@ impl Mount {
             Some(joined @ WriteCall { rest: Rest::Waiting, .. }) => return joined,
             earlier => earlier,
         };
-        let is_inside = self.sizes.is_surely_inside(node, offset);
+        let is_inside = self.is_surely_inside(node, offset);
         let needs_look = !is_inside || earlier.is_some() || may_fill_a_request(length);
         let seen = if needs_look { self.call_behind(node, piece.thread).await } else { None };
         let transfer = seen.as_ref().and_then(|call| call.write(piece.thread));

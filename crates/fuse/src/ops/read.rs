@@ -21,7 +21,6 @@ impl Mount {
         reader: ReadOrigin,
     ) -> Result<Bytes> {
         let ReadOrigin { handle, thread, .. } = reader;
-        self.follow_read(from).await?;
         let data = self.fetch_for(from, length, (handle, thread)).await?;
         self.confirm_read(from.inode, reader).await?;
         self.pages.drop_if_unlike(from.inode, from.offset, &data).await;

@@ -7,12 +7,15 @@ use sixfold_fs::Client;
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::ops::{Allocate, EmptyInTurn, SetAttrs};
 use sixfold_protocol::InodeId;
+use sixfold_protocol::reference::Flags;
 
 use super::Position;
 use crate::caller::Requester;
 use crate::failure::Result;
 use crate::mount::Mount;
-use crate::quirks::Truncation;
+use crate::notices::Truncation;
+
+const SET_GROUP_ID: u16 = 0o2000;
 
 impl Mount {
     pub(crate) async fn set_attrs(
@@ -23,17 +26,27 @@ impl Mount {
         handle: Option<FileHandle>,
         caller: Requester,
     ) -> Result<FileAttr> {
+        let group = self.kernels_group(node);
         // This is how `chown(-1, -1)` comes. The kernel sends the same before a write that must drop the bits too.
         changes.drop_set_id |= changes == SetAttrs::default() && !inode.is_directory();
         if changes.size.is_some() {
             self.journals.guard(inode, || self.tree.database_name(node)).await?;
         }
         let change = async {
+            if let Some(group) =
+                group.filter(|_| caller.uid != 0 && changes.mode.is_some_and(|it| it & SET_GROUP_ID == 0))
+            {
+                self.check_group(inode, group, caller).await?;
+            }
+            let mut _claim = None;
+            if changes.size.is_some() && handle.is_none() {
+                _claim = self.claim(inode, &self.client.permissions(inode).await?, Flags::WRITES).await?;
+            }
             if let Some((size, handle)) = changes.size.zip(handle) {
                 let truncation = self.truncation(node, handle, size, caller.thread).await;
                 if truncation != Truncation::Programs {
                     let at = Position { inode, node, offset: size };
-                    return Ok((self.keep_size(at, truncation, caller).await?, false));
+                    return self.keep_size(at, truncation, caller).await;
                 }
             }
             let set = async |client: Client| match (changes.size, handle) {
@@ -47,17 +60,27 @@ impl Mount {
             };
             let attrs = self.act(caller, set).await?;
             self.note_own_change(node, &attrs);
-            self.tell_siblings(inode, node).await;
-            Ok((attrs, changes.size.is_some()))
+            Ok(attrs)
         };
-        self.pages.note_truncating(node, changes.size.is_some());
-        let reply = self.set_attrs_reply(inode, node, caller.thread, change).await;
-        self.pages.note_truncating(node, false);
-        reply
+        self.set_attrs_reply(inode, node, caller.thread, change).await
+    }
+
+    /// Fails if the kernel may have stripped a set-group-id bit because the caller is not in an `old_group`.
+    async fn check_group(&self, inode: InodeId, old_group: u32, caller: Requester) -> Result<()> {
+        let group = self.client.permissions(inode).await?.gid;
+        if group != old_group && caller.is_in(group) && !caller.is_in(old_group) {
+            return Err(Errno::ESTALE.into());
+        }
+        Ok(())
     }
 
     /// Answers a truncation that may be the kernel's own, and so must not resize the file.
-    async fn keep_size(&self, at: Position, truncation: Truncation, caller: Requester) -> Result<Attrs> {
+    async fn keep_size(
+        self: &Arc<Self>,
+        at: Position,
+        truncation: Truncation,
+        caller: Requester,
+    ) -> Result<Attrs> {
         let attrs = self.client.stat(at.inode).await?;
         match (truncation, attrs.size == at.offset) {
             (Truncation::Unknown, true) => {

@@ -1,6 +1,7 @@
 //! Writes, copies and allocations. Every change is committed before it is answered.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use fuser::{Errno, FallocateFlags};
 use sixfold_fs::ops::Allocate;
@@ -13,7 +14,7 @@ use crate::caller::Requester;
 use crate::failure::Result;
 use crate::kernel::page_bytes;
 use crate::mount::Mount;
-use crate::quirks::Landing;
+use crate::notices::Landing;
 
 impl Mount {
     /// Commits a piece, and returns how many of its bytes are written.
@@ -46,7 +47,7 @@ impl Mount {
         turn: &mut Turn,
         caller: Requester,
     ) -> Result<u32> {
-        let Piece { to, drop_set_id, .. } = *piece;
+        let (&Piece { to, drop_set_id, .. }, began) = (piece, Instant::now());
         let mut call = self.call_of(piece, series, turn.call.take()).await;
         turn.is_append = call.landing != Landing::AtOffset;
         self.journals.guard(to.inode, || self.tree.database_name(to.node)).await?;
@@ -65,9 +66,8 @@ impl Mount {
                 Err(error) => return Err(error.into()),
             }
         }
-        self.tell_siblings(to.inode, to.node).await;
         let kernel_end = piece.end().min(call.committed);
-        self.note_written(to, call.landed_end, kernel_end, caller.thread).await;
+        self.note_written(to, call.landed_end, kernel_end, began).await;
         if call.landing == Landing::Unknown {
             self.note_possible_append(to.node, call.landed_end);
         }
@@ -109,7 +109,6 @@ impl Mount {
         // The caller goes on with another copy, so this one must not stop inside a stripe for lack of room.
         let room = IO_BYTES_MAX as u64;
         let length = if length > room { room - to.offset % STRIPE as u64 } else { length };
-        self.follow_read(from).await?;
         let data = self.fetch(from, length as u32).await?;
         let length = data.len() as u32;
         if length == 0 {
@@ -126,10 +125,10 @@ impl Mount {
             |is_answered| is_partial.then(|| pages.note_copier(to.node, caller.thread, is_answered));
         note_copier(false);
         let write = Write { offset: Some(to.offset), data, drop_set_id: true };
+        let began = Instant::now();
         let committed = self.commit_write(Landing::AtOffset, to.inode, write, caller).await;
         if committed.is_ok() {
-            self.tell_siblings(to.inode, to.node).await;
-            self.note_written(to, end, end, caller.thread).await;
+            self.note_written(to, end, end, began).await;
         }
         note_copier(true);
         Ok(committed.map(|_| length)?)
@@ -151,10 +150,10 @@ impl Mount {
                 .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE),
             keep_size: mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE),
         };
+        let began = Instant::now();
         self.act(caller, async |client| client.allocate(from.inode, allocate.clone()).await).await?;
-        self.tell_siblings(from.inode, from.node).await;
         if !allocate.keep_size {
-            self.note_written(from, allocate.bytes.end, allocate.bytes.end, caller.thread).await;
+            self.note_written(from, allocate.bytes.end, allocate.bytes.end, began).await;
         }
         if allocate.zero {
             self.pages.drop_edges(from.node, allocate.bytes).await;

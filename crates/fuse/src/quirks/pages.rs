@@ -47,12 +47,11 @@ pub(crate) struct Pages {
 
 #[derive(Default)]
 struct Cached {
+    reference: Option<sixfold_fs::Reference>,
     /// The open files through which a program could read.
     readers: u32,
     /// Those through which it could make a shared mapping and store into it.
     mappers: u32,
-    /// A truncation has arrived, and has not been answered.
-    is_being_truncated: bool,
     /// The last copy into a part of a page, until the kernel has surely discarded that page.
     copy: Option<PartialCopy>,
     /// When the last read for the page cache arrived.
@@ -143,6 +142,7 @@ impl Pages {
             self.twins.lock().remove(node, ALL, Instant::now());
         }
         if !self.may_be_read(node) {
+            self.with(node, |file| file.reference.take());
             self.in_use.lock().remove(&node);
         }
     }
@@ -198,29 +198,22 @@ impl Pages {
         }
     }
 
-    pub(crate) fn note_truncating(&self, node: INodeNo, is_under_way: bool) {
-        self.with(node, |file| file.is_being_truncated = is_under_way);
-    }
-
-    pub(super) fn is_being_truncated(&self, node: INodeNo) -> bool {
-        self.with(node, |file| file.is_being_truncated) == Some(true)
-    }
-
-    /// Whether the kernel may have stores that it will not write back until the mount has answered a truncation.
-    pub(super) fn are_write_backs_held(&self, node: INodeNo) -> bool {
-        self.with(node, |file| file.is_being_truncated && file.mappers > 0 && file.read_at.is_some())
-            == Some(true)
-    }
-
-    /// Whether the kernel must get a larger size by a raise. From a reply it would zero the rest of that page in place, and
-    /// by then the page may have been read, for the first time or again, with newer bytes.
-    pub(super) fn need_raises(&self, node: INodeNo) -> bool {
-        self.are_used(node) || self.may_have_stores(node)
-    }
-
     /// Whether the kernel has ever read the node through its page cache.
     pub(super) fn are_used(&self, node: INodeNo) -> bool {
         self.with(node, |file| file.read_at.is_some()) == Some(true)
+    }
+
+    pub(super) fn may_have_any(&self, node: INodeNo) -> bool {
+        self.with(node, |file| file.read_at.is_some() && file.read_at >= file.dropped_at) == Some(true)
+    }
+
+    pub(super) fn stand(
+        &self,
+        inode: InodeId,
+        node: INodeNo,
+    ) -> impl Future<Output = sixfold_fs::Result<Option<sixfold_fs::inode::Attrs>>> + use<> {
+        let refer = || self.client.refer(inode, sixfold_protocol::reference::Flags::PAGES);
+        self.files.lock().entry(node).or_default().reference.get_or_insert_with(refer).stand()
     }
 
     pub(super) fn begin_read(
@@ -368,7 +361,7 @@ impl Pages {
     ///
     /// `sendfile` takes its pages and only then reads the size (`filemap_splice_read`), so it is not enough that a tail
     /// has left the cache. Whoever has just taken it must get past that read.
-    pub(super) async fn drop_tail(&self, node: INodeNo, size: u64) {
+    pub(crate) async fn drop_tail(&self, node: INodeNo, size: u64) {
         let overtake = |rise: Arc<AtomicU64>| _ = rise.fetch_max(size, Ordering::Relaxed);
         self.with(node, |file| file.rises.iter().filter_map(Weak::upgrade).for_each(overtake));
         let began = Instant::now();

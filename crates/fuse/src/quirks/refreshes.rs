@@ -1,7 +1,6 @@
 //! Finds a way to the node that a refresh is for, and limits the wait.
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::INodeNo;
@@ -15,9 +14,8 @@ use crate::mount::Mount;
 const WAIT_STEPS: u32 = 8;
 
 impl Mount {
-    pub(crate) fn refresh_later(self: &Arc<Self>, inode: InodeId, node: INodeNo, goal: Goal) {
-        let this = self.clone();
-        self.client.spawn(async move { _ = this.refresh(inode, node, goal).await });
+    pub(crate) async fn sleep_while_running(&self, time: Duration) {
+        wait_in_steps(time, |step| self.client.sleep(step)).await;
     }
 
     /// Gives the copy that the kernel has afterwards, unless the refresh fails or takes too long.
@@ -55,7 +53,7 @@ impl Mount {
             }
             taken.ok()
         };
-        let wait = wait_in_steps(limit, |step| self.client.sleep(step));
+        let wait = self.sleep_while_running(limit);
         let Either::Left((taken, _)) = select(pin!(refresh), pin!(wait)).await else { return None };
         Some(taken)
     }

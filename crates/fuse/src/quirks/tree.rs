@@ -205,7 +205,7 @@ impl KernelTree {
     }
 
     /// Does nothing for a directory.
-    pub(super) fn with_link_count<T>(
+    pub(crate) fn with_link_count<T>(
         &self,
         node: INodeNo,
         work: impl FnOnce(&mut LinkCount) -> T,

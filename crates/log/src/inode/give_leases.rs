@@ -118,6 +118,7 @@ impl<S: StateMachine> Inode<S> {
             self.lease_parts(cx, part, writer);
         } else if !self.id.is_directory()
             && !self.cache.state.is_orphan()
+            && !self.pipeline.has_lately_noticed(cx.now)
             && self.is_worth(cx, &Part::Whole, writer)
             && self.may_lease(cx, &Part::Whole)
         {

@@ -29,6 +29,7 @@ pub(super) struct Reference {
     /// The servers that have had those flags since before that read.
     unbroken: Slots,
     readings: Vec<Reading>,
+    pub(super) claimed: Flags,
     pub(super) cover: Option<Cover>,
     pub(super) touch: Touch,
     pub(super) waiters: Vec<oneshot::Sender<()>>,
@@ -111,6 +112,7 @@ impl Reference {
 
     /// A server no longer has the reference.
     pub(super) fn lose(&mut self, slot: usize) {
+        self.claimed = Flags::empty();
         let readings = self.readings.iter_mut().map(|reading| &mut reading.slots);
         for slots in readings.chain([&mut self.confirmed, &mut self.unbroken]) {
             *slots &= !(1 << slot);
@@ -120,7 +122,10 @@ impl Reference {
     /// Changes that concern other flags may go unheard from now on.
     pub(super) fn keep_only(&mut self, flags: Flags) {
         let readings = self.readings.iter_mut().map(|reading| &mut reading.flags);
-        for kept in readings.chain([&mut self.read]).chain(self.cover.as_mut().map(|it| &mut it.flags)) {
+        for kept in readings
+            .chain([&mut self.read, &mut self.claimed])
+            .chain(self.cover.as_mut().map(|it| &mut it.flags))
+        {
             *kept &= flags;
         }
     }

@@ -38,6 +38,8 @@ struct Set {
 
 #[derive(Default)]
 struct Voucher {
+    /// Absent until the server has been told of the references in a new session.
+    session: Option<u64>,
     until: Instant,
     /// This client has told the server that it counts on no pong for an earlier ping.
     given_up_at: Instant,
@@ -84,8 +86,10 @@ impl Vouches {
         }
     }
 
-    pub(super) fn handle_welcome(&mut self, server: ServerId) {
-        self.voucher(server).unanswered.clear();
+    pub(super) fn handle_welcome(&mut self, sessions: &Sessions, server: ServerId) {
+        let voucher = self.voucher(server);
+        voucher.session = sessions[server].serial();
+        voucher.unanswered.clear();
     }
 
     /// Gives the inodes of the message that has been answered.
@@ -104,9 +108,10 @@ impl Vouches {
 
     /// A vouch is for one session.
     pub(super) fn follow_sessions(&mut self, sessions: &Sessions) {
-        for server in sessions.servers().filter(|&server| sessions[server].serial().is_none()) {
-            if !sessions[server].is_opening() {
-                self.voucher(server).until = Instant(0);
+        for server in sessions.servers() {
+            let voucher = self.voucher(server);
+            if voucher.session.take_if(|session| sessions[server].serial() != Some(*session)).is_some() {
+                voucher.until = Instant(0);
             }
         }
         self.calm_until = None;
@@ -164,7 +169,9 @@ impl Vouches {
 
 impl Set {
     fn vouching(&self, now: Instant) -> Slots {
-        self.servers.iter().rfold(0, |slots, server| slots << 1 | Slots::from(now < server.until))
+        self.servers.iter().rfold(0, |slots, server| {
+            slots << 1 | Slots::from(server.session.is_some() && now < server.until)
+        })
     }
 
     /// Pings the three servers whose vouches last longest, if those end soon. Returns when to look again.

@@ -369,12 +369,6 @@ fn a_holder_stays_in_touch_through_a_rolling_restart() {
     }
 }
 
-/// Takes one of the two flags that exclude each other, unless another client has the other.
-async fn claim(client: Client, file: InodeId, flag: Flags) -> Option<Reference> {
-    let reference = client.refer(file, flag);
-    (!client.announce(file, (Flags::WRITES | Flags::RUNS) - flag).await).then_some(reference)
-}
-
 #[test]
 fn a_file_is_never_run_and_written_at_once() {
     on_cases(100, |seed| {
@@ -386,7 +380,7 @@ fn a_file_is_never_run_and_written_at_once() {
             .block(&both_ways([(nodes[0], 0), (nodes[0], 1), (nodes[1], 2), (nodes[1], 3)].into_iter()));
         let claims = [(nodes[0], Flags::WRITES), (nodes[1], Flags::RUNS)].map(|(node, flag)| {
             farm.pass_some_of(MILLISECOND);
-            farm.start(node, move |client| claim(client, file, flag))
+            farm.start(node, async move |client| client.claim(file, flag).await)
         });
         farm.pass(2 * SECOND);
         match claims.map(|claim| claim.try_recv()) {
@@ -401,7 +395,7 @@ fn a_program_may_be_written_as_soon_as_it_has_ended_or_its_machine_counts_as_gon
     let mut farm = Farm::new(0);
     let (file, [runner, writer]) = (farm.make_file(), farm.mounts(2).try_into().unwrap());
     let take =
-        |farm: &mut Farm, node, flag| farm.call(node, async move |it| Ok(claim(it, file, flag).await)).0;
+        |farm: &mut Farm, node, flag| farm.call(node, async move |it| Ok(it.claim(file, flag).await)).0;
     let running = take(&mut farm, runner, Flags::RUNS);
     assert!(running.is_some() && take(&mut farm, writer, Flags::WRITES).is_none());
     drop(running);

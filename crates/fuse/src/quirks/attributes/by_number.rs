@@ -6,7 +6,7 @@
 //! change. It holds no directories, because the kernel would move their nodes there.
 
 use std::sync::{Arc, mpsc};
-use std::time::{Instant, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use fuser::{Errno, FileAttr, FileType, INodeNo};
 use rustix::process::{getegid, geteuid};
@@ -14,7 +14,7 @@ use sixfold_cluster::Connection;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::PERMISSION_REFRESH_MAX;
 
-use super::{Goal, Mount, ReplyKind, file_attr};
+use super::{Goal, Mount};
 use crate::failure::Result;
 use crate::kernel::{BY_NUMBER_NAME, OPENS_HANDLES};
 
@@ -69,23 +69,12 @@ impl Mount {
     /// The kernel is made to discard its attributes. With a new size or time it would drop the file's pages, and so wait for
     /// the very read that may be waiting for this. They count only if the kernel has just forgotten the node.
     pub(crate) async fn lookup_by_number(&self, dir: INodeNo, name: &[u8], thread: u32) -> Result<FileAttr> {
-        let (began, own) = (Instant::now(), self.stat_by_number(thread)?);
+        let own = self.stat_by_number(thread)?;
         if dir != BY_NUMBER {
             return Ok(own);
         }
         let node = INodeNo(String::from_utf8_lossy(name).parse().map_err(|_| Errno::ENOENT)?);
-        // Only a file that the kernel remembers has a size on record.
-        self.sizes.latest(node).ok_or(Errno::ENOENT)?;
-        let inode = self.tree.inode(node);
-        let attrs = self.client.permissions(inode).await?;
-        self.kernel.void_replies(node).await;
-        let size = self.sizes.latest(node).ok_or(Errno::ENOENT)?;
-        if !self.tree.enter_by_number(node) {
-            return Err(Errno::ENOENT.into());
-        }
-        let attr = FileAttr { ino: node, size, ..file_attr(inode, &attrs) };
-        self.tree.with_link_count(node, |count| count.note(attr.nlink, began));
-        self.nodes.note_permissions(node, &attr, ReplyKind::Entry);
-        Ok(attr)
+        let attr = self.voided_reply(node).filter(|attr| attr.kind != FileType::Directory);
+        Ok(attr.filter(|_| self.tree.enter_by_number(node)).ok_or(Errno::ENOENT)?)
     }
 }

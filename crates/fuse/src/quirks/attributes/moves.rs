@@ -13,9 +13,10 @@ use fuser::{Errno, INodeNo};
 use futures::channel::oneshot;
 use futures::future::{Either, select};
 use sixfold_fs::item::Name;
-use sixfold_fs::ops::{List, SetAttrs};
+use sixfold_fs::ops::List;
 use sixfold_fs::{Error, Result};
 use sixfold_protocol::InodeId;
+use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::{FOLLOW_MAX, FOLLOW_NOTICE_MAX, FOLLOW_OPEN_MAX, MOVE_HOLD_UP_MAX};
 
 use super::{Goal, Mount};
@@ -55,7 +56,7 @@ impl Mount {
     }
 
     /// Must come before the reply to a directory's `GETATTR`. `parent` is its present parent, if that has been read.
-    pub(super) async fn ensure_parent(&self, node: INodeNo, parent: Option<InodeId>, thread: u32) {
+    pub(crate) async fn ensure_parent(&self, node: INodeNo, parent: Option<InodeId>, thread: u32) {
         let Some(place) = self.place_to_follow_from(node) else { return };
         if parent == Some(place.dir) || self.kernel.is_own_thread(thread) {
             return;
@@ -73,18 +74,17 @@ impl Mount {
         }
     }
 
-    /// Has other machines follow a directory that this one has moved. A transaction tells no watcher, and new attributes do.
+    /// Has other machines follow a directory that this one has moved.
     pub(crate) async fn announce_move(&self, dir: InodeId) {
         self.moves_being_announced.fetch_add(1, Ordering::Relaxed);
-        // The rename stands whatever becomes of this.
-        _ = self.client.set_attrs(dir, SetAttrs::default()).await;
+        self.client.announce(dir, Flags::PLACE).await;
         self.moves_being_announced.fetch_sub(1, Ordering::Relaxed);
     }
 
     /// Follows a directory that another machine has changed, and perhaps moved. That machine is waiting, with its kernel's rename lock held.
     ///
     /// A rename here may hold the lock that the move needs, and be waiting for that very machine. The move is then left to finish by itself.
-    pub(super) async fn follow_if_moved(self: &Arc<Self>, dir: InodeId, node: INodeNo) {
+    pub(crate) async fn follow_if_moved(self: &Arc<Self>, dir: InodeId, node: INodeNo) {
         let Some(place) = self.place_to_follow_from(node) else { return };
         let (this, began, (finish, mut finished)) = (self.clone(), Instant::now(), oneshot::channel::<()>());
         self.client.spawn(async move {

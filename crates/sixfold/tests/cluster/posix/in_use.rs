@@ -492,7 +492,6 @@ fn a_lease_is_refused_while_another_machine_has_the_file_open() {
 }
 
 #[test]
-#[ignore = "known issue: running-program"]
 fn a_running_program_cannot_be_opened_for_writing_on_another_machine() {
     let cluster = cluster("cp /bin/sleep .");
     let _running = Worker(Command::new(cluster.path(0, "sleep")).arg("600").spawn().unwrap());

@@ -15,7 +15,7 @@ use rustix::fs::{
     AtFlags, MemfdFlags, Mode, OFlags, StatxFlags, copy_file_range, memfd_create, sendfile, statx,
 };
 use rustix::process::Signal;
-use sixfold_protocol::timing::{LEASE_AFTER, SIZE_SETTLES_AFTER, WATCH_AFTER};
+use sixfold_protocol::timing::{COVER_USED_FOR, LEASE_AFTER};
 
 use super::{open, together};
 use crate::support::{Cluster, Node, eventually};
@@ -169,7 +169,7 @@ fn sendfile_through_a_read_only_descriptor_sees_each_overwrite_of_a_busy_file() 
         (&here).rewind().unwrap();
         assert_eq!(sent_from(&here), [byte]);
         if byte == 30 {
-            thread::sleep(SIZE_SETTLES_AFTER);
+            thread::sleep(LEASE_AFTER);
         }
     }
 }
@@ -228,7 +228,7 @@ fn the_kernel_gets_the_true_size_after_a_write_that_races_with_a_truncation_else
     // The write is not answered while a third machine, which has the file open, is paused.
     let third = 2;
     let _open = open(&cluster, third);
-    thread::sleep(2 * WATCH_AFTER);
+    thread::sleep(COVER_USED_FOR);
     cluster.pause(Node::Client(third));
     together(2, |role| match role {
         0 => write(&here),

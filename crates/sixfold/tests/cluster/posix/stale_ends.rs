@@ -14,8 +14,7 @@ use rustix::fs::{FallocateFlags, Mode, OFlags, copy_file_range, fallocate, fgetx
 use rustix::io::{Errno, ReadWriteFlags, ioctl_fionread, pwritev2, retry_on_intr};
 use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::Signal;
-use sixfold_protocol::timing::{REFILL_WAIT_MAX, THREAD_WAIT_MAX, UNUSED_WATCH_MAX, WATCH_AFTER};
-use sixfold_protocol::watch::FEW_APPENDERS;
+use sixfold_protocol::timing::{COVER_USED_FOR, REFILL_WAIT_MAX, THREAD_WAIT_MAX, UNUSED_FLAGS_MAX};
 
 use super::{may_switch_user, together};
 use crate::asynchronous_io::{Interface, truncate_through_ring};
@@ -425,7 +424,7 @@ fn position_after_append(may_read: bool) -> u64 {
         file: File::options().read(may_read).append(true).open(cluster.path(0, name)).unwrap(),
         elsewhere: log.elsewhere,
     };
-    sleep(2 * UNUSED_WATCH_MAX);
+    sleep(2 * UNUSED_FLAGS_MAX);
     log.append_elsewhere();
     (&log.file).write_all(b"me").and_then(|()| (&log.file).stream_position()).unwrap()
 }
@@ -436,21 +435,20 @@ fn an_append_through_a_readable_descriptor_leaves_its_position_at_the_end() {
 }
 
 #[test]
-#[ignore = "known issue: kernel-size"]
 fn an_append_through_a_write_only_descriptor_leaves_its_position_at_the_end() {
     assert_eq!(position_after_append(false), 10, "the kernel went by its old size");
 }
 
 /// What `FIONREAD` gives to one of many machines that append to a log, after another's append.
 fn size_in_a_crowd(has_read: bool) -> u64 {
-    let cluster = Cluster::up(&format!("--sets 1 --mounts {}", FEW_APPENDERS + 1));
+    let cluster = Cluster::up("--sets 1 --mounts 5");
     let open = |mount| File::options().read(true).append(true).create(true).open(cluster.path(mount, "log"));
-    let mut logs = Vec::from_iter((0..=FEW_APPENDERS).map(|mount| open(mount).unwrap()));
+    let mut logs = Vec::from_iter((0..5).map(|mount| open(mount).unwrap()));
     logs[0].write_all(b"old.").unwrap();
     if has_read {
         logs[1].read_exact_at(&mut [0], 0).unwrap();
     }
-    sleep(10 * WATCH_AFTER);
+    sleep(5 * COVER_USED_FOR);
     logs[0].write_all(b"new.").unwrap();
     ioctl_fionread(&logs[1]).unwrap()
 }
@@ -461,7 +459,6 @@ fn one_of_many_appenders_sees_the_others_appends_once_it_has_read() {
 }
 
 #[test]
-#[ignore = "known issue: kernel-size"]
 fn one_of_many_appenders_sees_the_others_appends_before_it_has_read() {
     assert_eq!(size_in_a_crowd(false), 8, "the kernel went by its old size");
 }
@@ -500,9 +497,8 @@ fn fionread_on_a_dead_mount_fails() {
     assert_ne!(rustix::io::ioctl_fionread(&file), Ok(4), "the kernel went by its old size");
 }
 
-/// A writer that dies between its commit and its notice has told no watcher.
+/// A writer may die between its commit and its notice, which the next leader then repeats.
 #[test]
-#[ignore = "known issue: kernel-size"]
 fn fionread_sees_the_last_append_of_a_machine_that_has_died() {
     const WRITERS: usize = 6;
     let cluster = Cluster::up(&format!("--sets 1 --mounts {}", 2 + WRITERS));
@@ -514,7 +510,7 @@ fn fionread_sees_the_last_append_of_a_machine_that_has_died() {
             if role == 0 {
                 while (&log).write_all(b"line").is_ok() {}
             } else {
-                sleep(10 * WATCH_AFTER);
+                sleep(5 * COVER_USED_FOR);
                 cluster.signal(Node::Client(mount), Signal::KILL);
             }
         });

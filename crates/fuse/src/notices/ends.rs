@@ -19,7 +19,7 @@ pub(super) struct Ends {
 
 struct End {
     sizes: RangeInclusive<u64>,
-    /// From when on the kernel has surely had a larger size.
+    /// From when on the kernel has surely had another size.
     outgrown_at: Option<Instant>,
 }
 
@@ -29,8 +29,8 @@ impl Ends {
         self.all.iter().any(|end| end.sizes.contains(&size) && end.outgrown_at.is_none_or(|at| at > since))
     }
 
-    pub(super) fn has_other_than(&self, size: u64) -> bool {
-        self.all.iter().any(|end| end.sizes != (size..=size))
+    pub(super) fn has_outgrown(&self) -> bool {
+        self.all.iter().any(|end| end.outgrown_at.is_some())
     }
 
     /// Notes a size that the kernel may take or discard.
@@ -44,9 +44,10 @@ impl Ends {
         }
     }
 
-    /// Notes that the kernel now has at least `size`.
-    pub(super) fn note_raised(&mut self, size: u64, now: Instant) {
-        for end in self.all.iter_mut().filter(|end| *end.sizes.end() < size) {
+    /// Notes that the kernel now has one of these `sizes`.
+    pub(super) fn note_within(&mut self, sizes: RangeInclusive<u64>, now: Instant) {
+        let is_outside = |end: &&mut End| end.sizes.end() < sizes.start() || end.sizes.start() > sizes.end();
+        for end in self.all.iter_mut().filter(is_outside) {
             end.outgrown_at.get_or_insert(now);
         }
     }
@@ -62,9 +63,9 @@ impl Ends {
         }
     }
 
-    /// Takes back what was set aside.
-    pub(super) fn restore(&mut self, earlier: Self) {
-        earlier.all.into_iter().for_each(|end| self.push(end));
+    /// Notes that the inode's lock has been free since `time`.
+    pub(super) fn forget_before(&mut self, time: Instant) {
+        self.all.retain(|end| end.outgrown_at.is_none_or(|at| at > time));
     }
 
     fn push(&mut self, end: End) {
@@ -91,7 +92,7 @@ mod tests {
 
     fn raise(ends: &mut Ends, size: u64, now: Instant) {
         ends.note_told(size);
-        ends.note_raised(size, now);
+        ends.note_within(size..=size, now);
     }
 
     #[test]

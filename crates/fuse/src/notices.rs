@@ -1,0 +1,183 @@
+//! Gives the kernel another machine's change of an inode, before anybody is shown that change.
+//!
+//! The kernel answers many calls from its own copy of a node's size, permissions and place, and sends no request.
+//! So the mount holds a [reference](sixfold_protocol::reference) to each open file, and to each directory and
+//! special file that the kernel knows. When it may no longer get their notices, it makes the kernel ask.
+
+mod copy;
+mod ends;
+mod intentions;
+mod opens;
+mod permissions;
+mod replies;
+mod resize;
+mod size;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fuser::INodeNo;
+use futures::StreamExt;
+use futures::future::{join, join_all};
+use sixfold_fs::inode::Attrs;
+use sixfold_fs::{News, Notice};
+use sixfold_protocol::InodeId;
+use sixfold_protocol::reference::Flags;
+
+pub(crate) use self::copy::NodeCopy;
+pub(crate) use self::intentions::{Landing, Truncation};
+pub(crate) use self::opens::{Following, claim_of};
+use crate::mount::Mount;
+
+/// A caller here that has yet to wake can keep the size from moving. After this long the leader would go on anyway.
+const HEED_MAX: Duration = Duration::from_millis(500);
+/// A cut may be waiting for a page-in, and that for this very notice.
+const CUT_WAIT_MAX: Duration = Duration::from_millis(100);
+
+impl Mount {
+    pub(crate) async fn heed_notices_for_ever(self: Arc<Self>) {
+        let mut notices = self.client.notices();
+        while let Some(notice) = notices.next().await {
+            let nodes = self.nodes.of(notice.inode);
+            if let News::Changed { concerns, value: Some(attrs), .. } = &notice.news {
+                // This keeps the notices in order, among themselves and with the answers to calls.
+                for &node in &nodes {
+                    self.with_copy(node, |copy| {
+                        copy.learn_from_notice(attrs, concerns.contains(Flags::ATTRIBUTES))
+                    });
+                }
+            }
+            self.client.spawn(self.clone().heed(notice, nodes));
+        }
+    }
+
+    /// The notice is confirmed when this returns.
+    async fn heed(self: Arc<Self>, notice: Notice, nodes: Vec<INodeNo>) {
+        let (inode, nodes) = (notice.inode, nodes.into_iter());
+        match notice.news {
+            News::Changed { value: None, .. } => {}
+            News::Changed { concerns, is_race, .. } => {
+                join_all(nodes.map(|node| self.heed_change(inode, node, concerns, is_race))).await;
+            }
+            News::Announced(Flags::PLACE) => {
+                _ = join_all(nodes.map(|node| self.follow_if_moved(inode, node))).await
+            }
+            News::Announced(_) => self.heed_question().await,
+            News::OutOfTouch => _ = join_all(nodes.map(|node| self.check_touch(inode, node))).await,
+            News::Review { after_gap } => {
+                let began = Instant::now();
+                if let Ok(attrs) = self.client.review(inode).await
+                    && after_gap
+                {
+                    join_all(nodes.map(|node| self.catch_up_after_gap(inode, node, &attrs, began))).await;
+                }
+            }
+        }
+    }
+
+    /// This must wait neither for the inode's leader, nor for a call here that may be waiting for it.
+    async fn heed_change(self: &Arc<Self>, inode: InodeId, node: INodeNo, concerns: Flags, is_race: bool) {
+        // The last page is filled up with zeroes, which a larger size would show.
+        if concerns.contains(Flags::PAGES) {
+            self.recall_shared_pages(node).await;
+        }
+        if is_race {
+            self.join_race(inode, node);
+        }
+        self.change_copy(node, |copy| copy.recalls = copy.recalls.saturating_sub(1));
+        let give_size = async {
+            let is_heeded = |copy: &NodeCopy| {
+                let (size, goal) = (&copy.size, copy.goal());
+                // A size that is too large only makes the kernel ask, and a change here will soon replace it.
+                let is_put_off = size.least >= goal && (size.is_being_set || size.failures > 0);
+                copy.opens.all == 0 || is_put_off || size.is(goal) && !copy.has_old_ends()
+            };
+            self.await_copy(node, CUT_WAIT_MAX, is_heeded).await
+                || self
+                    .await_copy(node, HEED_MAX - CUT_WAIT_MAX, |it| is_heeded(it) || it.size.is_cutting())
+                    .await
+        };
+        join(give_size, self.give_permissions(inode, node)).await;
+        self.with_copy(node, |copy| copy.heeding = copy.heeding.saturating_sub(1));
+        if inode.is_directory() {
+            // The machine that moves a directory says so itself, unless it has died.
+            let this = self.clone();
+            self.client.spawn(async move { this.follow_if_moved(inode, node).await });
+        }
+    }
+
+    /// Another machine asks whether a file is still open here. The kernel reports a close only after it has returned.
+    async fn heed_question(&self) {
+        self.kernel.drain().await;
+    }
+
+    /// Makes the kernel ask before it ends a read if the mount is out of touch, and otherwise lets it stop asking.
+    async fn check_touch(self: &Arc<Self>, inode: InodeId, node: INodeNo) {
+        if self.is_sure(inode) {
+            self.change_copy(node, |copy| copy.is_out_of_touch = false);
+            return;
+        }
+        self.recall_shared_pages(node).await;
+        // Pages that are left are under an exclusive lease, so the file cannot change.
+        let is_out_of_touch = !self.is_sure(inode) && !self.may_have_pages(node);
+        self.with_copy(node, |copy| copy.is_out_of_touch = is_out_of_touch);
+        self.await_copy(node, HEED_MAX, |copy| copy.size.least >= copy.goal()).await;
+    }
+
+    /// Gives a page-in the true size while the mount is out of touch. Returns whether it must read again.
+    async fn come_back_for_a_moment(self: &Arc<Self>, node: INodeNo) -> bool {
+        if self.with_copy(node, |copy| copy.is_out_of_touch) != Some(true) {
+            return false;
+        }
+        let (this, inode, began) = (self.clone(), self.nodes.inode(node), Instant::now());
+        let Ok(attrs) = self.client.stat(inode).await else { return true };
+        let is_overwritten = self.learn_after_gap(inode, node, &attrs, began);
+        self.with_copy(node, |copy| copy.is_out_of_touch = false);
+        self.client.spawn(async move {
+            this.client.sleep(CUT_WAIT_MAX).await;
+            this.check_touch(inode, node).await;
+        });
+        is_overwritten
+    }
+
+    async fn catch_up_after_gap(
+        self: &Arc<Self>,
+        inode: InodeId,
+        node: INodeNo,
+        attrs: &Attrs,
+        began: Instant,
+    ) {
+        self.learn_after_gap(inode, node, attrs, began);
+        self.check_touch(inode, node).await;
+        self.give_permissions(inode, node).await;
+        if inode.is_directory() {
+            self.follow_if_moved(inode, node).await;
+        }
+    }
+
+    /// Once this machine counts as gone, another may overwrite a program that is running here. That program must
+    /// not go on with a mix of old and new pages. Returns whether that has happened.
+    fn learn_after_gap(
+        self: &Arc<Self>,
+        inode: InodeId,
+        node: INodeNo,
+        attrs: &Attrs,
+        began: Instant,
+    ) -> bool {
+        let running = self.with_copy(node, |copy| {
+            copy.learn(attrs, began);
+            copy.running
+        });
+        let is_overwritten = running.flatten().is_some_and(|(since, mtime)| {
+            mtime != attrs.mtime && self.client.present_until(inode.set(), since) < self.client.now()
+        });
+        if is_overwritten {
+            tracing::error!(
+                "{:?} was overwritten while it ran on this machine, which was out of touch",
+                self.handles.path(inode)
+            );
+            self.kill_node(node);
+        }
+        is_overwritten
+    }
+}

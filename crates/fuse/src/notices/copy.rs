@@ -1,0 +1,198 @@
+//! The newest attributes that the mount knows for a node, and what the kernel's copy should be.
+
+use std::time::{Duration, Instant};
+
+use futures::channel::oneshot;
+use sixfold_fs::Reference;
+use sixfold_fs::identity::Permissions;
+use sixfold_fs::inode::Attrs;
+use sixfold_protocol::reference::bound;
+use sixfold_protocol::{FILE_BYTES_MAX, InodeId, WallTime};
+
+use super::permissions::ToldPermissions;
+use super::size::Size;
+
+/// A kernel whose size is this much too large asks before it ends a read. `FIONREAD` has only 32 bits, and
+/// so shows no difference.
+const AHEAD: u64 = 1 << 32;
+/// For how long after its answer a caller of `stat` is taken to be waiting for a processor.
+const CALLER_DELAY_MAX: Duration = Duration::from_secs(60);
+
+pub(crate) struct NodeCopy {
+    pub(super) attrs: Attrs,
+    /// The size in `attrs` was true at some moment since then.
+    as_of: Instant,
+    /// When this machine's last change was answered.
+    changed_at: Option<Instant>,
+    /// When the mount last learned of a truncation.
+    cut_at: Option<Instant>,
+    noticed_at: Option<Instant>,
+    /// The most that a `stat` has lately been told, and when.
+    shown: (u64, Instant),
+    /// The mtime with which this machine has last left the file empty.
+    pub(super) left_empty_at: Option<WallTime>,
+
+    pub(super) permissions: ToldPermissions,
+    pub(super) size: Size,
+    /// A size that the kernel is to be raised to once, although that is beyond the goal.
+    pub(super) excess: Option<u64>,
+    pub(super) has_barrier: bool,
+    /// A call that has the inode's lock is waiting for the mount.
+    pub(super) is_locked: bool,
+    /// A page has been served that a cut is about to zero.
+    pub(super) has_cut_page: bool,
+    /// How many page-ins are waiting for the size.
+    pub(super) page_ins: u32,
+    pub(super) waiters: Vec<oneshot::Sender<()>>,
+
+    pub(super) opens: Opens,
+    /// For a file's every size, or for the attributes of a directory or a special file.
+    pub(super) reference: Option<Reference>,
+    /// How many notices the leader is waiting for.
+    pub(super) heeding: u32,
+    /// For how many of those the cached pages have yet to be dropped. No raise may come before that.
+    pub(super) recalls: u32,
+    pub(super) is_out_of_touch: bool,
+    /// When appends by several machines overlapped, unless the file has been quiet since.
+    pub(super) race: Option<Instant>,
+    /// Since when the file has been running as a program here, by the client's clock, and its mtime then.
+    pub(super) running: Option<(sixfold_protocol::Instant, WallTime)>,
+}
+
+/// How many open files a node has, and how many of them read, write at an offset, append or run.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Opens {
+    pub(super) all: i32,
+    pub(super) readers: i32,
+    pub(super) writers: i32,
+    pub(super) appenders: i32,
+    pub(super) runners: i32,
+}
+
+impl NodeCopy {
+    pub(super) fn new(inode: InodeId, attrs: Attrs, as_of: Instant) -> Self {
+        Self {
+            attrs,
+            as_of,
+            changed_at: None,
+            cut_at: None,
+            noticed_at: None,
+            shown: (0, as_of),
+            left_empty_at: None,
+            permissions: ToldPermissions::new(Permissions::of(inode, &attrs)),
+            size: Size::new(attrs.size),
+            excess: None,
+            has_barrier: false,
+            is_locked: false,
+            has_cut_page: false,
+            page_ins: 0,
+            waiters: Vec::new(),
+            opens: Opens::default(),
+            reference: None,
+            heeding: 0,
+            recalls: 0,
+            is_out_of_touch: false,
+            race: None,
+            running: None,
+        }
+    }
+
+    /// Whether the node is open, and its machine is not just one of several that race to append.
+    pub(super) fn needs_every_size(&self) -> bool {
+        self.opens.all > if self.race.is_some() { self.opens.appenders } else { 0 }
+    }
+
+    /// An append takes its position from the size, so a node with an appender keeps that.
+    pub(super) fn may_go_ahead(&self) -> bool {
+        self.opens.readers > 0 && self.opens.appenders == 0
+    }
+
+    /// The size that the kernel should have.
+    pub(super) fn goal(&self) -> u64 {
+        let size = self.attrs.size;
+        if self.is_out_of_touch && self.may_go_ahead() && !self.size.has_seeker() {
+            (size + AHEAD).min(FILE_BYTES_MAX)
+        } else if self.opens.readers > 0 && !self.needs_every_size() {
+            bound(size).min(FILE_BYTES_MAX)
+        } else {
+            size
+        }
+    }
+
+    /// Takes what a read that `began` then has found, as far as nothing newer is known.
+    ///
+    /// A size falls only to one that was read after every finished call had begun. A caller of `stat` may
+    /// wake late, and Linux 7.3 shows it no more than the kernel's size while another thread extends the file.
+    pub(super) fn learn(&mut self, attrs: &Attrs, began: Instant) {
+        let size = self.attrs.size;
+        let is_newer = began >= self.as_of && Some(began) > self.changed_at;
+        let has_grown = attrs.size > size && (Some(began) > self.cut_at || self.opens.all == 0);
+        if !self.is_noticed_since(began) {
+            self.attrs = Attrs { size, ..*attrs };
+        }
+        if is_newer || has_grown {
+            self.set_size(attrs.size, began);
+        }
+    }
+
+    /// The same for a read of only the permissions.
+    pub(super) fn learn_permissions(&mut self, &Attrs { mode, uid, gid, .. }: &Attrs, began: Instant) {
+        if !self.is_noticed_since(began) {
+            self.attrs = Attrs { mode, uid, gid, ..self.attrs };
+        }
+    }
+
+    /// Nobody is shown anything newer until a notice has been heeded.
+    pub(super) fn learn_from_notice(&mut self, attrs: &Attrs, may_be_cut: bool) {
+        let now = Instant::now();
+        self.set_size(attrs.size, now);
+        (self.attrs, self.noticed_at) = (*attrs, Some(now));
+        (self.heeding, self.recalls) = (self.heeding + 1, self.recalls + 1);
+        if may_be_cut {
+            self.cut_at = Some(now);
+        }
+    }
+
+    /// Takes the answer to a change of this machine's. Returns false if what it has learned meanwhile may be
+    /// either newer or older.
+    pub(super) fn learn_from_change(&mut self, attrs: &Attrs, began: Instant) -> bool {
+        let is_newest = began >= self.as_of && Some(began) > self.changed_at;
+        if is_newest {
+            self.learn(attrs, began);
+        }
+        self.changed_at = Some(Instant::now());
+        is_newest
+    }
+
+    /// The same for a write whose bytes stop at `end`.
+    pub(super) fn learn_from_write(&mut self, end: u64, began: Instant) -> bool {
+        let is_uncut = end <= self.attrs.size || Some(began) > self.cut_at;
+        if is_uncut && end > self.attrs.size {
+            self.set_size(end, self.as_of);
+        }
+        self.changed_at = Some(Instant::now());
+        is_uncut
+    }
+
+    pub(super) fn is_noticed_since(&self, began: Instant) -> bool {
+        self.noticed_at >= Some(began)
+    }
+
+    pub(super) fn note_shown(&mut self, size: u64) {
+        if size >= self.shown() {
+            self.shown = (size, Instant::now());
+        }
+    }
+
+    /// The most that a caller of `stat` which may not have woken was told.
+    pub(super) fn shown(&self) -> u64 {
+        if self.shown.1.elapsed() < CALLER_DELAY_MAX { self.shown.0 } else { 0 }
+    }
+
+    fn set_size(&mut self, size: u64, as_of: Instant) {
+        if size < self.attrs.size {
+            self.cut_at = Some(Instant::now());
+        }
+        (self.attrs.size, self.as_of, self.size.failures) = (size, self.as_of.max(as_of), 0);
+    }
+}

@@ -1,0 +1,180 @@
+//! The references that open files need.
+//!
+//! Once two machines' appends have overlapped, no mount can give either the right position. So a machine that
+//! only appends then stops hearing of sizes, which would cost each append a message for every appender. It
+//! starts again when the file has been quiet, or when a program needs the exact size.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fuser::{Errno, INodeNo, OpenAccMode, OpenFlags};
+use sixfold_fs::Reference;
+use sixfold_fs::inode::{Attrs, Kind};
+use sixfold_protocol::InodeId;
+use sixfold_protocol::reference::Flags;
+
+use super::NodeCopy;
+use crate::failure::Result;
+use crate::mount::Mount;
+use crate::ops::OPEN_TO_RUN;
+
+/// A race is over when the size has stayed the same for this long. That is found within twice the time.
+const QUIET_FOR: Duration = Duration::from_secs(5);
+
+/// While this lives, the kernel's copy of a node follows other machines' changes.
+pub(crate) struct Following {
+    mount: Arc<Mount>,
+    pub(crate) node: INodeNo,
+    flags: OpenFlags,
+    _reference: Option<Reference>,
+}
+
+impl Drop for Following {
+    fn drop(&mut self) {
+        self.mount.count_open(self.node, self.flags, -1);
+    }
+}
+
+/// Which of the two flags that exclude each other an open file has, if any.
+pub(crate) fn claim_of(flags: OpenFlags) -> Flags {
+    match flags.acc_mode() {
+        _ if flags.0 & OPEN_TO_RUN != 0 => Flags::RUNS,
+        OpenAccMode::O_RDONLY => Flags::empty(),
+        _ => Flags::WRITES,
+    }
+}
+
+impl Mount {
+    /// Refuses to write a file that another machine is running, and to run one that another is writing. The
+    /// kernel does so for this machine. A file that has never been executable needs no question.
+    pub(crate) async fn claim(
+        &self,
+        inode: InodeId,
+        attrs: &Attrs,
+        flag: Flags,
+    ) -> Result<Option<Reference>> {
+        if flag.is_empty() || !attrs.may_be_running() {
+            return Ok(None);
+        }
+        Ok(Some(self.client.claim(inode, flag).await.ok_or(Errno::ETXTBSY)?))
+    }
+
+    /// Must come before an `open` is answered. It counts once the node has [caught up](Self::catch_up_size).
+    pub(crate) fn follow_open(
+        self: &Arc<Self>,
+        inode: InodeId,
+        node: INodeNo,
+        flags: OpenFlags,
+    ) -> Following {
+        let mut wanted = Flags::ATTRIBUTES | claim_of(flags);
+        wanted.set(Flags::BOUND, flags.acc_mode() == OpenAccMode::O_RDWR && flags.0 & libc::O_APPEND != 0);
+        let _reference = (!inode.is_directory()).then(|| self.client.refer(inode, wanted));
+        self.count_open(node, flags, 1);
+        Following { mount: self.clone(), node, flags, _reference }
+    }
+
+    fn count_open(self: &Arc<Self>, node: INodeNo, flags: OpenFlags, change: i32) {
+        let (mode, appends) = (flags.acc_mode(), flags.0 & libc::O_APPEND != 0);
+        self.change_needs(node, |NodeCopy { opens, size, running, attrs, .. }| {
+            if flags.0 & OPEN_TO_RUN != 0 {
+                opens.runners += change;
+                *running =
+                    running.or_else(|| Some((self.client.now(), attrs.mtime))).filter(|_| opens.runners > 0);
+            }
+            opens.all += change;
+            opens.readers += change * i32::from(mode != OpenAccMode::O_WRONLY);
+            opens.writers += change * i32::from(mode != OpenAccMode::O_RDONLY && !appends);
+            opens.appenders += change * i32::from(mode != OpenAccMode::O_RDONLY && appends);
+            if opens.all == 0 {
+                size.creators.clear();
+            }
+        });
+    }
+
+    /// Makes a change, and then takes or drops the reference for a file's every size.
+    fn change_needs<T>(self: &Arc<Self>, node: INodeNo, work: impl FnOnce(&mut NodeCopy) -> T) -> Option<T> {
+        let inode = self.nodes.inode(node);
+        self.change_copy(node, |copy| {
+            let result = work(copy);
+            if copy.attrs.kind == Kind::File && copy.needs_every_size() != copy.reference.is_some() {
+                copy.reference = copy.needs_every_size().then(|| self.client.refer(inode, Flags::SIZE));
+            }
+            result
+        })
+    }
+
+    /// Waits until the kernel has the size and permissions from which the notices count.
+    pub(crate) async fn catch_up_size(
+        self: &Arc<Self>,
+        inode: InodeId,
+        node: INodeNo,
+    ) -> sixfold_fs::Result<()> {
+        self.read_for_references(inode, node).await?;
+        self.give_permissions(inode, node).await;
+        if !inode.is_directory() {
+            self.await_goal(node).await;
+        }
+        Ok(())
+    }
+
+    /// Reads an inode, unless its references are sure.
+    pub(crate) async fn read_for_references(
+        self: &Arc<Self>,
+        inode: InodeId,
+        node: INodeNo,
+    ) -> sixfold_fs::Result<()> {
+        if !self.is_sure(inode) {
+            let began = Instant::now();
+            let attrs = self.client.review(inode).await?;
+            self.learn_after_gap(inode, node, &attrs, began);
+        }
+        self.check_touch(inode, node).await;
+        Ok(())
+    }
+
+    /// The holder of pages looks after its own flag.
+    pub(super) fn is_sure(&self, inode: InodeId) -> bool {
+        self.client.is_sure(inode, self.client.reference_flags(inode) - Flags::PAGES)
+    }
+
+    /// Notes that appends by several machines have overlapped.
+    pub(super) fn join_race(self: &Arc<Self>, inode: InodeId, node: INodeNo) {
+        if self.with_copy(node, |copy| copy.race.is_some()) != Some(false) || self.may_have_pages(node) {
+            return;
+        }
+        let (this, began) = (self.clone(), Instant::now());
+        self.change_needs(node, |copy| copy.race = Some(began));
+        self.client.spawn(async move {
+            let look = || {
+                this.with_copy(node, |it| (it.race == Some(began)).then_some((it.attrs.size, it.opens.all)))?
+            };
+            while let Some((before, _)) = look() {
+                this.client.sleep(QUIET_FOR).await;
+                if look().is_some_and(|(size, opens)| size == before && opens > 0) {
+                    this.read_again(inode, node).await;
+                }
+                if look().is_some_and(|(size, _)| size == before) {
+                    this.leave_race(node).await;
+                }
+            }
+        });
+    }
+
+    /// Gives the kernel a file's every size again, and returns whether it was not getting them.
+    pub(crate) async fn leave_race(self: &Arc<Self>, node: INodeNo) -> bool {
+        let Some(Some(was_racing)) =
+            self.with_copy(node, |copy| copy.race.map(|_| copy.opens.all > 0 && !copy.needs_every_size()))
+        else {
+            return false;
+        };
+        let inode = self.nodes.inode(node);
+        // The kernel's size stays ahead until the notices have begun.
+        let reference = was_racing.then(|| self.client.refer(inode, Flags::SIZE));
+        if reference.is_some() {
+            // A failure leaves the reference to be reviewed.
+            _ = self.catch_up_size(inode, node).await;
+        }
+        self.change_needs(node, |copy| copy.race = None);
+        was_racing && self.await_goal(node).await
+    }
+}

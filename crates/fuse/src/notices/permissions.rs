@@ -1,0 +1,84 @@
+//! Tracks whether the kernel's copy of each inode's mode, owner and group is current.
+//!
+//! The kernel checks permissions by its copy before it sends a request, and for a FIFO, a socket, `access` or
+//! `chdir` it sends no request at all. It asks for fresh attributes first, but discards the reply if a write on this
+//! machine has ended meanwhile. The check would then use permissions that another machine has already changed. So a
+//! reply with new permissions waits until a refresh has seen the kernel take them. An `fchmod` asks for nothing
+//! first (`setattr_prepare`), so a notice waits for the same.
+
+use fuser::INodeNo;
+use sixfold_fs::identity::Permissions;
+use sixfold_protocol::InodeId;
+
+use crate::kernel::Goal;
+use crate::mount::Mount;
+use crate::nodes::Nodes;
+
+const SET_ID_BITS: u16 = 0o6000;
+
+/// What the kernel has been told of one node.
+pub(super) struct ToldPermissions {
+    told: Permissions,
+    /// How often `told` has changed.
+    changes: u64,
+    /// The last that the kernel is known to have taken.
+    taken: Permissions,
+    /// It still has those.
+    is_sure: bool,
+}
+
+impl ToldPermissions {
+    /// For a node that is new to the kernel.
+    pub(super) fn new(told: Permissions) -> Self {
+        Self { told, changes: 0, taken: told, is_sure: true }
+    }
+
+    /// If the kernel may have other permissions, gives the count of changes so far.
+    pub(super) fn note_told(&mut self, told: Permissions) -> Option<u64> {
+        if self.told != told {
+            (self.told, self.changes, self.is_sure) = (told, self.changes + 1, false);
+        }
+        if self.is_sure { None } else { Some(self.changes) }
+    }
+
+    pub(super) fn note_taken(&mut self, taken: Permissions) {
+        self.note_told(taken);
+        (self.taken, self.is_sure) = (taken, true);
+    }
+}
+
+impl Nodes {
+    /// Whether the kernel has made its checks of this inode against these permissions.
+    ///
+    /// The kernel is not told when a write here drops a set-id bit. Such a bit lets nobody pass a check.
+    pub(crate) fn has_checked_against(&self, permissions: Permissions) -> bool {
+        let is_same = |told: Permissions| {
+            told == Permissions { mode: permissions.mode | told.mode & SET_ID_BITS, ..permissions }
+        };
+        let table = self.lock();
+        let mut copies = table.of(permissions.inode).iter().flat_map(|record| &record.copy);
+        copies.any(|copy| copy.permissions.is_sure && is_same(copy.permissions.told))
+    }
+}
+
+impl Mount {
+    /// Waits until the kernel has taken the newest permissions that the mount knows.
+    pub(crate) async fn give_permissions(&self, inode: InodeId, node: INodeNo) {
+        let told =
+            self.with_copy(node, |copy| copy.permissions.note_told(Permissions::of(inode, &copy.attrs)));
+        if let Some(Some(changes)) = told
+            && let Some(seen) = self.refresh(inode, node, Goal::Permissions).await
+        {
+            self.with_copy(node, |copy| {
+                if (copy.permissions.changes, copy.permissions.told) == (changes, seen.permissions) {
+                    copy.permissions.note_taken(seen.permissions);
+                }
+            });
+        }
+    }
+
+    /// The oldest group by which the kernel may have judged the request that has just come.
+    pub(crate) fn kernels_group(&self, node: INodeNo) -> Option<u32> {
+        self.with_copy(node, |copy| copy.permissions.taken.gid)
+    }
+}

@@ -1,0 +1,310 @@
+//! Every reply with attributes in it passes through here on its way to the kernel.
+//!
+//! The kernel silently discards the attributes in a reply if a write to the file, or another reply, has finished
+//! since the request was sent (`fuse_change_attributes`). It shows them to `stat` all the same, but any other call
+//! goes on with the old copy. So before it replies, the mount makes sure that the kernel's copy of the size, the
+//! permissions and the link count will not mislead that call.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
+
+use fuser::{Errno, FileAttr, INodeNo};
+use sixfold_fs::identity::Permissions;
+use sixfold_fs::inode::{Attrs, Kind};
+use sixfold_fs::ops::StatToRead;
+use sixfold_fs::{Error, Found};
+use sixfold_protocol::InodeId;
+use sixfold_protocol::reference::Flags;
+
+use super::NodeCopy;
+use super::resize::RESIZE_MAX;
+use super::size::Caller;
+use crate::attrs::file_attr;
+use crate::caller::Requester;
+use crate::failure::{Failure, Result};
+use crate::kernel::OPENS_HANDLES;
+use crate::mount::Mount;
+use crate::quirks::Syscall;
+
+impl Mount {
+    /// Whether the reply to a `LOOKUP` needs only current permissions, which are leased even while an inode keeps
+    /// changing. The kernel asks again before it shows attributes to a program, or opens a file.
+    pub(crate) fn permissions_suffice(&self, inode: InodeId, thread: u32) -> bool {
+        let ignores_links = || Syscall::at_once(thread).is_some_and(|call| !call.uses_link_count());
+        inode.is_directory() || self.client.is_changing(inode) && ignores_links()
+    }
+
+    /// The reply to a `LOOKUP` that arrived at `began`. `known` is the directory that the kernel had under the name.
+    pub(crate) async fn lookup_reply(
+        &self,
+        node: INodeNo,
+        Found { inode, attrs, has_only_permissions }: Found,
+        known: Option<INodeNo>,
+        began: Instant,
+        thread: u32,
+    ) -> FileAttr {
+        self.enter_copy(node, &attrs, began, has_only_permissions);
+        self.wait_for_remover(node, attrs.links);
+        // A refresh by a directory's path would wait for this very lookup. It is left to the next `GETATTR`.
+        let is_reachable = !inode.is_directory() || known == Some(node) || *OPENS_HANDLES;
+        if is_reachable && !self.kernel.is_own_thread(thread) {
+            self.give_permissions(inode, node).await;
+        }
+        self.unshown_reply(node, inode, attrs, began)
+    }
+
+    /// The reply to a request that has made a name. The kernel checks no permission by this reply.
+    pub(crate) fn entry_reply(
+        &self,
+        node: INodeNo,
+        inode: InodeId,
+        attrs: Attrs,
+        began: Instant,
+    ) -> FileAttr {
+        self.enter_copy(node, &attrs, began, false);
+        self.unshown_reply(node, inode, attrs, began)
+    }
+
+    /// The reply to a `LINK`, which the kernel never discards.
+    pub(crate) async fn link_reply(
+        self: &Arc<Self>,
+        node: INodeNo,
+        inode: InodeId,
+        attrs: Attrs,
+        began: Instant,
+    ) -> FileAttr {
+        self.note_lock_holder(node);
+        self.enter_copy(node, &attrs, began, false);
+        FileAttr { ino: node, ..self.binding_reply(node, inode, attrs).await }
+    }
+
+    /// Notes the reply that a `CREATE` will get, which the kernel never discards either. Until the thread has woken,
+    /// the kernel may not even have the node. The same `open` then goes on to send a `GETATTR`.
+    pub(crate) fn begin_create_reply(&self, attr: &FileAttr, thread: u32) {
+        self.with_copy(attr.ino, |copy| {
+            copy.size.note_told(attr.size);
+            copy.size.creators.push((thread, attr.size));
+        });
+    }
+
+    /// Must come before the reply to a `STATFS`, which overlayfs sends to each of its layers when it is mounted.
+    pub(crate) async fn note_statfs(&self, thread: u32) {
+        if Syscall::of(thread, &self.client).await.is_none_or(|call| call.mounts()) {
+            self.may_be_a_layer.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// The reply to a `GETATTR`. One that `is_for_seek` names an open file, and `lseek` then uses the kernel's size.
+    ///
+    /// An `open` checks the permissions of a file that it has just created. If this mount was paused in between, and
+    /// another machine has deleted the file, `ESTALE` would make the kernel create the file a second time.
+    pub(crate) async fn stat(
+        self: Arc<Self>,
+        inode: InodeId,
+        node: INodeNo,
+        Requester { thread, .. }: Requester,
+        is_for_seek: bool,
+    ) -> Result<FileAttr> {
+        if is_for_seek {
+            self.note_lock_holder(node);
+        }
+        self.ensure_move(thread, node, None).await?;
+        if self.kernel.is_own_thread(thread)
+            && (!inode.is_directory() || self.with_copy(node, |copy| copy.heeding > 0) == Some(true))
+        {
+            return self.refresh_reply(node, inode);
+        }
+        let created = self.with_copy(node, |copy| {
+            let created = copy.size.creators.extract_if(.., |(creator, _)| *creator == thread).count();
+            (created > 0).then_some(copy.attrs)
+        });
+        match (self.read_attrs(inode, node, thread, is_for_seek).await, created.flatten()) {
+            (Err(Failure::Volume(Error::Gone(_))), Some(attrs)) => {
+                Ok(file_attr(inode, &Attrs { links: 0, ..attrs }))
+            }
+            (Ok(attr), Some(_)) => {
+                self.await_goal(node).await;
+                Ok(attr)
+            }
+            (result, _) => result,
+        }
+    }
+
+    async fn read_attrs(
+        self: &Arc<Self>,
+        inode: InodeId,
+        node: INodeNo,
+        thread: u32,
+        is_for_seek: bool,
+    ) -> Result<FileAttr> {
+        if is_for_seek && self.with_copy(node, |copy| copy.opens.readers > 0) == Some(true) {
+            self.leave_race(node).await;
+        }
+        // Of an inode that others keep changing, the mount asks only for what the call uses.
+        let call =
+            (self.client.is_changing(inode) && !is_for_seek).then(|| Syscall::at_once(thread)).flatten();
+        let open_mode = call.as_ref().filter(|_| !inode.is_directory()).and_then(Syscall::open_mode);
+        let needs_only_permissions = inode.is_directory()
+            && !self.may_be_a_layer.load(Ordering::Relaxed)
+            && call.is_some_and(|call| call.shows_no_attrs());
+        let began = Instant::now();
+        let attrs = if needs_only_permissions {
+            self.client.permissions(inode).await?
+        } else if open_mode == Some(libc::O_RDONLY) {
+            self.client.apply(inode, StatToRead).await?
+        } else {
+            self.client.stat(inode).await?
+        };
+        self.enter_copy(node, &attrs, began, needs_only_permissions);
+        if inode.is_directory() && attrs.links > 0 {
+            self.ensure_parent(node, (!needs_only_permissions).then_some(attrs.parent), thread).await;
+        }
+        self.wait_for_remover(node, attrs.links);
+        if !self.kernel.is_own_thread(thread) {
+            self.give_permissions(inode, node).await;
+        }
+        if attrs.kind == Kind::File {
+            self.give_size_for_stat(node, attrs.size, is_for_seek).await;
+        }
+        Ok(self.discardable_reply(node, inode, &attrs, began))
+    }
+
+    /// While another thread extends the file, Linux 7.3 shows `stat` the smaller of the reply and its own size.
+    async fn give_size_for_stat(self: &Arc<Self>, node: INodeNo, size: u64, is_for_seek: bool) {
+        self.with_copy(node, |copy| {
+            copy.note_shown(size);
+            if is_for_seek {
+                copy.size.note_caller(Caller::Seeker);
+            }
+        });
+        if is_for_seek {
+            self.await_goal(node).await;
+            self.with_copy(node, |copy| copy.is_locked = false);
+        } else {
+            self.await_copy(node, RESIZE_MAX, |copy| copy.size.least >= size.min(copy.goal())).await;
+        }
+    }
+
+    /// The leader may be waiting for this very refresh, so it is answered from what the mount knows.
+    pub(crate) fn refresh_reply(&self, node: INodeNo, inode: InodeId) -> Result<FileAttr> {
+        let began = Instant::now();
+        self.wait_for_remover(node, self.with_copy(node, |copy| copy.attrs.links).unwrap_or(0));
+        let lowered = self.with_copy(node, |copy| {
+            let attrs = Attrs { size: copy.goal(), ..copy.attrs };
+            let lowers = copy.size.is_lowering() && attrs.size <= copy.size.most && !copy.size.is_being_set;
+            if lowers {
+                copy.size.note_told(attrs.size);
+            }
+            (attrs, lowers)
+        });
+        Ok(match lowered.ok_or(Errno::ENOENT)? {
+            (attrs, true) => self.noted_reply(node, inode, &attrs, began),
+            (attrs, false) => self.discardable_reply(node, inode, &attrs, began),
+        })
+    }
+
+    /// The reply to a lookup of a file by its node's number. It counts only if the kernel has just forgotten the node.
+    pub(crate) fn voided_reply(&self, node: INodeNo) -> Option<FileAttr> {
+        let attrs = self.with_copy(node, |copy| copy.attrs)?;
+        self.kernel.void_replies(node);
+        Some(self.unshown_reply(node, self.nodes.inode(node), attrs, Instant::now()))
+    }
+
+    /// Runs the `change` that a `SETATTR` asks for, and makes the reply.
+    pub(crate) async fn set_attrs_reply(
+        self: &Arc<Self>,
+        inode: InodeId,
+        node: INodeNo,
+        thread: u32,
+        change: impl Future<Output = Result<Attrs>>,
+    ) -> Result<FileAttr> {
+        let noticed = self.with_copy(node, |copy| {
+            copy.size.is_being_set = true;
+            (copy.heeding > 0).then_some(copy.attrs)
+        });
+        self.note_lock_holder(node);
+        let began = Instant::now();
+        // The refresher's `chown` changes nothing: it only wants a reply that the kernel cannot discard.
+        let changed = match (self.kernel.is_own_thread(thread), noticed.flatten()) {
+            (true, Some(attrs)) => return Ok(self.binding_reply(node, inode, attrs).await),
+            (true, None) => self.client.stat(inode).await.map_err(Failure::from),
+            (false, _) => change.await,
+        };
+        let attrs =
+            changed.inspect_err(|_| _ = self.change_copy(node, |copy| copy.size.is_being_set = false))?;
+        if self.with_copy(node, |copy| copy.learn_from_change(&attrs, began)) == Some(false) {
+            self.read_again(inode, node).await;
+        }
+        Ok(self.binding_reply(node, inode, attrs).await)
+    }
+
+    /// A reply that the kernel cannot discard. With a larger size than its own, it would zero what the file has
+    /// gained in a cached page, so the size is raised first. No raise may be left to run late, either.
+    async fn binding_reply(self: &Arc<Self>, node: INodeNo, inode: InodeId, mut attrs: Attrs) -> FileAttr {
+        let is_ready = |copy: &NodeCopy| {
+            !copy.size.is_moving() && (copy.size.least >= copy.goal() || copy.size.is_cutting())
+        };
+        self.await_copy(node, RESIZE_MAX, is_ready).await;
+        self.change_copy(node, |copy| {
+            let Attrs { mode, uid, gid, .. } = copy.attrs;
+            attrs = Attrs { size: copy.goal(), mode, uid, gid, ..attrs };
+            copy.size.note_setter(attrs.size);
+            (copy.size.is_being_set, copy.is_locked) = (false, false);
+            copy.permissions.note_taken(Permissions::of(inode, &attrs));
+        });
+        self.tree.with_link_count(node, |count| count.note_exact(attrs.links));
+        file_attr(inode, &attrs)
+    }
+
+    /// Takes what a read has found. A directory or a special file is followed for as long as the kernel has it.
+    fn enter_copy(&self, node: INodeNo, attrs: &Attrs, began: Instant, has_only_permissions: bool) {
+        self.nodes.with(node, |record| match &mut record.copy {
+            Some(copy) if has_only_permissions => copy.learn_permissions(attrs, began),
+            Some(copy) => copy.learn(attrs, began),
+            None => {
+                let copy = record.copy.insert(Box::new(NodeCopy::new(record.inode, *attrs, began)));
+                copy.reference = match attrs.kind {
+                    Kind::File | Kind::Symlink => None,
+                    Kind::Directory => {
+                        Some(self.client.refer(record.inode, Flags::ATTRIBUTES | Flags::PLACE))
+                    }
+                    _ => Some(self.client.refer(record.inode, Flags::ATTRIBUTES)),
+                };
+            }
+        });
+    }
+
+    /// A reply whose size no program is shown.
+    fn unshown_reply(&self, node: INodeNo, inode: InodeId, mut attrs: Attrs, began: Instant) -> FileAttr {
+        attrs.size = self.with_copy(node, |copy| copy.goal()).unwrap_or(attrs.size);
+        FileAttr { ino: node, ..self.discardable_reply(node, inode, &attrs, began) }
+    }
+
+    /// Voids the reply if something newer is known, or if it could move the size of a file that is open.
+    fn discardable_reply(&self, node: INodeNo, inode: InodeId, attrs: &Attrs, began: Instant) -> FileAttr {
+        let may_be_taken = self.with_copy(node, |copy| {
+            let is_size_right = match copy.opens.all {
+                _ if attrs.kind != Kind::File => true,
+                0 => attrs.size == copy.goal(),
+                _ => copy.size.is(attrs.size) && (copy.opens.readers == 0 || !copy.size.awaits_writer()),
+            };
+            if is_size_right && attrs.kind == Kind::File {
+                copy.size.note_told(attrs.size);
+            }
+            is_size_right && Permissions::of(inode, attrs) == Permissions::of(inode, &copy.attrs)
+        });
+        if may_be_taken == Some(false) {
+            self.kernel.void_replies(node);
+        }
+        self.noted_reply(node, inode, attrs, began)
+    }
+
+    fn noted_reply(&self, node: INodeNo, inode: InodeId, attrs: &Attrs, began: Instant) -> FileAttr {
+        self.with_copy(node, |copy| copy.permissions.note_told(Permissions::of(inode, &copy.attrs)));
+        if !inode.is_directory() {
+            self.tree.with_link_count(node, |count| count.note(attrs.links, began));
+        }
+        file_attr(inode, attrs)
+    }
+}

@@ -1,0 +1,276 @@
+//! Moves the kernel's copy of a size to its goal. While a file is open, nothing else does, but for the
+//! machine's own changes.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fuser::INodeNo;
+use futures::channel::oneshot;
+use futures::future::{Either, select};
+use sixfold_fs::inode::Kind;
+use sixfold_protocol::InodeId;
+
+use super::NodeCopy;
+use super::size::Step;
+use crate::kernel::Goal;
+use crate::mount::Mount;
+use crate::ops::Position;
+
+/// A raise or a refresh that takes this long may be waiting for a page, after the kernel has taken the size.
+const LOOK_AFTER: Duration = Duration::from_millis(2);
+/// How long a page-in waits for the size. A caller that is about to set a false one may be waiting for its pages.
+const FIT_MAX: Duration = Duration::from_millis(50);
+/// How long any other call waits. Only a kernel thread that gets no processor takes so long.
+pub(super) const RESIZE_MAX: Duration = Duration::from_secs(10);
+
+impl Mount {
+    /// Gives nothing if the kernel does not have the node.
+    pub(crate) fn with_copy<T>(&self, node: INodeNo, work: impl FnOnce(&mut NodeCopy) -> T) -> Option<T> {
+        self.nodes.with(node, |record| record.copy.as_deref_mut().map(work))?
+    }
+
+    /// Makes a change, and takes whichever step it calls for.
+    pub(super) fn change_copy<T>(
+        self: &Arc<Self>,
+        node: INodeNo,
+        work: impl FnOnce(&mut NodeCopy) -> T,
+    ) -> Option<T> {
+        let (result, next, waiters) =
+            self.with_copy(node, |copy| (work(copy), copy.begin_step(), std::mem::take(&mut copy.waiters)))?;
+        drop(waiters);
+        match next {
+            Some((Step::Raise(size), true, _)) => {
+                self.kernel.void_replies(node);
+                self.kernel.raise_unread(node, size);
+                self.change_copy(node, end_step(Some(size)));
+            }
+            Some((Step::AwaitCaller, _, callers)) => {
+                self.client.spawn(self.clone().pass_caller(node, callers))
+            }
+            Some((step, ..)) => {
+                self.kernel.void_replies(node);
+                self.client.spawn(self.clone().take_step(node, step));
+            }
+            None => {}
+        }
+        Some(result)
+    }
+
+    /// Waits for up to `limit` until a node's copy `is_ready`, and returns whether it is.
+    pub(super) async fn await_copy(
+        self: &Arc<Self>,
+        node: INodeNo,
+        limit: Duration,
+        is_ready: impl Fn(&NodeCopy) -> bool,
+    ) -> bool {
+        if self.with_copy(node, |copy| is_ready(copy) && copy.next_step().is_none()) != Some(false) {
+            return true;
+        }
+        self.change_copy(node, |_| ());
+        let mut timer = pin!(self.sleep_while_running(limit));
+        loop {
+            let (waiter, changed) = oneshot::channel();
+            let must_wait = self.with_copy(node, |copy| {
+                let must_wait = !is_ready(copy);
+                if must_wait {
+                    copy.waiters.push(waiter);
+                }
+                must_wait
+            });
+            if must_wait != Some(true) {
+                return true;
+            }
+            if let Either::Right(_) = select(changed, &mut timer).await {
+                return false;
+            }
+        }
+    }
+
+    /// Waits until the kernel's size is the goal.
+    pub(super) async fn await_goal(self: &Arc<Self>, node: INodeNo) -> bool {
+        self.await_copy(node, RESIZE_MAX, |copy| copy.size.is(copy.goal()) || copy.size.has_given_up()).await
+    }
+
+    async fn take_step(self: Arc<Self>, node: INodeNo, step: Step) {
+        let (inode, this, (report, mut reported)) =
+            (self.nodes.inode(node), self.clone(), oneshot::channel());
+        self.client.spawn(async move {
+            if let Step::Raise(size) = step {
+                this.kernel.raise(node, size).await;
+                _ = report.send(Some(size));
+                return;
+            }
+            let goal = if step == Step::Lower { Goal::Size } else { Goal::Look };
+            _ = report.send(this.refresh(inode, node, goal).await.map(|copy| copy.size));
+            if step == Step::Lower {
+                this.end_cut(node).await;
+            }
+        });
+        let (mut pause, most) = (LOOK_AFTER, self.with_copy(node, |copy| copy.goal()));
+        let seen = loop {
+            if let Either::Left((seen, _)) = select(&mut reported, pin!(self.client.sleep(pause))).await {
+                break seen.ok().flatten();
+            }
+            match (step, select(&mut reported, pin!(self.refresh(inode, node, Goal::Look))).await) {
+                (_, Either::Left((seen, _))) => break seen.ok().flatten(),
+                (Step::Raise(size), Either::Right((Some(seen), _))) if seen.size >= size => break Some(size),
+                (Step::Lower, Either::Right((Some(seen), _)))
+                    if self.has_been_lowered(node, seen.size, most) =>
+                {
+                    break Some(seen.size);
+                }
+                _ => pause = FIT_MAX.min(2 * pause),
+            }
+        };
+        if seen.is_none() {
+            self.client.sleep(LOOK_AFTER).await;
+        }
+        self.change_copy(node, end_step(seen));
+    }
+
+    fn has_been_lowered(&self, node: INodeNo, seen: u64, first_goal: Option<u64>) -> bool {
+        Some(seen) <= first_goal
+            || self.with_copy(node, |copy| copy.size.was_told_in_step(seen)) == Some(true)
+    }
+
+    async fn end_cut(self: &Arc<Self>, node: INodeNo) {
+        while self.with_copy(node, |copy| std::mem::take(&mut copy.has_cut_page)) == Some(true) {
+            self.recall_shared_pages(node).await;
+        }
+        self.change_copy(node, |copy| copy.size.cuts = copy.size.cuts.saturating_sub(1));
+    }
+
+    /// Waits until the inode's lock has been free. No call can be using an earlier size after that.
+    async fn pass_caller(self: Arc<Self>, node: INodeNo, callers: u64) {
+        let began = Instant::now();
+        self.kernel.barrier(node).await;
+        self.with_copy(node, |copy| {
+            copy.has_barrier = false;
+            copy.size.ends.forget_before(began);
+        });
+        self.note_unlocked(node, Some(callers), false);
+    }
+
+    /// Notes a request whose caller has the inode's lock, or has had it since the last was answered.
+    /// This must be called in the order of the kernel's requests.
+    pub(crate) fn note_lock_holder(self: &Arc<Self>, node: INodeNo) {
+        self.note_unlocked(node, None, true);
+    }
+
+    fn note_unlocked(self: &Arc<Self>, node: INodeNo, callers: Option<u64>, is_locked: bool) {
+        let has_cut_page = self.change_copy(node, |copy| {
+            copy.size.note_unlocked(callers.unwrap_or(copy.size.callers));
+            copy.size.cuts += u32::from(copy.has_cut_page);
+            copy.is_locked = is_locked;
+            copy.has_cut_page
+        });
+        if has_cut_page == Some(true) {
+            let this = self.clone();
+            self.client.spawn(async move { this.end_cut(node).await });
+        }
+    }
+
+    /// Must come before a page-in is answered with bytes that stop at `end`. Returns whether it may be.
+    ///
+    /// The kernel fills the pages of a read that `is_short` up with zeroes, and shows those as far as its size
+    /// goes. And a write-back zeroes a page beyond the kernel's size.
+    pub(crate) async fn fit_size(self: &Arc<Self>, node: INodeNo, end: u64, is_short: bool) -> bool {
+        if self.leave_race(node).await || self.come_back_for_a_moment(node).await {
+            return false;
+        }
+        self.with_copy(node, |copy| {
+            copy.page_ins += 1;
+            copy.size.overtake_writer();
+        });
+        let is_outdated = |copy: &NodeCopy| is_short && copy.attrs.size > end;
+        let fits = |NodeCopy { size, attrs, .. }: &NodeCopy| {
+            (size.least >= end.min(attrs.size) || size.is_cutting())
+                && (!is_short || size.most <= end && !size.awaits_setter() || size.has_given_up())
+        };
+        self.await_copy(node, FIT_MAX, |copy| fits(copy) || is_outdated(copy)).await;
+        let finish = |copy: &mut NodeCopy| {
+            copy.page_ins -= 1;
+            copy.has_cut_page |= copy.size.is_cutting() && copy.size.least < end;
+            fits(copy) && !is_outdated(copy)
+        };
+        self.change_copy(node, finish) != Some(false)
+    }
+
+    /// Must come before the answer to a write, copy or allocation that `began` then, and stops at `end`.
+    ///
+    /// The kernel takes its size up to `kernel_end`, which it reckons from the offset that it sent. If that has
+    /// raced with another machine's change, the file has never had such a size.
+    pub(crate) async fn note_written(
+        self: &Arc<Self>,
+        to: Position,
+        end: u64,
+        kernel_end: u64,
+        began: Instant,
+    ) {
+        let Position { inode, node, .. } = to;
+        let is_known = self.with_copy(node, |copy| {
+            copy.size.note_writer(kernel_end);
+            copy.learn_from_write(end, began)
+        });
+        if is_known == Some(false) || end < kernel_end {
+            self.read_again(inode, node).await;
+        } else if end > kernel_end {
+            self.join_race(inode, node);
+        }
+        self.pages.drop_tail(node, end.max(kernel_end)).await;
+        let may_exceed = end < kernel_end && !self.may_have_pages(node);
+        self.change_copy(node, |copy| {
+            copy.is_locked = false;
+            if may_exceed && (copy.goal()..copy.shown()).contains(&kernel_end) {
+                // The size will be false in any case, and this one hides nothing from a `stat`.
+                copy.excess = Some(copy.shown());
+            }
+        });
+        self.await_copy(node, FIT_MAX, |copy| copy.size.least >= copy.goal() && !copy.size.is_moving()).await;
+    }
+
+    pub(super) async fn read_again(&self, inode: InodeId, node: INodeNo) {
+        let began = Instant::now();
+        if let Ok(attrs) = self.client.stat(inode).await {
+            self.with_copy(node, |copy| copy.learn(&attrs, began));
+        }
+    }
+}
+
+impl NodeCopy {
+    fn next_step(&self) -> Option<Step> {
+        if self.attrs.kind != Kind::File {
+            return None;
+        }
+        let is_held_back = self.is_out_of_touch && self.may_go_ahead() && self.size.has_seeker();
+        let step = self.size.next_step(self.goal(), self.opens.all > 0, self.page_ins > 0);
+        let step = step.or((is_held_back || self.has_old_ends()).then_some(Step::AwaitCaller));
+        step.filter(|step| match step {
+            Step::AwaitCaller => !self.has_barrier,
+            Step::Raise(_) => self.recalls == 0,
+            Step::Lower | Step::Look => true,
+        })
+    }
+
+    /// Whether a notice has left a write or a truncation at an earlier size [in doubt](super::intentions).
+    pub(super) fn has_old_ends(&self) -> bool {
+        self.heeding > 0 && self.opens.writers > 0 && !self.is_locked && self.size.ends.has_outgrown()
+    }
+
+    /// Also gives whether no page can be locked, and how many callers have been answered.
+    fn begin_step(&mut self) -> Option<(Step, bool, u64)> {
+        let excess = self.excess.take().filter(|_| !self.size.is_moving() && !self.size.is_cutting());
+        let step = excess.map(Step::Raise).or_else(|| self.next_step())?;
+        match step {
+            Step::AwaitCaller => self.has_barrier = true,
+            _ => self.size.begin(step),
+        }
+        self.size.cuts += u32::from(step == Step::Lower);
+        Some((step, self.opens.readers == 0, self.size.callers))
+    }
+}
+
+fn end_step(seen: Option<u64>) -> impl FnOnce(&mut NodeCopy) {
+    move |copy| copy.size.end(seen)
+}

@@ -24,6 +24,8 @@ pub struct Metadata {
     pub stripes: u64,
     /// The reply cache may have dropped the replies that were written by the log entry with this `seq`, or earlier.
     pub low_water_mark: u64,
+    /// The last log entry is a recovery's. A repair may commit such an entry before its [notice](crate::reference) is over.
+    pub is_recovered: bool,
     /// Garbage collection would find nothing to do here, even if every client died now.
     pub is_settled: bool,
     /// The object is about to be deleted, so a writer that finds the disk full should wait for its space.

@@ -223,9 +223,7 @@ impl ServerState {
             InodeRequest::Fetch { serial, at, want } => {
                 self.shard.reads.fetch(&mut context!(self), link, serial, inode, at, want)?;
             }
-            InodeRequest::Notify(notice) => {
-                self.shard.notices.send(&mut context!(self), link, inode, *notice)?
-            }
+            InodeRequest::Notify(notice) => self.handle_notify(link, inode, *notice)?,
             InodeRequest::Unnoticed(version, change) => {
                 self.sessions.references.note_unnoticed(inode, version, change)
             }

@@ -102,6 +102,16 @@ impl Notices {
         Ok(copy.replica_state.last == *version && last == metadata)
     }
 
+    /// Whether the notice with this id waits for a holder that has no time left.
+    pub(crate) fn is_overdue(&self, cx: &Context, id: OpId) -> bool {
+        self.pending.get(&id).is_some_and(|pending| self.late_holders(cx, pending).next().is_some())
+    }
+
+    fn late_holders(&self, cx: &Context, pending: &Pending) -> impl Iterator<Item = LinkId> {
+        let is_late = move |&(&link, &until): &_| cx.now >= self.deadline(cx, link, pending.sent_at, until);
+        pending.awaited.iter().filter(is_late).map(|(link, _)| *link)
+    }
+
     pub(crate) fn handle_heeded(&mut self, cx: &mut Context, link: LinkId, id: OpId) {
         let Some(pending) = self.pending.get_mut(&id) else { return };
         if pending.awaited.remove(&link).is_some() {
@@ -115,11 +125,9 @@ impl Notices {
     pub(crate) fn take_overdue(&mut self, cx: &mut Context) -> Vec<(LinkId, InodeId)> {
         let (mut overdue, mut waits) = (Vec::new(), BTreeMap::new());
         for (&id, pending) in &self.pending {
-            for (&link, &vouched_until) in &pending.awaited {
-                if cx.now >= self.deadline(cx, link, pending.sent_at, vouched_until) {
-                    overdue.push((id, link, pending.inode));
-                    waits.insert(link, cx.now - pending.sent_at);
-                }
+            for link in self.late_holders(cx, pending) {
+                overdue.push((id, link, pending.inode));
+                waits.insert(link, cx.now - pending.sent_at);
             }
         }
         for (link, waited) in waits {

@@ -36,7 +36,7 @@ pub enum Flaw {
     AnswerAtOnce,
     /// A new leader serves without repeating the notice.
     NoRepeat,
-    /// The servers hear of the commit before the notice is over.
+    /// The servers hear of the commit before the notice is over, and a new leader takes their word.
     AnnounceBeforeNotice,
     /// The holder's read is ordered before an entry in flight.
     ReadOvertakes,

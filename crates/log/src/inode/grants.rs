@@ -52,7 +52,7 @@ pub(super) struct Held {
     pub(super) id: GrantId,
     pub(super) state: ReplicaState,
     pub(super) waiter: Option<Waiter>,
-    /// As of when the server had the term's start, unless it knew that to be committed.
+    /// As of when the server had the term's start, unless that surely needs no notice.
     pub(super) audiences: Option<Box<Audiences>>,
     pub(super) unnoticed: Option<Box<Change>>,
 }

@@ -6,6 +6,7 @@
 //! Only the grants that stood at the start take part. A grant that arrives later may have had another holder in between.
 
 use sixfold_protocol::message::{InodeRequest, Mode, Promise};
+use sixfold_protocol::metadata::Life;
 use sixfold_protocol::timing::{PROMISES_GRACE, STALL_MAX};
 use sixfold_protocol::{FORGETFUL_MAX, GrantId, InodeId, Instant, READ_QUORUM, SET_SIZE, Version};
 
@@ -115,7 +116,8 @@ impl Recovery {
 
     /// Sends the recovery entry. Each share carries the whole data, so that any one copy can be adopted.
     fn propose(&mut self, cx: &mut Context, inode: InodeId, grants: &Grants, verdict: Verdict) -> Progress {
-        let Verdict { base, prev, tip, batch, adopted, drops } = verdict;
+        let Verdict { base, prev, tip, mut batch, adopted, drops } = verdict;
+        batch.metadata.is_recovered = batch.metadata.life == Life::Alive;
         cx.stats.recoveries += 1;
         cx.stats.recovery_entries_adopted += u64::from(adopted);
         cx.stats.tails_kept += u64::from(tip != base);

@@ -2,16 +2,15 @@
 
 use std::time::Duration;
 
-use sixfold_protocol::InodeId;
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::generation::Lineage;
 use sixfold_protocol::level::Stage;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Hello, InodeReply, Lease, Reply};
 use sixfold_protocol::query::Answer;
-use sixfold_protocol::reference::Flags;
+use sixfold_protocol::reference::{Flags, Notice};
 use sixfold_protocol::timing::vouch_under;
-use sixfold_protocol::{ClientId, ServerId, unless_planted};
+use sixfold_protocol::{ClientId, InodeId, OpId, ServerId, unless_planted};
 
 use super::{NOT_OPEN, ServerState};
 use crate::laggards::Findings;
@@ -168,6 +167,20 @@ impl ServerState {
                 self.outbox.reply(link, Reply::Referenced(serial));
             }
         }
+    }
+
+    pub(super) fn handle_notify(
+        &mut self,
+        link: LinkId,
+        inode: InodeId,
+        notice: Notice,
+    ) -> crate::Result<()> {
+        let id = OpId { client: self.sessions.client(link), counter: notice.serial };
+        self.shard.notices.send(&mut context!(self), link, inode, notice)?;
+        if self.shard.notices.is_overdue(&context!(self), id) {
+            self.drop_silent_holders();
+        }
+        Ok(())
     }
 
     pub(super) fn drop_silent_holders(&mut self) {

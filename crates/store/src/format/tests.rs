@@ -64,6 +64,7 @@ fn metadata(life: Life) -> Metadata {
         length: 5,
         stripes: 6,
         low_water_mark: 7,
+        is_recovered: false,
         is_settled: true,
         is_dying: false,
         is_locked: true,

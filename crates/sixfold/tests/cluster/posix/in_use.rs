@@ -295,10 +295,13 @@ fn the_mount_goes_on_while_it_searches_the_processes_for_mounts() {
     }
     let cluster = cluster("mkdir -p queue/job running");
     // The search waits for as long as `sleep` has the FIFO open. Other tests' mounts must not see that FIFO.
+    // The mount searches only for a directory that it has not followed, so the new path is too long for that.
     let script = format!(
         "mkdir apart; mkfifo gate; {PROGRAM} mount --volume volume.toml apart >/dev/null 2>&1 &
         timeout 60 sh -c 'until mountpoint -q apart; do sleep 0.01; done'; trap 'umount -l apart' EXIT
-        test -d apart/queue/job; mv mnt/1/queue/job mnt/1/running; mount --bind gate /proc/1/mountinfo
+        test -d apart/queue/job; job=$PWD/mnt/1/queue/job; long=$(printf %0255d 0)
+        (cd mnt/1/running; for _ in $(seq 18); do mkdir $long; cd $long; done; mv $job .)
+        mount --bind gate /proc/1/mountinfo
         test -d apart/queue/job &
         exec 3>gate; umount -l /proc/1/mountinfo; sleep 30 & exec 3>&-
         test -d apart/running; kill -KILL $!"

@@ -3,7 +3,7 @@
 **Found by** reading the code. Who did that was not recorded.
 
 **How it showed.** By reading, and then in the simulator. A reader had leases on a file's stable part and on the whole file, and was keeping back its answer for the latter. Another mount's large write returned all the same.
-A mount keeps that answer back while its kernel has pages that `sendfile` has just read, or until a new [watch](../../../docs/design/watches.md) stands. So it could have shown old bytes or an old size after the write.
+A mount keeps that answer back while its kernel has pages that `sendfile` has just read, or until a new [watch](../../../docs/design/notices.md) stands. So it could have shown old bytes or an old size after the write.
 
 **Cause.** A home that gives up a lock recalls both leases, and waited only for the answer to each client's last recall. That is the one for the stable part, which is answered at once.
 

@@ -8,7 +8,7 @@ Forty machines that shared one file all waited for each other at every write.
 
 **Cause.** Every machine that had the file open for reading heard of every write. Forty writers that could also read thus each waited for the other thirty-nine, through each of six servers.
 
-**Fix.** A watcher [asks for less](../../../docs/design/watches.md).
+**Fix.** A watcher [asks for less](../../../docs/design/notices.md).
 - An overwrite concerns only machines that have cached pages of the file. The leader decides what is an overwrite. For 1 s after a new size it takes nothing for one: a write into the new part could otherwise return while a third machine's kernel still ends before it.
 - Machines that append and could read, but never have, hear of each other's appends only while there are at most four. Each server counts them.
 

@@ -11,7 +11,7 @@ After a `chown` elsewhere, the new owner's `fchmod` got `EPERM`.
 
 **Cause.** The kernel answers these from its own copy of the attributes, and sends no request (`fuse_direct_IO`, `generic_copy_file_checks`, `setattr_prepare`).
 
-**Fix.** A push. A mount [watches](../../../docs/design/watches.md) each open inode. After a write has committed, its client has the servers notify the watchers, and returns only when each has read the size and given it
+**Fix.** A push. A mount [watches](../../../docs/design/notices.md) each open inode. After a write has committed, its client has the servers notify the watchers, and returns only when each has read the size and given it
 to its kernel (`quirks/attributes/changes.rs`). That also ends the false `EFBIG` under `RLIMIT_FSIZE` after a truncation elsewhere. An earlier, partial fix raised the size after each read that reached it, and is gone.
 
 A write here that was committed before a truncation elsewhere, and answered after its notice, would give the kernel its end for the size. Such a write reads the size again.

@@ -19,7 +19,7 @@ tried the old path, `getcwd` gave `ENOENT`, and a tmpfs beneath the directory wa
 
 A call that changes the old name holds the lock that the move needs, and any true answer would detach the mount. It gets `EINTR`, and its thread's next request makes the move.
 
-`getcwd` sends no request (`fs/d_path.c`), so for it the move is pushed. A mount [watches](../../../docs/design/watches.md) the directories that are open, and those through which `/proc` has shown a `chdir` pass (`entered.rs`).
+`getcwd` sends no request (`fs/d_path.c`), so for it the move is pushed. A mount [watches](../../../docs/design/notices.md) the directories that are open, and those through which `/proc` has shown a `chdir` pass (`entered.rs`).
 A mount that has moved a directory then sets its attributes, which tells the watchers, and the `rename` waits while they follow.
 
 We had believed that Linux 7.3 keeps a name after `ESTALE`. A bare FUSE server showed otherwise. With a mount beneath a name, it answered a lookup of that name with each error:

@@ -10,7 +10,7 @@ After another machine's `chown`, the kernel refused the new owner's `fchmod`.
 
 **Cause.** `setattr_prepare` decides both by the kernel's copy of the owner and group, before any request is sent.
 
-**Fix.** A mount [watches](../../../docs/design/watches.md) each file and directory that it has open. On a notice of new permissions, the refresher makes the kernel take them before the other machine's call returns.
+**Fix.** A mount [watches](../../../docs/design/notices.md) each file and directory that it has open. On a notice of new permissions, the refresher makes the kernel take them before the other machine's call returns.
 An `open` does the same once its watch stands.
 
 **Cost.** Such a change waits for a `stat` on each machine that has the file open. Anybody but root waits one more round trip to open a busy directory, or a busy file for appending, unless it was open here within 2 s.

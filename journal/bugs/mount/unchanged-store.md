@@ -6,7 +6,7 @@
 
 **Cause.** A write-back commits only the bytes that differ from the page's [twin](write-back-undoes-a-write.md), and the kernel says no more than that a page is dirty. The page was old, so the store changed nothing in it.
 
-**Fix.** Such a page no longer outlasts the write. A mount [watches](../../../docs/design/watches.md) its open files, and now drops the pages of those that are open for reading and writing before the other machine's call returns.
+**Fix.** Such a page no longer outlasts the write. A mount [watches](../../../docs/design/notices.md) its open files, and now drops the pages of those that are open for reading and writing before the other machine's call returns.
 A store that still finds the old page was made while that call was under way, and counts as having come first. Three more ways to meet an old page are closed:
 
 - A `read` can find the new bytes before the notice has come. It compares them with the twins, and drops the pages that differ before it returns.

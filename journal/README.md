@@ -37,6 +37,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [names](decisions/names.md) | Names: the lock order and the commit protocol | current |
 | [no-loans](decisions/no-loans.md) | The kernel remembers no directories | current |
 | [nodes](decisions/nodes.md) | Which kernel inode a lookup gets | current |
+| [notices](decisions/notices.md) | One notice for each log entry | current |
 | [old-stores](decisions/old-stores.md) | Format 10, and what a server does with an older store | current |
 | [overload](decisions/overload.md) | Overload | current |
 | [parallel-changes](decisions/parallel-changes.md) | A tree that many changes can edit at once | current |
@@ -60,6 +61,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [tokio](decisions/tokio.md) | The runtime on tokio, and why the hand-made one stays | current |
 | [transactions](decisions/transactions.md) | One transaction protocol | current |
 | [transport](decisions/transport.md) | A transport that knows no message, and a quicker build | current |
+| [unasked-calls](decisions/unasked-calls.md) | Calls that the kernel answers without asking | current |
 | [volume-changes](decisions/volume-changes.md) | Commands that check first, and can be run again | current |
 | [who-combines](decisions/who-combines.md) | Who combines: a server, although the holder is quicker on one hot file | current |
 | [write-flags-and-blocks](decisions/write-flags-and-blocks.md) | `RWF_APPEND`, `RWF_NOAPPEND` and `st_blocks` | current |

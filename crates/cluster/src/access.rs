@@ -42,6 +42,8 @@ pub enum AccessError {
     Mismatch { credential: VolumeId, volume: VolumeId },
     #[error("no server would describe the volume:{0}")]
     Undescribed(String),
+    #[error("no server would describe the volume:{0}")]
+    Unanswered(String),
 }
 
 /// Where a credential is kept: `credentials/NAME.pem`, beside the volume file.
@@ -78,7 +80,9 @@ impl Access {
         }
         drop(sender);
         let mut faults = String::new();
+        let mut is_answered = false;
         for (answer, address) in answers {
+            is_answered |= answer.as_ref().err().is_none_or(Fault::is_refusal);
             let fault = match answer {
                 Ok(volume) if volume.is_signed() => {
                     return Ok(Self { volume, credential, claim: None, is_unsaved: Arc::default() });
@@ -88,7 +92,7 @@ impl Access {
             };
             faults += &format!("\n  {address}: {fault}");
         }
-        Err(AccessError::Undescribed(faults))
+        Err(if is_answered { AccessError::Undescribed(faults) } else { AccessError::Unanswered(faults) })
     }
 
     /// The same credential, with another description of the volume.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use sixfold_fs::{Client, Config, Locking};
 use sixfold_protocol::access::Role;
-use sixfold_protocol::{InodeId, ServerId};
+use sixfold_protocol::{InodeId, LogError, ServerId};
 use sixfold_transport::{SystemClock, random};
 
 use crate::{Access, Runtime, Volume};
@@ -24,6 +24,8 @@ pub struct Options {
     pub cache_bytes: Option<usize>,
     /// The name that operators see for the client, after its host name and process id.
     pub name: String,
+    /// The machine's clock may stand still while it is paused.
+    pub doubts_clock: bool,
 }
 
 /// Why a volume cannot be used.
@@ -33,7 +35,7 @@ pub enum OpenError {
     #[error("cannot start the client: {0}")]
     Start(io::Error),
     #[error("cannot read the volume's top directory: {cause}{faults}")]
-    Root { cause: sixfold_fs::Error, faults: String },
+    Root { cause: sixfold_fs::Error, faults: String, may_pass: bool },
 }
 
 /// A running client. Clones share the client.
@@ -41,27 +43,37 @@ pub enum OpenError {
 pub struct Connection {
     client: Client,
     runtime: Runtime<Client>,
+    doubts_clock: bool,
 }
 
 impl Connection {
     /// Starts a client, and checks that it can read the volume.
     pub fn open(access: &Access, options: Options) -> Result<Self, OpenError> {
         let connection = Self::start(access, options)?;
+        connection.reach_volume().map(|()| connection)
+    }
+
+    /// Checks that the client can read the volume.
+    pub fn reach_volume(&self) -> Result<(), OpenError> {
         // Asking for the free space connects to every server now. Otherwise all the mounts of a farm would do their
         // TLS handshakes in the same moment, when a job starts.
-        let client = connection.client.clone();
-        connection.spawn(async move { _ = client.space().await });
-        let client = connection.client.clone();
-        let Err(cause) = connection.block_on(async move { client.stat(InodeId::ROOT).await }) else {
-            return Ok(connection);
+        let client = self.client.clone();
+        self.spawn(async move { _ = client.space().await });
+        let client = self.client.clone();
+        let Err(cause) = self.block_on(async move { client.stat(InodeId::ROOT).await }) else {
+            return Ok(());
         };
         let mut faults = String::new();
         for server in InodeId::ROOT.set().servers() {
-            if let Some((address, fault)) = access.volume().address(server).zip(connection.fault(server)) {
+            if let Some((address, fault)) = self.volume().address(server).zip(self.fault(server)) {
                 let _ = write!(faults, "\n  server {server} at {address}: {fault}");
             }
         }
-        Err(OpenError::Root { cause, faults })
+        let is_refused =
+            InodeId::ROOT.set().servers().filter(|&it| self.runtime.is_refused_by(it)).count() > 1;
+        let may_pass = !is_refused
+            && matches!(cause, sixfold_fs::Error::Log(LogError::Unreachable { .. } | LogError::Stalled(_)));
+        Err(OpenError::Root { cause, faults, may_pass })
     }
 
     /// Starts a client, whether or not any server is up.
@@ -70,8 +82,16 @@ impl Connection {
         config.locking = options.locking;
         config.cache_bytes = options.cache_bytes.unwrap_or(config.cache_bytes);
         let client = Client::new(config, Arc::new(SystemClock));
+        if options.doubts_clock {
+            client.doubt_clock();
+        }
         let runtime = Runtime::start(client.clone(), access).map_err(OpenError::Start)?;
-        Ok(Self { client, runtime })
+        Ok(Self { client, runtime, doubts_clock: options.doubts_clock })
+    }
+
+    /// Whether it was started with [`Options::doubts_clock`].
+    pub fn doubts_clock(&self) -> bool {
+        self.doubts_clock
     }
 
     /// The operations on the volume. Await them inside a task.

@@ -26,7 +26,7 @@ pub use self::references::{Notice, Reference};
 pub use self::rename::Rename;
 use crate::bookmarks::Bookmarks;
 use crate::closes::Closes;
-use crate::file_locks::{FileLocks, Program};
+use crate::file_locks::FileLocks;
 use crate::identity::Identity;
 use crate::listings::Listings;
 use crate::numbers::InodeNumbers;
@@ -44,7 +44,7 @@ use crate::{Conflict, Error, InodeState, Result, Stats};
 pub struct Client {
     leader: Leader<InodeState>,
     identity: Identity,
-    program: Option<Arc<dyn Program>>,
+    is_fenced: bool,
     /// The calls are steps of a larger one, which has been admitted as a whole.
     is_admitted: bool,
     shared: Arc<Shared>,
@@ -66,7 +66,7 @@ impl Client {
     /// A client that has not yet spoken to any server.
     pub fn new(config: Config, clock: Arc<dyn Clock>) -> Self {
         let (identity, shared) = Default::default();
-        Self { leader: Leader::new(config, clock), identity, program: None, is_admitted: false, shared }
+        Self { leader: Leader::new(config, clock), identity, is_fenced: false, is_admitted: false, shared }
     }
 
     /// A clone whose operations are checked against the permissions of a user.
@@ -74,15 +74,20 @@ impl Client {
         Self {
             leader: self.leader.clone(),
             identity,
-            program: self.program.clone(),
+            is_fenced: self.is_fenced,
             is_admitted: self.is_admitted,
             shared: self.shared.clone(),
         }
     }
 
-    /// The same client, whose changes to any file fail once `program` has lost a file lock.
-    pub fn for_program(self, program: Arc<dyn Program>) -> Self {
-        Self { program: Some(program), ..self }
+    /// A clone whose changes to any file fail while the client has a file lock that is lost.
+    pub fn fenced(&self) -> Self {
+        Self { is_fenced: true, ..self.clone() }
+    }
+
+    /// A clone whose changes fail only for a lost lock on the very file.
+    pub fn unfenced(&self) -> Self {
+        Self { is_fenced: false, ..self.clone() }
     }
 
     /// Waits until the servers have room for a call of several steps on these `inodes`. Returns a clone to make the steps
@@ -177,10 +182,10 @@ impl Client {
             true => self.admit(&[inode], properties.mode()).await?,
             false => Vec::new(),
         };
-        match self.program.as_deref().filter(|_| request.is_guarded) {
-            Some(program) => Box::pin(self.call_guarded(program, inode, request)).await,
-            None => self.leader.call(inode, request).await,
+        if self.is_fenced && request.is_guarded && self.file_locks().may_be_relied_on() {
+            return Box::pin(self.call_guarded(inode, request)).await;
         }
+        self.leader.call(inode, request).await
     }
 
     /// A number that looks random. It comes from the client's id, which is drawn when the client starts.

@@ -45,9 +45,7 @@ pub enum Error {
     NoXattr,
     #[error("inode {0} has been deleted")]
     Gone(InodeId),
-    #[error(
-        "the file lock on inode {0} was lost while this client was out of touch; unlock it, and lock it again"
-    )]
+    #[error("the file lock on inode {0} has been lost, and its holder has yet to unlock or close that file")]
     FileLockLost(InodeId),
     #[error("the file or this client would have too many file locks")]
     TooManyFileLocks,

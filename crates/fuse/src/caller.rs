@@ -103,11 +103,6 @@ impl Requester {
 }
 
 impl Mount {
-    /// A client that has the caller's `identity`, and changes nothing once the caller has lost a file lock.
-    pub(crate) fn client_for(&self, caller: Requester, identity: Identity) -> Client {
-        self.lockers.guard_call(self.client.acting_as(identity), caller)
-    }
-
     /// Runs `work` with a client that acts as the caller, and again if the permission check needs to know more.
     pub(crate) async fn act<T, F>(&self, caller: Requester, work: impl Fn(Client) -> F) -> Result<T>
     where
@@ -136,7 +131,7 @@ impl Mount {
         let mut refusal = None;
         loop {
             let identity = Identity { uid: caller.uid, gid: caller.gid, privileges: privileges.clone() };
-            let result = work(self.client_for(caller, identity)).await;
+            let result = work(self.client.acting_as(identity)).await;
             match (&result, &mut privileges) {
                 (Err(Error::Undetermined(_)), Privileges::Unread) => privileges = caller.read_privileges(),
                 (Err(Error::Undetermined(met)), Privileges::Vouched(passed))

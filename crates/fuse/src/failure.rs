@@ -34,6 +34,10 @@ impl Failure {
         }
     }
 
+    pub(crate) fn is_lost_lock(&self) -> bool {
+        matches!(self, Self::Volume(Error::FileLockLost(_)))
+    }
+
     /// What the operator is told, if the fault lies with the cluster and not with the program.
     pub(crate) fn cluster_error(&self) -> Option<&Error> {
         let Self::Volume(error) = self else { return None };

@@ -3,16 +3,16 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use fuser::{FileHandle, INodeNo, OpenFlags};
+use fuser::{FileHandle, INodeNo};
 use parking_lot::Mutex;
 use sixfold_fs::{Client, Open};
-use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
+use sixfold_protocol::{Clock, InodeId};
+use sixfold_transport::SystemClock;
 
 use crate::notices::Following;
 use crate::ops::Place;
 use crate::paths::Paths;
-use crate::programs::{Process, Uptime};
 use crate::quirks::ShortReads;
 
 pub(crate) struct Handles {
@@ -30,12 +30,8 @@ struct Table {
 pub(crate) struct Handle {
     inode: InodeId,
     path: Arc<str>,
-    opener: Process,
-    opened_at: Instant,
-    /// Whether stores can be made through a shared mapping of it.
-    may_store: bool,
+    opening: Opening,
     write_back: WriteBack,
-    refusal: Option<Refusal>,
     /// When the kernel was last given the size on this handle's behalf: as it was opened, or as it took a file lock.
     caught_up_at: Instant,
     /// Whether `sendfile` or `splice` has read through this handle, once it has had a read for the page cache.
@@ -67,11 +63,11 @@ impl WriteBack {
     }
 }
 
-/// The last refusal of stores that may have been made through a handle.
-struct Refusal {
-    at: Option<Uptime>,
-    /// The processes that have been told of it, or are left to the kernel.
-    told: Vec<u32>,
+/// Which thread opened a file, and how many nanoseconds after the machine's start.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Opening {
+    pub(crate) thread: u32,
+    pub(crate) at: u64,
 }
 
 impl Handles {
@@ -79,25 +75,14 @@ impl Handles {
         Self { client, table: Mutex::new(Table { open: HashMap::default(), opened: 0, paths: Paths::new() }) }
     }
 
-    pub(crate) fn open(
-        &self,
-        inode: InodeId,
-        flags: OpenFlags,
-        opener: Process,
-        following: Following,
-    ) -> FileHandle {
-        let may_store = flags.0 & libc::O_ACCMODE == libc::O_RDWR;
-        let opener = if may_store { opener.lasting() } else { opener };
+    pub(crate) fn open(&self, inode: InodeId, thread: u32, following: Following) -> FileHandle {
         let (_open, table) = (self.client.open(inode), &mut *self.table.lock());
         table.opened += 1;
         let handle = Handle {
             inode,
             path: table.paths.of(inode),
-            opener,
-            opened_at: Instant::now(),
-            may_store,
+            opening: Opening { thread, at: SystemClock.now().0 },
             write_back: WriteBack::Allowed,
-            refusal: None,
             caught_up_at: Instant::now(),
             splices: None,
             short_reads: Arc::default(),
@@ -116,49 +101,12 @@ impl Handles {
         self.table.lock().open.values().any(|handle| handle.inode == inode)
     }
 
+    pub(crate) fn opening(&self, id: FileHandle) -> Opening {
+        self.table.lock().open.get(&id).map(|handle| handle.opening).unwrap_or_default()
+    }
+
     pub(crate) fn take(&self, id: FileHandle) -> Option<Handle> {
         self.table.lock().open.remove(&id)
-    }
-
-    pub(crate) fn opener(&self, id: FileHandle) -> Option<Process> {
-        self.table.lock().open.get(&id).map(|handle| handle.opener)
-    }
-
-    /// The openers of a file's other handles.
-    pub(crate) fn other_openers(&self, inode: InodeId, id: FileHandle) -> Vec<Process> {
-        let table = self.table.lock();
-        let others = table.open.iter().filter(|(other, handle)| handle.inode == inode && **other != id);
-        others.map(|(_, handle)| handle.opener).collect()
-    }
-
-    /// Who may have made the stores into a file's mapped pages, and from when on. A write-back does not say.
-    pub(crate) fn storers(&self, inode: InodeId) -> (Vec<Process>, Instant) {
-        let table = self.table.lock();
-        let handles = table.open.values().filter(|handle| handle.inode == inode && handle.may_store);
-        let since = handles.clone().map(|handle| handle.opened_at).min();
-        (handles.map(|handle| handle.opener).collect(), since.unwrap_or_else(Instant::now))
-    }
-
-    /// Notes that a write-back has failed.
-    ///
-    /// The kernel tells only the first to ask of those that share an open file, and of those that close the file. The stores may
-    /// have been another's. So the mount tells all of them, except an opener that `is_first`.
-    pub(crate) fn note_refused_stores(&self, inode: InodeId, is_first: impl Fn(u32) -> bool) {
-        let at = Uptime::now();
-        for handle in self.table.lock().open.values_mut().filter(|it| it.inode == inode && it.may_store) {
-            let opener = handle.opener.id;
-            let knows_earlier = handle.refusal.as_ref().is_none_or(|earlier| earlier.told.contains(&opener));
-            let told = Vec::from_iter((knows_earlier && is_first(opener)).then_some(opener));
-            handle.refusal = Some(Refusal { at, told });
-        }
-    }
-
-    /// If a caller of `fsync` or `close` has yet to hear of such a refusal, when that was. Each process hears once.
-    pub(crate) fn take_report(&self, id: FileHandle, caller: Process) -> Option<Option<Uptime>> {
-        let table = &mut *self.table.lock();
-        let refusal = table.open.get_mut(&id)?.refusal.as_mut()?;
-        let process = caller.lasting().id;
-        (!refusal.told.contains(&process)).then(|| refusal.told.push(process)).map(|()| refusal.at)
     }
 
     /// Makes the write-back of mapped pages fail for every handle that `inode` has now.

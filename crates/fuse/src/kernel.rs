@@ -4,7 +4,7 @@
 //! the mount itself, so a simulated kernel can take its place.
 
 mod linux;
-mod notifications;
+pub(crate) mod notifications;
 mod refresher;
 mod terms;
 mod waiters;

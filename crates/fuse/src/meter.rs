@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use sixfold_fs::Client;
-use sixfold_protocol::activity::{FileLockWait, FileUsage, Usage};
+use sixfold_protocol::activity::{FileLockWait, FileUsage, LostLock, Usage};
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::histogram::Histogram;
 use sixfold_protocol::query::Query;
@@ -32,6 +32,8 @@ pub struct Totals {
     pub read_bytes: u64,
     /// Bytes that programs wrote.
     pub written_bytes: u64,
+    /// The processes that keep the mount cut off now, by holding on to lost file locks.
+    pub lost_lock_holders: u64,
 }
 
 #[derive(Default)]
@@ -41,6 +43,7 @@ struct Counts {
     usage: Usage,
     files: HashMap<InodeId, (u64, Duration)>,
     waits: Vec<Wait>,
+    lost_locks: Vec<LostLock>,
 }
 
 type Wait = (InodeId, u32, Instant);
@@ -74,6 +77,11 @@ impl Meter {
         count(&mut self.0.lock().usage);
     }
 
+    pub(crate) fn note_lost_locks(&self, lost_locks: Vec<LostLock>) {
+        let counts = &mut *self.0.lock();
+        (counts.totals.lost_lock_holders, counts.lost_locks) = (lost_locks.len() as u64, lost_locks);
+    }
+
     pub(crate) fn note_wait(&self, inode: InodeId, pid: u32) -> Waiting {
         let wait = (inode, pid, Instant::now());
         self.0.lock().waits.push(wait);
@@ -87,7 +95,7 @@ impl Meter {
         loop {
             client.sleep(ACTIVITY_REPORT_EVERY).await;
             let usage = self.take_usage(std::mem::replace(&mut since, Instant::now()).elapsed(), &handles);
-            if usage.files.is_empty() && usage.waits.is_empty() {
+            if usage.files.is_empty() && usage.waits.is_empty() && usage.lost_locks.is_empty() {
                 continue;
             }
             let server = InodeId::ROOT.set().server(slot);
@@ -98,7 +106,7 @@ impl Meter {
     }
 
     fn take_usage(&self, span: Duration, handles: &Handles) -> Usage {
-        let Counts { totals, usage, files, waits } = &mut *self.0.lock();
+        let Counts { totals, usage, files, waits, lost_locks } = &mut *self.0.lock();
         totals.latency.merge(&usage.latency);
         totals.failures += usage.failures;
         totals.read_bytes += usage.read_bytes;
@@ -117,6 +125,7 @@ impl Meter {
             span,
             files: files.into_iter().take(Usage::LISTED_MAX).map(file).collect(),
             waits: waits.iter().take(Usage::LISTED_MAX).map(wait).collect(),
+            lost_locks: lost_locks.iter().take(Usage::LISTED_MAX).cloned().collect(),
             ..std::mem::take(usage)
         }
     }

@@ -6,12 +6,12 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use fuser::INodeNo;
 use sixfold_fs::Client;
 
+use crate::fd_keeper::LastWill;
 use crate::handles::Handles;
 use crate::kernel::Kernel;
 use crate::meter::Meter;
 use crate::nodes::Nodes;
-use crate::ops::{Journals, LongWrites, WriteBacks};
-use crate::programs::{Lockers, Survivors};
+use crate::ops::{LongWrites, WriteBacks};
 use crate::quirks::{KernelTree, Pages, ProcReaders, Rings};
 
 /// It reaches the world only through its `client` and its `kernel`.
@@ -22,6 +22,8 @@ pub(crate) struct Mount {
     pub(crate) nodes: Arc<Nodes>,
     pub(crate) handles: Arc<Handles>,
     pub(crate) meter: Meter,
+    #[allow(dead_code, reason = "references are about to use it")]
+    pub(crate) will: LastWill,
 
     // Names, and calls that come in pieces.
     pub(crate) tree: Arc<KernelTree>,
@@ -36,19 +38,11 @@ pub(crate) struct Mount {
     // The kernel's copy of attributes.
     /// A file system that is stacked on the mount can ask for a directory's attributes within any call.
     pub(crate) may_be_a_layer: AtomicBool,
-
-    // File locks.
-    pub(crate) journals: Arc<Journals>,
-    pub(crate) lockers: Lockers,
 }
 
 impl Mount {
-    pub(crate) fn new(
-        client: Client,
-        kernel: Arc<dyn Kernel>,
-        meter: Meter,
-        (volume, survivors): (&str, Survivors),
-    ) -> Arc<Self> {
+    pub(crate) fn new(client: Client, kernel: Arc<dyn Kernel>, meter: Meter, will: LastWill) -> Arc<Self> {
+        let client = client.fenced();
         let proc = ProcReaders::new(client.clone(), kernel.clone());
         let nodes = Arc::new(Nodes::new());
         let handles = Arc::new(Handles::new(client.clone()));
@@ -56,21 +50,11 @@ impl Mount {
 
         let pages = Arc::new(Pages::new(client.clone(), kernel.clone(), proc.clone()));
 
-        let lockers = Lockers::new(volume, &client, survivors, tree.clone(), handles.clone());
         Arc::new(Self {
             may_be_a_layer: AtomicBool::new(false),
 
-            write_backs: WriteBacks::new(
-                client.clone(),
-                pages.clone(),
-                handles.clone(),
-                lockers.clone(),
-                meter.clone(),
-            ),
+            write_backs: WriteBacks::new(client.clone(), pages.clone(), handles.clone(), meter.clone()),
             pages,
-
-            journals: Arc::new(Journals::new(client.clone())),
-            lockers,
 
             tree,
             moves_being_announced: AtomicUsize::new(0),
@@ -83,6 +67,7 @@ impl Mount {
             nodes,
             handles,
             meter,
+            will,
         })
     }
 

@@ -9,9 +9,15 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, open, statx};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, fstatfs, open, openat, statx};
 use rustix::io::Errno;
-use rustix::mount::{UnmountFlags, unmount};
+use rustix::mount::{
+    FsMountFlags, FsOpenFlags, MountAttrFlags, UnmountFlags, fsconfig_create, fsmount, fsopen, unmount,
+};
+
+/// Where the FUSE control file system is usually mounted.
+pub(crate) const CONTROL: &str = "/sys/fs/fuse/connections";
+const CONTROL_MAGIC: rustix::fs::FsWord = 0x6573_5543;
 
 /// A file system's major and minor device numbers.
 pub(crate) type Device = (u32, u32);
@@ -36,6 +42,11 @@ impl MountPoint {
         poll(&mut polled, Some(&Timespec::default())).is_ok() && !polled[0].revents().contains(PollFlags::ERR)
     }
 
+    /// Whether its path still leads to it.
+    pub(crate) fn is_in_place(&self) -> bool {
+        device_of(CWD, &self.path) == Ok(self.device)
+    }
+
     /// Unmounts the volume, unless it has been taken off its path or covered.
     pub(crate) fn unmount(&self) -> io::Result<()> {
         let top = Top::at(&self.path).ok().filter(|top| top.device() == Ok(self.device));
@@ -58,14 +69,11 @@ impl<'a> Top<'a> {
     /// Whether the process that served it is gone.
     pub(crate) fn is_dead(&self) -> bool {
         // The kernel may answer a stat from its cache, but never a statfs.
-        matches!(rustix::fs::fstatfs(&self.root), Err(Errno::NOTCONN | Errno::CONNABORTED))
+        matches!(fstatfs(&self.root), Err(Errno::NOTCONN | Errno::CONNABORTED))
     }
 
-    /// With an empty mask the kernel sends no request, which there may be nobody to answer.
     fn device(&self) -> rustix::io::Result<Device> {
-        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        statx(self.root.as_fd(), "", flags, StatxFlags::empty())
-            .map(|it| (it.stx_dev_major, it.stx_dev_minor))
+        device_of(&self.root, "")
     }
 
     /// Unmounts it lazily. Through the descriptor, that cannot hit a mount which has taken its place since.
@@ -81,5 +89,30 @@ impl<'a> Top<'a> {
             },
             result => Ok(result?),
         }
+    }
+}
+
+/// With an empty mask the kernel sends no request, which there may be nobody to answer.
+pub(crate) fn device_of(from: impl AsFd, path: impl AsRef<Path>) -> rustix::io::Result<Device> {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    statx(from, path.as_ref(), flags, StatxFlags::empty()).map(|it| (it.stx_dev_major, it.stx_dev_minor))
+}
+
+/// The file that aborts a connection, unless nothing uses that mount any more. The descriptor stays with this
+/// connection, whichever mount gets its device number later.
+pub(crate) fn control_file((major, minor): Device) -> rustix::io::Result<Option<OwnedFd>> {
+    let control = match open(CONTROL, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
+        Ok(control) if fstatfs(&control)?.f_type == CONTROL_MAGIC => control,
+        // Root can have the control file system without attaching it anywhere.
+        _ => {
+            let context = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
+            fsconfig_create(&context)?;
+            fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?
+        }
+    };
+    let name = format!("{}/abort", major << 20 | minor);
+    match openat(control, name, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty()) {
+        Err(Errno::NOENT) => Ok(None),
+        opened => opened.map(Some),
     }
 }

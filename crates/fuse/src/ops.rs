@@ -2,7 +2,6 @@
 
 mod directories;
 mod file_locks;
-mod journals;
 mod lock_shares;
 mod names;
 mod open;
@@ -19,7 +18,6 @@ use fuser::INodeNo;
 use sixfold_protocol::InodeId;
 
 pub(crate) use file_locks::{FileLocks, SetLock, WHOLE_FILE};
-pub(crate) use journals::Journals;
 pub(crate) use names::{Place, new_inode};
 pub(crate) use open::OPEN_TO_RUN;
 pub(crate) use pieces::{LongWrites, Piece};
@@ -34,7 +32,7 @@ pub(crate) struct Position {
     pub(crate) offset: u64,
 }
 
-/// Whether a file of this name could be a database's journal or shared memory.
+/// Whether a file of this name could be a database's shared memory.
 pub(crate) fn is_database_name(name: &[u8]) -> bool {
-    journals::database_of(name).is_some() || shared_memory::commit_file(name).is_some()
+    shared_memory::commit_file(name).is_some()
 }

@@ -21,7 +21,6 @@ mod twins;
 mod waking;
 
 pub(crate) use attributes::{BY_NUMBER, MappedRead};
-pub(crate) use buffers::files_mapped_by;
 pub(crate) use link_count::LinkCount;
 pub(crate) use pages::Pages;
 pub(crate) use proc_readers::ProcReaders;

@@ -16,8 +16,8 @@ use sixfold_fs::inode::{FileLock, Kind};
 
 use crate::caller::Requester;
 use crate::dispatch::{Dispatcher, bytes};
+use crate::lost_locks::HAS_LOST_LOCK;
 use crate::ops::{Piece, Position, SetLock, WHOLE_FILE, new_inode};
-use crate::programs::ReadOrigin;
 use crate::quirks::BY_NUMBER;
 use crate::reply::{DirectRead, LastingEntry};
 use crate::{attrs, kernel};
@@ -202,8 +202,8 @@ impl Filesystem for Requests {
         let (mount, from) = (self.mount.clone(), |inode| Position { inode, node: ino, offset });
         // Only a read on behalf of one process names an owner.
         match owner {
-            Some(owner) => self.on_inode("read", request, ino, DirectRead(reply), |inode| {
-                mount.read(from(inode), length, ReadOrigin { handle, thread: request.pid(), owner })
+            Some(_) => self.on_inode("read", request, ino, DirectRead(reply), |inode| {
+                mount.read(from(inode), length, (handle, request.pid()))
             }),
             None => self.on_inode("read", request, ino, reply, |inode| {
                 mount.page_in(from(inode), length, (handle, request.pid()))
@@ -253,10 +253,8 @@ impl Filesystem for Requests {
     }
 
     /// Every write is committed before it is answered, and the kernel has written its pages back by now.
-    fn fsync(&self, request: &Request, ino: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.on_inode("fsync", request, ino, reply, |inode| {
-            self.locks.clone().fsync((inode, handle), Requester::of(request).into())
-        });
+    fn fsync(&self, request: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.on_inode("fsync", request, ino, reply, |_| async { Ok(()) });
     }
 
     fn poll(
@@ -270,17 +268,18 @@ impl Filesystem for Requests {
     }
 
     fn ioctl(
-        &self, _: &Request, _: INodeNo, _: FileHandle, _: IoctlFlags, _: u32, _: &[u8], _: u32,
+        &self, _: &Request, ino: INodeNo, handle: FileHandle, _: IoctlFlags, command: u32, _: &[u8], _: u32,
         reply: ReplyIoctl,
     ) {
+        if command == HAS_LOST_LOCK && self.locks.has_lost(self.mount.nodes.inode(ino), handle) {
+            return reply.ioctl(0, &[]);
+        }
         reply.error(Errno::ENOTTY);
     }
 
-    fn flush(&self, request: &Request, ino: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+    fn flush(&self, request: &Request, ino: INodeNo, _: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
         let process = self.locks.owner(owner, false);
-        self.on_inode("close", request, ino, reply, |inode| {
-            self.locks.clone().flush((inode, handle), process, Requester::of(request).into())
-        });
+        self.on_inode("close", request, ino, reply, |inode| self.locks.clone().flush(inode, process));
     }
 
     fn release(

@@ -17,6 +17,7 @@ mod overload;
 mod presence;
 mod rollbacks;
 mod silence;
+mod stopped_clock;
 mod surrender;
 mod window;
 mod write_credit;
@@ -42,6 +43,7 @@ use self::latency::Latency;
 use self::liveness::Liveness;
 use self::presence::Presence;
 use self::rollbacks::Rollbacks;
+use self::stopped_clock::StoppedClock;
 use self::surrender::Releases;
 use self::window::Window;
 use self::write_credit::WriteCredit;
@@ -217,6 +219,7 @@ pub(crate) struct Sessions {
     changed: bool,
     /// When `run` next has something to do.
     wake_at: Instant,
+    stopped_clock: StoppedClock,
     turns: Turns,
     write_credit: BTreeMap<(SetId, Class), WriteCredit>,
     outbox: Vec<Outgoing>,
@@ -243,6 +246,7 @@ impl Sessions {
             running: Range::default(),
             changed: false,
             wake_at: Instant(u64::MAX),
+            stopped_clock: StoppedClock::default(),
             turns: Turns::default(),
             write_credit: BTreeMap::new(),
             outbox: Vec::new(),

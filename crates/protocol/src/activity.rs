@@ -68,6 +68,8 @@ pub struct Usage {
     pub files: Vec<FileUsage>,
     /// Those that wait for a `flock` or `fcntl` lock, the longest first.
     pub waits: Vec<FileLockWait>,
+    /// The processes that keep the mount cut off.
+    pub lost_locks: Vec<LostLock>,
 }
 
 /// One file's part in a [`Usage`].
@@ -92,6 +94,19 @@ pub struct FileLockWait {
     pub pid: u32,
     /// How long it has waited.
     pub time: Duration,
+}
+
+/// A process that has yet to let go of a lost file lock.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct LostLock {
+    /// The file.
+    pub inode: InodeId,
+    /// The path by which the mount last reached it.
+    pub path: String,
+    /// The process's id.
+    pub pid: u32,
+    /// The name of its program.
+    pub command: String,
 }
 
 impl Usage {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use sixfold_protocol::ClientId;
-use sixfold_protocol::activity::{Activity, ClientActivity, Usage};
+use sixfold_protocol::activity::{Activity, ClientActivity, LostLock, Usage};
 
 use crate::survey::Heard;
 use crate::words::printable;
@@ -35,6 +35,22 @@ impl Callers {
 
     pub(crate) fn name(&self, client: ClientId) -> String {
         self.0.get(&client).map_or("a client that has gone".into(), |caller| caller.name.clone())
+    }
+
+    /// What to do for each mount that a lost file lock has cut off.
+    pub(crate) fn advice_on_lost_locks(&self) -> Vec<String> {
+        let advise = |(caller, usage): (&ClientActivity, &Usage)| {
+            let name = |LostLock { path, pid, command, inode }: &LostLock| {
+                format!("process {pid} ({command:?}) has {path:?}, inode {inode}")
+            };
+            format!(
+                "end these on {}, or have them close the file: {}. Its lock is lost, and until then every call on \
+                 that mount fails.",
+                caller.name,
+                Vec::from_iter(usage.lost_locks.iter().map(name)).join("; ")
+            )
+        };
+        self.usages().filter(|(_, usage)| !usage.lost_locks.is_empty()).map(advise).collect()
     }
 
     /// The mounts that have lately been busy, each with its own report of what it did.

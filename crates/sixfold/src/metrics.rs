@@ -174,6 +174,11 @@ impl Page {
             "Requests that got EIO, EROFS or ENOSPC",
             ConstCounter::new(totals.failures),
         );
+        page.add(
+            "mount_lost_lock_holders",
+            "Processes that keep the mount cut off by a lost file lock",
+            ConstGauge::new(totals.lost_lock_holders as i64),
+        );
         page.add("mount_read_bytes", "Bytes that programs read", ConstCounter::new(totals.read_bytes));
         page.add("mount_written_bytes", "Bytes that programs wrote", ConstCounter::new(totals.written_bytes));
         page

@@ -1,12 +1,15 @@
 //! `sixfold mount`: one client, serving one mount point.
 
+use std::fs::{self, File};
+use std::os::fd::FromRawFd;
 use std::path::PathBuf;
 use std::sync::mpsc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use sixfold_cluster::{Connection, Options};
+use sd_notify::NotifyState;
+use sixfold_cluster::{AccessError, Connection, OpenError, Options};
 use sixfold_fs::Locking;
 use sixfold_protocol::access::Role;
 
@@ -16,6 +19,11 @@ use crate::{allocator, trust};
 
 /// How long to wait for the FUSE session to end after an unmount. It ends that soon unless files are still open.
 const TIDY_WITHIN: Duration = Duration::from_millis(100);
+/// The pause between two tries to reach the servers before mounting.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+pub(crate) const PATIENCE_VARIABLE: &str = "SIXFOLD_WAIT_FOR_SERVERS";
+/// The names under which systemd stores the [files that the fd keeper holds](sixfold_fuse::Mounted::kept_files).
+const PARKED: [&str; 2] = ["fuse-device", "fuse-abort"];
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -55,6 +63,21 @@ pub(crate) struct Args {
     // share. No journal entry is about this switch; journal/decisions/permissions.md says how each caller is checked.
     #[arg(long)]
     allow_other: bool,
+    /// Kill the processes that hold on to a lost file lock. Until they let go, every call on the mount fails.
+    // Gains a mount that works again within two seconds of finding a loss. Off because such a process may be an editor
+    // with unsaved work. Turn it on for machines that nobody attends, such as render nodes. See
+    // journal/decisions/lost-lock-is-a-crash.md.
+    #[arg(long)]
+    kill_on_lost_lock: bool,
+    /// Vouch that this virtual machine is never paused, or that its clock goes on meanwhile.
+    // Gains a round trip for each request, in a virtual machine whose servers run elsewhere. Off because a guest whose
+    // clock has stood still would answer from leases that have run out. Turn it on where the hypervisor keeps the clock
+    // running. See journal/decisions/stopped-clocks.md.
+    #[arg(long)]
+    trust_clock: bool,
+    /// For how long to keep trying before mounting, if too few servers answer.
+    #[arg(long, value_name = "SECONDS", env = PATIENCE_VARIABLE, default_value_t = 60)]
+    wait_for_servers: u32,
     /// Its priority, as for `nice`, if it has the right. Programs wait for it, so it should run ahead of them.
     #[arg(long, value_name = "N", default_value_t = MOUNT_NICENESS, allow_negative_numbers = true)]
     #[arg(value_parser = clap::value_parser!(i32).range(-20..20))]
@@ -74,11 +97,17 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     );
     trust::check_mount_point(&args.at)?;
     ask_for_priority(args.nice);
-    let (access, at) = (args.access.load(Role::Client)?, args.at.display());
+    end_parked_connection();
+    let until = Instant::now() + Duration::from_secs(args.wait_for_servers.into());
+    let (access, at) = (keep_trying(until, || args.access.load(Role::Client))?, args.at.display());
     let metrics = args.metrics.listen()?;
     let cache_bytes = args.cache.map(|mebibytes| (mebibytes as usize) << 20);
-    let connection =
-        Connection::open(&access, Options { locking: args.locking, cache_bytes, name: at.to_string() })?;
+    let doubts_clock = !args.trust_clock && is_virtual_machine();
+    let connection = Connection::start(
+        &access,
+        Options { doubts_clock, locking: args.locking, cache_bytes, name: at.to_string() },
+    )?;
+    keep_trying(until, || Ok(connection.reach_volume()?))?;
 
     connection.client().on_idle(allocator::return_free_pages);
 
@@ -92,6 +121,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         no_exec: args.noexec,
         set_id: args.allow_suid,
         devices: args.allow_dev,
+        kill_on_lost_lock: args.kill_on_lost_lock,
     };
     // `fuser` frees a buffer of 16 MiB after its handshake, and then asks for another, zeroed. If the allocator still had
     // the first, it would write those zeroes itself, and all 16 MiB would stay resident.
@@ -100,6 +130,13 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let mounted = mounted.inspect_err(|_| connection.close())?;
     let (meter, client) = (mounted.meter(), connection.client().clone());
     metrics.serve(move || Some(Page::of_mount(&meter.totals(), &client.stats())));
+    for (name, file) in PARKED.into_iter().zip(mounted.kept_files()) {
+        let store = [NotifyState::FdStore, NotifyState::FdName(name), NotifyState::Custom("FDPOLL=0")];
+        if let Err(error) = sd_notify::notify_with_fds(&store, &[file]) {
+            tracing::warn!(%error, "cannot leave the mount's device with systemd");
+        }
+    }
+    _ = sd_notify::notify(&[NotifyState::Ready]);
     let unmounter = mounted.unmounter();
     thread::Builder::new().name("session".into()).spawn(move || end.send(Some(mounted.wait())))?;
     tracing::info!(%at, volume = %access.volume().id(), client = %connection.client().id(), locking = %args.locking, "mounted");
@@ -114,4 +151,48 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     // failed while it was still on its way to a home, and take effect afterwards.
     connection.leave();
     outcome.with_context(|| format!("the mount at {at} did not end cleanly"))
+}
+
+/// After a power cut, a client may start long before its servers.
+fn keep_trying<T>(until: Instant, attempt: impl Fn() -> Result<T>) -> Result<T> {
+    let may_pass = |error: &anyhow::Error| {
+        matches!(error.downcast_ref(), Some(AccessError::Unanswered(_)))
+            || matches!(error.downcast_ref(), Some(OpenError::Root { may_pass: true, .. }))
+    };
+    let mut is_logged = false;
+    loop {
+        match attempt() {
+            Err(error) if may_pass(&error) && Instant::now() < until => {
+                if !std::mem::replace(&mut is_logged, true) {
+                    tracing::warn!("waiting for the servers: {error:#}");
+                }
+                thread::sleep(RETRY_AFTER);
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+/// systemd hands over what the last mount of this service has left with it. That mount's fd keeper may have been killed
+/// too, so its work is done here.
+fn end_parked_connection() {
+    let parked = sd_notify::listen_fds_with_names().into_iter().flatten();
+    let parked = parked.filter(|(_, name)| PARKED.contains(&name.as_str()));
+    // SAFETY: these descriptors were passed to this very process, and nothing else in it takes them.
+    let files = Vec::from_iter(parked.map(|(number, name)| (unsafe { File::from_raw_fd(number) }, name)));
+    match files.iter().find(|(_, name)| name == PARKED[1]) {
+        Some((abort, _)) => sixfold_fuse::fail_calls_in_time(abort),
+        None if !files.is_empty() => sixfold_fuse::fail_calls_in_time(std::io::sink()),
+        None => {}
+    }
+    for (_, name) in &files {
+        _ = sd_notify::notify(&[NotifyState::FdStoreRemove, NotifyState::FdName(name)]);
+    }
+}
+
+/// Only an x86 processor says for sure that it has no hypervisor.
+fn is_virtual_machine() -> bool {
+    let processors = fs::read_to_string("/proc/cpuinfo").unwrap_or_default();
+    let flags = processors.lines().find(|line| line.starts_with("flags"));
+    flags.is_none_or(|flags| flags.split_whitespace().any(|flag| flag == "hypervisor"))
 }

@@ -15,6 +15,7 @@ use sixfold_protocol::{DATA_FRAGMENTS, FORGETFUL_MAX, READ_QUORUM, SET_SIZE, Ser
 
 use crate::access::Inquiry;
 use crate::advice::command;
+use crate::callers::Callers;
 use crate::process;
 use crate::survey::{Absence, Heard, Survey};
 use crate::words::{name_servers, size};
@@ -27,7 +28,10 @@ pub(crate) fn run(args: &Inquiry) -> Result<()> {
     // A server that has just started is silent at first.
     survey.health_within(PATIENCE);
     let health = survey.proven_health(PATIENCE);
-    let report = Report::new(&survey.volume(), health);
+    // Mounts leave their reports with the first set.
+    let first_set = Vec::from_iter(SetId(0).servers().filter(|server| health[server.slot()].is_ok()));
+    let mut report = Report::new(&survey.volume(), health);
+    report.advice.extend(Callers::new(&survey.activity_of(&first_set)).advice_on_lost_locks());
     process::report(&report, args.json)?;
     if let Some(set) =
         report.sets.iter().filter(|set| set.condition != Condition::Healthy).max_by_key(|set| set.condition)

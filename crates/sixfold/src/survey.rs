@@ -100,7 +100,11 @@ impl Survey {
 
     /// What every server is doing, in order.
     pub(crate) fn activity(&self) -> Vec<Heard<Activity>> {
-        self.ask(&self.servers(), &Query::Activity, |answer| match answer {
+        self.activity_of(&self.servers())
+    }
+
+    pub(crate) fn activity_of(&self, servers: &[ServerId]) -> Vec<Heard<Activity>> {
+        self.ask(servers, &Query::Activity, |answer| match answer {
             Answer::Activity(activity) => Some(*activity),
             _ => None,
         })

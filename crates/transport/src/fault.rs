@@ -39,6 +39,11 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// Whether the peer has answered, and would answer the same to another try.
+    pub fn is_refusal(&self) -> bool {
+        !matches!(self, Self::Io(_) | Self::Backlog | Self::Silent | Self::Dead)
+    }
+
     pub(crate) fn closed() -> Self {
         io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed the connection").into()
     }

@@ -93,7 +93,7 @@ pub(crate) struct Links<P: Policy> {
     bulk_links: HashMap<ServerId<P>, LinkId>,
     standbys: Standbys<ServerId<P>>,
     /// Why each server was last lost, until it answers again.
-    faults: HashMap<ServerId<P>, String>,
+    faults: HashMap<ServerId<P>, (String, bool)>,
     readable: VecDeque<LinkId>,
     /// About what the requests of the last batch take in memory.
     batch_bytes: usize,
@@ -343,7 +343,7 @@ impl<P: Policy> Links<P> {
         self.links.values().all(|link| link.pipe.is_flushed())
     }
 
-    pub(crate) fn fault(&self, server: ServerId<P>) -> Option<String> {
+    pub(crate) fn fault(&self, server: ServerId<P>) -> Option<(String, bool)> {
         self.faults.get(&server).cloned()
     }
 
@@ -463,7 +463,11 @@ impl<P: Policy> Links<P> {
                 self.end_bulk_link(server);
                 // A server that is down is called again and again, so only a new cause is logged.
                 let cause = fault.to_string();
-                if self.faults.insert(server, cause.clone()).as_ref() != Some(&cause) {
+                if self
+                    .faults
+                    .insert(server, (cause.clone(), fault.is_refusal()))
+                    .is_none_or(|(last, _)| last != cause)
+                {
                     tracing::warn!(%server, cause, "no connection to server");
                 }
                 self.ended.push(Event::Lost(server));

@@ -1,13 +1,12 @@
 //! A program changes other files under a file lock. None of its changes may land once another machine has that lock.
 
 use std::future::pending;
-use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use fastrand::Rng;
 use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
-use sixfold_fs::{Client, Error, Locking, Open, Program, Rename, Result};
+use sixfold_fs::{Client, Error, Locking, Open, Rename, Result};
 use sixfold_protocol::{InodeId, SET_SIZE, SetId};
 
 use crate::fault::Fault;
@@ -15,13 +14,8 @@ use crate::harness::{Farm, ROOT, SECOND, new};
 use crate::plan::Plan;
 use crate::world::{NodeId, Stop};
 
-/// A program that counts on all of its machine's locks, or on none.
-struct CountsOnLocks(bool);
-
-impl Program for CountsOnLocks {
-    fn counts_on(&self, _: InodeId, _: FileLockOwner) -> bool {
-        self.0
-    }
+fn fenced_if(is_fenced: bool, client: Client) -> Client {
+    if is_fenced { client.fenced() } else { client }
 }
 
 fn lock(client: &Client) -> FileLock {
@@ -51,7 +45,7 @@ impl Holder {
         let dir = farm.create(self.node, ROOT, name, new(Kind::Directory));
         let journal = farm.create(self.node, dir, "journal", new(Kind::File));
         let failure = farm.start(self.node, async move |client| {
-            let client = client.for_program(Arc::new(CountsOnLocks(is_guarded)));
+            let client = fenced_if(is_guarded, client);
             loop {
                 let round = async {
                     client.append(journal, "x".into()).await?;
@@ -171,9 +165,8 @@ fn a_holder_that_has_had_to_reconnect_changes_other_sets_while_its_locks_set_is_
         farm.world.network.break_calls(node, &[0, 1, 2, 3], true);
         [4, 5].into_iter().for_each(|server| farm.world.stop(server, Stop::Crash));
         farm.pass(10 * SECOND);
-        let appended = farm.answer(node, async move |client| {
-            client.for_program(Arc::new(CountsOnLocks(true))).append(journal, "x".into()).await.map(drop)
-        });
+        let appended = farm
+            .answer(node, async move |client| client.fenced().append(journal, "x".into()).await.map(drop));
         assert_eq!(appended, Ok(()), "seed {seed}");
     }
 }
@@ -201,11 +194,7 @@ fn a_holder_that_is_cut_off_from_one_locks_set_cannot_change_a_file_that_it_has_
     farm.pass(5 * SECOND);
     let mut append = |is_guarded| {
         farm.answer(node, async move |client| {
-            client
-                .for_program(Arc::new(CountsOnLocks(is_guarded)))
-                .append(journal, "x".into())
-                .await
-                .map(drop)
+            fenced_if(is_guarded, client).append(journal, "x".into()).await.map(drop)
         })
     };
     assert_eq!((append(true), append(false)), (Err(Error::FileLockLost(locked)), Ok(())));
@@ -223,9 +212,8 @@ fn a_change_that_is_under_way_does_not_land_after_a_failed_unlock_has_cost_the_w
         farm.world.network.block(&cut);
         farm.start(node, async move |client| client.free_file_lock(locked, lock(&client).owner, 0..1).await);
         farm.pass(19 * SECOND / 10);
-        let appended = farm.start(node, async move |client| {
-            client.for_program(Arc::new(CountsOnLocks(true))).append(journal, "x".into()).await
-        });
+        let appended =
+            farm.start(node, async move |client| client.fenced().append(journal, "x".into()).await);
         let size = async move |client: Client| client.stat(journal).await.unwrap().size;
         let found = farm.start(next, async move |client| {
             while client.try_file_lock(locked, lock(&client)).await != Ok(None) {
@@ -237,5 +225,59 @@ fn a_change_that_is_under_way_does_not_land_after_a_failed_unlock_has_cost_the_w
         farm.world.network.unblock(&cut);
         farm.wait(appended, 20 * SECOND).expect("the call ends").ok();
         assert_eq!(farm.answer(next, size), found, "seed {seed}: a change has landed under the next holder");
+    }
+}
+
+#[test]
+fn no_change_lands_under_the_next_holder_after_the_holders_clocks_stood_still() {
+    for seed in 0..30 {
+        let (mut scene, mut rng) = (Farm::slower(seed), Rng::with_seed(seed).fork());
+        let (holder, next) = (Holder::new(&mut scene, seed), scene.idle_mount());
+        scene.client(holder.node).doubt_clock();
+        scene.pass(8 * SECOND);
+        let Changes { dir, journal, failure } = holder.keep_changing(&mut scene, "guarded", true);
+        scene.pass(Duration::from_micros(rng.u64(..40_000)));
+        scene.world.pause(holder.node);
+        scene.pass([12, 50][seed as usize % 2] * SECOND);
+        let locked = holder.locked;
+        let found = scene.answer(next, async move |client| {
+            assert_eq!(client.try_file_lock(locked, lock(&client)).await, Ok(None));
+            look(&client, dir, journal).await
+        });
+        scene.world.thaw(holder.node);
+        scene.pass(20 * SECOND);
+        assert_eq!(
+            scene.answer(next, async move |client| look(&client, dir, journal).await),
+            found,
+            "seed {seed}"
+        );
+        assert!(failure.try_recv().is_ok(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_holder_goes_on_after_a_long_cut_and_a_failed_unlock_if_nobody_has_asked_for_its_lock() {
+    for seed in 0..6 {
+        let mut scene = Farm::slower(seed);
+        let (holder, next) = (Holder::new(&mut scene, seed), scene.idle_mount());
+        let Holder { node, locked, .. } = holder;
+        let cut = Vec::from_iter((0..SET_SIZE).flat_map(|server| [(node, server), (server, node)]));
+        scene.world.network.block(&cut);
+        let unlock =
+            async move |client: Client| client.free_file_lock(locked, lock(&client).owner, 0..1).await;
+        assert!(scene.answer(node, unlock).is_err());
+        scene.pass(60 * SECOND);
+        scene.world.network.unblock(&cut);
+        scene.pass(10 * SECOND);
+
+        let Changes { failure, .. } = holder.keep_changing(&mut scene, "guarded", true);
+        scene.pass(20 * SECOND);
+        assert_eq!(failure.try_recv().ok(), None, "seed {seed}");
+        let are_free = [0..1, 1..2].map(|bytes| {
+            scene.answer(next, async move |client| {
+                client.try_file_lock(locked, FileLock { bytes, ..lock(&client) }).await == Ok(None)
+            })
+        });
+        assert_eq!(are_free, [true, false], "seed {seed}");
     }
 }

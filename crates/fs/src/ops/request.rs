@@ -41,7 +41,7 @@ pub struct Request {
     pub verdicts: Vec<(OpId, bool)>,
     /// The client can pause a directory, and so would rather hear [`Conflict::Busy`] than have a `stat` wait again and again.
     pub may_pause: bool,
-    /// It is a change that its [program](crate::Program) must not make once it has lost a lock on any other file.
+    /// It is a change that a [fenced](crate::Client::fenced) client must not make once it has lost a lock on any other file.
     #[serde(skip)]
     pub(crate) is_guarded: bool,
     /// For a read, the intents that it must wait for.

@@ -16,7 +16,7 @@ const STORE: u32 = 4;
 
 /// Offers the page cache a file's last byte, from an address that cannot be read. The kernel takes the size
 /// from that, and then fails with `EFAULT`. A real byte could overwrite a program's store to a mapped page.
-pub(super) fn raise(channel: RawFd, node: INodeNo, size: u64) -> io::Result<()> {
+pub(crate) fn raise(channel: RawFd, node: INodeNo, size: u64) -> io::Result<()> {
     let Some(last) = size.checked_sub(1) else { return Ok(()) };
     send(channel, STORE, node, &[&last.to_ne_bytes(), &1_u32.to_ne_bytes(), &[0; 4]], 1)
 }
@@ -26,7 +26,7 @@ pub(super) fn void_replies(channel: RawFd, node: INodeNo) -> io::Result<()> {
     drop_pages(channel, node, u64::MAX..u64::MAX)
 }
 
-pub(super) fn drop_pages(channel: RawFd, node: INodeNo, bytes: Range<u64>) -> io::Result<()> {
+pub(crate) fn drop_pages(channel: RawFd, node: INodeNo, bytes: Range<u64>) -> io::Result<()> {
     // A length of zero means all the rest.
     let length = i64::try_from(bytes.end).map_or(0, |end| end - bytes.start as i64);
     send(channel, INVALIDATE_NODE, node, &[&bytes.start.to_ne_bytes(), &length.to_ne_bytes()], 0)

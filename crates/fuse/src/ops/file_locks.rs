@@ -26,8 +26,8 @@ use super::lock_shares::LockShares;
 use super::write_back::may_pass;
 use super::{Place, shared_memory};
 use crate::failure::{Failure, Result};
+use crate::lost_locks::{LockList, LockedFile};
 use crate::mount::Mount;
-use crate::programs::{Process, Uptime};
 
 pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
@@ -39,6 +39,7 @@ pub(super) const CLAIMED_BYTES: Range<u64> = u64::MAX - 1..u64::MAX;
 pub(crate) struct FileLocks {
     client: Client,
     mount: Arc<Mount>,
+    list: Arc<LockList>,
     local: Mutex<Local>,
 }
 
@@ -100,8 +101,8 @@ pub(crate) struct SetLock {
 }
 
 impl FileLocks {
-    pub(crate) fn new(mount: Arc<Mount>) -> Self {
-        Self { client: mount.client.clone(), mount, local: Mutex::default() }
+    pub(crate) fn new(mount: Arc<Mount>, list: Arc<LockList>) -> Self {
+        Self { client: mount.client.clone(), mount, list, local: Mutex::default() }
     }
 
     pub(crate) fn interrupt(&self, request: RequestId) {
@@ -149,72 +150,31 @@ impl FileLocks {
         }
     }
 
-    pub(crate) async fn flush(
-        self: Arc<Self>,
-        (inode, handle): (InodeId, FileHandle),
-        process: FileLockOwner,
-        closer: Process,
-    ) -> Result<()> {
-        let mut kept = self.local.lock().owners_through(inode, handle);
-        kept.retain(|&owner| owner != process && self.client.holds_file_lock(inode, owner));
-        if !kept.is_empty() {
-            let commit = |files| self.commit_stores_in(files);
-            self.mount.lockers.follow_close((inode, kept), closer, &self.mount, commit).await;
-        }
+    /// The locks that are lost, and have not been let go.
+    pub(crate) fn lost(&self) -> Vec<LockedFile> {
+        let (lost, local) = (self.client.lost_file_locks(), self.local.lock());
+        lost.into_iter().filter_map(|holder| local.shares.get(holder)).collect()
+    }
+
+    /// Whether one of them was taken through this open file.
+    pub(crate) fn has_lost(&self, inode: InodeId, handle: FileHandle) -> bool {
+        let owners = self.local.lock().owners_through(inode, handle);
+        owners.into_iter().any(|owner| self.client.has_lost_file_lock(inode, owner))
+    }
+
+    pub(crate) async fn flush(self: Arc<Self>, inode: InodeId, process: FileLockOwner) -> Result<()> {
         if self.may_guard_stores(inode, process) {
             self.commit_stores().await;
         }
         let owners = self.local.lock().extract(inode, |owner, _| *owner == process);
-        self.free_all(inode, owners).await?;
-        self.report_refused_stores(handle, closer).await
-    }
-
-    pub(crate) async fn fsync(
-        self: Arc<Self>,
-        (_, handle): (InodeId, FileHandle),
-        caller: Process,
-    ) -> Result<()> {
-        self.report_refused_stores(handle, caller).await
-    }
-
-    /// A process that has started since the refusal has lost nothing. A read of its start time can wait for its `execve`,
-    /// and so for this very `close`.
-    async fn report_refused_stores(&self, handle: FileHandle, caller: Process) -> Result<()> {
-        let Some(refused_at) = self.mount.handles.take_report(handle, caller) else { return Ok(()) };
-        // An `execve` ignores the answer.
-        if caller.is_starting() {
-            return Ok(());
-        }
-        let started_at =
-            self.mount.read_memory(move || Uptime::at_start_of(caller.lasting().id)).await.flatten();
-        let is_newer = started_at.zip(refused_at).is_some_and(|(started, refused)| started > refused);
-        if is_newer { Ok(()) } else { Err(Errno::EIO.into()) }
+        self.free_all(inode, owners).await
     }
 
     /// Closes an open file or directory, and frees the locks that were taken through it.
     ///
     /// A release takes one of the kernel's limited background requests, as a write-back does, so it must not wait for one.
-    /// This is not `async` itself, so that the close is on record before the program's next change is read.
-    pub(crate) fn release(
-        self: Arc<Self>,
-        inode: InodeId,
-        handle: FileHandle,
-    ) -> impl Future<Output = Result<()>> {
-        let local = self.local.lock();
-        let owners = local.owners_through(inode, handle);
-        for owner in owners.iter().filter(|owner| local.owners[&inode][owner].len() == 1) {
-            self.mount.lockers.note_closed(inode, *owner);
-        }
-        drop(local);
-        self.close_after_stores(inode, handle, owners)
-    }
-
-    async fn close_after_stores(
-        self: Arc<Self>,
-        inode: InodeId,
-        handle: FileHandle,
-        owners: Vec<FileLockOwner>,
-    ) -> Result<()> {
+    pub(crate) async fn release(self: Arc<Self>, inode: InodeId, handle: FileHandle) -> Result<()> {
+        let owners = self.local.lock().owners_through(inode, handle);
         if !owners.iter().any(|&owner| self.may_guard_stores(inode, owner))
             || self.mount.pages.writably_mapped().is_empty()
         {
@@ -264,7 +224,15 @@ impl FileLocks {
             self.commit_stores().await;
         }
         if kind == LockType::Unlock {
-            return self.free(inode, owner, bytes).await;
+            return match self.free(inode, owner, bytes).await {
+                Ok(Unlocked::AfterLoss) => Err(Errno::EIO.into()),
+                // Only the last unlock reports a loss. After an earlier error, SQLite would keep the rest of its locks.
+                Err(failure) if failure.is_lost_lock() => Ok(()),
+                freed => freed.map(drop),
+            };
+        }
+        if !self.client.are_file_locks_sure() {
+            self.client.confirm_read().await?;
         }
         let has_room = self.local.lock().shares.has_room_for((inode, owner), user);
         if !has_room || self.is_sqlite_index(handle, &bytes) && !self.claim(inode, handle).await? {
@@ -272,10 +240,6 @@ impl FileLocks {
         }
         let is_first = !self.client.holds_file_lock(inode, owner);
         self.take(&request, interrupt).await?;
-        self.mount.lockers.record((inode, owner), request.node);
-        if kind == LockType::Write {
-            self.mount.journals.note_lock(inode, owner, &bytes);
-        }
         let prepared = self.prepare_use(&request).await;
         // Any other owner would lose locks that it counts on. It keeps this one too, until its next unlock or close.
         if prepared.is_err() && is_first {
@@ -412,29 +376,43 @@ impl FileLocks {
 
     /// Takes a lock, and waits for it if there is an `interrupt` to end the wait.
     async fn take(&self, request: &SetLock, interrupt: Option<oneshot::Receiver<()>>) -> Result<()> {
-        let SetLock { inode, handle, owner, kind, pid, user, wait, .. } = *request;
+        let SetLock { inode, handle, owner, kind, pid, wait, .. } = *request;
         let bytes = request.bytes.clone();
         let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid, serial: 0 };
         let _waiting = wait.map(|_| self.mount.meter.note_wait(inode, pid));
-        let note_owner = || {
-            self.local.lock().note(inode, owner, handle);
-            self.local.lock().shares.add((inode, owner), user);
-            self.mount.lockers.add(inode, owner, Process { id: pid, user }, handle);
-        };
         // From here on, a late release of the owner's earlier file leaves its locks alone.
-        note_owner();
+        self.note_owner(request)?;
         // This always runs to its end. If it were dropped halfway, it might take a lock that nobody frees.
         let result = self.acquire(inode, handle, lock, interrupt).await;
         // The owner is noted again, because another thread's close may have removed the owner meanwhile.
-        note_owner();
+        let noted = self.note_owner(request);
+        if noted.is_err() {
+            self.free(inode, owner, WHOLE_FILE).await?;
+        }
         self.return_share_if_unused(inode, owner);
-        result
+        result.and(noted)
+    }
+
+    /// Fails if the next mount could not be told of the owner's lock.
+    fn note_owner(&self, &SetLock { inode, node, handle, owner, pid, user, .. }: &SetLock) -> Result<()> {
+        let opening = self.mount.handles.opening(handle);
+        let file = LockedFile { inode, node, user, taker: pid, is_flock: owner.flock, opening };
+        if self.local.lock().shares.get((inode, owner)).is_none()
+            && let Err(cause) = self.list.add(owner, file)
+        {
+            tracing::error!("refused a file lock on {:?}: {cause}", self.mount.handles.path(inode));
+            return Err(Errno::ENOLCK.into());
+        }
+        let local = &mut *self.local.lock();
+        local.note(inode, owner, handle);
+        local.shares.add((inode, owner), file);
+        Ok(())
     }
 
     fn return_share_if_unused(&self, inode: InodeId, owner: FileLockOwner) {
         if !self.client.holds_file_lock(inode, owner) {
             self.local.lock().shares.remove((inode, owner));
-            self.mount.lockers.remove(inode, owner);
+            self.list.remove((inode, owner));
         }
     }
 
@@ -484,18 +462,17 @@ impl FileLocks {
         join_all(owners.into_iter().map(|owner| self.free(inode, owner, WHOLE_FILE)))
             .await
             .into_iter()
-            .collect()
+            .try_for_each(|freed| freed.map(drop))
     }
 
-    async fn free(&self, inode: InodeId, owner: FileLockOwner, bytes: Range<u64>) -> Result<()> {
-        let journal = self.mount.journals.note_unlock(inode, owner, bytes.clone());
-        let ((), result) = join(journal, self.client.free_file_lock(inode, owner, bytes)).await;
+    async fn free(&self, inode: InodeId, owner: FileLockOwner, bytes: Range<u64>) -> Result<Unlocked> {
+        let result = self.client.free_file_lock(inode, owner, bytes).await;
         self.return_share_if_unused(inode, owner);
         // The client stops fencing the file once a lost lock is unlocked, but the kernel may still have mapped
         // pages that were changed under that lock.
         if !matches!(result, Ok(Unlocked::Cleanly) | Err(Error::TooManyFileLocks)) {
             self.mount.handles.refuse_write_back(inode, owner == self.owner(WHOLE_MOUNT, false));
         }
-        Ok(result.map(drop)?)
+        Ok(result?)
     }
 }

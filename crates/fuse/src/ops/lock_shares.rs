@@ -5,6 +5,8 @@ use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::message::HeldAdvisoryLocks;
 
+use crate::lost_locks::LockedFile;
+
 /// The other half of a client's list is kept for unlocks.
 const HOLDERS_MAX: usize = HeldAdvisoryLocks::MAX / 2;
 
@@ -14,28 +16,32 @@ pub(super) type Holder = (InodeId, FileLockOwner);
 /// Those that hold a lock, or are asking for one.
 #[derive(Default)]
 pub(super) struct LockShares {
-    users: HashMap<Holder, u32>,
+    holders: HashMap<Holder, LockedFile>,
     counts: HashMap<u32, usize>,
 }
 
 impl LockShares {
     /// Anybody but root must leave as much room free as it uses itself.
     pub(super) fn has_room_for(&self, holder: Holder, user: u32) -> bool {
-        let free = HOLDERS_MAX.saturating_sub(self.users.len());
+        let free = HOLDERS_MAX.saturating_sub(self.holders.len());
         user == 0
-            || self.users.contains_key(&holder)
+            || self.holders.contains_key(&holder)
             || self.counts.get(&user).is_none_or(|&used| used < free)
     }
 
-    pub(super) fn add(&mut self, holder: Holder, user: u32) {
-        self.users.entry(holder).or_insert_with(|| {
-            *self.counts.entry(user).or_default() += 1;
-            user
+    pub(super) fn get(&self, holder: Holder) -> Option<LockedFile> {
+        self.holders.get(&holder).copied()
+    }
+
+    pub(super) fn add(&mut self, holder: Holder, file: LockedFile) {
+        self.holders.entry(holder).or_insert_with(|| {
+            *self.counts.entry(file.user).or_default() += 1;
+            file
         });
     }
 
     pub(super) fn remove(&mut self, holder: Holder) {
-        let Some(user) = self.users.remove(&holder) else { return };
+        let Some(LockedFile { user, .. }) = self.holders.remove(&holder) else { return };
         if let Some(count @ 2..) = self.counts.remove(&user) {
             self.counts.insert(user, count - 1);
         }
@@ -53,8 +59,16 @@ mod tests {
     }
 
     fn take_all(shares: &mut LockShares, user: u32) -> usize {
+        let file = LockedFile {
+            inode: InodeId::ROOT,
+            node: fuser::INodeNo::ROOT,
+            user,
+            taker: 0,
+            is_flock: true,
+            opening: Default::default(),
+        };
         let take =
-            |&holder: &Holder| shares.has_room_for(holder, user).then(|| shares.add(holder, user)).is_some();
+            |&holder: &Holder| shares.has_room_for(holder, user).then(|| shares.add(holder, file)).is_some();
         (0..HOLDERS_MAX as u64).map(|token| holder(user, token)).take_while(take).count()
     }
 

@@ -39,7 +39,7 @@ impl Mount {
             }
             self.tree.open_directory(node, caller.thread)?;
             let following = self.follow_open(inode, node, flags);
-            return Ok((self.handles.open(inode, flags, caller.into(), following), FopenFlags::empty()));
+            return Ok((self.handles.open(inode, caller.thread, following), FopenFlags::empty()));
         }
         // This keeps the file while the checks take their time. After `ESTALE`, the kernel looks the name up again.
         let _open = self.client.open_found(inode, self.tree.age_of_lookup(caller.thread, node)).await?;
@@ -49,7 +49,7 @@ impl Mount {
         self.catch_up_size(inode, node).await?;
         self.pages.note_open(node, flags);
         self.wait_for_copier(node).await;
-        Ok((self.handles.open(inode, flags, caller.into(), following), kernel::OPEN_FLAGS))
+        Ok((self.handles.open(inode, caller.thread, following), kernel::OPEN_FLAGS))
     }
 
     /// Checks that the caller may open the inode. Later reads and writes rest on this check.
@@ -77,7 +77,7 @@ impl Mount {
         _ = self.read_for_references(inode, attr.ino).await;
         self.pages.note_open(attr.ino, flags);
         self.wait_for_copier(attr.ino).await;
-        (attr, self.handles.open(inode, flags, caller.into(), following))
+        (attr, self.handles.open(inode, caller.thread, following))
     }
 }
 

@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, PollEvents};
-use sixfold_fs::{Capacity, Error};
+use sixfold_fs::Capacity;
 use sixfold_protocol::{IO_BYTES_MAX, InodeId};
 
 use super::Position;
 use crate::failure::Result;
 use crate::mount::Mount;
-use crate::programs::{ReadOrigin, Reading};
 
 impl Mount {
     /// Reads into a thread's buffer.
@@ -18,27 +17,14 @@ impl Mount {
         self: Arc<Self>,
         from: Position,
         length: u32,
-        reader: ReadOrigin,
+        (handle, thread): (FileHandle, u32),
     ) -> Result<Bytes> {
-        let ReadOrigin { handle, thread, .. } = reader;
         let data = self.fetch_for(from, length, (handle, thread)).await?;
-        self.confirm_read(from.inode, reader).await?;
         self.pages.drop_if_unlike(from.inode, from.offset, &data).await;
         for mapped in self.mapped_reads(from, &data, thread).await {
             self.write_backs.commit_read(mapped).await?;
         }
         Ok(data)
-    }
-
-    /// SQLite takes `EIO` from a read for a corrupt database, which some programs then delete. So a lost lock gives `ENOLCK`.
-    async fn confirm_read(&self, inode: InodeId, reader: ReadOrigin) -> Result<()> {
-        match self.client.confirm_read(&Reading(&self.lockers, reader), inode).await {
-            Err(cause @ Error::FileLockLost(_)) => {
-                tracing::error!("read of {:?} failed: {cause}", self.handles.path(inode));
-                Err(Errno::ENOLCK.into())
-            }
-            result => Ok(result?),
-        }
     }
 
     /// Like `fetch`, but gives no bytes that `io_uring` might join to older ones.

@@ -29,9 +29,6 @@ impl Mount {
         let group = self.kernels_group(node);
         // This is how `chown(-1, -1)` comes. The kernel sends the same before a write that must drop the bits too.
         changes.drop_set_id |= changes == SetAttrs::default() && !inode.is_directory();
-        if changes.size.is_some() {
-            self.journals.guard(inode, || self.tree.database_name(node)).await?;
-        }
         let change = async {
             if let Some(group) =
                 group.filter(|_| caller.uid != 0 && changes.mode.is_some_and(|it| it & SET_GROUP_ID == 0))

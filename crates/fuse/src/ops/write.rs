@@ -50,7 +50,6 @@ impl Mount {
         let (&Piece { to, drop_set_id, .. }, began) = (piece, Instant::now());
         let mut call = self.call_of(piece, series, turn.call.take()).await;
         turn.is_append = call.landing != Landing::AtOffset;
-        self.journals.guard(to.inode, || self.tree.database_name(to.node)).await?;
         while let Some(data) = self.next_part(&mut call, piece, series).await {
             let (length, offset) = (data.len() as u64, Some(call.committed));
             match self.commit_write(call.landing, to.inode, Write { offset, data, drop_set_id }, caller).await

@@ -16,7 +16,6 @@ use tokio::sync::Semaphore;
 use super::Position;
 use crate::handles::Handles;
 use crate::meter::Meter;
-use crate::programs::{Lockers, ancestors};
 use crate::quirks::{MappedRead, Pages};
 
 /// The kernel sends all of a mapping's pages at once, and this many write-backs are committed at a time.
@@ -26,7 +25,6 @@ pub(crate) struct WriteBacks {
     client: Client,
     pages: Arc<Pages>,
     handles: Arc<Handles>,
-    lockers: Lockers,
     meter: Meter,
     /// The kernel may send a mapping's pages one by one, so the time for retries is counted by the outage.
     outages: Mutex<HashMap<SetId, Outage>>,
@@ -40,22 +38,8 @@ struct Outage {
 }
 
 impl WriteBacks {
-    pub(crate) fn new(
-        client: Client,
-        pages: Arc<Pages>,
-        handles: Arc<Handles>,
-        lockers: Lockers,
-        meter: Meter,
-    ) -> Self {
-        Self {
-            client,
-            pages,
-            handles,
-            lockers,
-            meter,
-            outages: Mutex::default(),
-            turns: Semaphore::new(AT_ONCE_MAX),
-        }
+    pub(crate) fn new(client: Client, pages: Arc<Pages>, handles: Arc<Handles>, meter: Meter) -> Self {
+        Self { client, pages, handles, meter, outages: Mutex::default(), turns: Semaphore::new(AT_ONCE_MAX) }
     }
 
     /// Commits the stores in pages that were mapped through `handle`, and returns whether there were any.
@@ -66,9 +50,7 @@ impl WriteBacks {
         for (stored, start) in stored.chunks(PATCH_BYTES_MAX).zip((0..).step_by(PATCH_BYTES_MAX)) {
             let (offset, piece) = (to.offset + start as u64, data.slice(start..start + stored.len()));
             if let Some(patch) = Patch::new(offset, &piece, stored) {
-                let persisted =
-                    self.persist(to.inode, patch, || self.handles.may_write_back(handle, began)).await;
-                persisted.inspect_err(|error| self.note_refusal(to.inode, error))?;
+                self.persist(to.inode, patch, || self.handles.may_write_back(handle, began)).await?;
             }
             self.pages.note_committed(to.node, offset, &piece);
         }
@@ -93,10 +75,9 @@ impl WriteBacks {
     /// servers that are away.
     async fn persist(&self, inode: InodeId, patch: Patch, is_allowed: impl Fn() -> bool) -> Result<()> {
         let set = inode.set();
-        let client = self.lockers.guard_stores(self.client.clone(), inode);
         // The pages may have been changed under a file lock that has since been lost.
         while is_allowed() {
-            match client.patch(inode, patch.clone()).await {
+            match self.client.patch(inode, patch.clone()).await {
                 Ok(()) => {
                     self.outages.lock().remove(&set);
                     self.meter.note(|usage| usage.written_bytes += patch.data.len() as u64);
@@ -109,16 +90,6 @@ impl WriteBacks {
             }
         }
         Err(Error::FileLockLost(inode))
-    }
-
-    /// A process that is alone with its open file hears of the failure from the kernel, and must not get a second error later.
-    /// An opener is taken to be alone unless a descendant has a lock on the file in question, or the lost lock is not its own.
-    fn note_refusal(&self, inode: InodeId, error: &Error) {
-        let locked = if let Error::FileLockLost(locked) = *error { locked } else { inode };
-        let takers = self.lockers.takers(locked);
-        let parents = Vec::from_iter(takers.iter().flat_map(|taker| ancestors(*taker)));
-        let is_alone = |opener| !parents.contains(&opener) && (locked == inode || takers.contains(&opener));
-        self.handles.note_refused_stores(inode, is_alone);
     }
 
     /// Notes a failure.

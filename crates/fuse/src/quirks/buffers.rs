@@ -6,7 +6,7 @@
 //!
 //! All of this reads `/proc`, which may wait for the mount, so no task may call it.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
@@ -76,13 +76,6 @@ impl BufferOwner {
         let ours = found.into_iter().filter(|mapping| mapping.takes_stores && mapping.device == self.device);
         Some(ours.map(|mapping| (mapping.file, mapping.span)).collect())
     }
-}
-
-/// The numbers of the files on a device that a thread has mapped in any way, unless its mappings are hidden.
-pub(crate) fn files_mapped_by(thread: u32, device: Device) -> Option<Vec<INodeNo>> {
-    let maps = fs::read(format!("/proc/{thread}/maps")).ok()?;
-    let maps = String::from_utf8_lossy(&maps);
-    Some(maps.lines().filter_map(Mapping::parse).filter(|it| it.device == device).map(|it| it.file).collect())
 }
 
 impl Span {

@@ -33,6 +33,10 @@ impl Sessions {
     }
 
     pub(crate) fn send_about(&mut self, inode: InodeId, slot: usize, request: InodeRequest) {
+        // A change that was under way during a stop must find its permit expired before it gets a new lock.
+        if self.stopped_clock.needs_checks() && matches!(request, InodeRequest::Lock { .. }) {
+            self.ping(inode.set().server(slot), self.running.end);
+        }
         self.send(inode.set().server(slot), Request::Inode(inode, request));
     }
 

@@ -240,8 +240,9 @@ forms! {
     }
     struct Usage for activity::Usage {
         0 span: Duration, 1 latency: Histogram, 2 failures: u64, 3 read_bytes: u64, 4 written_bytes: u64,
-        5 files: Vec<FileUsage>, 6 waits: Vec<FileLockWait>,
+        5 files: Vec<FileUsage>, 6 waits: Vec<FileLockWait>, 7 lost_locks: Vec<LostLock>,
     }
+    struct LostLock for activity::LostLock { 0 inode: InodeId, 1 path: String, 2 pid: u32, 3 command: String }
     struct FileUsage for activity::FileUsage { 0 inode: InodeId, 1 path: String, 2 requests: u64, 3 time: Duration }
     struct FileLockWait for activity::FileLockWait { 0 inode: InodeId, 1 pid: u32, 2 time: Duration }
     struct Claim for activity::Claim { 0 client: ClientId, 1 mode: Mode, 2 held: bool, 3 time: Duration }

@@ -1,9 +1,11 @@
 //! A mount ends when it is stopped or killed, whatever it is doing, and takes no other mount with it.
 
 use std::fs::{self, DirEntry, File};
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, IoSliceMut, Write};
+use std::mem::MaybeUninit;
 use std::num::NonZero;
 use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixDatagram;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::thread::{self, JoinHandle};
@@ -12,19 +14,17 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Advice, fadvise};
 use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open};
-use sixfold_protocol::SET_SIZE;
+use sixfold_protocol::access::Role;
 use sixfold_protocol::timing::FORWARD_OVER_AFTER;
+use sixfold_protocol::{SET_SIZE, ServerId};
 
 use crate::posix::may_switch_user;
-use crate::support::{Cluster, Node, PROGRAM, eventually, noise};
+use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, noise};
 
 fn mount_again(cluster: &Cluster, at: &Path) -> Child {
-    let mut command = Command::new(PROGRAM);
-    command.args(["mount", "--volume"]).arg(cluster.volume_file()).arg(at);
-    let mut process = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
-    BufReader::new(process.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
-    process
+    start_mount(&mut mount_command(cluster, at))
 }
 
 fn stop(cluster: &Cluster, mount: usize) {
@@ -167,19 +167,121 @@ fn a_mount_that_is_killed_with_its_fd_keeper_waits_for_no_read_that_it_never_saw
 }
 
 /// The servers are paused, so the write is sent, unanswered, and able to land.
+///
+/// The socket stands in for systemd's store: the descriptors that were sent to it stay open until it is closed.
 #[test]
-#[ignore = "known issue: killed-keeper"]
-fn a_call_on_a_mount_that_is_killed_with_its_fd_keeper_fails_only_once_it_can_no_longer_take_effect() {
-    let cluster = Cluster::up("--sets 1");
-    let mount = cluster.pid(Node::Client(0)).unwrap();
-    let [keeper] = children(mount)[..] else { panic!("the mount has no child but its fd keeper") };
-    let mut log = File::create(cluster.path(0, "log")).unwrap();
+fn a_call_on_a_mount_that_is_killed_with_its_fd_keeper_waits_while_systemd_has_the_device() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let (at, socket) = (cluster.dir.join("service"), cluster.dir.join("notify"));
+    let store = UnixDatagram::bind(&socket).unwrap();
+    let mut mount = start_mount(mount_command(&cluster, &at).env("NOTIFY_SOCKET", &socket));
+    let mut parked = Vec::new();
+    for name in ["FDNAME=fuse-device", "FDNAME=fuse-abort"] {
+        let (mut text, mut space) = ([0; 100], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
+        let mut files = RecvAncillaryBuffer::new(&mut space);
+        recvmsg(&store, &mut [IoSliceMut::new(&mut text)], &mut files, RecvFlags::CMSG_CLOEXEC).unwrap();
+        let Some(RecvAncillaryMessage::ScmRights(files)) = files.drain().next() else { break };
+        assert!(["FDSTORE=1", name].iter().all(|line| String::from_utf8_lossy(&text).contains(line)));
+        parked.extend(files);
+    }
+    // systemd starts the service again at once, and passes it the store. This process can start nothing
+    // while it has a file of the dead mount, so the successor is made ready now.
+    let (mut restart, names) = (Command::new("sh"), ["fuse-device", "fuse-abort"][..parked.len()].join(":"));
+    restart.env("LISTEN_FDS", parked.len().to_string()).env("LISTEN_FDNAMES", names).stdin(parked.remove(0));
+    restart.stderr(parked.pop().map_or(Stdio::null(), Stdio::from)).stdout(Stdio::null());
+    restart.args([
+        "-c",
+        r#"exec 3<&0 4>&2 </dev/null 2>/dev/null; kill -STOP $$; LISTEN_PID=$$ exec "$0" "$@""#,
+        PROGRAM,
+    ]);
+    let mut successor = restart.args(mount_command(&cluster, &at).get_args()).spawn().unwrap();
+    drop(restart);
+    let [keeper] = children(Pid::from_child(&mount))[..] else {
+        panic!("the mount has no child but its fd keeper")
+    };
+    let mut log = File::create(at.join("log")).unwrap();
     signal_servers(&cluster, Signal::STOP);
     let writer = thread::spawn(move || log.write_all(b"line").map_err(|_| Instant::now()));
     thread::sleep(Duration::from_millis(200));
     let killed_at = Instant::now();
-    _ = [keeper, mount].map(|it| kill_process(it, Signal::KILL));
+    _ = [keeper, Pid::from_child(&mount)].map(|it| kill_process(it, Signal::KILL));
+    mount.wait().unwrap();
+
+    kill_process(Pid::from_child(&successor), Signal::CONT).unwrap();
     let failed_at = writer.join().unwrap().unwrap_err();
     signal_servers(&cluster, Signal::CONT);
+    eventually("the next mount works", || at.join("log").exists());
+    stop_mount(&mut successor);
     assert!(failed_at - killed_at >= FORWARD_OVER_AFTER, "a write has failed while it could still land");
+}
+
+fn mount_command(cluster: &Cluster, at: &Path) -> Command {
+    fs::create_dir_all(at).unwrap();
+    let mut command = Command::new(PROGRAM);
+    command.args(["mount", "--volume"]).arg(cluster.volume_file()).arg(at);
+    command
+}
+
+/// Returns once the mount works.
+fn start_mount(command: &mut Command) -> Child {
+    let mut mount = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    assert_ne!(BufReader::new(mount.stdout.take().unwrap()).read_line(&mut String::new()).unwrap(), 0);
+    mount
+}
+
+fn stop_mount(mount: &mut Child) {
+    kill_process(Pid::from_child(mount), Signal::TERM).unwrap();
+    assert!(mount.wait().unwrap().success());
+}
+
+#[test]
+fn a_mount_that_starts_before_its_servers_waits_for_them() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    fs::write(cluster.path(0, "file"), "saved").unwrap();
+    cluster.kill((0..6).map(Node::Server));
+    let places = ["by-file", "by-name"].map(|name| cluster.dir.join(name));
+    let mut commands = places.each_ref().map(|at| mount_command(&cluster, at));
+    let address = cluster.access(Role::Client).volume().address(ServerId(0)).unwrap().to_owned();
+    commands[1] = Command::new(PROGRAM);
+    commands[1]
+        .args(["mount", "--server", &address, "--credential"])
+        .arg(cluster.credential("client"))
+        .arg(&places[1]);
+    Ran::new(mount_command(&cluster, &places[0]).arg("--wait-for-servers=0")).failed_with(&["top directory"]);
+
+    let mounts = commands.map(|mut command| thread::spawn(move || start_mount(&mut command)));
+    thread::sleep(Duration::from_secs(12));
+    cluster.dev("start --servers").succeeded();
+    for (mount, at) in mounts.into_iter().zip(places) {
+        let (mut mount, found) = (mount.join().unwrap(), fs::read(at.join("file")));
+        stop_mount(&mut mount);
+        assert_eq!(found.unwrap(), b"saved");
+    }
+}
+
+/// A time namespace gives the mount a clock that its servers do not share.
+#[test]
+fn a_virtual_machine_asks_for_the_time_at_each_call_unless_its_clock_can_be_trusted() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let is_guest =
+        !cfg!(target_arch = "x86_64") || fs::read_to_string("/proc/cpuinfo").unwrap().contains("hypervisor");
+    let cases = [("0", None, false), ("1000", None, is_guest), ("1000", Some("--trust-clock"), false)];
+    for (offset, flag, must_ask) in cases {
+        let (at, mut command) = (cluster.dir.join("guest"), Command::new("unshare"));
+        command.args(["--time", "--boottime", offset, PROGRAM]).args(mount_command(&cluster, &at).get_args());
+        let mut mount = start_mount(command.arg("--locking=eager").args(flag));
+        let mut file = File::create(at.join("file")).unwrap();
+        file.write_all(b"saved").unwrap();
+        (0..SET_SIZE).for_each(|server| cluster.pause(Node::Server(server)));
+        let stat = thread::spawn(move || (file.metadata().unwrap().len(), Instant::now()));
+        thread::sleep(Duration::from_secs(2));
+        let resumed_at = Instant::now();
+        signal_servers(&cluster, Signal::CONT);
+        let (size, answered_at) = stat.join().unwrap();
+        stop_mount(&mut mount);
+        assert_eq!((size, answered_at > resumed_at), (5, must_ask), "{offset} {flag:?}");
+    }
 }

@@ -6,7 +6,7 @@ use crate::support::{Cluster, Node, PROGRAM, Ran, unshare};
 const SCRIPT: &str = r#"
     mkdir -p at more/etc more/bin more/sbin more/log
     echo "$PWD/volume.toml $PWD/at sixfold noauto,cache=32,$OPTIONS" >more/etc/fstab
-    install "$HELPER" more/sbin/mount.sixfold
+    ln -s "$PROGRAM" more/sbin/mount.sixfold
     ln -s "$PROGRAM" more/bin/sixfold
     mount -t overlay overlay -o lowerdir=more/etc:/etc /etc
     mount -t overlay overlay -o lowerdir=more/sbin:/usr/sbin /usr/sbin
@@ -28,8 +28,7 @@ fn run_on(cluster: &Cluster, options: &str, steps: &str) -> String {
         .current_dir(&cluster.dir)
         .env("PROGRAM", PROGRAM)
         .env("OPTIONS", options);
-    Ran::new(bash.env("HELPER", concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/mount.sixfold")))
-        .succeeded()
+    Ran::new(&mut bash).succeeded()
 }
 
 #[test]

@@ -411,58 +411,38 @@ fn a_mount_that_has_lost_a_lock_cannot_change_the_file_until_it_unlocks() {
 }
 
 #[test]
-fn only_a_process_that_may_have_lost_a_lock_is_refused_changes_to_other_files() {
+fn only_a_mount_that_may_have_lost_a_lock_is_refused_changes_to_other_files() {
     let (range, mkdir) = (|mode| lock(LockApi::Fcntl, mode, 0..4), || Call::Mkdir(path("b"), 0o777));
     let locked = History::new().then(HERE, range(LockMode::Exclusive), Done);
     locked.next_gives(HERE, mkdir(), Done, Failed(EIO));
     let silent = locked.then(HERE, Call::LoseLocks, Done);
-    silent.next_gives(NEIGHBOUR, mkdir(), Done, Failed(EIO));
+    silent.next_gives(THERE, mkdir(), Done, Failed(EIO));
     let refused = silent.then(HERE, mkdir(), Failed(EIO));
     refused.next_gives(THERE, mkdir(), Done, Failed(libc::EEXIST));
     refused.then(HERE, range(LockMode::Unlock), Done).next_gives(HERE, mkdir(), Done, Failed(EIO));
 }
 
 #[test]
-fn a_lost_lock_excuses_no_open_of_an_existing_file_and_nothing_after_its_close() {
+fn a_lost_lock_excuses_nothing_after_its_close() {
     let create = |name| Call::Open(path(name), Access::Read, Opening::Create(0o666), FD + 1);
     let locked = History::new().then(HERE, lock(LockApi::Flock, LockMode::Exclusive, 0..0), Done);
     let silent = locked.then(HERE, Call::LoseLocks, Done);
     silent.clone().then(HERE, create("b"), Failed(EIO)).is_accepted();
-    silent.next_gives(HERE, create("a"), Opened(FILE), Failed(EIO));
     silent.then(HERE, Call::Close(FD), Done).next_gives(HERE, create("b"), Opened(FILE + 1), Failed(EIO));
 }
 
 #[test]
-fn a_lost_lock_excuses_only_its_holders_reads_and_only_until_the_unlock() {
+fn a_lost_lock_excuses_only_its_mounts_reads_and_only_until_the_unlock() {
     let flock = |mode| lock(LockApi::Flock, mode, 0..0);
     let read = |history: History, caller| history.then(caller, Call::Pread(FD), Failed(libc::ENOLCK));
     let locked = History::new().then(HERE, flock(LockMode::Exclusive), Done);
     let silent = locked.clone().then(HERE, Call::LoseLocks, Done);
     read(silent.clone(), HERE).is_accepted();
     read(locked, HERE).is_rejected();
-    read(silent.clone(), NEIGHBOUR).is_rejected();
-    read(silent.then(HERE, flock(LockMode::Unlock), Done), HERE).is_rejected();
-}
-
-#[test]
-fn a_lost_lock_excuses_anothers_store_only_into_a_file_that_its_holder_has_open_to_read_and_write() {
-    const OTHER: Description = Description { serial: FD as u32 + 1, number: FILE + 1 };
-    let on_other = |history: History, caller, call: Call, outcome| {
-        let mut history = history.then(caller, call, outcome);
-        let record = history.0.last_mut().unwrap();
-        record.used.iter_mut().chain(&mut record.released).for_each(|description| *description = OTHER);
-        history
-    };
-    let open = |access| Call::Open(path("b"), access, Opening::Create(0o666), FD + 1);
-    let made = History::new().then(NEIGHBOUR, open(Access::ReadWrite), Opened(OTHER.number));
-    let locked = on_other(made, NEIGHBOUR, Call::Append(FD + 1), Done)
-        .then(HERE, lock(LockApi::Flock, LockMode::Exclusive, 0..0), Done)
-        .then(HERE, Call::LoseLocks, Done);
-    let opened = |access| locked.clone().then(HERE, open(access), Opened(OTHER.number));
-    let refused = |history| on_other(history, NEIGHBOUR, Call::Store(FD + 1, 0, b'S'), Failed(EIO));
-    refused(opened(Access::ReadWrite)).is_accepted();
-    refused(opened(Access::Read)).is_rejected();
-    refused(on_other(opened(Access::ReadWrite), HERE, Call::Close(FD + 1), Done)).is_rejected();
+    read(silent.clone(), THERE).is_rejected();
+    for outcome in [Done, Failed(EIO)] {
+        read(silent.clone().then(HERE, flock(LockMode::Unlock), outcome), HERE).is_rejected();
+    }
 }
 
 #[test]

@@ -107,7 +107,6 @@ impl<'a> Search<'a> {
                     && linking.iter().any(|other| overlaps(other)),
                 open_if_stale: model::open_if_stale(record, history),
                 racing_stores: model::racing_stores(record, history),
-                fellow_storers: model::fellow_storers(record, history),
                 is_rightly_interrupted: model::is_rightly_interrupted(record, history),
                 races_with_stale: stale.iter().any(|other| overlaps(other)),
                 spans_silence,

@@ -1,5 +1,6 @@
 //! Pauses that must cost a mount none of its open files, file locks or calls.
 
+use futures::future::OptionFuture;
 use std::ops::Range;
 
 use sixfold_fs::Rename;
@@ -232,20 +233,31 @@ fn a_dead_mount_soon_loses_its_lock_on_a_file_that_keeps_changing() {
 
 /// The recall is still on its way when the machine goes on.
 #[test]
-#[ignore = "known issue: stopped-clock"]
 fn a_machine_whose_clocks_stood_still_sees_what_was_written_meanwhile() {
-    let mut farm = Farm::new(0);
-    let (file, reader, writer) = (farm.make_file(), farm.mount(), farm.mount());
-    let size = async move |client: Client| Ok(client.read(file, 0, LINE.len()).await?.len());
-    let reading = farm.keep_reading(reader, 10 * MILLISECOND, file);
-    farm.pass(2 * SECOND);
-    drop(reading);
-    farm.pass(20 * MILLISECOND);
-    farm.world.pause(reader);
-    farm.world.network.block(&both_ways((0..SET_SIZE).map(|server| (reader, server))));
-    farm.call(writer, async move |client| client.append(file, LINE).await);
-    farm.world.thaw(reader);
-    assert_ne!(farm.attempt(reader, size), Ok(0), "the read went by an old lease");
+    for seed in 0..24 {
+        let mut farm = Farm::new(seed);
+        let (file, reader, writer) = (farm.make_file(), farm.mount(), farm.mount());
+        farm.client(reader).doubt_clock();
+        let size = async move |client: Client| {
+            OptionFuture::from(client.check_clock()).await;
+            Ok(client.read(file, 0, LINE.len()).await?.len())
+        };
+        let reading = farm.keep_reading(reader, 10 * MILLISECOND, file);
+        farm.pass(2 * SECOND);
+        drop(reading);
+        farm.pass(20 * MILLISECOND);
+        farm.world.pause(reader);
+        let cut = both_ways((0..SET_SIZE).map(|server| (reader, server)));
+        farm.world.network.block(&cut);
+        farm.call(writer, async move |client| client.append(file, LINE).await);
+        farm.pass([0, 1, 10, 100][seed as usize / 2 % 4] * SECOND);
+        farm.world.thaw(reader);
+        if seed % 2 == 0 {
+            assert_ne!(farm.attempt(reader, size), Ok(0), "seed {seed}: the read went by an old lease");
+        }
+        farm.world.network.unblock(&cut);
+        assert_eq!(farm.attempt(reader, size), Ok(LINE.len()), "seed {seed}");
+    }
 }
 
 #[test]

@@ -197,7 +197,7 @@ fn a_machine_that_lost_its_lock_cannot_write_until_it_starts_afresh() {
     assert!(log.contains(r#"write of "/file" failed: the file lock"#), "{log}");
 
     flock(&theirs, FlockOperation::Unlock).unwrap();
-    flock(&ours, FlockOperation::Unlock).unwrap();
+    assert_eq!(flock(&ours, FlockOperation::Unlock), Err(Errno::IO));
     flock(&ours, TRY).unwrap();
     ours.write_all(b"third").unwrap();
     assert_eq!(fs::read_to_string(cluster.path(1, "file")).unwrap(), "first second third");
@@ -235,7 +235,7 @@ fn a_machine_that_lost_its_locks_cannot_change_the_file_while_it_unlocks_some() 
     assert_eq!(fallocate(&ours, FallocateFlags::ZERO_RANGE, 0, 10), Err(Errno::IO));
     assert_eq!(fsetxattr(&ours, "user.note", b"ours", XattrFlags::empty()), Err(Errno::IO));
     assert_eq!(rustix::fs::copy_file_range(&ours, Some(&mut 4), &ours, Some(&mut 0), 2), Err(Errno::IO));
-    shell(&cluster.path(0, ""), "if echo ours >> file || : > file; then exit 1; fi");
+    shell(&cluster.path(1, ""), "if echo ours >> ../0/file || : > ../0/file; then exit 1; fi");
     let [file, other] = ["file", "other"].map(|name| cluster.path(0, name));
     assert_eq!(errno(fs::remove_file(&file)), Errno::IO);
     assert_eq!(errno(fs::rename(&file, &other)), Errno::IO);
@@ -244,7 +244,7 @@ fn a_machine_that_lost_its_locks_cannot_change_the_file_while_it_unlocks_some() 
     assert_eq!(fs::read(cluster.path(1, "file")).unwrap(), b"theirs");
 
     // Once it has unlocked its last range, the program no longer believes that it holds anything.
-    assert!(try_range(&ours, F_UNLCK, 0, 10));
+    assert_eq!(fcntl(&ours, FcntlArg::F_SETLK(&range(F_UNLCK, 0, 10))), Err(nix::Error::EIO));
     ours.set_permissions(mode()).unwrap();
 }
 
@@ -259,7 +259,7 @@ fn pages_that_were_changed_under_a_lost_lock_are_not_written_back_after_the_unlo
     map.copy_from_slice(b"mapped");
     lose_first_range(&cluster, &theirs);
     cluster.signal(Node::Client(0), Signal::CONT);
-    assert!(try_range(&ours, F_UNLCK, 0, 0));
+    assert_eq!(fcntl(&ours, FcntlArg::F_SETLK(&range(F_UNLCK, 0, 0))), Err(nix::Error::EIO));
     _ = map.flush();
     drop((map, ours));
     assert_eq!(fs::read(cluster.path(1, "file")).unwrap(), b"theirs");

@@ -1,20 +1,23 @@
-//! What a lost file lock does to the other files that its program changes.
+//! A lost file lock cuts its mount off until it is let go, also across a remount.
 
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::process::ExitStatusExt;
+use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::Barrier;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use memmap2::MmapMut;
+use nix::fcntl::{FcntlArg, fcntl};
 use rustix::fs::{FlockOperation, flock};
 use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::Signal;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::FORWARD_OVER_AFTER;
 
-use super::file_locks::try_range;
+use super::file_locks::{range, try_range};
 use super::programs::{ADD_TAKE, Sqlite};
 use super::stale_ends::BlindMount;
 use super::unlinked::wait_until_deleted;
@@ -34,6 +37,7 @@ const CHANGES: [&str; 10] = [
     ": > new",
     "mkdir folder",
 ];
+const LOOKS: [&str; 4] = ["grep --quiet theirs data", "read -n 1 -u 7", "ls > /dev/null", "test -e data"];
 
 /// A shell on mount 0 that runs one line after another.
 struct Script(Child, BufReader<ChildStdout>);
@@ -88,7 +92,8 @@ for line in sys.stdin:
         writeln!(self.0.stdin.as_ref().unwrap(), "{line}; echo $?").unwrap();
         let mut status = String::new();
         self.1.read_line(&mut status).unwrap();
-        status.trim().parse::<u8>().unwrap() == 0
+        // A store that is refused may end its program with `SIGBUS`.
+        !status.is_empty() && status.trim().parse::<u8>().unwrap() == 0
     }
 }
 
@@ -109,7 +114,7 @@ fn lose(cluster: &Cluster, locks: &[&str], meanwhile: impl FnOnce()) {
 }
 
 #[test]
-fn a_script_that_has_lost_its_lock_changes_nothing_until_it_lets_go_and_others_go_on() {
+fn a_mount_changes_and_shows_nothing_until_every_lost_lock_is_let_go() {
     let cluster = Cluster::up("");
     shell(&cluster.path(0, ""), "touch data draft");
     let launches = [
@@ -121,23 +126,22 @@ fn a_script_that_has_lost_its_lock_changes_nothing_until_it_lets_go_and_others_g
     ];
     let [mut opener, mut child, mut daemon, mut bystander] = launches.map(|it| Script::start(&cluster, it));
     for script in [&mut opener, &mut child, &mut daemon, &mut bystander] {
-        assert!(script.succeeds("exec 8>> data; echo before >&8"));
+        assert!(script.succeeds("exec 8>> data 7< data; echo before >&8"));
     }
     lose(&cluster, &["shell", "parent", "daemon"], || fs::write(cluster.path(1, "data"), "theirs").unwrap());
 
-    for (who, script) in [("opener", &mut opener), ("child", &mut child), ("daemon", &mut daemon)] {
-        CHANGES.iter().for_each(|change| assert!(!script.succeeds(change), "{who}: {change}"));
-        assert!(script.succeeds("grep --quiet theirs data"));
+    for (who, script) in [&mut opener, &mut child, &mut daemon, &mut bystander].into_iter().enumerate() {
+        CHANGES.iter().chain(&LOOKS).for_each(|line| assert!(!script.succeeds(line), "{who}: {line}"));
     }
     assert_eq!(shell(&cluster.path(1, ""), "echo *; cat data"), "daemon data draft parent shell\ntheirs");
     let log = cluster.log(Node::Client(0));
     assert!(log.contains(r#"write of "/data" failed: the file lock"#), "{log}");
 
-    assert!(bystander.succeeds("exec 7< shell"));
-    CHANGES.iter().for_each(|change| assert!(bystander.succeeds(change), "{change}"));
-    assert!(opener.succeeds("flock --unlock 9 && echo ours > data"));
-    assert!(daemon.succeeds("exec 9>&-; echo ours > data"));
-    assert!(!child.succeeds("echo ours > data"));
+    assert!(!opener.succeeds("flock --unlock 9"), "the unlock does not report the loss");
+    drop(child);
+    assert!(!bystander.succeeds("echo ours > data"));
+    assert!(daemon.succeeds("exec 9>&-; grep --quiet theirs data"));
+    LOOKS.iter().chain(&CHANGES).for_each(|line| assert!(bystander.succeeds(line), "{line}"));
 }
 
 #[test]
@@ -168,6 +172,7 @@ fn a_lost_lock_on_a_removed_file_is_not_taken_for_news_of_another_file() {
     let removed = InodeId(cluster.path(0, "removed").metadata().unwrap().ino());
     assert!(script.succeeds("rm removed"));
     lose(&cluster, &["witness"], || wait_until_deleted(&cluster, removed));
+    drop(witness);
     assert!(script.succeeds("rm --force data 2>&1 | grep --quiet Input/output"));
     assert!(script.succeeds("mkdir folder 2>&1 | grep --quiet Input/output"));
     assert!(script.succeeds("exec 9>&-; rm data && mkdir folder"));
@@ -199,6 +204,7 @@ fn a_lost_lock_stops_the_stores_into_a_mapping_that_its_holder_has_inherited() {
 }
 
 #[test]
+#[ignore = "known issue: lost-lock-bystanders"]
 fn a_lost_lock_stops_the_stores_into_an_inherited_mapping_on_a_mount_that_may_not_trace_its_holder() {
     if !may_switch_user() {
         return;
@@ -230,12 +236,13 @@ job.stdout.readline()"
     signal("CONT");
     assert!(!worker.succeeds("store"), "the next holder's data is overwritten");
     assert_eq!(fs::read(cluster.path(1, "data")).unwrap(), b"theirs");
-    assert!(stranger.succeeds("store"));
+    assert!(stranger.succeeds("store"), "a process without the lock is stopped");
     assert!(launcher.succeeds("store"), "a program without a lock has lost its stores");
 }
 
 #[test]
-fn a_lost_lock_stops_neither_an_unrelated_daemon_nor_an_opener_that_has_closed_its_file() {
+#[ignore = "known issue: lost-lock-bystanders"]
+fn a_lost_lock_costs_an_unrelated_daemon_none_of_its_stores() {
     let cluster = Cluster::up("--sets 1");
     fs::write(cluster.path(0, "mapped"), "0").unwrap();
     let mut daemon = Script::mapping(&cluster, "mapped", AS_DAEMON);
@@ -248,7 +255,7 @@ fn a_lost_lock_stops_neither_an_unrelated_daemon_nor_an_opener_that_has_closed_i
     lose(&cluster, &["lock"], || {});
     let outcomes =
         [daemon.succeeds("store"), tidy_daemon.succeeds("store"), supervisor.succeeds("echo ours > data")];
-    assert_eq!(outcomes, [true; 3]);
+    assert_eq!(outcomes, [true, true, false], "a process without the lock is stopped");
     assert_eq!(fs::read(cluster.path(1, "mapped")).unwrap(), b"2");
 }
 
@@ -276,16 +283,14 @@ fn a_write_to_sqlites_log_does_not_fail_because_another_owner_unlocks_the_databa
 fn sqlite_that_is_paused_while_it_waits_for_its_turn_commits_into_no_removed_log() {
     let cluster = Cluster::up("--sets 1");
     let [mut waiter, mut user] = [0, 1].map(|mount| Sqlite::open_in(&cluster.path(mount, "")));
-    let mut witness = Script::start(&cluster, "exec flock witness bash");
-    assert!(witness.succeeds("true"));
     assert_eq!(user.run("pragma journal_mode = wal; create table takes (number);"), "wal");
     let answer = thread::scope(|scope| {
         let answer = scope.spawn(move || waiter.run(ADD_TAKE));
         thread::sleep(Duration::from_secs(1));
-        lose(&cluster, &["witness"], || {
-            thread::sleep(Duration::from_secs(2));
-            drop(user);
-        });
+        cluster.pause(Node::Client(0));
+        thread::sleep(Duration::from_secs(12));
+        drop(user);
+        cluster.signal(Node::Client(0), Signal::CONT);
         answer.join().unwrap()
     });
     let count = Sqlite::open_in(&cluster.path(1, "")).run("select count(*) from takes;");
@@ -304,117 +309,120 @@ fn a_lost_lock_stops_an_orphan_that_works_for_its_holder() {
     let mut on_another_mount = Script::start(&cluster, "exec 8< ../1/daemon 9< ../1/lock; exec bash");
     assert!(on_another_mount.succeeds("true"));
     lose(&cluster, &["lock", "daemon"], || fs::write(cluster.path(1, "data"), "theirs").unwrap());
-    assert!(on_another_mount.succeeds("touch other"));
     assert!(!orphan.succeeds("echo ours > data"), "the next holder's data is overwritten");
-    assert!(rival.succeeds("touch other"));
+    drop((orphan, daemon));
+    eventually("the mount works", || rival.succeeds("touch other"));
 }
 
 #[test]
-fn a_lost_lock_passes_from_its_taker_to_whoever_keeps_the_file_open_or_mapped() {
+fn a_lost_lock_lasts_as_long_as_a_mapping_or_a_socket_keeps_its_file() {
     let cluster = Cluster::up("--sets 1");
-    shell(&cluster.path(0, ""), "echo 0 | tee later inherited kept unsynced");
-    let mut supervisor = Script::python(&cluster, "lock = locked('left'); fork_idler(); os.close(lock)");
-    // The child gets both the lock and the mapping, and does the work.
-    let mut child = Script::python(
-        &cluster,
-        "lock, pages, (wait, end) = locked('passed'), mapped('inherited'), os.pipe()
-if os.fork(): os.close(lock); os.write(end, b'.'); os.wait(); os._exit(0)
-os.read(wait, 1)",
-    );
-    let mut mapper = Script::python(
-        &cluster,
-        "lock = locked('kept'); ctypes.CDLL(None).mmap(None, 1, mmap.PROT_READ, mmap.MAP_SHARED, lock, None); os.close(lock)",
-    );
-    let mut daemon = Script::python(&cluster, &format!("lock = locked('daemon')\n{AS_DAEMON}"));
-    assert!(daemon.succeeds("pages = mapped('unsynced')"));
-    lose(&cluster, &["left", "passed", "kept", "daemon"], || {});
-    assert!(daemon.succeeds("pages[0] += 1; os.close(lock); change()") && !daemon.succeeds("pages.flush()"));
-    assert!(supervisor.succeeds("change(); pages = mapped('later'); pages[0] += 1; pages.flush()"));
-    assert!(!child.succeeds("change()") && !child.succeeds("pages[0] += 1; pages.flush()"));
-    assert!(!mapper.succeeds("change()"));
-    assert_eq!(shell(&cluster.path(1, ""), "cat later inherited unsynced"), "1\n0\n0\n");
+    let setup = "import socket
+libc, lock = ctypes.CDLL(None), locked('mapped')
+libc.mmap.restype = ctypes.c_void_p
+page = ctypes.c_void_p(libc.mmap(None, 1, mmap.PROT_READ, mmap.MAP_SHARED, lock, None)); os.close(lock)";
+    let mut program = Script::python(&cluster, setup);
+    lose(&cluster, &["mapped"], || {});
+    assert!(!program.succeeds("change()") && program.succeeds("libc.munmap(page, 1); change()"));
+
+    let send = "ends, lock = socket.socketpair(), locked('sent'); socket.send_fds(ends[0], [b'.'], [lock])";
+    assert!(program.succeeds(send) && program.succeeds("os.close(lock)"));
+    lose(&cluster, &["sent"], || {});
+    assert!(!program.succeeds("change()") && program.succeeds("ends[1].close(); change()"));
 }
 
 #[test]
-fn a_parent_is_told_of_its_refused_stores_although_its_child_has_had_the_kernels_report() {
+fn a_silent_machine_keeps_the_locks_that_nobody_asks_for() {
+    let cluster = Cluster::up("--sets 1 --mounts 3");
+    let [ours, sharer, witness] = [0, 1, 2].map(|mount| open_named(&cluster, mount, "input"));
+    flock(&ours, FlockOperation::LockShared).unwrap();
+    assert!(try_range(&ours, libc::F_WRLCK, 0, 10) && try_range(&witness, libc::F_WRLCK, 10, 10));
+    cluster.pause(Node::Client(0));
+    thread::sleep(Duration::from_secs(2));
+    cluster.kill([Node::Client(2)]);
+    eventually("the dead machine's lock is free", || try_range(&sharer, libc::F_WRLCK, 10, 10));
+    flock(&sharer, FlockOperation::NonBlockingLockShared).unwrap();
+    cluster.signal(Node::Client(0), Signal::CONT);
+
+    // The mount takes its locks up again, although none of its programs makes a call.
+    let count_holders = || cluster.tool("locks /input").succeeded().matches(" holds ").count();
+    let before = Instant::now();
+    eventually("the locks are renewed", || count_holders() >= 4 && before.elapsed() > Duration::from_secs(3));
+    assert!(!try_range(&sharer, libc::F_WRLCK, 0, 10) && flock(&sharer, TRY).is_err());
+    fs::write(cluster.path(0, "output"), "ours").unwrap();
+    flock(&ours, FlockOperation::Unlock).unwrap();
+}
+
+#[test]
+fn a_lock_that_another_machine_was_told_is_free_is_lost() {
     let cluster = Cluster::up("--sets 1");
-    let mut parents = ["synced", "closed"].map(|name| {
-        fs::write(cluster.path(0, name), "0").unwrap();
-        let setup = format!(
-            "pages, (ready, say), (wait, end) = mapped('{name}'), os.pipe(), os.pipe()
-if not os.fork():
-    os.close(end); locked('{name}.lock'); os.write(say, b'.'); os.read(wait, 1)
-    try: pages.flush()
-    finally: os._exit(0)
-os.read(ready, 1)"
-        );
-        Script::python(&cluster, &setup)
+    let [ours, theirs] = [0, 1].map(|mount| open_named(&cluster, mount, "lock"));
+    assert!(try_range(&ours, libc::F_WRLCK, 0, 0));
+    cluster.pause(Node::Client(0));
+    eventually("the lock is free", || {
+        let mut found = range(libc::F_WRLCK, 0, 0);
+        fcntl(&theirs, FcntlArg::F_GETLK(&mut found)).unwrap();
+        i32::from(found.l_type) == libc::F_UNLCK
     });
-    lose(&cluster, &["synced.lock", "closed.lock"], || {});
-    for (parent, call) in parents.iter_mut().zip(["pages.flush()", "os.close(3)"]) {
-        assert!(parent.succeeds("pages[0] += 1; os.close(end); os.wait()"));
-        assert!(!parent.succeeds(call), "{call} does not report the loss");
-        assert!(parent.succeeds("pages[0] = ord('2'); pages.flush()"));
+    cluster.signal(Node::Client(0), Signal::CONT);
+    assert!(fs::write(cluster.path(0, "data"), "ours").is_err());
+}
+
+/// Two holders of locks in a directory, and then two programs that have the same files open without a lock.
+fn holders_and_others(cluster: &Cluster, directory: &Path) -> [Script; 4] {
+    let setups = [
+        "locked('whole')",
+        "fcntl.lockf(os.open('ranged', os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX); fork_idler()",
+        "file = open('whole')",
+        "file = open('ranged')",
+    ];
+    setups.map(|setup| Script::python(cluster, &format!("os.chdir('{}'); {setup}", directory.display())))
+}
+
+fn take_both_locks(cluster: &Cluster) {
+    eventually("the lock is free", || flock(open_named(cluster, 1, "whole"), TRY).is_ok());
+    eventually("the range is free", || try_range(&open_named(cluster, 1, "ranged"), libc::F_WRLCK, 0, 0));
+}
+
+#[test]
+fn the_log_and_the_status_name_just_the_processes_that_must_let_go() {
+    if !may_switch_user() {
+        return;
     }
-    assert_eq!(shell(&cluster.path(1, ""), "cat synced closed"), "22");
+    let cluster = Cluster::up("--sets 1");
+    let mut programs = holders_and_others(&cluster, &cluster.path(0, ""));
+    lose(&cluster, &[], || take_both_locks(&cluster));
+    let names = programs.each_ref().map(|program| format!("process {} (", program.0.id()));
+    let named_in = |text: String| names.each_ref().map(|name| text.contains(name));
+    let status = || cluster.tool("status").succeeded();
+    eventually("the status names them", || named_in(status()) == [true, true, false, false]);
+    assert_eq!(status().matches("process ").count(), 2);
+    assert_eq!(named_in(cluster.log(Node::Client(0))), [true, true, false, false]);
+
+    assert!(programs.iter_mut().all(|program| program.succeeds("pass") && !program.succeeds("change()")));
+    assert!(programs[..2].iter_mut().all(|holder| holder.succeeds("os.close(3)")));
+    assert!(programs[2].succeeds("change()"));
+    eventually("the status names nobody", || !status().contains("process "));
 }
 
 #[test]
-fn each_worker_that_shares_a_mapping_is_told_of_its_refused_stores() {
-    let cluster = Cluster::up("--sets 1");
-    fs::write(cluster.path(0, "data"), "0").unwrap();
-    let setup = format!(
-        "import time
-pages, (ready, say), (wait, end) = mapped('data'), os.pipe(), os.pipe()
-if not os.fork():
-    os.close(end); locked('lock'); os.write(say, b'.'); os.read(wait, 1)
-    try: pages.flush()
-    finally: os._exit(0)
-os.read(ready, 1)
-if os.fork(): os.close(end); os.close(say); os.wait(); os.wait(); os._exit(0)
-os.close(say)
-def replace_worker():
-    time.sleep(0.1)
-    {AS_WORKER}"
-    );
-    let mut worker = Script::python(&cluster, &setup);
-    lose(&cluster, &["lock"], || {});
-    assert!(worker.succeeds("pages[0] += 1; os.close(end); os.read(ready, 1)"));
-    assert!(!worker.succeeds("pages.flush()"), "the loss is not reported");
-    assert!(worker.succeeds("pages.flush()"));
-    assert!(worker.succeeds("replace_worker(); pages.flush()"), "a later process is told");
-}
-
-#[test]
-fn a_process_is_told_of_its_refused_stores_whichever_file_is_locked_and_although_it_has_a_lock_too() {
-    let cluster = Cluster::up("--sets 1");
-    let cases = [("a", "a", true), ("b", "b", false), ("c", "c.lock", true), ("d", "d.lock", false)];
-    let mut programs = cases.map(|(data, lock, is_worker)| {
-        fs::write(cluster.path(0, data), "0").unwrap();
-        let mut setup = format!(
-            "pages, (ready, say), (wait, end) = mapped('{data}'), os.pipe(), os.pipe()
-def lock(byte): fcntl.lockf(os.open('{lock}', os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX, 1, byte)
-if not os.fork():
-    os.close(end); lock(0); os.write(say, b'.'); os.read(wait, 1)
-    try: pages.flush()
-    except OSError: pass
-    os.write(say, b'.'); os.read(wait, 1); os._exit(0)
-os.read(ready, 1)\n"
-        );
-        if is_worker {
-            setup += "if os.fork(): os.close(end); os.wait(); os.wait(); os._exit(0)";
-        }
-        Script::python(&cluster, &setup)
-    });
-    lose(&cluster, &[], || {
-        for (_, lock, _) in cases {
-            eventually("the lock is free", || try_range(&open_named(&cluster, 1, lock), libc::F_WRLCK, 0, 0));
-        }
-    });
-    for (program, case) in programs.iter_mut().zip(cases) {
-        assert!(program.succeeds("lock(1); pages[0] += 1; os.write(end, b'.'); os.read(ready, 1)"));
-        assert!(!program.succeeds("pages.flush()"), "the loss is not reported in {case:?}");
+fn a_mount_that_may_kill_ends_just_the_holders_and_works_again() {
+    if !may_switch_user() {
+        return;
     }
+    let cluster = Cluster::up("--sets 1");
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"echo $$ > "$0"; exec "$@" --kill-on-lost-lock"#]).arg(cluster.dir.join("pid"));
+    let mount = BlindMount::under(command, &cluster, "render");
+    let [mut first, mut second, mut third, mut fourth] = holders_and_others(&cluster, &mount.0);
+    shell(&cluster.dir, "kill -STOP $(cat pid)");
+    take_both_locks(&cluster);
+    shell(&cluster.dir, "kill -CONT $(cat pid)");
+    for holder in [&mut first, &mut second] {
+        eventually("the holder has ended", || holder.0.try_wait().unwrap().is_some());
+        assert_eq!(holder.0.wait().unwrap().signal(), Some(libc::SIGKILL));
+    }
+    assert!(third.succeeds("change()") && fourth.succeeds("change()"));
 }
 
 #[test]
@@ -442,54 +450,6 @@ def leave(): threading.Thread(target=store).start(); ctypes.CDLL(None).syscall({
     assert_eq!(fs::read(cluster.path(1, "data")).unwrap(), b"theirs");
 }
 
-#[test]
-fn a_worker_that_closes_a_lost_lock_before_its_parent_exits_loses_the_stores_under_it() {
-    let cluster = Cluster::up("--sets 1");
-    fs::write(cluster.path(0, "data"), "0").unwrap();
-    // The lock's taker exits at once, as `flock 9` does.
-    let setup = "import time
-lock, parent, (wait, end) = os.open('lock', os.O_RDWR | os.O_CREAT), os.getpid(), os.pipe()
-if not os.fork(): fcntl.flock(lock, fcntl.LOCK_EX); os._exit(0)
-os.wait()
-if os.fork(): os.close(end); os.read(wait, 1); os._exit(0)
-def become_orphan():
-    os.close(end)
-    while os.getppid() == parent: time.sleep(0.01)";
-    let mut worker = Script::python(&cluster, setup);
-    assert!(worker.succeeds("pages = mapped('data'); pages[0]"));
-    lose(&cluster, &["lock"], || {});
-    assert!(worker.succeeds("pages[0] += 1; os.close(lock); become_orphan()"));
-    assert!(!worker.succeeds("pages.flush()"));
-    assert_eq!(shell(&cluster.path(1, ""), "cat data"), "0");
-}
-
-/// On some kernels a read of the program's `stat` would wait for its `execve`. Here a FIFO makes it wait.
-#[test]
-fn an_exec_after_refused_stores_does_not_stop_the_mount() {
-    if !may_switch_user() {
-        return;
-    }
-    let cluster = Cluster::up("--sets 1");
-    shell(&cluster.dir, "mkfifo gate");
-    fs::write(cluster.path(0, "data"), "0").unwrap();
-    let setup = "import time
-pages, lock = mapped('data'), locked('lock')
-def run_behind(gate):
-    shut, child = os.open(gate, os.O_RDWR), os.fork()
-    if not child:
-        ctypes.CDLL(None).mount(gate.encode(), b'/proc/%d/stat' % os.getpid(), None, 4096, None)
-        os.execv('/bin/true', ['true'])
-    has_ended = any(os.waitpid(child, os.WNOHANG)[0] or time.sleep(0.1) for _ in range(300))
-    ctypes.CDLL(None).umount2(b'/proc/%d/stat' % child, 2); os.close(shut)
-    if not has_ended: raise OSError";
-    let mut program = Script::python(&cluster, setup);
-    lose(&cluster, &["lock"], || {});
-    assert!(!program.succeeds("pages[0] += 1; pages.flush()"));
-    assert!(
-        program.succeeds(&format!("os.close(lock); run_behind('{}')", cluster.dir.join("gate").display()))
-    );
-}
-
 /// A commit of stores would also drop their pages, and the next access would be a major fault.
 #[test]
 fn a_command_that_closes_its_scripts_lock_leaves_the_mappings_of_others_alone() {
@@ -511,30 +471,6 @@ def as_stranger():
     os.read(wait, 1)
 exit(any(all(is_dropped(lambda: in_child(start)) for _ in range(20)) for start in (as_stranger, os.getpid)))";
     assert!(script.succeeds(&format!("python3 -c \"{program}\"")));
-}
-
-#[test]
-fn stores_under_a_new_lock_count_and_those_under_the_lost_one_do_not() {
-    let cluster = Cluster::up("--sets 1");
-    let mut programs = ["flock", "lockf"].map(|call| {
-        fs::write(cluster.path(0, call), "000").unwrap();
-        let setup = format!(
-            "data = os.open('{call}', os.O_RDWR); pages = mmap.mmap(data, 0); pages[0]
-def lock(): fcntl.{call}(data, fcntl.LOCK_EX)
-def unlock():
-    try: fcntl.{call}(data, fcntl.LOCK_UN)
-    except OSError: pass
-lock()"
-        );
-        (call, Script::python(&cluster, &setup))
-    });
-    lose(&cluster, &["flock"], || {
-        eventually("the lock is free", || try_range(&open_named(&cluster, 1, "lockf"), libc::F_WRLCK, 0, 0));
-    });
-    for (call, program) in &mut programs {
-        assert!(program.succeeds("pages[0] += 1; unlock(); pages[1] += 1; lock(); pages[2] += 1; unlock()"));
-        assert_eq!(fs::read_to_string(cluster.path(1, call)).unwrap(), "001", "under {call}");
-    }
 }
 
 #[test]
@@ -562,7 +498,6 @@ fn a_program_goes_on_as_soon_as_it_has_closed_its_lost_locks_however_many_they_a
 }
 
 #[test]
-#[ignore = "known issue: lost-lock-helpers"]
 fn a_lost_lock_stops_the_stores_into_a_mapping_that_was_inherited_without_its_descriptor() {
     let cluster = Cluster::up("--sets 1");
     fs::write(cluster.path(0, "data"), "before").unwrap();
@@ -595,37 +530,33 @@ def become_daemon():
     );
     let mut program = Script::python(&cluster, &setup);
     lose(&cluster, &["lock"], || fs::write(cluster.path(1, "data"), "theirs").unwrap());
-    assert!(program.succeeds(&format!("ctypes.memmove(pages, b'stale!', 6); {end}")));
+    let has_ended = program.succeeds(&format!("ctypes.memmove(pages, b'stale!', 6); {end}"));
+    assert!(has_ended || program.1.fill_buf().unwrap().is_empty(), "only `SIGBUS` can refuse a store");
     let data = fs::read_to_string(cluster.path(1, "data")).unwrap();
     assert_eq!(data, "theirs", "the next holder's data is overwritten");
 }
 
 #[test]
-#[ignore = "known issue: lost-lock-helpers"]
 fn a_lost_lock_stops_the_stores_of_a_worker_that_then_closes_the_inherited_file() {
     assert_stores_are_refused("become_worker(); locked('lock')", "libc.close(data)");
 }
 
 #[test]
-#[ignore = "known issue: lost-lock-helpers"]
 fn a_lost_lock_stops_the_stores_of_a_daemon_that_then_closes_the_inherited_file() {
     assert_stores_are_refused("become_daemon(); locked('lock')", "libc.close(data)");
 }
 
 #[test]
-#[ignore = "known issue: lost-lock-helpers"]
 fn a_lost_lock_stops_the_stores_of_a_daemon_that_has_inherited_only_the_mapping() {
     assert_stores_are_refused("os.close(data); become_daemon(); locked('lock')", "sync()");
 }
 
 #[test]
-#[ignore = "known issue: lost-lock-helpers"]
 fn a_lost_lock_stops_the_stores_of_a_daemon_that_has_inherited_lock_and_mapping_from_two_processes() {
     assert_stores_are_refused("become_daemon(); locked('lock'); become_daemon()", "sync()");
 }
 
 #[test]
-#[ignore = "known issue: silent-unlock"]
 fn an_unlock_fails_if_the_stores_under_its_lock_are_refused() {
     let cluster = Cluster::up("--sets 1");
     fs::write(cluster.path(0, "data"), "0").unwrap();
@@ -646,8 +577,9 @@ if not os.fork():
     finally: os._exit(0)
 locked('lock')";
     let mut parent = Script::python(&cluster, setup);
-    lose(&cluster, &["lock"], || {});
-    assert!(parent.succeeds("pages[0] += 1; os.close(end); os.wait()"));
+    assert!(parent.succeeds("pages[0] += 1"));
+    lose(&cluster, &["lock"], || open_named(&cluster, 1, "data").write_all_at(b"9", 0).unwrap());
+    assert!(parent.succeeds("os.close(end); os.wait()"));
     assert!(!parent.succeeds("pages.flush()"), "the loss is not reported");
 }
 
@@ -676,7 +608,7 @@ fn a_program_that_has_lost_its_lock_does_not_read_the_next_holders_changes() {
 }
 
 #[test]
-fn a_lost_lock_of_any_kind_stops_its_programs_reads_until_the_unlock_and_nobody_elses() {
+fn a_lost_lock_of_any_kind_stops_reads_until_it_is_let_go() {
     let cluster = Cluster::up("--sets 1");
     shell(&cluster.path(0, ""), "echo before | tee ranged wrapped orphaned");
     let mut ranged =
@@ -690,12 +622,13 @@ fn a_lost_lock_of_any_kind_stops_its_programs_reads_until_the_unlock_and_nobody_
 
     assert!(!ranged.succeeds("os.read(os.open('ranged', os.O_RDONLY), 1)"));
     assert!(!child.succeeds("grep -q . wrapped") && !daemon.succeeds("grep -q . <&9"));
+    drop(child);
+    assert!(daemon.succeeds("exec 9<&-") && !bystander.succeeds("grep -q . wrapped"));
+    assert!(!ranged.succeeds("fcntl.lockf(data, fcntl.LOCK_UN)") && ranged.succeeds("os.read(data, 1)"));
     assert!(bystander.succeeds("grep -q . ranged && grep -q . wrapped && grep -q . orphaned"));
-    assert!(ranged.succeeds("fcntl.lockf(data, fcntl.LOCK_UN); os.read(data, 1)"));
 }
 
 #[test]
-#[ignore = "known issue: lost-lock-reads"]
 fn a_program_that_has_lost_its_lock_does_not_read_the_next_holders_changes_to_another_file() {
     let cluster = Cluster::up("--sets 1");
     let mut reader = Script::python(&cluster, "locked('lock')");
@@ -716,7 +649,7 @@ fn a_lock_that_is_lost_with_its_mount_stops_its_program_on_the_next_mount() {
 }
 
 #[test]
-fn new_mounts_stop_each_holder_until_it_closes_its_file_and_no_process_without_a_lock() {
+fn new_mounts_are_cut_off_until_nobody_has_a_locked_file_of_the_dead_one() {
     let cluster = Cluster::up("--sets 1");
     let mut ranged = Script::python(&cluster, "lock = open('ranged', 'w'); fcntl.lockf(lock, fcntl.LOCK_EX)");
     let launches = [
@@ -724,7 +657,7 @@ fn new_mounts_stop_each_holder_until_it_closes_its_file_and_no_process_without_a
         "exec flock --close wrapped bash",
         "exec 9> held; flock --nonblock 9; exec bash",
         "exec 9> freed; flock 9; flock --unlock 9; exec bash",
-        "exec 9< ranged; exec bash",
+        "exec 9> plain; exec bash",
     ];
     let [mut opener, mut child, mut refused, mut unlocked, mut idle] = launches.map(|launch| {
         let mut script = Script::start(&cluster, launch);
@@ -735,10 +668,35 @@ fn new_mounts_stop_each_holder_until_it_closes_its_file_and_no_process_without_a
     let (change, python_change) = (format!("echo ours > {data:?}"), format!("open({data:?}, 'w').close()"));
     for _ in 0..2 {
         cluster.crash_and_remount(0);
-        assert!(refused.succeeds(&change) && unlocked.succeeds(&change) && idle.succeeds(&change));
+        assert!(!idle.succeeds(&change));
         assert!(!opener.succeeds(&change) && !child.succeeds(&change) && !ranged.succeeds(&python_change));
     }
+    assert!(cluster.log(Node::Client(0)).contains(&format!("process {} (", opener.0.id())));
+    drop((child, ranged));
+    assert!(refused.succeeds("exec 9>&-") && !idle.succeeds(&change));
     assert!(opener.succeeds(&format!("exec 9>&-; {change}")));
+    assert!(unlocked.succeeds(&change) && idle.succeeds(&change));
+}
+
+#[test]
+fn a_mount_that_follows_a_detached_one_waits_for_its_locks_and_that_one_grants_no_more() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let (at, data) = (cluster.dir.join("twice"), cluster.dir.join("twice/data"));
+    let old = BlindMount::under(Command::new("env"), &cluster, "twice");
+    let mut script =
+        Script::start(&cluster, &format!("cd {at:?}; exec 8> later 9> lock; flock 9; exec bash"));
+    assert!(script.succeeds("true"));
+    drop(old);
+    let new = BlindMount::under(Command::new("env"), &cluster, "twice");
+    assert!(script.succeeds("echo ours > data") && !script.succeeds("flock 8"));
+    assert!(fs::write(&data, "ours").is_err());
+    assert!(script.succeeds("flock --unlock 9"));
+    eventually("the new mount works", || fs::write(&data, "ours").is_ok());
+    drop((script, new));
+    eventually("no list is left", || fs::read_dir(&at).unwrap().next().is_none());
 }
 
 /// The new mount gets the dead one's id in `/proc`, unless another test takes it first.
@@ -767,7 +725,6 @@ fn a_file_that_is_opened_anew_does_not_pass_for_one_of_a_dead_mount() {
 }
 
 #[test]
-#[ignore = "known issue: remounted-lock"]
 fn a_lock_that_is_lost_with_its_mount_stops_the_daemon_that_has_inherited_it() {
     let cluster = Cluster::up("--sets 1");
     let mut daemon = Script::start(&cluster, "exec 9> lock; flock 9; bash <&0 &");

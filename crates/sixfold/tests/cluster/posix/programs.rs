@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::Mutex;
@@ -173,7 +174,9 @@ fn sqlite_in_wal_mode_cannot_finish_a_commit_after_another_machine_has_taken_ove
     eventually("the other machine can commit", || there.run(ADD_TAKE) == "1");
     cluster.signal(Node::Client(0), Signal::CONT);
     let refusal = here.run("commit;");
-    assert!(refusal.contains("I/O error"), "{refusal}");
+    // Its shared memory can no longer be paged in.
+    let has_faulted = refusal.is_empty() && here.0.wait().unwrap().signal() == Some(libc::SIGBUS);
+    assert!(has_faulted || refusal.contains("I/O error"), "{refusal}");
     assert_eq!(there.run(ADD_TAKE), "2");
     drop((here, there));
     assert_eq!(Sqlite::open(&cluster, 0).run("select sum(number), count(*) from takes;"), "2|2");
@@ -235,10 +238,13 @@ fn a_machine_that_has_lost_its_lock_leaves_sqlites_journal_alone() {
         let journal = || fs::read(cluster.path(1, &format!("{case}/db-journal"))).ok();
         let (before, mut here) = (journal(), paused[case].lock().unwrap());
         let refusal = here.run("insert into notes values (3); insert into takes values (3); commit;");
-        assert!(refusal.contains("I/O error"), "{refusal}");
+        // SQLite takes a database that it cannot `stat` for one that has been moved, and calls that read-only.
+        assert!(refusal.contains("I/O error") || refusal.contains("readonly database"), "{refusal}");
         assert!(journal() == before, "the journal has changed in case {case}");
         here.run("rollback;");
         assert_eq!(others[case].lock().unwrap().run("commit;"), "");
+    });
+    together(cases.len(), |case| {
         let totals = "select sum(text) from notes; select sum(number) from takes; pragma integrity_check;";
         assert_eq!(open(0, case).run(totals), "3\n1\nok");
     });

@@ -62,7 +62,7 @@ impl BlindMount {
     /// A mount that is run by a `command` which takes some other power from it.
     pub(super) fn under(mut command: std::process::Command, cluster: &Cluster, name: &str) -> Self {
         let at = cluster.dir.join(name);
-        fs::create_dir(&at).unwrap();
+        fs::create_dir_all(&at).unwrap();
         command.args([PROGRAM, "mount", "--volume"]).arg(cluster.volume_file()).arg(&at);
         let mut process = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
         BufReader::new(process.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();

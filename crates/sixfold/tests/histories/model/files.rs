@@ -15,9 +15,6 @@ impl Step<'_> {
                 self.progress.reached[0] = Some(existing.id);
                 return self.next_stage();
             }
-            if existing.is_none() {
-                self.excuse_stopped_program()?;
-            }
             let id = self.make(path, Kind::File, mode, 0)?;
             return self.opened(id);
         }

@@ -102,12 +102,13 @@ impl Step<'_> {
     pub(super) fn lock(&mut self, request: &LockRequest, refusals: &[i32]) -> Flow {
         let (inode, owner, bytes) = (self.held()?, self.requester(request), bytes(request));
         let is_exclusive = request.mode == LockMode::Exclusive;
-        self.excuse_fenced(inode)?;
         if request.mode == LockMode::Unlock {
+            let excuse = self.excuse_cut_off_mount().and(self.excuse_fenced(inode));
             self.unlock(inode.id, owner, bytes);
             self.end_fence_if_unlocked(inode.id);
-            return self.succeed();
+            return excuse.and_then(|()| self.succeed());
         }
+        self.excuse_fenced(inode)?;
         // A waiter that is unaware of its lock holds it apart from any that its owner had before.
         let waiter = self.owner(Some(WAITING));
         let may_hold_unaware = self.entry.may_hold_unaware();
@@ -213,20 +214,13 @@ impl Step<'_> {
         self.succeed()
     }
 
-    /// Until it has unlocked or closed the file, a process that may have lost a lock may be refused any change, which then does
-    /// not happen. So may anybody's stores into a file that it has open to read and write.
-    pub(super) fn excuse_stopped_program(&self) -> Flow {
-        self.excuse_lost_lock(libc::EIO, |_| true)
-    }
-
-    /// It may also be refused a read of the locked file.
-    pub(super) fn excuse_stopped_reader(&self) -> Flow {
-        let file = self.held()?.id;
-        self.excuse_lost_lock(libc::ENOLCK, |lock| lock.inode == file)
-    }
-
-    fn excuse_lost_lock(&self, errno: i32, matters: impl Fn(&Lock) -> bool) -> Flow {
-        let Owner { mount, process, .. } = self.owner(None);
+    /// Until a lock that may be lost has been unlocked or closed, its mount may refuse any call but a `close`. The call then
+    /// does not happen.
+    pub(super) fn excuse_cut_off_mount(&self) -> Flow {
+        let (mount, call) = (self.record.caller.mount, &self.record.call);
+        let is_read = matches!(call, Call::Pread(_) | Call::PreadByte(..));
+        let is_refused = self.failed_with(libc::EIO) && !matches!(call, Call::Close(_))
+            || is_read && self.failed_with(libc::ENOLCK);
         // The kernel can keep a file for a moment after an asynchronous call, and only then reports its last `close`.
         let may_linger = self.record.caller.is_asynchronous();
         let stands = |lock: &Lock| match lock.standing {
@@ -234,24 +228,19 @@ impl Step<'_> {
             Standing::InDoubt | Standing::Lost => true,
             Standing::Closed => may_linger && self.tree.get(lock.inode).fenced & self.mount_bit() != 0,
         };
-        let may_be_lost = |lock: &Lock| {
-            lock.owner.mount == mount
-                && (lock.owner.process == process || self.entry.fellow_storers.contains(&lock.owner.process))
-                && stands(lock)
-                && matters(lock)
-        };
-        let is_excused = self.failed_with(errno) && self.tree.locks.iter().any(may_be_lost);
+        let is_excused = is_refused && self.tree.locks.iter().any(|it| it.owner.mount == mount && stands(it));
         if is_excused { Err(Stop::Returned) } else { Ok(()) }
     }
 
-    /// A mount that has lost a lock on a file must not change the file's bytes, attributes or names. A call that began
+    /// A mount that has lost any lock must not change a file's bytes, attributes or names. A call that began
     /// before the lock was known to be held cannot be counting on it.
     pub(super) fn check_fence(&self, file: Inode) -> Flow {
         self.excuse_fenced(file)?;
-        let lost = (file.id, self.record.caller.mount, Standing::Lost);
-        let has_lost = self.tree.locks.iter().any(|lock| {
-            (lock.inode, lock.owner.mount, lock.standing) == lost && lock.known_from <= self.record.start
-        });
+        let lost = (self.record.caller.mount, Standing::Lost);
+        let has_lost =
+            self.tree.locks.iter().any(|lock| {
+                (lock.owner.mount, lock.standing) == lost && lock.known_from <= self.record.start
+            });
         if has_lost { Err(Stop::Disagrees) } else { Ok(()) }
     }
 }

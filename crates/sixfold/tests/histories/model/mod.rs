@@ -18,7 +18,8 @@ use libc::{EINTR, EIO, ESTALE};
 use self::locks::Lock;
 use self::walk::Walk;
 use crate::call::{
-    Access, Attributes, Call, Contents, Kind, MILLISECOND, NAMES, Name, Opening, Outcome, Record, Time, User,
+    Attributes, Call, Contents, Kind, LockMode, MILLISECOND, NAMES, Name, Opening, Outcome, Record, Time,
+    User,
 };
 use crate::plan::MOUNTS;
 
@@ -189,8 +190,6 @@ pub(crate) struct Entry<'a> {
     pub(crate) open_if_stale: Vec<u64>,
     /// What `racing_stores` gives.
     pub(crate) racing_stores: Vec<(u8, u8)>,
-    /// What `fellow_storers` gives.
-    pub(crate) fellow_storers: Vec<u8>,
     /// What `is_rightly_interrupted` gives.
     pub(crate) is_rightly_interrupted: bool,
     /// Whether a call that failed with `ESTALE` ran at the same time.
@@ -275,35 +274,6 @@ pub(crate) fn racing_stores(record: &Record, history: &[&Record]) -> Vec<(u8, u8
     history.iter().filter_map(store).collect()
 }
 
-/// For a store that failed with `EIO`, the processes on its mount that had its file open to read and write.
-pub(crate) fn fellow_storers(record: &Record, history: &[&Record]) -> Vec<u8> {
-    if !matches!(record.call, Call::Store(..)) || record.outcome != Outcome::Failed(EIO) {
-        return Vec::new();
-    }
-    let is_open = |open: &Record| {
-        let Call::Open(_, Access::ReadWrite, _, slot) = open.call else { return false };
-        let later = || history.iter().filter(|it| it.caller == open.caller && it.start >= open.end);
-        let close = later().filter(|it| it.call == Call::Close(slot)).min_by_key(|it| it.start);
-        let releases = |other: &Record| close.is_some_and(|close| other.released.contains(&close.used[0]));
-        open.outcome == Outcome::Opened(record.used[0].number)
-            && !later().any(|other| other.end < record.start && releases(other))
-    };
-    let here = history.iter().filter(|it| it.caller.mount == record.caller.mount && it.start <= record.end);
-    here.filter(|other| is_open(other)).map(|open| open.caller.process).collect()
-}
-
-/// Whether a call is meant to change something. An `open` that may create is so only once it has found no file.
-fn is_change(call: &Call) -> bool {
-    use Call::*;
-    match call {
-        Open(_, _, opening, _) => *opening == Opening::Truncate,
-        Mkdir(..) | Symlink(..) | Link(..) | Unlink(_) | Rmdir(_) | Rename(..) => true,
-        Chmod(..) | Chown(..) | Chgrp(..) | SetXattr(..) => true,
-        Truncate(..) | Pwrite(..) | Append(_) | Store(..) | CopyRange(..) => true,
-        _ => false,
-    }
-}
-
 /// Whether a `sendfile` or a copy got `EINTR` because its mount could not give the kernel a smaller size. For that, another
 /// mount must have truncated the file, and this one must be writing or setting attributes, or have tried for half a second.
 pub(crate) fn is_rightly_interrupted(record: &Record, history: &[&Record]) -> bool {
@@ -359,11 +329,10 @@ impl Step<'_> {
     fn take(&mut self) -> Flow {
         use Call::*;
         self.excuse_stale_descriptor()?;
-        if is_change(&self.record.call) {
-            self.excuse_stopped_program()?;
-        }
-        if matches!(self.record.call, Pread(_) | PreadByte(..)) && self.failed_with(libc::ENOLCK) {
-            self.excuse_stopped_reader()?;
+        // An unlock that reports a loss frees its bytes all the same.
+        if !matches!(&self.record.call, Lock(_, request) | LockWait(_, request) if request.mode == LockMode::Unlock)
+        {
+            self.excuse_cut_off_mount()?;
         }
         if let Some(directory) = self.progress.awaits_move {
             return self.excuse_moved_directory(directory);

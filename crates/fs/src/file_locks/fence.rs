@@ -1,0 +1,287 @@
+//! Makes a lost file lock equal to a crash: a [fenced](Client::fenced) client changes nothing, and shows nothing, until
+//! the lock has been let go. Nothing says which files a lock guards, nor which processes work for its holder.
+//!
+//! Only the locked file's leader can check a token, so this rests on time. Locks lapse under a serial, on the word of
+//! five servers. Pongs show [until when](sixfold_log::Leader::present_until) two servers cannot give that word. A change
+//! gets a [`Permit`] to start before then, and what was read is shown only before then. That costs no message.
+//!
+//! After a longer silence an order to let the locks lapse may be on its way, so it is not enough to find them in place.
+//! They must get a new serial, which voids that order. If they cannot, they are lost.
+//!
+//! Locks also lapse when this client gives them up. It first [stops](Client::stop_changes) the changes that are under way.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{Either, join_all, select};
+use sixfold_log::Permit;
+use sixfold_protocol::timing::{OUTAGE_GRACE, RECHECK_AFTER, WAIT_MAX};
+use sixfold_protocol::{InodeId, Instant, LogError};
+
+use super::{Belief, FileLocks, LockState, Turn};
+use crate::inode::{FileLock, FileLockOwner};
+use crate::ops::{Output, Request, TestFileLock};
+use crate::{Client, Conflict, Error, Result};
+
+const FOR_EVER: Instant = Instant(u64::MAX);
+/// A read waits this long for a lost lock to be let go. The kernel reports a last `close` only after it has returned.
+const CLOSE_REPORTED_WITHIN: Duration = Duration::from_millis(100);
+/// The same for an earlier client's lock, whose end takes a search to notice.
+const CLOSE_FOUND_WITHIN: Duration = OUTAGE_GRACE;
+
+/// While this lives, an owner's locks are in doubt.
+pub(super) struct Stop<'a>(&'a LockState);
+
+impl Drop for Stop<'_> {
+    fn drop(&mut self) {
+        self.0.belief.lock().stops -= 1;
+    }
+}
+
+impl Client {
+    /// Runs a change, provided that it starts while this client's locks on other files still stand.
+    pub(crate) async fn call_guarded(&self, inode: InodeId, request: Request) -> Result<Output> {
+        let (permit, mut lapses) = Permit::new(self.confirm_locks(inode).await?);
+        let permit = self.file_locks().note_permit(inode, permit);
+        let mut answer = pin!(self.call_with(inode, request, Some(Permit::clone(&permit))));
+        let refusal = loop {
+            if let Either::Left((answer, _)) = select(&mut answer, lapses.next()).await {
+                return answer;
+            }
+            match self.confirm_locks(inode).await {
+                Ok(until) => permit.renew(until),
+                Err(refusal) => break refusal,
+            }
+        };
+        permit.withdraw();
+        match answer.await {
+            Err(Error::Log(LogError::Stalled(_))) => Err(refusal),
+            answer => answer,
+        }
+    }
+
+    /// Whether every file lock of this client's is known to stand at this moment. It is cheap to ask.
+    pub fn are_file_locks_sure(&self) -> bool {
+        self.file_locks().inherited.lock().is_none() && self.sort_locks(|now, until| now < until).1.is_empty()
+    }
+
+    /// Must come between a read and its answer. Fails unless all this client's file locks have stood until now.
+    pub async fn confirm_read(&self) -> Result<()> {
+        let began = self.now();
+        loop {
+            let inherited = *self.file_locks().inherited.lock();
+            let (confirmed, patience) = match inherited {
+                Some(locked) => (Err(Error::FileLockLost(locked)), CLOSE_FOUND_WITHIN),
+                None => {
+                    let (_, doubtful) = self.sort_locks(|now, until| now < until);
+                    let found =
+                        join_all(doubtful.iter().map(|(inode, state)| self.find_in_place(*inode, state)));
+                    (found.await.into_iter().collect(), CLOSE_REPORTED_WITHIN)
+                }
+            };
+            if !matches!(confirmed, Err(Error::FileLockLost(_))) || self.now() - began >= patience {
+                return confirmed;
+            }
+            self.sleep(RECHECK_AFTER).await;
+        }
+    }
+
+    /// A token that has lost its locks never gets them back, and a later loss does a finished read no harm. So a read needs
+    /// no new serial, and works while the set can only be read.
+    async fn find_in_place(&self, inode: InodeId, state: &Arc<LockState>) -> Result<()> {
+        let found = if state.is_lost() {
+            Err(Error::FileLockLost(inode))
+        } else {
+            // Only the token matters. But a `stat` can be answered from the cache, with no look at the locks.
+            let any = FileLock { owner: state.owner, bytes: 0..1, exclusive: false, pid: 0, serial: 0 };
+            self.apply_with_tokens(inode, TestFileLock(any), vec![state.token()], false).await
+        };
+        match found {
+            // The program's own unlock may have overtaken the question.
+            _ if !state.is_relied_on() => Ok(()),
+            Ok(_) | Err(Error::Conflict(Conflict::FileLock(_))) => Ok(()),
+            Err(Error::Gone(_)) => Err(Error::FileLockLost(inode)),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Begins to give new serials to the locks that are in doubt, so that they are not left lapsed for others to take.
+    pub fn renew_file_locks(&self) {
+        for (inode, state) in self.sort_locks(Permit::is_in_time).1 {
+            if !state.is_lost() && self.is_writable(inode.set()) {
+                let client = self.clone();
+                self.spawn(async move { _ = client.try_to_renew(inode, &state).await });
+            }
+        }
+    }
+
+    /// The locks that are known to be lost, and have not been let go. Any thread may ask.
+    pub fn lost_file_locks(&self) -> Vec<(InodeId, FileLockOwner)> {
+        let all = self.file_locks().states.lock();
+        let states = all.iter().flat_map(|(inode, states)| states.iter().map(move |state| (*inode, state)));
+        states
+            .filter(|(_, it)| it.is_lost() && it.is_relied_on())
+            .map(|(inode, it)| (inode, it.owner))
+            .collect()
+    }
+
+    /// Whether an owner's locks on a file are among those.
+    pub fn has_lost_file_lock(&self, inode: InodeId, owner: FileLockOwner) -> bool {
+        self.lock_state(inode, |state| state.owner == owner && state.is_lost() && state.is_relied_on())
+            .is_some()
+    }
+
+    /// Names a file on which a program may still count on a lock that it had through an earlier client, or says that there
+    /// is none any more.
+    pub fn inherit_lost_file_lock(&self, locked: Option<InodeId>) {
+        *self.file_locks().inherited.lock() = locked;
+    }
+
+    /// Must come before locks are given up that their program may count on. Returns once no change can start.
+    pub(super) async fn stop_changes<'a>(&self, inode: InodeId, state: &'a LockState) -> Stop<'a> {
+        state.belief.lock().stops += 1;
+        let stop = Stop(state);
+        if state.is_relied_on() {
+            self.note_change_of_locks(inode, state);
+            let permits = self.file_locks().permits.lock().clone();
+            // The token fences the changes to the locked file.
+            let others = permits.iter().filter(|(changed, _)| *changed != inode);
+            let suspended = Vec::from_iter(others.filter_map(|(_, it)| Some((it, it.upgrade()?.suspend()))));
+            for (permit, tries_end) in suspended {
+                while permit.strong_count() > 0 && self.now() < tries_end {
+                    self.sleep(RECHECK_AFTER).await;
+                }
+            }
+        }
+        stop
+    }
+
+    /// Whether any program is counting on a file lock of this client's.
+    pub fn has_file_locks_in_use(&self) -> bool {
+        self.file_locks().states.lock().values().flatten().any(|state| state.is_relied_on())
+    }
+
+    /// Until when this client's locks are sure to stand, apart from those on the file that is to be `changed`.
+    async fn confirm_locks(&self, changed: InodeId) -> Result<Instant> {
+        loop {
+            if let Some(locked) = *self.file_locks().inherited.lock() {
+                return Err(Error::FileLockLost(locked));
+            }
+            let (sure_until, mut doubtful) = self.sort_locks(Permit::is_in_time);
+            doubtful.retain(|(inode, _)| *inode != changed);
+            if doubtful.is_empty() {
+                return Ok(sure_until);
+            }
+            // Other locks may come into doubt meanwhile.
+            let confirmed = join_all(doubtful.iter().map(|(inode, state)| self.confirm(*inode, state))).await;
+            confirmed.into_iter().collect::<Result<()>>()?;
+        }
+    }
+
+    /// Gives the locks that are in doubt, and the time until which all the others are sure to stand.
+    fn sort_locks(
+        &self,
+        is_in_time: fn(Instant, Instant) -> bool,
+    ) -> (Instant, Vec<(InodeId, Arc<LockState>)>) {
+        // This stays locked, so that a change of locks on another thread is noted after the result.
+        let mut known = self.file_locks().all_sure_until.lock();
+        let all_sure_until = *known;
+        if all_sure_until == FOR_EVER || is_in_time(self.now(), all_sure_until) {
+            return (all_sure_until, Vec::new());
+        }
+        let (now, mut sure_until, mut doubtful) = (self.now(), FOR_EVER, Vec::new());
+        for (&inode, states) in self.file_locks().states.lock().iter() {
+            for state in states {
+                match self.sure_until(inode, state) {
+                    until if is_in_time(now, until) => sure_until = sure_until.min(until),
+                    _ => doubtful.push((inode, state.clone())),
+                }
+            }
+        }
+        if doubtful.is_empty() {
+            *known = sure_until;
+        }
+        (sure_until, doubtful)
+    }
+
+    /// Waits for pongs, and gives the locks a new serial if the pongs come too late for the old one.
+    async fn confirm(&self, inode: InodeId, state: &Arc<LockState>) -> Result<()> {
+        let (set, mut waited) = (inode.set(), Duration::ZERO);
+        loop {
+            let (now, until) = (self.now(), self.sure_until(inode, state));
+            if state.is_lost() {
+                return Err(Error::FileLockLost(inode));
+            } else if Permit::is_in_time(now, until) {
+                return Ok(());
+            } else if waited >= WAIT_MAX || waited >= OUTAGE_GRACE && self.is_out_of_reach(set) {
+                return Err(LogError::Unreachable { set, down: self.down(set) }.into());
+            }
+            match self.try_to_renew(inode, state).await {
+                Ok(()) => {}
+                Err(_) if state.is_lost() => {}
+                Err(error @ Error::Log(LogError::Unreachable { .. } | LogError::ReadOnly { .. })) => {
+                    return Err(error);
+                }
+                // The caller would take any other error for an answer about the inode that it is changing.
+                Err(_) => return Err(LogError::Stalled(inode).into()),
+            }
+            self.sleep(RECHECK_AFTER).await;
+            waited += RECHECK_AFTER;
+        }
+    }
+
+    /// Does nothing if the pongs are late, or another call has the turn. That call may be waiting for this one's caller.
+    async fn try_to_renew(&self, inode: InodeId, state: &Arc<LockState>) -> Result<()> {
+        let now = self.now();
+        if Permit::is_in_time(now, self.present_until(inode.set(), now))
+            && state.is_relied_on()
+            && let Some(guard) = state.turn.clone().try_lock_owned()
+        {
+            Turn { client: self, inode, state: state.clone(), _guard: guard }.renew().await?;
+        }
+        Ok(())
+    }
+
+    /// Must follow whatever may have put an owner's locks in doubt, or given it its first.
+    pub(super) fn note_change_of_locks(&self, inode: InodeId, state: &LockState) {
+        let (until, earliest) =
+            (self.sure_until(inode, state), &mut *self.file_locks().all_sure_until.lock());
+        *earliest = until.min(*earliest);
+    }
+
+    /// Until when an owner's locks cannot have lapsed.
+    fn sure_until(&self, inode: InodeId, state: &LockState) -> Instant {
+        let Belief { serial, issued, is_lost, stops, .. } = *state.belief.lock();
+        if !state.is_relied_on() {
+            FOR_EVER
+        } else if is_lost || stops > 0 || self.with_held_locks(|held| held.has_dropped(serial)) {
+            Instant(0)
+        } else {
+            self.present_until(inode.set(), issued)
+        }
+    }
+}
+
+impl FileLocks {
+    /// Whether a change that begins now may be one that a program makes under a lock.
+    pub(crate) fn may_be_relied_on(&self) -> bool {
+        !self.states.lock().is_empty() || self.inherited.lock().is_some()
+    }
+
+    /// The change counts as under way for as long as the result lives.
+    fn note_permit(&self, changed: InodeId, permit: Permit) -> Arc<Permit> {
+        let (permit, permits) = (Arc::new(permit), &mut *self.permits.lock());
+        permits.retain(|(_, other)| other.strong_count() > 0);
+        permits.push((changed, Arc::downgrade(&permit)));
+        permit
+    }
+}
+
+impl LockState {
+    /// A program that has asked for its last unlock has let go, and may not be waiting for the answer.
+    fn is_relied_on(&self) -> bool {
+        self.holds_any() && !self.belief.lock().is_ending
+    }
+}

@@ -1,0 +1,130 @@
+//! Finds the processes that keep a mount [fenced](sixfold_fs::Client::fenced), and names or kills them.
+//!
+//! The kernel reports when this mount's own locks are let go, so safety does not rest on what is found about those.
+//! Nothing reports it of an earlier mount's locks. For these, the fence stays until nobody can have the files open.
+
+mod holders;
+mod list;
+
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use sixfold_protocol::activity::LostLock;
+use sixfold_protocol::hash::HashMap;
+
+use self::holders::{Evidence, Holder, Origin, Sought};
+pub(crate) use self::holders::{HAS_LOST_LOCK, LockedFile};
+pub(crate) use self::list::LockList;
+use self::list::Predecessor;
+use crate::mount::Mount;
+use crate::ops::FileLocks;
+
+/// Locks that are in doubt are renewed this often, even if no call needs them.
+const RENEW_EVERY: Duration = Duration::from_secs(1);
+/// The least time between two looks at the processes that are known to hold on.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// While some of them stay, a search of all processes takes at most one part in this many of the time.
+const REST_PER_SEARCH: u32 = 50;
+
+pub(crate) struct Warden {
+    mount: Arc<Mount>,
+    locks: Arc<FileLocks>,
+    list: Arc<LockList>,
+    kills: bool,
+    predecessors: Vec<Predecessor>,
+    /// The processes that the last look has found.
+    named: Vec<u32>,
+}
+
+impl Warden {
+    /// Must come before the first request is read, so that the mount starts fenced if it has to.
+    pub(crate) fn start(
+        mount: Arc<Mount>,
+        locks: Arc<FileLocks>,
+        list: Arc<LockList>,
+        kills: bool,
+    ) -> io::Result<impl Future<Output = ()>> {
+        let (client, predecessors) = (mount.client.clone(), list.predecessors()?);
+        let mut warden = Self { mount, locks, list, kills, predecessors, named: Vec::new() };
+        warden.search();
+        let (alarm, alarms) = mpsc::sync_channel(1);
+        thread::Builder::new().name("lost-locks".into()).spawn(move || warden.run(&alarms))?;
+        Ok(async move {
+            loop {
+                client.sleep(RENEW_EVERY).await;
+                client.renew_file_locks();
+                if !client.are_file_locks_sure() {
+                    _ = alarm.try_send(());
+                }
+            }
+        })
+    }
+
+    fn run(mut self, alarms: &mpsc::Receiver<()>) {
+        while !(self.named.is_empty() && self.predecessors.is_empty()) || alarms.recv().is_ok() {
+            let began = Instant::now();
+            self.search();
+            let until = began + began.elapsed() * REST_PER_SEARCH;
+            thread::sleep(LOOK_EVERY);
+            while Instant::now() < until && !self.holders(&self.named).is_empty() {
+                thread::sleep(LOOK_EVERY);
+            }
+        }
+    }
+
+    fn search(&mut self) {
+        // A descriptor that moves to a new process, or to another number, can be missed once.
+        let own = self.mount.kernel.device();
+        let is_held =
+            |old: &Predecessor| !self.list.sought(old, own).holders(&holders::processes()).is_empty();
+        let is_over =
+            |old: &mut Predecessor| !(self.list.has_live_locks(old) || is_held(old) || is_held(old));
+        for old in self.predecessors.extract_if(.., is_over) {
+            self.list.dismiss(&old);
+        }
+        let mut inherited = self.predecessors.iter().flat_map(|old| self.list.sought(old, own).files);
+        self.mount.client.inherit_lost_file_lock(inherited.next().map(|(_, file)| file.inode));
+
+        let holders = self.holders(&holders::processes());
+        if holders.is_empty() && !self.named.is_empty() && self.mount.client.are_file_locks_sure() {
+            tracing::info!("every lost file lock has been let go, so the mount works again");
+        }
+        self.mount.meter.note_lost_locks(holders.iter().map(|holder| self.deal_with(holder)).collect());
+        self.named = holders.iter().map(|holder| holder.pid).collect();
+    }
+
+    /// Those of the `processes` that must let go.
+    fn holders(&self, processes: &[u32]) -> Vec<Holder> {
+        let device = self.mount.kernel.device();
+        let mut found = Sought::new(Origin::This, device, self.locks.lost()).holders(processes);
+        // Others that merely use the file are left in peace as long as a surer holder is in sight.
+        let mut best = HashMap::default();
+        for holder in &found {
+            let evidence = best.entry(holder.inode).or_insert(holder.evidence);
+            *evidence = holder.evidence.max(*evidence);
+        }
+        let sees_any = found.iter().any(|holder| holder.evidence != Evidence::Hidden);
+        found.retain(|it| it.evidence == best[&it.inode] && (it.evidence != Evidence::Hidden) == sees_any);
+        for old in &self.predecessors {
+            found.extend(self.list.sought(old, device).holders(processes));
+        }
+        found
+    }
+
+    fn deal_with(&self, holder: &Holder) -> LostLock {
+        let &Holder { pid, inode, evidence, .. } = holder;
+        let (command, path) = (holders::command_of(pid), self.mount.handles.path(inode).to_string());
+        let is_killed = self.kills && evidence > Evidence::StillLocked && holder.kill();
+        if !self.named.contains(&pid) {
+            let cure = match evidence {
+                _ if is_killed => "has been killed",
+                Evidence::Hidden => "hides its files; end it, or whatever still uses the earlier mount",
+                Evidence::StillLocked => "must close that file on the earlier mount",
+                _ => "must close that file, or be ended",
+            };
+            tracing::error!(%inode, "the mount is cut off by the file lock on {path:?}: process {pid} ({command:?}) {cure}");
+        }
+        LostLock { inode, path, pid, command }
+    }
+}

@@ -1,0 +1,201 @@
+//! Which processes have certain files of a mount open or mapped. This may wait for the mount, so no task may call it.
+
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::Path;
+use std::{fs, io};
+
+use fuser::INodeNo;
+use rustix::fs::CWD;
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, pidfd_getfd, pidfd_open, pidfd_send_signal};
+use sixfold_protocol::InodeId;
+use sixfold_protocol::hash::HashMap;
+
+use crate::handles::Opening;
+use crate::mount_point::{Device, control_file, device_of};
+
+/// An `ioctl` that succeeds only on an open file through which a lost lock was taken. `/proc` does not tell.
+pub(crate) const HAS_LOST_LOCK: u32 = libc::_IO(b'6' as u32, 1) as u32;
+
+#[derive(Clone, Copy)]
+pub(crate) struct LockedFile {
+    pub(crate) inode: InodeId,
+    pub(crate) node: INodeNo,
+    pub(crate) user: u32,
+    pub(crate) taker: u32,
+    /// Otherwise the taker's children share its open file, but not its lock.
+    pub(crate) is_flock: bool,
+    pub(crate) opening: Opening,
+}
+
+impl LockedFile {
+    /// Unless it was sent the file through a socket, a process that is older than the open file must have opened it.
+    fn may_be_open_in(&self, pid: u32) -> bool {
+        let tick = 1_000_000_000 / rustix::param::clock_ticks_per_second();
+        let stat = text_of(format!("/proc/{pid}/stat")).unwrap_or_default();
+        let started_at =
+            stat.rsplit_once(')').and_then(|(_, rest)| rest.split_whitespace().nth(19)?.parse::<u64>().ok());
+        pid == self.taker
+            || Path::new(&format!("/proc/{pid}/task/{}", self.opening.thread)).exists()
+            || started_at.is_none_or(|ticks| ticks >= self.opening.at / tick)
+    }
+}
+
+/// The mount through which files were locked.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Origin {
+    This,
+    /// An earlier one that still serves its open files.
+    Detached,
+    Dead,
+}
+
+/// Why a process counts as a holder, from the weakest reason to the strongest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Evidence {
+    /// It runs as the lock's user and may have the file, but its files cannot be seen.
+    Hidden,
+    /// It has the file through a mount that has not lost the lock yet.
+    StillLocked,
+    Mapped,
+    Open,
+    /// It has the very open file through which the lock was taken.
+    Shares,
+    Took,
+}
+
+pub(super) struct Holder {
+    pub(super) pid: u32,
+    pub(super) inode: InodeId,
+    pub(super) evidence: Evidence,
+    /// Opened before its files were read, so that a kill cannot hit a newer process with the same id.
+    process: Option<OwnedFd>,
+}
+
+impl Holder {
+    pub(super) fn kill(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| pidfd_send_signal(process, Signal::KILL).is_ok())
+    }
+}
+
+pub(super) struct Sought {
+    origin: Origin,
+    device: Device,
+    /// By each number under which `/proc` may show the file.
+    pub(super) files: HashMap<u64, LockedFile>,
+}
+
+impl Sought {
+    pub(super) fn new(origin: Origin, device: Device, files: impl IntoIterator<Item = LockedFile>) -> Self {
+        let files = files.into_iter().flat_map(|file| [(file.inode.0, file), (file.node.0, file)]).collect();
+        Self { origin, device, files }
+    }
+
+    pub(super) fn holders(&self, processes: &[u32]) -> Vec<Holder> {
+        let has_ended = self.origin == Origin::Dead && matches!(control_file(self.device), Ok(None));
+        if self.files.is_empty() || has_ended {
+            return Vec::new();
+        }
+        processes.iter().filter_map(|&pid| self.holder(pid)).collect()
+    }
+
+    fn holder(&self, pid: u32) -> Option<Holder> {
+        let process = pidfd_open(Pid::from_raw(pid as i32)?, PidfdFlags::empty()).ok();
+        // A first thread that has exited shows no files.
+        let status_of = |thread| Some((thread, text_of(format!("/proc/{thread}/status")).ok()?));
+        let mut threads = numbers_in(format!("/proc/{pid}/task")).ok()?.into_iter().filter_map(status_of);
+        let (thread, status) = threads.find(|(_, status)| field(status, "VmSize:").is_some())?;
+        let (evidence, inode) = match self.find_in(thread, pid, process.as_ref()) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                let users =
+                    Vec::from_iter(field(&status, "Uid:")?.split_whitespace().flat_map(str::parse::<u32>));
+                (
+                    Evidence::Hidden,
+                    self.files
+                        .values()
+                        .find(|file| users.contains(&file.user) && file.may_be_open_in(pid))?
+                        .inode,
+                )
+            }
+            found => found.ok()??,
+        };
+        Some(Holder { pid, inode, evidence, process })
+    }
+
+    fn find_in(
+        &self,
+        thread: u32,
+        pid: u32,
+        process: Option<&OwnedFd>,
+    ) -> io::Result<Option<(Evidence, InodeId)>> {
+        let mut best = text_of(format!("/proc/{thread}/maps"))?.lines().find_map(|line| self.mapped_by(line));
+        for descriptor in numbers_in(format!("/proc/{thread}/fd"))? {
+            let Some(file) = self.opened_as(thread, descriptor) else { continue };
+            let evidence = match self.origin {
+                Origin::Detached => Evidence::StillLocked,
+                Origin::Dead => Evidence::Open,
+                Origin::This if !file.is_flock && file.taker == pid => Evidence::Took,
+                Origin::This => match process.and_then(|process| has_lost_lock(process, descriptor)) {
+                    Some(true) => Evidence::Shares,
+                    Some(false) => continue,
+                    None => Evidence::Open,
+                },
+            };
+            best = best.max(Some((evidence, file.inode)));
+        }
+        Ok(best)
+    }
+
+    fn opened_as(&self, thread: u32, descriptor: u32) -> Option<&LockedFile> {
+        let info = text_of(format!("/proc/{thread}/fdinfo/{descriptor}")).ok()?;
+        let file = self.files.get(&field(&info, "ino:")?.parse().ok()?)?;
+        let flags = i32::from_str_radix(field(&info, "flags:")?, 8).ok()?;
+        let link = format!("/proc/{thread}/fd/{descriptor}");
+        let is_it = flags & libc::O_PATH == 0 && device_of(CWD, &link) == Ok(self.device);
+        (is_it && (self.origin != Origin::Dead || may_be_dead(&link))).then_some(file)
+    }
+
+    /// Reads a line of `maps`.
+    fn mapped_by(&self, line: &str) -> Option<(Evidence, InodeId)> {
+        let mut words = line.split_whitespace().skip(3);
+        let (device, file) = (words.next()?, self.files.get(&words.next()?.parse().ok()?)?);
+        let evidence = if self.origin == Origin::Detached { Evidence::StillLocked } else { Evidence::Mapped };
+        (device == format!("{:02x}:{:02x}", self.device.0, self.device.1)).then_some((evidence, file.inode))
+    }
+}
+
+/// A dead mount's device number goes to another once its last file is closed. Another user's mount tells us nothing.
+fn may_be_dead(link: &str) -> bool {
+    match rustix::fs::statfs(link) {
+        Ok(found) => found.f_namelen == 0,
+        Err(error) => [Errno::NOTCONN, Errno::CONNABORTED].contains(&error),
+    }
+}
+
+/// Gives nothing if the mount may not borrow the descriptor.
+fn has_lost_lock(process: &OwnedFd, descriptor: u32) -> Option<bool> {
+    let copy = pidfd_getfd(process, descriptor as i32, PidfdGetfdFlags::empty()).ok()?;
+    // SAFETY: the descriptor is open, and this request has no argument.
+    Some(unsafe { libc::ioctl(copy.as_raw_fd(), HAS_LOST_LOCK as _, 0) } == 0)
+}
+
+/// Every process but the mount's own.
+pub(super) fn processes() -> Vec<u32> {
+    numbers_in("/proc").into_iter().flatten().filter(|&pid| pid != std::process::id()).collect()
+}
+
+pub(super) fn command_of(pid: u32) -> String {
+    text_of(format!("/proc/{pid}/comm")).unwrap_or_default().trim_end().into()
+}
+
+fn numbers_in(directory: impl AsRef<Path>) -> io::Result<Vec<u32>> {
+    Ok(fs::read_dir(directory)?.flatten().filter_map(|it| it.file_name().to_str()?.parse().ok()).collect())
+}
+
+fn text_of(path: String) -> io::Result<String> {
+    Ok(String::from_utf8_lossy(&fs::read(path)?).into_owned())
+}
+
+fn field<'a>(text: &'a str, name: &str) -> Option<&'a str> {
+    text.lines().find_map(|line| line.strip_prefix(name)).map(str::trim)
+}

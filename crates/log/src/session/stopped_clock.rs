@@ -1,0 +1,142 @@
+//! Makes up for a clock that stands still while its virtual machine is paused.
+//!
+//! Every lease is counted on the client's clock, so such a client would go on as if none had run out. But a pong shows a
+//! server's clock. If that has gained on ours, the client adds the difference to its own time from then on, and the stop
+//! becomes an ordinary pause. So whoever cannot trust the clock waits for one pong before it answers from any cache.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use futures::channel::oneshot::{self, Receiver};
+use sixfold_protocol::timing::{HEDGE_AFTER, OPEN_REF_LEASE};
+use sixfold_protocol::{Instant, ServerId};
+
+use super::Sessions;
+
+/// A server's clock may gain one part in this many without being taken for a stop. Leases leave far more slack.
+const DRIFT: i128 = 500;
+
+#[derive(Default)]
+pub(super) struct StoppedClock {
+    is_possible: bool,
+    /// Some server's clock is not this machine's own. Those that share it are paused together with this client.
+    has_foreign_server: bool,
+    /// What is added to the machine's clock.
+    missed: Duration,
+    anchors: BTreeMap<ServerId, Anchor>,
+    /// Every stop before this time has been made up for.
+    checked_through: Instant,
+    /// The checks that wait for a pong, each with the time at which it began.
+    waiting: VecDeque<(Instant, oneshot::Sender<()>)>,
+    /// When the last ping for them went out.
+    asked_at: Instant,
+    /// The server that has answered last.
+    witness: Option<ServerId>,
+}
+
+#[derive(Clone, Copy)]
+struct Anchor {
+    /// The server's clock in its last pong.
+    theirs: Instant,
+    /// By how many nanoseconds that clock was then ahead of ours at most.
+    lead: i128,
+}
+
+impl StoppedClock {
+    pub(super) fn needs_checks(&self) -> bool {
+        self.is_possible && self.has_foreign_server
+    }
+
+    /// Whether whatever rested on the time before an unnoticed stop has run out anyway.
+    fn has_outlasted_leases(&self, now: Instant) -> bool {
+        now - self.checked_through >= OPEN_REF_LEASE
+    }
+}
+
+impl Sessions {
+    /// Takes a server's clock from the pong to a ping of `sent_at`. Returns the time, put forward by any stop.
+    pub(crate) fn compare_clocks(
+        &mut self,
+        server: ServerId,
+        sent_at: Instant,
+        theirs: Instant,
+        now: Instant,
+    ) -> Instant {
+        let clock = &mut self.stopped_clock;
+        if !clock.is_possible {
+            return now;
+        }
+        if !clock.has_foreign_server && !(sent_at..=now).contains(&theirs) {
+            clock.has_foreign_server = true;
+            tracing::warn!(
+                "this is a virtual machine, whose clock may stand still while it is paused, so every call waits for a \
+                 server; mount with --trust-clock if it is never paused, or its clock goes on meanwhile"
+            );
+        }
+        let lead_over = |ours: Instant| i128::from(theirs.0) - i128::from(ours.0);
+        // A clock that has gone back is that of a machine which has restarted.
+        let anchor = clock.anchors.get(&server).filter(|anchor| anchor.theirs <= theirs);
+        let expected = anchor.map(|anchor| anchor.lead + lead_over(anchor.theirs) / DRIFT);
+        let stop = expected.map_or(0, |lead| (lead_over(now) - lead).max(0));
+        // Nothing that rests on the time lasts longer, so a longer stop need not count in full.
+        let counted = Duration::from_nanos(stop.min(2 * OPEN_REF_LEASE.as_nanos() as i128) as u64);
+        let allowed = expected.map_or(i128::MAX, |lead| lead + stop);
+        let lead = lead_over(sent_at).min(allowed) - counted.as_nanos() as i128;
+        let uncounted = stop - counted.as_nanos() as i128;
+        for other in clock.anchors.values_mut() {
+            other.lead += uncounted;
+        }
+        if expected.is_some() || clock.anchors.is_empty() || clock.has_outlasted_leases(now) {
+            (clock.checked_through, clock.witness) =
+                (clock.checked_through.max(sent_at.min(now)), Some(server));
+        }
+        clock.anchors.insert(server, Anchor { theirs, lead });
+        clock.missed += counted;
+        self.note_running(now + counted);
+        now + counted
+    }
+
+    pub(crate) fn doubt_clock(&mut self) {
+        self.stopped_clock.is_possible = true;
+    }
+
+    pub(crate) fn missed_time(&self) -> Duration {
+        self.stopped_clock.missed
+    }
+
+    /// Returns where to wait until every stop before `now` has been made up for, unless there is no need.
+    pub(crate) fn check_clock(&mut self, now: Instant) -> Option<Receiver<()>> {
+        if !self.stopped_clock.needs_checks() {
+            return None;
+        }
+        let (done, checked) = oneshot::channel();
+        self.stopped_clock.waiting.push_back((now, done));
+        Some(checked)
+    }
+
+    /// Ends the checks that have passed, asks for a pong for the rest, and returns when to look again.
+    pub(crate) fn run_clock_checks(&mut self, now: Instant) -> Option<Instant> {
+        let clock = &mut self.stopped_clock;
+        let through = if clock.has_outlasted_leases(now) { now } else { clock.checked_through };
+        while let Some((_, done)) = clock.waiting.pop_front_if(|(began, _)| *began <= through) {
+            // A caller that has gone away needs no answer.
+            _ = done.send(());
+        }
+        let (_, witness) = clock.waiting.front().zip(clock.witness)?;
+        let (asked_at, is_answered) = (clock.asked_at, clock.asked_at <= clock.checked_through);
+        let patience = self.allow_ping(HEDGE_AFTER, witness, now);
+        if is_answered {
+            self.ping(witness, now);
+        } else if now < asked_at + patience {
+            return Some(asked_at + patience);
+        } else {
+            for server in self.servers() {
+                if self[server].is_reachable() && self[server].unanswered_since().is_none() {
+                    self.ping(server, now);
+                }
+            }
+        }
+        self.stopped_clock.asked_at = now;
+        Some(now + patience)
+    }
+}

@@ -37,9 +37,7 @@ pub fn clear_dead_mount(at: &Path) -> Result<(), MountError> {
 /// dead one's place. Only root can do this.
 pub(crate) fn replace<T: Send>(at: &Path, mount: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
     let mount_apart = || {
-        // SAFETY: the thread goes on sharing the process's descriptors.
-        unsafe { unshare_unsafe(UnshareFlags::NEWNS) }?;
-        mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?;
+        leave_mount_namespace()?;
         clear_dead_mount(at).map_err(io::Error::other)?;
         let mounted = mount()?;
         io::Result::Ok((
@@ -58,4 +56,11 @@ pub(crate) fn replace<T: Send>(at: &Path, mount: impl FnOnce() -> io::Result<T> 
         beneath => beneath.map_err(io::Error::from).and_then(|()| dead.detach())?,
     }
     Ok(mounted)
+}
+
+/// Gives this thread a mount namespace of its own. Only root can do this.
+pub(crate) fn leave_mount_namespace() -> rustix::io::Result<()> {
+    // SAFETY: the thread goes on sharing the process's descriptors.
+    unsafe { unshare_unsafe(UnshareFlags::NEWNS) }?;
+    mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
 }

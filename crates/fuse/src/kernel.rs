@@ -5,6 +5,7 @@
 
 mod linux;
 pub(crate) mod notifications;
+mod probes;
 mod refresher;
 mod terms;
 mod waiters;
@@ -14,14 +15,12 @@ use std::ops::Range;
 use fuser::INodeNo;
 use futures::future::BoxFuture;
 use sixfold_fs::identity::Permissions;
-use sixfold_fs::item::Name;
 use sixfold_protocol::InodeId;
 
 pub(crate) use self::linux::Linux;
+pub(crate) use self::probes::{behaviour, probe};
 pub(crate) use self::refresher::{BY_NUMBER_NAME, Goal, Miss, OPENS_HANDLES, Route};
-pub(crate) use self::terms::{
-    OPEN_FLAGS, REQUEST_PAGES, SPARES_MOUNTS, is_at_least, may_fill_a_request, negotiate, page_bytes,
-};
+pub(crate) use self::terms::{OPEN_FLAGS, REQUEST_PAGES, may_fill_a_request, negotiate, page_bytes};
 use crate::mount_point::Device;
 
 /// The kernel that the volume is mounted on. A call about a node that it has forgotten does nothing.
@@ -45,11 +44,6 @@ pub(crate) trait Kernel: Send + Sync {
 
     /// Waits until the write, truncation or `lseek` that has a file's lock has let go of it.
     fn barrier(&self, file: INodeNo) -> BoxFuture<'_, ()>;
-
-    /// Drops a name, so that the kernel forgets its node unless a program has that. This waits for the
-    /// directory's lock, and detaches any mount beneath the name.
-    #[allow(dead_code, reason = "references to directories are about to use it")]
-    fn drop_name(&self, dir: INodeNo, name: Name) -> BoxFuture<'_, ()>;
 
     /// Uses a node as a program would, until the kernel's copy meets the `goal`. Gives that copy.
     fn refresh(

@@ -34,6 +34,7 @@ mod room;
 mod ruined_inodes;
 mod run;
 pub mod signer;
+pub mod stage;
 #[cfg(test)]
 mod stuck_garbage;
 #[cfg(test)]

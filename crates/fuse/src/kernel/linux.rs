@@ -8,7 +8,6 @@ use fuser::INodeNo;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use sixfold_cluster::Connection;
-use sixfold_fs::item::Name;
 use sixfold_protocol::InodeId;
 
 use super::refresher::Refresher;
@@ -72,12 +71,7 @@ impl Kernel for Linux {
     }
 
     fn barrier(&self, file: INodeNo) -> BoxFuture<'_, ()> {
-        // The kernel takes the lock before it finds that this is no directory (`fuse_reverse_inval_entry`).
-        self.drop_name(file, Name::from_static(b"-"))
-    }
-
-    fn drop_name(&self, dir: INodeNo, name: Name) -> BoxFuture<'_, ()> {
-        self.notify(move |channel| notifications::drop_name(channel, dir, &name))
+        self.notify(move |channel| notifications::barrier(channel, file))
     }
 
     fn refresh(

@@ -32,8 +32,9 @@ pub(crate) fn drop_pages(channel: RawFd, node: INodeNo, bytes: Range<u64>) -> io
     send(channel, INVALIDATE_NODE, node, &[&bytes.start.to_ne_bytes(), &length.to_ne_bytes()], 0)
 }
 
-pub(super) fn drop_name(channel: RawFd, dir: INodeNo, name: &[u8]) -> io::Result<()> {
-    send(channel, INVALIDATE_NAME, dir, &[&(name.len() as u32).to_ne_bytes(), &[0; 4], name, &[0]], 0)
+/// Has the kernel drop a name in a file. It takes the lock before it finds that this is no directory.
+pub(super) fn barrier(channel: RawFd, file: INodeNo) -> io::Result<()> {
+    send(channel, INVALIDATE_NAME, file, &[&1_u32.to_ne_bytes(), &[0; 4], b"-\0"], 0)
 }
 
 /// Another open file of the same connection, with a list of requests of its own.

@@ -6,6 +6,8 @@ use std::{fs, io};
 use fuser::{FopenFlags, InitFlags, KernelConfig};
 use sixfold_protocol::IO_BYTES_MAX;
 
+use super::probes::{Behaviour, behaviour};
+
 /// Reads and writes bypass the page cache, which nothing expires and which splits writes at page edges.
 /// Mapped files and `sendfile` do use it. Each open empties the page cache, and so does a reply with a new mtime.
 pub(crate) const OPEN_FLAGS: FopenFlags =
@@ -15,8 +17,6 @@ pub(crate) const OPEN_FLAGS: FopenFlags =
 const NEEDED: InitFlags = InitFlags::FUSE_AUTO_INVAL_DATA
     .union(InitFlags::FUSE_POSIX_LOCKS)
     .union(InitFlags::FUSE_FLOCK_LOCKS)
-    // Without this, `io_uring` repeats the bytes of a read that reaches the end of its file.
-    .union(InitFlags::FUSE_ASYNC_DIO)
     .union(InitFlags::FUSE_MAX_PAGES);
 
 /// Each of these saves requests or waiting, but for the last, which allows a shared `mmap`. `O_TRUNC` is left
@@ -26,10 +26,6 @@ const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     // A symlink's target never changes, and its id is never used again.
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
     .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
-
-/// Whether the kernel spares the mounts beneath a name after a lookup has failed with `EIO`, and those of a directory that
-/// has been moved during the lookup. Older kernels do so only after `EINTR` or `ENOMEM` (`fuse_dentry_revalidate`).
-pub(crate) static SPARES_MOUNTS: LazyLock<bool> = LazyLock::new(|| is_at_least([7, 3]));
 
 /// The most pages of a caller's memory that one request holds. Linux has had the setting since 6.13.
 pub(crate) static REQUEST_PAGES: LazyLock<u64> = LazyLock::new(|| {
@@ -71,16 +67,55 @@ pub(crate) fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
     _ = config.set_max_background(u16::MAX);
     // A prefetch must end with its call, or it would keep a closed file's locks.
     config.remove_capabilities(InitFlags::FUSE_ASYNC_READ);
+    let found = behaviour();
+    if !(found.raises && found.has_barrier) {
+        let lack = if found.raises {
+            "wait for a file's lock in `FUSE_NOTIFY_INVAL_ENTRY`"
+        } else {
+            "take a size from `FUSE_NOTIFY_STORE`"
+        };
+        return Err(io::Error::other(format!(
+            "this kernel does not {lack}, so reads would be stale; use another kernel"
+        )));
+    }
+    if !found.is_asynchronous() {
+        config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
+    }
+    for lack in lacks(Behaviour { offers: config.capabilities(), ..found }) {
+        tracing::info!("on this kernel, {lack}");
+    }
     let flags = NEEDED | (WANTED & config.capabilities());
     config.add_capabilities(flags).map_err(|lack| too_old(format!("{lack:?}")))
 }
 
-/// Whether this is the given version of Linux, or a later one.
-pub(crate) fn is_at_least(version: [u32; 2]) -> bool {
-    let system = rustix::system::uname();
-    let release = system.release().to_string_lossy();
-    release
-        .split(|letter: char| !letter.is_ascii_digit())
-        .map_while(|part| part.parse::<u32>().ok())
-        .ge(version)
+/// What programs must do without. docs/kernel-limits.md has more on each.
+fn lacks(found: Behaviour) -> impl Iterator<Item = &'static str> {
+    let all = [
+        (
+            found.offers.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP),
+            "shared mappings fail with ENODEV, and so does SQLite's WAL mode; Linux 6.6 has them",
+        ),
+        (
+            *REQUEST_PAGES == pages_wanted(),
+            "a call of over 256 buffers or 1020 KiB comes in pieces; from Linux 6.13, set fs.fuse.max_pages_limit to 2304",
+        ),
+        (found.moves_position, "io_uring may leave a file's position unmoved; give each call its offset"),
+        (found.spares_mounts, "a path above a mount gets ENOMEM in an outage, and EINTR once after a move"),
+    ];
+    all.into_iter().filter(|(has, _)| !has).map(|(_, lack)| lack)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_older_kernel_is_told_what_it_lacks() {
+        let lacks_of = |is_new: bool| {
+            let offers = if is_new { InitFlags::all() } else { NEEDED };
+            let found = Behaviour { offers, moves_position: is_new, spares_mounts: is_new, ..behaviour() };
+            ["shared mappings", "io_uring", "ENOMEM"].map(|word| lacks(found).any(|lack| lack.contains(word)))
+        };
+        assert_eq!([lacks_of(false), lacks_of(true)], [[true; 3], [false; 3]]);
+    }
 }

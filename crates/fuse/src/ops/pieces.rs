@@ -5,7 +5,9 @@
 //! hand, and skips those bytes when their turn comes. It finds them in one of two ways:
 //!
 //! - A plain call sends each piece only when the last has been answered. The mount reads the caller's memory.
-//! - An asynchronous call sends all its pieces at once, and may return. The mount joins those.
+//! - With `FUSE_ASYNC_DIO`, an asynchronous call sends all its pieces at once, and may return. The mount joins those.
+//!
+//! Where it can do neither, it keeps readers out from one piece to the next.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -19,7 +21,7 @@ use sixfold_protocol::{IO_BYTES_MAX, STRIPE};
 
 use super::Position;
 use crate::failure::Result;
-use crate::kernel::may_fill_a_request;
+use crate::kernel::{behaviour, may_fill_a_request};
 use crate::mount::Mount;
 use crate::notices::Landing;
 use crate::quirks::{Source, Syscall, Transfer};
@@ -91,7 +93,7 @@ pub(super) struct WriteCall {
 
 /// Where the bytes after the present piece are.
 enum Rest {
-    Memory(Transfer, Arc<Source>),
+    Memory(Syscall, Arc<Source>),
     Waiting,
 }
 
@@ -180,14 +182,13 @@ impl Mount {
         let is_inside = self.is_surely_inside(node, offset);
         let needs_look = !is_inside || earlier.is_some() || may_fill_a_request(length);
         let seen = if needs_look { self.call_behind(node, piece.thread).await } else { None };
-        let transfer = seen.as_ref().and_then(|call| call.write(piece.thread));
         if let Some(call) = earlier
-            && matches!(call.rest, Rest::Memory(same, _) if seen.is_none() || transfer == Some(same))
+            && matches!(&call.rest, Rest::Memory(same, _) if seen.as_ref().is_none_or(|seen| seen == same))
         {
             return call;
         }
         let mut call = WriteCall {
-            landing: if is_inside { Landing::AtOffset } else { self.landing(piece, seen).await },
+            landing: if is_inside { Landing::AtOffset } else { self.landing(piece, seen.clone()).await },
             bytes: offset..offset,
             rest: Rest::Waiting,
             whole: Vec::new(),
@@ -196,14 +197,16 @@ impl Mount {
             is_open_ended: true,
         };
         call.join(length);
-        if let Some(transfer) = transfer.filter(|_| call.is_open_ended) {
-            if transfer.is_one_request_of(length as u64) {
+        let is_asynchronous = behaviour().is_asynchronous();
+        if let Some(seen) = seen.filter(|_| call.is_open_ended) {
+            let plain = seen.write(piece.thread);
+            if plain.is_some_and(|write| write.is_one_request_of(length as u64)) {
                 call.is_open_ended = false;
-            } else if is_first {
-                self.find_in_memory(&mut call, piece, transfer).await;
+            } else if is_first && (plain.is_some() || seen.submits() && !is_asynchronous) {
+                self.find_in_memory(&mut call, piece, seen).await;
             }
         }
-        if call.is_open_ended {
+        if call.is_open_ended && is_asynchronous {
             self.kernel.drain().await;
         }
         if matches!(call.rest, Rest::Waiting) {
@@ -240,26 +243,26 @@ impl Mount {
         .await?
     }
 
-    /// Extends a plain call from its first piece to all its bytes.
-    async fn find_in_memory(&self, call: &mut WriteCall, piece: &Piece, transfer: Transfer) -> Option<()> {
-        let (Position { inode, node, offset }, data) = (piece.to, piece.data.clone());
-        let (device, is_append) = (self.kernel.device(), call.landing == Landing::AtEnd);
+    /// Extends a call from its first piece to all its bytes.
+    async fn find_in_memory(&self, call: &mut WriteCall, piece: &Piece, seen: Syscall) -> Option<()> {
+        let (Position { inode, node, offset }, thread, data) = (piece.to, piece.thread, piece.data.clone());
+        let (device, is_append, own) = (self.kernel.device(), call.landing == Landing::AtEnd, seen.clone());
         let find = move || {
-            let source = transfer.source()?;
-            // The thread may also have an asynchronous call under way, or be writing for a stacked file system.
-            let is_its_own = [inode.0, node.0].contains(&transfer.file(device)?.0)
-                && (is_append || transfer.start()? == offset)
-                && source.starts_with(&data);
-            let length = match source.fills_a_request(data.len() as u64) {
-                _ if !is_its_own => return None,
-                true => source.length_from(offset)?,
-                false => 0,
+            // The thread may have several calls under way, or be writing for a stacked file system.
+            let is_here = |write: &Transfer| {
+                (is_append || write.start() == Some(offset))
+                    && write.file(device).is_some_and(|file| [inode.0, node.0].contains(&file.0))
             };
+            let sources = own.writes(thread)?.into_iter().filter(is_here).filter_map(|write| write.source());
+            let [source]: [Source; 1] =
+                Vec::from_iter(sources.filter(|source| source.starts_with(&data))).try_into().ok()?;
+            let length =
+                if source.fills_a_request(data.len() as u64) { source.length_from(offset)? } else { 0 };
             Some((source, length))
         };
         let (source, length) = self.read_memory(find).await??;
         call.bytes.end = call.bytes.end.max(offset + length);
-        (call.rest, call.is_open_ended) = (Rest::Memory(transfer, Arc::new(source)), false);
+        (call.rest, call.is_open_ended) = (Rest::Memory(seen, Arc::new(source)), false);
         Some(())
     }
 

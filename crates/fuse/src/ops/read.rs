@@ -36,11 +36,13 @@ impl Mount {
     ) -> Result<Bytes> {
         let (data, short_reads) = (self.fetch(from, length).await?, self.handles.short_reads(handle));
         let asked = from.offset..from.offset.saturating_add(length.into());
+        let (start, is_forgotten) = (short_reads.start(&asked), short_reads.may_be_forgotten(&asked));
         if !data.is_empty()
-            && let Some(start) = short_reads.start(&asked)
+            && (start.is_some() || is_forgotten)
             && self.rings.are_used()
             && !self.call_behind(from.node, thread).await.is_some_and(|call| call.may_read(length))
         {
+            let start = start.filter(|_| !is_forgotten).ok_or(Errno::ESTALE)?;
             let whole = self.fetch(Position { offset: start, ..from }, (asked.end - start) as u32).await?;
             let rest = short_reads.rest(&asked, start, &whole).ok_or(Errno::EINTR)?;
             // Over one request's worth is not atomic anyway, and a short reply would pass for the end of the file.

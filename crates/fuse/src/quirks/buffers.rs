@@ -172,7 +172,9 @@ mod tests {
     #[test]
     fn a_query_finds_what_the_list_of_mappings_shows() {
         let (maps, code) = (File::open("/proc/self/maps").unwrap(), Mapping::parse as *const () as u64);
-        if crate::kernel::is_at_least([6, 11]) {
+        if Mapping::query(&maps, 0).is_some()
+            || std::io::Error::last_os_error().raw_os_error() != Some(libc::ENOTTY)
+        {
             assert_eq!(Mapping::query(&maps, code), Mapping::read_all(&maps, code + 1).pop());
         }
     }

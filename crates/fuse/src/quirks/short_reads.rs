@@ -7,7 +7,7 @@
 //! The second request looks like one that the program makes itself, so it cannot be answered with a false end of file.
 
 use std::collections::VecDeque;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
@@ -40,7 +40,16 @@ impl Rings {
 
 /// The recent short reads through one handle.
 #[derive(Default)]
-pub(crate) struct ShortReads(Mutex<VecDeque<ShortRead>>);
+pub(crate) struct ShortReads {
+    recent: Mutex<VecDeque<ShortRead>>,
+    forgotten: Mutex<Option<Forgotten>>,
+}
+
+/// The rests of the reads that have been forgotten all start within `starts`, and are no longer than this.
+struct Forgotten {
+    starts: RangeInclusive<u64>,
+    length_max: u64,
+}
 
 struct ShortRead {
     given: Range<u64>,
@@ -55,22 +64,44 @@ impl ShortReads {
         let given = asked.start..asked.start + data.len() as u64;
         if !given.is_empty() && given.end < asked.end {
             let (read, recent) =
-                (ShortRead { given, limit: asked.end, hash: xxh3_128(data) }, &mut *self.0.lock());
-            if recent.len() >= if rings.are_used() { REMEMBERED_MAX } else { 1 } {
-                recent.pop_front();
+                (ShortRead { given, limit: asked.end, hash: xxh3_128(data) }, &mut *self.recent.lock());
+            if !rings.are_used() {
+                recent.clear();
+            } else if recent.len() >= REMEMBERED_MAX
+                // A read into a larger buffer need not be atomic.
+                && let Some(oldest) = recent.pop_front().filter(|oldest| !oldest.may_be_cut())
+            {
+                self.forget(oldest.given.end..oldest.limit);
             }
             recent.push_back(read);
         }
     }
 
+    fn forget(&self, Range { start, end }: Range<u64>) {
+        let forgotten = &mut *self.forgotten.lock();
+        let Forgotten { starts, length_max } =
+            forgotten.get_or_insert(Forgotten { starts: start..=start, length_max: 0 });
+        (*starts, *length_max) =
+            (start.min(*starts.start())..=start.max(*starts.end()), (end - start).max(*length_max));
+    }
+
+    /// Whether these bytes may be the rest of a read that has been forgotten. A program that follows a file
+    /// asks for a whole buffer, which is longer than any rest.
+    pub(crate) fn may_be_forgotten(&self, asked: &Range<u64>) -> bool {
+        let forgotten = self.forgotten.lock();
+        forgotten
+            .as_ref()
+            .is_some_and(|it| it.starts.contains(&asked.start) && asked.end - asked.start <= it.length_max)
+    }
+
     /// If these bytes are the rest of an earlier read, where that began.
     pub(crate) fn start(&self, asked: &Range<u64>) -> Option<u64> {
-        self.0.lock().iter().filter(|read| read.leaves(asked)).map(|read| read.given.start).min()
+        self.recent.lock().iter().filter(|read| read.leaves(asked)).map(|read| read.given.start).min()
     }
 
     /// Cuts the rest out of what has been read again from `start`. Gives nothing if it might be joined to older bytes.
     pub(crate) fn rest(&self, asked: &Range<u64>, start: u64, whole: &Bytes) -> Option<Bytes> {
-        let recent = &mut *self.0.lock();
+        let recent = &mut *self.recent.lock();
         let index = |offset: u64| whole.len().min((offset - start) as usize);
         let mut hashed = (0..0, 0);
         let (unchanged, changed): (Vec<_>, Vec<_>) = (0..recent.len())
@@ -91,10 +122,15 @@ impl ShortReads {
 }
 
 impl ShortRead {
-    /// Whether these bytes are just those that it did not give. The kernel cuts a request for a large buffer.
+    /// The kernel cuts a request for a large buffer.
+    fn may_be_cut(&self) -> bool {
+        self.limit - self.given.start + page_bytes() > IO_BYTES_MAX as u64
+    }
+
+    /// Whether these bytes are just those that it did not give.
     fn leaves(&self, bytes: &Range<u64>) -> bool {
-        let may_be_cut = self.limit - self.given.start + page_bytes() > IO_BYTES_MAX as u64;
-        bytes.start == self.given.end && (bytes.end == self.limit || may_be_cut && bytes.end > self.limit)
+        bytes.start == self.given.end
+            && (bytes.end == self.limit || self.may_be_cut() && bytes.end > self.limit)
     }
 }
 
@@ -140,11 +176,10 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "known issue: many-short-reads"]
     fn the_rest_is_refused_however_many_short_reads_are_under_way() {
         let reads = after_reading(&["old"; REMEMBERED_MAX + 1]);
         (0..REMEMBERED_MAX).for_each(|_| assert_eq!(rest(&reads, "new+"), None));
-        assert_eq!(reads.start(&(3..9)), Some(0), "a read has been forgotten");
+        assert_eq!([3..9, 3..12, 0..6].map(|asked| reads.may_be_forgotten(&asked)), [true, false, false]);
     }
 
     #[test]

@@ -17,7 +17,7 @@ use super::repeats::Repeats;
 use super::searches;
 use super::syscall::Syscall;
 use crate::failure::{Failure, Result};
-use crate::kernel::{Kernel, Lane, SPARES_MOUNTS};
+use crate::kernel::{Kernel, Lane, behaviour};
 use crate::mount_point::Device;
 use crate::nodes::{Found, Nodes};
 use crate::ops::Place;
@@ -149,7 +149,7 @@ impl KernelTree {
     pub(crate) async fn keep_mounts(&self, place: &Place, failure: Failure) -> Failure {
         match failure.cluster_error() {
             Some(cause)
-                if !*SPARES_MOUNTS
+                if !behaviour().spares_mounts
                     && self.directory_at(place).is_some()
                     && self.has_mount_at(place).await =>
             {
@@ -384,7 +384,7 @@ impl KernelTree {
         if self.nodes.lock().has_stayed(target, ctime, source.began) {
             return Ok(false);
         }
-        if !*SPARES_MOUNTS || self.is_repeat(thread).await {
+        if !behaviour().spares_mounts || self.is_repeat(thread).await {
             return Err(Errno::EINTR.into());
         }
         self.note_risk(thread).await;

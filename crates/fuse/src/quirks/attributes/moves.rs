@@ -21,7 +21,7 @@ use sixfold_protocol::timing::{FOLLOW_MAX, FOLLOW_NOTICE_MAX, FOLLOW_OPEN_MAX, M
 
 use super::{Goal, Mount};
 use crate::failure;
-use crate::kernel::SPARES_MOUNTS;
+use crate::kernel::behaviour;
 use crate::ops::Place;
 
 impl Mount {
@@ -124,7 +124,7 @@ impl Mount {
             if !has_left {
                 self.tree.follow_next(thread, node);
             }
-            return if has_left && *SPARES_MOUNTS { Ok(()) } else { Err(Errno::EINTR.into()) };
+            return if has_left && behaviour().spares_mounts { Ok(()) } else { Err(Errno::EINTR.into()) };
         }
         if is_alive && self.tree.is_worked_in(node).await {
             self.tree.follow_next(thread, node);

@@ -59,6 +59,13 @@ impl BlindMount {
         super::unprivileged::mount_without("-sys_ptrace", cluster, "blind")
     }
 
+    /// A mount that cannot probe its kernel, and so takes `FUSE_ASYNC_DIO` as on an older one.
+    pub(super) fn asynchronous(cluster: &Cluster) -> Self {
+        let mut command = Command::new("env");
+        command.env("TMPDIR", cluster.dir.join("missing"));
+        Self::under(command, cluster, "asynchronous")
+    }
+
     /// A mount that is run by a `command` which takes some other power from it.
     pub(super) fn under(mut command: std::process::Command, cluster: &Cluster, name: &str) -> Self {
         let at = cluster.dir.join(name);
@@ -73,15 +80,18 @@ impl BlindMount {
 
 impl Drop for BlindMount {
     fn drop(&mut self) {
-        unmount(&self.0, UnmountFlags::DETACH).unwrap();
+        if unmount(&self.0, UnmountFlags::DETACH).is_err() {
+            assert!(Command::new("fusermount3").arg("-uz").arg(&self.0).status().unwrap().success());
+        }
     }
 }
 
-/// Runs `check` with each interface, on an ordinary mount and, for root, on a blind one.
+/// Runs `check` with each interface, on an ordinary mount, an asynchronous one and, for root, on a blind one.
 fn in_every_way(check: impl Fn(&Cluster, Interface, PathBuf)) {
     let cluster = Cluster::up("--sets 1");
     let blind = may_switch_user().then(|| BlindMount::new(&cluster));
-    for mount in blind.iter().map(|it| it.0.clone()).chain([cluster.path(0, "")]) {
+    let asynchronous = BlindMount::asynchronous(&cluster);
+    for mount in blind.iter().chain([&asynchronous]).map(|it| it.0.clone()).chain([cluster.path(0, "")]) {
         for interface in Interface::all() {
             eprintln!("{interface:?} on {mount:?}");
             check(&cluster, interface, mount.clone());

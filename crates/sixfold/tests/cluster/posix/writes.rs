@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{IoSlice, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use memmap2::MmapMut;
@@ -16,6 +17,16 @@ use crate::asynchronous_io::{Interface, read_around, submit_list, submit_lists, 
 use crate::support::{Cluster, Node, noise};
 
 const MEBIBYTE: usize = 1 << 20;
+
+/// Runs `check` on an empty file, through an ordinary mount and then through one that takes `FUSE_ASYNC_DIO`.
+fn in_both_modes(check: impl Fn(&Cluster, &Path, File)) {
+    let cluster = Cluster::up("--sets 1");
+    let asynchronous = BlindMount::asynchronous(&cluster);
+    for path in [cluster.path(0, "file"), asynchronous.0.join("file")] {
+        let file = File::options().read(true).write(true).create(true).truncate(true).open(&path).unwrap();
+        check(&cluster, &path, file);
+    }
+}
 
 #[test]
 fn the_flags_of_a_write_decide_whether_it_appends() {
@@ -100,14 +111,15 @@ fn a_large_write_from_an_unaligned_buffer_tears_no_stripe() {
 #[test]
 fn a_long_list_of_small_buffers_through_libaio_tears_no_stripe() {
     const BUFFER: usize = 512;
-    let cluster = Cluster::up("--sets 1");
-    let [writer, reader] = [0, 1].map(|mount| open(&cluster, mount));
-    // A request holds 256 buffers, which end in the middle of the second stripe that the reader looks at.
-    let first_cut = MEBIBYTE + STRIPE / 2;
-    overwrite_beside_a_reader(&writer, &reader, |file, memory| {
-        let buffers =
-            Vec::from_iter(memory.chunks(2 * BUFFER).take(512).map(|it| IoSlice::new(&it[..BUFFER])));
-        assert_eq!(submit_list(file, &buffers, (first_cut - 256 * BUFFER) as u64), Ok(512 * BUFFER));
+    in_both_modes(|cluster, _, writer| {
+        let reader = open(cluster, 1);
+        // A request holds 256 buffers, which end in the middle of the second stripe that the reader looks at.
+        let first_cut = MEBIBYTE + STRIPE / 2;
+        overwrite_beside_a_reader(&writer, &reader, |file, memory| {
+            let buffers =
+                Vec::from_iter(memory.chunks(2 * BUFFER).take(512).map(|it| IoSlice::new(&it[..BUFFER])));
+            assert_eq!(submit_list(file, &buffers, (first_cut - 256 * BUFFER) as u64), Ok(512 * BUFFER));
+        });
     });
 }
 
@@ -274,20 +286,22 @@ fn a_plain_read_of_the_rest_of_a_buffer_sees_the_newest_bytes() {
 
 #[test]
 fn an_asynchronous_read_that_reaches_the_end_has_each_byte_once() {
-    let cluster = Cluster::up("--sets 1 --mounts 1");
-    let file = open(&cluster, 0);
-    file.write_all_at(b"abcde", 0).unwrap();
-    for interface in Interface::all() {
-        let mut buffer = [0; 9];
-        assert_eq!((interface.read(&file, &mut buffer, 0), &buffer), (Ok(5), b"abcde\0\0\0\0"));
-    }
+    in_both_modes(|_, _, file| {
+        file.write_all_at(b"abcde", 0).unwrap();
+        for interface in Interface::all() {
+            let mut buffer = [0; 9];
+            assert_eq!((interface.read(&file, &mut buffer, 0), &buffer), (Ok(5), b"abcde\0\0\0\0"));
+        }
+    });
 }
 
 #[test]
 fn a_large_asynchronous_write_tears_no_stripe() {
     let cluster = Cluster::up("--sets 1");
+    let mount = BlindMount::asynchronous(&cluster);
+    let writer = File::create(mount.0.join("file")).unwrap();
     for interface in Interface::all() {
-        overwrite_beside_a_reader(&open(&cluster, 0), &open(&cluster, 1), |file, memory| {
+        overwrite_beside_a_reader(&writer, &open(&cluster, 1), |file, memory| {
             let bytes = &memory[16..][..3 * MEBIBYTE - 100];
             assert_eq!(interface.write(file, bytes, 100, 0), Ok(bytes.len()));
         });
@@ -297,28 +311,48 @@ fn a_large_asynchronous_write_tears_no_stripe() {
 /// The kernel sends all the pieces of such a call at once.
 #[test]
 fn a_large_asynchronous_append_has_its_pieces_in_order() {
-    let cluster = Cluster::up("--sets 1");
-    let (plain, mut expected) = (open(&cluster, 0), Vec::new());
-    let appending = File::options().append(true).open(cluster.path(0, "file")).unwrap();
-    for interface in Interface::all() {
-        for (file, flags) in [(&appending, 0), (&plain, libc::RWF_APPEND)] {
-            let bytes = noise(expected.len() as u64, 4 * MEBIBYTE + 77);
-            assert_eq!(interface.write(file, &bytes, 0, flags), Ok(bytes.len()));
-            expected.extend(bytes);
+    in_both_modes(|cluster, path, plain| {
+        let mut expected = Vec::new();
+        let appending = File::options().append(true).open(path).unwrap();
+        for interface in Interface::all() {
+            for (file, flags) in [(&appending, 0), (&plain, libc::RWF_APPEND)] {
+                let bytes = noise(expected.len() as u64, 4 * MEBIBYTE + 77);
+                assert_eq!(interface.write(file, &bytes, 0, flags), Ok(bytes.len()));
+                expected.extend(bytes);
+            }
         }
-    }
-    assert!(fs::read(cluster.path(1, "file")).unwrap() == expected);
+        assert!(fs::read(cluster.path(1, "file")).unwrap() == expected);
+    });
 }
 
 /// The thread's `/proc` then shows the append, while the mount serves the earlier write.
 #[test]
 fn an_asynchronous_write_is_not_taken_for_the_append_that_its_thread_goes_on_to() {
+    in_both_modes(|_, _, file| {
+        file.set_len(1000).unwrap();
+        for round in 0..200 {
+            let append =
+                || assert_eq!(pwritev2(&file, &[IoSlice::new(b"x")], 0, ReadWriteFlags::APPEND), Ok(1));
+            assert_eq!(write_around(&file, b"x", 999 + round, append), Ok(1));
+        }
+        assert_eq!(file.metadata().unwrap().len(), 1200);
+    });
+}
+
+#[test]
+fn a_ring_moves_the_position_unless_the_mount_has_said_that_this_kernel_does_not() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
-    let file = open(&cluster, 0);
-    file.set_len(1000).unwrap();
-    for round in 0..200 {
-        let append = || assert_eq!(pwritev2(&file, &[IoSlice::new(b"x")], 0, ReadWriteFlags::APPEND), Ok(1));
-        assert_eq!(write_around(&file, b"x", 999 + round, append), Ok(1));
+    let (mut file, mut buffer) = (open(&cluster, 0), [0; 2]);
+    file.write_all_at(b"abcdefg", 0).unwrap();
+    if !Interface::all().contains(&Interface::Ring) {
+        return;
     }
-    assert_eq!(file.metadata().unwrap().len(), 1200);
+    for bytes in [b"12", b"34"] {
+        assert_eq!(Interface::Ring.write(&file, bytes, u64::MAX, 0), Ok(2));
+    }
+    assert_eq!(Interface::Ring.read(&file, &mut buffer, u64::MAX), Ok(2));
+    let seen = (fs::read(cluster.path(0, "file")).unwrap(), buffer, file.stream_position().unwrap());
+    let warnings =
+        shell(&cluster.dir, "grep -rhs --include '*.log' --exclude-dir mnt 'position unmoved' . || true");
+    assert_eq!(seen == (b"1234efg".into(), *b"ef", 6), warnings.is_empty(), "{seen:?} after {warnings:?}");
 }

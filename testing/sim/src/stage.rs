@@ -1,0 +1,90 @@
+//! A set of servers in the simulated world, for the tests of the mount.
+
+use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
+
+use fastrand::Rng;
+use sixfold_fs::{Client, Locking};
+use sixfold_protocol::timing::LEASE_MAX;
+
+use crate::plan::{Plan, Scenario};
+use crate::trace::{Detail, Trace};
+use crate::world::{NodeId, World};
+
+/// A call that takes longer has stalled.
+const PATIENCE: Duration = Duration::from_secs(200);
+
+/// One set, in a world where nothing goes wrong unless the test says so.
+pub struct Stage(World);
+
+/// A client's machine.
+#[derive(Clone, Copy)]
+pub struct Host(NodeId);
+
+impl Stage {
+    /// The seed decides every delay.
+    pub fn new(seed: u64) -> Self {
+        let mut rng = Rng::with_seed(seed).fork();
+        let (scenario, sets, cache_bytes) = (Scenario::Calm, 1, 64 << 20);
+        let plan = Plan {
+            scenario,
+            sets,
+            cache_bytes,
+            network_micros: 400,
+            disk_micros: 1000,
+            ..Plan::draw(&mut rng)
+        };
+        let mut stage = Self(World::new(&plan, rng.fork(), Trace::new(Detail::Silent)));
+        stage.pass(2 * LEASE_MAX);
+        stage
+    }
+
+    /// Starts a client on a machine of its own.
+    pub fn add_host(&mut self) -> (Host, Client) {
+        let node = self.0.add_node(None, Locking::Home);
+        (Host(node), self.0.client(node).expect("the client has just started"))
+    }
+
+    /// The time since the world began.
+    pub fn now(&self) -> Duration {
+        self.0.now()
+    }
+
+    /// Lets the world run.
+    pub fn pass(&mut self, time: Duration) {
+        let end = self.0.now() + time;
+        while self.0.step(end) {}
+    }
+
+    /// Begins a task on a client. The channel brings its result.
+    pub fn start<T: Send + 'static>(
+        &mut self,
+        host: Host,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> Receiver<T> {
+        let (answer, answered) = mpsc::channel();
+        self.0
+            .client(host.0)
+            .expect("the client is running")
+            .spawn(async move { _ = answer.send(task.await) });
+        answered
+    }
+
+    /// Lets the world run until a task has ended.
+    #[track_caller]
+    pub fn finish<T>(&mut self, answered: Receiver<T>) -> T {
+        let end = self.0.now() + PATIENCE;
+        loop {
+            match answered.try_recv() {
+                Err(_) if self.0.step(end) => {}
+                answer => return answer.expect("a call has stalled"),
+            }
+        }
+    }
+
+    /// Cuts a client off from every server, or ends that.
+    pub fn cut_off(&mut self, Host(node): Host, is_cut_off: bool) {
+        let links = Vec::from_iter((0..self.0.servers()).flat_map(|server| [(node, server), (server, node)]));
+        if is_cut_off { self.0.network.block(&links) } else { self.0.network.unblock(&links) }
+    }
+}

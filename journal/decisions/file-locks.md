@@ -1,6 +1,6 @@
 # File locks that are lost
 
-Status: current.
+Status: superseded by [A lost file lock is a crash](lost-lock-is-a-crash.md), which keeps its tokens and serials.
 
 Fencing a machine that has lost a file lock, and freeing a lock whose unlock cannot be saved.
 

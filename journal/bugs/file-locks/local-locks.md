@@ -1,10 +1,10 @@
 # A lock on a directory binds only one machine
 
-A lock on a directory or special file binds only one machine (open).
+A lock on a directory or special file binds only one machine.
 
 **Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
 
-**Open. The kernel allows neither a fix nor a refusal.**
+**A limit of the kernel, which allows a file system neither a fix nor a refusal.**
 
 **How it shows.** Two machines each take an exclusive `flock` on one directory, FIFO or device file, and both succeed.
 
@@ -13,6 +13,7 @@ does not have FUSE's operations at all. So no request is sent, before the lock o
 
 To refuse a second machine's `open` would keep two machines from listing one directory. `/proc/locks` shows a lock only once it has been granted.
 
-An independent test by a model found the same for `F_SETLEASE`, which FUSE does not pass on either.
+An independent test by a model found the same for `F_SETLEASE`. The FUSE protocol has no request for it, so the kernel grants a lease from its own count of open files.
+Only the machine can refuse: `generic_add_lease` checks `fs.leases-enable`. The package sets that to 0.
 
-**Tests.** `posix::in_use::a_lock_on_a_directory_keeps_other_machines_out` and `a_lease_is_refused_while_another_machine_has_the_file_open` are expected to fail.
+**Test.** `posix::in_use::the_kernel_sends_no_request_for_a_lease_or_for_a_lock_on_a_directory` stops the mount's process, and then takes both. It fails on a kernel that starts to ask.

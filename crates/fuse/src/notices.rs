@@ -13,12 +13,13 @@ mod replies;
 mod resize;
 mod size;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
 use futures::StreamExt;
-use futures::future::{join, join_all};
+use futures::future::{OptionFuture, join, join_all, select};
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::{News, Notice};
 use sixfold_protocol::InodeId;
@@ -62,7 +63,7 @@ impl Mount {
             News::Announced(Flags::PLACE) => {
                 _ = join_all(nodes.map(|node| self.follow_if_moved(inode, node))).await
             }
-            News::Announced(_) => self.heed_question().await,
+            News::Announced(_) => self.heed_question(inode).await,
             News::OutOfTouch => _ = join_all(nodes.map(|node| self.check_touch(inode, node))).await,
             News::Review { after_gap } => {
                 let began = Instant::now();
@@ -107,8 +108,11 @@ impl Mount {
     }
 
     /// Another machine asks whether a file is still open here. The kernel reports a close only after it has returned.
-    async fn heed_question(&self) {
+    async fn heed_question(&self, inode: InodeId) {
         self.kernel.drain().await;
+        // Those closes may be waiting for the same check.
+        OptionFuture::from(self.client.check_clock()).await;
+        select(pin!(self.client.await_unlocks(inode)), pin!(self.client.sleep(HEED_MAX))).await;
     }
 
     /// Makes the kernel ask before it ends a read if the mount is out of touch, and otherwise lets it stop asking.

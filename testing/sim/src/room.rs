@@ -245,3 +245,19 @@ fn deleting_works_with_a_server_down_after_writes_have_overrun_the_smallest_disk
     let unlinked = farm.answer(mount, async |client| client.unlink(ROOT, "old".into()).await);
     assert_eq!(unlinked, Ok(()), "nothing can be deleted");
 }
+
+#[test]
+fn an_allocation_is_granted_only_if_its_set_has_the_room() {
+    let mut farm = Farm::slower_with(0, |plan| Plan { sets: 1, ..plan });
+    let mount = farm.idle_mount();
+    let file = farm.create(mount, ROOT, "large", new(Kind::File));
+    (0..SET_SIZE).for_each(|server| farm.world.drive(server).leave_only(16 << 20));
+    let free = farm.answer(mount, async |client| client.space().await).unwrap().free_bytes;
+    for (end, outcome, size) in
+        [(1 << 60, Err(FULL), 0), (free * 5 / 4, Err(FULL), 0), (free * 3 / 4, Ok(()), free * 3 / 4)]
+    {
+        let allocate = Allocate { bytes: 0..end, zero: false, keep_size: false };
+        assert_eq!(farm.answer(mount, async move |client| client.allocate(file, allocate).await), outcome);
+        assert_eq!(farm.answer(mount, async move |client| client.stat(file).await).unwrap().size, size);
+    }
+}

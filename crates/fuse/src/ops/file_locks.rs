@@ -126,7 +126,7 @@ impl FileLocks {
         if is_shared_memory && !self.claim(inode, handle).await? {
             return Ok(Some(FileLock { exclusive: true, ..lock }));
         }
-        let conflict = self.client.test_file_lock(inode, lock).await?;
+        let conflict = self.past_closes(inode, || self.client.test_file_lock(inode, lock.clone())).await?;
         // Another machine's process id would name an innocent process here.
         let disguise =
             |lock: FileLock| FileLock { pid: 0, exclusive: lock.exclusive || is_shared_memory, ..lock };
@@ -442,7 +442,7 @@ impl FileLocks {
     /// Returns whether the lock is taken. Whoever meets a latecomer's lock is a latecomer too.
     async fn try_once(&self, inode: InodeId, handle: FileHandle, lock: FileLock) -> Result<bool> {
         let may_be_lmdbs = shared_memory::may_start_lmdb_table(&lock);
-        let obstacle = self.client.try_file_lock(inode, lock).await?;
+        let obstacle = self.past_closes(inode, || self.client.try_file_lock(inode, lock.clone())).await?;
         if may_be_lmdbs {
             let latecomers = &mut self.local.lock().latecomers;
             latecomers.remove(&handle);
@@ -455,6 +455,24 @@ impl FileLocks {
             }
         }
         Ok(obstacle.is_none())
+    }
+
+    /// Gives the lock that an `attempt` meets, unless its holder's `close` has returned. The kernel reports that only later.
+    async fn past_closes<F>(&self, inode: InodeId, attempt: impl Fn() -> F) -> Result<Option<FileLock>>
+    where
+        F: Future<Output = sixfold_fs::Result<Option<FileLock>>>,
+    {
+        let (mut asked, mut met) = (vec![self.client.id()], attempt().await?);
+        while let Some(earlier) = met.take_if(|lock| !asked.contains(&lock.owner.client)) {
+            asked.push(earlier.owner.client);
+            self.client.await_closes(inode, earlier.owner.client).await;
+            met = attempt().await?;
+            // A lock that has taken an exclusive one's place was held during this very call.
+            if earlier.exclusive && met.as_ref().is_some_and(|lock| lock.bytes == earlier.bytes) {
+                break;
+            }
+        }
+        Ok(met)
     }
 
     /// The unlocks all begin at once, so that none is skipped or kept waiting because another fails.

@@ -159,11 +159,12 @@ fn inode_request<P: Payloads>(
     Ok(Verdict::Allow)
 }
 
-/// A reader may ask who writes a program. It may also repeat a notice, which the server compares with its copy.
+/// A reader may ask who writes a program, or has closed a file. It may also repeat a notice, which the server compares with its copy.
 fn notify<P: Payloads>(sender: Sender, sent: &Notice) -> Checked {
     let is_question = sent.value.is_none() && sent.change.concerns == Flags::WRITES;
-    let is_repeat = sent.value.is_some() && sent.change == Change::UNKNOWN && !sent.is_race;
-    if !(is_question || is_repeat) || sent.recipient.is_some() {
+    let is_repeat =
+        sent.value.is_some() && sent.change == Change::UNKNOWN && !sent.is_race && sent.recipient.is_none();
+    if !(is_question || is_repeat) {
         sender.needs(Role::Client)?;
     }
     notice::<P>(sent)

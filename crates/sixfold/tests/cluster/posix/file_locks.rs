@@ -335,3 +335,18 @@ fn neither_unlocking_nor_converting_splits_locks_beyond_the_limit() {
     drop(files);
     eventually("closing frees them all", || try_range(&theirs, F_WRLCK, 0, 0));
 }
+
+#[test]
+fn another_machine_finds_a_lock_free_as_soon_as_its_holders_close_has_returned() {
+    let cluster = Cluster::up("--sets 1");
+    // In this process, a child that another test is starting could share the descriptor.
+    let program = "import fcntl, os, struct
+whole = struct.pack('hhqqi4x', fcntl.F_WRLCK, 0, 0, 0, 0)
+def flock(file): fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+def ranged(file): fcntl.fcntl(file, fcntl.F_OFD_SETLK, whole)
+def tested(file): assert fcntl.fcntl(file, fcntl.F_OFD_GETLK, whole)[0] == fcntl.F_UNLCK; ranged(file)
+for lock in flock, ranged, tested:
+    for file in [os.open(f'../{turn % 2}/{lock.__name__}', os.O_RDWR | os.O_CREAT) for turn in range(200)]:
+        lock(file); os.close(file)";
+    shell(&cluster.path(0, ""), &format!("python3 -c \"{program}\""));
+}

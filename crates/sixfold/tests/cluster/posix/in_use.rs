@@ -474,24 +474,22 @@ fn a_working_directory_outlives_the_removal_of_another_that_took_its_name() {
     assert_eq!(fs::read_dir(worker.dir()).unwrap().count(), 1);
 }
 
-/// The kernel sends no request for a lock on anything but a regular file.
+/// So neither can keep another machine out. A request would wait for the paused mount.
 #[test]
-#[ignore = "known issue: local-locks"]
-fn a_lock_on_a_directory_keeps_other_machines_out() {
+fn the_kernel_sends_no_request_for_a_lease_or_for_a_lock_on_a_directory() {
     let cluster = cluster("mkdir job");
-    let [one, other] = [0, 1].map(|mount| File::open(cluster.path(mount, "job")).unwrap());
-    one.try_lock().unwrap();
-    assert!(other.try_lock().is_err(), "two machines hold one exclusive lock");
-}
-
-#[test]
-#[ignore = "known issue: local-locks"]
-fn a_lease_is_refused_while_another_machine_has_the_file_open() {
-    let cluster = cluster("");
-    let [_there, here] = [1, 0].map(|mount| super::open(&cluster, mount));
-    // SAFETY: the call takes only numbers.
-    let result = unsafe { libc::fcntl(here.as_raw_fd(), libc::F_SETLEASE, libc::F_WRLCK) };
-    assert!(result < 0, "the lease was granted");
+    let (directory, file) = (File::open(cluster.path(0, "job")).unwrap(), super::open(&cluster, 0));
+    cluster.pause(Node::Client(0));
+    let (sender, answers) = std::sync::mpsc::channel();
+    thread::spawn(move || {
+        // SAFETY: the calls take only numbers.
+        let _ = [libc::F_WRLCK, libc::F_UNLCK]
+            .map(|it| unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, it) });
+        sender.send(directory.try_lock().is_ok())
+    });
+    let is_locked = answers.recv_timeout(Duration::from_secs(10));
+    cluster.signal(Node::Client(0), Signal::CONT);
+    assert_eq!(is_locked, Ok(true));
 }
 
 #[test]

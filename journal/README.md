@@ -18,19 +18,21 @@ Language models wrote the code and the entries, and made every check that they r
 | [dead-relays](decisions/dead-relays.md) | A dead client's write that lands late | current |
 | [diverged-stores](decisions/diverged-stores.md) | When a diverged store may catch up | current |
 | [encryption](decisions/encryption.md) | Encryption: rustls for the records, and handshakes on other threads | current |
-| [file-locks](decisions/file-locks.md) | File locks that are lost | current |
+| [file-locks](decisions/file-locks.md) | File locks that are lost | superseded |
 | [formats](decisions/formats.md) | Formats that can change, and an index used through its public interface | current |
 | [handoff](decisions/handoff.md) | Handing the lock on, and what goes in a record | current |
 | [holding-names](decisions/holding-names.md) | Holding a name | current |
 | [homes](decisions/homes.md) | Homes | current |
 | [hostile-peers](decisions/hostile-peers.md) | One message that killed six servers | current |
 | [ids-and-tickets](decisions/ids-and-tickets.md) | Request ids and lock queues without a wall clock | current |
+| [keeping-the-device](decisions/keeping-the-device.md) | Keeping the device when a mount is killed | current |
 | [leader](decisions/leader.md) | The leader of a log, in parts | current |
 | [levels](decisions/levels.md) | Levels: upgrades without a stop | current |
 | [limping-servers](decisions/limping-servers.md) | A server that limps | current |
 | [loans](decisions/loans.md) | What the kernel may remember | superseded |
 | [lock-queue](decisions/lock-queue.md) | A queue for file locks | current |
 | [loopback](decisions/loopback.md) | A server reaches itself without a socket | current |
+| [lost-lock-is-a-crash](decisions/lost-lock-is-a-crash.md) | A lost file lock is a crash | current |
 | [mount-options](decisions/mount-options.md) | What `mount -o` means | current |
 | [mount-structure](decisions/mount-structure.md) | The mount's parts, and a link that failed | current |
 | [mount](decisions/mount.md) | The mount: a thin layer that lets the kernel assume nothing | current |
@@ -54,6 +56,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [simulator](decisions/simulator.md) | A simulator that can tell when it is blind | current |
 | [stale-copies](decisions/stale-copies.md) | Sizes and link counts that the kernel discards | current |
 | [state-machine](decisions/state-machine.md) | Parting the file system from the log | current |
+| [stopped-clocks](decisions/stopped-clocks.md) | A clock that stands still | current |
 | [store-heap](decisions/store-heap.md) | The heap: addresses that are never used twice | current |
 | [store-log](decisions/store-log.md) | The log: two files, one frame in flight | current |
 | [store-table](decisions/store-table.md) | The table: an LSM tree that only ever takes whole checkpoints | current |

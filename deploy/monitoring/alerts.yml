@@ -29,6 +29,13 @@ groups:
         annotations:
           summary: "{{ $value }} servers of set {{ $labels.set }} have lost data. Two stop writes, and three stop reads."
           runbook: Several servers have lost data
+      - alert: SixfoldSetIsNotAdmitted
+        expr: max by (set) (sixfold_server_admitted * on (instance) group_left (set) sixfold_server_info) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Set {{ $labels.set }} has gone back in time and is being mended, or cannot reach another set to tell."
+          runbook: Restoring a set
       - alert: SixfoldSetIsFull
         expr: min by (set) (sixfold_server_free_bytes * on (instance) group_left (set) sixfold_server_info) == 0
         for: 30s

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use sixfold_log::{Admission, Config, Leader};
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::message::Mode;
+use sixfold_protocol::timing::OUTAGE_GRACE;
 use sixfold_protocol::timing::{ROOM_POLL, ROOM_WAIT_MAX};
 use sixfold_protocol::validate::Sender;
 use sixfold_protocol::{Clock, InodeId, Instant, LogError, SetId};
@@ -47,6 +48,8 @@ pub struct Client {
     is_fenced: bool,
     /// The calls are steps of a larger one, which has been admitted as a whole.
     is_admitted: bool,
+    /// The sets on whose answers the calls rest.
+    rests_on: Vec<SetId>,
     shared: Arc<Shared>,
 }
 
@@ -65,8 +68,15 @@ struct Shared {
 impl Client {
     /// A client that has not yet spoken to any server.
     pub fn new(config: Config, clock: Arc<dyn Clock>) -> Self {
-        let (identity, shared) = Default::default();
-        Self { leader: Leader::new(config, clock), identity, is_fenced: false, is_admitted: false, shared }
+        let (identity, rests_on, shared) = Default::default();
+        Self {
+            leader: Leader::new(config, clock),
+            identity,
+            is_fenced: false,
+            is_admitted: false,
+            rests_on,
+            shared,
+        }
     }
 
     /// A clone whose operations are checked against the permissions of a user.
@@ -76,6 +86,7 @@ impl Client {
             identity,
             is_fenced: self.is_fenced,
             is_admitted: self.is_admitted,
+            rests_on: self.rests_on.clone(),
             shared: self.shared.clone(),
         }
     }
@@ -88,6 +99,12 @@ impl Client {
     /// A clone whose changes fail only for a lost lock on the very file.
     pub fn unfenced(&self) -> Self {
         Self { is_fenced: false, ..self.clone() }
+    }
+
+    /// A clone whose changes leave [marks](sixfold_protocol::admission) of these sets in any other that they
+    /// reach. If one of these then goes back without that other, it finds out.
+    pub(crate) fn resting_on(&self, sets: impl IntoIterator<Item = SetId>) -> Self {
+        Self { rests_on: sets.into_iter().collect(), ..self.clone() }
     }
 
     /// Waits until the servers have room for a call of several steps on these `inodes`. Returns a clone to make the steps
@@ -159,6 +176,11 @@ impl Client {
                     self.sleep(pause).await;
                     waited += pause;
                 }
+                // A set that has just started hears the others within moments, if they are up.
+                Err(Error::Log(LogError::Unadmitted(_))) if waited < OUTAGE_GRACE => {
+                    self.sleep(ROOM_POLL.end).await;
+                    waited += ROOM_POLL.end;
+                }
                 result => return result,
             }
         }
@@ -175,7 +197,10 @@ impl Client {
     }
 
     /// A request is validated here too, because a server would end the session of a client that forwarded a bad one.
-    pub(crate) async fn send_once(&self, inode: InodeId, request: Request) -> Result<Output> {
+    pub(crate) async fn send_once(&self, inode: InodeId, mut request: Request) -> Result<Output> {
+        for &set in self.rests_on.iter().filter(|set| **set != inode.set()) {
+            request.dependencies.insert(set, self.positions(set));
+        }
         request.validate(inode, Sender::new(self.role(), self.id()))?;
         let properties = request.op.properties();
         let _admissions = match properties.needs_admission() && !self.is_admitted {

@@ -14,8 +14,9 @@ mod pause;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
+use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
-use sixfold_protocol::{InodeId, OpId, unless_planted};
+use sixfold_protocol::{InodeId, OpId, SetId, unless_planted};
 
 pub(crate) use self::abandoned::get_past;
 pub use self::abandoned::{conclude, resolve_abandoned};
@@ -43,6 +44,8 @@ pub(crate) struct Coordinator {
     pub(crate) hints: Hints,
     /// The numbers of the vote slots whose records may still be asked for.
     vote_slots: Mutex<BTreeSet<u32>>,
+    /// By directory and vote slot, the other sets that the record there names. The oldest come first.
+    far_records: Mutex<LinkedHashMap<(InodeId, u32), Vec<SetId>>>,
     /// The attempts that are still collecting votes.
     under_way: Mutex<BTreeSet<OpId>>,
     last_refusal: LastRefusal,

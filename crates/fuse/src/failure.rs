@@ -65,7 +65,11 @@ fn errno(error: &Error) -> Errno {
         // The kernel answers this by walking the path again, if the call had one.
         Error::Gone(_) | Error::StaleName(_) => Errno::ESTALE,
         Error::NoInodeNumbers | Error::Log(LogError::Full(_) | LogError::Reclaiming(_)) => Errno::ENOSPC,
-        Error::Log(LogError::ReadOnly { .. } | LogError::LostData { is_readable: true, .. }) => Errno::EROFS,
+        Error::Log(
+            LogError::ReadOnly { .. }
+            | LogError::Unadmitted(_)
+            | LogError::LostData { is_readable: true, .. },
+        ) => Errno::EROFS,
         Error::FileLockLost(_) | Error::Conflict(_) | Error::TooManyRetries(_) | Error::Log(_) => Errno::EIO,
     }
 }

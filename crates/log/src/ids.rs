@@ -1,20 +1,39 @@
 //! The source of a client's ids.
 
+use sixfold_protocol::ledger::LANES;
 use sixfold_protocol::{ClientId, OpId, TermId};
 
 pub(crate) struct Ids {
     client: ClientId,
     serial: u64,
+    /// One bit for each [lane](sixfold_protocol::ledger) that a write is using.
+    lanes: [u64; LANES as usize / 64],
 }
 
 impl Ids {
     pub(crate) fn new(client: ClientId) -> Self {
-        Self { client, serial: 0 }
+        Self { client, serial: 0, lanes: Default::default() }
     }
 
     /// An id above every one before it. Neither a clock nor a peer has any say in it.
     pub(crate) fn op(&mut self) -> OpId {
-        OpId { client: self.client, counter: self.serial() }
+        self.op_in(0)
+    }
+
+    pub(crate) fn op_in(&mut self, lane: u16) -> OpId {
+        OpId { client: self.client, counter: self.serial() * u64::from(LANES) + u64::from(lane) }
+    }
+
+    /// Takes the lowest lane that is free, so that a client with few writes at a time leaves few receipts.
+    pub(crate) fn take_lane(&mut self) -> u16 {
+        let Some(word) = self.lanes.iter().position(|word| *word != u64::MAX) else { return LANES - 1 };
+        let bit = self.lanes[word].trailing_ones();
+        self.lanes[word] |= 1 << bit;
+        word as u16 * 64 + bit as u16
+    }
+
+    pub(crate) fn free_lane(&mut self, lane: u16) {
+        self.lanes[usize::from(lane / 64)] &= !(1 << (lane % 64));
     }
 
     /// A number above every one before it.

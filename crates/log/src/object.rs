@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::Bytes;
+use sixfold_protocol::admission::Dependencies;
 use sixfold_protocol::entry::Batch;
 use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::level::Level;
@@ -15,7 +16,7 @@ use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::stripes_of;
 use sixfold_protocol::timing::Timeout;
 use sixfold_protocol::{
-    BootId, InodeId, Instant, LogError, SET_SIZE, STRIPE, SetId, TermId, Version, WallTime, wire,
+    BootId, InodeId, Instant, LogError, OpId, SET_SIZE, STRIPE, SetId, TermId, Version, WallTime, wire,
 };
 
 use crate::cache::Cache;
@@ -143,6 +144,10 @@ impl<'a, S: StateMachine> Object<'a, S> {
 
     /// Fails if the object's servers have no room for such growth.
     pub fn check_room(&self, growth: Growth) -> Result<(), S::Error> {
+        // Nobody can make room in a set before it is mended, so the mend may use what is kept for recoveries.
+        if matches!(growth, Growth::Slight) && self.sessions.is_mending(self.id.set()) {
+            return Ok(());
+        }
         self.sessions.lack_of_room(self.id.set(), growth).map_or(Ok(()), |error| Err(error.into()))
     }
 
@@ -276,6 +281,23 @@ impl<'a, S: StateMachine> Object<'a, S> {
 
     pub(crate) fn committed(&self) -> u64 {
         self.committed
+    }
+
+    pub(crate) fn add_receipt(&mut self, write: OpId) {
+        self.batch().receipts.push(write);
+    }
+
+    /// Has the stores keep marks of the other sets on which the running operation rests, if it has changed anything.
+    pub fn depend_on(&mut self, dependencies: &Dependencies) {
+        if self.changed {
+            self.batch().depend_on(dependencies);
+        }
+    }
+
+    /// Fails while the object's set cannot tell whether it has gone back in time.
+    pub fn check_admitted(&self) -> Result<(), S::Error> {
+        let set = self.id.set();
+        if self.sessions.is_unadmitted(set) { Err(LogError::Unadmitted(set).into()) } else { Ok(()) }
     }
 
     pub(crate) fn is_deleted(&self) -> bool {

@@ -162,6 +162,7 @@ fn remember<S: StateMachine>(
     replies.answers.retain(|(counter, _)| *counter >= replies.confirmed);
     replies.answers.push((call.id.counter, S::encode_answer(answer)));
     replies.trim();
+    object.add_receipt(call.id);
     object.store_item(key_of(call.id.client), Some(wire::encode(&replies).into()));
 }
 

@@ -15,6 +15,7 @@ mod leases;
 mod liveness;
 mod overload;
 mod presence;
+mod receipts;
 mod rollbacks;
 mod silence;
 mod stopped_clock;
@@ -26,6 +27,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use sixfold_protocol::admission::Admission;
 use sixfold_protocol::level::{Level, Stage};
 use sixfold_protocol::message::{Participation, Space};
 use sixfold_protocol::timing::{CLIENT_PAUSE_MIN, CUT_OFF_AFTER, surely_within};
@@ -108,6 +110,11 @@ pub(crate) struct Session {
     boot: Option<BootId>,
     /// Too many stores of its set lack what this client has seen.
     is_rolled_back: bool,
+    /// It lacks a receipt, and no other server has yet shown that the set still has that write.
+    is_doubted: bool,
+    admission: Admission,
+    /// Its admission keeps this client out.
+    keeps_us_out: bool,
     disk_hangs: bool,
     /// What a sync at this server takes with its round trip, as the last pong showed.
     delay: Duration,
@@ -131,7 +138,9 @@ impl Session {
 
     /// Whether the server can be counted on for a quorum.
     pub(crate) fn is_answering(&self) -> bool {
-        self.is_reachable() && self.participation == Participation::Voting && !self.is_rolled_back
+        self.is_reachable()
+            && self.participation == Participation::Voting
+            && !(self.is_rolled_back || self.is_doubted || self.keeps_us_out)
     }
 
     /// Whether the server says that it takes no part because its store has lost data.

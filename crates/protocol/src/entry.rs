@@ -14,10 +14,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::Deserialize;
 
+use crate::admission::{Dependencies, raise};
 use crate::item::Key;
 use crate::metadata::Metadata;
 use crate::runs::{Fragments, Runs, Stripes};
-use crate::{DATA_FRAGMENTS, FRAGMENT, GrantId, SET_SIZE, STRIPE, Version};
+use crate::{DATA_FRAGMENTS, FRAGMENT, GrantId, OpId, SET_SIZE, STRIPE, Version};
 
 /// What a log entry does to an object. The leader has the data in whole stripes, and each server in fragments.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -30,6 +31,10 @@ pub struct Change<const UNIT: usize> {
     pub holes: Vec<Range<u64>>,
     /// Stripes that are written.
     pub runs: Runs<UNIT>,
+    /// The writes that have run, for the stores to keep as [receipts](crate::ledger).
+    pub receipts: Vec<OpId>,
+    /// What those writes rest on in other sets, for the stores to keep as [marks](crate::admission).
+    pub dependencies: Dependencies,
 }
 
 impl<const UNIT: usize> Change<UNIT> {
@@ -43,13 +48,29 @@ impl<const UNIT: usize> Change<UNIT> {
     pub fn absorb(&mut self, later: Self) {
         self.metadata = later.metadata;
         self.items.extend(later.items);
+        self.receipts.extend(later.receipts);
+        self.depend_on(&later.dependencies);
         later.holes.into_iter().for_each(|hole| self.punch(hole));
         later.runs.iter().for_each(|(first, bytes)| self.runs.insert(first, bytes.clone()));
     }
 
+    /// Notes that the change rests on what other sets had by then.
+    pub fn depend_on(&mut self, dependencies: &Dependencies) {
+        for (set, positions) in dependencies {
+            raise(self.dependencies.entry(*set).or_default(), positions);
+        }
+    }
+
     /// The same change with its data in another form.
     pub fn with_runs<const OTHER: usize>(&self, runs: Runs<OTHER>) -> Change<OTHER> {
-        Change { metadata: self.metadata.clone(), items: self.items.clone(), holes: self.holes.clone(), runs }
+        Change {
+            metadata: self.metadata.clone(),
+            items: self.items.clone(),
+            holes: self.holes.clone(),
+            runs,
+            receipts: self.receipts.clone(),
+            dependencies: self.dependencies.clone(),
+        }
     }
 }
 
@@ -108,7 +129,7 @@ impl LogEntry {
 
     /// Roughly the memory that it takes, which is more than its encoding does.
     pub fn weight(&self) -> usize {
-        let Change { metadata, items, holes, runs } = &self.change;
+        let Change { metadata, items, holes, runs, receipts, dependencies } = &self.change;
         let redundancy = match &self.redundancy {
             Redundancy::None => 0,
             Redundancy::Neighbour(fragments) | Redundancy::First(fragments) => fragments.count() * FRAGMENT,
@@ -117,7 +138,8 @@ impl LogEntry {
         let item =
             |(key, value): (&Key, &Option<Bytes>)| 128 + key.0.len() + value.as_ref().map_or(0, Bytes::len);
         let changes = items.iter().map(item).sum::<usize>() + holes.len() * 256 + runs.count() * FRAGMENT;
-        size_of::<Self>() + metadata.weight() + changes + redundancy
+        let for_ledger = size_of_val(&receipts[..]) + dependencies.len() * 256;
+        size_of::<Self>() + metadata.weight() + changes + redundancy + for_ledger
     }
 }
 

@@ -26,6 +26,13 @@ pub enum LogError {
          their newest folders back, or mount the volume again to use it as it is"
     )]
     RolledBack { set: SetId, servers: Vec<ServerId> },
+    #[error("set {0} has gone back in time, and serves nobody until it is mended; see `sixfold status`")]
+    Mending(SetId),
+    #[error(
+        "set {0} has just started, and removes or moves no name until the other sets have shown that it has not \
+         gone back in time; see `sixfold status`"
+    )]
+    Unadmitted(SetId),
     #[error("too few servers agree on inode {inode} ({}); see `sixfold status`", silent(.down))]
     Undecided { inode: InodeId, down: Vec<ServerId> },
     #[error(

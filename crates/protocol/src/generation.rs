@@ -9,9 +9,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::admission::{Standing, Timelines};
 use crate::chronicle::Chronicle;
 use crate::relay::Signer;
-use crate::{BootId, SET_SIZE, ServerId};
+use crate::salvage::{Plan, Step};
+use crate::{BootId, OpId, SET_SIZE, ServerId};
 
 /// One moment in the life of a store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -190,6 +192,17 @@ pub struct Superblock {
     pub chronicle: Arc<Chronicle>,
     /// By slot, that server's signature of its stints in the chronicle.
     pub stint_signatures: [Option<Bytes>; SET_SIZE],
+    /// How often the set has gone back, and has been mended.
+    pub timelines: Timelines,
+    /// The last salvage that an administrator has asked of this store, and how far it has come here.
+    pub salvage: Option<(Step, Plan)>,
+}
+
+impl Superblock {
+    /// The salvage that all six servers have begun, and that this one has yet to finish.
+    pub fn salvage_under_way(&self) -> Option<(Step, Plan)> {
+        self.salvage.filter(|(step, _)| !matches!(step, Step::Agreed | Step::Done))
+    }
 }
 
 /// An anti-entropy pass that has finished. The store then had all that its peers had, whatever it had lost before.
@@ -212,6 +225,8 @@ pub struct Greeting {
     pub batches: u64,
     /// Its history is one that it has synced, so that a power cut cannot make it look old.
     pub superblock: Superblock,
+    /// How its store compares with what the other sets know of it.
+    pub standing: Standing,
 }
 
 /// What a server tells its clients, so that they can notice if its store, or a peer's, has gone back in time.
@@ -226,6 +241,8 @@ pub struct Lineage {
     /// At the start of a session: no count of batches that this run remembers having told the client is higher. A client
     /// that knows better has found a virtual machine that was reverted with its memory.
     pub told_max: Option<u64>,
+    /// The client's [receipts](crate::ledger) in the order of their lanes, if the store is known to be intact.
+    pub receipts: Option<Vec<OpId>>,
 }
 
 /// How far one server's write-ahead log has come.

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::admission::Admission;
 use crate::entry::{Extent, FragmentRange, LogEntry, ReplicaState};
 use crate::generation::{Lineage, Synced};
 use crate::item::{Key, Page};
@@ -379,6 +380,8 @@ pub enum Reply {
     Space(Space),
     /// Whether the server takes part in quorums. Sent before the welcome, and again when it has changed.
     Participation(Participation),
+    /// What the server lets mounts do. Sent before the welcome unless that is everything, and when it changes.
+    Admission(Admission),
     /// Concerns one inode's lock or log entries.
     Inode(InodeId, InodeReply),
     /// Answers the query with this number.

@@ -7,14 +7,16 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::activity::{Activity, Claim, Usage};
+use crate::admission::{Admission, Testimony};
 use crate::entry::{LogEntry, ReplicaState};
 use crate::generation::{Greeting, Loss};
 use crate::inventory::{Page, Scope};
+use crate::ledger::{Lane, LedgerPage};
 use crate::message::{Data, Participation, Space, Surrender, Want};
 use crate::metadata::{AdvisoryLockId, Metadata};
 use crate::salvage::{Plan, Step};
 use crate::timing::{HANGS_AFTER, OPEN_REPORTED_WITHIN};
-use crate::{BootId, ClientId, GroupId, InodeId, ServerId, Version};
+use crate::{BootId, ClientId, GroupId, InodeId, ServerId, SetId, Version};
 
 /// A set's inodes fall into this many buckets, so that two servers can find where they differ.
 pub const BUCKETS: usize = GroupId::PER_SET as usize * BUCKETS_PER_GROUP as usize;
@@ -52,8 +54,12 @@ pub enum Query {
     /// Asks for a page of the inodes that a salvage would find. Unlike an inventory, this has the copies that
     /// are in quarantine, and a store that has lost data answers too.
     Holdings(Scope),
-    /// Takes this step of a salvage.
-    Salvage(Step, Plan),
+    /// Gives the server the plan of a salvage, which begins once all six have it.
+    Salvage(Plan),
+    /// Asks a server of another set for its marks of the sender's set, and for its own word.
+    Testimony,
+    /// Asks for a page of the server's ledger, from this lane on.
+    Ledger(Lane),
     /// Starts to compare everything with the other servers. Gives the number of that anti-entropy pass.
     AntiEntropy,
     /// Asks for the buckets in which the server's digests differ from these.
@@ -93,6 +99,10 @@ pub enum Answer {
     Health(Health),
     /// To [`Query::Greet`] and [`Query::Superblock`].
     Greeting(Box<Greeting>),
+    /// To [`Query::Testimony`].
+    Testimony(Box<Testimony>),
+    /// To [`Query::Ledger`].
+    Ledger(LedgerPage),
     /// To [`Query::AntiEntropy`].
     AntiEntropy(u64),
     /// To [`Query::Compare`]: the buckets that differ.
@@ -201,6 +211,10 @@ pub struct Health {
     pub space: Space,
     /// The step that a salvage has reached.
     pub salvage: Option<Step>,
+    /// What it lets mounts do.
+    pub admission: Admission,
+    /// A set that must answer before its own can be admitted or mended.
+    pub awaited_set: Option<SetId>,
     /// Inodes that its home has leased, and for which it may yet have to ask a server that was away for a new grant.
     pub short_of_grants: u64,
     /// For how many whole seconds its oldest sync, of log entries or of the superblock, has been under way.
@@ -212,6 +226,7 @@ impl Health {
     pub fn is_in_sync(&self) -> bool {
         self.participation == Participation::Voting
             && self.loss.is_none()
+            && self.admission.serves_mounts()
             && self.finished_pass > 0
             && self.behind == 0
             && !self.disk_hangs()

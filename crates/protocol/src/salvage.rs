@@ -11,18 +11,45 @@ use crate::entry::ReplicaState;
 use crate::generation::{Greeting, Loss, Superblock};
 use crate::{BootId, READ_QUORUM, SET_SIZE, Version, WRITE_QUORUM};
 
-/// How far a salvage has come on one server. All six must have finished one step before any takes the next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// How far a salvage has come on one server. Between two pieces of work, each waits for all the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Step {
+    /// The server has the plan, has changed nothing, and waits.
+    Agreed,
     /// Show the peers all that the store holds, and bring back what is in quarantine.
     Prepare,
+    /// The server has finished `Prepare`, and waits.
+    Prepared,
     /// Give each of the store's copies its [`Fate`].
     Settle,
     /// The server has finished `Settle`, and waits.
     Settled,
     /// Take the newest version of each inode from any peer, even if some of its stripes can no longer be decoded.
     Run,
+    /// The server has finished.
+    Done,
+}
+
+impl Step {
+    /// If the server waits at this step, the one that it takes once all six have come as far.
+    pub fn after_barrier(self) -> Option<Self> {
+        match self {
+            Self::Agreed => Some(Self::Prepare),
+            Self::Prepared => Some(Self::Settle),
+            Self::Settled => Some(Self::Run),
+            Self::Prepare | Self::Settle | Self::Run | Self::Done => None,
+        }
+    }
+
+    /// How far the peers of a server at this step can have come, unless its folder has gone back.
+    pub fn furthest_of_peers(self) -> Self {
+        match self {
+            Self::Agreed | Self::Prepare => Self::Prepared,
+            Self::Prepared | Self::Settle => Self::Settled,
+            Self::Settled | Self::Run | Self::Done => Self::Done,
+        }
+    }
 }
 
 /// What a salvage makes of one store.
@@ -43,6 +70,8 @@ pub struct Plan {
     pub roles: [Role; SET_SIZE],
     /// The run of each server. A server that has restarted may have another folder, about which nobody was asked.
     pub boots: [BootId; SET_SIZE],
+    /// The [timeline](crate::admission::Timelines) that the salvage begins.
+    pub timeline: u64,
 }
 
 impl Plan {
@@ -61,7 +90,7 @@ impl Plan {
                 Some(Loss::Old | Loss::Empty | Loss::Damaged | Loss::Rejected) => Role::Incomplete,
             }
         };
-        Self { roles: std::array::from_fn(role), boots: servers.each_ref().map(|server| server.boot) }
+        Self::new(std::array::from_fn(role), servers)
     }
 
     /// The plan of an operator who knows that no folder has been swapped. A store is old or has diverged only by a peer's
@@ -71,7 +100,16 @@ impl Plan {
             None | Some(Loss::Old | Loss::Diverged) => Role::Complete,
             Some(Loss::Empty | Loss::Damaged | Loss::Rejected) => Role::Incomplete,
         };
-        Self { roles: servers.each_ref().map(role), boots: servers.each_ref().map(|server| server.boot) }
+        Self::new(servers.each_ref().map(role), servers)
+    }
+
+    fn new(roles: [Role; SET_SIZE], servers: &[Greeting; SET_SIZE]) -> Self {
+        let latest = servers.iter().map(|server| server.superblock.timelines.begun).max().unwrap_or(0);
+        Self {
+            roles,
+            boots: servers.each_ref().map(|server| server.boot),
+            timeline: latest.saturating_add(1),
+        }
     }
 }
 
@@ -207,6 +245,7 @@ mod tests {
                 batches: 0,
                 boot: BootId(9),
                 votes: false,
+                standing: Default::default(),
                 superblock: Superblock { loss, history: right.clone(), peers, ..Superblock::default() },
             }
         })

@@ -131,6 +131,11 @@ pub fn range(what: &'static str, range: &Range<u64>, length_max: u64) -> Checked
     at_most(what, range.end - range.start, length_max)
 }
 
+/// Checks that a volume can have each of these sets.
+pub fn sets<'a>(mut sets: impl Iterator<Item = &'a SetId>) -> Checked {
+    ensure(sets.all(|set| usize::from(set.0) < SetId::COUNT_MAX), "there can be no such set")
+}
+
 fn in_set(set: SetId, inode: InodeId) -> Checked {
     if inode.set() == set { Ok(()) } else { Err(Invalid::ForeignInode(inode)) }
 }

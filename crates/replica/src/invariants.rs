@@ -55,6 +55,7 @@ fn is_allowed(record: &WalRecord, copy: &Replica) -> bool {
         | WalRecord::WriteOff
         | WalRecord::Forget
         | WalRecord::Restore
+        | WalRecord::Note(_)
         | WalRecord::Discard => true,
     }
 }

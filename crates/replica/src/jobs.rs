@@ -7,6 +7,7 @@ use futures::channel::oneshot::{self, Receiver};
 use sixfold_protocol::Instant;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::Data;
+use sixfold_protocol::query::Answer;
 use sixfold_protocol::time::Peak;
 use sixfold_store::{Deferred, InventoryRows, Store};
 
@@ -48,6 +49,8 @@ enum DiskWork {
     Store(sixfold_store::Job, Option<Instant>),
     Read(Queued),
     Inventory(Lister, Deferred<InventoryRows>),
+    /// The answer to the query with this number.
+    Answer(LinkId, u64, Deferred<Answer>),
     /// A read for a healing task, which is sent the result.
     ForTask(Box<dyn FnOnce() + Send>),
 }
@@ -65,6 +68,7 @@ enum Finished {
     Store(sixfold_store::Done, Option<Instant>),
     Read(ReadRequest, Result<Data>, Instant),
     Inventory(Lister, Result<InventoryRows>),
+    Answer(LinkId, u64, Result<Answer>),
     ForTask,
 }
 
@@ -77,6 +81,7 @@ impl Job {
                 Finished::Read(reader, read.load(), asked_at)
             }
             DiskWork::Inventory(lister, rows) => Finished::Inventory(lister, rows.load()),
+            DiskWork::Answer(link, serial, answer) => Finished::Answer(link, serial, answer.load()),
             DiskWork::ForTask(read) => {
                 read();
                 Finished::ForTask
@@ -90,7 +95,7 @@ impl Job {
             DiskWork::Store(job, _) if job.is_urgent() => JobQueue::Syncs,
             DiskWork::Store(..) => JobQueue::Other,
             DiskWork::Read(read) => read.queue,
-            DiskWork::Inventory(..) | DiskWork::ForTask(_) => JobQueue::Healing,
+            DiskWork::Inventory(..) | DiskWork::Answer(..) | DiskWork::ForTask(_) => JobQueue::Healing,
         }
     }
 }
@@ -113,10 +118,19 @@ pub(crate) struct DiskJobs {
 impl DiskJobs {
     /// Returns false if there are too many already.
     pub(crate) fn add_inventory(&mut self, lister: Lister, rows: Deferred<InventoryRows>) -> bool {
+        self.add_listing(DiskWork::Inventory(lister, rows))
+    }
+
+    /// Likewise.
+    pub(crate) fn add_answer(&mut self, link: LinkId, serial: u64, answer: Deferred<Answer>) -> bool {
+        self.add_listing(DiskWork::Answer(link, serial, answer))
+    }
+
+    fn add_listing(&mut self, work: DiskWork) -> bool {
         let has_room = self.inventories < INVENTORIES_MAX;
         if has_room {
             self.inventories += 1;
-            self.healing.push_back(DiskWork::Inventory(lister, rows));
+            self.healing.push_back(work);
         }
         has_room
     }
@@ -177,6 +191,11 @@ impl DiskJobs {
                 let (answer, shown) =
                     (queries::inventory(cx, rows?, with_quarantined)?, SyncPoint::all(cx.store));
                 reads.answer(cx, link, serial, answer, shown);
+                Ok(())
+            }
+            Finished::Answer(link, serial, answer) => {
+                self.inventories -= 1;
+                reads.answer(cx, link, serial, answer?, SyncPoint::default());
                 Ok(())
             }
             Finished::ForTask => Ok(()),

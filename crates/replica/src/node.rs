@@ -29,6 +29,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+use sixfold_protocol::admission::Admission;
 use sixfold_protocol::generation::Lineage;
 use sixfold_protocol::level::{Levels, Stage};
 use sixfold_protocol::machine::{Action, LinkId};
@@ -67,6 +68,7 @@ pub(crate) struct ServerState {
     peering: Peering,
     /// What clients were last told.
     lineage: Lineage,
+    admission: Admission,
     told: Told,
     sessions: Sessions,
     stage: Stage,
@@ -97,6 +99,7 @@ impl ServerState {
             ticked_at: now,
             disk_tested_until: now,
             lineage: peering.lineage(&store),
+            admission: Admission::Admitted,
             told: Told::default(),
             peering,
             store,
@@ -190,6 +193,12 @@ impl ServerState {
 
     fn handle_inode_request(&mut self, link: LinkId, inode: InodeId, request: InodeRequest) -> Result<()> {
         match request {
+            // Only a client that has not heard yet asks. Without a grant it can neither read nor write.
+            InodeRequest::Lock(_)
+                if !self.admission.serves_mounts() && self.sessions.host(link).is_none() =>
+            {
+                self.close(link);
+            }
             InodeRequest::Lock(lock) => {
                 if self.charge(link, self.sessions.credential(link), Resource::Locks, 1) {
                     self.store.prefetch(inode);
@@ -298,6 +307,9 @@ impl ServerState {
         self.roll_call.tick(&mut context!(self));
         if self.peering.end_loss_if_synced(&self.store) {
             self.shard.locks.note_all_caught_up();
+        }
+        if self.peering.advance_salvage() {
+            self.shard.backlog.request_pass();
         }
         self.review_voting();
         self.peering.tick(&mut self.store, self.now);

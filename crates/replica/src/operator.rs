@@ -6,13 +6,11 @@ use std::time::Duration;
 use sixfold_protocol::activity::Activity;
 use sixfold_protocol::level::Levels;
 use sixfold_protocol::query::{Answer, Health};
-use sixfold_protocol::salvage::{Plan, Step};
 use sixfold_store::Store;
 
 use crate::context::Context;
 use crate::heal::Backlog;
 use crate::locks::LockTable;
-use crate::peering::Peering;
 use crate::queries::as_many_as_fit;
 
 pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Health {
@@ -40,6 +38,8 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Hea
         files: held.files,
         sessions: cx.sessions.open_links().len() as u64,
         salvage: cx.peering.salvage().map(|(step, _)| step),
+        admission: cx.peering.admission(),
+        awaited_set: cx.peering.awaited_set(),
         short_of_grants: backlog.short_of_grants().load(Ordering::Relaxed),
         sync_seconds: sync_age.as_secs(),
         space: cx.room.space(cx.store, cx.now),
@@ -73,30 +73,4 @@ pub(crate) fn activity(cx: &Context, health: Health, locks: &LockTable, levels: 
         levels,
         callers: as_many_as_fit(cx.sessions.callers(cx.now)),
     }))
-}
-
-/// Takes a step of a salvage, if the plan was made for this run of the server, and the step before it has been finished
-/// under the same plan. A step that is asked for twice is taken once.
-pub(crate) fn salvage(
-    step: Step,
-    plan: Plan,
-    peering: &mut Peering,
-    backlog: &mut Backlog,
-    store: &Store,
-) -> Answer {
-    let reached = peering.salvage().filter(|(_, followed)| *followed == plan).map(|(reached, _)| reached);
-    let held = store.stats().held;
-    match (reached, step) {
-        (Some(Step::Settle | Step::Settled), Step::Settle) | (Some(Step::Run), Step::Run) => {
-            return Answer::Done;
-        }
-        (_, Step::Prepare) if plan.boots[peering.id().slot()] == peering.boot() => {}
-        (Some(Step::Prepare), Step::Settle) if held.quarantined == held.forgotten => {}
-        (Some(Step::Settled), Step::Run) => {}
-        _ => return Answer::Unable,
-    }
-    tracing::warn!(?step, roles = ?plan.roles, "salvaging, as an administrator has asked");
-    peering.set_salvage(Some((step, plan)));
-    backlog.request_pass();
-    Answer::Done
 }

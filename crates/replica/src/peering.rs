@@ -13,8 +13,10 @@
 //!   wrong ones. It is treated like an old store once its peers rule out such a fork, or if a pass has repaired it
 //!   already. Otherwise an operator decides.
 
+mod admission;
 mod alibis;
 mod proofs;
+mod salvage;
 mod stints;
 
 use std::collections::BTreeSet;
@@ -22,13 +24,14 @@ use std::collections::BTreeSet;
 use sixfold_protocol::chronicle::Stint;
 use sixfold_protocol::generation::{Generation, Greeting, History, Loss, Pass, Superblock};
 use sixfold_protocol::message::Participation;
-use sixfold_protocol::salvage::{Plan, Role, Step};
+use sixfold_protocol::salvage::{Plan, Step};
 use sixfold_protocol::timing::{ADVANCE_EVERY, GREET_AGAIN_AFTER, GREET_EVERY, REVOCATIONS_KNOWN_FOR};
 use sixfold_protocol::{
     BootId, FORGETFUL_MAX, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, unless_planted,
 };
 use sixfold_store::Store;
 
+use self::admission::Inquiry;
 use crate::roll_call::Heard;
 
 /// Any quorum that this server was part of has three other members, and so shares one with this many peers.
@@ -43,7 +46,7 @@ const CONFIRMED_MAX: usize = 1 << 16;
 
 /// As much of a `claimed` count of rebuilds as one greeting can prove. A store is rebuilt by passing every count that
 /// its peers remember, so one false greeting with the largest count would otherwise keep the store old for ever.
-fn believable(claimed: u64, known: u64) -> u64 {
+pub(crate) fn believable(claimed: u64, known: u64) -> u64 {
     claimed.min(known.saturating_add(1 << 24))
 }
 
@@ -83,8 +86,9 @@ pub(crate) struct Peering {
     votes: bool,
     confirmed: BTreeSet<InodeId>,
     peers: [Peer; SET_SIZE],
-    /// The step that a salvage has reached here, and the plan that it follows.
-    salvage: Option<(Step, Plan)>,
+    /// The step of a salvage that has reached the disk. Peers are shown only this.
+    synced_salvage: Option<(Step, Plan)>,
+    inquiry: Inquiry,
 }
 
 #[derive(Default)]
@@ -136,6 +140,7 @@ impl Peering {
             boot,
             synced: superblock.history.clone(),
             signed: History::default(),
+            synced_salvage: superblock.salvage,
             stored_stint: superblock.chronicle.stints[id.slot()].last().copied(),
             rebuilds: superblock.history.rebuilds(),
             superblock,
@@ -151,7 +156,7 @@ impl Peering {
             votes: false,
             confirmed: BTreeSet::new(),
             peers: Default::default(),
-            salvage: None,
+            inquiry: Inquiry::default(),
         }
     }
 
@@ -165,25 +170,6 @@ impl Peering {
 
     pub(crate) fn is_peer(&self, server: ServerId) -> bool {
         server.set() == self.id.set() && server != self.id
-    }
-
-    pub(crate) fn salvage(&self) -> Option<(Step, Plan)> {
-        self.salvage
-    }
-
-    /// Whether a salvage is under way here, and at this step.
-    pub(crate) fn is_at(&self, step: Step) -> bool {
-        self.salvage.is_some_and(|(reached, _)| reached == step)
-    }
-
-    /// A store that the plan rejects counts for nothing from the step that changes it until the salvage has finished.
-    pub(crate) fn set_salvage(&mut self, salvage: Option<(Step, Plan)>) {
-        (self.salvage, self.superblock.matched_runs) = (salvage, Default::default());
-        if salvage
-            .is_some_and(|(step, plan)| step == Step::Settle && plan.roles[self.id.slot()] == Role::Rejected)
-        {
-            self.note_loss(Loss::Rejected);
-        }
     }
 
     pub(crate) fn loss(&self) -> Option<Loss> {
@@ -314,9 +300,8 @@ impl Peering {
 
     /// Takes note of a peer's greeting, and says whether that has shown this store to have lost data.
     pub(crate) fn handle_greeting(&mut self, peer: ServerId, greeting: &Greeting) -> bool {
-        if self.salvage.take_if(|(_, plan)| plan.boots[peer.slot()] != greeting.boot).is_some() {
-            tracing::warn!(%peer, "the salvage is called off, because a peer has restarted");
-        }
+        self.check_salvage(peer, greeting);
+        self.follow_timelines(peer, greeting);
         self.add_to_chronicle(peer, greeting);
         let Superblock { history, peers, .. } = &greeting.superblock;
         let remembered = &mut self.superblock.peers[peer.slot()];
@@ -450,6 +435,10 @@ impl Peering {
             self.synced = store.superblock().history.clone();
             self.greet_all();
         }
+        if self.synced_salvage != store.superblock().salvage {
+            self.synced_salvage = store.superblock().salvage;
+            self.greet_all();
+        }
         if now - self.written_at >= ADVANCE_EVERY {
             // Only a voter's history advances, so a folder that abstains never supersedes the one that it stands in for.
             let records = store.stats().records;
@@ -519,6 +508,9 @@ impl Peering {
     /// A salvage may leave entries unsettled that the store has lost, so [`has_had_loss`](Self::has_had_loss) must outlast a restart.
     /// The store therefore counts as rebuilt, even if no peer remembers more of it than it has.
     pub(crate) fn note_salvaged(&mut self) {
+        if let Some((_, plan)) = self.salvage() {
+            self.take_step(Step::Done, plan);
+        }
         if self.superblock.loss.is_some() {
             self.rebuilds = self.rebuilds.max(self.superblock.history.rebuilds().saturating_add(1));
             self.superblock.last_pass = None;
@@ -596,7 +588,13 @@ mod tests {
             }
             peering.handle_greeting(
                 ServerId(peer),
-                &Greeting { boot: BootId(peer.into()), votes: true, batches: 0, superblock },
+                &Greeting {
+                    boot: BootId(peer.into()),
+                    votes: true,
+                    batches: 0,
+                    standing: Default::default(),
+                    superblock,
+                },
             );
         }
         peering.review(true);
@@ -618,7 +616,13 @@ mod tests {
     fn greeting_of(peer: u16, history: History, remembered: History) -> Greeting {
         let mut superblock = Superblock { history, ..Superblock::default() };
         superblock.peers[0] = remembered;
-        Greeting { boot: BootId(peer.into()), votes: true, batches: 0, superblock }
+        Greeting {
+            boot: BootId(peer.into()),
+            votes: true,
+            batches: 0,
+            standing: Default::default(),
+            superblock,
+        }
     }
 
     /// Server 0 starts on a folder that knew each peer in the run which `boot_of` gives.

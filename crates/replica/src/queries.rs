@@ -24,8 +24,11 @@ pub(crate) fn shown_by(query: &Query, store: &Store) -> SyncPoint {
 /// Whether a caller that may have been revoked can be given an answer. These queries show no inode and turn nobody out,
 /// and with them a server gets to know its peers, and tells an operator why it is not serving.
 pub(crate) fn is_harmless(query: &Query) -> bool {
-    use Query::{Activity, AntiEntropy, Greet, Health, Probe, Report, Superblock};
-    matches!(query, Greet(_) | Health | Activity | Superblock | Report(_) | AntiEntropy | Probe(_))
+    use Query::{Activity, AntiEntropy, Greet, Health, Probe, Report, Superblock, Testimony};
+    matches!(
+        query,
+        Greet(_) | Health | Activity | Superblock | Report(_) | AntiEntropy | Probe(_) | Testimony
+    )
 }
 
 /// What a store lacks after a loss says nothing about what exists, so only a salvage may see its list of inodes.

@@ -34,14 +34,22 @@ use crate::references::References;
 /// The client of each open session. The server's home reads this from its own thread.
 #[derive(Clone, Default)]
 pub struct OpenSessions {
-    clients: Arc<Mutex<HashMap<LinkId, ClientId>>>,
+    /// Each with whether it runs inside a server.
+    clients: Arc<Mutex<HashMap<LinkId, (ClientId, bool)>>>,
+    refuses_mounts: Arc<AtomicBool>,
     are_vetted: Arc<AtomicBool>,
 }
 
 impl OpenSessions {
     /// The client on a connection, if its session is open.
     pub fn client(&self, link: LinkId) -> Option<ClientId> {
-        self.clients.lock().get(&link).copied()
+        self.clients.lock().get(&link).map(|(client, _)| *client)
+    }
+
+    /// Whether the client on a connection must wait until the set has been mended.
+    pub fn is_kept_out(&self, link: LinkId) -> bool {
+        self.refuses_mounts.load(Ordering::Acquire)
+            && self.clients.lock().get(&link).is_none_or(|(_, is_hosted)| !is_hosted)
     }
 
     /// Whether the server has heard from enough peers, and lately enough, to know which credentials are revoked.
@@ -238,7 +246,7 @@ impl Sessions {
         let is_ready = |session: &&mut Session| has_waited || session.hello.host.is_some();
         let Some(session) = self.by_link.get_mut(&link).filter(is_ready) else { return false };
         session.state = State::Open;
-        self.open.clients.lock().insert(link, session.hello.client);
+        self.open.clients.lock().insert(link, (session.hello.client, session.hello.host.is_some()));
         true
     }
 
@@ -407,6 +415,10 @@ impl Sessions {
 
     pub(crate) fn set_vetted(&self, are_vetted: bool) {
         self.open.are_vetted.store(are_vetted, Ordering::Release);
+    }
+
+    pub(crate) fn set_serves_mounts(&self, serves_mounts: bool) {
+        self.open.refuses_mounts.store(!serves_mounts, Ordering::Release);
     }
 
     pub(crate) fn shared(&self) -> OpenSessions {

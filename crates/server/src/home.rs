@@ -110,6 +110,7 @@ impl Home {
         if *used + weight
             > unless_planted!(limit, "take-forwards-without-limit", self.forward_bytes_max * 100)
             || !self.sessions.are_vetted()
+            || self.sessions.is_kept_out(link)
         {
             return self.refuse(link, inode, forward.serial, NOT_TAKEN);
         }

@@ -35,8 +35,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let access = args.inquiry.access.as_admin()?;
     let (survey, mut started) = (Survey::start(&access)?, Instant::now());
     let wait = Duration::from_secs(args.wait.min(u32::MAX.into()));
-    let salvage = salvage::begin(&args.salvage, &survey, started + wait)?;
-    started += salvage.waited;
+    started += salvage::begin(&args.salvage, &survey)?;
     let deadline = started + wait;
     let (mut progress, mut passes) = (Progress::start(), AntiEntropyPasses::request(&survey));
     loop {
@@ -47,9 +46,6 @@ pub(crate) fn run(args: &Args) -> Result<()> {
             passes.unfinished().iter().partition(|it| is_late && is_unstarted(&survey, it.set(), &health));
         let (waiting, seconds) = (&awaited(&unfinished, &health), started.elapsed().as_secs_f64());
         let healed = waiting.is_empty();
-        if healed {
-            salvage.finish(&survey)?;
-        }
         if healed || Instant::now() >= deadline {
             if args.inquiry.json {
                 say(json!({ "healed": healed, "seconds": seconds, "waiting_for": waiting }));

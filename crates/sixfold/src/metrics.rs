@@ -26,6 +26,7 @@ use serde::Serialize;
 use serde_json::Value;
 use sixfold_fuse::Totals;
 use sixfold_protocol::ServerId;
+use sixfold_protocol::admission::Admission;
 use sixfold_protocol::histogram::Histogram;
 use sixfold_protocol::query::Health;
 use tokio::runtime::Runtime;
@@ -131,6 +132,11 @@ impl Page {
         for (name, help, value) in [
             ("in_sync", "Whether it has caught up with its peers", health.is_in_sync().into()),
             ("working", "Whether it votes, and its disk answers", health.counts_for_writes().into()),
+            (
+                "admitted",
+                "Whether it knows that its set needs no mend",
+                (health.admission == Admission::Admitted).into(),
+            ),
             ("lost_data", "Whether its store is empty, old or damaged", health.loss.is_some().into()),
             ("sync_seconds", "How long its oldest sync has been under way", health.sync_seconds),
             ("quarantined_inodes", "Copies that it keeps aside", health.quarantined),

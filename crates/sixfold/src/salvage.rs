@@ -1,4 +1,4 @@
-//! `sixfold heal --salvage`: says what a salvage would keep and lose, asks, and leads the servers through it.
+//! `sixfold heal --salvage`: says what a salvage would keep and lose, asks, and gives the servers its plan.
 //!
 //! Until the operator has agreed, the servers are only read. They are then given the very [`Plan`] from which the
 //! forecast was made, and refuse it if any of them has restarted since.
@@ -8,10 +8,6 @@ use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::join_all;
-use sixfold_fs::Error;
-use sixfold_fs::inode::{self, InodeState};
-use sixfold_fs::ops::{Allocate, Hold};
 use sixfold_protocol::generation::{Greeting, Loss};
 use sixfold_protocol::inventory::Cursor;
 use sixfold_protocol::metadata::Life;
@@ -25,7 +21,8 @@ use crate::words::name_servers;
 
 /// How many inodes of each kind a forecast names.
 const NAMED_MAX: usize = 10;
-const RECALLS_AT_ONCE: usize = 256;
+/// The servers begin after one sync each, and one exchange of greetings.
+const BEGUN_WITHIN: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -60,55 +57,16 @@ pub(crate) struct Args {
     force: bool,
 }
 
-/// A salvage whose last step the servers have begun. The default stands for none.
-#[derive(Default)]
-pub(crate) struct Begun {
-    /// How long the operator took to answer.
-    pub(crate) waited: Duration,
-    /// The set's counter of inode numbers, and the most that any of its stores, kept or not, showed as given out.
-    numbers_taken: Option<(InodeId, u64)>,
-    /// The inodes that may have come out of quarantine while clients had them cached as absent.
-    revived: Vec<InodeId>,
-}
-
-impl Begun {
-    /// Call this once the set has healed.
-    pub(crate) fn finish(&self, survey: &Survey) -> Result<()> {
-        self.raise_count(survey).and(self.recall_locks(survey))
-    }
-
-    /// A copy leaves the quarantine with no log entry, so whoever has its lock must give that up to see it.
-    fn recall_locks(&self, survey: &Survey) -> Result<()> {
-        for inodes in self.revived.chunks(RECALLS_AT_ONCE).map(<[_]>::to_vec) {
-            let holds = survey.run(async move |client| {
-                join_all(inodes.into_iter().map(|inode| client.apply(inode, Hold { recover: false }))).await
-            });
-            let mut failures = holds.into_iter().filter(|held| !matches!(held, Err(Error::Gone(_))));
-            failures.try_for_each(|held| held).context(
-                "the set is salvaged, but files that have come back may still show as deleted; restart its six servers",
-            )?;
-        }
-        Ok(())
-    }
-
-    /// The count of inode numbers has gone back to that of the kept stores. Its next leap keeps new files from taking the ids of
-    /// those in quarantine, but for a remote chance. This removes that too.
-    fn raise_count(&self, survey: &Survey) -> Result<()> {
-        let Some((counter, count @ 1..)) = self.numbers_taken else { return Ok(()) };
-        // The count is the size of the counter's inode. Unlike a truncate, this cannot lower it.
-        let raise = Allocate { bytes: 0..count, zero: false, keep_size: false };
-        survey
-            .run(async move |client| client.allocate(counter, raise).await)
-            .context("the set is salvaged, but its count of inode numbers could not be raised")
-    }
-}
-
-/// Returns once the servers have begun the last step, which they finish by themselves. Each step can be taken again, so
-/// a salvage that is cut short only has to be run once more.
-pub(crate) fn begin(args: &Args, survey: &Survey, deadline: Instant) -> Result<Begun> {
-    let Some(id) = args.salvage.map(SetId) else { return Ok(Begun::default()) };
+/// Returns once all six servers have the plan, which they carry out by themselves. Gives how long the operator
+/// took to answer.
+pub(crate) fn begin(args: &Args, survey: &Survey) -> Result<Duration> {
+    let Some(id) = args.salvage.map(SetId) else { return Ok(Duration::ZERO) };
     ensure!(survey.sets().any(|set| set == id), "the volume has no set {id}");
     let set = Set { survey, id };
+    if set.is_being_salvaged(&args.keep)? {
+        eprintln!("Set {id} is being salvaged already. Waiting for that to finish.");
+        return Ok(Duration::ZERO);
+    }
     // After a salvage of the wrong side the set is sound, and the other side's files are in quarantine.
     let takes_back =
         |server: ServerId, it: &Health| args.keep.contains(&server.0) && it.quarantined > it.forgotten;
@@ -117,14 +75,9 @@ pub(crate) fn begin(args: &Args, survey: &Survey, deadline: Instant) -> Result<B
     let is_sound = !health.iter().any(Health::may_need_salvage);
     if is_sound && !takes_back {
         eprintln!("No server of set {id} has lost data, so there is nothing to salvage.");
-        if !args.keep.is_empty() {
-            eprintln!(
-                "If a salvage with this --keep was cut short, restart the set's six servers to finish it."
-            );
-        }
-        return Ok(Begun::default());
+        return Ok(Duration::ZERO);
     }
-    let forecast = set.forecast(args, takes_back)?;
+    let forecast = set.forecast(args)?;
     // In a sound set, ordinary repair would spread the copies that leave the quarantine while the salvage wrote them off again.
     if is_sound && (forecast.writes_off_whole || !forecast.plan.roles.contains(&Role::Rejected)) {
         let holders = id.servers().zip(&health).filter(|(_, it)| it.quarantined > it.forgotten);
@@ -139,21 +92,12 @@ pub(crate) fn begin(args: &Args, survey: &Survey, deadline: Instant) -> Result<B
     if !args.force {
         confirm("Salvage the set?", "Add --force to salvage without being asked")?;
         ensure!(
-            set.forecast(args, false)?.loses_the_same_as(&forecast),
+            set.forecast(args)?.loses_the_same_as(&forecast),
             "set {id} has changed since that was worked out. Nothing has been changed; run this again"
         );
     }
     let waited = asked.elapsed();
-    set.take(Step::Prepare, forecast.plan)?;
-    set.await_all(deadline + waited, |health| health.quarantined == health.forgotten)?;
-    let numbers_taken = Some((InodeId::counter(id), set.numbers_taken()?));
-    set.take(Step::Settle, forecast.plan)?;
-    set.await_all(deadline + waited, |health| health.salvage == Some(Step::Settled))?;
-    set.take(Step::Run, forecast.plan).map(|()| Begun {
-        waited,
-        numbers_taken,
-        revived: forecast.revived.unwrap_or_default(),
-    })
+    set.hand_over(forecast.plan).map(|()| waited)
 }
 
 struct Set<'a> {
@@ -162,11 +106,26 @@ struct Set<'a> {
 }
 
 impl Set<'_> {
-    fn forecast(&self, args: &Args, lists_revived: bool) -> Result<Forecast> {
-        let servers = self.ask(&Query::Superblock, |answer| match answer {
+    fn greetings(&self) -> Result<[Greeting; SET_SIZE]> {
+        self.ask(&Query::Superblock, |answer| match answer {
             Answer::Greeting(greeting) => Some(*greeting),
             _ => None,
-        })?;
+        })
+    }
+
+    /// Whether all six servers follow one plan, which is unfinished, and keeps these stores if any are named.
+    fn is_being_salvaged(&self, keep: &[u16]) -> Result<bool> {
+        let salvages = self.greetings()?.map(|server| server.superblock.salvage);
+        let Some((_, plan)) = salvages.into_iter().flatten().find(|(step, _)| *step != Step::Done) else {
+            return Ok(false);
+        };
+        let is_as_named = |it: ServerId| keep.contains(&it.0) == (plan.roles[it.slot()] != Role::Rejected);
+        Ok(salvages.iter().all(|salvage| salvage.is_some_and(|(_, followed)| followed == plan))
+            && (keep.is_empty() || self.id.servers().all(is_as_named)))
+    }
+
+    fn forecast(&self, args: &Args) -> Result<Forecast> {
+        let servers = self.greetings()?;
         let (plan, mixes_sides) = if args.right_folders {
             (Plan::for_right_folders(&servers), false)
         } else {
@@ -185,7 +144,6 @@ impl Set<'_> {
             set_aside,
             whole: 0,
             writes_off_whole: false,
-            revived: lists_revived.then(Vec::new),
             losses: Losses::default(),
         };
         let mut cursor = Cursor::over_all_buckets();
@@ -220,16 +178,6 @@ impl Set<'_> {
         })
     }
 
-    /// The highest count of inode numbers on any store.
-    fn numbers_taken(&self) -> Result<u64> {
-        let counter = InodeId::counter(self.id);
-        let count = |view: &Inspected| match InodeState::decode(counter, &view.metadata).ok()?.life {
-            inode::Life::Alive(attrs) => Some(attrs.size),
-            _ => None,
-        };
-        Ok(self.inspect(&[counter])?.iter().flatten().filter_map(count).max().unwrap_or(0))
-    }
-
     /// The slots of the stores to keep: those that the operator has named, or else the set's only side.
     fn choose(&self, keep: &[u16], servers: &[Greeting; SET_SIZE]) -> Result<Vec<usize>> {
         let (id, named) = (self.id, keep.iter().copied().map(ServerId));
@@ -252,30 +200,23 @@ impl Set<'_> {
         }
     }
 
-    fn take(&self, step: Step, plan: Plan) -> Result<()> {
-        let taken = self.ask(&Query::Salvage(step, plan), |answer| Some(answer == Answer::Done))?;
-        ensure!(taken == [true; SET_SIZE], self.called_off());
-        Ok(())
-    }
-
-    fn await_all(&self, deadline: Instant, is_ready: fn(&Health) -> bool) -> Result<()> {
-        loop {
-            let health = self.health()?;
-            ensure!(health.iter().all(|health| health.salvage.is_some()), self.called_off());
-            if health.iter().all(is_ready) {
-                return Ok(());
-            }
+    /// Waits until every server has begun, so that none can pass for healed before the salvage is over.
+    fn hand_over(&self, plan: Plan) -> Result<()> {
+        let id = self.id;
+        let called_off =
+            format!("a server of set {id} has restarted, or another salvage has begun; run this again");
+        let taken = self.ask(&Query::Salvage(plan), |answer| Some(answer == Answer::Done))?;
+        ensure!(taken == [true; SET_SIZE], called_off);
+        let deadline = Instant::now() + BEGUN_WITHIN;
+        while self.greetings()?.iter().any(|server| server.superblock.timelines.begun < plan.timeline) {
             ensure!(
                 Instant::now() < deadline,
-                "set {} is still preparing for the salvage; run this again",
-                self.id
+                "the servers of set {id} have the plan, and will begin once all six have saved it and reach each \
+                 other; see `sixfold status`"
             );
             thread::sleep(POLL_EVERY);
         }
-    }
-
-    fn called_off(&self) -> String {
-        format!("a server of set {} has restarted, or another salvage has begun; run this again", self.id)
+        Ok(())
     }
 
     fn health(&self) -> Result<[Health; SET_SIZE]> {
@@ -311,8 +252,6 @@ struct Forecast {
     whole: u64,
     /// Whether it takes for deleted an inode that is on enough stores to be read.
     writes_off_whole: bool,
-    /// If asked for, the inodes that are kept although some store lacks them.
-    revived: Option<Vec<InodeId>>,
     losses: Losses,
 }
 
@@ -339,9 +278,6 @@ impl Forecast {
             self.writes_off_whole |= holders >= DATA_FRAGMENTS;
             self.losses.written_off.add(inode);
             return false;
-        }
-        if let Some(revived) = self.revived.as_mut().filter(|_| holders < SET_SIZE) {
-            revived.push(inode);
         }
         if (0..SET_SIZE).any(|slot| copies.fate(slot) == Fate::Discarded) {
             self.losses.discarded.add(inode);

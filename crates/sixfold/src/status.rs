@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use serde::Serialize;
 use sixfold_cluster::Volume;
+use sixfold_protocol::admission::Admission;
 use sixfold_protocol::generation::Loss;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::Health;
@@ -50,7 +51,9 @@ enum Condition {
     Degraded,
     Full,
     Damaged,
+    Unsure,
     ReadOnly,
+    Mending,
     Unavailable,
     Stopped,
 }
@@ -71,6 +74,14 @@ impl Condition {
             Self::Damaged => {
                 ("damaged", "Some files cannot be read in full, or the servers disagree about them.")
             }
+            Self::Unsure => (
+                "unsure",
+                "A set has restarted, and removes or moves no name until the others show that it has lost none.",
+            ),
+            Self::Mending => (
+                "mending",
+                "A set has gone back in time. Its files cannot be used until its servers have mended their names.",
+            ),
             Self::ReadOnly => {
                 ("read-only", "Writes to some files are refused, and their data has no redundant copy.")
             }
@@ -137,11 +148,16 @@ impl Set {
             up().filter(|it| it.counts_for_reads()).count(),
         );
         let condition = match voters {
+            _ if up().any(|health| health.salvage.is_some()) => Condition::Mending,
             _ if up().filter(|health| health.loss.is_some()).count() > SET_SIZE - READ_QUORUM => {
                 Condition::Stopped
             }
+            _ if up().filter(|it| it.admission == Admission::Mending).count() >= WRITE_QUORUM => {
+                Condition::Mending
+            }
             _ if complete < READ_QUORUM => Condition::Unavailable,
             READ_QUORUM => Condition::ReadOnly,
+            _ if up().filter(|it| it.awaited_set.is_some()).count() >= SET_SIZE / 2 => Condition::Unsure,
             _ if up().any(|health| health.count_beyond_repair() > 0) => Condition::Damaged,
             _ if up().any(Health::is_full) => Condition::Full,
             WRITE_QUORUM => Condition::Degraded,
@@ -230,6 +246,14 @@ fn advice(sets: &[Set]) -> Vec<String> {
             command(format!("volume replace {first} HOST"))
         ));
     }
+    for set in sets {
+        if let Some(awaited) = set.servers.iter().find_map(|server| server.health.as_ref()?.awaited_set) {
+            advice.push(format!(
+                "see that the servers of set {awaited} are up, and that set {} reaches them.",
+                set.id
+            ));
+        }
+    }
     let hung = Vec::from_iter(sets.iter().flat_map(|set| set.servers_that(Health::disk_hangs)));
     if !hung.is_empty() {
         advice.push(format!("check the disk of {}. Keep each data folder if you can.", name_servers(hung)));
@@ -280,12 +304,17 @@ impl fmt::Display for Set {
                 Some(health) if health.disk_hangs() => {
                     write!(f, "its disk hangs: a sync has lasted {} s", health.sync_seconds)?
                 }
+                Some(Health { salvage: Some(_), .. }) => write!(f, "salvaging")?,
                 Some(Health { loss: Some(loss), participation: Participation::Voting, behind, .. }) => {
                     write!(f, "rebuilding, because {loss}; behind on at least {behind} inodes")?
                 }
                 Some(Health { loss: Some(loss), .. }) => write!(f, "takes no part, because {loss}")?,
                 Some(Health { participation: Participation::Starting, .. }) => {
                     write!(f, "intact, and waiting for three intact peers")?
+                }
+                Some(Health { admission: Admission::Mending, .. }) => write!(f, "waiting for the mend")?,
+                Some(Health { admission: Admission::Suspect, .. }) => {
+                    write!(f, "older than another set remembers")?
                 }
                 Some(Health { disputed: count @ 1.., .. }) => {
                     write!(f, "ahead of its peers on {count} inodes")?

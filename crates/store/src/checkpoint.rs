@@ -23,6 +23,7 @@ use crate::format::{
     self,
     row::{self, Kind},
 };
+use crate::ledger::LedgerChanges;
 use crate::lock_keys;
 use crate::lookup::Lookups;
 use crate::memtable::{Delta, Memtable, Older};
@@ -80,6 +81,7 @@ pub(crate) struct Checkpoint {
     /// One for each of the memtable's deltas, in the same order.
     changed: Vec<Changed>,
     tombstones: QueueChange,
+    ledger: Arc<LedgerChanges>,
     /// The reads that need the index as it is before this checkpoint.
     lookups: Lookups,
     /// The addresses that are reserved for the memtable's fragments.
@@ -112,7 +114,21 @@ impl Checkpoint {
         options: Options,
     ) -> Self {
         assert_eq!(memtable.deltas().len(), changed.len());
-        Self { memtable, changed, tombstones, lookups, room, mark, options, outcome: None }
+        Self {
+            memtable,
+            changed,
+            tombstones,
+            lookups,
+            room,
+            mark,
+            options,
+            ledger: Arc::default(),
+            outcome: None,
+        }
+    }
+
+    pub(crate) fn with_ledger(self, ledger: Arc<LedgerChanges>) -> Self {
+        Self { ledger, ..self }
     }
 
     /// All bulk fragments below this address must be synced before the checkpoint runs, since its rows name them.
@@ -140,6 +156,7 @@ impl Checkpoint {
             writes.add_spans(inode, delta)?;
         }
         writes.change_queue(&self.tombstones);
+        self.ledger.write(storage, &mut writes.batch)?;
         assert!(writes.pack.end() <= self.room.end, "the addresses beyond the room belong to later writes");
         writes.dead.extend(not_empty(Some(writes.pack.end()..self.room.end)));
         let mut mark = Mark {

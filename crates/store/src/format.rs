@@ -9,7 +9,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use sixfold_format::{Blob, Flaw, Form, Map, Set, Shared, Sink, Sparse, TokenReader, forms};
-use sixfold_protocol::{FRAGMENT, STRIPE, chronicle, entry, generation, id, item, level, metadata, runs};
+use sixfold_protocol::{
+    FRAGMENT, STRIPE, admission, chronicle, entry, generation, id, item, ledger, level, metadata, runs,
+    salvage,
+};
 
 use crate::disk::Disk;
 use crate::error::Result;
@@ -58,6 +61,7 @@ forms! {
     }
     struct Change for entry::Change<FRAGMENT> {
         0 metadata: Metadata, 1 items: Map<Key, Option<Blob>>, 2 holes: Vec<Range<u64>>, 3 runs: Runs<FRAGMENT>,
+        4 receipts: Sparse<Vec<OpId>>, 5 dependencies: Sparse<Map<SetId, [Option<Synced>; 6]>>,
     }
     enum Redundancy for entry::Redundancy {
         0 None, 1 Neighbour(0 runs: Runs<FRAGMENT>), 2 Whole(0 runs: Runs<STRIPE>), 3 First(0 runs: Runs<FRAGMENT>),
@@ -71,6 +75,7 @@ forms! {
         0 Accept(0 entry: Shared<LogEntry>), 1 Committed(0 version: Version), 2 Learn(0 entry: Shared<LogEntry>),
         3 Promise(0 epoch: u64), 4 Partial, 5 Patch(0 patch: Patch), 6 Whole(0 version: Version, 1 metadata: Metadata),
         7 Quarantine, 8 Restore, 9 Erase, 10 Discard, 11 WriteOff, 12 Forget,
+        20 Note(0 page: LedgerPage),
     }
     struct Patch for record::Patch {
         0 items: Map<Key, Option<Blob>>, 1 holes: Vec<Range<u64>>, 2 fragment_range: FragmentRange,
@@ -109,6 +114,16 @@ forms! {
         #[default] 5 forgotten: u64,
     }
 
+    struct ClientId(u64) for id::ClientId;
+    pub(crate) struct SetId(u16) for id::SetId;
+    /// A receipt.
+    pub(crate) struct OpId for id::OpId { 0 client: ClientId, 1 counter: u64 }
+    struct Synced for generation::Synced { 0 boot: BootId, 1 batches: u64 }
+    struct Timelines for admission::Timelines { 0 begun: u64, 1 mended: u64 }
+    struct Word for admission::Word { 0 rebuilds: u64, 1 synced: Synced }
+    pub(crate) struct Marks for admission::Marks { 0 timeline: u64, 1 words: [Option<Word>; 6], 2 hearsay: [Option<Synced>; 6] }
+    struct LedgerPage for ledger::LedgerPage { 0 receipts: Vec<OpId>, 1 marks: Map<SetId, Marks> }
+
     pub(crate) struct NumberedSuperblock for superblock::NumberedSuperblock {
         0 number: u64, 1 superblock: Superblock, 2 notes: Option<Notes>,
     }
@@ -120,7 +135,11 @@ forms! {
         0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6], 3 last_pass: Option<Pass>,
         #[default] 4 chronicle: Shared<Chronicle>,
         #[default] 5 matched_runs: [Option<BootId>; 6], #[default] 6 stint_signatures: [Option<Blob>; 6],
+        8 timelines: Sparse<Timelines>, 9 salvage: Option<(Step, Plan)>,
     }
+    enum Step for salvage::Step { 0 Prepare, 1 Run, 2 Settle, 3 Settled, 4 Agreed, 5 Prepared, 6 Done }
+    struct Plan for salvage::Plan { 0 roles: [Role; 6], 1 boots: [BootId; 6], 2 timeline: u64 }
+    enum Role for salvage::Role { 0 Complete, 1 Incomplete, 2 Rejected }
     struct Chronicle for chronicle::Chronicle { 0 stints: [Vec<Stint>; 6] }
     struct Stint for chronicle::Stint {
         0 number: u32, 1 boot: BootId, 2 resumed_at: u64, 3 loss: Option<Loss>, 4 has_voted: bool,
@@ -135,6 +154,9 @@ forms! {
 
 /// The row that lists the keys of an inode's advisory locks.
 pub(crate) type LockKeys = Set<Key>;
+
+/// The row of another set's marks.
+pub(crate) type MarksRow = (SetId, Marks);
 
 /// A span in a row or a WAL record. It is never a hole or in memory, and has no place if its fragments are lost.
 pub(crate) enum Span {}

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use sixfold_protocol::entry::{FragmentRange, LogEntry, ReplicaState};
 use sixfold_protocol::item::Key;
+use sixfold_protocol::ledger::LedgerPage;
 use sixfold_protocol::level::Level;
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::Fragments;
@@ -49,6 +50,8 @@ pub enum WalRecord {
     /// Forgets the copy's versions and log entries, and marks it partial. Its items and fragments stay, so that a repair
     /// can keep those that are right.
     Discard,
+    /// Adds receipts and marks that no log entry has brought. It changes no replica.
+    Note(LedgerPage),
 }
 
 /// Part of an inode, copied from other servers.

@@ -20,6 +20,7 @@ use crate::disk::{Disk, FileName};
 use crate::error::{Result, StoreError};
 use crate::extent_store::{ExtentStore, SEGMENT};
 use crate::format::{self, MIGRATIONS, row};
+use crate::ledger::Ledger;
 use crate::memtable::Memtables;
 use crate::migrate::unsealed_wal;
 use crate::record::LoggedRecord;
@@ -49,6 +50,7 @@ pub(crate) struct Recovered {
     pub superblock: SuperblockFile,
     pub replicas: Replicas,
     pub memtables: Memtables,
+    pub ledger: Ledger,
     pub wal: Wal,
     pub extent_store: ExtentStore,
     /// The mark of the last checkpoint, with the level of the WAL's records.
@@ -144,6 +146,7 @@ impl Recovered {
         let mut recovered = Self {
             replicas: Replicas::open(storage.clone(), &mark, options.cached_replicas)?,
             memtables: Memtables::default(),
+            ledger: Ledger::open(storage.clone())?,
             wal: Wal::new(secret, replay.next, wal_files.lengths(), wal_files.firsts()),
             extent_store: ExtentStore::new(mark.extent_store_end),
             storage,
@@ -174,7 +177,9 @@ impl Recovered {
             check_level(logged.record.level(), options)?;
             self.mark.level = self.mark.level.max(logged.record.level());
             let LoggedRecord { serial, inode, record, bulk } = logged;
-            if serial > self.mark.serial {
+            if serial > self.mark.serial
+                && let Some(record) = self.ledger.apply(record)
+            {
                 placed.extend(bulk.iter().filter_map(Span::addresses));
                 self.replicas.update(inode, |state| state.apply(inode, record, bulk, &mut self.memtables))?;
             }

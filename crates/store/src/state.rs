@@ -135,6 +135,7 @@ impl State {
                 self.replica.replica_state =
                     ReplicaState { promised, partial: true, ..ReplicaState::default() };
             }
+            WalRecord::Note(_) => unreachable!("the ledger has taken it"),
             WalRecord::Erase => {
                 self.retain(dead, |_| false);
                 delta.clear(dead);

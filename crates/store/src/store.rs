@@ -20,6 +20,7 @@ use crate::error::Result;
 use crate::extent_store::ExtentStore;
 use crate::format::row;
 use crate::job::{Done, Job, StoreWork};
+use crate::ledger::Ledger;
 use crate::lookup::{Deferred, Lookups};
 use crate::memtable::Memtables;
 use crate::prefetch::Prefetcher;
@@ -58,6 +59,7 @@ pub struct Store {
     superblock: SuperblockFile,
     replicas: Replicas,
     memtables: Memtables,
+    ledger: Ledger,
     wal: Wal,
     extent_store: ExtentStore,
     reclaimer: Reclaimer,
@@ -122,7 +124,8 @@ impl Store {
 
     /// Checkpoints what was replayed, so that the WAL can start afresh.
     fn resume(recovered: Recovered, identity: Identity, options: Options) -> Result<Self> {
-        let Recovered { storage, superblock, replicas, memtables, wal, extent_store, mark } = recovered;
+        let Recovered { storage, superblock, replicas, memtables, ledger, wal, extent_store, mark } =
+            recovered;
         let space = storage.disk().space()?;
         let mut store = Self {
             capacity: Capacity::new(space, options.reserve_bytes),
@@ -133,6 +136,7 @@ impl Store {
             superblock,
             replicas,
             memtables,
+            ledger,
             wal,
             extent_store,
             reclaimer: Reclaimer::default(),
@@ -196,8 +200,11 @@ impl Store {
         }
         let logged =
             LoggedRecord { serial: self.wal.serial() + 1, inode, record: record.without(&bulk), bulk };
-        self.replicas
-            .update(inode, |state| state.apply(inode, record, logged.bulk.clone(), &mut self.memtables))?;
+        if let Some(record) = self.ledger.apply(record) {
+            self.replicas.update(inode, |state| {
+                state.apply(inode, record, logged.bulk.clone(), &mut self.memtables)
+            })?;
+        }
         self.wal.append(&logged, &self.extent_store);
         self.stats.records += 1;
         Ok(())
@@ -258,6 +265,16 @@ impl Store {
     /// This server's copy of an inode, with all that has been logged, synced or not.
     pub fn replica(&mut self, inode: InodeId) -> Result<&Replica> {
         Ok(self.replicas.get(inode)?.replica())
+    }
+
+    /// The receipts and the marks that the store keeps.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// The same, for the changes that need no WAL record.
+    pub fn ledger_mut(&mut self) -> &mut Ledger {
+        &mut self.ledger
     }
 
     /// Where an earlier run of the server ended, if this store goes on from there.
@@ -640,6 +657,7 @@ impl Store {
             mark,
             self.options,
         )
+        .with_ledger(self.ledger.freeze())
     }
 
     fn finish_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<()> {

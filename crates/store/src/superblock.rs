@@ -184,8 +184,10 @@ impl NumberedSuperblock {
 #[cfg(test)]
 mod tests {
     use sixfold_protocol::BootId;
+    use sixfold_protocol::admission::Timelines;
     use sixfold_protocol::chronicle::{Chronicle, Stint};
     use sixfold_protocol::generation::{Generation, History, Pass};
+    use sixfold_protocol::salvage::{Plan, Role, Step};
 
     use super::*;
 
@@ -217,6 +219,7 @@ mod tests {
         };
         let chronicle =
             Chronicle { stints: std::array::from_fn(|_| vec![stint; Chronicle::STINTS_MAX]) }.into();
+        let plan = Plan { roles: [Role::Rejected; 6], boots: [largest.boot; 6], timeline: u64::MAX };
         let superblock = Superblock {
             loss: Some(Loss::Old),
             history,
@@ -225,6 +228,8 @@ mod tests {
             matched_runs,
             chronicle,
             stint_signatures,
+            timelines: Timelines { begun: u64::MAX, mended: u64::MAX },
+            salvage: Some((Step::Done, plan)),
         };
         let damaged = vec![(InodeId(u64::MAX), u64::MAX - 1..u64::MAX); Notes::DAMAGED_MAX];
         let notes = Some(Notes {

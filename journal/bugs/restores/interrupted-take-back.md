@@ -1,8 +1,6 @@
-# Files stay absent if the salvage that takes them back is interrupted
+# Files stayed absent if the salvage that took them back was interrupted
 
 Files stay absent if the salvage that takes them back is interrupted (open).
-
-This is the known issue `interrupted-take-back`.
 
 **Found by** a model's independent attempt to break the code, in the fix for [files that somebody had looked for](salvage-not-taken-back.md).
 
@@ -11,6 +9,6 @@ If the command was interrupted in its first step, the servers also stay in that 
 
 **Cause.** Homes have those files cached as absent, under locks that the command recalls at its end. Only that command has the list of files, which it made before the quarantine ended.
 
-**Not fixed.** A server should end an inode's grants when its copy leaves the quarantine. That is a change to the lock table, and has not been tried. For now the second run and the runbook say to restart the servers.
+**Fix.** The servers [store the plan and take its steps themselves](../../decisions/admission.md#the-salvage). Each ends all its grants when the salvage begins, and again when it has finished.
 
-**Test.** `files_show_again_after_a_salvage_is_taken_back_at_the_second_try`, which is expected to fail.
+**Test.** `files_show_again_after_a_salvage_is_taken_back_at_the_second_try`, and in the simulator `a_salvage_outlasts_its_command_and_power_cuts`.

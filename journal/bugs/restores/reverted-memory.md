@@ -13,7 +13,7 @@ Its present count would not do, since other clients make up the difference while
 
 The servers' clocks now disagree with the mounts', so new inode numbers come from [another count](unlucky-restore.md) than the lost ones.
 
-**What a mount still misses** (`reverted-memory`). It goes by what each server has told it directly, which an idle mount hears once a second. So it can miss the loss of a forwarded write if it falls silent within that second, and the snapshot is as young.
+**What a mount still missed,** until [receipts](../../decisions/receipts.md). Without them it goes by what each server has told it directly, which an idle mount hears once a second. So it can miss the loss of a forwarded write if it falls silent within that second, and the snapshot is as young.
 And it can miss a revert if 16,384 others come and go while it sleeps. A server that has had to forget a client cannot tell that from a revert, and must not make the client refuse a sound set.
 Other writers could hide a revert too, until [a second fix](revert-hidden-by-other-writers.md).
 

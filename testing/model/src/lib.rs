@@ -9,12 +9,14 @@
 //! - [`lives`]: a deleted inode stays deleted, and a living one alive, whichever disks go back in turn.
 //! - [`forward`]: a write operation that is sent to several homes happens at most once.
 //! - [`names`]: calls on names are atomic, keep the tree a tree, and end.
+//! - [`admission`]: a set that has gone back to a backup is mended before it changes a name.
 //! - [`pages`]: a mapped file is one memory on all machines, whatever their kernels do meanwhile.
 //! - [`notices`]: a kernel has each change of an open file before anybody is shown that change, or else asks.
 //!
 //! Each has a `Flaw` type that weakens one rule at a time. The tests require the search to catch
 //! every flaw, which shows both that the rule is needed and that the model can fail.
 
+pub mod admission;
 pub mod entries;
 pub mod forward;
 pub mod leases;

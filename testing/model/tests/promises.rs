@@ -2,6 +2,7 @@
 
 use std::fmt::Debug;
 
+use sixfold_model::admission::{self, Admission};
 use sixfold_model::entries::{self, LogEntries};
 use sixfold_model::forward::{self, Forward};
 use sixfold_model::leases::{self, Leases};
@@ -238,4 +239,20 @@ fn every_rule_about_notices_is_needed() {
     ] {
         breaks(Notices { flaw: Some(flaw) }, notices::COPY_IS_CURRENT);
     }
+}
+
+const RESTORES: Admission = Admission { moves: 2, starts: 2, lies: true, flaw: None };
+
+#[test]
+fn a_set_is_mended_if_it_has_gone_back_and_only_then() {
+    holds(RESTORES);
+}
+
+#[test]
+fn every_rule_of_admission_is_needed() {
+    use admission::Flaw::*;
+    for flaw in [NoHearsay, AnswerEndsLaterHearsay, BelievesAnyWord, MendsUnannounced, IgnoresRuns] {
+        breaks(Admission { flaw: Some(flaw), ..RESTORES }, admission::ADMITTED_SETS_AGREE);
+    }
+    breaks(Admission { flaw: Some(RunningSetHeedsHearsay), ..RESTORES }, admission::NO_NEEDLESS_MEND);
 }

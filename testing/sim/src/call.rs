@@ -397,7 +397,7 @@ impl From<Result<Output>> for Ending {
                 Error::Log(LogError::Full(_))
                 | Error::Log(LogError::ReadOnly { .. })
                 | Error::Log(LogError::Unreachable { .. })
-                | Error::Log(LogError::RolledBack { .. })
+                | Error::Log(LogError::RolledBack { .. } | LogError::Mending(_) | LogError::Unadmitted(_))
                 | Error::Log(LogError::LostData { .. }) => Self::Failed(error),
                 Error::Log(LogError::Undecided { .. })
                 | Error::Log(LogError::Stalled(_))

@@ -6,11 +6,12 @@ use bytes::Bytes;
 use serde::Deserialize;
 use sixfold_log::{CommittedView, Object, Outline, Properties, Reads, StateMachine, Stop};
 use sixfold_protocol::access::Role;
+use sixfold_protocol::admission::Dependencies;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::metadata::{AdvisoryLockId, Metadata};
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::timing::INTENT_PATIENCE;
-use sixfold_protocol::validate::{Checked, Invalid, Sender, count, ensure};
+use sixfold_protocol::validate::{Checked, Invalid, Sender, count, ensure, sets};
 use sixfold_protocol::{InodeId, OpId, WallTime, unless_planted, wire};
 
 use super::earlier::Earlier;
@@ -41,6 +42,8 @@ pub struct Request {
     pub verdicts: Vec<(OpId, bool)>,
     /// The client can pause a directory, and so would rather hear [`Conflict::Busy`] than have a `stat` wait again and again.
     pub may_pause: bool,
+    /// What a change rests on in other sets.
+    pub dependencies: Dependencies,
     /// It is a change that a [fenced](crate::Client::fenced) client must not make once it has lost a lock on any other file.
     #[serde(skip)]
     pub(crate) is_guarded: bool,
@@ -55,7 +58,9 @@ pub struct Request {
 sixfold_format::forms! {
     struct RequestForm for Request {
         0 op: OpForm, 1 identity: forms::Identity, 2 lock_tokens: Vec<wire::forms::AdvisoryLockId>,
-        3 verdicts: Vec<(wire::forms::OpId, bool)>, 4 may_pause: bool; without is_guarded, earlier, extra_waits
+        3 verdicts: Vec<(wire::forms::OpId, bool)>, 4 may_pause: bool,
+        5 dependencies: sixfold_format::Sparse<sixfold_format::Map<wire::forms::SetId, [Option<wire::forms::Synced>; 6]>>;
+        without is_guarded, earlier, extra_waits
     }
 }
 sixfold_protocol::encoded!(Request => RequestForm);
@@ -63,13 +68,14 @@ sixfold_protocol::encoded!(Request => RequestForm);
 impl Request {
     /// A request with no conditions.
     pub fn new(op: impl Into<Op>, identity: Identity) -> Self {
-        let (lock_tokens, verdicts, may_pause) = Default::default();
+        let (lock_tokens, verdicts, may_pause, dependencies) = Default::default();
         Self {
             op: op.into(),
             identity,
             lock_tokens,
             verdicts,
             may_pause,
+            dependencies,
             is_guarded: false,
             earlier: None,
             extra_waits: 0,
@@ -93,6 +99,7 @@ impl Request {
             lock_tokens,
             verdicts,
             may_pause: _,
+            dependencies,
             is_guarded: _,
             earlier: _,
             extra_waits: _,
@@ -107,6 +114,7 @@ impl Request {
         count("the number of supposed transactions", verdicts.len(), NAMED_MAX)?;
         count("the number of owners of file locks", lock_tokens.len(), NAMED_MAX)?;
         lock_tokens.iter().try_for_each(|token| validate::own_lock(sender, token))?;
+        sets(dependencies.keys())?;
         validate::identity(identity)?;
         op.validate(sender)
     }
@@ -235,6 +243,7 @@ impl StateMachine for InodeState {
     fn apply(request: &mut Request, object: &mut Object<Self>) -> Step<Output> {
         let step =
             if request.verdicts.is_empty() { request.run(object) } else { request.run_supposing(object) };
+        object.depend_on(&request.dependencies);
         match step {
             Err(Stop::Failed(Error::Conflict(Conflict::Blocked(intent))))
                 if request.is_worth_waiting(object, &intent) =>

@@ -38,6 +38,7 @@ pub async fn resolve_abandoned(client: &Client, inode: InodeId, intent: &Intent)
         return Ok(());
     }
     let committed = verdict(client, inode, intent, Decide).await.map_err(Error::nothing_changed)?;
+    let client = client.resting_on(intent.deciders.iter().map(|decider| decider.inode.set()));
     client.count(|stats| stats.transactions_aborted += u64::from(!committed));
     client
         .apply_once(inode, ResolveNow(Resolve { tx: intent.tx, committed }))
@@ -63,6 +64,7 @@ async fn outlasts_slow_deciders(client: &Client, inode: InodeId, intent: &Intent
 
 /// Resolves the intents that a record names, after which `decider` no longer needs the record.
 pub async fn conclude(client: &Client, decider: InodeId, record: TxRecord) -> Result<()> {
+    let client = &client.resting_on(record.others.iter().chain([&decider]).map(|inode| inode.set()));
     let (near, far): (Vec<_>, _) = record.others.into_iter().partition(|other| other.set() == decider.set());
     try_join(resolve(client, record.tx, near, true), carry_out_now(client, record.tx, &far)).await?;
     client.apply(decider, Forget(vec![record.tx])).await

@@ -22,6 +22,9 @@ use crate::{Client, Conflict, Error, Locking, LogError, Result};
 /// meanwhile been queued. The same goes for a step of a mend.
 const LINK_RANK: u64 = 0;
 
+/// The sets exchange their own words every second, which covers all but the latest records.
+const FAR_RECORDS_MAX: usize = 4096;
+
 pub(super) struct Attempt<'a> {
     client: &'a Client,
     transaction: Transaction,
@@ -68,6 +71,9 @@ impl<'a> Attempt<'a> {
             false
         );
         let shown = if outcome.is_ok() { self.show_across_sets().await } else { Ok(()) };
+        if outcome.is_ok() {
+            self.note_record();
+        }
         self.resolve_later((!is_in_doubt).then_some(outcome.is_ok()));
         outcome.and(shown).map(|()| self.transaction)
     }
@@ -81,7 +87,7 @@ impl<'a> Attempt<'a> {
             edits.iter().any(Edit::changes_stat) && self.intent(edits.to_vec()).shows_once_resolved(**inode)
         };
         let awaited = Vec::from_iter(self.parts.iter().filter(is_awaited).map(|(inode, _)| *inode));
-        if carry_out_now(self.client, self.tx, &awaited).await.is_err() {
+        if carry_out_now(&self.marking(), self.tx, &awaited).await.is_err() {
             let sets = BTreeSet::from_iter(awaited.iter().map(|inode| inode.set()));
             let down = sets.into_iter().flat_map(|set| self.client.down(set)).collect();
             return Err(LogError::Unknown { inode: self.directory(), down }.into());
@@ -196,6 +202,28 @@ impl<'a> Attempt<'a> {
             }
         }
         Ok(())
+    }
+
+    /// A client whose changes leave marks of all the sets that take part.
+    ///
+    /// The directory's vote replaces the last record in its slot. That rests on the resolves of an earlier
+    /// transaction, so a set that went back to before those would take it for aborted.
+    fn marking(&self) -> Client {
+        let earlier =
+            self.client.coordinator().far_records.lock().get(&(self.directory(), self.slot)).cloned();
+        self.client.resting_on(self.parts.keys().map(|inode| inode.set()).chain(earlier.unwrap_or_default()))
+    }
+
+    fn note_record(&self) {
+        let (dir, far_records) = (self.directory(), &mut *self.client.coordinator().far_records.lock());
+        let far = Vec::from_iter(self.parts.keys().map(|inode| inode.set()).filter(|set| *set != dir.set()));
+        far_records.remove(&(dir, self.slot));
+        if !far.is_empty() {
+            far_records.insert((dir, self.slot), far);
+        }
+        if far_records.len() > FAR_RECORDS_MAX {
+            far_records.pop_front();
+        }
     }
 
     /// The directory of the target.
@@ -358,7 +386,8 @@ impl<'a> Attempt<'a> {
             },
             turn: if is_directory { self.turn } else { Turn::Pass },
         };
-        match self.client.apply_under_file_locks(inode, vote).await {
+        let client = if vote.decides.is_some() { &self.marking() } else { self.client };
+        match client.apply_under_file_locks(inode, vote).await {
             // Rule 6. The directory will refuse, unless its entry is left over from a fault.
             Err(Error::Gone(_))
                 if is_victim
@@ -404,7 +433,7 @@ impl<'a> Attempt<'a> {
     /// client may have done so already, and the second decider may since have been deleted. So the
     /// answer stands only if the directory still had its intent. Otherwise only the directory's record can tell.
     async fn find_outcome(&self, second: Decider) -> Result<bool> {
-        let (&Self { client, tx, slot, .. }, dir) = (self, self.directory());
+        let (&Self { tx, slot, .. }, client, dir) = (self, self.marking(), self.directory());
         let question = |decider| HasVoted { tx, slot, decider, asker: dir };
         let committed = client.apply_once(second.inode, Decide(question(second))).await?;
         if client.apply(dir, ResolveNow(Resolve { tx, committed })).await? {
@@ -420,7 +449,7 @@ impl<'a> Attempt<'a> {
     /// Resolves the intents in the background, and then frees the vote slot unless a record may still be needed. If it is not
     /// known whether the attempt has `committed`, only the deciders can say (rule 4).
     fn resolve_later(&self, committed: Option<bool>) {
-        let (client, laid, intent) = (self.client.clone(), self.laid.clone(), self.intent(Vec::new()));
+        let (client, laid, intent) = (self.marking(), self.laid.clone(), self.intent(Vec::new()));
         self.client.spawn(async move {
             let is_resolved = match committed {
                 Some(committed) => {

@@ -93,6 +93,7 @@ impl Sessions {
             Reply::Inode(..) | Reply::Answer(..) | Reply::Referenced(_) => return Some(reply),
             Reply::Welcome => {
                 (session.state, session.rejected) = (State::Open, None);
+                self.review_doubts(server.set(), now);
                 self.note_change(server.set(), now);
                 return Some(reply);
             }
@@ -129,6 +130,11 @@ impl Sessions {
             }
             Reply::Participation(participation) => {
                 session.participation = participation;
+                self.note_change(server.set(), now);
+            }
+            Reply::Admission(admission) => {
+                session.admission = admission;
+                self.get(server).keeps_us_out = !admission.serves_mounts() && self.config.host.is_none();
                 self.note_change(server.set(), now);
             }
             Reply::Lagging(peer) => {
@@ -213,6 +219,7 @@ impl Sessions {
         let Config { volume, id: client, host, read_only, .. } = self.config;
         let (name, levels) = (self.config.name.clone(), self.config.levels);
         let hello = Hello { volume, server, client, serial, host, read_only, name, levels };
+        self.rollbacks[usize::from(server.set().0)].receipts.note_calling(server.slot());
         self.act(Action::Connect(server));
         self.act(Action::Send(server, Request::Hello(hello)));
         self.ping(server, now);

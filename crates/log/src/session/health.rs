@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use sixfold_protocol::admission::Admission;
 use sixfold_protocol::message::Mode;
 use sixfold_protocol::timing::{OUTAGE_GRACE, Timeout};
 use sixfold_protocol::{InodeId, Instant, LogError, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
@@ -65,10 +66,20 @@ impl Sessions {
             match Vec::from_iter(set.servers().filter(|&server| self[server].has_lost_data())) {
                 servers if !servers.is_empty() => LogError::LostData { set, servers, is_readable },
                 _ if self[set.server(0)].is_rolled_back => self.rollback(set),
+                _ if set.servers().any(|server| self[server].keeps_us_out) => LogError::Mending(set),
                 _ if is_readable => LogError::ReadOnly { set, down },
                 _ => LogError::Unreachable { set, down },
             }
         })
+    }
+
+    pub(crate) fn is_mending(&self, set: SetId) -> bool {
+        self.answering(set).any(|session| session.admission == Admission::Mending)
+    }
+
+    /// Whether most of a set's servers cannot tell yet if the set has gone back in time.
+    pub(crate) fn is_unadmitted(&self, set: SetId) -> bool {
+        self.answering(set).filter(|session| !session.admission.is_decided()).count() >= SET_SIZE / 2
     }
 
     /// Whether a set would be short of servers even with those that are expected to answer soon.

@@ -20,6 +20,7 @@ use sixfold_protocol::machine::Action;
 use sixfold_protocol::message::{Forwarded, InodeReply, Reply, Request};
 use sixfold_protocol::{BootId, Instant, LogError, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
+use super::receipts::Receipts;
 use super::{Sessions, State};
 
 /// How many runs and stints a client remembers of one store.
@@ -27,6 +28,7 @@ const REMEMBERED_MAX: usize = 8 * Chronicle::STINTS_MAX;
 
 #[derive(Default)]
 pub(super) struct Rollbacks {
+    pub(super) receipts: Receipts,
     stores: [Store; SET_SIZE],
     /// By slot, the chronicle that each server has last shown.
     shown: [Option<Arc<Chronicle>>; SET_SIZE],
@@ -42,6 +44,8 @@ pub(super) struct Rollbacks {
 struct Store {
     /// What the store's own server has last said.
     synced: Option<Synced>,
+    /// What it or a home has last said.
+    latest: Option<Synced>,
     /// How far each run is known to have come, in the order in which the client heard of them.
     runs: Vec<Synced>,
     /// The keys of the stints that the client has accepted, in that order.
@@ -73,6 +77,12 @@ impl Sessions {
     /// By slot, how far this client knows the stores of a set to have come.
     pub(crate) fn synced(&self, set: SetId) -> [Option<Synced>; SET_SIZE] {
         self.rollbacks[usize::from(set.0)].stores.each_ref().map(|store| store.synced)
+    }
+
+    /// The same, with what homes have said. No answer that this client has had from the set rests on more.
+    pub(crate) fn positions(&self, set: SetId) -> [Option<Synced>; SET_SIZE] {
+        let rollbacks = self.rollbacks.get(usize::from(set.0));
+        rollbacks.map(|it| it.stores.each_ref().map(|store| store.latest)).unwrap_or_default()
     }
 
     /// By slot, the runs of a set's servers, as far as their present connections have told them.
@@ -109,11 +119,13 @@ impl Sessions {
         if let Some(chronicle) = lineage.chronicle.as_ref().filter(|_| self.config.host.is_none()) {
             let rollbacks = &mut self.rollbacks[usize::from(server.set().0)];
             rollbacks.check_memory(server.slot(), lineage, chronicle);
+            rollbacks.receipts.note_shown(server.slot(), lineage.receipts.as_deref());
             rollbacks.stores[server.slot()].note_lineage(lineage);
             rollbacks.handle_chronicle(server.slot(), chronicle);
             if let Some(boot) = rollbacks.run_to_ask_about(server.slot(), chronicle) {
                 self.act(Action::Send(server, Request::EndOfRun(boot)));
             }
+            self.doubt_if_lacking(server, now);
             self.review_rollbacks(server.set(), now);
         }
     }
@@ -129,6 +141,7 @@ impl Sessions {
     }
 
     fn review_rollbacks(&mut self, set: SetId, now: Instant) {
+        self.review_doubts(set, now);
         let is_rolled_back = !self.rollbacks[usize::from(set.0)].lacking.is_empty();
         if is_rolled_back == self[set.server(0)].is_rolled_back {
             return;
@@ -209,6 +222,7 @@ impl Rollbacks {
         let shown = self.shown.iter().flatten().filter(|_| self.is_watching);
         self.lacking = shown.flat_map(|chronicle| overdrawn(&self.lacks(chronicle))).collect();
         self.lacking.extend(&self.reverted);
+        self.lacking.extend(self.receipts.overdrawn());
     }
 
     fn lacks(&self, chronicle: &Chronicle) -> Vec<Lack> {
@@ -252,6 +266,9 @@ impl Lack {
 impl Store {
     /// Returns whether this is news.
     fn note_synced(&mut self, synced: Synced) -> bool {
+        if !self.latest.is_some_and(|latest| synced.falls_short_of(latest)) {
+            self.latest = Some(synced);
+        }
         if let Some(run) = self.runs.iter_mut().rfind(|run| run.boot == synced.boot) {
             let before = run.batches;
             run.batches = before.max(synced.batches);

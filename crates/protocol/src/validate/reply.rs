@@ -6,7 +6,7 @@
 
 use super::entry::{entry, extents, fragment_range, item_key, key, metadata, runs, stripes};
 use super::request::{buckets, chronicle, greeting, lease, notice, of_entries, part, question, usage};
-use super::{Checked, Payloads, TEXT_BYTES_MAX, count, ensure, in_set};
+use super::{Checked, Payloads, TEXT_BYTES_MAX, count, ensure, in_set, sets};
 use crate::SetId;
 use crate::activity::{Activity, Claim, ClientActivity};
 use crate::inventory;
@@ -15,6 +15,7 @@ use crate::message::{Data, Forwarded, Grant, InodeReply, Needed, Promise, Reply,
 use crate::query::{Answer, INSPECT_MAX, Inspected};
 use crate::timing::{LAG_MAX, LEASE_MAX};
 
+use crate::ledger::{LANES, LedgerPage, PAGE_RECEIPTS_MAX};
 use crate::read_lease::{Covered, ReadLease};
 use crate::relay::{Finding, Signed};
 
@@ -29,6 +30,7 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
         | Reply::Receiving
         | Reply::Referenced(_)
         | Reply::Participation(_)
+        | Reply::Admission(_)
         | Reply::EndOfRun(_)
         | Reply::Space(Space {
             total_bytes: _,
@@ -48,7 +50,10 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
             queue: _,
             vouches_for,
         } => ensure(*vouches_for <= LEASE_MAX, "a vouch is too long").and_then(|()| lease(given)),
-        Reply::Lineage(given) => given.chronicle.as_deref().map_or(Ok(()), chronicle),
+        Reply::Lineage(given) => {
+            count("the number of receipts", given.receipts.as_ref().map_or(0, Vec::len), LANES.into())?;
+            given.chronicle.as_deref().map_or(Ok(()), chronicle)
+        }
         Reply::Renewal(given) => lease(given),
         Reply::Lagging(peer) => ensure(peer.is_none_or(|peer| peer.set() == set), "a peer is of another set"),
         Reply::Inode(inode, about) => in_set(set, *inode).and_then(|()| inode_reply::<P>(set, about)),
@@ -155,6 +160,11 @@ fn answer<P: Payloads>(set: SetId, answer: &Answer) -> Checked {
             slowest.is_none_or(|(peer, lag)| peer.set() == set && lag <= LAG_MAX),
             "a peer's lag is impossible",
         ),
+        Answer::Testimony(_) => Ok(()),
+        Answer::Ledger(LedgerPage { receipts, marks }) => {
+            count("the number of receipts", receipts.len(), PAGE_RECEIPTS_MAX)?;
+            sets(marks.keys())
+        }
         Answer::Greeting(said) => greeting(said),
         Answer::Buckets(differing) => buckets(differing),
         Answer::Inventory(inventory::Page { inodes, next }) => {

@@ -251,6 +251,8 @@ fn query(set: SetId, query: &Query) -> Checked {
         | Query::Evict(_)
         | Query::Probe(_)
         | Query::Superblock
+        | Query::Testimony
+        | Query::Ledger(_)
         | Query::Surrender(_)
         | Query::Salvage(..) => Ok(()),
         Query::Greet(said) => greeting(said),
@@ -275,7 +277,9 @@ fn query(set: SetId, query: &Query) -> Checked {
 }
 
 /// The server that is greeted checks the signatures, if it comes to rely on them.
-pub(super) fn greeting(Greeting { boot: _, votes: _, batches: _, superblock }: &Greeting) -> Checked {
+pub(super) fn greeting(
+    Greeting { boot: _, votes: _, batches: _, superblock, standing: _ }: &Greeting,
+) -> Checked {
     let Superblock {
         loss: _,
         history,
@@ -284,6 +288,8 @@ pub(super) fn greeting(Greeting { boot: _, votes: _, batches: _, superblock }: &
         matched_runs: _,
         chronicle: told,
         stint_signatures,
+        timelines: _,
+        salvage: _,
     } = superblock;
     chronicle(told)?;
     let mut histories = peers.iter().chain([history]);

@@ -10,8 +10,8 @@ use std::time::Duration;
 use sixfold_format::{Blob, Flaw, Form, Map, Set, Shared, Sink, Sparse, TokenReader, Wide, forms};
 
 use crate::{
-    FRAGMENT, STRIPE, activity, chronicle, entry, error, generation, histogram, id, inventory, item, level,
-    message, metadata, query, read_lease, reference, relay, runs, salvage, time,
+    FRAGMENT, STRIPE, activity, admission, chronicle, entry, error, generation, histogram, id, inventory,
+    item, ledger, level, message, metadata, query, read_lease, reference, relay, runs, salvage, time,
 };
 
 crate::encoded! {
@@ -108,7 +108,7 @@ forms! {
         4 Space(0 space: Space), 5 Participation(0 participation: Participation),
         6 Inode(0 inode: InodeId, 1 reply: InodeReply), 7 Answer(0 serial: u64, 1 answer: Answer),
         8 Renewal(0 lease: Lease), 9 Receiving, 10 Lineage(0 lineage: Box<Lineage>), 11 Lagging(0 peer: Option<ServerId>),
-        12 EndOfRun(0 end: Synced), 16 Referenced(0 serial: u64),
+        12 EndOfRun(0 end: Synced), 16 Referenced(0 serial: u64), 20 Admission(0 admission: Admission),
     }
     enum Participation for message::Participation { 0 Voting, 1 Starting, 2 LostData }
     struct Space for message::Space {
@@ -138,16 +138,17 @@ forms! {
     }
 
     enum Query for query::Query {
-        0 Health, 1 Greet(0 greeting: Box<Greeting>), 2 Salvage(0 step: Step, 1 plan: Plan), 3 AntiEntropy,
+        0 Health, 1 Greet(0 greeting: Box<Greeting>), 2 Salvage(0 plan: Plan), 3 AntiEntropy,
         4 Compare(0 digests: Vec<u64>), 5 Inventory(0 scope: Scope), 6 Inspect(0 inodes: Vec<InodeId>),
         7 Copy(0 inode: InodeId, 1 version: Version, 2 want: Want), 8 RecoveryEntry(0 inode: InodeId),
         9 Report(0 usage: Box<Usage>), 10 Activity, 11 Claims(0 inode: InodeId), 12 Evict(0 client: ClientId),
+        20 Testimony, 21 Ledger(0 from: (ClientId, u16)),
         13 Superblock, 14 Holdings(0 scope: Scope), 15 Probe(0 padding: Blob), 16 Surrender(0 surrender: Surrender),
     }
     struct Scope for inventory::Scope { 0 buckets: Vec<u16>, 1 from: Option<InodeId> }
     struct InventoryPage for inventory::Page { 0 inodes: Map<InodeId, ReplicaState>, 1 next: Option<InodeId> }
-    enum Step for salvage::Step { 0 Prepare, 1 Run, 2 Settle, 3 Settled }
-    struct Plan for salvage::Plan { 0 roles: [Role; 6], 1 boots: [BootId; 6] }
+    enum Step for salvage::Step { 0 Prepare, 1 Run, 2 Settle, 3 Settled, 4 Agreed, 5 Prepared, 6 Done }
+    struct Plan for salvage::Plan { 0 roles: [Role; 6], 1 boots: [BootId; 6], 2 timeline: u64 }
     enum Role for salvage::Role { 0 Complete, 1 Incomplete, 2 Rejected }
     enum Answer for query::Answer {
         0 Health(0 health: Health), 1 Greeting(0 greeting: Box<Greeting>), 2 AntiEntropy(0 pass: u64),
@@ -155,6 +156,7 @@ forms! {
         5 Inspected(0 inspected: Vec<Inspected>), 6 Copied(0 version: Version, 1 data: Data),
         7 RecoveryEntry(0 entry: Shared<LogEntry>), 8 Activity(0 activity: Box<Activity>),
         9 Claims(0 claims: Vec<Claim>), 10 Done, 11 Unable,
+        20 Testimony(0 testimony: Box<Testimony>), 21 Ledger(0 page: LedgerPage),
         12 Probed {
             0 boot: BootId, 1 disk_time: Duration, 2 sync_age: Duration, 3 padding: Blob,
             4 slowest: Option<(ServerId, Duration)>,
@@ -170,7 +172,7 @@ forms! {
         4 unrepairable: u64, 5 disputed: u64, 6 quarantined: u64, 7 repaired_inodes: u64, 8 repaired_bytes: u64,
         9 inodes: u64, 10 files: u64, 11 sessions: u64, 12 space: Space, 13 salvage: Option<Step>,
         14 repairable: u64, 15 short_of_grants: u64, 16 ruined: u64, 17 beyond_repair: Vec<InodeId>, 18 forgotten: u64,
-        19 sync_seconds: u64,
+        19 sync_seconds: u64, 24 admission: Admission, 25 awaited_set: Option<SetId>,
     }
 
     struct VolumeId(u64) for id::VolumeId;
@@ -197,6 +199,7 @@ forms! {
     enum Life for metadata::Life { 0 Unborn, 1 Alive, 2 Gone }
     struct Change for entry::Change<FRAGMENT> {
         0 metadata: Metadata, 1 items: Map<Key, Option<Blob>>, 2 holes: Vec<Range<u64>>, 3 runs: Runs<FRAGMENT>,
+        4 receipts: Sparse<Vec<OpId>>, 5 dependencies: Sparse<Map<SetId, [Option<Synced>; 6]>>,
     }
     struct LogEntry for entry::LogEntry {
         0 version: Version, 1 prev: Version, 2 members: [Option<GrantId>; 6], 3 change: Change,
@@ -213,21 +216,34 @@ forms! {
     struct FragmentRange for entry::FragmentRange { 0 extents: Vec<Extent>, 1 fragments: Runs<FRAGMENT> }
 
     struct Generation for generation::Generation { 0 rebuilds: u64, 1 boot: BootId, 2 number: u64, 3 ended_at: Option<u64> }
-    struct Lineage for generation::Lineage { 0 boot: BootId, 1 chronicle: Option<Shared<Chronicle>>, 2 is_stored: bool, 3 told_max: Option<u64> }
+    struct Lineage for generation::Lineage {
+        0 boot: BootId, 1 chronicle: Option<Shared<Chronicle>>, 2 is_stored: bool, 3 told_max: Option<u64>,
+        4 receipts: Option<Vec<OpId>>,
+    }
     struct Chronicle for chronicle::Chronicle { 0 stints: [Vec<Stint>; 6] }
     struct Stint for chronicle::Stint {
         0 number: u32, 1 boot: BootId, 2 resumed_at: u64, 3 loss: Option<Loss>, 4 has_voted: bool,
         5 caught_up: Option<[u32; 6]>, 6 started_at: u64,
     }
-    struct Synced for generation::Synced { 0 boot: BootId, 1 batches: u64 }
+    pub struct Synced for generation::Synced { 0 boot: BootId, 1 batches: u64 }
     struct History for generation::History { 0 runs: Vec<Generation>, 1 unlisted_through: u64, 2 signature: Option<Blob> }
     enum Loss for generation::Loss { 0 Empty, 1 Old, 2 Damaged, 3 Diverged, 4 Rejected }
     struct Superblock for generation::Superblock {
         0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6], 3 chronicle: Shared<Chronicle>,
-        4 stint_signatures: [Option<Blob>; 6]; without last_pass, matched_runs
+        4 stint_signatures: [Option<Blob>; 6], 5 timelines: Timelines, 6 salvage: Option<(Step, Plan)>;
+        without last_pass, matched_runs
     }
     struct Greeting for generation::Greeting {
-        0 boot: BootId, 1 votes: bool, 2 superblock: Superblock, 3 batches: u64,
+        0 boot: BootId, 1 votes: bool, 2 superblock: Superblock, 3 batches: u64, 4 standing: Standing,
+    }
+    struct Timelines for admission::Timelines { 0 begun: u64, 1 mended: u64 }
+    struct Word for admission::Word { 0 rebuilds: u64, 1 synced: Synced }
+    struct Marks for admission::Marks { 0 timeline: u64, 1 words: [Option<Word>; 6], 2 hearsay: [Option<Synced>; 6] }
+    struct LedgerPage for ledger::LedgerPage { 0 receipts: Vec<OpId>, 1 marks: Map<SetId, Marks> }
+    enum Standing for admission::Standing { 0 Unchecked, 1 Clear, 2 Short(0 timeline: u64), 3 Admitted, 4 Mends }
+    enum Admission for admission::Admission { 0 Admitted, 1 Unsure, 2 Suspect, 3 Mending }
+    struct Testimony for admission::Testimony {
+        0 marks: Marks, 1 is_intact: bool, 2 timeline: u64, 3 admission: Admission, 4 word: Word,
     }
 
     struct Activity for activity::Activity {
@@ -267,6 +283,7 @@ forms! {
         9 Interrupted { 0 inode: InodeId, 1 down: Vec<ServerId> }, 10 Damaged(0 inode: InodeId),
         11 Silent(0 server: ServerId), 12 Rejected { 0 server: ServerId, 1 reason: String },
         13 RolledBack { 0 set: SetId, 1 servers: Vec<ServerId> },
+        16 Mending(0 set: SetId), 17 Unadmitted(0 set: SetId),
     }
 }
 

@@ -124,6 +124,11 @@ impl Healer {
             }
         }
         let was_ahead = self.repair_buckets(&differing, occasion).await?;
+        // A store can have lost receipts and marks only before it started, or with a loss that is known.
+        if occasion.has_lost_data || !self.local().peering().is_compared() {
+            let copied = self.copy_ledgers(differing.keys().copied().collect()).await;
+            differing.retain(|peer, _| copied.contains(peer));
+        }
         // The pass has compared what was logged, and a power cut could still take some of that away.
         let point = SyncPoint::all(self.local().store());
         self.wait_until_synced(point).await?;

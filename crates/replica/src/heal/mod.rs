@@ -5,9 +5,11 @@
 //! the peers have forgotten. `ruins` says when to give up on an inode. All are async tasks, which reach their own server
 //! through [`Local`] and the other five through [`Peers`].
 
+mod admission;
 mod anti_entropy;
 mod backlog;
 mod copy;
+mod ledger;
 mod quarantine;
 mod relay;
 mod repair;
@@ -29,7 +31,7 @@ use sixfold_protocol::inventory::{Page, Scope};
 use sixfold_protocol::message::Surrender;
 use sixfold_protocol::query::{Answer, Inspected, Query};
 use sixfold_protocol::timing::{NAME_LOSSES_EVERY, SYNC_POLL};
-use sixfold_protocol::{InodeId, Instant, ServerId};
+use sixfold_protocol::{InodeId, Instant, ServerId, SetId};
 use sixfold_store::Deferred;
 
 pub(crate) use self::backlog::Backlog;
@@ -65,6 +67,12 @@ pub trait Peers: Send + Sync {
 
     /// How long a live client may take to finish what it has begun, as busy as the set is now.
     fn grace_period(&self) -> Duration;
+
+    /// How many sets the volume has.
+    fn sets(&self) -> usize;
+
+    /// Makes all sets agree again after these have gone back in time. An error says why that was cut short.
+    fn mend(&self, gone_back: Vec<SetId>) -> BoxFuture<'_, std::result::Result<(), String>>;
 }
 
 /// Why a piece of healing has to be tried again later.
@@ -109,7 +117,9 @@ impl Healer {
         healer.spawn(healer.clone().watch_unsettled(collector));
         healer.spawn(healer.clone().erase_tombstones_for_ever());
         healer.spawn(healer.clone().end_quarantines_for_ever());
-        healer.spawn(healer.clone().settle_when_asked());
+        healer.spawn(healer.clone().salvage_when_asked());
+        healer.spawn(healer.clone().follow_sets());
+        healer.spawn(healer.clone().mend_when_due());
         healer
     }
 

@@ -19,16 +19,36 @@ use crate::sync_point::SyncPoint;
 const POLL: Duration = Duration::from_millis(100);
 
 impl Healer {
-    pub(super) async fn settle_when_asked(self) {
+    pub(super) async fn salvage_when_asked(self) {
         loop {
             self.peers.sleep(POLL).await;
             let salvage = self.local().peering().salvage();
-            if let Some((Step::Settle, plan)) = salvage
-                && let Err(reason) = self.settle_for_salvage(plan).await
-            {
+            let outcome = match salvage {
+                Some((Step::Prepare, plan)) => self.end_preparing(plan).await,
+                Some((Step::Settle, plan)) => self.settle_for_salvage(plan).await,
+                _ => Ok(()),
+            };
+            if let Err(reason) = outcome {
                 tracing::debug!(%reason, "a salvage must wait");
             }
         }
+    }
+
+    /// The task that ends quarantines does the work of this step.
+    async fn end_preparing(&self, plan: Plan) -> Result<()> {
+        let held = self.local().store().stats().held;
+        if held.quarantined > held.forgotten {
+            return Ok(());
+        }
+        self.end_step(Step::Prepare, Step::Prepared, plan).await
+    }
+
+    async fn end_step(&self, step: Step, next: Step, plan: Plan) -> Result<()> {
+        let point = SyncPoint::all(self.local().store());
+        self.wait_until_synced(point).await?;
+        self.check_plan(step, plan)?;
+        self.local().take_step(next, plan);
+        Ok(())
     }
 
     async fn settle_for_salvage(&self, plan: Plan) -> Result<()> {
@@ -41,7 +61,7 @@ impl Healer {
         while let Some(scope) = cursor.scope() {
             let mut pages = self.pages_of_all(scope).await?;
             cursor.advance(&mut pages);
-            self.check_plan(plan)?;
+            self.check_plan(Step::Settle, plan)?;
             for inode in BTreeSet::from_iter(pages.iter().flat_map(|page| page.inodes.keys().copied())) {
                 let copy = |slot: usize| pages[slot].inodes.get(&inode).copied().unwrap_or_default();
                 let mut copies = Copies(std::array::from_fn(|slot| (plan.roles[slot], copy(slot))));
@@ -49,19 +69,13 @@ impl Healer {
                 changed += u64::from(self.with_local(|local| settle_copy(local, inode, &copies, slot))?);
             }
         }
-        let point = SyncPoint::all(self.local().store());
-        self.wait_until_synced(point).await?;
-        self.check_plan(plan)?;
         tracing::warn!(role = ?plan.roles[slot], inodes = changed, "this store is settled for a salvage");
-        self.local().set_salvage(Some((Step::Settled, plan)));
-        Ok(())
+        self.end_step(Step::Settle, Step::Settled, plan).await
     }
 
     /// Fails if the salvage has been called off, or begun anew.
-    fn check_plan(&self, plan: Plan) -> Result<()> {
-        (self.local().peering().salvage() == Some((Step::Settle, plan)))
-            .then_some(())
-            .ok_or(RetryReason::Moved)
+    fn check_plan(&self, step: Step, plan: Plan) -> Result<()> {
+        (self.local().peering().salvage() == Some((step, plan))).then_some(()).ok_or(RetryReason::Moved)
     }
 
     /// Each of the six servers' pages of `scope`, by slot. This server's page is read first. If the peers then

@@ -4,9 +4,11 @@ use sixfold_protocol::inventory::Scope;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Reply, Surrender};
 use sixfold_protocol::query::{Answer, Query, probe_padding};
+use sixfold_protocol::{InodeId, ServerId};
 
 use super::ServerState;
 use crate::jobs::Lister;
+use crate::sync_point::SyncPoint;
 use crate::{Result, operator, queries};
 
 impl ServerState {
@@ -16,7 +18,7 @@ impl ServerState {
             self.outbox.reply(link, Reply::Answer(serial, Answer::Unable));
             return Ok(());
         }
-        let shown = queries::shown_by(&query, &self.store);
+        let mut shown = queries::shown_by(&query, &self.store);
         let answer = match query {
             Query::Greet(greeting) => self.handle_greet(link, &greeting),
             Query::Compare(digests) => queries::compare(&context!(self), &digests),
@@ -42,11 +44,23 @@ impl ServerState {
             Query::Holdings(scope) => {
                 return self.list(Lister { link, serial, with_quarantined: true }, scope);
             }
-            Query::Salvage(step, plan) => {
-                let answer =
-                    operator::salvage(step, plan, &mut self.peering, &mut self.shard.backlog, &self.store);
-                self.review_voting();
-                answer
+            Query::Salvage(plan) if self.peering.agree_to(plan) => Answer::Done,
+            Query::Salvage(_) => Answer::Unable,
+            Query::Testimony => {
+                // The asker relies on a new timeline being kept, which is logged under the counter's id.
+                shown = SyncPoint::of(&self.store, &[InodeId::counter(self.peering.id().set())]);
+                let testify = |host: ServerId| Box::new(self.peering.testify(host.set(), &self.store));
+                self.sessions.host(link).map(testify).map_or(Answer::Unable, Answer::Testimony)
+            }
+            Query::Ledger(from) => {
+                if self.shard.jobs.add_answer(
+                    link,
+                    serial,
+                    self.store.ledger().page(from).map(Answer::Ledger),
+                ) {
+                    return Ok(());
+                }
+                Answer::Unable
             }
             Query::Evict(client) => self.handle_evict(client),
             Query::Probe(_) => self.handle_probe(link),

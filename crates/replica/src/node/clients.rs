@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sixfold_protocol::access::CredentialPrefix;
-use sixfold_protocol::generation::Lineage;
+use sixfold_protocol::admission::Admission;
 use sixfold_protocol::level::Stage;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Hello, InodeReply, Lease, Reply};
@@ -52,9 +52,10 @@ impl ServerState {
         if self.sessions.open_if_ready(link, self.now) {
             self.outbox.reply(link, Reply::Space(self.room.space(&self.store, self.now)));
             self.outbox.reply(link, Reply::Participation(self.peering.participation()));
-            let told_max = Some(self.told.told_max(self.sessions.client(link)));
-            let lineage = Lineage { told_max, ..self.lineage.clone() };
-            self.outbox.reply(link, Reply::Lineage(Box::new(lineage)));
+            if self.admission != Admission::Admitted {
+                self.outbox.reply(link, Reply::Admission(self.admission));
+            }
+            self.send_lineage(link, Some(self.told.told_max(self.sessions.client(link))));
             if self.findings.reported.is_some() {
                 self.outbox.reply(link, Reply::Lagging(self.findings.reported));
             }

@@ -8,16 +8,18 @@ use std::ops::Range;
 
 use futures::channel::oneshot::Receiver;
 use parking_lot::{Mutex, MutexGuard};
+use sixfold_protocol::admission::Testimony;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::inventory;
 use sixfold_protocol::item::{Key, Page};
+use sixfold_protocol::ledger::LedgerPage;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::InodeReply;
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Inspected;
 use sixfold_protocol::relay::{Finding, Offer, Question, Signed, Subject};
 use sixfold_protocol::salvage::{Plan, Step};
-use sixfold_protocol::{BootId, ClientId, InodeId, Instant, SET_SIZE, ServerId, Version};
+use sixfold_protocol::{BootId, ClientId, InodeId, Instant, SET_SIZE, ServerId, SetId, Version};
 use sixfold_store::{Deferred, Extents, InventoryRows, Replica, Store, TombstoneBatch, WalRecord};
 
 use super::ServerState;
@@ -232,13 +234,42 @@ impl<'a> Local<'a> {
         self.0.peering.note_matched(witnesses, runs);
     }
 
+    /// A salvage changes copies without log entries, so whatever was granted before its end shows too little.
     pub(crate) fn note_salvaged(&mut self) {
-        self.0.peering.set_salvage(None);
         self.0.peering.note_salvaged();
+        self.0.void_grants();
     }
 
-    pub(crate) fn set_salvage(&mut self, salvage: Option<(Step, Plan)>) {
-        self.0.peering.set_salvage(salvage);
+    pub(crate) fn take_step(&mut self, step: Step, plan: Plan) {
+        self.0.peering.take_step(step, plan);
+    }
+
+    // Dealing with the other sets.
+
+    /// Returns the other sets that the server did not know of.
+    pub(crate) fn note_sets(&mut self, sets: usize) -> Vec<SetId> {
+        self.0.peering.note_sets(sets)
+    }
+
+    pub(crate) fn note_asked(&mut self, witness: ServerId) {
+        self.0.store.ledger_mut().note_asked(witness);
+    }
+
+    pub(crate) fn handle_testimony(&mut self, witness: ServerId, said: &Testimony) -> Result<()> {
+        self.0.handle_testimony(witness, said)
+    }
+
+    pub(crate) fn add_to_ledger(&mut self, page: LedgerPage) -> Result<()> {
+        self.0.add_to_ledger(page)
+    }
+
+    pub(crate) fn begin_mend(&mut self) -> Vec<SetId> {
+        self.0.peering.begin_mend()
+    }
+
+    pub(crate) fn end_mend(&mut self, mended: Option<u64>) {
+        self.0.peering.end_mend(mended);
+        self.0.review_voting();
     }
 
     // Getting round a peer that lags, or that a client cannot reach.

@@ -1,12 +1,17 @@
 //! [`Peering`](crate::peering::Peering) decides whether the server votes. The consequences for clients follow here.
 
-use sixfold_protocol::ServerId;
-use sixfold_protocol::generation::Greeting;
+use sixfold_protocol::admission::{Marks, Testimony};
+use sixfold_protocol::generation::{Greeting, Lineage};
+use sixfold_protocol::ledger::LedgerPage;
 use sixfold_protocol::machine::LinkId;
-use sixfold_protocol::message::Reply;
+use sixfold_protocol::message::{Hello, Reply};
 use sixfold_protocol::query::Answer;
+use sixfold_protocol::{InodeId, ServerId};
+use sixfold_store::WalRecord;
 
 use super::ServerState;
+use crate::Result;
+use crate::peering::believable;
 
 impl ServerState {
     pub(super) fn set_cut_off(&mut self, is_cut_off: bool) {
@@ -40,15 +45,70 @@ impl ServerState {
         }
         let lineage = self.peering.lineage(&self.store);
         if lineage != self.lineage {
-            for link in self.sessions.open_links().into_iter().filter(|&it| self.sessions.host(it).is_none())
-            {
-                self.outbox.reply(link, Reply::Lineage(Box::new(lineage.clone())));
+            self.lineage = lineage;
+            for link in self.sessions.open_links() {
+                if self.sessions.host(link).is_none() {
+                    self.send_lineage(link, None);
+                }
             }
         }
-        self.lineage = lineage;
+    }
+
+    pub(super) fn send_lineage(&mut self, link: LinkId, told_max: Option<u64>) {
+        let mut lineage = Lineage { told_max, ..self.lineage.clone() };
+        // A client calls all six servers before its first write, so it expects no receipt in a first session.
+        let may_expect = |hello: &&Hello| hello.serial > 1 && hello.host.is_none() && !hello.read_only;
+        if let (Some(receipts), Some(hello)) =
+            (&mut lineage.receipts, self.sessions.hello(link).filter(may_expect))
+        {
+            match self.store.ledger().receipts_of(hello.client) {
+                Ok(found) => *receipts = found,
+                Err(error) => (self.failure, lineage.receipts) = (Some(error), None),
+            }
+        }
+        self.outbox.reply(link, Reply::Lineage(Box::new(lineage)));
+    }
+
+    /// Takes what a server of another set says of its own store, and of this one.
+    pub(super) fn handle_testimony(&mut self, from: ServerId, said: &Testimony) -> Result<()> {
+        self.peering.handle_testimony(from, said, &self.store)?;
+        let timeline = self.peering.timeline_of(from.set());
+        if timeline > self.store.ledger().marks(from.set()).timeline {
+            let marks = [(from.set(), Marks { timeline, ..Marks::default() })].into();
+            self.add_to_ledger(LedgerPage { marks, ..LedgerPage::default() })?;
+        }
+        let is_current = said.timeline == self.store.ledger().marks(from.set()).timeline;
+        if is_current && said.is_intact && said.admission.is_decided() {
+            self.store.ledger_mut().take_word(from, said.word);
+        }
+        Ok(())
+    }
+
+    pub(super) fn add_to_ledger(&mut self, mut page: LedgerPage) -> Result<()> {
+        for (set, marks) in &mut page.marks {
+            marks.timeline = believable(marks.timeline, self.store.ledger().marks(*set).timeline);
+        }
+        self.store.log(InodeId::counter(self.peering.id().set()), WalRecord::Note(page))
     }
 
     pub(super) fn review_voting(&mut self) {
+        self.review_participation();
+        self.peering.review_admission(self.now);
+        let admission = self.peering.admission();
+        if admission == std::mem::replace(&mut self.admission, admission) {
+            return;
+        }
+        tracing::info!(?admission, "what this server lets mounts do has changed");
+        self.sessions.set_serves_mounts(admission.serves_mounts());
+        if !admission.serves_mounts() {
+            self.void_grants();
+        }
+        for link in self.sessions.open_links() {
+            self.outbox.reply(link, Reply::Admission(admission));
+        }
+    }
+
+    fn review_participation(&mut self) {
         let (voted, before) = (self.peering.votes(), self.peering.participation());
         self.peering.review(self.sessions.has_outlasted_old_leases(self.now));
         let participation = self.peering.participation();
@@ -66,7 +126,7 @@ impl ServerState {
     }
 
     /// A client trusts what a grant showed for as long as its session lasts, so only closing the session takes it back.
-    fn void_grants(&mut self) {
+    pub(super) fn void_grants(&mut self) {
         for link in self.sessions.open_links() {
             if self.shard.locks.count_for(link) > 0 {
                 self.close(link);

@@ -23,9 +23,19 @@ impl Peering {
         let Superblock { chronicle, stint_signatures, .. } = &mut self.superblock;
         stint_signatures[self.id.slot()]
             .get_or_insert_with(|| signer.sign(&chronicle.statement(self.id)).into());
-        let superblock =
-            Superblock { loss: self.loss(), history: self.signed.clone(), ..self.superblock.clone() };
-        Greeting { boot: self.boot, votes: self.votes, batches: store.synced_batches(), superblock }
+        let superblock = Superblock {
+            loss: self.loss(),
+            history: self.signed.clone(),
+            salvage: self.synced_salvage,
+            ..self.superblock.clone()
+        };
+        Greeting {
+            boot: self.boot,
+            votes: self.votes,
+            batches: store.synced_batches(),
+            superblock,
+            standing: self.standing(),
+        }
     }
 
     /// A peer's greeting, without the accusations that it cannot prove. Also forgets the unproven ones against that peer.

@@ -15,6 +15,10 @@ impl Peering {
         Self { batches_at_start, ..self }
     }
 
+    pub(crate) fn is_compared(&self) -> bool {
+        self.is_compared
+    }
+
     /// Notes that the store has been compared with its peers in this run.
     pub(crate) fn note_compared(&mut self) {
         self.is_compared = true;
@@ -36,6 +40,7 @@ impl Peering {
             chronicle: self.stint.map(|_| self.superblock.chronicle.clone()),
             is_stored: store.superblock().chronicle.last_run(self.id.slot()) == Some(self.boot),
             told_max: None,
+            receipts: (self.is_vouched_for && self.loss().is_none()).then(Vec::new),
         }
     }
 

@@ -153,13 +153,21 @@ impl Rig {
                 }
             }
             Request::Query(serial, Query::Greet(_)) => {
-                let greeting =
-                    Greeting { boot: PEERS_BOOT, votes: true, batches: 0, superblock: Superblock::default() };
+                let greeting = Greeting {
+                    boot: PEERS_BOOT,
+                    votes: true,
+                    batches: 0,
+                    standing: Default::default(),
+                    superblock: Superblock::default(),
+                };
                 Reply::Answer(serial, Answer::Greeting(greeting.into()))
             }
             Request::Query(serial, Query::Probe(padding)) => {
                 let (boot, (disk_time, sync_age, slowest)) = (PEERS_BOOT, Default::default());
                 Reply::Answer(serial, Answer::Probed { boot, disk_time, sync_age, slowest, padding })
+            }
+            Request::Query(serial, Query::Ledger(_)) => {
+                Reply::Answer(serial, Answer::Ledger(Default::default()))
             }
             Request::Query(serial, query) => return self.asked.push((peer, serial, query)),
             Request::Inode(inode, InodeRequest::Lock(_)) => {

@@ -1,13 +1,16 @@
-//! After the restore of one set of two, the tree is mended and no file is lost.
+//! After the restore of one set of two, its servers mend the tree by themselves, and no file is lost.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use rustix::process::Signal;
+use sixfold_protocol::timing::OPEN_REF_LEASE;
 use sixfold_protocol::{InodeId, SetId};
 
-use crate::support::{Cluster, Ran};
+use crate::support::{Cluster, Node, Ran, eventually};
 
 /// A cluster with a directory on each of its two sets.
 fn two_sets() -> (Cluster, [PathBuf; 2]) {
@@ -53,7 +56,8 @@ fn names_that_a_restore_brings_back_are_mended() {
     ["file", "dir"].iter().for_each(|name| fs::rename(old.join(name), new.join(name)).unwrap());
     restore(&cluster, &[1]);
 
-    cluster.tool("fsck --repair").succeeded();
+    cluster.tool("heal --wait 60").succeeded();
+    cluster.tool("fsck").succeeded();
     assert!(!old.join("file").exists());
     assert_eq!(new.join("file").metadata().unwrap().nlink(), 1);
     assert_eq!([old, new].iter().filter(|dir| dir.join("dir/file").exists()).count(), 1);
@@ -95,6 +99,63 @@ fn a_directory_that_a_restore_has_taken_may_have_been_private_and_one_that_was_d
     fs::rename(shot, here.join("shot")).unwrap();
     fs::remove_dir_all(deleted).unwrap();
     restore(&cluster, &[1]);
-    cluster.tool("fsck --repair").succeeded();
+    cluster.tool("heal --wait 60").succeeded();
+    cluster.tool("fsck").succeeded();
     assert_eq!((deal.exists(), here.join("shot").exists()), (false, true));
+}
+
+#[test]
+fn a_set_removes_names_while_another_that_was_mended_is_down() {
+    let (cluster, [here, there]) = two_sets();
+    fs::write(there.join("file"), "text").unwrap();
+    fs::write(here.join("spare"), "").unwrap();
+    back_up(&cluster);
+    fs::hard_link(there.join("file"), here.join("link")).unwrap();
+    restore(&cluster, &[1]);
+    cluster.tool("heal --wait 60").succeeded();
+    cluster.kill((6..12).map(Node::Server));
+    fs::remove_file(here.join("spare")).unwrap();
+}
+
+#[test]
+fn a_set_that_starts_alone_says_why_it_removes_no_name() {
+    let (cluster, [here, _]) = two_sets();
+    fs::write(here.join("file"), "text").unwrap();
+    (6..12).for_each(|server| cluster.pause(Node::Server(server)));
+    cluster.kill((0..6).map(Node::Server));
+    cluster.dev("start --servers").succeeded();
+    eventually("the set serves data", || fs::write(here.join("file"), "more").is_ok());
+    assert_eq!(fs::remove_file(here.join("file")).unwrap_err().kind(), ErrorKind::ReadOnlyFilesystem);
+    cluster.tool("status").failed_with(&["set 0: unsure", "see that the servers of set 1 are up"]);
+    (6..12).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+    cluster.tool("heal --wait 60").succeeded();
+    fs::remove_file(here.join("file")).unwrap();
+}
+
+#[test]
+fn a_mount_that_has_slept_through_a_backup_and_its_restore_removes_no_old_name() {
+    let (cluster, [here, there]) = two_sets_with("--mounts 2");
+    let on_mount_1 = |dir: &PathBuf| cluster.path(1, dir.file_name().unwrap().to_str().unwrap());
+    let with_set_1_stopped = |change: &dyn Fn(PathBuf)| {
+        cluster.kill((6..12).map(Node::Server));
+        (6..12).for_each(|server| change(cluster.data(server)));
+        cluster.dev("start --servers").succeeded();
+    };
+    fs::write(there.join("file"), "text").unwrap();
+    cluster.pause(Node::Client(0));
+    std::thread::sleep(OPEN_REF_LEASE);
+    with_set_1_stopped(&|folder| {
+        Ran::new(Command::new("cp").arg("-a").args([&folder, &folder.with_extension("backup")])).succeeded();
+    });
+    cluster.crash_and_remount(1);
+    fs::rename(on_mount_1(&there).join("file"), on_mount_1(&here).join("file")).unwrap();
+    with_set_1_stopped(&|folder| {
+        fs::remove_dir_all(&folder).unwrap();
+        fs::rename(folder.with_extension("backup"), folder).unwrap();
+    });
+    cluster.signal(Node::Client(0), Signal::CONT);
+    eventually("the old name is gone", || {
+        fs::remove_file(there.join("file")).expect_err("it was removed").kind() == ErrorKind::NotFound
+    });
+    assert_eq!(fs::read_to_string(here.join("file")).unwrap(), "text");
 }

@@ -6,8 +6,9 @@
 use std::ops::Range;
 
 use sixfold_protocol::item::Key;
+use sixfold_protocol::ledger::Lane;
 use sixfold_protocol::query::bucket_of;
-use sixfold_protocol::{BootId, InodeId};
+use sixfold_protocol::{BootId, InodeId, SetId};
 
 /// A key's first byte. Each comment gives the rest of the key, then the value. The numbers are on disk.
 #[derive(Clone, Copy)]
@@ -41,6 +42,10 @@ pub(crate) enum Kind {
     LockKeys = 13,
     /// A run of the server: [where it ended](super::RunRow).
     Run = 14,
+    /// A client and a lane: its [receipt](super::OpId).
+    Receipt = 20,
+    /// Another set: its [marks](super::MarksRow).
+    Marks = 21,
 }
 
 /// A longer span is stored as several. So a search for the spans of some stripes knows at which key to stop, and does
@@ -85,6 +90,14 @@ pub(crate) fn segment(number: u64) -> Vec<u8> {
 
 pub(crate) fn run(boot: BootId) -> Vec<u8> {
     key(Kind::Run, &boot.0.to_be_bytes())
+}
+
+pub(crate) fn receipt((client, lane): Lane) -> Vec<u8> {
+    key(Kind::Receipt, &[&client.0.to_be_bytes()[..], &lane.to_be_bytes()].concat())
+}
+
+pub(crate) fn marks(set: SetId) -> Vec<u8> {
+    key(Kind::Marks, &set.0.to_be_bytes())
 }
 
 pub(crate) fn dead(block: u64) -> Vec<u8> {

@@ -5,15 +5,20 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use sixfold_format::Form;
+use sixfold_protocol::admission::{Marks, Timelines, Word};
 use sixfold_protocol::chronicle::{Chronicle, Stint};
 use sixfold_protocol::entry::{Change, Extent, FragmentRange, LogEntry, Redundancy, ReplicaState};
-use sixfold_protocol::generation::{Generation, History, Loss, Pass, Superblock};
+use sixfold_protocol::generation::{Generation, History, Loss, Pass, Superblock, Synced};
 use sixfold_protocol::id::{Era, ProjectId};
 use sixfold_protocol::item::Key;
+use sixfold_protocol::ledger::LedgerPage;
 use sixfold_protocol::level::Level;
 use sixfold_protocol::metadata::{Life, Metadata, Stamp};
 use sixfold_protocol::runs::Runs;
-use sixfold_protocol::{BootId, GrantId, InodeId, ServerId, TermId, Version, VolumeId};
+use sixfold_protocol::salvage::{Plan, Role, Step};
+use sixfold_protocol::{
+    BootId, ClientId, GrantId, InodeId, OpId, ServerId, SetId, TermId, Version, VolumeId,
+};
 
 use super::row::{self, Kind};
 use crate::checkpoint::Mark;
@@ -75,10 +80,24 @@ fn metadata(life: Life) -> Metadata {
 
 fn entry(redundancy: Redundancy) -> Arc<LogEntry> {
     let items = [(Key("set".into()), Some("value".into())), (Key("removed".into()), None)].into();
-    let change = Change { metadata: metadata(Life::Alive), items, holes: vec![1..2, 3..4], runs: runs() };
+    let change = Change {
+        metadata: metadata(Life::Alive),
+        items,
+        holes: vec![1..2, 3..4],
+        runs: runs(),
+        receipts: vec![RECEIPT],
+        dependencies: [(SetId(1), marks().hearsay)].into(),
+    };
     let members =
         std::array::from_fn(|slot| (slot > 0).then_some(GrantId { boot: BootId(9), serial: slot as u64 }));
     Arc::new(LogEntry { version: version(5), prev: version(4), members, change, redundancy })
+}
+
+const RECEIPT: OpId = OpId { client: ClientId(1), counter: 1026 };
+
+fn marks() -> Marks {
+    let synced = Synced { boot: BootId(2), batches: 3 };
+    Marks { timeline: 1, words: [Some(Word { rebuilds: 4, synced }); 6], hearsay: [Some(synced); 6] }
 }
 
 fn span() -> Span {
@@ -103,6 +122,10 @@ fn list_wal_records(listing: &mut Listing) {
         ("restore", WalRecord::Restore),
         ("discard", WalRecord::Discard),
         ("erase", WalRecord::Erase),
+        (
+            "note",
+            WalRecord::Note(LedgerPage { receipts: vec![RECEIPT], marks: [(SetId(1), marks())].into() }),
+        ),
     ] {
         listing.value::<format::LoggedRecord>(
             name,
@@ -168,6 +191,8 @@ fn list_rows(listing: &mut Listing) {
     );
     listing.value::<format::LockKeys>("lock keys", &[Key("lock".into())].into());
     listing.value::<format::RunRow>("run", &crate::run_ends::RunRow { rebuilds: 1, ended_at: 2 });
+    listing.value::<format::OpId>("receipt", &RECEIPT);
+    listing.value::<format::MarksRow>("marks", &(SetId(1), marks()));
     listing.value::<format::Span>("span", &span());
     listing.value::<format::Span>("lost span", &Span { place: Place::Lost, ..span() });
     let by_inode =
@@ -181,6 +206,8 @@ fn list_rows(listing: &mut Listing) {
         row::queued_tombstones(3),
         row::segment(5),
         row::run(BootId(6)),
+        row::receipt(RECEIPT.lane()),
+        row::marks(SetId(1)),
     ];
     for key in
         by_inode.into_iter().chain(others).chain([row::item(INODE, &Key("key".into())), row::span(INODE, 4)])
@@ -223,6 +250,11 @@ fn list_superblocks_and_checksums(listing: &mut Listing) {
                 matched_runs,
                 chronicle: chronicle.into(),
                 stint_signatures: [None, Some("seen".into()), None, None, None, None],
+                timelines: Timelines { begun: 2, mended: 1 },
+                salvage: Some((
+                    Step::Prepared,
+                    Plan { roles: [Role::Incomplete; 6], boots: [BootId(3); 6], timeline: 2 },
+                )),
             },
         );
     }

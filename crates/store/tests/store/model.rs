@@ -80,6 +80,7 @@ impl Model {
     pub(crate) fn after(mut self, inode: InodeId, record: &WalRecord) -> Self {
         self.exists = true;
         match record {
+            WalRecord::Note(_) => unreachable!("the model has no ledger"),
             WalRecord::Accept(entry) => {
                 let replaced = self.entries.iter().position(|earlier| earlier.is_recovery_entry());
                 if let Some(replaced) = replaced.filter(|_| entry.is_recovery_entry()) {

@@ -19,6 +19,7 @@ mod refusals;
 mod relays;
 mod removals;
 mod repairs;
+mod restores;
 mod reverts;
 mod rollbacks;
 mod slowest_call;

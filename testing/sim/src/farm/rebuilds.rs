@@ -13,7 +13,7 @@ use sixfold_protocol::access::Role;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::{Answer, Query};
-use sixfold_protocol::salvage::{Plan, Step};
+use sixfold_protocol::salvage::Plan;
 use sixfold_protocol::{InodeId, SET_SIZE, SetId, WallTime};
 
 use super::{Farm, LINE, MILLISECOND, SECOND, both_ways, create, on_cases, outcome};
@@ -142,11 +142,10 @@ impl Farm {
             other => panic!("{other:?}"),
         });
         let plan = plan(&greetings);
-        for step in [Step::Prepare, Step::Settle, Step::Run] {
-            (0..SET_SIZE)
-                .for_each(|slot| assert_eq!(ask(self, slot, Query::Salvage(step, plan)), Ok(Answer::Done)));
-            self.pass(20 * SECOND);
+        for slot in 0..SET_SIZE {
+            assert_eq!(ask(self, slot, Query::Salvage(plan)), Ok(Answer::Done));
         }
+        self.pass(60 * SECOND);
     }
 }
 

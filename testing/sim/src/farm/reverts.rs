@@ -8,7 +8,7 @@ use sixfold_protocol::{InodeId, SET_SIZE};
 
 use super::{Farm, LINE, MILLISECOND, SECOND, on_cases};
 use crate::Verdict;
-use crate::world::{Frozen, NodeId, TrueTime};
+use crate::world::{Frozen, NodeId, Stop, TrueTime};
 
 /// A mount that appends to a file after the snapshot.
 struct Writer {
@@ -106,7 +106,6 @@ fn a_client_notices_reverted_servers_although_others_have_written_more_at_once()
 }
 
 #[test]
-#[ignore = "known issue: reverted-memory"]
 fn a_client_that_has_slept_since_its_one_write_notices_reverted_servers() {
     on_cases(4, |seed| {
         let mut writer = Writer::at_snapshot(seed, Locking::Home, true);
@@ -114,6 +113,57 @@ fn a_client_that_has_slept_since_its_one_write_notices_reverted_servers() {
         writer.sleep_through(|writer| writer.revert(0..SET_SIZE), 10 * SECOND);
         writer.check_refuses()
     });
+}
+
+/// Other writers make up for the lost batches, and each restart empties what the server has told its clients.
+#[test]
+fn a_client_notices_reverted_servers_that_have_been_written_to_and_restarted_in_turn() {
+    on_cases(4, |case| {
+        let mut writer = writer_of(case);
+        let revert_and_restart = |writer: &mut Writer| {
+            writer.revert(0..SET_SIZE);
+            let farm = &mut writer.farm;
+            let (file, other) = (farm.make_named("busy"), farm.mount());
+            let busy = farm.keep_appending(other, MILLISECOND, file);
+            farm.pass(3 * SECOND);
+            drop(busy);
+            for server in 0..SET_SIZE {
+                farm.world.stop(server, Stop::Crash);
+                farm.world.start(server);
+                farm.pass(8 * SECOND);
+            }
+        };
+        writer.sleep_through(revert_and_restart, SECOND);
+        writer.check_refuses()
+    });
+}
+
+/// The write is on its way to whichever server answers first, and must not raise the receipts of the others.
+#[test]
+fn a_write_that_waits_for_reverted_servers_does_not_hide_their_loss() {
+    on_cases(12, |seed| {
+        let mut writer = Writer::at_snapshot(seed, Locking::Home, true);
+        writer.append();
+        writer.revert(0..SET_SIZE);
+        let file = writer.file;
+        let appended = writer.farm.answer(writer.mount, async move |client| client.append(file, LINE).await);
+        assert!(appended.is_err(), "seed {seed}");
+        writer.check_refuses()
+    });
+}
+
+/// Only its peers' ledgers can give a new store the receipt, since the write itself is long past.
+#[test]
+fn a_client_goes_on_after_every_disk_has_been_replaced_since_its_last_write() {
+    let mut writer = writer_of(0);
+    for server in 0..SET_SIZE {
+        let world = &mut writer.farm.world;
+        world.stop(server, Stop::PowerCut);
+        world.drive(server).disk.restore(&Default::default());
+        world.start(server);
+        writer.farm.pass(10 * SECOND);
+    }
+    assert_eq!(writer.read().map(|bytes| bytes.len()), Ok(100 * LINE.len()));
 }
 
 #[test]

@@ -175,7 +175,13 @@ impl Attacker {
     #[cfg(test)]
     pub(crate) fn greet_all_with(&mut self, superblock: sixfold_protocol::generation::Superblock) {
         let boot = sixfold_protocol::BootId(1);
-        let greeting = sixfold_protocol::generation::Greeting { boot, votes: true, batches: 0, superblock };
+        let greeting = sixfold_protocol::generation::Greeting {
+            boot,
+            votes: true,
+            batches: 0,
+            standing: Default::default(),
+            superblock,
+        };
         for server in SetId(0).servers() {
             self.send_as_is(server, Request::Query(0, Query::Greet(greeting.clone().into())));
         }

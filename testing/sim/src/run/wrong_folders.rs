@@ -3,6 +3,7 @@
 //! Calls may fail meanwhile, but none may get a wrong answer. Once the right folders are back, every acknowledged
 //! change must be there.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::mpsc::channel;
 use std::time::Duration;
@@ -241,9 +242,9 @@ impl Run {
     }
 
     /// A set is salvaged on four old folders and two empty ones. Then four or more of its right folders turn up, and the
-    /// operator keeps those. A power cut may make the operator run that salvage twice.
+    /// operator keeps those. A power cut may make the operator run that salvage twice, unless it `is_left_alone`.
     #[cfg(test)]
-    fn play_second_salvage(&mut self) -> Verdict {
+    fn play_second_salvage(&mut self, is_left_alone: bool) -> Verdict {
         let (old, servers) = (self.make_history()?, self.some_servers(SET_SIZE));
         self.stop_clients();
         self.pass(SETTLING)?;
@@ -257,17 +258,22 @@ impl Run {
         let kept = Vec::from_iter(right.iter().map(|(server, _)| *server));
         self.swap(right);
         self.pass(SETTLING)?;
-        if self.rng.bool() {
+        if self.rng.bool() || is_left_alone {
             let (steps, wait, count) =
                 (self.rng.usize(1..=3), self.rng.millis(1..1000), self.rng.usize(1..=SET_SIZE));
-            self.begin_salvage(|servers| Plan::keeping(&kept, servers), steps)?;
+            self.begin_salvage(
+                |servers| Plan::keeping(&kept, servers),
+                [Step::Prepare, Step::Settle, Step::Run][steps - 1],
+            )?;
             self.pass(wait)?;
             let cut = self.some_servers(count);
             cut.iter().for_each(|&server| self.world.stop(server, Stop::PowerCut));
             cut.iter().for_each(|&server| self.world.start(server));
             self.pass(SETTLING)?;
         }
-        self.salvage(|servers| Plan::keeping(&kept, servers))?;
+        if !is_left_alone {
+            self.salvage(|servers| Plan::keeping(&kept, servers))?;
+        }
         self.check_healing()?;
         self.check_durability()
     }
@@ -426,32 +432,36 @@ impl Run {
     }
 
     fn salvage(&mut self, choose: impl Fn(&Greetings) -> Plan) -> Verdict {
-        self.begin_salvage(choose, 3)?;
+        self.begin_salvage(choose, Step::Run)?;
         self.pass(SETTLING)
     }
 
-    /// Returns as soon as the servers have been told to take the last of so many steps.
-    fn begin_salvage(&mut self, choose: impl Fn(&Greetings) -> Plan, steps: usize) -> Verdict {
+    /// Returns as soon as all six servers have come to this step.
+    fn begin_salvage(&mut self, choose: impl Fn(&Greetings) -> Plan, step: Step) -> Verdict {
         let (admin, plan) = self.plan_salvage(choose)?;
-        for step in [Step::Prepare, Step::Settle, Step::Run].into_iter().take(steps) {
-            if step != Step::Prepare {
-                self.pass(SETTLING)?;
+        for server in SetId(0).servers() {
+            match self.ask(admin, server, Query::Salvage(plan))? {
+                Answer::Done => {}
+                other => return Err(format!("server {server} answers the plan with {other:?}")),
             }
-            self.take_salvage_step(admin, step, plan)?;
         }
-        Ok(())
+        let reached = [const { Cell::new(false) }; SET_SIZE];
+        self.wait_until(self.world.now() + 2 * SETTLING, |run| {
+            for (server, reached) in reached.iter().enumerate() {
+                reached.set(reached.get() || run.world.server(server).health().salvage >= Some(step));
+            }
+            reached.iter().all(Cell::get)
+        })?;
+        match reached.iter().position(|reached| !reached.get()) {
+            Some(server) => Err(format!("server {server} has not come to {step:?}")),
+            None => Ok(()),
+        }
     }
 
-    /// Takes each step as soon as the servers are ready for it, as the command does with `--force`.
+    /// Returns as soon as the servers have begun the last step.
     #[cfg(test)]
     pub(super) fn begin_salvage_in_haste(&mut self) -> Verdict {
-        let (admin, plan) = self.plan_salvage(|servers| Plan::keeping(&sides(servers)[0], servers))?;
-        self.take_salvage_step(admin, Step::Prepare, plan)?;
-        self.take_salvage_step(admin, Step::Settle, plan)?;
-        let is_settled =
-            |run: &Self, server| run.world.server(server).health().salvage == Some(Step::Settled);
-        self.wait_until(self.world.now() + SETTLING, |run| (0..SET_SIZE).all(|it| is_settled(run, it)))?;
-        self.take_salvage_step(admin, Step::Run, plan)
+        self.begin_salvage(|servers| Plan::keeping(&sides(servers)[0], servers), Step::Run)
     }
 
     /// Returns the operator's node too.
@@ -469,15 +479,6 @@ impl Run {
         let plan = choose(&greetings);
         self.world.note(format_args!("salvaging by {plan:?}"));
         Ok((admin, plan))
-    }
-
-    fn take_salvage_step(&mut self, admin: NodeId, step: Step, plan: Plan) -> Verdict {
-        SetId(0).servers().try_for_each(|server| {
-            match self.ask(admin, server, Query::Salvage(step, plan))? {
-                Answer::Done => Ok(()),
-                other => Err(format!("server {server} answers {step:?} with {other:?}")),
-            }
-        })
     }
 
     fn ask(&mut self, node: NodeId, server: ServerId, query: Query) -> Result<Answer, String> {
@@ -551,7 +552,12 @@ mod tests {
 
     #[test]
     fn right_folders_that_turn_up_after_a_salvage_bring_everything_back() {
-        check_calm_runs(20, Run::play_second_salvage);
+        check_calm_runs(20, |run| run.play_second_salvage(false));
+    }
+
+    #[test]
+    fn a_salvage_outlasts_its_command_and_power_cuts() {
+        check_calm_runs(20, |run| run.play_second_salvage(true));
     }
 
     #[test]

@@ -153,8 +153,13 @@ impl Lockstep {
                     read_only: false,
                     levels: Default::default(),
                 };
-                let greeting =
-                    Greeting { boot: BootId(1), votes: true, batches: 0, superblock: Superblock::default() };
+                let greeting = Greeting {
+                    boot: BootId(1),
+                    votes: true,
+                    batches: 0,
+                    standing: Default::default(),
+                    superblock: Superblock::default(),
+                };
                 machine.handle(Event::Request(link, Request::Hello(hello)));
                 machine.handle(Event::Request(link, Request::Query(0, Query::Greet(greeting.into()))));
             }

@@ -409,7 +409,6 @@ fn cluster_salvaged_on_the_wrong_side() -> (Cluster, InodeId) {
 }
 
 #[test]
-#[ignore = "known issue: interrupted-take-back"]
 fn files_show_again_after_a_salvage_is_taken_back_at_the_second_try() {
     let (cluster, lost) = cluster_salvaged_on_the_wrong_side();
     cluster.tool("heal --salvage 0 --keep 0,1,2,3 --force --wait 0");

@@ -1,0 +1,91 @@
+//! Checking that a set still has the last writes that it acknowledged to this client.
+//!
+//! Each server shows the client its [receipts](sixfold_protocol::ledger) when a session begins, and no session
+//! outlasts a restart or a revert. One server may have missed a write, and one may have lost it. If a third
+//! lacks it, the set has gone back.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sixfold_protocol::ledger::is_covered;
+use sixfold_protocol::{FORGETFUL_MAX, Instant, OpId, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
+
+use super::Sessions;
+
+const LACKING_MAX: usize = SET_SIZE - WRITE_QUORUM + FORGETFUL_MAX;
+
+/// What a client knows of its receipts in one set.
+#[derive(Default)]
+pub(super) struct Receipts {
+    /// By lane, the last write that was acknowledged.
+    acknowledged: BTreeMap<u16, OpId>,
+    /// By slot, those writes as they were when the client last called the server.
+    expected: [Vec<OpId>; SET_SIZE],
+    /// By slot, those that the store lacked when it was last seen intact.
+    lacked: [Option<BTreeSet<u64>>; SET_SIZE],
+}
+
+impl Receipts {
+    pub(super) fn note_calling(&mut self, slot: usize) {
+        self.expected[slot] = self.acknowledged.values().copied().collect();
+    }
+
+    pub(super) fn note_shown(&mut self, slot: usize, receipts: Option<&[OpId]>) {
+        self.lacked[slot] = receipts.map(|receipts| {
+            let lacked = self.expected[slot].iter().filter(|write| !is_covered(**write, receipts));
+            lacked.map(|write| write.counter).collect()
+        });
+    }
+
+    /// The slots of the stores that lack a write which too many lack.
+    pub(super) fn overdrawn(&self) -> BTreeSet<usize> {
+        let lacking = |write| (0..SET_SIZE).filter(move |&slot| self.has(slot, write) == Some(false));
+        let writes = self.lacked.iter().flatten().flatten().copied();
+        writes.filter(|&write| lacking(write).count() > LACKING_MAX).flat_map(lacking).collect()
+    }
+
+    fn has(&self, slot: usize, write: u64) -> Option<bool> {
+        Some(!self.lacked[slot].as_ref()?.contains(&write))
+    }
+}
+
+impl Sessions {
+    /// Notes a write of this client's that has been committed with a receipt.
+    pub(crate) fn note_acknowledged(&mut self, set: SetId, write: OpId) {
+        if self.config.host.is_none() {
+            self.rollbacks[usize::from(set.0)].receipts.acknowledged.insert(write.lane().1, write);
+        }
+    }
+
+    /// Doubts a server that has just shown that it lacks a write. It may be the first of a reverted set to
+    /// answer, and its home would then read old bytes, or raise the others' receipts before they were shown.
+    pub(super) fn doubt_if_lacking(&mut self, server: ServerId, now: Instant) {
+        self.get(server).is_doubted = !self.is_borne_out(server);
+        if self[server].is_doubted {
+            for other in server.set().servers().filter(|other| *other != server) {
+                self.ping(other, now);
+            }
+        }
+        self.note_change(server.set(), now);
+    }
+
+    pub(super) fn review_doubts(&mut self, set: SetId, now: Instant) {
+        for server in set.servers() {
+            if self[server].is_doubted && self.is_borne_out(server) {
+                self.get(server).is_doubted = false;
+                self.note_change(set, now);
+            }
+        }
+    }
+
+    /// Whether each write that a server lacks is on another, whose session has outlasted the call to this one.
+    fn is_borne_out(&self, server: ServerId) -> bool {
+        let receipts = &self.rollbacks[usize::from(server.set().0)].receipts;
+        let vouches = |other: ServerId, write| {
+            self[other].serial().is_some()
+                && self[other].arrived_through >= self[server].connected_at
+                && receipts.has(other.slot(), write) == Some(true)
+        };
+        let mut lacked = receipts.lacked[server.slot()].iter().flatten();
+        lacked.all(|&write| server.set().servers().any(|other| vouches(other, write)))
+    }
+}

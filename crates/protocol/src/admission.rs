@@ -1,0 +1,138 @@
+//! What sets keep of each other, so that one which has gone back in time finds that out.
+//!
+//! A name lies with its directory, and its file may lie on another set. If one of the two sets goes back to a
+//! backup, they disagree, and nothing in that set shows it. So every store keeps [`Marks`] of each other set.
+//! `docs/design/admission.md` has the rules.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::generation::Synced;
+use crate::{SET_SIZE, SetId};
+
+/// By slot, how far a set's stores had come.
+pub type Positions = [Option<Synced>; SET_SIZE];
+
+/// Raises each position to the other's, if that is further.
+pub fn raise(positions: &mut Positions, others: &Positions) {
+    for (position, other) in positions.iter_mut().zip(others) {
+        if other.map(|it| it.batches) > position.map(|it| it.batches) {
+            *position = *other;
+        }
+    }
+}
+
+/// How far the other sets had come, on whose answers a change rests.
+pub type Dependencies = BTreeMap<SetId, Positions>;
+
+/// A server's own word on how far its store has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Word {
+    /// How often the store has been rebuilt. Each rebuild makes the positions before it meaningless.
+    pub rebuilds: u64,
+    /// Its position.
+    pub synced: Synced,
+}
+
+/// What one store knows of another set.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+pub struct Marks {
+    /// The latest timeline that the set is known to have begun. The positions are from that timeline.
+    pub timeline: u64,
+    /// By slot, what each server has last said.
+    pub words: [Option<Word>; SET_SIZE],
+    /// What log entries have said since. A writer can make this up.
+    pub hearsay: Positions,
+}
+
+impl Marks {
+    /// Adds what another store knows.
+    pub fn merge(&mut self, other: &Self) {
+        if other.timeline > self.timeline {
+            *self = *other;
+        } else if other.timeline == self.timeline {
+            raise(&mut self.hearsay, &other.hearsay);
+            let progress = |word: Option<Word>| word.map(|it| (it.rebuilds, it.synced.batches));
+            for (word, other) in self.words.iter_mut().zip(other.words) {
+                if progress(other) > progress(*word) {
+                    *word = other;
+                }
+            }
+        }
+    }
+}
+
+/// A set begins a new **timeline** whenever it has gone back, and must then be mended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+pub struct Timelines {
+    /// The latest timeline that has begun.
+    pub begun: u64,
+    /// The latest timeline in which the set has been mended.
+    pub mended: u64,
+}
+
+impl Timelines {
+    /// Whether the set has gone back since it was last mended.
+    pub fn is_mend_due(self) -> bool {
+        self.mended < self.begun
+    }
+}
+
+/// What a server has found out about its own store, and tells its peers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+pub enum Standing {
+    /// It has yet to hear enough servers of some other set.
+    #[default]
+    Unchecked,
+    /// Its store has all that the other sets know of.
+    Clear,
+    /// Its store lacks what a mark from this timeline shows.
+    Short(u64),
+    /// It knows that its set has not gone back, or has been mended.
+    Admitted,
+    /// It is running its set's mend.
+    Mends,
+}
+
+/// What a server lets mounts do, as far as that depends on the other sets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Admission {
+    /// Everything.
+    #[default]
+    Admitted,
+    /// The set cannot tell whether it has gone back, because another is silent. No name is removed or moved.
+    Unsure,
+    /// Nothing. This store has gone back, and the server has yet to hear whether its peers have too.
+    Suspect,
+    /// Nothing. The set has gone back, and has yet to be mended.
+    Mending,
+}
+
+impl Admission {
+    /// Whether the server works for clients that are not inside servers.
+    pub fn serves_mounts(self) -> bool {
+        matches!(self, Self::Admitted | Self::Unsure)
+    }
+
+    /// Whether the server knows if its set has gone back.
+    pub fn is_decided(self) -> bool {
+        matches!(self, Self::Admitted | Self::Mending)
+    }
+}
+
+/// What a server tells one of another set.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Testimony {
+    /// Its marks of the asker's set.
+    pub marks: Marks,
+    /// Its store is intact, so it has every mark that it has acknowledged.
+    pub is_intact: bool,
+    /// The timeline that its own set has begun, by its disk.
+    pub timeline: u64,
+    /// How far it is admitted.
+    pub admission: Admission,
+    /// Its position. That counts only if its store is intact and its admission is decided.
+    pub word: Word,
+}

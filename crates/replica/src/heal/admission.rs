@@ -1,0 +1,82 @@
+//! The tasks behind [admission](sixfold_protocol::admission): asking the other sets, and running the mend.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use sixfold_protocol::admission::Admission;
+use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::{SET_SIZE, ServerId, SetId};
+
+use super::Healer;
+
+/// How often a server asks while its set waits for the answers, and looks whether a mend is due.
+const POLL: Duration = Duration::from_millis(100);
+/// An admitted server asks each server of so many sets once a second, and those of more sets less often.
+const SETS_EACH_SECOND: usize = 8;
+/// Each server leaves the mend this long to the slot before it. Two at once would only waste work.
+const TURN: Duration = Duration::from_millis(500);
+
+impl Healer {
+    /// Watches every server of the other sets, as the volume gains them.
+    pub(super) async fn follow_sets(self) {
+        loop {
+            let new = self.local().note_sets(self.peers.sets());
+            for witness in new.into_iter().flat_map(SetId::servers) {
+                self.spawn(self.clone().watch(witness));
+            }
+            self.peers.sleep(POLL).await;
+        }
+    }
+
+    /// Keeps the word of one server of another set, and compares this store with that server's marks.
+    async fn watch(self, witness: ServerId) {
+        loop {
+            self.local().note_asked(witness);
+            if let Some(Answer::Testimony(said)) = self.peers.ask(witness, Query::Testimony).await
+                && self.with_local(|local| local.handle_testimony(witness, &said)).is_err()
+            {
+                return;
+            }
+            let is_admitted = self.local().peering().admission() == Admission::Admitted;
+            let rounds = self.peers.sets().div_ceil(SETS_EACH_SECOND) as u32;
+            self.peers.sleep(rounds * if is_admitted { Duration::from_secs(1) } else { POLL }).await;
+        }
+    }
+
+    pub(super) async fn mend_when_due(self) {
+        loop {
+            self.peers.sleep(POLL).await;
+            if !self.local().peering().may_mend() {
+                continue;
+            }
+            self.peers.sleep(self.id.slot() as u32 * TURN).await;
+            if self.local().peering().may_mend() && !self.mend_set().await {
+                // A peer may reach what this server cannot.
+                self.peers.sleep(SET_SIZE as u32 * TURN).await;
+            }
+        }
+    }
+
+    /// Returns whether the mend has finished.
+    async fn mend_set(&self) -> bool {
+        let timelines = self.local().peering().timelines();
+        let gone_back = self.local().begin_mend();
+        tracing::warn!(?gone_back, "mending the names; this set serves no mount until that is done");
+        let overtaken = pin!(async {
+            while self.local().peering().timelines() == timelines {
+                self.peers.sleep(POLL).await;
+            }
+        });
+        let is_mended = match select(self.peers.mend(gone_back), overtaken).await {
+            Either::Left((Ok(()), _)) => true,
+            Either::Left((Err(error), _)) => {
+                tracing::warn!(error, "the mend was cut short, and will begin again");
+                false
+            }
+            Either::Right(_) => false,
+        };
+        self.local().end_mend(Some(timelines.begun).filter(|_| is_mended));
+        is_mended
+    }
+}

@@ -1,0 +1,271 @@
+//! Deciding whether this server's set has gone back in time, while the other sets have not.
+//!
+//! Each server compares its own store with the marks that other sets show it, and greets its peers with its
+//! [`Standing`]. Two stores that fall short begin a new timeline, and three that are clear admit the set.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sixfold_protocol::admission::{Admission, Marks, Standing, Testimony, Timelines, Word};
+use sixfold_protocol::generation::{Greeting, Synced};
+use sixfold_protocol::timing::LEASE_MAX;
+use sixfold_protocol::{FORGETFUL_MAX, Instant, SET_SIZE, ServerId, SetId, WRITE_QUORUM, is_planted};
+use sixfold_store::Store;
+
+use super::{Peering, WITNESSES_MIN, believable};
+use crate::Result;
+
+/// Every acknowledged write is on one of this many servers that have kept running.
+const ADMITTED_PEERS_MIN: usize = SET_SIZE - WRITE_QUORUM + 1;
+
+/// A backup's description of the volume may lack the newest sets. Their servers call within this time, and
+/// bring a new one. Mounts are let in only later, so nobody waits for this.
+const SETS_KNOWN_AFTER: Duration = Duration::from_secs(1);
+const _: () = assert!(SETS_KNOWN_AFTER.as_millis() < LEASE_MAX.as_millis());
+
+/// What the other sets have shown this run of the server.
+#[derive(Default)]
+pub(super) struct Inquiry {
+    is_admitted: bool,
+    is_mending_here: bool,
+    /// What the peers are told.
+    standing: Standing,
+    started_at: Option<Instant>,
+    sets: usize,
+    findings: BTreeMap<ServerId, Finding>,
+}
+
+/// What one server's last testimony says of this store.
+struct Finding {
+    /// The timeline, and this store's rebuilds, for which it was worked out.
+    occasion: (u64, u64),
+    /// The timeline of the marks.
+    timeline: u64,
+    /// That of the witness's own set.
+    own_timeline: u64,
+    is_intact: bool,
+    is_decided: bool,
+    is_mending: bool,
+    lacks_word: bool,
+    lacks_hearsay: bool,
+}
+
+impl Peering {
+    pub(crate) fn admission(&self) -> Admission {
+        match self.inquiry.standing {
+            _ if self.timelines().is_mend_due() => Admission::Mending,
+            _ if self.inquiry.is_admitted => Admission::Admitted,
+            Standing::Short(_) => Admission::Suspect,
+            _ => Admission::Unsure,
+        }
+    }
+
+    pub(crate) fn timelines(&self) -> Timelines {
+        self.superblock.timelines
+    }
+
+    pub(super) fn standing(&self) -> Standing {
+        self.inquiry.standing
+    }
+
+    /// Notes how many sets the volume has. Returns the other sets that are news.
+    pub(crate) fn note_sets(&mut self, sets: usize) -> Vec<SetId> {
+        let known = self.inquiry.sets;
+        self.inquiry.sets = known.max(sets);
+        (known..sets).map(|set| SetId(set as u16)).filter(|set| *set != self.id.set()).collect()
+    }
+
+    fn other_sets(&self) -> impl Iterator<Item = SetId> {
+        (0..self.inquiry.sets as u16).map(SetId).filter(|set| *set != self.id.set())
+    }
+
+    fn occasion(&self) -> (u64, u64) {
+        (self.timelines().begun, self.synced.rebuilds())
+    }
+
+    fn findings_of(&self, set: SetId) -> impl Iterator<Item = &Finding> {
+        let findings = set.servers().filter_map(|server| self.inquiry.findings.get(&server));
+        findings.filter(|finding| finding.occasion == self.occasion())
+    }
+
+    /// A set that must answer before this one can be admitted, or before its mend can begin.
+    pub(crate) fn awaited_set(&self) -> Option<SetId> {
+        let is_awaited = |set: &SetId| match self.admission() {
+            Admission::Admitted => false,
+            // Otherwise the folders from before the restore would pass if they came back after the mend. And
+            // a store that missed the timeline files new hearsay under the old one, so only one may miss it.
+            Admission::Mending => {
+                let knows =
+                    |finding: &&Finding| finding.is_decided && finding.timeline == self.timelines().begun;
+                self.findings_of(*set).filter(knows).count() < WRITE_QUORUM
+            }
+            Admission::Unsure | Admission::Suspect => {
+                self.findings_of(*set).filter(|it| it.is_intact && !self.accuses(it)).count() < WITNESSES_MIN
+            }
+        };
+        self.other_sets().find(is_awaited)
+    }
+
+    /// What a server of another set is told.
+    pub(crate) fn testify(&self, asker: SetId, store: &Store) -> Testimony {
+        let synced = Synced { boot: self.boot, batches: store.synced_batches() };
+        Testimony {
+            marks: store.ledger().marks(asker),
+            is_intact: self.is_vouched_for && self.loss().is_none(),
+            timeline: store.superblock().timelines.begun,
+            admission: self.admission(),
+            word: Word { rebuilds: self.synced.rebuilds(), synced },
+        }
+    }
+
+    pub(crate) fn handle_testimony(&mut self, from: ServerId, said: &Testimony, store: &Store) -> Result<()> {
+        let (Marks { timeline, words, hearsay }, slot) = (said.marks, self.id.slot());
+        let is_rebuilt = words[slot].map_or(0, |word| word.rebuilds) < self.synced.rebuilds();
+        let lacks = |mark: Option<Synced>| -> Result<bool> {
+            let Some(mark) = mark.filter(|_| timeline == self.timelines().begun) else { return Ok(false) };
+            let reached = match mark.boot == self.boot {
+                true => Some(store.synced_batches()),
+                false => store.end_of_run(mark.boot)?.map(|end| end.batches),
+            };
+            // A store that has been rebuilt since the mark has what its peers had, and they speak for it.
+            Ok(reached.map_or(!is_rebuilt, |batches| batches < mark.batches))
+        };
+        let finding = Finding {
+            occasion: self.occasion(),
+            timeline,
+            own_timeline: said.timeline,
+            is_intact: said.is_intact,
+            is_decided: said.admission.is_decided(),
+            is_mending: said.admission == Admission::Mending,
+            lacks_word: timeline > self.timelines().begun || lacks(words[slot].map(|word| word.synced))?,
+            lacks_hearsay: lacks(hearsay[slot])? && !is_planted!("starting-set-ignores-hearsay"),
+        };
+        self.inquiry.findings.insert(from, finding);
+        Ok(())
+    }
+
+    /// Follows two peers into a new timeline, since one may lie. Follows any out of a mend.
+    pub(super) fn follow_timelines(&mut self, peer: ServerId, greeting: &Greeting) {
+        let (ours, theirs) = (self.timelines(), greeting.superblock.timelines);
+        let others = self.peers.iter().enumerate().filter(|(slot, _)| *slot != peer.slot());
+        let begun = others.filter_map(|(_, it)| Some(it.greeting.as_ref()?.superblock.timelines.begun));
+        self.begin_timeline(theirs.begun.min(begun.max().unwrap_or(0)));
+        let mended = theirs.mended.min(self.timelines().begun);
+        if mended > ours.mended {
+            (self.superblock.timelines.mended, self.written_at) = (mended, Instant(0));
+            // A peer that has only read of the mend on its disk may have gone back since.
+            self.inquiry.is_admitted = ours.is_mend_due() && greeting.standing == Standing::Admitted;
+        }
+    }
+
+    pub(super) fn begin_timeline(&mut self, timeline: u64) {
+        if timeline > self.timelines().begun {
+            self.superblock.timelines.begun = believable(timeline, self.timelines().begun);
+            (self.inquiry.is_admitted, self.written_at) = (false, Instant(0));
+            self.greet_all();
+        }
+    }
+
+    /// Decides anew what this store's standing is, and what the standings of all add up to.
+    pub(crate) fn review_admission(&mut self, now: Instant) {
+        let knows_sets = now - *self.inquiry.started_at.get_or_insert(now) >= SETS_KNOWN_AFTER;
+        let peers = self.peers.iter().filter(|peer| peer.is_reachable && peer.is_intact());
+        let (ours, greetings) = (self.timelines(), peers.filter_map(|peer| peer.greeting.as_ref()));
+        let said = Vec::from_iter(greetings.map(|it| (it.superblock.timelines, it.standing)));
+        // A server that no peer has followed would otherwise wait for its mend for ever.
+        let is_behind = |(theirs, standing): &(Timelines, Standing)| {
+            theirs.begun < ours.begun && *standing == Standing::Admitted
+        };
+        if said.len() == SET_SIZE - 1 && said.iter().all(is_behind) && self.salvage().is_none() {
+            self.superblock.timelines = said[0].0;
+        }
+        let weigh = |&(theirs, standing): &(Timelines, Standing)| match theirs.begun > ours.begun {
+            true => Some(Standing::Short(ours.begun)),
+            false => Some(standing).filter(|_| theirs == ours),
+        };
+        let all = Vec::from_iter(said.iter().filter_map(weigh).chain([self.find_standing(knows_sets)]));
+        let count = |standing| all.iter().filter(|it| **it == standing).count();
+        let short = all
+            .iter()
+            .filter_map(|it| if let Standing::Short(timeline) = it { Some(*timeline) } else { None });
+        if short.clone().count() > FORGETFUL_MAX {
+            tracing::error!("this set has gone back in time and others have not, so it must be mended");
+            self.begin_timeline(short.fold(self.timelines().begun, u64::max).saturating_add(1));
+        } else if !self.timelines().is_mend_due() {
+            self.inquiry.is_admitted |= count(Standing::Admitted) >= ADMITTED_PEERS_MIN
+                || count(Standing::Admitted) + count(Standing::Clear) >= WITNESSES_MIN
+                || knows_sets && self.inquiry.sets == 1;
+        }
+        let standing = self.find_standing(knows_sets);
+        if standing != std::mem::replace(&mut self.inquiry.standing, standing) {
+            self.greet_all();
+        }
+    }
+
+    /// A writer can make hearsay up, and must not be able to stop a running set, or to prolong a mend.
+    fn accuses(&self, finding: &Finding) -> bool {
+        let heeds_hearsay = !self.inquiry.is_admitted && !self.timelines().is_mend_due();
+        finding.lacks_word || finding.lacks_hearsay && heeds_hearsay
+    }
+
+    /// The latest timeline that two servers of another set say that it has begun.
+    pub(crate) fn timeline_of(&self, set: SetId) -> u64 {
+        let findings = set.servers().filter_map(|server| self.inquiry.findings.get(&server));
+        second_highest(findings.map(|finding| finding.own_timeline)).unwrap_or(0)
+    }
+
+    fn find_standing(&self, knows_sets: bool) -> Standing {
+        // One witness may lie.
+        let second_accuser = |set| {
+            let accusers = self.findings_of(set).filter(|finding| self.accuses(finding));
+            second_highest(accusers.map(|finding| finding.timeline))
+        };
+        // A store that has never run has no name to remove, and a new volume's sets may start one by one.
+        let is_new = self.stored_stint.is_none() && self.superblock.history.latest().is_none();
+        match self.other_sets().filter_map(second_accuser).max() {
+            // Until its peers have vouched for it, the store may be old on its own, which repair sees to.
+            Some(timeline) if self.is_vouched_for && self.loss().is_none() => Standing::Short(timeline),
+            _ if self.timelines().is_mend_due() && self.inquiry.is_mending_here => Standing::Mends,
+            _ if self.timelines().is_mend_due() => Standing::Unchecked,
+            _ if self.inquiry.is_admitted => Standing::Admitted,
+            None if knows_sets && self.loss().is_none() && (is_new || self.awaited_set().is_none()) => {
+                Standing::Clear
+            }
+            _ => Standing::Unchecked,
+        }
+    }
+
+    /// Whether the set is ready to be mended, and no peer is at it.
+    pub(crate) fn may_mend(&self) -> bool {
+        let greetings = self.peers.iter().filter(|it| it.is_reachable).filter_map(|it| it.greeting.as_ref());
+        let is_busy =
+            |it: &Greeting| it.standing == Standing::Mends || it.superblock.salvage_under_way().is_some();
+        self.timelines().is_mend_due()
+            && self.votes
+            && self.salvage().is_none()
+            && !greetings.into_iter().any(is_busy)
+            && self.awaited_set().is_none()
+    }
+
+    /// Notes that this server begins the mend. Returns all the sets that are known to have gone back.
+    pub(crate) fn begin_mend(&mut self) -> Vec<SetId> {
+        self.inquiry.is_mending_here = true;
+        let others = self.other_sets().filter(|set| self.findings_of(*set).any(|it| it.is_mending));
+        others.chain([self.id.set()]).collect()
+    }
+
+    /// Notes that this server's mend is over, and has made good the timeline `mended`, if any.
+    pub(crate) fn end_mend(&mut self, mended: Option<u64>) {
+        self.inquiry.is_mending_here = false;
+        if mended == Some(self.timelines().begun) {
+            self.superblock.timelines.mended = self.timelines().begun;
+            (self.inquiry.is_admitted, self.written_at) = (true, Instant(0));
+        }
+    }
+}
+
+fn second_highest(numbers: impl Iterator<Item = u64>) -> Option<u64> {
+    let mut numbers = Vec::from_iter(numbers);
+    numbers.sort_unstable();
+    numbers.into_iter().nth_back(1)
+}

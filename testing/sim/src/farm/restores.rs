@@ -1,0 +1,431 @@
+//! Whole sets go back to backups while the other sets do not, and their servers find that out and mend them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::mpsc::{Sender, channel};
+
+use bytes::Bytes;
+use fastrand::Rng;
+use sixfold_disk::Snapshot;
+use sixfold_fs::inode::Kind;
+use sixfold_fs::{Client, Error, Locking, LogError, Rename, Result};
+use sixfold_protocol::admission::Admission;
+use sixfold_protocol::generation::Synced;
+use sixfold_protocol::message::{InodeRequest, Request};
+use sixfold_protocol::{BootId, InodeId, SET_SIZE, SetId};
+
+use crate::Verdict;
+use crate::dice::Dice;
+use crate::harness::{Farm, LINE, MILLISECOND, ROOT, SECOND, create, on_cases};
+use crate::world::{NodeId, Stop, TrueTime};
+
+type Folders = Vec<Snapshot>;
+type Place = (InodeId, Bytes);
+
+fn servers_of(set: usize) -> std::ops::Range<NodeId> {
+    set * SET_SIZE..(set + 1) * SET_SIZE
+}
+
+impl Farm {
+    /// Makes a directory on each set.
+    fn make_dirs(&mut self) -> Vec<InodeId> {
+        let sets = self.world.servers() / SET_SIZE;
+        self.make(async move |client| {
+            let mut dirs = BTreeMap::new();
+            for count in 0.. {
+                let dir = create(&client, ROOT, format!("dir {count}"), Kind::Directory).await?;
+                dirs.entry(dir.set()).or_insert(dir);
+                if dirs.len() == sets {
+                    break;
+                }
+            }
+            Ok(dirs.into_values().collect())
+        })
+    }
+
+    fn copy_folders(&mut self, set: usize) -> Folders {
+        servers_of(set).map(|server| self.world.drive(server).disk.snapshot()).collect()
+    }
+
+    fn cut_power(&mut self, set: usize) {
+        servers_of(set).for_each(|server| self.world.stop(server, Stop::PowerCut));
+    }
+
+    fn start_set(&mut self, set: usize) {
+        servers_of(set).for_each(|server| self.world.start(server));
+    }
+
+    /// Starts a set on other folders, and returns those that it had.
+    fn start_on(&mut self, set: usize, folders: &Folders) -> Folders {
+        self.cut_power(set);
+        let before = self.copy_folders(set);
+        for (server, folder) in servers_of(set).zip(folders) {
+            self.world.drive(server).disk.restore(folder);
+        }
+        self.start_set(set);
+        before
+    }
+
+    fn admissions(&self, set: usize) -> Vec<Admission> {
+        servers_of(set).map(|server| self.world.server(server).health().admission).collect()
+    }
+
+    /// Waits until a set is admitted and in sync, and says whether it was seen to need a mend.
+    fn await_admission(&mut self, set: usize) -> std::result::Result<bool, String> {
+        let mut has_mended = false;
+        for _ in 0..3000 {
+            self.pass(20 * MILLISECOND);
+            has_mended |= self.admissions(set).contains(&Admission::Mending);
+            let is_in_sync = servers_of(set).all(|server| self.world.server(server).health().is_in_sync());
+            if is_in_sync && self.admissions(set) == [Admission::Admitted; SET_SIZE] {
+                return Ok(has_mended);
+            }
+        }
+        Err(format!("set {set} is not admitted: {:?}", self.world.server(set * SET_SIZE).health()))
+    }
+}
+
+/// Every name in the volume, by the inode that it leads to.
+async fn names(client: Client) -> Result<BTreeMap<InodeId, Vec<Place>>> {
+    let (mut names, mut dirs) = (BTreeMap::<_, Vec<Place>>::new(), vec![ROOT]);
+    while let Some(dir) = dirs.pop() {
+        for line in client.list(dir, 0).await? {
+            let inode = line.entry.inode;
+            if inode.is_directory() && !names.contains_key(&inode) {
+                dirs.push(inode);
+            }
+            names.entry(inode).or_default().push((dir, line.name));
+        }
+    }
+    Ok(names)
+}
+
+/// Moves an inode from one directory to another, under names that count up. Reports each move that is acknowledged.
+async fn wander(
+    client: Client,
+    mut at: Place,
+    dirs: Vec<InodeId>,
+    mut rng: Rng,
+    moves: Sender<u32>,
+) -> Result<()> {
+    let stem = String::from_utf8_lossy(&at.1).replace(" 0", "");
+    for count in 1.. {
+        let to = (rng.pick(&dirs), Bytes::from(format!("{stem} {count}")));
+        client.rename(at.0, at.1, to.0, to.1.clone(), Rename::Replace).await?;
+        (at, _) = (to, moves.send(count));
+        client.sleep(if rng.bool() { rng.micros(1..1000) } else { rng.millis(1..800) }).await;
+    }
+    Ok(())
+}
+
+fn count_in(name: &Bytes) -> Option<u32> {
+    std::str::from_utf8(name).ok()?.rsplit_once(' ')?.1.parse().ok()
+}
+
+/// Files and directories wander between three sets. The power fails in mid-move, and one set or two go back to
+/// random moments. Each inode must then have one name, and no name may lead to an inode that another leads to.
+fn restore_amid_moves(seed: u64) -> Verdict {
+    let (mut farm, mut rng) = (Farm::of_sets(seed, 3), Rng::with_seed(!seed).fork());
+    let (dirs, mut wanderers) = (farm.make_dirs(), Vec::new());
+    let mounts = [Locking::Home, Locking::Home, Locking::Eager].map(|it| farm.world.add_node(None, it));
+    for index in 0..rng.usize(1..8) {
+        let (dir, name) = (rng.pick(&dirs), Bytes::from(format!("w{index} 0")));
+        let (kind, at) = (rng.pick(&[Kind::File, Kind::File, Kind::Directory]), (dir, name.clone()));
+        let make = async move |client: Client| {
+            let inode = create(&client, dir, name, kind).await?;
+            let file =
+                if kind == Kind::File { inode } else { create(&client, inode, "inner", Kind::File).await? };
+            client.append(file, LINE).await.map(|_| (inode, file))
+        };
+        wanderers.push((farm.call(mounts[0], make).0, at, channel()));
+    }
+    farm.pass(3 * SECOND);
+    for (_, at, (moves, _)) in &wanderers {
+        let (at, dirs, moves, node, rng) =
+            (at.clone(), dirs.clone(), moves.clone(), rng.pick(&mounts), rng.fork());
+        farm.start(node, move |client| wander(client, at, dirs, rng, moves));
+    }
+    let mut backups = BTreeMap::new();
+    for _ in 0..rng.usize(1..=2) {
+        farm.pass(rng.millis(1..3000));
+        let set = rng.usize(..3);
+        backups.insert(set, farm.copy_folders(set));
+    }
+    farm.pass(if rng.bool() { rng.micros(1..20_000) } else { rng.millis(1..5000) });
+    mounts.into_iter().for_each(|mount| farm.world.stop(mount, Stop::PowerCut));
+    for set in 0..3 {
+        if let Some(folders) = backups.get(&set) {
+            farm.start_on(set, folders);
+        } else if rng.bool() {
+            farm.cut_power(set);
+            farm.start_set(set);
+        }
+    }
+    // A second power cut may strike during the mend.
+    if rng.one_in(3) {
+        farm.pass(rng.millis(2000..4000));
+        let set = rng.usize(..3);
+        farm.cut_power(set);
+        farm.start_set(set);
+    }
+    for set in 0..3 {
+        farm.await_admission(set)?;
+    }
+    let reader = farm.mount();
+    let found = farm.attempt(reader, names)?;
+    for ((inode, file), _, (_, moves)) in wanderers {
+        let [(dir, name)] = found.get(&inode).map_or(&[][..], Vec::as_slice) else {
+            return Err(format!("inode {inode} has the names {:?}", found.get(&inode)));
+        };
+        // A move is lost only with both its inode and the directory that it led to.
+        let acknowledged = moves.try_iter().last();
+        if count_in(name) < acknowledged && !backups.contains_key(&usize::from(inode.set().0)) {
+            return Err(format!("inode {inode} is back at {name:?} in {dir}, after move {acknowledged:?}"));
+        }
+        let (bytes, links) = farm.attempt(reader, async move |client| {
+            Ok((client.read(file, 0, 1000).await?, client.stat(file).await?.links))
+        })?;
+        if (&bytes, links) != (&LINE, 1) {
+            return Err(format!("file {file} has {} bytes and {links} links", bytes.len()));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn sets_that_go_back_to_any_moment_amid_moves_leave_each_inode_one_name() {
+    on_cases(120, restore_amid_moves);
+}
+
+/// Two sets, of which the second has a file that is about to move to the first.
+struct Move {
+    farm: Farm,
+    dirs: Vec<InodeId>,
+    file: InodeId,
+    backup: Folders,
+}
+
+impl Move {
+    fn backed_up(seed: u64) -> Self {
+        Self::on(TrueTime::default(), seed)
+    }
+
+    fn on(time: TrueTime, seed: u64) -> Self {
+        let mut farm = Farm::on(time, seed, 2);
+        let dirs = farm.make_dirs();
+        let old = dirs[1];
+        let file = farm.make(async move |client| create(&client, old, "file", Kind::File).await);
+        Self { backup: farm.copy_folders(1), farm, dirs, file }
+    }
+
+    /// The mount dies as soon as the move has been acknowledged.
+    fn made(seed: u64) -> Self {
+        let mut scene = Self::backed_up(seed);
+        let mount = scene.farm.mount();
+        scene.make_on(mount);
+        scene.farm.world.stop(mount, Stop::PowerCut);
+        scene
+    }
+
+    fn make_on(&mut self, mount: NodeId) {
+        let (new, old) = (self.dirs[0], self.dirs[1]);
+        let rename =
+            async move |it: Client| it.rename(old, "file".into(), new, "file".into(), Rename::Replace).await;
+        self.farm.call(mount, rename);
+    }
+
+    fn unlink_old_name(&mut self, mount: NodeId) -> Result<()> {
+        let old = self.dirs[1];
+        self.farm.answer(mount, async move |client| client.unlink(old, "file".into()).await)
+    }
+
+    /// A new mount keeps trying to remove the old name, which must never work.
+    fn check_file_outlasts_its_old_name(&mut self) -> Verdict {
+        let mount = self.farm.mount();
+        let outcome =
+            (0..10).map(|_| self.unlink_old_name(mount)).find(|it| !matches!(it, Err(Error::Log(_))));
+        if outcome != Some(Err(Error::NotFound)) {
+            return Err(format!("removing the old name gave {outcome:?}"));
+        }
+        match self.farm.attempt(mount, names)?.remove(&self.file) {
+            Some(found) if found == [(self.dirs[0], "file".into())] => Ok(()),
+            found => Err(format!("the file has the names {found:?}")),
+        }
+    }
+}
+
+#[test]
+fn a_restore_is_noticed_although_everything_stopped_right_after_the_only_move() {
+    on_cases(8, |seed| {
+        let mut scene = Move::made(seed);
+        scene.farm.cut_power(0);
+        scene.farm.start_on(1, &scene.backup);
+        scene.farm.start_set(0);
+        scene.check_file_outlasts_its_old_name()
+    });
+}
+
+#[test]
+fn a_set_that_cannot_ask_the_other_serves_data_and_removes_no_name() {
+    on_cases(4, |seed| {
+        let mut scene = Move::made(seed);
+        scene.farm.cut_power(0);
+        scene.farm.start_on(1, &scene.backup);
+        let (mount, file) = (scene.farm.mount(), scene.file);
+        scene.farm.attempt(mount, async move |client| client.append(file, LINE).await)?;
+        assert_eq!(scene.unlink_old_name(mount), Err(LogError::Unadmitted(SetId(1)).into()));
+        assert_eq!(scene.farm.world.server(SET_SIZE).health().awaited_set, Some(SetId(0)));
+        // What the set has written since must not make up for what it has lost.
+        scene.farm.cut_power(1);
+        (0..2).for_each(|set| scene.farm.start_set(set));
+        scene.check_file_outlasts_its_old_name()
+    });
+}
+
+/// The set of the new name loses it without a restart. The snapshot is a second world that has taken the same course.
+#[test]
+fn a_running_set_that_is_reverted_with_its_memory_is_mended() {
+    on_cases(4, |seed| {
+        let (mut frozen, time) = Move::backed_up(seed).farm.world.freeze();
+        let mut scene = Move::on(time, seed);
+        let mount = scene.farm.mount();
+        scene.make_on(mount);
+        scene.farm.pass(3 * SECOND);
+        servers_of(0).for_each(|server| scene.farm.world.revert(server, &mut frozen));
+        scene.farm.pass(2 * SECOND);
+        scene.farm.await_admission(0)?;
+        scene.check_file_outlasts_its_old_name()
+    });
+}
+
+/// Nobody can delete a file of a set that is being mended.
+#[test]
+fn a_set_that_is_full_is_mended_and_admitted() {
+    let mut scene = Move::made(0);
+    scene.farm.start_on(1, &scene.backup);
+    scene.farm.pass(SECOND);
+    for server in servers_of(1) {
+        let drive = scene.farm.world.drive(server);
+        drive.leave_only(drive.disk.used_bytes(|_| true) / 11);
+    }
+    scene.farm.pass(SECOND / 2);
+    let space = scene.farm.world.server(SET_SIZE).health().space;
+    assert!(space.spare_bytes == 0 && !space.exhausted, "{space:?}");
+    assert_eq!(scene.farm.await_admission(1), Ok(true));
+    scene.check_file_outlasts_its_old_name().unwrap();
+}
+
+#[test]
+fn a_set_is_mended_while_one_server_of_each_set_is_down() {
+    on_cases(SET_SIZE as u64, |seed| {
+        let mut scene = Move::made(seed);
+        scene.farm.start_on(1, &scene.backup);
+        for set in 0..2 {
+            scene.farm.world.stop(set * SET_SIZE + seed as usize, Stop::PowerCut);
+        }
+        scene.check_file_outlasts_its_old_name()
+    });
+}
+
+#[test]
+fn marks_outlast_the_replacement_of_every_disk_that_had_them() {
+    on_cases(2, |seed| {
+        let mut scene = Move::made(seed);
+        scene.farm.cut_power(1);
+        for server in servers_of(0) {
+            scene.farm.world.stop(server, Stop::PowerCut);
+            scene.farm.world.drive(server).disk.restore(&Snapshot::default());
+            scene.farm.world.start(server);
+            scene.farm.await_admission(0)?;
+        }
+        scene.farm.start_on(1, &scene.backup);
+        scene.check_file_outlasts_its_old_name()
+    });
+}
+
+#[test]
+fn folders_that_come_back_after_a_mend_are_mended_too() {
+    on_cases(4, |seed| {
+        let mut scene = Move::made(seed);
+        let mut other = scene.backup.clone();
+        for round in 0..3 {
+            other = scene.farm.start_on(1, &other);
+            assert!(scene.farm.await_admission(1)?, "there was no mend in round {round}");
+            scene.check_file_outlasts_its_old_name()?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn power_cuts_and_new_disks_amid_moves_cost_no_mend() {
+    on_cases(12, |seed| {
+        let (mut farm, mut rng) = (Farm::of_sets(seed, 2), Rng::with_seed(!seed).fork());
+        let dirs = farm.make_dirs();
+        for round in 0..5 {
+            let (mount, at) = (farm.mount(), (dirs[round % 2], Bytes::from(format!("w{round} 0"))));
+            let (made, dirs, forked) = (at.clone(), dirs.clone(), rng.fork());
+            farm.attempt(mount, async move |client| create(&client, made.0, made.1, Kind::File).await)?;
+            farm.start(mount, move |client| wander(client, at, dirs, forked, channel().0));
+            farm.pass(rng.millis(1..2000));
+            let cut = BTreeSet::from([rng.usize(..2), rng.usize(..2)]);
+            for &set in &cut {
+                farm.cut_power(set);
+                if rng.bool() {
+                    farm.world.drive(rng.usize(servers_of(set))).disk.restore(&Snapshot::default());
+                }
+                farm.start_set(set);
+            }
+            for _ in 0..1000 {
+                farm.pass(20 * MILLISECOND);
+                assert!(!(0..2).any(|set| farm.admissions(set).contains(&Admission::Mending)), "seed {seed}");
+            }
+            cut.into_iter().try_for_each(|set| farm.await_admission(set).map(drop))?;
+            farm.world.stop(mount, Stop::Crash);
+        }
+        Ok(())
+    });
+}
+
+/// A writer that takes locks itself, and whose entries all show this `mark` of the second set.
+fn liar(farm: &mut Farm, mark: Option<Synced>) -> NodeId {
+    let liar = farm.world.add_node(None, Locking::Eager);
+    farm.world.tamper(liar, move |request| {
+        if let Request::Inode(_, InodeRequest::Append { entry, .. }) = request {
+            std::sync::Arc::make_mut(entry).change.dependencies = [(SetId(1), [mark; SET_SIZE])].into();
+        }
+    });
+    liar
+}
+
+const FALSE_MARK: Option<Synced> = Some(Synced { boot: BootId(1), batches: u64::MAX });
+
+#[test]
+fn false_marks_stop_no_running_set_and_are_soon_forgotten() {
+    let Move { mut farm, .. } = Move::backed_up(0);
+    let (file, liar) = (farm.make_file(), liar(&mut farm, FALSE_MARK));
+    let lies = farm.keep_appending(liar, 20 * MILLISECOND, file);
+    for server in servers_of(1) {
+        farm.world.stop(server, Stop::PowerCut);
+        farm.world.start(server);
+        assert_eq!(farm.await_admission(1), Ok(false));
+    }
+    assert!(lies.times().count() > 100);
+    drop(lies);
+    farm.pass(3 * SECOND);
+    farm.cut_power(1);
+    farm.start_set(1);
+    assert_eq!(farm.await_admission(1), Ok(false));
+}
+
+#[test]
+fn a_writer_hides_no_restore_by_false_marks_or_by_leaving_them_out() {
+    on_cases(4, |seed| {
+        let mut scene = Move::backed_up(seed);
+        let liar = liar(&mut scene.farm, FALSE_MARK.filter(|_| seed % 2 == 0));
+        scene.make_on(liar);
+        scene.farm.pass(3 * SECOND);
+        scene.farm.world.stop(liar, Stop::Crash);
+        scene.farm.start_on(1, &scene.backup);
+        scene.check_file_outlasts_its_old_name()
+    });
+}

@@ -11,6 +11,7 @@ Language models wrote the code and the entries, and made every check that they r
 
 | Entry | Decision | Status |
 |---|---|---|
+| [admission](decisions/admission.md) | A set that has gone back is down until it is mended | current |
 | [alibis](decisions/alibis.md) | Proving a commit false after its witnesses have restarted | current |
 | [bulk-data](decisions/bulk-data.md) | Bulk data: where the time goes | current |
 | [credentials](decisions/credentials.md) | Credentials, and a description that spreads by itself | current |
@@ -46,6 +47,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [permissions](decisions/permissions.md) | Checking permissions where the operation runs | current |
 | [permits](decisions/permits.md) | Checking permissions on a hot directory | current |
 | [read-leases](decisions/read-leases.md) | Read leases | current |
+| [receipts](decisions/receipts.md) | Receipts | current |
 | [renames](decisions/renames.md) | A cheaper rename | current |
 | [replica](decisions/replica.md) | The replica, apart from the server | current |
 | [runtime](decisions/runtime.md) | The runtime: one mutex, and whoever holds it sends | current |

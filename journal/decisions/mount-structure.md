@@ -1,6 +1,6 @@
 # The mount's parts, and a link that failed
 
-Status: current.
+Status: superseded by [one record for each node](node-records.md).
 
 The mount's operations apart from the kernel's quirks, a `link` that failed, and a create that ran twice.
 

@@ -10,8 +10,9 @@ for the directories on the way, but not for the name that the call is to make (`
 **Fix.** When a move is needed, the mount reads the call's new path from the caller's memory. The lookup of its last name gets an alias, which the next lookup displaces. The directories on the way are moved as before,
 so that the call sees the mounts beneath them. If the kernel may have made the move already, and the name is in use, it keeps its node.
 
-**What is left** is the known issue `mkdir-estale`. No request says what a lookup is for, so a caller that `/proc` hides can still get `ESTALE`. We considered giving every such caller an alias. Then no working directory and no mount
-would follow a move, which is worse. The refresher cannot make the move first, because it would wait for the caller's own lookup.
+**The second fix.** A caller that `/proc` hides could still get `ESTALE`. Now any call that makes a name, or cannot be seen, gets a *stand-in*: an alias that no other lookup is given.
+For the last name that is enough for `EEXIST`. Any other use of the stand-in starts with a `GETATTR`, at which the refresher moves the real node and the call gets `ESTALE`, which the kernel does repeat.
+The mount no longer reads paths from memory, nor guesses from `FORGET`s whether a move has failed.
 
 **Cost.** Such a call no longer makes `getcwd` follow the move. The next other use of the path does.
 

@@ -1,4 +1,4 @@
-# A prefetch kept a `flock` beyond its last `close` (partly open)
+# A prefetch kept a `flock` beyond its last `close`
 
 **Found by** a model's independent attempt to break the code.
 
@@ -11,9 +11,9 @@ None of those threads can be waiting for a read, so these are all reads ahead. T
 
 **Cost.** Any `close` of a locked file ends that thread's prefetch, even if a mapping or another descriptor stays. The kernel then reads those pages one at a time.
 
-**Still open,** as `queued-prefetch`:
+**The second fix** replaced that one: [`FUSE_ASYNC_READ` is off](../../decisions/kernel-modes.md), so no read outlasts its call. The first had left these cases:
 - A read does not say whether its thread is waiting for it, and a fault whose read fails gives `SIGBUS`. So the reads of another live thread, or of a hidden caller, must go on.
 - `munmap` sends no request.
 - On a mount without privilege, the kernel holds back the reads beyond its limit of some thousands. They come after the `close`.
 
-**Tests.** In `posix/guarded_mappings.rs`, those that begin with `a_flock_goes_with`, of which the last is expected to fail, and `a_close_that_ends_a_prefetch_leaves_the_bytes_and_the_lock_to_other_descriptors_and_mappings`.
+**Tests.** In `posix/guarded_mappings.rs`, those that begin with `a_flock_goes_with`, and `a_close_that_ends_a_prefetch_leaves_the_bytes_and_the_lock_to_other_descriptors_and_mappings`.

@@ -16,9 +16,12 @@ Two other ways were turned down on reading the kernel. A false end of file would
 Answering "not ready" until the kernel gives the read to a blocking worker takes 256 requests, and fails a file opened with `O_NONBLOCK`.
 
 **Tried against the fix.** An independent test by a model found three faults in its first form. It answered every poll, to know which handles a ring reads, but a ring polls 256 times for each write: `fio` fell from 1,200 writes a second to 70.
-It missed buffers of over 256 pages, whose second request ends elsewhere. And it remembered only 64 reads. The first two are fixed. The limit is now 1,024, and is the known issue `many-short-reads`.
+It missed buffers of over 256 pages, whose second request ends elsewhere. And it remembered only 64 reads. The first two are fixed. The limit is now 1,024.
 No limit can be removed without unbounded memory, since the kernel does not say when a short read has ended. Refusing whatever has been forgotten would fail every program that follows a growing log.
 A second model found that a `select` for writing passed for a ring, and that a read across the first mebibyte of a followed file was not remembered. Both are fixed.
+
+**Beyond 1,024 reads.** The handle now keeps the range in which forgotten reads ended, and the length of their longest rest. A ring's read that fits both gets `ESTALE`, so the kernel returns the first part alone.
+A follower is not refused after all, since it asks for a whole buffer, which is longer than any rest. Another small read in that range can be, until the file is opened again.
 
 **Cost.** Until a ring is used, each `poll` of a file is a request to the mount, and waits while that is paused. Each short read is hashed.
 A program that reads exactly the rest of a buffer, after the file has been both overwritten and extended, gets `EINTR` and must repeat the call: if it uses a ring, or is hidden from `/proc` on a mount where some program does.

@@ -27,6 +27,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [hostile-peers](decisions/hostile-peers.md) | One message that killed six servers | current |
 | [ids-and-tickets](decisions/ids-and-tickets.md) | Request ids and lock queues without a wall clock | current |
 | [keeping-the-device](decisions/keeping-the-device.md) | Keeping the device when a mount is killed | current |
+| [kernel-modes](decisions/kernel-modes.md) | Which of the kernel's modes to take | current |
 | [leader](decisions/leader.md) | The leader of a log, in parts | current |
 | [levels](decisions/levels.md) | Levels: upgrades without a stop | current |
 | [limping-servers](decisions/limping-servers.md) | A server that limps | current |
@@ -35,10 +36,11 @@ Language models wrote the code and the entries, and made every check that they r
 | [loopback](decisions/loopback.md) | A server reaches itself without a socket | current |
 | [lost-lock-is-a-crash](decisions/lost-lock-is-a-crash.md) | A lost file lock is a crash | current |
 | [mount-options](decisions/mount-options.md) | What `mount -o` means | current |
-| [mount-structure](decisions/mount-structure.md) | The mount's parts, and a link that failed | current |
+| [mount-structure](decisions/mount-structure.md) | The mount's parts, and a link that failed | superseded |
 | [mount](decisions/mount.md) | The mount: a thin layer that lets the kernel assume nothing | current |
 | [names](decisions/names.md) | Names: the lock order and the commit protocol | current |
 | [no-loans](decisions/no-loans.md) | The kernel remembers no directories | current |
+| [node-records](decisions/node-records.md) | One record for each node, and a kernel that can be simulated | current |
 | [nodes](decisions/nodes.md) | Which kernel inode a lookup gets | current |
 | [notices](decisions/notices.md) | One notice for each log entry | current |
 | [old-stores](decisions/old-stores.md) | Format 10, and what a server does with an older store | current |
@@ -67,6 +69,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [transactions](decisions/transactions.md) | One transaction protocol | current |
 | [transport](decisions/transport.md) | A transport that knows no message, and a quicker build | current |
 | [unasked-calls](decisions/unasked-calls.md) | Calls that the kernel answers without asking | current |
+| [unmarked-requests](decisions/unmarked-requests.md) | What the kernel's requests leave out | current |
 | [volume-changes](decisions/volume-changes.md) | Commands that check first, and can be run again | current |
 | [who-combines](decisions/who-combines.md) | Who combines: a server, although the holder is quicker on one hot file | current |
 | [write-flags-and-blocks](decisions/write-flags-and-blocks.md) | `RWF_APPEND`, `RWF_NOAPPEND` and `st_blocks` | current |

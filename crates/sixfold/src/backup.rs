@@ -26,24 +26,31 @@ const MARK: &str = "opened-backup";
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Mount a backup on this machine, read-only. It needs no volume file and no credential.
-    Open {
-        #[command(flatten)]
-        place: Place,
-        /// Run on the folders themselves, which changes them. Otherwise they are copied into --dir first.
-        // Gains the time and room of a copy, where the file system has no reflinks; nothing was measured. Off because
-        // servers replay, migrate and repair their folders. Turn it on for folders that are already throwaway copies,
-        // such as a restore from tape. See journal/decisions/second-claimants.md.
-        #[arg(long)]
-        in_place: bool,
-        /// Copies of data folders, in any order: at least four of each set, from set 0 up.
-        #[arg(value_name = "FOLDER", required = true)]
-        folders: Vec<PathBuf>,
-    },
+    Open(Opening),
     /// Unmount a backup, and delete all that `open` made.
     Close {
         #[command(flatten)]
         place: Place,
     },
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Opening {
+    #[command(flatten)]
+    place: Place,
+    /// Run on the folders themselves, which changes them. Otherwise they are copied into --dir first.
+    // Gains the time and room of a copy, where the file system has no reflinks; nothing was measured. Off
+    // because servers replay, migrate and repair their folders. Turn it on for folders that are throwaway
+    // copies already, such as a restore from tape. See journal/decisions/second-claimants.md.
+    #[arg(long)]
+    in_place: bool,
+    /// As for `sixfold server`: take folders of disk format 7 although their WAL is not empty.
+    // Off because a forged record cannot be told from a real one. See journal/decisions/old-stores.md.
+    #[arg(long)]
+    replay_old_wal: bool,
+    /// Copies of data folders, in any order: at least four of each set, from set 0 up.
+    #[arg(value_name = "FOLDER", required = true)]
+    folders: Vec<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -55,7 +62,7 @@ pub(crate) struct Place {
 
 pub(crate) fn run(command: Command) -> Result<()> {
     match command {
-        Command::Open { place, in_place, folders } => open(&place.dir, &Backup::find(&folders)?, in_place),
+        Command::Open(opening) => open(&opening),
         Command::Close { place } => {
             close(&Cluster::open(&place.dir)?)?;
             say("The backup is closed.");
@@ -104,11 +111,11 @@ impl Backup {
     }
 
     /// Returns the mount point.
-    fn start(&self, cluster: &Cluster, in_place: bool) -> Result<PathBuf> {
+    fn start(&self, cluster: &Cluster, opening: &Opening) -> Result<PathBuf> {
         for (&server, folder) in &self.folders {
             let data = cluster.data_folder(server);
             fs::create_dir_all(data.with_file_name(""))?;
-            if in_place {
+            if opening.in_place {
                 symlink(folder, &data)?;
             } else {
                 copy(folder, &data).context("where room is short, name another --dir, or see --in-place")?;
@@ -120,11 +127,13 @@ impl Backup {
         let addresses =
             free_addresses(usize::from(self.sets) * SET_SIZE).context("cannot find free ports")?;
         AdminDir::create(&cluster.volume_file(), Volume::new(self.volume, &addresses)?)?;
-        cluster.up_to_read(&Vec::from_iter(self.folders.keys().copied()))
+        let flag = if opening.replay_old_wal { Some("--replay-old-wal") } else { None };
+        cluster.up_to_read(&Vec::from_iter(self.folders.keys().copied()), flag)
     }
 }
 
-fn open(dir: &Path, backup: &Backup, in_place: bool) -> Result<()> {
+fn open(opening: &Opening) -> Result<()> {
+    let (dir, backup) = (&opening.place.dir, Backup::find(&opening.folders)?);
     let nearest =
         std::path::absolute(dir)?.ancestors().find_map(|it| it.canonicalize().ok()).unwrap_or_default();
     ensure!(!backup.folders.values().any(|it| nearest.starts_with(it)), "--dir must lie outside the backup");
@@ -134,7 +143,7 @@ fn open(dir: &Path, backup: &Backup, in_place: bool) -> Result<()> {
     ensure!(!mark.exists(), "a backup is open there already; name another --dir, or run `{closing}`");
     ensure!(fs::read_dir(dir)?.next().is_none(), "{} is not empty; name another --dir", dir.display());
     fs::write(mark, "")?;
-    let mount = backup.start(&cluster, in_place).or_else(|error| {
+    let mount = backup.start(&cluster, opening).or_else(|error| {
         cluster.down()?;
         Err(error.context(format!("the backup did not open; `{closing}` deletes its copies and logs")))
     })?;

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use sixfold_fs::tree::{self, Event, Fault, Problem, Totals};
 
+use crate::advice::command;
 use crate::process::{Progress, report};
 use crate::survey::Survey;
 use crate::words::size;
@@ -99,7 +100,7 @@ impl Checker {
     fn check(&self) -> Result<tree::Report> {
         let listener = self.listener();
         let found = self.survey.run(async move |client| tree::check(&client, &listener).await);
-        found.context("a check needs every server (see `sixfold status`)")
+        found.with_context(|| format!("a check needs every server (see {})", command("status")))
     }
 
     /// While the volume changes, a problem that may pass counts only if every check shows it.
@@ -142,7 +143,8 @@ impl fmt::Display for Located {
             Fault::WrongLinkCount => !inode.is_directory(),
             kind => !kind.may_pass(),
         };
-        let advice = if can_be_mended { "; run `sixfold fsck --repair`" } else { "" };
+        let advice =
+            if can_be_mended { format!("; run {}", command("fsck --repair")) } else { String::new() };
         write!(f, "{kind}: inode {inode}{path} {detail}{advice}")
     }
 }

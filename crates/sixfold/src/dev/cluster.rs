@@ -149,8 +149,8 @@ impl Cluster {
     }
 
     /// Starts only these servers, whose folders must hold stores, and one read-only mount. Returns its mount point.
-    pub(crate) fn up_to_read(&self, servers: &[ServerId]) -> Result<PathBuf> {
-        self.start_on(servers, |_| None)?;
+    pub(crate) fn up_to_read(&self, servers: &[ServerId], flag: Option<&'static str>) -> Result<PathBuf> {
+        self.start_on(servers, |_| flag)?;
         Survey::start(&Access::load(&self.volume_file(), Role::Admin)?)?.health_within(START_PATIENCE);
         fs::write(self.read_only_file(), "").context("cannot note that the mounts are read-only")?;
         self.remount(0)
@@ -170,16 +170,12 @@ impl Cluster {
         Ok(started)
     }
 
-    /// `format` gives the flag, if any, with which the server of that number may take an empty folder.
-    fn start_on(
-        &self,
-        servers: &[ServerId],
-        format: impl Fn(usize) -> Option<&'static str>,
-    ) -> Result<usize> {
+    /// `flag` gives any further flag for the server of that number.
+    fn start_on(&self, servers: &[ServerId], flag: impl Fn(usize) -> Option<&'static str>) -> Result<usize> {
         let nodes = Vec::from_iter(servers.iter().map(|server| self.server(server.0.into())));
         node::start_all(&nodes, |place, command| {
             let index = usize::from(servers[place].0);
-            command.arg("server").args(format(index)).args(["--id", &index.to_string(), "--volume"]);
+            command.arg("server").args(flag(index)).args(["--id", &index.to_string(), "--volume"]);
             command.arg(self.volume_file()).args(self.metrics_flag(index)).arg("--data");
         })
     }

@@ -2,8 +2,11 @@
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+
+use sixfold_protocol::{InodeId, SetId};
 
 use crate::support::{BASE_PORT, Cluster, Node, PROGRAM, Ran, eventually, noise, sixfold};
 
@@ -62,10 +65,10 @@ impl Drop for Running {
     }
 }
 
-struct Opened(PathBuf);
+pub(crate) struct Opened(PathBuf);
 
 impl Opened {
-    fn new(dir: PathBuf, flags: &[&str], folders: &[PathBuf]) -> Self {
+    pub(crate) fn new(dir: PathBuf, flags: &[&str], folders: &[PathBuf]) -> Self {
         open(&dir, flags, folders).succeeded();
         Self(dir)
     }
@@ -133,6 +136,21 @@ fn a_backup_opens_beside_the_live_volume_and_changes_neither() {
     drop(opened);
     assert_eq!(Vec::from_iter(fs::read_dir(&dir).unwrap().map(|it| it.unwrap().file_name())), ["rescued"]);
     assert_eq!(checksums(&copies), before);
+}
+
+#[test]
+fn a_backup_of_the_first_set_gives_its_own_files_and_errors_for_the_rest() {
+    let (cluster, copies) = backed_up(2);
+    let opened = Opened::new(cluster.dir.join("opened"), &[], &copies[..6]);
+    let is_on_first_set =
+        |name: &String| InodeId(cluster.path(0, name).metadata().unwrap().ino()).set() == SetId(0);
+    for shot in 0..SHOTS {
+        let names = [shot.to_string(), format!("{shot}/frame")];
+        let read = fs::read(opened.0.join("mnt/0").join(&names[1]));
+        let expected = if names.iter().all(is_on_first_set) { Ok(true) } else { Err(Some(libc::EIO)) };
+        assert_eq!(read.map(|bytes| bytes == noise(shot, 100_000)).map_err(|it| it.raw_os_error()), expected);
+    }
+    assert_is_unharmed(&cluster);
 }
 
 #[test]

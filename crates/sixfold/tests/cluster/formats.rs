@@ -310,3 +310,17 @@ fn add_rare_rows(store: &mut Store) {
         store.handle_done(job.run()).unwrap();
     }
 }
+
+#[test]
+fn a_backup_in_any_released_format_opens() {
+    for (format, flags) in [(7, &["--replay-old-wal"][..]), (8, &[]), (9, &[])] {
+        let stored = unpack(format);
+        let servers = Volume::load(&stored.volume_file()).unwrap().addresses().len();
+        let (folders, dir) =
+            (Vec::from_iter((0..servers).map(|it| stored.data(it))), stored.dir.join("opened"));
+        let _opened = crate::backups::Opened::new(dir.clone(), flags, &folders);
+        for tree in TREES {
+            check_tree(&dir.join("mnt/0").join(tree));
+        }
+    }
+}

@@ -2,7 +2,6 @@
 
 use sixfold_fs::inode::Kind;
 use sixfold_fs::{Client, Locking};
-use sixfold_protocol::timing::REVOCATIONS_KNOWN_FOR;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
 use super::{Farm, LINE, SECOND, both_ways, create, on_cases};
@@ -36,7 +35,7 @@ fn a_mount_that_reaches_all_six_writes_however_long_two_are_cut_off_from_the_res
     let mut farm = Farm::new(1);
     let (file, mount) = (farm.make_file(), farm.mount());
     farm.split_at(2);
-    farm.pass(REVOCATIONS_KNOWN_FOR + 10 * SECOND);
+    farm.pass(310 * SECOND);
     let appended = farm.attempt(mount, async move |client| client.append(file, LINE).await);
     assert!(appended.is_ok(), "a write has failed with six servers in reach: {appended:?}");
 }
@@ -49,7 +48,7 @@ fn a_mount_writes_however_long_five_servers_have_heard_no_peer() {
         let (file, early) = (farm.make_file(), (case == 0).then(|| farm.mount()));
         farm.world.stop(SET_SIZE - 1, Stop::Crash);
         (1..SET_SIZE).for_each(|boundary| farm.split_at(boundary));
-        farm.pass(2 * REVOCATIONS_KNOWN_FOR + 10 * SECOND);
+        farm.pass(610 * SECOND);
         let mount = early.unwrap_or_else(|| farm.mount());
         farm.attempt(mount, async move |client| client.append(file, LINE).await).map(drop)
     });

@@ -1,7 +1,8 @@
 //! What a node needs to take part in a volume: where the servers are, and a credential.
 //!
-//! A node believes the volume file that its operator gives it. A description from the network is believed for the
-//! authority's signature alone, since whoever shows it may hold a credential that was revoked without this node's knowledge.
+//! A node believes the volume file that its operator gives it. A description from the network is believed for
+//! the authority's signature alone, since whoever shows it may hold a credential that was revoked without
+//! this node's knowledge.
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -101,8 +102,8 @@ impl Access {
         Self { volume, credential: self.credential.clone(), claim, is_unsaved }
     }
 
-    /// For a process that is to run as a server. It opens no session until another server has called it, which shows
-    /// that it is at its address, and is no copy that runs elsewhere.
+    /// For a process that is to run as a server. It opens no session until another server has called it,
+    /// which shows that it is at its address, and is no copy that runs elsewhere.
     pub fn claiming_address(&self) -> Self {
         Self { claim: Some(Arc::default()), ..self.clone() }
     }
@@ -133,8 +134,9 @@ impl Access {
 
     /// What to go by after a peer has shown a description, if that is a later one and is signed.
     ///
-    /// A server counts on its peers to tell it of revocations. So it does not go on with one that has further revocations
-    /// from before there were signatures, or that peer's greeting would pass for proof that there are none.
+    /// A server counts on its peers to tell it of revocations. So it does not go on with one that has further
+    /// revocations from before there were signatures, or that peer's greeting would pass for proof that there
+    /// are none.
     pub(crate) fn hear(&self, peer: Role, volume: Volume) -> Result<Option<Self>, Fault> {
         let is_among_servers = matches!(peer, Role::Server(_)) && self.own_id().is_some();
         let has_further_revocations = is_among_servers && !self.volume.keeps_revocations_of(&volume);

@@ -1,11 +1,14 @@
-//! Which process is server N, if several have its credential: the one at its address in the volume's description.
+//! Which process is server N, if several have its credential: the one at its address in the volume's
+//! description.
 //!
-//! A backup has the same volume file and credential as the server that it was taken from. If such a copy greeted the live
-//! peers, they would repair it and remember its history, and then take the live server for an old one. But nodes only
-//! ever call a server at its address. So a server says nothing to any other until one of them has called it.
+//! A backup has the same volume file and credential as the server that it was taken from. If such a copy
+//! greeted the live peers, they would repair it and remember its history, and then take the live server for
+//! an old one. But nodes only ever call a server at its address. So a server says nothing to any other until
+//! one of them has called it.
 //!
-//! Until then it only **knocks**: it completes handshakes, and hangs up. Six servers that start together thus call each
-//! other. A call to itself would prove nothing, since a restored machine may resolve the live one's name to itself.
+//! Until then it only **knocks**: it completes handshakes, and hangs up. Six servers that start together thus
+//! call each other. A call to itself would prove nothing, since a restored machine may resolve the live one's
+//! name to itself.
 
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};

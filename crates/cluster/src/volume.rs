@@ -13,8 +13,8 @@
 //! 3 = "07b3e1d09a6c4f28"
 //! ```
 //!
-//! Every change raises the version, and is signed by the volume's authority. A node goes by the highest signed version
-//! that it is shown, but never by one that would undo a revocation.
+//! Every change raises the version, and is signed by the volume's authority. A node goes by the highest
+//! signed version that it is shown, but never by one that would undo a revocation.
 
 mod merge;
 

@@ -69,7 +69,8 @@ impl Chronicle {
         stints.drain(..stints.len().saturating_sub(Self::STINTS_MAX));
     }
 
-    /// What a server signs of its own stints. Signatures outlive releases, so this is neither the disk's layout nor the wire's.
+    /// What a server signs of its own stints. Signatures outlive releases, so this is neither the disk's
+    /// layout nor the wire's.
     pub fn statement(&self, server: ServerId) -> Vec<u8> {
         let mut text = format!("sixfold stints of server {server}");
         for Stint { number, boot, resumed_at, started_at, loss, has_voted, caught_up } in

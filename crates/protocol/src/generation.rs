@@ -60,7 +60,8 @@ impl History {
         Self { signature: Some(signer.sign(&self.statement(server)).into()), ..self.clone() }
     }
 
-    /// Whether `server` has said that its store had this history. It may have been given another credential since.
+    /// Whether `server` has said that its store had this history. It may have been given another credential
+    /// since.
     pub fn is_signed_by(&self, server: ServerId, signer: &dyn Signer) -> bool {
         self.signature.as_ref().is_some_and(|it| signer.was_signed_by(server, &self.statement(server), it))
     }

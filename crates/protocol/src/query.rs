@@ -237,8 +237,8 @@ impl Health {
         self.participation == Participation::Voting && !self.disk_hangs()
     }
 
-    /// Whether it can be one of the four that any read needs. A store that is being rebuilt votes only on the inodes
-    /// that it has repaired, and it takes four others to repair one.
+    /// Whether it can be one of the four that any read needs. A store that is being rebuilt votes only on the
+    /// inodes that it has repaired, and it takes four others to repair one.
     pub fn counts_for_reads(&self) -> bool {
         self.counts_for_writes() && self.loss.is_none()
     }

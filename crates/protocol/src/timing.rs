@@ -280,8 +280,8 @@ pub const REPLICA_IDLE_TICK: Duration = millis(100);
 pub const ADVANCE_EVERY: Duration = millis(250);
 /// How often a server greets each peer.
 pub const GREET_EVERY: Duration = secs(2);
-/// A server that has heard too few peers for this long may have missed a revocation, and serves nobody. Each answer
-/// counts from when it was asked for.
+/// A server that has heard too few peers for this long may have missed a revocation, and serves nobody. Each
+/// answer counts from when it was asked for.
 pub const REVOCATIONS_KNOWN_FOR: Duration = secs(8);
 /// So this long after four servers of a set have a revocation, the other two serve that credential no more.
 pub const REVOKED_WITHIN: Duration = outlasting(REVOCATIONS_KNOWN_FOR);

@@ -238,7 +238,8 @@ impl ReplicaServer {
         self.node.lock().health()
     }
 
-    /// Starts a sync, unless one was asked for lately, so that its health will show a hung disk even while nobody writes.
+    /// Starts a sync, unless one was asked for lately, so that its health will show a hung disk even while
+    /// nobody writes.
     pub fn test_disk(&mut self) {
         self.node.lock().test_disk();
     }

@@ -198,8 +198,8 @@ impl Peering {
         self.peers.iter().filter(|peer| peer.greeting.is_some()).count() >= WITNESSES_MIN
     }
 
-    /// A peer passes a new description on before it says anything else. Its answer may then wait in a socket for
-    /// any time, so it counts from when it was `asked` for.
+    /// A peer passes a new description on before it says anything else. Its answer may then wait in a socket
+    /// for any time, so it counts from when it was `asked` for.
     pub(crate) fn note_heard(&mut self, peer: ServerId, asked: Instant) {
         if self.is_peer(peer) {
             self.peers[peer.slot()].heard_until = asked + REVOCATIONS_KNOWN_FOR;

@@ -25,7 +25,8 @@ pub fn with_kept_volume(access: &Access, folder: &Path) -> Access {
     kept.map_or_else(|| access.clone(), |kept| access.with_volume(kept))
 }
 
-/// Removes the copy of the volume file from a data folder, whose store is to run among other servers than before.
+/// Removes the copy of the volume file from a data folder, whose store is to run among other servers than
+/// before.
 pub fn forget_kept_volume(folder: &Path) -> io::Result<()> {
     match fs::remove_file(folder.join(KEPT_VOLUME)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),

@@ -1,4 +1,5 @@
-//! The commands that a command suggests. Each finds the volume as this one did, so it can be pasted as it stands.
+//! The commands that a command suggests. Each finds the volume as this one did, so it can be pasted as it
+//! stands.
 
 use std::ffi::OsStr;
 use std::path::Path;

@@ -1,7 +1,8 @@
 //! `sixfold backup`: reading copies of the servers' data folders, while the volume that they came from runs.
 //!
-//! The copies become a cluster on loopback, laid out as `sixfold dev` does it. It has the volume's id, which the stores
-//! demand, but an authority of its own. So no node of it can complete a handshake with a node of the live volume.
+//! The copies become a cluster on loopback, laid out as `sixfold dev` does it. It has the volume's id, which
+//! the stores demand, but an authority of its own. So no node of it can complete a handshake with a node of
+//! the live volume.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -153,7 +154,8 @@ fn open(opening: &Opening) -> Result<()> {
     Ok(())
 }
 
-/// Deletes only what `open` makes, and follows no link. Somebody may have copied files out into the same folder.
+/// Deletes only what `open` makes, and follows no link. Somebody may have copied files out into the same
+/// folder.
 fn close(cluster: &Cluster) -> Result<()> {
     let mark = cluster.dir().join(MARK);
     ensure!(mark.exists(), "no backup is open in {}", cluster.dir().display());

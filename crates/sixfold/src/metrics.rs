@@ -1,7 +1,7 @@
 //! Metrics for Prometheus. `docs/MONITORING.md` lists them.
 //!
-//! Every count in the `Stats` of the client, the server and the store is published under its own name, with its
-//! comment as its help. So a new one needs nothing here.
+//! Every count in the `Stats` of the client, the server and the store is published under its own name, with
+//! its comment as its help. So a new one needs nothing here.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;

@@ -1,9 +1,10 @@
 //! Proof that a peer which lacks a version never had it.
 //!
-//! A faulty writer can tell one server of a commit that never was. But that server's disk looks just the same after a true
-//! commit that its peers have lost unnoticed, and then its copy must be kept. A true commit is synced on five servers before
-//! any hears of it. So a peer has an **alibi** if it was not behind this store at some pass, and has since either kept running,
-//! or restarted with all that it had synced when it answered a greeting which was sent after the commit arrived here.
+//! A faulty writer can tell one server of a commit that never was. But that server's disk looks just the same
+//! after a true commit that its peers have lost unnoticed, and then its copy must be kept. A true commit is
+//! synced on five servers before any hears of it. So a peer has an **alibi** if it was not behind this store
+//! at some pass, and has since either kept running, or restarted with all that it had synced when it answered
+//! a greeting which was sent after the commit arrived here.
 
 use sixfold_protocol::generation::{Greeting, Synced};
 use sixfold_protocol::unless_planted;
@@ -24,8 +25,8 @@ impl Peering {
         self.peers.each_ref().map(|peer| Some(peer.greeting.as_ref()?.boot))
     }
 
-    /// Notes that a pass has found this store nowhere ahead of most of its `witnesses`, which were in these `runs` when it began.
-    /// A server that has just started hears of them only during its first pass.
+    /// Notes that a pass has found this store nowhere ahead of most of its `witnesses`, which were in these
+    /// `runs` when it began. A server that has just started hears of them only during its first pass.
     pub(crate) fn note_matched(&mut self, witnesses: &[ServerId], runs: [Option<BootId>; SET_SIZE]) {
         let is_witness = |slot: usize| witnesses.iter().any(|witness| witness.slot() == slot);
         let run = |slot: usize| runs[slot].or(self.peers[slot].first_boot);
@@ -41,7 +42,8 @@ impl Peering {
         }
     }
 
-    /// Whether a peer, in the run `boot`, cannot have lost the version that was this store's `commit` by count.
+    /// Whether a peer, in the run `boot`, cannot have lost the version that was this store's `commit` by
+    /// count.
     pub(crate) fn has_alibi(&self, peer: ServerId, boot: BootId, commit: u64) -> bool {
         let (matched, peer) = (self.superblock.matched_runs[peer.slot()], &self.peers[peer.slot()]);
         let has_kept_all = |(Sighting { synced, commits }, present): (Sighting, &Greeting)| {

@@ -1,16 +1,18 @@
 //! An accuser must show that the store which it calls old once had what it remembers.
 //!
-//! One server's memory has to be enough to stop five old stores. So that a thief with one server's credential cannot do
-//! the same, each store signs the history in its greetings, and its peers remember that history with its signature.
-//! A signature is checked only when the memory would condemn a store, so a sound set checks next to none.
+//! One server's memory has to be enough to stop five old stores. So that a thief with one server's credential
+//! cannot do the same, each store signs the history in its greetings, and its peers remember that history
+//! with its signature. A signature is checked only when the memory would condemn a store, so a sound set
+//! checks next to none.
 //!
-//! A false chronicle would make mounts refuse the set, so each server also signs its own stints, for others to pass on.
+//! A false chronicle would make mounts refuse the set, so each server also signs its own stints, for others
+//! to pass on.
 
 use std::sync::Arc;
 
 use sixfold_protocol::generation::{Greeting, History, Superblock};
 use sixfold_protocol::relay::Signer;
-use sixfold_protocol::{SET_SIZE, ServerId};
+use sixfold_protocol::{SET_SIZE, ServerId, is_planted};
 use sixfold_store::Store;
 
 use super::Peering;
@@ -38,7 +40,8 @@ impl Peering {
         }
     }
 
-    /// A peer's greeting, without the accusations that it cannot prove. Also forgets the unproven ones against that peer.
+    /// A peer's greeting, without the accusations that it cannot prove. Also forgets the unproven ones
+    /// against that peer.
     pub(crate) fn without_slander(
         &mut self,
         peer: ServerId,
@@ -66,12 +69,15 @@ impl Peering {
                 forget_unless_proven(memory, peer, takes_word, signer);
             }
         }
-        // A thief may have left this one. Its store would never believe it, and so would never rebuild itself past it.
+        // A thief may have left this one. Its store would never believe it, and so would never rebuild itself
+        // past it.
         let own = &mut self.superblock.peers[peer.slot()];
         if !greeting.superblock.history.is_current(own) {
             forget_unless_proven(own, peer, true, signer);
         }
-        self.drop_unsigned_stints(peer, &mut greeting.superblock, signer);
+        if !is_planted!("believe-unsigned-stints") {
+            self.drop_unsigned_stints(peer, &mut greeting.superblock, signer);
+        }
         greeting
     }
 
@@ -89,16 +95,17 @@ impl Peering {
         }
     }
 
-    /// Whether a memory without a signature counts, as all are that a store of format 9 or older has kept. It does until
-    /// the accuser has voted here with a signed history, by when it has said all that it had from then. It also does on a
-    /// store that has lost data, which has to catch up anyway, and must end up ahead of every memory.
+    /// Whether a memory without a signature counts, as all are that a store of format 9 or older has kept. It
+    /// does until the accuser has voted here with a signed history, by when it has said all that it had from
+    /// then. It also does on a store that has lost data, which has to catch up anyway, and must end up ahead
+    /// of every memory.
     fn takes_word_of(&self, accuser: usize) -> bool {
         self.superblock.peers[accuser].signature.is_none() || self.loss().is_some()
     }
 }
 
-/// Whether a memory shows a greeting's store to have lost data. A later generation of the same run only shows that the
-/// greeting is no longer its server's newest.
+/// Whether a memory shows a greeting's store to have lost data. A later generation of the same run only shows
+/// that the greeting is no longer its server's newest.
 pub(super) fn condemns(memory: &History, Greeting { boot, superblock, .. }: &Greeting) -> bool {
     memory.latest().is_some_and(|latest| !superblock.history.includes(latest) && latest.boot != *boot)
 }
@@ -106,7 +113,7 @@ pub(super) fn condemns(memory: &History, Greeting { boot, superblock, .. }: &Gre
 fn forget_unless_proven(memory: &mut History, accused: ServerId, takes_word: bool, signer: &dyn Signer) {
     let is_proven =
         if memory.signature.is_some() { memory.is_signed_by(accused, signer) } else { takes_word };
-    if !is_proven {
+    if !is_proven && !is_planted!("believe-an-unproven-accusation") {
         tracing::warn!(%accused, "ignoring a history that its store never signed; a server's credential may be stolen");
         // The signature stays, or this server would take that store's word from now on.
         *memory = History { signature: memory.signature.take(), ..History::default() };

@@ -148,7 +148,8 @@ impl Cluster {
         started.map(|()| clients.iter().map(|client| client.subject().into()).collect())
     }
 
-    /// Starts only these servers, whose folders must hold stores, and one read-only mount. Returns its mount point.
+    /// Starts only these servers, whose folders must hold stores, and one read-only mount. Returns its mount
+    /// point.
     pub(crate) fn up_to_read(&self, servers: &[ServerId], flag: Option<&'static str>) -> Result<PathBuf> {
         self.start_on(servers, |_| flag)?;
         Survey::start(&Access::load(&self.volume_file(), Role::Admin)?)?.health_within(START_PATIENCE);
@@ -190,7 +191,8 @@ impl Cluster {
         self.stop(|_| true)
     }
 
-    /// Deletes what [`up_to_read`](Self::up_to_read) needs and makes, once the cluster is down. Links are not followed.
+    /// Deletes what [`up_to_read`](Self::up_to_read) needs and makes, once the cluster is down. Links are not
+    /// followed.
     pub(crate) fn delete(&self) -> Result<()> {
         let folders = ["server", "client", "credentials", "mnt"].map(|name| self.dir.join(name));
         for path in

@@ -193,7 +193,8 @@ impl AdminDir {
         self.synchronize()
     }
 
-    /// Those servers take no description that lacks their revocations. Only the operator can tell whether they are thieves.
+    /// Those servers take no description that lacks their revocations. Only the operator can tell whether
+    /// they are thieves.
     fn warn_of_unsigned_revocations(&self, held: &Held) {
         let has_more = |server: &ServerId| {
             held[usize::from(server.0)].as_ref().is_ok_and(|theirs| !self.volume.keeps_revocations_of(theirs))
@@ -219,8 +220,8 @@ impl AdminDir {
     }
 
     /// Succeeds once four servers of each of `sets` have the description on disk. Every quorum then includes one of those
-    /// servers, which refuses a revoked client and tells any other client of the change. Returns the rest of `sets`' servers,
-    /// as far as they do not go by it yet.
+    /// servers, which refuses a revoked client and tells any other client of the change. Returns the rest of
+    /// `sets`' servers, as far as they do not go by it yet.
     pub(crate) fn publish(&mut self, sets: &[SetId]) -> Result<Vec<ServerId>> {
         let (held, version) = (self.synchronize()?, self.volume.version());
         let is_informed = |server: &ServerId| held[usize::from(server.0)].as_ref() == Ok(&self.volume);

@@ -108,7 +108,8 @@ fn revoke(admin_dir: &mut AdminDir, name: &str, consent: Consent) -> Result<()> 
     Ok(())
 }
 
-/// Waits until the servers that a published revocation has not reached have either heard of it, or stopped serving.
+/// Waits until the servers that a published revocation has not reached have either heard of it, or stopped
+/// serving.
 pub(super) fn outwait(unheard: impl IntoIterator<Item = ServerId>) {
     let unheard = Vec::from_iter(unheard);
     if !unheard.is_empty() {

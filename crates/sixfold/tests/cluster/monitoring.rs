@@ -175,7 +175,8 @@ fn idle_and_slow_sockets_do_not_silence_the_metrics() {
 #[test]
 fn the_critical_alert_fires_whenever_a_set_has_fewer_than_five_servers_and_only_then() {
     let (place, job) = (Cluster::planned(), r#"job="sixfold-server""#);
-    // Each server is up, or goes down after a minute, or has never been seen, or has a disk that hangs after a minute.
+    // Each server is up, or goes down after a minute, or has never been seen, or has a disk that hangs after
+    // a minute.
     let cases = [
         ("uuuuuu duuuuu", None),
         ("uuuuuu dduuuu", Some("Set 1 has 4")),

@@ -7,9 +7,11 @@ use std::process::Command;
 use rustix::process::Signal;
 use sixfold_cluster::{Access, Authority, Connection, Credential, Options, Volume};
 use sixfold_protocol::access::Role;
+use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::query::{Answer, Query};
-use sixfold_protocol::{InodeId, Instant, SET_SIZE, ServerId, VolumeId};
+use sixfold_protocol::salvage::Plan;
+use sixfold_protocol::{BootId, ClientId, InodeId, Instant, SET_SIZE, ServerId, VolumeId};
 use sixfold_transport::{ServerIo, listen};
 
 use crate::support::{Cluster, Node, Ran, eventually, sixfold};
@@ -35,7 +37,8 @@ fn is_refused_by_all(access: &Access, servers: impl IntoIterator<Item = u16>) ->
 
 /// As in docs/DEPLOYMENT.md, a server has the volume file that it was installed with, and its newer one is on its disk.
 /// The thief is sure to reach the new disk's server first, because its peers are paused.
-/// Once they run again, `signed` is given the description that they had, and returns the one that all must come to.
+/// Once they run again, `signed` is given the description that they had, and returns the one that all must
+/// come to.
 fn replace_a_disk_after_a_revocation(
     cluster: &Cluster,
     installed: Vec<u8>,
@@ -248,6 +251,28 @@ fn a_description_that_the_disk_refused_is_saved_later() {
     eventually("it fails", || cluster.log(Node::Server(0)).contains("cannot use the volume file"));
     fs::remove_dir(obstacle).unwrap();
     eventually("it is saved", || kept(&cluster, 0).is_some_and(|kept| kept.version() == 2));
+}
+
+#[test]
+fn a_servers_credential_can_neither_evict_nor_salvage() {
+    let cluster = Cluster::up("--sets 1 --mounts 0");
+    let greetings = [(); SET_SIZE].map(|()| Greeting {
+        boot: BootId(1),
+        votes: true,
+        batches: 0,
+        standing: Default::default(),
+        superblock: Default::default(),
+    });
+    for query in
+        [Query::Evict(ClientId(1)), Query::Salvage(Plan::for_right_folders(&greetings))]
+    {
+        let thief =
+            Connection::start(&cluster.access(Role::Server(ServerId(1))), Options::default()).unwrap();
+        let client = thief.client().clone();
+        let refusal = thief.block_on(async move { client.ask(ServerId(0), query).await }).unwrap_err();
+        assert!(refusal.to_string().contains("neither salvage nor evict"), "{refusal}");
+        thief.close();
+    }
 }
 
 /// Server 5 is paused while the command runs, and its peers are gone when it wakes.

@@ -193,8 +193,8 @@ fn refused_tickets_raise_no_storm_at_slow_servers() {
     assert!((1..=3 * 10 * 50).contains(&refused) && slowest < SECOND);
 }
 
-/// A thief with server 0's credential tells its `lies` and goes. Server 0 is down meanwhile, and so are the others in
-/// `returning`, which start again afterwards.
+/// A thief with server 0's credential tells its `lies` and goes. Server 0 is down meanwhile, and so are the
+/// others in `returning`, which start again afterwards.
 fn outlast_thief(returning: &[usize], lies: impl Fn(&mut Superblock)) -> Farm {
     let mut farm = Farm::new(0);
     let (file, writer) = (farm.make_file(), farm.mount());

@@ -194,8 +194,8 @@ fn an_old_disk_catches_up_although_it_disputes_a_ruined_inode() {
     );
 }
 
-/// In the first case server 5 disputes the inode, because three peers have restarted with it and may have lost its commit. In the
-/// second it cannot copy it.
+/// In the first case server 5 disputes the inode, because three peers have restarted with it and may have
+/// lost its commit. In the second it cannot copy it.
 #[test]
 fn a_salvage_mends_or_removes_an_inode_whose_commit_too_few_servers_have() {
     for is_replaced in [false, true] {

@@ -149,7 +149,8 @@ fn a_true_commit_is_kept_by_the_one_server_that_has_not_lost_it() {
     );
 }
 
-/// Server 4 keeps running, and greets its peers until they go back, at any moment around the greetings that follow the commit.
+/// Server 4 keeps running, and greets its peers until they go back, at any moment around the greetings that
+/// follow the commit.
 #[test]
 fn peers_that_have_lost_a_true_commit_have_no_alibi() {
     on_cases(40, |case| {

@@ -24,7 +24,7 @@ after the commit arrived. A true commit is synced on five servers before any hea
 A greeting now carries its server's count of synced batches. The store counts its commits, and each inode in memory has the count at its last one. An inode that has left memory gets the
 highest count of any that has left, which can only lose a proof. That is one comparison for each change of an inode, and nothing on disk.
 
-`peers_that_have_lost_a_true_commit_have_no_alibi` rolls four peers back at 40 moments after a true commit, and the fifth keeps its copy each time.
+`peers_that_have_lost_a_true_commit_have_no_alibi` rolls four peers back at 40 moments after a true commit, and the fifth keeps its copy each time. Without the comparison of batches, 3 of the 40 lose it.
 
 ## What is left
 

@@ -263,9 +263,7 @@ fn a_servers_credential_can_neither_evict_nor_salvage() {
         standing: Default::default(),
         superblock: Default::default(),
     });
-    for query in
-        [Query::Evict(ClientId(1)), Query::Salvage(Plan::for_right_folders(&greetings))]
-    {
+    for query in [Query::Evict(ClientId(1)), Query::Salvage(Plan::for_right_folders(&greetings))] {
         let thief =
             Connection::start(&cluster.access(Role::Server(ServerId(1))), Options::default()).unwrap();
         let client = thief.client().clone();

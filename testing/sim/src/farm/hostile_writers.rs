@@ -193,17 +193,8 @@ fn refused_tickets_raise_no_storm_at_slow_servers() {
     assert!((1..=3 * 10 * 50).contains(&refused) && slowest < SECOND);
 }
 
-/// A thief with server 0's credential tells its `lies` and goes. Server 0 is down meanwhile, and so are the
-/// others in `returning`, which start again afterwards.
-fn outlast_thief(returning: &[usize], lies: impl Fn(&mut Superblock)) -> Farm {
-    let mut farm = Farm::new(0);
-    let (file, writer) = (farm.make_file(), farm.mount());
-    if !returning.is_empty() {
-        farm.call(writer, async move |client| client.append(file, LINE).await);
-    }
-    (0..SET_SIZE)
-        .filter(|it| *it == 0 || returning.contains(it))
-        .for_each(|it| farm.world.stop(it, Stop::Crash));
+/// A thief with server 0's credential tells its `lies` to every server, and goes.
+fn let_thief_speak(farm: &mut Farm, lies: impl Fn(&mut Superblock)) {
     let mut superblock = Superblock::default();
     lies(&mut superblock);
     farm.world.attack_with(Role::Server(SetId(0).server(0)), |attacker, _| {
@@ -211,11 +202,14 @@ fn outlast_thief(returning: &[usize], lies: impl Fn(&mut Superblock)) -> Farm {
     });
     farm.pass(SECOND);
     farm.world.end_attack();
-    if !returning.is_empty() {
-        let read = farm.attempt(writer, async move |client| client.read(file, 0, LINE.len()).await);
-        assert!(read.is_ok(), "one server's word has made a mount refuse its set: {read:?}");
-    }
-    returning.iter().for_each(|&server| farm.world.start(server));
+}
+
+/// Server 0 is down, and the other five must go on.
+fn outlast_thief(lies: impl Fn(&mut Superblock)) -> Farm {
+    let mut farm = Farm::new(0);
+    let (file, writer) = (farm.make_file(), farm.mount());
+    farm.world.stop(0, Stop::Crash);
+    let_thief_speak(&mut farm, lies);
     farm.pass(60 * SECOND);
     let appended = farm.attempt(writer, async move |client| client.append(file, LINE).await);
     assert!(appended.is_ok(), "one server's word has stopped its set: {appended:?}");
@@ -224,12 +218,12 @@ fn outlast_thief(returning: &[usize], lies: impl Fn(&mut Superblock)) -> Farm {
 
 #[test]
 fn a_set_goes_on_once_a_server_that_has_called_all_stores_old_is_gone() {
-    outlast_thief(&[], |lies| lies.peers.iter_mut().for_each(|history| history.advance(BootId(1), 1)));
+    outlast_thief(|lies| lies.peers.iter_mut().for_each(|history| history.advance(BootId(1), 1)));
 }
 
 #[test]
 fn a_thiefs_own_signature_proves_nothing_of_other_stores() {
-    outlast_thief(&[], |lies| {
+    outlast_thief(|lies| {
         for (accused, history) in SetId(0).servers().zip(&mut lies.peers) {
             history.advance(BootId(1), 1);
             *history = history.signed(accused, &SimulatedSigner(SetId(0).server(0)));
@@ -240,22 +234,31 @@ fn a_thiefs_own_signature_proves_nothing_of_other_stores() {
 #[test]
 fn a_server_whose_history_a_thief_has_made_up_comes_back() {
     for (rebuilds, is_signed) in [(1, false), (1, true), (u64::MAX, true)] {
-        let mut farm = outlast_thief(&[0], |lies| {
+        let mut farm = outlast_thief(|lies| {
             lies.history.advance(BootId(1), rebuilds);
             if is_signed {
                 lies.history = lies.history.signed(SetId(0).server(0), &SimulatedSigner(SetId(0).server(0)));
             }
         });
+        farm.world.start(0);
         farm.await_health().unwrap();
     }
 }
 
 #[test]
 fn a_thief_cannot_make_up_the_restarts_of_a_server_that_is_down() {
-    outlast_thief(&[0, 1], |lies| {
+    let mut farm = Farm::new(0);
+    let (file, writer) = (farm.make_file(), farm.mount());
+    farm.call(writer, async move |client| client.append(file, LINE).await);
+    farm.pass(SECOND);
+    (0..2).for_each(|server| farm.world.stop(server, Stop::Crash));
+    farm.pass(10 * SECOND);
+    let_thief_speak(&mut farm, |lies| {
         let (boot, loss) = (BootId(1), None);
         let stint =
             Stint { number: 100, boot, resumed_at: 0, started_at: 0, loss, has_voted: true, caught_up: None };
         lies.chronicle = Chronicle { stints: std::array::from_fn(|_| vec![stint]) }.into();
     });
+    let read = farm.attempt(writer, async move |client| client.read(file, 0, LINE.len()).await);
+    assert!(read.is_ok(), "one server's word has made a mount refuse its set: {read:?}");
 }

@@ -31,7 +31,7 @@ use crate::file_locks::FileLocks;
 use crate::identity::Identity;
 use crate::listings::Listings;
 use crate::numbers::InodeNumbers;
-use crate::ops::{Op, Operation, Output, Request, Stat};
+use crate::ops::{ContestPageLease, Op, Operation, Output, Request, Stat};
 use crate::retries::Retries;
 use crate::transaction::{self, Coordinator};
 use crate::{Conflict, Error, InodeState, Result, Stats};
@@ -162,6 +162,13 @@ impl Client {
                         Box::pin(transaction::get_past(self, inode, *intent, &request)).await?
                     {
                         return Ok(output);
+                    }
+                    retries.next(self, inode).await?;
+                }
+                Err(Error::Conflict(Conflict::PageLease)) => {
+                    if !self.is_read_only() {
+                        // The next try finds out what has come of this.
+                        _ = Box::pin(self.apply_once(inode, ContestPageLease)).await;
                     }
                     retries.next(self, inode).await?;
                 }

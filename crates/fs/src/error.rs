@@ -83,6 +83,8 @@ pub enum Conflict {
     Blocked(Box<Intent>),
     /// This file lock is in the way.
     FileLock(Box<FileLock>),
+    /// Another client's page lease has lapsed, or is slow to come back.
+    PageLease,
 }
 
 impl From<LogError> for Error {

@@ -12,7 +12,7 @@ use sixfold_protocol::wire::{self, Malformed};
 use sixfold_protocol::{ClientId, InodeId, Instant, OpId, STRIPE, WallTime};
 
 pub use crate::numbers::{Count, Numbering};
-use crate::ops::{DecodedLocks, Edit, Queued};
+use crate::ops::{DecodedLocks, Edit, Lull, PageHolder, Queued};
 use crate::pointer::PackedSum;
 
 /// The most ranges that may be locked or waited for on one file. Each lock and unlock looks at them all.
@@ -33,6 +33,8 @@ pub struct InodeState {
     pub file_locks: u32,
     /// How many of those have [lapsed](LockRecord::lapsed_at), if any have.
     pub lapsed_locks: Option<u32>,
+    /// Who has the exclusive page lease, which is among those records.
+    pub page_holder: Option<PageHolder>,
     /// Only a set's counter of inode numbers has this.
     pub numbering: Option<Box<Numbering>>,
     /// Sums up the items that list the inode's names.
@@ -40,6 +42,9 @@ pub struct InodeState {
     /// The `seq` after which this leader last changed the mode, owner or group. It is not stored.
     #[serde(skip)]
     pub permissions_changed_after: Option<u64>,
+    /// The last lull that this leader has granted. It is not stored.
+    #[serde(skip)]
+    pub lull: Option<Lull>,
     /// The [`LockRecord`]s, if this leader has decoded them. It is not stored.
     #[serde(skip)]
     pub decoded_locks: DecodedLocks,

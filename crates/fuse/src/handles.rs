@@ -31,36 +31,11 @@ pub(crate) struct Handle {
     inode: InodeId,
     path: Arc<str>,
     opening: Opening,
-    write_back: WriteBack,
     /// When the kernel was last given the size on this handle's behalf: as it was opened, or as it took a file lock.
     caught_up_at: Instant,
-    /// Whether `sendfile` or `splice` has read through this handle, once it has had a read for the page cache.
-    splices: Option<bool>,
     short_reads: Arc<ShortReads>,
     _open: Open,
     following: Following,
-}
-
-/// Whether the pages that are mapped through a handle may be committed.
-#[derive(Clone, Copy, PartialEq)]
-enum WriteBack {
-    Allowed,
-    /// A lost file lock on the inode was let go at that time, and the pages may have stores that were made under it.
-    RefusedSince(Instant),
-    /// By that time the kernel had dropped all such pages.
-    AllowedFrom(Instant),
-    /// The mount has lost its claim on shared memory. A program that goes on using that memory knows nothing of the loss.
-    RefusedForGood,
-}
-
-impl WriteBack {
-    fn allows(self, began: Instant) -> bool {
-        match self {
-            Self::Allowed => true,
-            Self::AllowedFrom(from) => began > from,
-            Self::RefusedSince(_) | Self::RefusedForGood => false,
-        }
-    }
 }
 
 /// Which thread opened a file, and how many nanoseconds after the machine's start.
@@ -82,9 +57,7 @@ impl Handles {
             inode,
             path: table.paths.of(inode),
             opening: Opening { thread, at: SystemClock.now().0 },
-            write_back: WriteBack::Allowed,
             caught_up_at: Instant::now(),
-            splices: None,
             short_reads: Arc::default(),
             _open,
             following,
@@ -109,36 +82,6 @@ impl Handles {
         self.table.lock().open.remove(&id)
     }
 
-    /// Makes the write-back of mapped pages fail for every handle that `inode` has now.
-    pub(crate) fn refuse_write_back(&self, inode: InodeId, is_for_good: bool) {
-        for handle in self.table.lock().open.values_mut().filter(|handle| handle.inode == inode) {
-            let is_for_good = is_for_good || handle.write_back == WriteBack::RefusedForGood;
-            handle.write_back =
-                if is_for_good { WriteBack::RefusedForGood } else { WriteBack::RefusedSince(Instant::now()) };
-        }
-    }
-
-    /// Ends that, once the kernel has dropped every page that `node` had at the time `dropped_from`.
-    pub(crate) fn allow_write_back(&self, node: INodeNo, dropped_from: Instant) {
-        for handle in self.table.lock().open.values_mut() {
-            if matches!(handle.write_back, WriteBack::RefusedSince(since) if since < dropped_from)
-                && handle.following.node == node
-            {
-                handle.write_back = WriteBack::AllowedFrom(Instant::now());
-            }
-        }
-    }
-
-    /// Whether a write-back that `began` at that time may be committed.
-    pub(crate) fn may_write_back(&self, id: FileHandle, began: Instant) -> bool {
-        self.table.lock().open.get(&id).is_none_or(|handle| handle.write_back.allows(began))
-    }
-
-    /// The same, for pages that may have been mapped through any handle of `inode`.
-    pub(crate) fn may_all_write_back(&self, inode: InodeId, began: Instant) -> bool {
-        self.table.lock().open.values().all(|handle| handle.inode != inode || handle.write_back.allows(began))
-    }
-
     pub(crate) fn note_caught_up(&self, id: FileHandle) {
         self.table
             .lock()
@@ -150,16 +93,6 @@ impl Handles {
 
     pub(crate) fn caught_up_at(&self, id: FileHandle) -> Option<Instant> {
         self.table.lock().open.get(&id).map(|handle| handle.caught_up_at)
-    }
-
-    pub(crate) fn splices(&self, id: FileHandle) -> Option<bool> {
-        self.table.lock().open.get(&id)?.splices
-    }
-
-    pub(crate) fn note_page_read(&self, id: FileHandle, is_splice: bool) {
-        if let Some(handle) = self.table.lock().open.get_mut(&id) {
-            *handle.splices.get_or_insert_default() |= is_splice;
-        }
     }
 
     pub(crate) fn short_reads(&self, id: FileHandle) -> Arc<ShortReads> {

@@ -11,8 +11,9 @@ use crate::handles::Handles;
 use crate::kernel::Kernel;
 use crate::meter::Meter;
 use crate::nodes::Nodes;
-use crate::ops::{LongWrites, WriteBacks};
-use crate::quirks::{KernelTree, Pages, ProcReaders, Rings};
+use crate::ops::LongWrites;
+use crate::pages::PageCache;
+use crate::quirks::{KernelTree, ProcReaders, Rings};
 
 /// It reaches the world only through its `client` and its `kernel`.
 pub(crate) struct Mount {
@@ -32,8 +33,7 @@ pub(crate) struct Mount {
     pub(crate) rings: Rings,
 
     // The page cache.
-    pub(crate) pages: Arc<Pages>,
-    pub(crate) write_backs: WriteBacks,
+    pub(crate) page_cache: PageCache,
 
     // The kernel's copy of attributes.
     /// A file system that is stacked on the mount can ask for a directory's attributes within any call.
@@ -48,13 +48,10 @@ impl Mount {
         let handles = Arc::new(Handles::new(client.clone()));
         let tree = Arc::new(KernelTree::new(client.clone(), nodes.clone(), proc.clone(), kernel.clone()));
 
-        let pages = Arc::new(Pages::new(client.clone(), kernel.clone(), proc.clone()));
-
         Arc::new(Self {
             may_be_a_layer: AtomicBool::new(false),
 
-            write_backs: WriteBacks::new(client.clone(), pages.clone(), handles.clone(), meter.clone()),
-            pages,
+            page_cache: PageCache::default(),
 
             tree,
             moves_being_announced: AtomicUsize::new(0),
@@ -82,7 +79,6 @@ impl Mount {
         let mut table = self.nodes.lock();
         let Some(record) = table.forget(node, lookups) else { return };
         self.tree.forget(node);
-        self.pages.forget(node);
         // A part of the record may call on the client as it is dropped.
         drop((table, record));
     }

@@ -4,6 +4,7 @@
 
 mod naming;
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use fuser::INodeNo;
@@ -14,6 +15,7 @@ use sixfold_protocol::{InodeId, WallTime};
 pub(crate) use self::naming::Found;
 use self::naming::Naming;
 use crate::notices::NodeCopy;
+use crate::pages::Pages;
 
 /// Far above any inode's id.
 const ALIAS_MIN: u64 = InodeId::END.0;
@@ -42,13 +44,15 @@ pub(crate) struct NodeRecord {
     /// The ctime that lookups have found, and since when. A move changes it.
     ctime: Option<(WallTime, Instant)>,
 
+    /// Absent while the node is idle.
+    pub(crate) pages: Option<Arc<Pages>>,
     /// Absent until the first reply with attributes.
     pub(crate) copy: Option<Box<NodeCopy>>,
 }
 
 impl NodeRecord {
     fn new(inode: InodeId, number: INodeNo, naming: Naming) -> Self {
-        Self { inode, number, lookups: 0, is_retired: false, naming, ctime: None, copy: None }
+        Self { inode, number, lookups: 0, is_retired: false, naming, ctime: None, pages: None, copy: None }
     }
 }
 

@@ -80,6 +80,8 @@ impl Mount {
     async fn heed_change(self: &Arc<Self>, inode: InodeId, node: INodeNo, concerns: Flags, is_race: bool) {
         // The last page is filled up with zeroes, which a larger size would show.
         if concerns.contains(Flags::PAGES) {
+            // Once a page is dropped, its next page-in would hold up a cut that has yet to reach it.
+            self.await_copy(node, CUT_WAIT_MAX, |it| it.size.cuts == 0 || !it.locked_pages.is_empty()).await;
             self.recall_shared_pages(node).await;
         }
         if is_race {
@@ -90,8 +92,13 @@ impl Mount {
             let is_heeded = |copy: &NodeCopy| {
                 let (size, goal) = (&copy.size, copy.goal());
                 // A size that is too large only makes the kernel ask, and a change here will soon replace it.
-                let is_put_off = size.least >= goal && (size.is_being_set || size.failures > 0);
-                copy.opens.all == 0 || is_put_off || size.is(goal) && !copy.has_old_ends()
+                // A cut or a caller may be waiting for a locked page, and that for this notice.
+                let awaits_page =
+                    copy.would_cut_locked_page() || copy.has_barrier && !copy.locked_pages.is_empty();
+                let is_put_off = size.is_being_set || size.failures > 0 || awaits_page;
+                copy.opens.all == 0
+                    || size.least >= goal && is_put_off
+                    || size.is(goal) && !copy.has_old_ends()
             };
             self.await_copy(node, CUT_WAIT_MAX, is_heeded).await
                 || self

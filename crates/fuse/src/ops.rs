@@ -5,13 +5,11 @@ mod file_locks;
 mod lock_shares;
 mod names;
 mod open;
-mod page_io;
 mod pieces;
 mod read;
 mod set_attrs;
 mod shared_memory;
 mod write;
-mod write_back;
 mod xattrs;
 
 use fuser::INodeNo;
@@ -21,7 +19,6 @@ pub(crate) use file_locks::{FileLocks, SetLock, WHOLE_FILE};
 pub(crate) use names::{Place, new_inode};
 pub(crate) use open::OPEN_TO_RUN;
 pub(crate) use pieces::{LongWrites, Piece};
-pub(crate) use write_back::WriteBacks;
 pub(crate) use xattrs::XattrReply;
 
 /// A byte of a file.

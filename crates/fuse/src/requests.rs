@@ -19,7 +19,7 @@ use crate::dispatch::{Dispatcher, bytes};
 use crate::lost_locks::HAS_LOST_LOCK;
 use crate::ops::{Piece, Position, SetLock, WHOLE_FILE, new_inode};
 use crate::quirks::BY_NUMBER;
-use crate::reply::{DirectRead, LastingEntry};
+use crate::reply::{DirectRead, LastingEntry, PageIn};
 use crate::{attrs, kernel};
 
 /// Takes the requests that the session reads.
@@ -205,8 +205,8 @@ impl Filesystem for Requests {
             Some(_) => self.on_inode("read", request, ino, DirectRead(reply), |inode| {
                 mount.read(from(inode), length, (handle, request.pid()))
             }),
-            None => self.on_inode("read", request, ino, reply, |inode| {
-                mount.page_in(from(inode), length, (handle, request.pid()))
+            None => self.on_inode("read", request, ino, PageIn(reply), |inode| {
+                mount.page_in(from(inode), length)
             }),
         }
     }
@@ -218,7 +218,7 @@ impl Filesystem for Requests {
         let drop_set_id = how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         let (data, to) = (Bytes::copy_from_slice(data), |inode| Position { inode, node: ino, offset });
         if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            return self.on_inode("write-back", request, ino, reply, |inode| self.mount.clone().write_back(to(inode), handle, data));
+            return self.on_inode("write-back", request, ino, reply, |inode| self.mount.clone().write_back(to(inode), data));
         }
         let (thread, has_o_append) = (request.pid(), flags.0 & libc::O_APPEND != 0);
         self.mount.note_lock_holder(ino);
@@ -254,7 +254,12 @@ impl Filesystem for Requests {
 
     /// Every write is committed before it is answered, and the kernel has written its pages back by now.
     fn fsync(&self, request: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.on_inode("fsync", request, ino, reply, |_| async { Ok(()) });
+        let mount = self.mount.clone();
+        self.on_inode("fsync", request, ino, reply, |_| async move { mount.await_stores(ino).await });
+    }
+
+    fn syncfs(&self, request: &Request, ino: INodeNo, reply: ReplyEmpty) {
+        self.on_inode("fsync", request, ino, reply, |_| self.mount.clone().save_all_stores());
     }
 
     fn poll(
@@ -279,14 +284,13 @@ impl Filesystem for Requests {
 
     fn flush(&self, request: &Request, ino: INodeNo, _: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
         let process = self.locks.owner(owner, false);
-        self.on_inode("close", request, ino, reply, |inode| self.locks.clone().flush(inode, process));
+        self.on_inode("close", request, ino, reply, |inode| self.locks.clone().flush(inode, ino, process));
     }
 
     fn release(
-        &self, request: &Request, ino: INodeNo, handle: FileHandle, flags: OpenFlags, _: Option<LockOwner>, _: bool,
+        &self, request: &Request, ino: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
         reply: ReplyEmpty,
     ) {
-        self.mount.pages.note_release(ino, flags);
         self.mount.long_writes.forget(handle);
         self.on_inode("close", request, ino, reply, |inode| self.locks.clone().release(inode, handle));
     }
@@ -311,12 +315,12 @@ impl Filesystem for Requests {
     // File locks. The kernel's ranges include their last byte.
 
     fn getlk(
-        &self, request: &Request, ino: INodeNo, handle: FileHandle, owner: LockOwner, first: u64, last: u64,
+        &self, request: &Request, ino: INodeNo, _: FileHandle, owner: LockOwner, first: u64, last: u64,
         kind: LockType, reply: ReplyLock,
     ) {
         let (owner, bytes) = (self.locks.owner(owner, false), first..last.saturating_add(1));
         let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid: 0, serial: 0 };
-        self.on_inode("fcntl", request, ino, reply, |inode| self.locks.clone().test(inode, handle, lock));
+        self.on_inode("fcntl", request, ino, reply, |inode| self.locks.clone().test(inode, lock));
     }
 
     fn setlk(

@@ -1,7 +1,7 @@
-//! Lets a client's user pass what it has read under a lease on to a cache of its own, such as the kernel's.
+//! Lets a read lease cover a new [reference](crate::references) until the servers have that.
 //!
-//! The lease ends at its recall, as always. But the answer, for which the writer waits, is kept back until that cache has
-//! dropped its copy, or until the recall runs out at the home.
+//! The lease ends at its recall, as always. But the answer, for which the writer waits, is kept back until the
+//! reference stands, or until the recall runs out at the home.
 
 use std::collections::BTreeMap;
 

@@ -16,7 +16,8 @@ use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::stripes_of;
 use sixfold_protocol::timing::Timeout;
 use sixfold_protocol::{
-    BootId, InodeId, Instant, LogError, OpId, SET_SIZE, STRIPE, SetId, TermId, Version, WallTime, wire,
+    BootId, ClientId, InodeId, Instant, LogError, OpId, SET_SIZE, STRIPE, SetId, TermId, Version, WallTime,
+    wire,
 };
 
 use crate::cache::Cache;
@@ -43,6 +44,10 @@ pub struct Object<'a, S> {
     wants: Vec<Want>,
     /// Whether the operation that is running has time left to be parked.
     pub(crate) may_park: bool,
+    /// The client whose operation is running.
+    pub(crate) caller: ClientId,
+    /// The items whose parked reads are to run again, although they have not changed.
+    pub(crate) woken: Vec<Key>,
 }
 
 impl<'a, S: StateMachine> Object<'a, S> {
@@ -60,6 +65,8 @@ impl<'a, S: StateMachine> Object<'a, S> {
             sessions,
             term: None,
             may_park: false,
+            caller: ClientId::default(),
+            woken: Vec::new(),
             committed,
             cache,
             batch: None,
@@ -212,6 +219,16 @@ impl<'a, S: StateMachine> Object<'a, S> {
     /// After that time the read goes on. Its properties must say that it [`may_park`](crate::Properties::may_park).
     pub fn park_until_changed(&self, key: Key) -> Step<(), S> {
         if self.may_park { Err(Stop::Parked(key)) } else { Ok(()) }
+    }
+
+    /// Has the reads that are parked on an item run again, so that they see a new [note](Self::with_notes).
+    pub fn wake(&mut self, key: Key) {
+        self.woken.push(key);
+    }
+
+    /// The client whose operation is running.
+    pub fn caller(&self) -> ClientId {
+        self.caller
     }
 
     /// Sets an item, or removes it.

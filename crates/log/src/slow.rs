@@ -42,7 +42,9 @@ impl fmt::Display for Wait {
             Self::Servers(step, servers) => {
                 write!(f, "{step} servers {:?}", Vec::from_iter(servers.iter().flatten()))
             }
-            Self::Transaction(tx) => write!(f, "blocked by a transaction of client {}", tx.client),
+            Self::Transaction(tx) => {
+                write!(f, "blocked by a transaction or the pages of client {}", tx.client)
+            }
         }
     }
 }
@@ -166,7 +168,7 @@ mod tests {
         let mut trace = trace(log, [fetching_from(2), fetching_from(2), blocked, fetching_from(2)]);
         trace.sample(log, blocked, trace.recorded_to + Duration::from_secs(3));
         let expected = "0.15 s fetching from servers [2] (2 times); \
-            0.05 s blocked by a transaction of client 0000000000000007; 3.00 s this process was not running";
+            0.05 s blocked by a transaction or the pages of client 0000000000000007; 3.00 s this process was not running";
         assert_eq!(trace.to_string(), expected);
     }
 

@@ -251,6 +251,10 @@ pub const PROMISES_GRACE: Duration = millis(300);
 /// A read that is parked until an item changes is answered after this long anyway, so that a leader keeps nothing for a
 /// caller that has gone. It is also how long a request for a file lock stays behind a waiter that does not move.
 pub const PARKED_MAX: Duration = secs(2);
+/// The longest that a reader of pages keeps other clients' changes back, so that its next read is not overtaken.
+pub const LULL_MAX: Timeout = Timeout::new(30, 4);
+/// A mount begins to drop its pages this long before their exclusive lease can lapse.
+pub const PAGES_DROPPED_WITHIN: Duration = secs(2);
 /// How often busy inodes look at the time. No healthy operation waits for a tick.
 pub const LEADER_TICK: Duration = millis(50);
 /// A client that has had no call for this long keeps only a part of its cache, and a server probes its peers less often.
@@ -384,15 +388,6 @@ pub const CALLER_DELAY_MAX: Duration = secs(60);
 pub const READER_LOOK_MAX: Duration = secs(5);
 /// How often to check on a thread that is only waiting for a processor.
 pub const THREAD_POLL: Duration = millis(1);
-/// How long the kernel's size is kept from rising after its last page has been dropped. A `splice` that has that page in
-/// hand needs less than a microsecond to read the size.
-pub const SPLICE_GRACE: Duration = millis(1);
-/// How long the kernel keeps the pages that a `splice` has read under a lease, and so how long they delay a writer.
-pub const SPLICED_PAGES_KEPT_FOR: Duration = millis(20);
-/// How long stores to a mapping wait for servers that are away, before they are reported as lost.
-pub const WRITE_BACK_RETRY_FOR: Duration = secs(60);
-/// The pause between two tries to commit them.
-pub const WRITE_BACK_RETRY_AFTER: Duration = millis(200);
 /// For how long a process that had no descriptor of a locked file is taken not to have inherited one.
 pub const DESCRIPTORS_TRUSTED_FOR: Duration = secs(1);
 /// How long a database waits for another machine's claim on its shared memory to end, before it is refused.

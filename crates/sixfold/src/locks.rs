@@ -189,11 +189,12 @@ fn merge(callers: &Callers, mut claims: Vec<Claim>) -> Vec<Of<Claimed>> {
 
 fn locked(callers: &Callers, lock: &FileLock) -> Of<Locked> {
     let FileLock { owner, bytes, exclusive, pid, .. } = lock.clone();
-    Of::new(
-        callers,
-        owner.client,
-        Locked { call: if owner.flock { "flock" } else { "fcntl" }, exclusive, pid, bytes },
-    )
+    let call = match owner.flock {
+        true => "flock",
+        false if lock.is_page_lease() => "mmap",
+        false => "fcntl",
+    };
+    Of::new(callers, owner.client, Locked { call, exclusive, pid, bytes })
 }
 
 impl<T> Of<T> {

@@ -338,7 +338,6 @@ impl Pages {
         let machine = state.machines[at];
         let is_leased =
             machine.lease == Lease::Held || !self.may_store[at] || self.has(Flaw::StoreUnderSharedLease);
-        let is_hurried = machine.is_cutting && machine.notice.is_some() && !self.may_store[at];
         let mut step = |name: &str, change: &dyn Fn(&mut Machine)| {
             next.step(format_args!("{at} {name}"), |state| change(&mut state.machines[at]));
         };
@@ -352,7 +351,7 @@ impl Pages {
             Page::Asked => Self::at_leader(state, at, next, "reads", |state| {
                 state.machines[at].page = Page::Read { contents: state.file, is_overtaken: false };
             }),
-            Page::Read { .. } if !state.is_confirmed() && !is_hurried => {}
+            Page::Read { .. } if !state.is_confirmed() => {}
             Page::Read { contents: Contents { bytes, size }, is_overtaken } => {
                 let must_lower = machine.kernel_size > size && !self.has(Flaw::ServeUnderLargerSize);
                 let must_raise = machine.kernel_size < size && !self.has(Flaw::ServeUnderSmallerSize);

@@ -78,6 +78,8 @@ fn states() -> Vec<u8> {
     let alive = [File, Directory, Symlink, Fifo, Socket, CharDevice, BlockDevice]
         .map(|kind| Life::Alive(attrs(kind)));
     let state = |life| InodeState {
+        page_holder: None,
+        lull: None,
         life,
         abort_watermark: 1,
         intents: intents(),

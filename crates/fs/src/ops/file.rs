@@ -11,7 +11,7 @@ use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::reference::Flags;
 use sixfold_protocol::runs::stripes_of;
 use sixfold_protocol::timing::REFILL_WAIT_MAX;
-use sixfold_protocol::validate::{Checked, Sender, count, ensure, range};
+use sixfold_protocol::validate::{Checked, Sender, count, range};
 use sixfold_protocol::{FILE_BYTES_MAX, IO_BYTES_MAX, STRIPE, WallTime, unless_planted};
 
 use super::directory::entries_if_few;
@@ -228,61 +228,6 @@ fn is_gap(inode: &mut View, bytes: Range<u64>, size: u64) -> Step<bool> {
     Ok(first_whole < stripes_of(0..size).end
         && inode.count_allocated(whole)? == 0
         && inode.read(bytes)?.iter().all(|&byte| byte == 0))
-}
-
-/// The most bytes that a [`Patch`] spans. With its mask it is then smaller than a [`Write`] may be.
-pub const PATCH_BYTES_MAX: usize = IO_BYTES_MAX / 2;
-
-/// Overwrites some of the bytes in a range, as far as the file reaches. It leaves the other bytes and the size alone.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct Patch {
-    pub offset: u64,
-    pub data: Bytes,
-    /// One bit for each byte of `data`, lowest first, which is set if that byte is to be written.
-    pub mask: Bytes,
-}
-
-impl Patch {
-    /// The patch that writes the `chosen` bytes of `data`, if there are any.
-    pub fn new(offset: u64, data: &Bytes, chosen: &[bool]) -> Option<Self> {
-        let span = chosen.iter().position(|&it| it)?..chosen.iter().rposition(|&it| it)? + 1;
-        let pack = |bits: &[bool]| bits.iter().rfold(0, |byte, &bit| byte << 1 | u8::from(bit));
-        let mask = chosen[span.clone()].chunks(8).map(pack).collect();
-        Some(Self { offset: offset + span.start as u64, data: data.slice(span), mask })
-    }
-
-    fn bytes(&self) -> Range<u64> {
-        self.offset..self.offset.saturating_add(self.data.len() as u64)
-    }
-}
-
-impl Operation for Patch {
-    type Output = ();
-    const PROPERTIES: Properties = CHANGES_CONTENTS;
-
-    fn properties(&self) -> Properties {
-        Properties {
-            data: Data::Write(self.bytes()),
-            bytes: self.data.len() + self.mask.len(),
-            ..Self::PROPERTIES
-        }
-    }
-
-    fn validate(&self, _: Sender) -> Checked {
-        let Self { offset: _, data, mask } = self;
-        count("the length of a patch", data.len(), PATCH_BYTES_MAX)?;
-        ensure(mask.len() == data.len().div_ceil(8), "a patch's mask does not match its data")
-    }
-
-    fn apply(&self, inode: &mut View) -> Step<()> {
-        let mut bytes = Vec::from(Read(self.bytes()).apply(inode)?);
-        for (at, byte) in bytes.iter_mut().enumerate() {
-            if self.mask[at / 8] >> (at % 8) & 1 == 1 {
-                *byte = self.data[at];
-            }
-        }
-        Write { offset: Some(self.offset), data: bytes.into(), drop_set_id: false }.apply(inode).map(drop)
-    }
 }
 
 /// Changes the attributes that are given, and gives them all. With none, only the ctime moves.

@@ -14,8 +14,8 @@ use sixfold_protocol::unless_planted;
 use sixfold_protocol::validate::{Checked, Sender, count, range};
 
 pub use self::table::DecodedLocks;
-pub(super) use self::table::check_tokens;
-use self::table::{Table, record};
+use self::table::record;
+pub(super) use self::table::{Table, check_tokens};
 use super::view::refuse;
 use super::{Edit, Operation, Step, View};
 use crate::inode::{FILE_LOCKS_MAX, FileLock, InodeState, Standing};

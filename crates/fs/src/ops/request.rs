@@ -12,10 +12,11 @@ use sixfold_protocol::metadata::{AdvisoryLockId, Metadata};
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::timing::INTENT_PATIENCE;
 use sixfold_protocol::validate::{Checked, Invalid, Sender, count, ensure, sets};
-use sixfold_protocol::{InodeId, OpId, WallTime, unless_planted, wire};
+use sixfold_protocol::{InodeId, Instant, OpId, WallTime, unless_planted, wire};
 
 use super::earlier::Earlier;
 use super::file_lock::check_tokens;
+use super::pages::wait_for_pages;
 use super::{
     Edit, Op, OpForm, Operation, Output, Prune, Resolve, Stat, StatPermissions, StatToRead, Step, View,
 };
@@ -40,7 +41,8 @@ pub struct Request {
     pub lock_tokens: Vec<AdvisoryLockId>,
     /// If there are any, a read runs as if these transactions' intents had been carried out (`true`) or dropped.
     pub verdicts: Vec<(OpId, bool)>,
-    /// The client can pause a directory, and so would rather hear [`Conflict::Busy`] than have a `stat` wait again and again.
+    /// The client can write. So it can end a lapsed page lease or pause a directory, and would rather hear
+    /// [`Conflict::Busy`] than have a `stat` wait again and again.
     pub may_pause: bool,
     /// What a change rests on in other sets.
     pub dependencies: Dependencies,
@@ -53,6 +55,9 @@ pub struct Request {
     /// How often a `stat` has had to wait for later intents too.
     #[serde(skip)]
     extra_waits: u32,
+    /// When another client's page lease first held the operation up.
+    #[serde(skip)]
+    met_pages_at: Option<Instant>,
 }
 
 sixfold_format::forms! {
@@ -60,7 +65,7 @@ sixfold_format::forms! {
         0 op: OpForm, 1 identity: forms::Identity, 2 lock_tokens: Vec<wire::forms::AdvisoryLockId>,
         3 verdicts: Vec<(wire::forms::OpId, bool)>, 4 may_pause: bool,
         5 dependencies: sixfold_format::Sparse<sixfold_format::Map<wire::forms::SetId, [Option<wire::forms::Synced>; 6]>>;
-        without is_guarded, earlier, extra_waits
+        without is_guarded, earlier, extra_waits, met_pages_at
     }
 }
 sixfold_protocol::encoded!(Request => RequestForm);
@@ -79,6 +84,7 @@ impl Request {
             is_guarded: false,
             earlier: None,
             extra_waits: 0,
+            met_pages_at: None,
         }
     }
 
@@ -103,6 +109,7 @@ impl Request {
             is_guarded: _,
             earlier: _,
             extra_waits: _,
+            met_pages_at: _,
         } = self;
         if op.properties().is_write {
             sender.needs(Role::Client)?;
@@ -129,6 +136,7 @@ impl Request {
 
     fn run(&mut self, object: &mut Object<InodeState>) -> Step<Output> {
         unless_planted!(check_tokens(object, &self.lock_tokens)?, "fence-nobody");
+        wait_for_pages(object, &self.op, &mut self.met_pages_at, self.may_pause)?;
         let state = object.state();
         let must_wait_again = self.op == Op::Stat(Stat)
             && self.earlier.as_ref().is_some_and(|earlier| earlier.may_miscount(state));
@@ -207,7 +215,9 @@ impl StateMachine for InodeState {
     /// dropped by writes, which do not recall the stable part.
     fn may_lease(&self, part: &Part) -> bool {
         self.attrs().is_some_and(|attrs| match part {
-            Part::Whole => self.intents.is_empty() && self.tx_records.is_empty(),
+            Part::Whole => {
+                self.intents.is_empty() && self.tx_records.is_empty() && self.page_holder.is_none()
+            }
             Part::Stable => attrs.kind == Kind::Directory || attrs.mode & SET_ID_BITS == 0,
             Part::Item(key) => {
                 !self.edits().any(|edit| edit.name().is_some_and(|name| entry_key(name) == *key))

@@ -9,12 +9,13 @@ use sixfold_protocol::IO_BYTES_MAX;
 use super::probes::{Behaviour, behaviour};
 
 /// Reads and writes bypass the page cache, which nothing expires and which splits writes at page edges.
-/// Mapped files and `sendfile` do use it. Each open empties the page cache, and so does a reply with a new mtime.
-pub(crate) const OPEN_FLAGS: FopenFlags =
-    FopenFlags::FOPEN_DIRECT_IO.union(FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES);
+/// Mapped files and `sendfile` do use it, and only the end of a [lease](crate::pages) need empty it.
+pub(crate) const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO
+    .union(FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES)
+    .union(FopenFlags::FOPEN_KEEP_CACHE);
 
-/// Without these the promises would not hold. Linux has had them all since 4.20.
-const NEEDED: InitFlags = InitFlags::FUSE_AUTO_INVAL_DATA
+/// Without these the promises would not hold. Linux has had them all since 5.2.
+const NEEDED: InitFlags = InitFlags::FUSE_EXPLICIT_INVAL_DATA
     .union(InitFlags::FUSE_POSIX_LOCKS)
     .union(InitFlags::FUSE_FLOCK_LOCKS)
     .union(InitFlags::FUSE_MAX_PAGES);
@@ -25,6 +26,8 @@ const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2)
     // A symlink's target never changes, and its id is never used again.
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
+    // Without this, `syncfs` does not wait for stores into mappings.
+    .union(InitFlags::FUSE_HAS_SYNCFS)
     .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
 
 /// The most pages of a caller's memory that one request holds. Linux has had the setting since 6.13.

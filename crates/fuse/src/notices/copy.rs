@@ -43,6 +43,8 @@ pub(crate) struct NodeCopy {
     pub(super) has_cut_page: bool,
     /// How many page-ins are waiting for the size.
     pub(super) page_ins: u32,
+    /// Where the pages of each unanswered page-in end. They are locked, and may be waiting for a notice.
+    pub(super) locked_pages: Vec<u64>,
     pub(super) waiters: Vec<oneshot::Sender<()>>,
 
     pub(super) opens: Opens,
@@ -86,6 +88,7 @@ impl NodeCopy {
             is_locked: false,
             has_cut_page: false,
             page_ins: 0,
+            locked_pages: Vec::new(),
             waiters: Vec::new(),
             opens: Opens::default(),
             reference: None,

@@ -17,6 +17,7 @@ use super::NodeCopy;
 use crate::failure::Result;
 use crate::mount::Mount;
 use crate::ops::OPEN_TO_RUN;
+use crate::pages::PageUser;
 
 /// A race is over when the size has stayed the same for this long. That is found within twice the time.
 const QUIET_FOR: Duration = Duration::from_secs(5);
@@ -27,6 +28,7 @@ pub(crate) struct Following {
     pub(crate) node: INodeNo,
     flags: OpenFlags,
     _reference: Option<Reference>,
+    pub(crate) pages: Option<PageUser>,
 }
 
 impl Drop for Following {
@@ -70,7 +72,7 @@ impl Mount {
         wanted.set(Flags::BOUND, flags.acc_mode() == OpenAccMode::O_RDWR && flags.0 & libc::O_APPEND != 0);
         let _reference = (!inode.is_directory()).then(|| self.client.refer(inode, wanted));
         self.count_open(node, flags, 1);
-        Following { mount: self.clone(), node, flags, _reference }
+        Following { mount: self.clone(), node, flags, _reference, pages: None }
     }
 
     fn count_open(self: &Arc<Self>, node: INodeNo, flags: OpenFlags, change: i32) {

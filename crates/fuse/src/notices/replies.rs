@@ -17,9 +17,9 @@ use sixfold_fs::{Error, Found};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::reference::Flags;
 
-use super::NodeCopy;
 use super::resize::RESIZE_MAX;
 use super::size::Caller;
+use super::{CUT_WAIT_MAX, NodeCopy};
 use crate::attrs::file_attr;
 use crate::caller::Requester;
 use crate::failure::{Failure, Result};
@@ -73,10 +73,11 @@ impl Mount {
         inode: InodeId,
         attrs: Attrs,
         began: Instant,
+        thread: u32,
     ) -> FileAttr {
         self.note_lock_holder(node);
         self.enter_copy(node, &attrs, began, false);
-        FileAttr { ino: node, ..self.binding_reply(node, inode, attrs).await }
+        FileAttr { ino: node, ..self.binding_reply(node, inode, attrs, thread).await }
     }
 
     /// Notes the reply that a `CREATE` will get, which the kernel never discards either. Until the thread has woken,
@@ -191,8 +192,12 @@ impl Mount {
         let began = Instant::now();
         self.wait_for_remover(node, self.with_copy(node, |copy| copy.attrs.links).unwrap_or(0));
         let lowered = self.with_copy(node, |copy| {
-            let attrs = Attrs { size: copy.goal(), ..copy.attrs };
-            let lowers = copy.size.is_lowering() && attrs.size <= copy.size.most && !copy.size.is_being_set;
+            let lowers = copy.size.is_lowering() && !copy.size.is_being_set;
+            // If the file has grown again meanwhile, that is left to a raise.
+            let attrs = Attrs {
+                size: if lowers { copy.goal().min(copy.size.least) } else { copy.goal() },
+                ..copy.attrs
+            };
             if lowers {
                 copy.size.note_told(attrs.size);
             }
@@ -227,7 +232,7 @@ impl Mount {
         let began = Instant::now();
         // The refresher's `chown` changes nothing: it only wants a reply that the kernel cannot discard.
         let changed = match (self.kernel.is_own_thread(thread), noticed.flatten()) {
-            (true, Some(attrs)) => return Ok(self.binding_reply(node, inode, attrs).await),
+            (true, Some(attrs)) => return Ok(self.binding_reply(node, inode, attrs, thread).await),
             (true, None) => self.client.stat(inode).await.map_err(Failure::from),
             (false, _) => change.await,
         };
@@ -236,20 +241,29 @@ impl Mount {
         if self.with_copy(node, |copy| copy.learn_from_change(&attrs, began)) == Some(false) {
             self.read_again(inode, node).await;
         }
-        Ok(self.binding_reply(node, inode, attrs).await)
+        Ok(self.binding_reply(node, inode, attrs, thread).await)
     }
 
     /// A reply that the kernel cannot discard. With a larger size than its own, it would zero what the file has
     /// gained in a cached page, so the size is raised first. No raise may be left to run late, either.
-    async fn binding_reply(self: &Arc<Self>, node: INodeNo, inode: InodeId, mut attrs: Attrs) -> FileAttr {
+    async fn binding_reply(
+        self: &Arc<Self>,
+        node: INodeNo,
+        inode: InodeId,
+        mut attrs: Attrs,
+        thread: u32,
+    ) -> FileAttr {
         let is_ready = |copy: &NodeCopy| {
             !copy.size.is_moving() && (copy.size.least >= copy.goal() || copy.size.is_cutting())
         };
+        self.await_copy(node, CUT_WAIT_MAX, |copy| !copy.size.is_cutting()).await;
         self.await_copy(node, RESIZE_MAX, is_ready).await;
         self.change_copy(node, |copy| {
             let Attrs { mode, uid, gid, .. } = copy.attrs;
-            attrs = Attrs { size: copy.goal(), mode, uid, gid, ..attrs };
+            let size = if copy.size.is_cutting() { copy.goal().min(copy.size.least) } else { copy.goal() };
+            attrs = Attrs { size, mode, uid, gid, ..attrs };
             copy.size.note_setter(attrs.size);
+            copy.size.answered = Some(thread);
             (copy.size.is_being_set, copy.is_locked) = (false, false);
             copy.permissions.note_taken(Permissions::of(inode, &attrs));
         });

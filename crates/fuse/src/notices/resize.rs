@@ -16,6 +16,7 @@ use super::size::Step;
 use crate::kernel::Goal;
 use crate::mount::Mount;
 use crate::ops::Position;
+use crate::quirks::{Progress, Waking};
 
 /// A raise or a refresh that takes this long may be waiting for a page, after the kernel has taken the size.
 const LOOK_AFTER: Duration = Duration::from_millis(2);
@@ -136,7 +137,7 @@ impl Mount {
 
     async fn end_cut(self: &Arc<Self>, node: INodeNo) {
         while self.with_copy(node, |copy| std::mem::take(&mut copy.has_cut_page)) == Some(true) {
-            self.recall_shared_pages(node).await;
+            self.drop_cut_page(node).await;
         }
         self.change_copy(node, |copy| copy.size.cuts = copy.size.cuts.saturating_sub(1));
     }
@@ -144,12 +145,36 @@ impl Mount {
     /// Waits until the inode's lock has been free. No call can be using an earlier size after that.
     async fn pass_caller(self: Arc<Self>, node: INodeNo, callers: u64) {
         let began = Instant::now();
-        self.kernel.barrier(node).await;
+        select(self.kernel.barrier(node), pin!(self.watch_caller(node))).await;
         self.with_copy(node, |copy| {
             copy.has_barrier = false;
             copy.size.ends.forget_before(began);
         });
         self.note_unlocked(node, Some(callers), false);
+    }
+
+    /// A barrier may be behind a call that waits for a locked page, while that page waits for the size. Only
+    /// `/proc` can then show that the last caller has woken. This never returns.
+    async fn watch_caller(self: &Arc<Self>, node: INodeNo) {
+        let (mut pause, mut watched, mut waking) = (LOOK_AFTER, None, Waking::default());
+        let last = |copy: &mut NodeCopy| {
+            Some((copy.size.callers, copy.size.answered?)).filter(|_| !copy.locked_pages.is_empty())
+        };
+        loop {
+            self.client.sleep(pause).await;
+            pause = FIT_MAX.min(2 * pause);
+            let Some(caller) = self.with_copy(node, last).flatten() else { continue };
+            if watched.replace(caller) != Some(caller) {
+                waking = Waking::default();
+            }
+            if !matches!(
+                self.proc.progress(caller.1, &mut waking).await,
+                Progress::Runnable | Progress::Unknown
+            ) && self.with_copy(node, last) == Some(Some(caller))
+            {
+                self.change_copy(node, |copy| copy.size.note_woken());
+            }
+        }
     }
 
     /// Notes a request whose caller has the inode's lock, or has had it since the last was answered.
@@ -169,6 +194,39 @@ impl Mount {
             let this = self.clone();
             self.client.spawn(async move { this.end_cut(node).await });
         }
+    }
+
+    /// Runs a page-in whose pages stop at `end`.
+    pub(crate) async fn with_locked_pages<T>(
+        self: &Arc<Self>,
+        node: INodeNo,
+        end: u64,
+        page_in: impl Future<Output = T>,
+    ) -> T {
+        self.change_copy(node, |copy| copy.locked_pages.push(end));
+        let answer = page_in.await;
+        self.change_copy(node, |copy| copy.locked_pages.extract_if(.., |other| *other == end).next());
+        answer
+    }
+
+    /// Returns if the size cannot rise, because a cut is waiting for locked pages that stop at `end`.
+    pub(crate) async fn holds_up_cut(self: &Arc<Self>, node: INodeNo, end: u64) {
+        let is_held_up = |copy: &NodeCopy| copy.size.is_cutting() && copy.size.least < end.min(copy.goal());
+        while !self.await_copy(node, RESIZE_MAX, is_held_up).await {}
+    }
+
+    pub(crate) fn is_cutting(&self, node: INodeNo) -> bool {
+        self.with_copy(node, |copy| copy.size.is_cutting()) == Some(true)
+    }
+
+    /// Waits until the kernel has cut its pages down to the last smaller size that it was given.
+    pub(crate) async fn await_cut(self: &Arc<Self>, node: INodeNo) {
+        self.await_copy(node, RESIZE_MAX, |copy| !copy.size.is_cutting()).await;
+    }
+
+    /// Whether the kernel's size may be above this one.
+    pub(crate) fn may_have_more(&self, node: INodeNo, size: u64) -> bool {
+        self.with_copy(node, |copy| copy.size.most > size) == Some(true)
     }
 
     /// Must come before a page-in is answered with bytes that stop at `end`. Returns whether it may be.
@@ -207,8 +265,12 @@ impl Mount {
         end: u64,
         kernel_end: u64,
         began: Instant,
+        thread: u32,
     ) {
         let Position { inode, node, .. } = to;
+        // A cut that came after the caller had raised the size would zero these very bytes.
+        self.await_cut(node).await;
+        self.drop_tail(node, end.max(kernel_end)).await;
         let is_known = self.with_copy(node, |copy| {
             copy.size.note_writer(kernel_end);
             copy.learn_from_write(end, began)
@@ -218,7 +280,6 @@ impl Mount {
         } else if end > kernel_end {
             self.join_race(inode, node);
         }
-        self.pages.drop_tail(node, end.max(kernel_end)).await;
         let may_exceed = end < kernel_end && !self.may_have_pages(node);
         self.change_copy(node, |copy| {
             copy.is_locked = false;
@@ -228,6 +289,7 @@ impl Mount {
             }
         });
         self.await_copy(node, FIT_MAX, |copy| copy.size.least >= copy.goal() && !copy.size.is_moving()).await;
+        self.with_copy(node, |copy| copy.size.answered = Some(thread));
     }
 
     pub(super) async fn read_again(&self, inode: InodeId, node: INodeNo) {
@@ -249,8 +311,13 @@ impl NodeCopy {
         step.filter(|step| match step {
             Step::AwaitCaller => !self.has_barrier,
             Step::Raise(_) => self.recalls == 0,
-            Step::Lower | Step::Look => true,
+            Step::Lower => self.page_ins > 0 || !self.would_cut_locked_page(),
+            Step::Look => true,
         })
+    }
+
+    pub(super) fn would_cut_locked_page(&self) -> bool {
+        self.locked_pages.iter().any(|end| *end > self.goal())
     }
 
     /// Whether a notice has left a write or a truncation at an earlier size [in doubt](super::intentions).
@@ -266,7 +333,10 @@ impl NodeCopy {
             Step::AwaitCaller => self.has_barrier = true,
             _ => self.size.begin(step),
         }
-        self.size.cuts += u32::from(step == Step::Lower);
+        if step == Step::Lower {
+            self.size.cuts += 1;
+            self.size.note_told(self.goal());
+        }
         Some((step, self.opens.readers == 0, self.size.callers))
     }
 }

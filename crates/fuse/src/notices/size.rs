@@ -34,6 +34,8 @@ pub(super) struct Size {
     /// The last caller that was answered while it had the inode's lock, until it has surely let go.
     caller: Option<Caller>,
     pub(super) callers: u64,
+    /// Its thread, once that has been sent the answer.
+    pub(super) answered: Option<u32>,
     /// The threads whose `CREATE` was answered, with the sizes that they may yet set.
     pub(super) creators: Vec<(u32, u64)>,
 }
@@ -74,6 +76,7 @@ impl Size {
             is_being_set,
             caller,
             callers,
+            answered: None,
             creators,
         }
     }
@@ -124,7 +127,8 @@ impl Size {
             None
         } else if self.least < goal && floor >= goal && !self.is_cutting() {
             Some(Step::Raise(goal))
-        } else if must_lower && ceiling <= goal && may_refresh {
+        } else if must_lower && self.least >= goal && ceiling <= goal && may_refresh {
+            // The reply that lowers the size would raise one that is smaller.
             Some(Step::Lower)
         } else if is_paging_in && self.awaits_setter() && may_refresh {
             Some(Step::Look)
@@ -200,7 +204,15 @@ impl Size {
     }
 
     pub(super) fn note_caller(&mut self, caller: Caller) {
-        (self.caller, self.callers) = (Some(caller), self.callers + 1);
+        (self.caller, self.callers, self.answered) = (Some(caller), self.callers + 1, None);
+    }
+
+    /// The last caller has set its size, though it may not have cut the pages yet.
+    pub(super) fn note_woken(&mut self) {
+        match &mut self.caller {
+            Some(Caller::Setter { size, cuts: true }) => *size = None,
+            caller => *caller = None,
+        }
     }
 
     /// Stops counting on a writer to wake, so that a raise does its work.

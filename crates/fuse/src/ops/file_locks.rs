@@ -4,9 +4,6 @@
 //! frees the process's `fcntl` locks. A *release* follows the last `close` of an open file, and frees
 //! whatever was locked through that open file. Whether an open file gets flushes is fixed before anybody has locked it,
 //! so all of them do.
-//!
-//! A lock is also where the kernel's cached pages are made current, and an unlock is where stores to mappings are committed.
-//! That goes for every file on the mount, since nothing says which files a lock guards.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,12 +17,11 @@ use sixfold_fs::inode::{FileLock, FileLockOwner};
 use sixfold_fs::{Client, Error, Open, Unlocked};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::{HashMap, HashSet};
-use sixfold_protocol::timing::{CLAIM_RETRY_AFTER, CLAIM_RETRY_FOR, THREAD_POLL};
+use sixfold_protocol::timing::{CLAIM_RETRY_AFTER, CLAIM_RETRY_FOR};
 
 use super::lock_shares::LockShares;
-use super::write_back::may_pass;
 use super::{Place, shared_memory};
-use crate::failure::{Failure, Result};
+use crate::failure::Result;
 use crate::lost_locks::{LockList, LockedFile};
 use crate::mount::Mount;
 
@@ -53,8 +49,6 @@ struct Local {
     shares: LockShares,
     /// The file for commits that was claimed together with each open file of shared memory.
     commit_files: HashMap<FileHandle, (InodeId, Open)>,
-    /// The files whose release has been answered, and whose locks are kept until stores have been committed.
-    closing: HashMap<FileHandle, InodeId>,
     /// The open files through which a program has tried to be the first user of an LMDB table, and met another machine.
     latecomers: HashMap<FileHandle, InodeId>,
 }
@@ -113,24 +107,11 @@ impl FileLocks {
         FileLockOwner { client: self.client.id(), token: owner.0, flock }
     }
 
-    pub(crate) async fn test(
-        self: Arc<Self>,
-        inode: InodeId,
-        handle: FileHandle,
-        lock: FileLock,
-    ) -> Result<Option<FileLock>> {
-        self.wait_for_closes(inode).await;
+    pub(crate) async fn test(self: Arc<Self>, inode: InodeId, lock: FileLock) -> Result<Option<FileLock>> {
         let is_local = |lock: &FileLock| lock.owner.client == self.client.id();
-        let is_shared_memory = self.is_sqlite_index(handle, &lock.bytes);
-        // SQLite takes an exclusive lock for "busy", and a shared one for a sign that it may trust what the file holds.
-        if is_shared_memory && !self.claim(inode, handle).await? {
-            return Ok(Some(FileLock { exclusive: true, ..lock }));
-        }
         let conflict = self.past_closes(inode, || self.client.test_file_lock(inode, lock.clone())).await?;
         // Another machine's process id would name an innocent process here.
-        let disguise =
-            |lock: FileLock| FileLock { pid: 0, exclusive: lock.exclusive || is_shared_memory, ..lock };
-        Ok(conflict.map(|lock| if is_local(&lock) { lock } else { disguise(lock) }))
+        Ok(conflict.map(|lock| if is_local(&lock) { lock } else { FileLock { pid: 0, ..lock } }))
     }
 
     /// Not `async` itself, so that a wait is on record before the next request, perhaps its interrupt, is read.
@@ -162,38 +143,19 @@ impl FileLocks {
         owners.into_iter().any(|owner| self.client.has_lost_file_lock(inode, owner))
     }
 
-    pub(crate) async fn flush(self: Arc<Self>, inode: InodeId, process: FileLockOwner) -> Result<()> {
-        if self.may_guard_stores(inode, process) {
-            self.commit_stores().await;
-        }
+    pub(crate) async fn flush(
+        self: Arc<Self>,
+        inode: InodeId,
+        node: INodeNo,
+        process: FileLockOwner,
+    ) -> Result<()> {
         let owners = self.local.lock().extract(inode, |owner, _| *owner == process);
-        self.free_all(inode, owners).await
+        self.free_all(inode, owners).await?;
+        self.mount.await_stores(node).await
     }
 
     /// Closes an open file or directory, and frees the locks that were taken through it.
-    ///
-    /// A release takes one of the kernel's limited background requests, as a write-back does, so it must not wait for one.
     pub(crate) async fn release(self: Arc<Self>, inode: InodeId, handle: FileHandle) -> Result<()> {
-        let owners = self.local.lock().owners_through(inode, handle);
-        if !owners.iter().any(|&owner| self.may_guard_stores(inode, owner))
-            || self.mount.pages.writably_mapped().is_empty()
-        {
-            return self.close(inode, handle).await;
-        }
-        self.local.lock().closing.insert(handle, inode);
-        self.client.clone().spawn(async move {
-            self.commit_stores().await;
-            if let Some(cause) =
-                self.close(inode, handle).await.err().as_ref().and_then(Failure::cluster_error)
-            {
-                tracing::error!("close of {:?} failed: {cause}", self.mount.handles.path(inode));
-            }
-            self.local.lock().closing.remove(&handle);
-        });
-        Ok(())
-    }
-
-    async fn close(&self, inode: InodeId, handle: FileHandle) -> Result<()> {
         let _open_until_unlocked = self.mount.handles.take(handle);
         let commits = self.local.lock().commit_files.remove(&handle);
         self.local.lock().latecomers.remove(&handle);
@@ -208,24 +170,15 @@ impl FileLocks {
         own.and(others)
     }
 
-    /// A program that has closed a file must find its locks free.
-    async fn wait_for_closes(&self, inode: InodeId) {
-        while self.local.lock().closing.values().any(|closing| *closing == inode) {
-            self.client.sleep(THREAD_POLL).await;
-        }
-    }
-
     async fn change(&self, request: SetLock, interrupt: Option<oneshot::Receiver<()>>) -> Result<()> {
-        let SetLock { inode, handle, owner, user, kind, .. } = request;
+        let SetLock { inode, owner, user, kind, .. } = request;
         let bytes = request.bytes.clone();
-        self.wait_for_closes(inode).await;
-        // A new lock can let others in too, by replacing a stronger one.
-        if self.may_guard_stores(inode, owner) {
-            self.commit_stores().await;
-        }
         if kind == LockType::Unlock {
             return match self.free(inode, owner, bytes).await {
                 Ok(Unlocked::AfterLoss) => Err(Errno::EIO.into()),
+                Ok(_) if !self.client.holds_file_lock(inode, owner) => {
+                    self.mount.await_stores(request.node).await
+                }
                 // Only the last unlock reports a loss. After an earlier error, SQLite would keep the rest of its locks.
                 Err(failure) if failure.is_lost_lock() => Ok(()),
                 freed => freed.map(drop),
@@ -235,7 +188,7 @@ impl FileLocks {
             self.client.confirm_read().await?;
         }
         let has_room = self.local.lock().shares.has_room_for((inode, owner), user);
-        if !has_room || self.is_sqlite_index(handle, &bytes) && !self.claim(inode, handle).await? {
+        if !has_room {
             return Err(Errno::ENOLCK.into());
         }
         let is_first = !self.client.holds_file_lock(inode, owner);
@@ -250,56 +203,21 @@ impl FileLocks {
 
     /// Must come before a program is told that it has a lock.
     async fn prepare_use(&self, lock: &SetLock) -> Result<()> {
-        let SetLock { inode, node, handle, owner, kind, .. } = *lock;
-        if !self.is_within_claim(inode, owner) {
-            let began = Instant::now();
-            self.catch_up(inode, node).await?;
-            self.mount.handles.allow_write_back(node, began);
-            self.mount.handles.note_caught_up(handle);
-        }
+        let SetLock { inode, node, handle, kind, .. } = *lock;
+        self.mount.check_alive(node)?;
+        self.mount.leave_race(node).await;
+        self.mount.catch_up_size(inode, node).await?;
+        self.mount.handles.note_caught_up(handle);
+        self.mount.await_current_pages().await;
         let is_refused = kind == LockType::Read
-            && shared_memory::is_lmdb_table(&self.client, inode, &lock.bytes).await?
+            && shared_memory::is_lmdb_table(&self.mount, inode, node, &lock.bytes).await?
             && !self.claim_table(inode, handle).await?;
         if is_refused { Err(Errno::ENOLCK.into()) } else { Ok(()) }
-    }
-
-    /// Whether another machine could be waiting for this owner's locks, to see what has been stored under them.
-    fn may_guard_stores(&self, inode: InodeId, owner: FileLockOwner) -> bool {
-        self.client.holds_file_lock(inode, owner) && !self.is_within_claim(inode, owner)
-    }
-
-    /// Whether an owner's locks are a database's own, which only order the processes of this machine.
-    fn is_within_claim(&self, inode: InodeId, owner: FileLockOwner) -> bool {
-        !owner.flock && self.is_claimed(inode)
-    }
-
-    async fn commit_stores(&self) {
-        self.commit_stores_in(self.mount.pages.writably_mapped()).await;
-    }
-
-    async fn commit_stores_in(&self, files: Vec<(INodeNo, InodeId)>) {
-        let files = files.into_iter().filter(|(_, inode)| !self.is_claimed(*inode));
-        join_all(files.map(|(node, _)| self.mount.pages.drop_all(node))).await;
-    }
-
-    /// Lets a thread that has locked a file see all that the earlier holders wrote, to that file or any other.
-    ///
-    /// A file whose servers are away may have been changed from elsewhere. One that is gone or ruined has no newer bytes to show.
-    async fn catch_up(&self, inode: InodeId, node: INodeNo) -> Result<()> {
-        let pages = &self.mount.pages;
-        let others = pages.in_use().into_iter().filter(|&(it, inode)| it != node && !self.is_claimed(inode));
-        let others = join_all(others.map(|(node, inode)| self.mount.catch_up_if_changed(inode, node)));
-        let (own, others) = join(self.mount.catch_up(inode, node), others).await;
-        Ok(others.into_iter().filter_map(|other| other.err()).find(may_pass).map_or(own, Err)?)
     }
 
     /// Whether this machine keeps the others from using a file.
     fn is_claimed(&self, inode: InodeId) -> bool {
         self.client.holds_file_lock(inode, self.owner(WHOLE_MOUNT, false))
-    }
-
-    fn is_sqlite_index(&self, handle: FileHandle, locked: &Range<u64>) -> bool {
-        shared_memory::is_sqlite_index(locked, || self.database_name(handle))
     }
 
     fn database_name(&self, handle: FileHandle) -> Option<Place> {
@@ -486,11 +404,6 @@ impl FileLocks {
     async fn free(&self, inode: InodeId, owner: FileLockOwner, bytes: Range<u64>) -> Result<Unlocked> {
         let result = self.client.free_file_lock(inode, owner, bytes).await;
         self.return_share_if_unused(inode, owner);
-        // The client stops fencing the file once a lost lock is unlocked, but the kernel may still have mapped
-        // pages that were changed under that lock.
-        if !matches!(result, Ok(Unlocked::Cleanly) | Err(Error::TooManyFileLocks)) {
-            self.mount.handles.refuse_write_back(inode, owner == self.owner(WHOLE_MOUNT, false));
-        }
         Ok(result?)
     }
 }

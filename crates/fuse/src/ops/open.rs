@@ -45,10 +45,9 @@ impl Mount {
         let _open = self.client.open_found(inode, self.tree.age_of_lookup(caller.thread, node)).await?;
         let attrs = self.check_open(inode, flags, caller).await?;
         let _claim = self.claim(inode, &attrs, claim_of(flags)).await?;
-        let following = self.follow_open(inode, node, flags);
+        let mut following = self.follow_open(inode, node, flags);
         self.catch_up_size(inode, node).await?;
-        self.pages.note_open(node, flags);
-        self.wait_for_copier(node).await;
+        following.pages = Some(self.open_pages(node, flags).await?);
         Ok((self.handles.open(inode, caller.thread, following), kernel::OPEN_FLAGS))
     }
 
@@ -71,12 +70,11 @@ impl Mount {
         flags: OpenFlags,
         caller: Requester,
     ) -> (FileAttr, FileHandle) {
-        let following = self.follow_open(inode, attr.ino, flags);
+        let mut following = self.follow_open(inode, attr.ino, flags);
         self.begin_create_reply(&attr, caller.thread);
         // The name has been made in any case. A reference that is not sure is reviewed when it can be.
         _ = self.read_for_references(inode, attr.ino).await;
-        self.pages.note_open(attr.ino, flags);
-        self.wait_for_copier(attr.ino).await;
+        following.pages = self.open_pages(attr.ino, flags).await.ok();
         (attr, self.handles.open(inode, caller.thread, following))
     }
 }

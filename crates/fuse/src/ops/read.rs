@@ -20,10 +20,7 @@ impl Mount {
         (handle, thread): (FileHandle, u32),
     ) -> Result<Bytes> {
         let data = self.fetch_for(from, length, (handle, thread)).await?;
-        self.pages.drop_if_unlike(from.inode, from.offset, &data).await;
-        for mapped in self.mapped_reads(from, &data, thread).await {
-            self.write_backs.commit_read(mapped).await?;
-        }
+        self.save_mapped_parts(from, &data, thread).await?;
         Ok(data)
     }
 
@@ -69,6 +66,7 @@ impl Mount {
     }
 
     pub(crate) async fn fetch(&self, from: Position, length: u32) -> Result<Bytes> {
+        self.await_stores(from.node).await?;
         let data = self.client.read(from.inode, from.offset, IO_BYTES_MAX.min(length as usize)).await?;
         self.meter.note(|usage| usage.read_bytes += data.len() as u64);
         Ok(data)

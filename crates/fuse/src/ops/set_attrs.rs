@@ -39,6 +39,12 @@ impl Mount {
             if changes.size.is_some() && handle.is_none() {
                 _claim = self.claim(inode, &self.client.permissions(inode).await?, Flags::WRITES).await?;
             }
+            let _change = match changes.size {
+                Some(size) => Some(self.begin_truncation(node, size, self.may_have_more(node, size)).await?),
+                // A later write-back of earlier stores would move the time again.
+                None if changes.mtime.is_some() => self.save_stores(node).await.map(|()| None)?,
+                None => None,
+            };
             if let Some((size, handle)) = changes.size.zip(handle) {
                 let truncation = self.truncation(node, handle, size, caller.thread).await;
                 if truncation != Truncation::Programs {

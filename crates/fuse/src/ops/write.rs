@@ -12,7 +12,6 @@ use super::Position;
 use super::pieces::{Piece, Series, Turn};
 use crate::caller::Requester;
 use crate::failure::Result;
-use crate::kernel::page_bytes;
 use crate::mount::Mount;
 use crate::notices::Landing;
 
@@ -52,13 +51,19 @@ impl Mount {
         turn.is_append = call.landing != Landing::AtOffset;
         while let Some(data) = self.next_part(&mut call, piece, series).await {
             let (length, offset) = (data.len() as u64, Some(call.committed));
-            match self.commit_write(call.landing, to.inode, Write { offset, data, drop_set_id }, caller).await
-            {
-                Ok(start) => {
-                    call.advance(start, length);
-                    // The kernel drops these pages only under the writer's node, and older kernels only before the write.
-                    self.pages.drop_mapped(to.inode, start..start + length).await;
+            let change =
+                self.begin_write(to.node, offset.filter(|_| call.landing != Landing::AtEnd), length).await;
+            let committed = match &change {
+                Ok(_) => {
+                    self.commit_write(call.landing, to.inode, Write { offset, data, drop_set_id }, caller)
+                        .await
                 }
+                Err(_) if call.committed > to.offset => break,
+                Err(dead) => return Err(dead.errno().into()),
+            };
+            drop(change);
+            match committed {
+                Ok(start) => call.advance(start, length),
                 // The call ends short, and counts exactly the bytes that are committed.
                 Err(_) if call.committed > to.offset => break,
                 Err(Error::NotAtEnd) => return Err(self.correct_end(to.inode, to.node).await),
@@ -66,7 +71,7 @@ impl Mount {
             }
         }
         let kernel_end = piece.end().min(call.committed);
-        self.note_written(to, call.landed_end, kernel_end, began).await;
+        self.note_written(to, call.landed_end, kernel_end, began, caller.thread).await;
         if call.landing == Landing::Unknown {
             self.note_possible_append(to.node, call.landed_end);
         }
@@ -95,9 +100,6 @@ impl Mount {
     }
 
     /// Copies as many of `length` bytes as one read gives.
-    ///
-    /// After a copy the kernel discards the pages that it has touched, with any stores to their other bytes. Where there
-    /// may be such stores, `EOPNOTSUPP` has the kernel make the copy itself, from its page cache and with a plain write.
     pub(crate) async fn copy(
         self: Arc<Self>,
         from: Position,
@@ -114,22 +116,14 @@ impl Mount {
             return Ok(0);
         }
         let end = to.offset.saturating_add(length.into());
-        let pages = &self.pages;
-        let is_partial = !(to.offset | end).is_multiple_of(page_bytes());
-        if is_partial && pages.may_have_stores(to.node) {
-            pages.drop_all(from.node).await;
-            return Err(Errno::EOPNOTSUPP.into());
-        }
-        let note_copier =
-            |is_answered| is_partial.then(|| pages.note_copier(to.node, caller.thread, is_answered));
-        note_copier(false);
+        let change = self.begin_copy(to.node, to.offset..end).await?;
         let write = Write { offset: Some(to.offset), data, drop_set_id: true };
         let began = Instant::now();
         let committed = self.commit_write(Landing::AtOffset, to.inode, write, caller).await;
+        drop(change);
         if committed.is_ok() {
-            self.note_written(to, end, end, began).await;
+            self.note_written(to, end, end, began, caller.thread).await;
         }
-        note_copier(true);
         Ok(committed.map(|_| length)?)
     }
 
@@ -149,13 +143,12 @@ impl Mount {
                 .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE),
             keep_size: mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE),
         };
+        let change = self.begin_allocation(from.node, &allocate.bytes, allocate.zero).await?;
         let began = Instant::now();
         self.act(caller, async |client| client.allocate(from.inode, allocate.clone()).await).await?;
+        drop(change);
         if !allocate.keep_size {
-            self.note_written(from, allocate.bytes.end, allocate.bytes.end, began).await;
-        }
-        if allocate.zero {
-            self.pages.drop_edges(from.node, allocate.bytes).await;
+            self.note_written(from, allocate.bytes.end, allocate.bytes.end, began, caller.thread).await;
         }
         Ok(())
     }

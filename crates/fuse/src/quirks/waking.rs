@@ -16,13 +16,13 @@ const TICKS_MIN: u64 = 2;
 
 /// What has been seen of one thread.
 #[derive(Default)]
-pub(super) struct Waking {
+pub(crate) struct Waking {
     first_ticks: Option<u64>,
 }
 
 /// How far a thread has got.
 #[derive(Debug, PartialEq)]
-pub(super) enum Progress {
+pub(crate) enum Progress {
     /// The thread is gone, or in a sleep that it can only have begun after its call.
     Finished,
     /// The thread has run for a while. It has set the size (`fuse_do_setattr`), but may still be freeing pages.
@@ -35,7 +35,7 @@ pub(super) enum Progress {
 }
 
 impl ProcReaders {
-    pub(super) async fn progress(&self, thread: u32, waking: &mut Waking) -> Progress {
+    pub(crate) async fn progress(&self, thread: u32, waking: &mut Waking) -> Progress {
         if !*MAY_READ_PROC || thread == 0 {
             return Progress::Unknown;
         }

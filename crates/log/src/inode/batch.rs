@@ -41,6 +41,8 @@ pub(super) struct Ran<S: StateMachine> {
     pub(super) is_urgent: bool,
     /// The reads that wait for an item to change.
     pub(super) parked: Vec<(Key, Call<S>)>,
+    /// The items whose reads are to run again.
+    pub(super) woken: Vec<Key>,
     /// What the calls that are still in the queue need to have fetched. The writes' wants come first, because only so
     /// many are fetched at once, and a flood of reads must not keep a write from its turn.
     pub(super) wants: Vec<Want>,
@@ -121,8 +123,9 @@ pub(super) fn run<S: StateMachine>(
     while has_blocked.take() & may_unblock.take() {
         queue.offer_each(|call| if call.blocked_by.is_some() { try_call(call) } else { Some(call) });
     }
+    let woken = std::mem::take(&mut object.woken);
     let (changes, _) = object.finish();
     wants.append(&mut wants_of_reads);
     too_old.into_iter().for_each(|call| call.hand_back(cx, Forwarded::BelowLowWaterMark(committed.seq), &[]));
-    Ran { results, deferrable, changes, unnoticed, is_urgent, parked, wants }
+    Ran { results, deferrable, changes, unnoticed, is_urgent, parked, woken, wants }
 }

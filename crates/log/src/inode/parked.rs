@@ -34,6 +34,13 @@ impl<S: StateMachine> Parked<S> {
         });
     }
 
+    /// Returns how many reads were waiting for these items.
+    pub(super) fn wake_on(&mut self, keys: &[Key], queue: &mut Queue<S>) -> usize {
+        let before = self.0.len();
+        self.wake(queue, |key, _| keys.contains(key));
+        before - self.0.len()
+    }
+
     pub(super) fn wake_expired(&mut self, queue: &mut Queue<S>, now: Instant) {
         self.wake(queue, |_, call| !call.may_stay_parked(now));
     }

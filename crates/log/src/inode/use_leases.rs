@@ -263,7 +263,7 @@ impl<S: StateMachine> Inode<S> {
         self.lock.is_undisturbed(cx) || self.leases.as_ref().is_some_and(|it| it.is_whole && lasts(it))
     }
 
-    pub(crate) fn is_leased_whole(&self) -> bool {
+    fn is_leased_whole(&self) -> bool {
         self.leases.as_ref().is_some_and(|leases| leases.is_whole)
     }
 }

@@ -11,6 +11,7 @@ mod lock_moves;
 mod mends;
 mod mixes;
 mod notices;
+mod page_leases;
 mod pauses;
 mod rebuilds;
 mod recalls;

@@ -8,7 +8,7 @@ use sixfold_fs::{Client, Error, Rename, Result};
 use sixfold_protocol::timing::LEASE_AFTER;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
-use super::{Farm, LINE, MILLISECOND, PROMPT, Program, SECOND, create, home_of, slowest};
+use super::{Farm, LINE, MILLISECOND, PROMPT, Program, SECOND, both_ways, create, home_of, slowest};
 use crate::world::{NodeId, Stop};
 
 const MOUNTS: usize = 600;
@@ -286,8 +286,8 @@ fn a_lost_reader_holds_a_lock_up_only_until_its_own_leases_end() {
     }
 }
 
-/// The reader has leases on the stable part and on the whole, and gives the former back at once. Its kernel may still have
-/// the old bytes, or its watch may not stand yet.
+/// The reader has leases on the stable part and on the whole, and gives the former back at once. It keeps the latter
+/// until the servers have its new reference.
 #[test]
 fn a_home_keeps_its_lock_until_a_reader_has_answered_every_recall() {
     let mut farm = Farm::new(0);
@@ -296,11 +296,14 @@ fn a_home_keeps_its_lock_until_a_reader_has_answered_every_recall() {
     farm.call(reader, async move |client| client.permissions(file).await);
     let _reads = farm.keep_reading(reader, READ_EVERY, file);
     farm.pass(LEASE_AFTER + SECOND);
-    assert!(farm.client(reader).delay_recall(file));
+    let others =
+        both_ways((0..SET_SIZE).filter(|&server| server != home_of(file)).map(|server| (reader, server)));
+    farm.world.network.block(&others);
+    let _reference = farm.client(reader).refer(file, sixfold_protocol::reference::Flags::PAGES);
     let write = farm.begin(writer, async move |client| client.write(file, 0, vec![1; 1 << 20].into()).await);
     farm.pass(READ_EVERY);
     assert!(write.0.try_recv().is_err(), "the write has passed a reader that still has a copy");
-    farm.client(reader).allow_recall(file);
+    farm.world.network.unblock(&others);
     farm.pass(PROMPT);
     assert!(write.0.try_recv().is_ok_and(|took| took.is_ok()), "the write still waits");
 }

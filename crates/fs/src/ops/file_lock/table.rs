@@ -18,7 +18,7 @@ use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::{WallTime, unless_planted, wire};
 
 use crate::inode::{FILE_LOCKS_MAX, FileLock, InodeState, LockRecord, Standing};
-use crate::ops::Step;
+use crate::ops::{PageHolder, Step};
 use crate::{Error, validate};
 
 /// A change to a file's locks clears away those that lapsed longer ago than this.
@@ -32,7 +32,7 @@ const LAPSED_KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
 pub struct DecodedLocks(OnceLock<Arc<Table>>);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Table {
+pub(in crate::ops) struct Table {
     /// Lapsed ones too.
     holders: Vec<LockRecord>,
     /// The locks that are waited for, by their places.
@@ -75,12 +75,12 @@ impl Table {
     }
 
     /// A copy of the table, to be changed and [stored](Self::store).
-    pub(super) fn load(inode: &mut Object<InodeState>) -> Step<Self> {
+    pub(in crate::ops) fn load(inode: &mut Object<InodeState>) -> Step<Self> {
         Self::of(inode).map(Arc::unwrap_or_clone)
     }
 
     /// Grants what can now be granted, and writes the changes. So a lock is handed on by the log entry that frees it.
-    pub(super) fn store(mut self, inode: &mut Object<InodeState>) -> Step<()> {
+    pub(in crate::ops) fn store(mut self, inode: &mut Object<InodeState>) -> Step<()> {
         // An unlock or a conversion can add a range too.
         if self.held().count() + self.queue.len() > FILE_LOCKS_MAX {
             return Err(Error::TooManyFileLocks.into());
@@ -97,6 +97,7 @@ impl Table {
         state.file_locks = (self.holders.len() + self.queue.len()) as u32;
         let lapsed = self.holders.iter().filter(|record| record.has_lapsed()).count() as u32;
         state.lapsed_locks = (lapsed > 0).then_some(lapsed);
+        state.page_holder = PageHolder::among(&self.holders, state.page_holder);
         state.decoded_locks = DecodedLocks(Arc::new(self).into());
         Ok(())
     }
@@ -184,7 +185,7 @@ impl Table {
     }
 
     /// Adds a lock to those with this token, in place of whatever they have on its bytes.
-    pub(super) fn lock(&mut self, token: u64, mut lock: FileLock) {
+    pub(in crate::ops) fn lock(&mut self, token: u64, mut lock: FileLock) {
         self.evict_lapsed(&lock);
         let mut locks =
             self.take_out(AdvisoryLockId { serial: token, ..lock.id() }, &lock.bytes, lock.serial);
@@ -208,7 +209,7 @@ impl Table {
     }
 
     /// Removes a holder or a waiter, if it is there.
-    pub(super) fn remove(&mut self, id: AdvisoryLockId) {
+    pub(in crate::ops) fn remove(&mut self, id: AdvisoryLockId) {
         self.remove_holders(|record| record.id() == id);
         self.remove_waiter(id);
     }

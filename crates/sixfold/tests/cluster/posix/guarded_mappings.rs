@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::num::NonZero;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::time::Duration;
 
 use memmap2::Mmap;
 use nix::fcntl::{FcntlArg, fcntl};
@@ -78,21 +79,38 @@ fn open_on_set(cluster: &Cluster, set: u16) -> File {
     { files }.find(|file| InodeId(file.metadata().unwrap().ino()).set() == SetId(set)).unwrap()
 }
 
-/// The lock may guard that file, so it cannot be granted. But a page that left the cache could not be read again.
 #[test]
-fn a_lock_takes_no_page_from_a_program_whose_file_is_out_of_reach() {
+fn a_mapping_waits_out_its_sets_outage_and_holds_up_no_lock_on_another_set() {
     let cluster = Cluster::up("--sets 2");
     let [lock, library] = [0, 1].map(|set| open_on_set(&cluster, set));
     library.write_all_at(b"code", 0).unwrap();
     let code = map(&library);
-    cluster.kill([6, 7, 8].map(Node::Server));
+    cluster.kill([6, 7, 8, 9, 10, 11].map(Node::Server));
     eventually("the file is out of reach", || library.metadata().is_err());
-    let locked = lock.lock();
-    // The kernel copies the bytes for this call, and gives an error where a program would get a signal.
-    assert!(fs::write(cluster.dir.join("copy"), &code).is_ok(), "the program would have been killed");
-    assert_eq!(errno(locked), Errno::IO);
-    drop((code, library));
-    eventually("the lock can be taken", || lock.lock().is_ok());
+    lock.lock().unwrap();
+    std::thread::sleep(Duration::from_secs(3));
+    std::thread::scope(|scope| {
+        // The kernel copies the bytes for this call, and gives an error where a program would get a signal.
+        let copy = scope.spawn(|| fs::write(cluster.dir.join("copy"), &code));
+        std::thread::sleep(Duration::from_secs(8));
+        let has_waited = !copy.is_finished();
+        cluster.dev("start --servers").succeeded();
+        assert!(copy.join().unwrap().is_ok(), "the program would have been killed");
+        assert!(has_waited, "a page has outlasted its lease");
+    });
+}
+
+#[test]
+fn a_set_that_can_only_be_read_serves_a_writable_mapping_and_saves_its_stores_later() {
+    let (cluster, here, _) = shared_file(b"old");
+    let servers = [1, 4].map(Node::Server);
+    servers.into_iter().for_each(|server| cluster.pause(server));
+    let mut page = map(&here);
+    assert_eq!(&page[..], b"old");
+    page[0] = b'O';
+    servers.into_iter().for_each(|server| cluster.signal(server, Signal::CONT));
+    page.flush().unwrap();
+    assert_eq!(contents(&cluster), b"Old");
 }
 
 /// Has the kernel ask for the first 128 MiB of a file, in a thousand requests.
@@ -265,7 +283,6 @@ fn machines_share_a_lock_on_the_first_byte_of_any_other_file() {
 
 /// On a local disk the two mappings would be one memory. Here each machine has a copy, and the mount hears of neither store in time.
 #[test]
-#[ignore = "known issue: shared-memory"]
 fn a_counter_in_a_mapping_counts_right_with_no_call_between_two_machines_stores() {
     let (cluster, here, there) = shared_file(&[0]);
     let mut counters = [&here, &there].map(map);

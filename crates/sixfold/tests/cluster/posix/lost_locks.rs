@@ -566,7 +566,6 @@ fn an_unlock_fails_if_the_stores_under_its_lock_are_refused() {
 }
 
 #[test]
-#[ignore = "known issue: silent-unlock"]
 fn a_parent_that_has_lost_its_lock_is_told_although_its_child_has_had_the_kernels_report() {
     let cluster = Cluster::up("--sets 1");
     fs::write(cluster.path(0, "data"), "0").unwrap();

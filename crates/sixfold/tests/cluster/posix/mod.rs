@@ -15,6 +15,7 @@ mod lost_locks;
 mod mappings;
 mod moves;
 mod outages;
+mod page_leases;
 mod permissions;
 mod programs;
 mod races;

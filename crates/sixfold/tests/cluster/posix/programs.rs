@@ -2,20 +2,13 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering};
 
-use nix::fcntl::{FcntlArg, fcntl};
-use rustix::fs::{Mode, OFlags, fstat};
 use rustix::process::Signal;
-use sixfold_protocol::InodeId;
 
-use super::file_locks::range;
 use super::{shell, together};
 use crate::support::{Cluster, Node, eventually};
 
@@ -134,17 +127,14 @@ fn sqlite_with_a_mapped_database_keeps_the_commits_of_two_machines() {
 }
 
 #[test]
-fn sqlite_in_wal_mode_works_on_one_machine_at_a_time() {
+fn sqlite_in_wal_mode_works_across_machines() {
     let cluster = Cluster::up("--sets 1");
-    let mut here = [0, 0].map(|mount| Sqlite::open(&cluster, mount));
-    assert_eq!(here[0].run("pragma journal_mode = wal; create table takes (number);"), "wal");
-    for count in 1..=20 {
-        assert_eq!(here[count % 2].run(ADD_TAKE), count.to_string());
+    let mut users = [0, 0, 1].map(|mount| Sqlite::open(&cluster, mount));
+    assert_eq!(users[0].run("pragma journal_mode = wal; create table takes (number);"), "wal");
+    for count in 1..=21 {
+        assert_eq!(users[count % 3].run(ADD_TAKE), count.to_string());
     }
-    let refusal = Sqlite::open(&cluster, 1).run(ADD_TAKE);
-    assert!(refusal.contains("lock"), "{refusal}");
-    assert_eq!(here[0].run(ADD_TAKE), "21");
-    drop(here);
+    drop(users);
     assert_eq!(Sqlite::open(&cluster, 1).run(ADD_TAKE), "22");
 }
 
@@ -159,7 +149,6 @@ fn sqlite_in_exclusive_wal_mode_cannot_commit_after_another_machine_has_taken_ov
     let refusal = here.run("insert into takes values (2);");
     assert!(refusal.contains("I/O error"), "{refusal}");
     drop((here, there));
-    // This connection has both the claim and the exclusive lock.
     let last =
         "select sum(number) from takes; pragma locking_mode = exclusive; insert into takes values (2);";
     assert_eq!(Sqlite::open(&cluster, 0).run(last), "1\nexclusive");
@@ -180,28 +169,6 @@ fn sqlite_in_wal_mode_cannot_finish_a_commit_after_another_machine_has_taken_ove
     assert_eq!(there.run(ADD_TAKE), "2");
     drop((here, there));
     assert_eq!(Sqlite::open(&cluster, 0).run("select sum(number), count(*) from takes;"), "2|2");
-}
-
-/// The lookups come between that of the shared memory and its `open`, as another program's can.
-#[test]
-fn sqlite_is_kept_out_although_the_mount_has_looked_up_many_other_files() {
-    let cluster = Cluster::up("--sets 1");
-    let mut here = Sqlite::open(&cluster, 0);
-    assert_eq!(here.run("pragma journal_mode = wal; create table takes (number);"), "wal");
-    let found = rustix::fs::open(cluster.path(1, "db-shm"), OFlags::PATH, Mode::empty()).unwrap();
-    // The table of paths for the log has this many slots.
-    let slot = |number| InodeId(number).scatter() % 4096;
-    let (taken, is_pushed_out) = (slot(fstat(&found).unwrap().st_ino), AtomicBool::new(false));
-    together(16, |thread| {
-        let dir = cluster.path(1, &thread.to_string());
-        fs::create_dir(&dir).unwrap();
-        for name in (0..400).take_while(|_| !is_pushed_out.load(Ordering::Relaxed)) {
-            let number = fs::File::create(dir.join(name.to_string())).unwrap().metadata().unwrap().ino();
-            is_pushed_out.fetch_or(slot(number) == taken, Ordering::Relaxed);
-        }
-    });
-    let memory = fs::File::open(format!("/proc/self/fd/{}", found.as_raw_fd())).unwrap();
-    assert_eq!(fcntl(&memory, FcntlArg::F_SETLK(&range(libc::F_RDLCK, 128, 1))), Err(nix::Error::ENOLCK));
 }
 
 #[test]

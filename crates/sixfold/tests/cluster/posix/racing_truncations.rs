@@ -48,7 +48,6 @@ fn sendfile_sends_no_zeroes_while_two_machines_shorten_the_file() {
 
 /// Nothing tells the mount whether this read is for `sendfile`, which may fail, or for a mapping, which must not.
 #[test]
-#[ignore = "known issue: racing-truncations"]
 fn a_hidden_callers_sendfile_sends_no_zeroes_while_two_machines_shorten_the_file() {
     if may_switch_user() {
         let cluster = Cluster::up("--sets 1");
@@ -58,7 +57,6 @@ fn a_hidden_callers_sendfile_sends_no_zeroes_while_two_machines_shorten_the_file
 
 /// An append here that follows the truncation waits for the page that is being read, just as a truncation here does.
 #[test]
-#[ignore = "known issue: racing-truncations"]
 fn sendfile_is_not_interrupted_while_another_machine_shortens_the_file() {
     let (cluster, began) = (Cluster::up("--sets 1"), Instant::now());
     together(32, |index| {
@@ -84,7 +82,6 @@ fn sendfile_is_not_interrupted_while_another_machine_shortens_the_file() {
 /// Like an ordinary user's, these mounts cannot open a file by its handle. So they learn the kernel's size only by a lookup,
 /// which must not wait for the page that is being read.
 #[test]
-#[ignore = "known issue: truncated-mapping"]
 fn truncations_of_a_mapped_file_stall_no_call_on_mounts_without_privilege() {
     if !may_switch_user() {
         return;

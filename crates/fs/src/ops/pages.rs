@@ -1,0 +1,254 @@
+//! The leader's side of page leases, under which a mount lets its kernel cache a file.
+//!
+//! A shared lease is a flag on the mount's reference, and needs nothing here. The exclusive lease is a file lock on
+//! a byte that no program can name. So it outlasts any leader, lapses when its holder falls silent, and has a token
+//! that fences a late write-back. While it stands, no other client reads or changes the contents.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::Deserialize;
+use sixfold_log::{Data, Object, Properties, Stop};
+use sixfold_protocol::metadata::AdvisoryLockId;
+use sixfold_protocol::reference::Flags;
+use sixfold_protocol::timing::{INTENT_PATIENCE, LULL_MAX};
+use sixfold_protocol::validate::{Checked, Sender, count};
+use sixfold_protocol::{ClientId, IO_BYTES_MAX, Instant, OpId, unless_planted};
+
+use super::file_lock::Table;
+use super::view::refuse;
+use super::{Op, Operation, Read, Step, View, Write};
+use crate::inode::{FileLock, FileLockOwner, InodeState, LockRecord};
+use crate::{Conflict, validate};
+
+const LEASED_BYTES: Range<u64> = u64::MAX - 2..u64::MAX - 1;
+
+/// Who has a file's exclusive page lease. The state repeats this from the lock's record, so that a read or a write
+/// need fetch no item.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct PageHolder {
+    /// The client, and the lease's fencing token.
+    pub token: AdvisoryLockId,
+    /// Another client is waiting.
+    pub is_recalled: bool,
+    /// The holder has fallen silent, so whoever needs the file may end the lease.
+    pub has_lapsed: bool,
+}
+
+impl PageHolder {
+    /// The holder among a file's `records`, which had the holder `before`.
+    pub(super) fn among(records: &[LockRecord], before: Option<Self>) -> Option<Self> {
+        let record = records.iter().find(|record| record.locks[0].is_page_lease())?;
+        let token = record.locks[0].id();
+        let is_recalled = before.is_some_and(|before| before.token == token && before.is_recalled);
+        Some(Self { token, is_recalled, has_lapsed: record.lapsed_at.is_some() })
+    }
+}
+
+impl FileLock {
+    /// Whether this is a mount's exclusive page lease, and no program's lock.
+    pub fn is_page_lease(&self) -> bool {
+        self.bytes == LEASED_BYTES
+    }
+}
+
+/// A moment for which one client keeps others' changes back. Without it, a notice would overtake each of its reads of
+/// a hot file. Only progress rests on this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lull {
+    /// Nobody, once it has been ended.
+    client: Option<ClientId>,
+    began: Instant,
+    /// No other lull begins before a later log entry, so that readers cannot starve writers.
+    after_seq: u64,
+}
+
+impl Op {
+    /// Whether another client's cached stores must be saved before the operation runs. A new mtime counts, because a
+    /// later write-back would move it.
+    fn meets_pages(&self) -> bool {
+        match self {
+            Self::Read(_)
+            | Self::ReadPages(_)
+            | Self::Write(_)
+            | Self::WriteAtEnd(_)
+            | Self::WriteBack(_) => true,
+            Self::Allocate(_) | Self::EmptyInTurn(_) | Self::TakePageLease(_) => true,
+            Self::SetAttrs(set) => set.size.is_some() || set.mtime.is_some(),
+            _ => false,
+        }
+    }
+}
+
+/// Holds an operation up behind another client's lease or lull. It waits in the leader's queue, and so runs in the
+/// log entry that ends the lease, before the holder can take another.
+///
+/// `since` keeps when the operation was first held up. A client that `may_write` can end a lease that has lapsed.
+pub(super) fn wait_for_pages(
+    inode: &mut Object<InodeState>,
+    op: &Op,
+    since: &mut Option<Instant>,
+    may_write: bool,
+) -> Step<()> {
+    let (InodeState { page_holder, lull, .. }, caller) = (inode.state(), inode.caller());
+    let (holder, lull, set) = (*page_holder, *lull, inode.id().set());
+    if holder.is_none() && lull.is_none_or(|lull| lull.client.is_none()) || !op.meets_pages() {
+        return Ok(());
+    }
+    let is_write = op.properties().is_write;
+    if let Some(Lull { client: Some(client), began, .. }) = lull
+        && is_write
+        && client != caller
+        && !inode.is_overdue(LULL_MAX, set, began)
+    {
+        return Err(Stop::Blocked(OpId { client, counter: 0 }));
+    }
+    let is_rival = |holder: &PageHolder| holder.token.client != caller || matches!(op, Op::TakePageLease(_));
+    let Some(holder) = holder.filter(is_rival) else { return Ok(()) };
+    // Nothing can be saved or ended, so the read gets what is committed. That has every acknowledged store.
+    let cannot_end = !inode.is_writable(set) || holder.has_lapsed && !may_write;
+    if !is_write && unless_planted!(cannot_end, "pages-read-past-a-lease", true) {
+        return Ok(());
+    }
+    if !holder.is_recalled {
+        inode.with_notes(|state| state.page_holder = Some(PageHolder { is_recalled: true, ..holder }));
+        inode.wake(holder.token.key());
+    }
+    if holder.has_lapsed || inode.is_overdue(INTENT_PATIENCE, set, *since.get_or_insert(inode.now())) {
+        return refuse(Conflict::PageLease);
+    }
+    Err(Stop::Blocked(OpId { client: holder.token.client, counter: holder.token.serial }))
+}
+
+/// Takes the exclusive lease, under this token. [`FreeFileLock`](super::FreeFileLock) gives it back.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct TakePageLease(pub AdvisoryLockId);
+
+impl Operation for TakePageLease {
+    type Output = ();
+    const PROPERTIES: Properties =
+        Properties { concerns: Flags::PAGES, is_worth_a_lock: false, ..Properties::WRITE };
+
+    fn validate(&self, sender: Sender) -> Checked {
+        validate::own_lock(sender, &self.0)
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<()> {
+        inode.file()?;
+        let AdvisoryLockId { client, serial } = self.0;
+        let owner = FileLockOwner { client, token: LEASED_BYTES.start, flock: false };
+        let mut table = Table::load(inode)?;
+        table.lock(serial, FileLock { owner, bytes: LEASED_BYTES, exclusive: true, pid: 0, serial });
+        table.store(inode)
+    }
+}
+
+/// Tells a holder whether it must give its lease back. The answer is held back while it need not.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct AwaitPageRecall(pub AdvisoryLockId);
+
+impl Operation for AwaitPageRecall {
+    type Output = bool;
+    // A client that cannot write leaves its recall only as a note at the home.
+    const PROPERTIES: Properties = Properties { may_park: true, prefers_home: true, ..Properties::READ };
+
+    fn validate(&self, sender: Sender) -> Checked {
+        validate::own_lock(sender, &self.0)
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<bool> {
+        let undisturbed = PageHolder { token: self.0, is_recalled: false, has_lapsed: false };
+        if inode.state().page_holder != Some(undisturbed) {
+            return Ok(true);
+        }
+        inode.park_until_changed(self.0.key()).map(|()| false)
+    }
+}
+
+/// Ends a lease that has lapsed. For any other it stores the recall, so that whichever client leads next knows of it.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct ContestPageLease;
+
+impl Operation for ContestPageLease {
+    type Output = ();
+    const PROPERTIES: Properties = Properties { waits_for_room: true, ..Properties::IDEMPOTENT_WRITE };
+    no_limits!();
+
+    fn apply(&self, inode: &mut View) -> Step<()> {
+        let Some(holder) = inode.state().page_holder else { return Ok(()) };
+        if unless_planted!(holder.has_lapsed, "pages-end-a-live-lease", true) {
+            let mut table = Table::load(inode)?;
+            table.remove(holder.token);
+            table.store(inode)?;
+            // A faulty leader may have stored a holder that has no record.
+            inode.state_mut().page_holder = None;
+        } else {
+            inode.state_mut().page_holder = Some(PageHolder { is_recalled: true, ..holder });
+        }
+        Ok(())
+    }
+}
+
+/// A [`Read`] for a page cache.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct ReadPages {
+    pub read: Read,
+    /// Begin a [`Lull`], which this client's next read of pages ends.
+    pub asks_for_lull: bool,
+}
+
+impl Operation for ReadPages {
+    type Output = Bytes;
+    const PROPERTIES: Properties = Read::PROPERTIES;
+
+    fn properties(&self) -> Properties {
+        self.read.properties()
+    }
+
+    fn validate(&self, sender: Sender) -> Checked {
+        let Self { read, asks_for_lull: _ } = self;
+        read.validate(sender)
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<Bytes> {
+        let data = self.read.apply(inode)?;
+        let own = Lull { client: Some(inode.caller()), began: inode.now(), after_seq: inode.seq() };
+        inode.with_notes(|state| match &mut state.lull {
+            Some(lull) if !self.asks_for_lull && lull.client == own.client => lull.client = None,
+            Some(lull) if lull.after_seq == own.after_seq => {}
+            lull if self.asks_for_lull => *lull = Some(own),
+            _ => {}
+        });
+        Ok(data)
+    }
+}
+
+/// Overwrites bytes as far as the file reaches, and leaves its size alone.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct WriteBack {
+    pub offset: u64,
+    pub data: Bytes,
+}
+
+impl Operation for WriteBack {
+    type Output = ();
+    // The lock would only have to go back to the home for the caller that has recalled the pages.
+    const PROPERTIES: Properties = Properties { is_worth_a_lock: false, ..Write::PROPERTIES };
+
+    fn properties(&self) -> Properties {
+        let bytes = self.data.len();
+        let data = Data::Write(self.offset..self.offset.saturating_add(bytes as u64));
+        Properties { data, bytes, ..Self::PROPERTIES }
+    }
+
+    fn validate(&self, _: Sender) -> Checked {
+        let Self { offset: _, data } = self;
+        count("the length of a write-back", data.len(), IO_BYTES_MAX)
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<()> {
+        let length = inode.file()?.size.saturating_sub(self.offset).min(self.data.len() as u64);
+        let data = self.data.slice(..length as usize);
+        Write { offset: Some(self.offset), data, drop_set_id: false }.apply(inode).map(drop)
+    }
+}

@@ -1,0 +1,217 @@
+//! Cached pages are leased. docs/design/pages.md has the rules, and the reasons for them.
+//!
+//! Mappings, running programs, `sendfile` and `splice` use the kernel's page cache, which asks nothing about a page
+//! that it has, and reports no store. So a page is served only under a lease on its file, and is dropped before that
+//! lease ends. The lease is exclusive if a program could store into the page.
+//!
+//! Nothing waits in a circle, because a [sweep] waits for no page-in and no server.
+
+mod buffers;
+mod changes;
+mod lease;
+mod page_in;
+mod sweep;
+mod write_back;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::{Errno, INodeNo, OpenAccMode, OpenFlags};
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+use sixfold_fs::{PageLease, Reference};
+use sixfold_protocol::hash::{HashMap, HashSet};
+use sixfold_protocol::{InodeId, Instant, SetId};
+use tokio::sync::{Notify, RwLock};
+
+use self::lease::Hold;
+use self::sweep::Helpers;
+use crate::failure::Result;
+use crate::mount::Mount;
+
+/// What all nodes share.
+#[derive(Default)]
+pub(crate) struct PageCache {
+    /// The nodes into whose pages a program could be storing.
+    mapped: Mutex<HashSet<INodeNo>>,
+    /// When the first and the last of an unbroken series of page-ins and write-backs failed.
+    outages: Mutex<HashMap<SetId, (Instant, Instant)>>,
+    /// The nodes whose pages may be out of date, while those are being dropped.
+    outdated: Mutex<HashSet<INodeNo>>,
+    helpers: Helpers,
+}
+
+/// The pages of one node.
+pub(crate) struct Pages {
+    inode: InodeId,
+    node: INodeNo,
+    state: Mutex<State>,
+    changed: Notify,
+    /// This machine's changes share this. A page-in that they keep overtaking takes it alone.
+    turn: Arc<RwLock<()>>,
+    /// Is held while the exclusive lease is being taken.
+    taking: Arc<tokio::sync::Mutex<()>>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The open files through which a program could read.
+    readers: u32,
+    /// Those through which it could make a shared mapping and store into it.
+    mappers: u32,
+    /// There has been a page-in since the node got its first reader.
+    is_used: bool,
+    /// Why the node is **dead**. Every read, change, lock and close through it then fails, for good.
+    death: Option<Errno>,
+
+    /// The pages that the kernel may have, apart from those that it is waiting for.
+    served: RangeSet<u64>,
+    served_at: Instant,
+    /// Where the file ended in a page that was served. The kernel has filled that page up with zeroes.
+    tail: Option<u64>,
+    sweeps: u32,
+    /// Counts the events after which a read that is under way may be out of date.
+    epoch: u64,
+
+    shared: Option<Reference>,
+    exclusive: Option<Arc<PageLease>>,
+    is_recalled: bool,
+    /// How long the next exclusive lease is kept in any case.
+    turn: Duration,
+    /// The set cannot commit an exclusive lease, so a shared one stands in until it can.
+    is_refused: bool,
+    /// How many [`Hold`]s there are, and how many of them are for calls that have the kernel's lock on the node.
+    holds: u32,
+    holding_calls: u32,
+
+    /// This machine's changes that have yet to commit.
+    changes: u32,
+    /// The last call after which the kernel edits pages, by its epoch, until it has surely returned.
+    edit: Option<(u64, Option<Hold>)>,
+
+    /// The pages that have been written back and not yet sent, by their offsets.
+    unsaved: BTreeMap<u64, Bytes>,
+    /// How many write-backs have arrived, are committed, and have been answered before they were.
+    arrived: u64,
+    saved: u64,
+    answered_early: u64,
+}
+
+impl Pages {
+    fn look<T>(&self, look: impl FnOnce(&State) -> T) -> T {
+        look(&self.state.lock())
+    }
+
+    fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let result = change(&mut self.state.lock());
+        self.changed.notify_waiters();
+        result
+    }
+
+    /// No other task runs between the last look and the caller's next `await`.
+    async fn until(&self, is_ready: impl Fn(&State) -> bool) {
+        loop {
+            let changed = self.changed.notified();
+            if self.look(&is_ready) {
+                return;
+            }
+            changed.await;
+        }
+    }
+
+    fn check_alive(&self) -> Result<()> {
+        if self.look(|state| state.death.is_none()) { Ok(()) } else { Err(Errno::EIO.into()) }
+    }
+}
+
+/// An open file, as far as pages go. The kernel releases it after the last write-back through it.
+pub(crate) struct PageUser {
+    mount: Arc<Mount>,
+    node: INodeNo,
+    mode: OpenAccMode,
+}
+
+impl Drop for PageUser {
+    fn drop(&mut self) {
+        let (mount, node) = (self.mount.clone(), self.node);
+        let close = |state: &mut State| {
+            state.readers -= u32::from(self.mode != OpenAccMode::O_WRONLY);
+            state.mappers -= u32::from(self.mode == OpenAccMode::O_RDWR);
+            if state.is_used && state.mappers == 0 {
+                mount.page_cache.mapped.lock().remove(&node);
+            }
+            state.readers == 0 && std::mem::take(&mut state.is_used)
+        };
+        if mount.pages(node).is_some_and(|pages| pages.update(close)) {
+            self.mount.client.spawn(async move {
+                mount.recall_shared_pages(node).await;
+                mount.forget_idle_pages(node);
+            });
+        } else {
+            mount.forget_idle_pages(node);
+        }
+    }
+}
+
+impl Mount {
+    fn pages(&self, node: INodeNo) -> Option<Arc<Pages>> {
+        self.nodes.with(node, |record| record.pages.clone())?
+    }
+
+    fn pages_or_new(&self, node: INodeNo) -> Result<Arc<Pages>> {
+        let pages = self.nodes.with(node, |record| {
+            let new = || {
+                let (state, changed, turn, taking) = Default::default();
+                Arc::new(Pages { inode: record.inode, node, state, changed, turn, taking })
+            };
+            record.pages.get_or_insert_with(new).clone()
+        });
+        Ok(pages.ok_or(Errno::ESTALE)?)
+    }
+
+    /// The kernel may keep millions of nodes that nobody has open.
+    fn forget_idle_pages(&self, node: INodeNo) {
+        let is_idle =
+            |it: &State| it.readers == 0 && it.death.is_none() && it.edit.is_none() && it.shared.is_none();
+        self.nodes
+            .with(node, |record| record.pages.take_if(|it| Arc::strong_count(it) == 1 && it.look(is_idle)));
+    }
+
+    /// Must come before the `open` of a file is answered.
+    pub(crate) async fn open_pages(self: &Arc<Self>, node: INodeNo, flags: OpenFlags) -> Result<PageUser> {
+        let (pages, mode) = (self.pages_or_new(node)?, flags.acc_mode());
+        // The kernel then looks the name up again, and gets a new node.
+        pages.check_alive().map_err(|_| Errno::ESTALE)?;
+        pages.update(|state| {
+            state.readers += u32::from(mode != OpenAccMode::O_WRONLY);
+            state.mappers += u32::from(mode == OpenAccMode::O_RDWR);
+        });
+        let user = PageUser { mount: self.clone(), node, mode };
+        if mode != OpenAccMode::O_WRONLY {
+            self.await_unleased_edit(&pages).await;
+        }
+        if mode == OpenAccMode::O_RDWR && pages.look(|state| state.shared.is_some() && !state.is_refused) {
+            Box::pin(self.recall_shared_pages(node)).await;
+        }
+        Ok(user)
+    }
+
+    pub(crate) fn may_have_pages(&self, node: INodeNo) -> bool {
+        self.pages(node)
+            .is_some_and(|pages| pages.look(|state| !state.served.is_empty() || state.tail.is_some()))
+    }
+
+    pub(crate) fn check_alive(&self, node: INodeNo) -> Result<()> {
+        self.pages(node).map_or(Ok(()), |pages| pages.check_alive())
+    }
+
+    /// Makes a node dead. Its programs get `SIGBUS` for its pages, and the next lookup gets another node.
+    pub(crate) fn kill_node(self: &Arc<Self>, node: INodeNo) {
+        let (Ok(pages), this) = (self.pages_or_new(node), self.clone()) else { return };
+        pages.update(|state| _ = state.death.get_or_insert(Errno::EIO));
+        self.nodes.retire(node);
+        self.client.spawn(async move { this.sweep_all(&pages).await });
+    }
+}

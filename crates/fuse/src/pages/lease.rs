@@ -1,0 +1,174 @@
+//! Takes a node's exclusive lease, and gives it back once the pages are gone and their stores are saved.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::INodeNo;
+use futures::channel::oneshot;
+use futures::future::{join, select};
+use sixfold_fs::PageLease;
+
+use super::{Pages, State};
+use crate::failure::Result;
+use crate::mount::Mount;
+
+/// A call that a recall may be waiting for gives that recall this long to show that it is not.
+const GOES_FIRST_AFTER: Duration = Duration::from_millis(5);
+/// A machine that takes the lease again keeps it for the time of so many commits, within a limit. Otherwise machines
+/// that take turns would spend all their time handing it over.
+const COMMITS_PER_TURN: u32 = 4;
+const TURN_MAX: Duration = Duration::from_millis(20);
+/// How often a lease that its set has refused is asked for again.
+const ASKS_AGAIN_AFTER: Duration = Duration::from_millis(500);
+
+/// While this lives, the lease is not given back.
+pub(crate) struct Hold {
+    pages: Arc<Pages>,
+    pub(super) lease: Arc<PageLease>,
+    holder: Holder,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Holder {
+    PageIn,
+    /// A call that has the kernel's lock on the node, or that is cutting its pages.
+    Call,
+}
+
+impl Holder {
+    /// Whether a recall may be waiting for it. A call that holds the lease may be waiting for a page. And while a
+    /// truncation is unanswered, the kernel writes nothing back (`fuse_set_nowrite`), nor takes a size.
+    fn may_hold_up_recall(self, state: &State) -> bool {
+        match self {
+            Self::PageIn => state.holding_calls > 0 && state.changes == 0,
+            Self::Call => state.holds > 0 || !state.served.is_empty(),
+        }
+    }
+}
+
+impl Pages {
+    pub(super) fn hold(self: &Arc<Self>, holder: Holder) -> Option<Hold> {
+        self.update(|state| {
+            let lease = state.exclusive.clone()?;
+            state.holds += 1;
+            state.holding_calls += u32::from(holder == Holder::Call);
+            Some(Hold { pages: self.clone(), lease, holder })
+        })
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        self.pages.update(|state| {
+            state.holds -= 1;
+            state.holding_calls -= u32::from(self.holder == Holder::Call);
+        });
+    }
+}
+
+impl Mount {
+    /// Keeps other machines from reading or changing a file, for a call that has the kernel's lock on its node.
+    #[allow(dead_code, reason = "long writes are about to use it")]
+    pub(crate) async fn hold_page_lease(self: &Arc<Self>, node: INodeNo) -> Result<Hold> {
+        Ok(self.hold_or_take(&self.pages_or_new(node)?, Holder::Call).await?)
+    }
+
+    /// Holds the lease if the node has one. One that has been recalled is given back first, where that can be.
+    pub(super) async fn hold(&self, pages: &Arc<Pages>, holder: Holder) -> Option<Hold> {
+        let may_go = |state: &State| !state.is_recalled || holder.may_hold_up_recall(state);
+        while pages.look(|state| state.is_recalled) {
+            pages.until(may_go).await;
+            select(pin!(pages.until(|state| !state.is_recalled)), pin!(self.client.sleep(GOES_FIRST_AFTER)))
+                .await;
+            if pages.look(may_go) {
+                break;
+            }
+        }
+        pages.hold(holder)
+    }
+
+    pub(super) async fn hold_or_take(
+        self: &Arc<Self>,
+        pages: &Arc<Pages>,
+        holder: Holder,
+    ) -> sixfold_fs::Result<Hold> {
+        loop {
+            if let Some(hold) = self.hold(pages, holder).await {
+                return Ok(hold);
+            }
+            let taking = pages.taking.clone().lock_owned().await;
+            if pages.look(|state| state.exclusive.is_none()) {
+                // This runs to its end, even if the caller gives up.
+                let (this, pages, (report, taken)) = (self.clone(), pages.clone(), oneshot::channel());
+                self.client.spawn(async move {
+                    _ = report.send(this.take_lease(&pages).await.map(|()| pages.hold(holder)));
+                    drop(taking);
+                });
+                if let Some(hold) = taken.await.unwrap_or(Ok(None))? {
+                    return Ok(hold);
+                }
+            }
+        }
+    }
+
+    async fn take_lease(self: &Arc<Self>, pages: &Arc<Pages>) -> sixfold_fs::Result<()> {
+        let lease = Arc::new(self.client.take_page_lease(pages.inode).await?);
+        // Pages pass from a shared lease to this one only if no notice can have been missed.
+        if pages.look(|state| state.shared.as_ref().is_some_and(|shared| !shared.is_sure())) {
+            self.recall_shared_pages(pages.node).await;
+        }
+        drop(pages.update(|state| {
+            (state.exclusive, state.is_refused, state.epoch) = (Some(lease.clone()), false, state.epoch + 1);
+            state.shared.take()
+        }));
+        self.client.spawn(self.clone().keep_lease(pages.clone(), lease));
+        Ok(())
+    }
+
+    async fn keep_lease(self: Arc<Self>, pages: Arc<Pages>, lease: Arc<PageLease>) {
+        let is_idle = |state: &State| state.holds == 0 && (state.mappers == 0 || !state.is_used);
+        select(
+            pin!(pages.until(|state| is_idle(state) || state.death.is_some())),
+            pin!(join(lease.recalled(), self.client.sleep(pages.look(|state| state.turn)))),
+        )
+        .await;
+        pages.update(|state| state.is_recalled = true);
+        if !lease.is_sure() {
+            self.sweep_outdated(&pages).await;
+        }
+        loop {
+            self.sweep_all(&pages).await;
+            pages.until(|state| state.holds == 0 || !state.served.is_empty()).await;
+            if pages.look(|state| state.served.is_empty() && state.tail.is_none()) {
+                break;
+            }
+        }
+        pages.until(|state| state.saved == state.arrived).await;
+        let began = self.client.now();
+        lease.give_back().await;
+        let turn = TURN_MAX.min((self.client.now() - began) * COMMITS_PER_TURN);
+        pages.update(|state| {
+            assert!(state.holds == 0 && state.served.is_empty(), "a page has outlasted its lease");
+            (state.exclusive, state.is_recalled, state.turn) = (None, false, turn);
+        });
+        let node = pages.node;
+        drop(pages);
+        self.forget_idle_pages(node);
+    }
+
+    /// Lets a shared lease stand in, so that a set that can only be read still serves its pages.
+    pub(super) fn note_refusal(self: &Arc<Self>, pages: &Arc<Pages>) {
+        if pages.update(|state| std::mem::replace(&mut state.is_refused, true)) {
+            return;
+        }
+        let (this, pages) = (self.clone(), pages.clone());
+        self.client.spawn(async move {
+            let is_needed = |state: &State| state.mappers > 0 || state.saved < state.arrived;
+            while pages.look(is_needed) && this.hold_or_take(&pages, Holder::PageIn).await.is_err() {
+                this.client.sleep(ASKS_AGAIN_AFTER).await;
+            }
+            pages.update(|state| state.is_refused = false);
+        });
+    }
+}

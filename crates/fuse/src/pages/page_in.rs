@@ -1,0 +1,192 @@
+//! Answers a **page-in**, which is a read for the page cache.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::Errno;
+use futures::future::{Either, select};
+use sixfold_fs::ops::{Read, ReadPages};
+use sixfold_fs::{Error, LogError, Reference};
+use sixfold_protocol::IO_BYTES_MAX;
+use sixfold_protocol::reference::Flags;
+
+use super::lease::{Hold, Holder};
+use super::{Pages, State};
+use crate::failure::Result;
+use crate::kernel::page_bytes;
+use crate::mount::Mount;
+use crate::ops::Position;
+
+/// How often the kernel's size may fail to fit a single page, before the page-in fails.
+const MISFITS_MAX: u32 = 200;
+
+enum Lease {
+    Shared(Reference),
+    Exclusive(Hold),
+}
+
+impl Lease {
+    fn is_sure(&self) -> bool {
+        match self {
+            Self::Shared(reference) => reference.is_sure(),
+            Self::Exclusive(hold) => hold.lease.is_sure(),
+        }
+    }
+}
+
+impl State {
+    fn needs_exclusive(&self) -> bool {
+        self.mappers > 0 && !self.is_refused
+    }
+}
+
+impl Mount {
+    pub(crate) async fn page_in(self: Arc<Self>, from: Position, length: u32) -> Result<Bytes> {
+        let end = from.offset + u64::from(length);
+        let served = async {
+            if u64::from(length) <= page_bytes() {
+                return self.serve_pages(from, length).await;
+            }
+            match select(pin!(self.serve_pages(from, length)), pin!(self.holds_up_cut(from.node, end))).await
+            {
+                Either::Left((served, _)) => served,
+                Either::Right(_) => Err(Errno::EINTR.into()),
+            }
+        };
+        self.with_locked_pages(from.node, end, served).await
+    }
+
+    async fn serve_pages(self: &Arc<Self>, from: Position, length: u32) -> Result<Bytes> {
+        let pages = self.pages_or_new(from.node)?;
+        let asked = from.offset..from.offset + u64::from(length).clamp(1, IO_BYTES_MAX as u64);
+        let whole_pages = asked.start..asked.end.next_multiple_of(page_bytes());
+        pages.update(|state| {
+            state.is_used = true;
+            state.served.remove(whole_pages.clone());
+        });
+        let (mut tries, mut misfits, mut was_unsure) = (0, 0, false);
+        // The kernel does without what it cannot read ahead, and asks again for the one page that it needs.
+        let may_fail = u64::from(length) > page_bytes();
+        if may_fail && self.client.is_out_of_reach(from.inode.set()) {
+            return Err(Errno::EIO.into());
+        }
+        loop {
+            pages.check_alive()?;
+            let (lease, epoch, data) = match self.read_leased(&pages, asked.clone(), tries).await {
+                Ok(read) => read,
+                Err(error) if may_fail => return Err(error.into()),
+                Err(error) => {
+                    self.wait_out(from.inode, error).await?;
+                    continue;
+                }
+            };
+            tries += 1;
+            self.end_outage(from.inode);
+            self.meter.note(|usage| usage.read_bytes += data.len() as u64);
+            pages.until(|state| state.sweeps == 0).await;
+            let is_current = |state: &State| {
+                let is_covered = matches!(lease, Lease::Exclusive(_))
+                    || !state.needs_exclusive() && state.exclusive.is_none();
+                is_covered && state.epoch == epoch && state.sweeps == 0 && state.death.is_none()
+            };
+            if !pages.look(is_current) {
+                continue;
+            }
+            let end = asked.start + data.len() as u64;
+            let fits = self.fit_size(from.node, end, end < asked.end).await;
+            let is_sure = lease.is_sure();
+            if !pages.look(is_current) || !is_sure && !std::mem::replace(&mut was_unsure, true) {
+                continue;
+            } else if !fits {
+                // A caller that could still set the size may be waiting for these pages.
+                misfits += 1;
+                if misfits >= MISFITS_MAX || may_fail {
+                    return Err(Errno::EINTR.into());
+                }
+                continue;
+            }
+            self.note_served(&pages, whole_pages, end, lease);
+            if !is_sure {
+                // The link is so slow that no shared lease outlasts its own answer. The pages serve only this call.
+                let this = self.clone();
+                self.client.spawn(async move { this.recall_shared_pages(from.node).await });
+            }
+            return Ok(data);
+        }
+    }
+
+    /// Reads under a lease, after so many `tries` that came to nothing. Also gives the epoch in which the read began.
+    async fn read_leased(
+        self: &Arc<Self>,
+        pages: &Arc<Pages>,
+        bytes: Range<u64>,
+        tries: u32,
+    ) -> sixfold_fs::Result<(Lease, u64, Bytes)> {
+        let lease = self.lease_for_page_in(pages).await?;
+        let must_queue = tries > 0 || pages.look(|state| state.changes > 0);
+        let _turn = if must_queue { Some(pages.turn.write().await) } else { None };
+        let epoch = pages.look(|state| state.epoch);
+        pages.await_early_answers().await;
+        let asks_for_lull = tries % 2 == 1 && matches!(lease, Lease::Shared(_));
+        let read = ReadPages { read: Read(bytes), asks_for_lull };
+        let data = match &lease {
+            Lease::Shared(_) => self.client.apply(pages.inode, read).await?,
+            Lease::Exclusive(hold) => match hold.lease.apply(read).await {
+                // The keeper of the lease is about to hear of its loss too, and the next try takes another.
+                Err(Error::FileLockLost(inode)) => return Err(LogError::Stalled(inode).into()),
+                data => data?,
+            },
+        };
+        if !self.client.are_file_locks_sure() {
+            self.client.confirm_read().await?;
+        }
+        Ok((lease, epoch, data))
+    }
+
+    async fn lease_for_page_in(self: &Arc<Self>, pages: &Arc<Pages>) -> sixfold_fs::Result<Lease> {
+        use LogError::{Full, LostData, ReadOnly};
+        if pages.look(State::needs_exclusive) {
+            match self.hold_or_take(pages, Holder::PageIn).await {
+                Err(Error::TooManyFileLocks | Error::Log(ReadOnly { .. } | LostData { .. } | Full(_))) => {
+                    self.note_refusal(pages)
+                }
+                hold => return hold.map(Lease::Exclusive),
+            }
+        }
+        if let Some(hold) = self.hold(pages, Holder::PageIn).await {
+            return Ok(Lease::Exclusive(hold));
+        }
+        let reference = self.client.refer(pages.inode, Flags::PAGES);
+        reference.stand().await?;
+        Ok(Lease::Shared(reference))
+    }
+
+    /// Must come just before the answer, whose bytes stop at `end`.
+    fn note_served(self: &Arc<Self>, pages: &Arc<Pages>, whole_pages: Range<u64>, end: u64, lease: Lease) {
+        let shared = if let Lease::Shared(reference) = lease { Some(reference) } else { None };
+        let now = self.client.now();
+        // The cut may yet meet another page-in, which must not have to wait for the lease.
+        if self.is_cutting(pages.node)
+            && let Some(hold) = pages.hold(Holder::Call)
+        {
+            let (this, node) = (self.clone(), pages.node);
+            self.client.spawn(async move {
+                this.await_cut(node).await;
+                drop(hold);
+            });
+        }
+        if pages.look(|state| state.mappers > 0) {
+            self.page_cache.mapped.lock().insert(pages.node);
+        }
+        drop(pages.update(|state| {
+            if end < whole_pages.end {
+                state.tail = Some(state.tail.map_or(end, |tail| tail.min(end)));
+            }
+            state.served.insert(whole_pages);
+            state.served_at = now;
+            std::mem::replace(&mut state.shared, shared)
+        }));
+    }
+}

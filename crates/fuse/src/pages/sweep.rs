@@ -1,0 +1,138 @@
+//! A **sweep** drops the pages that have been served, which makes the kernel write back those with stores.
+//!
+//! A page-in keeps its pages locked, and may be waiting for this very sweep. So a sweep leaves those pages out, and
+//! abandons a drop if the kernel asks for one of its pages meanwhile. That drop ends later, and does no harm.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::INodeNo;
+use futures::future::{Either, select};
+use futures::{StreamExt, stream};
+use tokio::sync::Semaphore;
+
+use super::{Pages, State};
+use crate::kernel::page_bytes;
+use crate::mount::Mount;
+
+/// A page stays for at least this long, or two machines could swap it for ever without using it.
+const USED_WITHIN: Duration = Duration::from_millis(2);
+/// `sendfile` takes its pages and only then reads the size (`filemap_splice_read`). Whoever has just taken the
+/// last page gets this long to do that, before a larger size would show the zeroes in it.
+const SPLICE_GRACE: Duration = Duration::from_millis(1);
+/// A drop writes its pages back one at a time, so a sweep drops several pieces side by side.
+const PIECE_BYTES: u64 = 1 << 20;
+const HELPERS_MAX: usize = 7;
+pub(super) const END: u64 = 1 << 63;
+
+/// The threads that all sweeps together may use, besides one each.
+pub(super) struct Helpers(Semaphore);
+
+impl Default for Helpers {
+    fn default() -> Self {
+        Self(Semaphore::new(HELPERS_MAX))
+    }
+}
+
+impl State {
+    fn served_in(&self, bytes: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        self.served.overlapping(bytes).map(|run| run.start.max(bytes.start)..run.end.min(bytes.end))
+    }
+}
+
+impl Mount {
+    /// Ends a node's shared lease, because another machine has changed the file or may have.
+    pub(crate) async fn recall_shared_pages(self: &Arc<Self>, node: INodeNo) {
+        let Some(pages) = self.pages(node) else { return };
+        pages.update(|state| state.epoch += 1);
+        if pages.look(|state| state.shared.is_some()) {
+            self.sweep_outdated(&pages).await;
+            drop(pages.update(|state| state.shared.take()));
+            // These stores were made while the exclusive lease was refused, and their pages are now out of date.
+            if pages.look(|state| state.is_refused && state.saved < state.arrived) {
+                self.lose_stores(&pages, &sixfold_fs::Error::FileLockLost(pages.inode));
+            }
+        }
+    }
+
+    /// Drops a page that was served before the kernel came to zero the end of it.
+    pub(crate) async fn drop_cut_page(&self, node: INodeNo) {
+        if let Some(pages) = self.pages(node) {
+            self.sweep_all(&pages).await;
+        }
+    }
+
+    /// Must come before the kernel's size may rise to `size`.
+    pub(crate) async fn drop_tail(&self, node: INodeNo, size: u64) {
+        if let Some(pages) =
+            self.pages(node).filter(|pages| pages.look(|state| state.tail.is_some_and(|tail| tail < size)))
+        {
+            Box::pin(self.sweep(&pages, size - 1..size)).await;
+        }
+    }
+
+    /// Must come before a program is told that it has a file lock. The mount may just have come back from a pause.
+    pub(crate) async fn await_current_pages(&self) {
+        let outdated = self.page_cache.outdated.lock().clone();
+        for pages in outdated.into_iter().filter_map(|node| self.pages(node)) {
+            pages.until(|_| !self.page_cache.outdated.lock().contains(&pages.node)).await;
+        }
+    }
+
+    pub(super) async fn sweep_outdated(&self, pages: &Pages) {
+        self.page_cache.outdated.lock().insert(pages.node);
+        self.sweep_all(pages).await;
+        pages.update(|_| self.page_cache.outdated.lock().remove(&pages.node));
+    }
+
+    pub(super) async fn sweep_all(&self, pages: &Pages) {
+        let used_at = pages.look(|state| state.served_at) + USED_WITHIN;
+        if self.client.now() < used_at {
+            self.client.sleep(used_at - self.client.now()).await;
+        }
+        self.sweep(pages, 0..END).await;
+    }
+
+    /// Drops each page that has any of these bytes, and the last page if they reach beyond the end of the file.
+    pub(super) async fn sweep(&self, pages: &Pages, bytes: Range<u64>) {
+        let tail = pages.look(|state| state.tail).filter(|tail| *tail < bytes.end);
+        let Range { start, end } = tail.map_or(bytes.clone(), |tail| tail.min(bytes.start)..END);
+        let bytes = start - start % page_bytes()..end.min(END).next_multiple_of(page_bytes());
+        let runs = pages.look(|state| Vec::from_iter(state.served_in(&bytes)));
+        if runs.is_empty() && tail.is_none() {
+            return;
+        }
+        pages.update(|state| state.sweeps += 1);
+        let split = |Range { start, end }| {
+            (start..end)
+                .step_by(PIECE_BYTES as usize)
+                .map(move |start: u64| start..end.min(start + PIECE_BYTES))
+        };
+        let pieces = Vec::from_iter(runs.into_iter().flat_map(split));
+        let helpers =
+            Vec::from_iter((1..pieces.len()).map_while(|_| self.page_cache.helpers.0.try_acquire().ok()));
+        stream::iter(pieces)
+            .for_each_concurrent(1 + helpers.len(), |piece| self.drop_piece(pages, piece))
+            .await;
+        if tail.is_some() {
+            self.client.sleep(SPLICE_GRACE).await;
+        }
+        pages.update(|state| {
+            state.tail.take_if(|_| tail.is_some());
+            state.sweeps -= 1;
+        });
+    }
+
+    async fn drop_piece(&self, pages: &Pages, piece: Range<u64>) {
+        while let Some(run) = pages.look(|state| state.served_in(&piece).next()) {
+            let is_asked_for = pin!(pages.until(|state| state.served.gaps(&run).next().is_some()));
+            if let Either::Left(_) =
+                select(self.kernel.drop_pages(pages.node, run.clone()), is_asked_for).await
+            {
+                pages.update(|state| state.served.remove(run.clone()));
+            }
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! A mapped file is one memory on all machines, and a store that cannot be saved is reported.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use memmap2::{Mmap, MmapOptions};
+use rustix::fs::{MemfdFlags, memfd_create, sendfile};
+use rustix::io::Errno;
+use rustix::process::Signal;
+
+use super::mappings::{contents, map, shared_file};
+use super::programs::Sqlite;
+use super::{errno, open, together};
+use crate::support::{Cluster, Node, noise};
+
+fn rounds(seconds: u64) -> impl Iterator<Item = u64> {
+    let began = Instant::now();
+    (1..).take_while(move |_| began.elapsed() < Duration::from_secs(seconds))
+}
+
+#[test]
+fn atomic_additions_on_three_machines_all_count() {
+    let cluster = Cluster::up("--sets 1 --mounts 3");
+    open(&cluster, 0).set_len(8).unwrap();
+    let counts = together(6, |index| {
+        let mut page = map(&open(&cluster, index % 3));
+        // SAFETY: a page is aligned, and every access to it is atomic.
+        let counter = unsafe { AtomicU64::from_ptr(page.as_mut_ptr().cast()) };
+        rounds(3).map(|_| counter.fetch_add(1, Ordering::SeqCst)).fold(0, |count, _| count + 1)
+    });
+    assert!(counts.iter().all(|&count| count > 1000), "a machine has had no turn: {counts:?}");
+    assert_eq!(contents(&cluster), counts.iter().sum::<u64>().to_ne_bytes());
+}
+
+#[test]
+fn sqlite_in_wal_mode_keeps_the_racing_commits_of_three_machines() {
+    let cluster = Cluster::up("--sets 1 --mounts 3");
+    let connect = |mount| {
+        let mut user = Sqlite::open_in(&cluster.path(mount, ""));
+        user.run("pragma busy_timeout = 60000; pragma mmap_size = 100000000;");
+        user
+    };
+    let mut first = connect(0);
+    assert_eq!(first.run("pragma journal_mode = wal; create table takes (number, filler);"), "wal");
+    together(3, |mount| {
+        let mut user = connect(mount);
+        user.run("pragma wal_autocheckpoint = 20;");
+        for _ in 0..30 {
+            assert_eq!(user.run("insert into takes select count(*), randomblob(500) from takes;"), "");
+        }
+    });
+    let check = "select count(*), count(distinct number) from takes; pragma integrity_check;";
+    assert_eq!(first.run(check), "90|90\nok");
+}
+
+#[test]
+fn a_read_and_a_mapping_elsewhere_see_a_store_with_no_msync() {
+    let cluster = Cluster::up("--sets 1 --mounts 3");
+    fs::write(cluster.path(0, "file"), [0]).unwrap();
+    let mut page = map(&open(&cluster, 0));
+    // SAFETY: any bytes will do.
+    let view = unsafe { Mmap::map(&File::open(cluster.path(2, "file")).unwrap()) }.unwrap();
+    for value in 1..50 {
+        *std::hint::black_box(&mut page[0]) = value;
+        let seen = if value % 3 == 0 { contents(&cluster)[0] } else { std::hint::black_box(&view)[0] };
+        assert_eq!(seen, value);
+    }
+}
+
+#[test]
+fn a_write_back_leaves_an_mtime_that_was_set_after_its_store() {
+    let (_cluster, here, there) = shared_file(b"old");
+    let (mut page, time) = (map(&here), UNIX_EPOCH + Duration::from_secs(1000));
+    for setter in [&here, &there] {
+        page[0] += 1;
+        setter.set_modified(time).unwrap();
+        page.flush().unwrap();
+        assert_eq!(there.metadata().unwrap().modified().unwrap(), time);
+    }
+}
+
+/// The kernel writes these back one page at a time, so a commit for each would take many seconds.
+#[test]
+fn a_recall_saves_many_pages_about_as_fast_as_an_msync() {
+    const BYTES: usize = 32 << 20;
+    let (_cluster, here, there) = shared_file(&vec![0; BYTES]);
+    let (mut pages, mut last) = (map(&here), [0]);
+    let [synced, recalled] = [1, 2].map(|seed| {
+        pages.copy_from_slice(&noise(seed, BYTES));
+        let began = Instant::now();
+        if seed == 1 { pages.flush() } else { there.read_exact_at(&mut last, BYTES as u64 - 1) }.unwrap();
+        began.elapsed()
+    });
+    println!("an msync took {synced:.2?}, and a recall {recalled:.2?}");
+    assert_eq!(last[0], noise(2, BYTES)[BYTES - 1]);
+    assert!(recalled < 3 * synced + Duration::from_secs(1));
+}
+
+#[test]
+fn a_long_pause_costs_no_store_while_nobody_else_needs_the_file() {
+    let (cluster, here, _) = shared_file(b"old");
+    let mut page = map(&here);
+    cluster.pause(Node::Client(0));
+    page.copy_from_slice(b"new");
+    thread::sleep(Duration::from_secs(11));
+    cluster.signal(Node::Client(0), Signal::CONT);
+    page.flush().unwrap();
+    assert_eq!(contents(&cluster), b"new");
+}
+
+#[test]
+fn a_mapping_with_no_unsaved_store_outlives_its_lease() {
+    let (cluster, here, there) = shared_file(b"old");
+    let mut page = map(&here);
+    cluster.pause(Node::Client(0));
+    there.write_all_at(b"new", 0).unwrap();
+    cluster.signal(Node::Client(0), Signal::CONT);
+    crate::support::eventually("the page is dropped", || std::hint::black_box(&page)[..] == *b"new");
+    page[0] = b'f';
+    page.flush().unwrap();
+    assert_eq!(contents(&cluster), b"few");
+}
+
+#[test]
+fn a_store_that_cannot_be_saved_fails_every_later_call_through_its_file() {
+    let (cluster, here, there) = shared_file(b"aa");
+    let (mut page, reader) = (map(&here), File::open(cluster.path(0, "file")).unwrap());
+    here.lock().unwrap();
+    cluster.pause(Node::Client(0));
+    let began = Instant::now();
+    there.write_all_at(b"BB", 0).unwrap();
+    let waited = began.elapsed();
+    page[0] = b'a';
+    cluster.signal(Node::Client(0), Signal::CONT);
+    assert!(waited < Duration::from_secs(10), "the write took {waited:?}");
+    for _ in 0..3 {
+        assert_eq!(errno(page.flush()), Errno::IO);
+        assert_eq!(errno(reader.sync_all()), Errno::IO);
+        assert_eq!(errno(reader.read_at(&mut [0], 0)), Errno::IO);
+        assert_eq!(errno(here.write_at(b"x", 0)), Errno::IO);
+        assert_eq!(errno(here.set_len(0)), Errno::IO);
+    }
+    assert_eq!(errno(here.unlock()), Errno::IO);
+    there.try_lock().unwrap();
+    // The kernel copies the bytes for this call, and gives an error where a program would get a signal.
+    crate::support::eventually("the page is gone", || fs::write(cluster.dir.join("copy"), &page).is_err());
+    assert_eq!(nix::unistd::close(reader), Err(nix::Error::EIO));
+
+    let mut again = map(&open(&cluster, 0));
+    again[0] = b'c';
+    again.flush().unwrap();
+    assert_eq!(contents(&cluster), b"cB");
+    assert!(cluster.log(Node::Client(0)).contains("stores into a mapping of"));
+}
+
+/// Each read of the last page would be overtaken by the notice of another append.
+#[test]
+fn sendfile_keeps_up_with_a_file_that_many_keep_appending_to() {
+    let cluster = Cluster::up("--sets 1 --mounts 4");
+    fs::write(cluster.path(0, "file"), "a").unwrap();
+    together(4, |mount| {
+        let mut file =
+            File::options().read(mount == 0).append(mount > 0).open(cluster.path(mount, "file")).unwrap();
+        let sink = File::from(memfd_create("sink", MemfdFlags::empty()).unwrap());
+        let mut sent = 0;
+        for _ in rounds(4) {
+            if mount > 0 {
+                file.write_all(b"a").unwrap();
+                continue;
+            }
+            let (size, began) = (file.metadata().unwrap().len(), Instant::now());
+            sendfile(&sink, &file, Some(&mut sent), 1 << 20).unwrap();
+            assert!(sent >= size && began.elapsed() < Duration::from_secs(1));
+        }
+        let mut bytes = vec![0; sent as usize];
+        sink.read_exact_at(&mut bytes, 0).unwrap();
+        assert!(!bytes.contains(&0), "sendfile has sent zeroes");
+    });
+}
+
+#[test]
+fn racing_truncations_inside_a_mapped_page_lose_no_store_or_write() {
+    let cluster = Cluster::up("--sets 1 --mounts 3");
+    open(&cluster, 0).set_len(8192).unwrap();
+    let results = together(12, |index| {
+        let file = open(&cluster, index / 4);
+        // SAFETY: no truncation cuts these bytes off.
+        let mut page = unsafe { MmapOptions::new().len(200).map_mut(&file) }.unwrap();
+        let (mut last, mut slowest) = (0, Duration::ZERO);
+        for round in rounds(8) {
+            let (began, seen) = (Instant::now(), std::hint::black_box(&page));
+            assert_eq!(seen[index], last as u8, "a store is lost");
+            assert!(index % 4 != 2 || seen[100 + index] == last as u8, "a write is lost");
+            *std::hint::black_box(&mut page[index]) = round as u8;
+            match index % 4 {
+                0 => thread::sleep(Duration::from_millis(1)),
+                1 => page.flush().unwrap(),
+                2 => file.write_all_at(&[round as u8], 100 + index as u64).unwrap(),
+                _ => file.set_len(200 + (round + index as u64) * 3571 % 9000).unwrap(),
+            }
+            (last, slowest) = (round, slowest.max(began.elapsed()));
+        }
+        page.flush().unwrap();
+        (last, slowest)
+    });
+    println!("rounds, and the slowest: {results:.2?}");
+    assert_eq!(contents(&cluster)[..12], Vec::from_iter(results.iter().map(|(last, _)| *last as u8)));
+}

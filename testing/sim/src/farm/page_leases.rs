@@ -1,0 +1,138 @@
+//! Nobody reads or changes a file past its exclusive page lease, and nobody waits long for that lease.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use sixfold_fs::ops::{Read, WriteBack};
+use sixfold_fs::{Client, Error, Locking, PageLease, Result};
+use sixfold_protocol::{InodeId, SET_SIZE};
+
+use super::{Farm, MILLISECOND, PROMPT, SECOND, home_of, on_cases, slowest};
+use crate::world::{NodeId, Stop};
+
+fn take(farm: &mut Farm, node: NodeId, file: InodeId) -> PageLease {
+    farm.call(node, async move |client| client.write(file, 0, "old".into()).await);
+    farm.call(node, async move |client| client.take_page_lease(file).await).0
+}
+
+async fn save(lease: &PageLease, data: impl Into<Bytes>) -> Result<()> {
+    lease.apply(WriteBack { offset: 0, data: data.into() }).await
+}
+
+/// Stands for a mount whose kernel has a dirty page, and that is this slow to write it back when asked.
+fn store(farm: &mut Farm, node: NodeId, file: InodeId, takes: Duration) {
+    let lease = take(farm, node, file);
+    farm.start(node, async move |client| {
+        lease.recalled().await;
+        client.sleep(takes).await;
+        save(&lease, "newer").await.unwrap();
+        lease.give_back().await;
+    });
+}
+
+fn read(farm: &mut Farm, node: NodeId, file: InodeId) -> (Bytes, Duration) {
+    farm.call(node, async move |client| client.read(file, 0, 100).await)
+}
+
+#[test]
+fn a_read_has_the_holder_write_back_whoever_leads() {
+    on_cases(60, |seed| {
+        let mut farm = Farm::new(seed);
+        let (file, locking) = (farm.make_file(), [Locking::Home, Locking::Eager][seed as usize % 2]);
+        let holder = farm.world.add_node(None, locking);
+        let (reader, limit) = match seed / 2 % 3 {
+            0 => (farm.mount(), PROMPT),
+            1 => (farm.world.add_read_only_node(), PROMPT),
+            _ => (farm.world.add_node(None, Locking::Eager), 2 * SECOND),
+        };
+        read(&mut farm, reader, file);
+        store(&mut farm, holder, file, Duration::ZERO);
+        farm.pass_some_of(10 * SECOND);
+        let (seen, took) = read(&mut farm, reader, file);
+        let is_prompt = took < if locking == Locking::Home { limit } else { 2 * SECOND };
+        if seen == "new" && is_prompt { Ok(()) } else { Err(format!("{seen:?} after {took:?}")) }
+    });
+}
+
+#[test]
+fn a_holder_that_is_slow_keeps_its_lease_across_the_death_of_the_home() {
+    on_cases(10, |seed| {
+        let mut farm = Farm::new(seed);
+        let (file, [holder, writer]) = (farm.make_file(), farm.mounts(2).try_into().unwrap());
+        store(&mut farm, holder, file, 9 * SECOND);
+        let write = farm.begin(writer, async move |client| client.write(file, 0, "f".into()).await);
+        farm.pass_some_of(3 * SECOND);
+        farm.world.stop(home_of(file), Stop::Crash);
+        farm.pass(12 * SECOND);
+        assert!(slowest([&write]) >= 9 * SECOND);
+        assert_eq!(read(&mut farm, writer, file).0, "few");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_silent_holder_loses_its_lease_only_to_a_client_that_needs_the_file() {
+    on_cases(30, |seed| {
+        let mut farm = Farm::new(seed);
+        let (file, [holder, other]) = (farm.make_file(), farm.mounts(2).try_into().unwrap());
+        let asker = [Some(other), Some(farm.world.add_read_only_node()), None][seed as usize % 3];
+        let lease = take(&mut farm, holder, file);
+        farm.pass_some_of(3 * SECOND);
+        farm.world.pause(holder);
+        match asker.map(|asker| read(&mut farm, asker, file)) {
+            Some((seen, took)) => assert!(seen == "old" && took < 10 * SECOND, "{seen:?} after {took:?}"),
+            None => farm.pass(20 * SECOND),
+        }
+        farm.world.resume(holder);
+        let saved = farm.answer(holder, async move |_| (lease.is_sure(), save(&lease, "new").await));
+        assert_eq!(
+            saved,
+            (false, if asker == Some(other) { Err(Error::FileLockLost(file)) } else { Ok(()) })
+        );
+        assert_eq!(read(&mut farm, other, file).0, if saved.1.is_ok() { "new" } else { "old" });
+        Ok(())
+    });
+}
+
+#[test]
+fn a_set_that_can_only_be_read_gives_what_is_committed() {
+    let mut farm = Farm::new(0);
+    let (file, [holder, reader]) = (farm.make_file(), farm.mounts(2).try_into().unwrap());
+    let _lease = take(&mut farm, holder, file);
+    farm.pass(SECOND);
+    for server in [1, 2] {
+        farm.world.stop((home_of(file) + server) % SET_SIZE, Stop::Crash);
+    }
+    assert_eq!(read(&mut farm, reader, file).0, "old");
+}
+
+#[test]
+fn machines_that_keep_taking_the_lease_take_turns_and_lose_no_update() {
+    async fn add_one(client: Client, file: InodeId) -> Result<()> {
+        let lease = client.take_page_lease(file).await?;
+        save(&lease, vec![lease.apply(Read(0..1)).await?[0] + 1]).await?;
+        client.sleep(MILLISECOND).await;
+        lease.give_back().await;
+        Ok(())
+    }
+    on_cases(10, |seed| {
+        let mut farm = Farm::new(seed);
+        let (file, mounts) = (farm.make_file(), farm.mounts(4));
+        farm.call(mounts[0], async move |client| client.write(file, 0, vec![0].into()).await);
+        let count = async move |client: Client| {
+            let mut slowest = Duration::ZERO;
+            for _ in 0..50 {
+                let began = client.now();
+                add_one(client.clone(), file).await.unwrap();
+                slowest = slowest.max(client.now() - began);
+            }
+            slowest
+        };
+        for counting in Vec::from_iter(mounts.iter().map(|&node| farm.start(node, count))) {
+            let slowest = farm.wait(counting, 20 * SECOND).unwrap();
+            assert!(slowest < 4 * PROMPT, "a turn came after {slowest:?}");
+        }
+        assert_eq!(read(&mut farm, mounts[0], file).0[..], [200]);
+        Ok(())
+    });
+}

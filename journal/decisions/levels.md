@@ -32,7 +32,7 @@ A leader goes by the higher of the volume's level and the inode's stamp. It may 
 
 ## How it is checked
 
-No older release has levels, so `SIXFOLD_LEVEL_MAX=1` makes this program play one. That shows who is let in and what is written, but the program still knows every field.
+No older release has levels, so `SIXFOLD_ONLY_LEVEL=1` makes this program play one. That shows who is let in and what is written, but the program still knows every field.
 
 | Check | What it does |
 |---|---|

@@ -5,16 +5,16 @@ use std::sync::LazyLock;
 
 use sixfold_protocol::level::{Level, Levels};
 
-// Gains a rehearsal of an upgrade with one program, which then acts as the release of that level. Off because
-// it keeps the volume from the newest level. Set it only on a trial cluster. See journal/decisions/levels.md.
-const LEVEL_MAX: &str = "SIXFOLD_LEVEL_MAX";
+// Gains a rehearsal of an upgrade with one program, which then speaks only that level. Off because such a
+// node fits the volume only before or after. Set it on a trial cluster. See journal/decisions/levels.md.
+const ONLY_LEVEL: &str = "SIXFOLD_ONLY_LEVEL";
 
 static SPOKEN: LazyLock<Result<Levels, String>> = LazyLock::new(|| {
     let Levels { oldest, newest } = Levels::default();
-    let Some(text) = env::var_os(LEVEL_MAX) else { return Ok(Levels::default()) };
+    let Some(text) = env::var_os(ONLY_LEVEL) else { return Ok(Levels::default()) };
     match text.to_str().and_then(|text| text.parse().ok()).map(Level) {
-        Some(level) if (oldest..=newest).contains(&level) => Ok(Levels { oldest, newest: level }),
-        _ => Err(format!("{LEVEL_MAX} must be a level from {oldest} to {newest}, not {text:?}")),
+        Some(level) if (oldest..=newest).contains(&level) => Ok(Levels { oldest: level, newest: level }),
+        _ => Err(format!("{ONLY_LEVEL} must be a level from {oldest} to {newest}, not {text:?}")),
     }
 });
 
@@ -23,7 +23,7 @@ pub fn check_spoken_levels() -> Result<(), String> {
     SPOKEN.clone().map(drop)
 }
 
-/// This release's levels, or fewer if `SIXFOLD_LEVEL_MAX` says so.
+/// This release's levels, or fewer if `SIXFOLD_ONLY_LEVEL` says so.
 pub fn spoken_levels() -> Levels {
     SPOKEN.clone().unwrap_or_default()
 }

@@ -1,6 +1,6 @@
 //! `sixfold server`: one server.
 
-mod old_peers;
+mod releases;
 
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver};
@@ -14,7 +14,7 @@ use sixfold_protocol::access::Role;
 use sixfold_server::{Probe, ServeError, with_kept_volume};
 use sixfold_store::{FolderDisk, Format, Options, StoreError};
 
-use self::old_peers::check_no_peer_is_from_before_levels;
+use self::releases::{check_no_peer_is_from_before_levels, with_current_level};
 use crate::access::{load_credential, load_volume};
 use crate::metrics::{self, Page};
 use crate::process::{SERVER_NICENESS, ask_for_priority, on_termination, say};
@@ -78,7 +78,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let access =
         Access::new(load_volume(&args.volume)?, load_credential(args.credential.as_ref().unwrap_or(&kept))?)?;
     check_data_folder(args)?;
-    let access = with_kept_volume(&access, &args.data);
+    let access = with_current_level(with_kept_volume(&access, &args.data));
     let (volume, role) = (access.volume(), access.principal().role);
     let Role::Server(server) = role else { bail!("a server needs a server's credential, not a {role} one") };
     ensure!(!access.is_revoked(), "this credential for server {server} is revoked");

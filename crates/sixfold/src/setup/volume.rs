@@ -81,7 +81,12 @@ fn create(file: &Path, addresses: &[String]) -> Result<()> {
 
 fn show(mut admin_dir: AdminDir) -> Result<()> {
     let (held, volume) = (admin_dir.synchronize()?, admin_dir.volume());
-    say(format_args!("Volume {}, version {}.", volume.id(), volume.version()));
+    say(format_args!(
+        "Volume {}, version {}. Its level is {}.",
+        volume.id(),
+        volume.version(),
+        volume.stage().level
+    ));
     let informed =
         Vec::from_iter(volume.servers().filter(|it| held[usize::from(it.0)].as_ref() == Ok(volume)));
     let saved = admin_dir.access()?.saved_on(&informed);

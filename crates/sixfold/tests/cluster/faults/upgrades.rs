@@ -17,8 +17,12 @@ const OLD: Level = Level(Level::NEWEST.0 - 1);
 const NEW: Level = Level::NEWEST;
 
 fn dev_as(release: Level, cluster: &Cluster, line: &str) -> Ran {
+    if release == NEW { cluster.dev(line) } else { dev_speaking_only(release, cluster, line) }
+}
+
+fn dev_speaking_only(level: Level, cluster: &Cluster, line: &str) -> Ran {
     let mut dev = Command::new(PROGRAM);
-    dev.env("SIXFOLD_LEVEL_MAX", release.to_string()).arg("dev").args(line.split(' '));
+    dev.env("SIXFOLD_ONLY_LEVEL", level.to_string()).arg("dev").args(line.split(' '));
     Ran::new(dev.arg("--dir").arg(&cluster.dir))
 }
 
@@ -118,4 +122,20 @@ fn old_nodes_that_an_upgrade_has_left_behind_change_nothing_and_say_why() {
     super::revive(&cluster);
     restart_as(NEW, &cluster, Node::Client(1));
     assert_eq!(fs::read(cluster.path(1, "file")).unwrap(), b"after");
+}
+
+#[test]
+fn a_server_that_is_too_new_for_its_volume_file_goes_by_the_level_that_its_peers_have() {
+    let cluster = old_cluster(0);
+    let old_volume_file = fs::read(cluster.volume_file()).unwrap();
+    (0..6).for_each(|server| stop(&cluster, Node::Server(server)));
+    dev_speaking_only(NEW, &cluster, "start --servers").failed_with(&["install the release before it"]);
+    super::revive(&cluster);
+    cluster.tool("upgrade").succeeded();
+
+    stop(&cluster, Node::Server(3));
+    fs::remove_dir_all(cluster.data(3)).unwrap();
+    fs::write(cluster.volume_file(), old_volume_file).unwrap();
+    dev_speaking_only(NEW, &cluster, "start --servers").succeeded();
+    cluster.tool("heal --wait 120").succeeded();
 }

@@ -1,14 +1,14 @@
-//! Keeps a rolling restart from migrating disks while releases from before levels still serve the volume.
+//! What a server asks its peers about releases, before it touches its disk.
 //!
-//! Those cannot talk to this release, and a migration has no way back. So each server that was restarted
-//! would be lost to its set, and the second would stop the set's writes.
+//! It asks before it listens, so that servers which start together do not wait for each other.
 
 use std::path::Path;
 use std::thread;
 
 use anyhow::{Result, ensure};
-use sixfold_cluster::Access;
+use sixfold_cluster::{Access, Volume, spoken_levels};
 use sixfold_protocol::ServerId;
+use sixfold_protocol::level::Misfit;
 use sixfold_store::Identity;
 use sixfold_transport::{Fault, Policy};
 
@@ -17,7 +17,19 @@ use crate::words::name_servers;
 /// The first disk format of the releases that have levels.
 const FORMAT_WITH_LEVELS: u32 = 10;
 
-/// Call this before listening, so that servers which start together do not wait for each other.
+/// A volume file that is too old for this release may only be out of date. The server's own newer copy is lost
+/// with its disk.
+pub(super) fn with_current_level(access: Access) -> Access {
+    if !matches!(access.volume().stage().admits(spoken_levels()), Err(Misfit::TooNew { .. })) {
+        return access;
+    }
+    let held = access.publish().into_iter().flatten();
+    let newer = held.filter(|theirs| theirs.is_signed() && theirs.supersedes(access.volume()));
+    newer.max_by_key(Volume::version).map(|newest| access.with_volume(newest)).unwrap_or(access)
+}
+
+/// Those releases cannot talk to this one, and a migration has no way back. So each server of a rolling restart
+/// would be lost to its set, and the second would stop the set's writes.
 pub(super) fn check_no_peer_is_from_before_levels(access: &Access, own: ServerId, data: &Path) -> Result<()> {
     let Some((format @ ..FORMAT_WITH_LEVELS, _)) = Identity::of_folder(data)? else { return Ok(()) };
     let is_old = |peer| matches!(access.call(peer), Err(Fault::Version { theirs, ours }) if theirs < ours);

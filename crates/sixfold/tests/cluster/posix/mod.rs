@@ -14,6 +14,7 @@ mod lost_creates;
 mod lost_locks;
 mod mappings;
 mod moves;
+mod notices;
 mod outages;
 mod page_leases;
 mod permissions;

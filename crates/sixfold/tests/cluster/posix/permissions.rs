@@ -90,9 +90,9 @@ fn a_new_owner_may_change_the_mode_through_an_older_descriptor() {
         return;
     }
     let cluster = Cluster::up("--sets 1");
-    shell(&cluster.path(1, ""), "touch file log; mkdir dir");
+    shell(&cluster.path(1, ""), "touch file log; mkdir dir; mkfifo fifo");
     for (name, flags) in
-        [("file", OFlags::RDWR), ("log", OFlags::WRONLY | OFlags::APPEND), ("dir", OFlags::RDONLY)]
+        [("file", OFlags::RDWR), ("log", OFlags::WRONLY | OFlags::APPEND), ("dir", OFlags::RDONLY), ("fifo", OFlags::RDWR)]
     {
         let held = File::from(rustix::fs::open(cluster.path(0, name), flags, Mode::empty()).unwrap());
         let give = || chown(cluster.path(1, name), Some(NOBODY), None).unwrap();
@@ -129,4 +129,23 @@ fn a_new_owner_on_a_paused_mount_is_not_refused() {
         change_mode_after(|| (), &held, Mode::RUSR)
     });
     assert_eq!(changed, Ok(()), "the kernel went by the old owner");
+}
+
+#[test]
+fn a_chmod_that_the_kernel_has_judged_by_an_old_group_is_refused() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let held = open(&cluster, 0);
+    fchown(&held, Some(NOBODY), Some(NOBODY)).unwrap();
+    cluster.pause(Node::Client(0));
+    chown(cluster.path(1, "file"), None, Some(0)).unwrap();
+    let change = || change_mode_after(|| (), &held, Mode::SGID | Mode::RWXG);
+    let changed = thread::scope(|scope| {
+        scope.spawn(|| (thread::sleep(Duration::from_secs(1)), cluster.signal(Node::Client(0), Signal::CONT)));
+        change()
+    });
+    assert_eq!([changed, change()], [Err(Errno::STALE), Ok(())]);
+    assert_eq!(cluster.path(1, "file").metadata().unwrap().mode() & 0o7777, 0o2070);
 }

@@ -54,7 +54,7 @@ fn stat(file: &File) {
 }
 
 /// The kernel's copy of the size. This sends no request.
-fn kernel_size(file: impl AsFd) -> u64 {
+pub(super) fn kernel_size(file: impl AsFd) -> u64 {
     statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).unwrap().stx_size
 }
 

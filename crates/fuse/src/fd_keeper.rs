@@ -43,13 +43,13 @@ pub(crate) struct FdKeeper {
 
 /// The nodes that the keeper must deal with if the mount dies. The default has no keeper, and keeps nothing.
 #[derive(Clone, Default)]
-pub(crate) struct LastWill(Option<Arc<Mutex<Slots<INodeNo, 2>>>>);
+pub(crate) struct LastWill(Option<Arc<Mutex<Slots<INodeNo, 4>>>>);
 
-#[allow(dead_code, reason = "references are about to use it")]
 impl LastWill {
-    /// Has a node's pages dropped, and its size raised to `raise_to` unless that is zero.
-    pub(crate) fn set(&self, node: INodeNo, raise_to: u64) {
-        if let Some(Err(error)) = self.0.as_ref().map(|slots| slots.lock().set(node, [node.0, raise_to])) {
+    /// Has a node's pages dropped if it `has_pages`, and then its size raised.
+    pub(crate) fn set(&self, node: INodeNo, raise_to: u64, has_pages: bool) {
+        let row = [node.0, raise_to, has_pages.into(), 0];
+        if let Some(Err(error)) = self.0.as_ref().map(|slots| slots.lock().set(node, row)) {
             tracing::error!(%error, "cannot tell the fd keeper of an open file");
         }
     }
@@ -134,16 +134,19 @@ pub fn keep_device() {
     _ = rustix::thread::set_name(c"fd-keeper");
     // SAFETY: both pointers are valid.
     unsafe { libc::sigwait(&signals(&[libc::SIGUSR1]), &mut 0) };
-    let (device, nodes) = (io::stdout().as_raw_fd(), read_rows::<2>(io::stdin()).unwrap_or_default());
+    let (device, nodes) = (io::stdout().as_raw_fd(), read_rows::<4>(io::stdin()).unwrap_or_default());
     // A drop of pages may wait for the dead mount, and only an abort ends that wait.
     let can_abort = fstat(io::stderr()).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file());
     _ = thread::Builder::new().spawn(move || {
-        for &[node, size] in &nodes {
-            _ = notifications::raise(device, INodeNo(node), size);
-        }
-        for [node, ..] in nodes.into_iter().filter(|_| can_abort) {
-            _ = thread::Builder::new()
-                .spawn(move || notifications::drop_pages(device, INodeNo(node), 0..u64::MAX));
+        for [node, size, has_pages, _] in nodes {
+            let raise = move || notifications::raise(device, INodeNo(node), size);
+            if has_pages == 0 {
+                _ = raise();
+            } else if can_abort {
+                // A larger size would show the zeroes that fill the last page.
+                let drop_pages = move || notifications::drop_pages(device, INodeNo(node), 0..u64::MAX);
+                _ = thread::Builder::new().spawn(move || drop_pages().and_then(|_| raise()));
+            }
         }
     });
     fail_calls_in_time(io::stderr());

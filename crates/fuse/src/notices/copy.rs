@@ -2,15 +2,17 @@
 
 use std::time::{Duration, Instant};
 
+use fuser::INodeNo;
 use futures::channel::oneshot;
 use sixfold_fs::Reference;
 use sixfold_fs::identity::Permissions;
-use sixfold_fs::inode::Attrs;
+use sixfold_fs::inode::{Attrs, Kind};
 use sixfold_protocol::reference::bound;
 use sixfold_protocol::{FILE_BYTES_MAX, InodeId, WallTime};
 
 use super::permissions::ToldPermissions;
 use super::size::Size;
+use crate::fd_keeper::LastWill;
 
 /// A kernel whose size is this much too large asks before it ends a read. `FIONREAD` has only 32 bits, and
 /// so shows no difference.
@@ -55,6 +57,9 @@ pub(crate) struct NodeCopy {
     /// For how many of those the cached pages have yet to be dropped. No raise may come before that.
     pub(super) recalls: u32,
     pub(super) is_out_of_touch: bool,
+    pub(super) has_paged_in: bool,
+    /// What the fd keeper has been told to do.
+    will: Option<(u64, bool)>,
     /// When appends by several machines overlapped, unless the file has been quiet since.
     pub(super) race: Option<Instant>,
     /// Since when the file has been running as a program here, by the client's clock, and its mtime then.
@@ -95,6 +100,8 @@ impl NodeCopy {
             heeding: 0,
             recalls: 0,
             is_out_of_touch: false,
+            has_paged_in: false,
+            will: None,
             race: None,
             running: None,
         }
@@ -103,6 +110,10 @@ impl NodeCopy {
     /// Whether the node is open, and its machine is not just one of several that race to append.
     pub(super) fn needs_every_size(&self) -> bool {
         self.opens.all > if self.race.is_some() { self.opens.appenders } else { 0 }
+    }
+
+    pub(super) fn goes_by_bound(&self) -> bool {
+        self.opens.readers > 0 && !self.needs_every_size()
     }
 
     /// An append takes its position from the size, so a node with an appender keeps that.
@@ -114,12 +125,30 @@ impl NodeCopy {
     pub(super) fn goal(&self) -> u64 {
         let size = self.attrs.size;
         if self.is_out_of_touch && self.may_go_ahead() && !self.size.has_seeker() {
-            (size + AHEAD).min(FILE_BYTES_MAX)
-        } else if self.opens.readers > 0 && !self.needs_every_size() {
-            bound(size).min(FILE_BYTES_MAX)
+            self.size_ahead()
+        } else if self.goes_by_bound() {
+            // Each append here takes the size a little further ahead, and to take it back would cost a refresh.
+            let near = bound(size)..=bound(bound(size) + 1);
+            (if near.contains(&self.size.most) { self.size.most } else { bound(size) }).min(FILE_BYTES_MAX)
         } else {
             size
         }
+    }
+
+    /// If the mount dies, a read at the end of the file must ask it, and so fail.
+    pub(super) fn update_will(&mut self, node: INodeNo, keeper: &LastWill) {
+        let is_read = self.attrs.kind == Kind::File && self.opens.readers > 0;
+        let will = is_read.then(|| (self.size_ahead(), self.has_paged_in));
+        if std::mem::replace(&mut self.will, will) != will {
+            match will {
+                Some((size, has_pages)) => keeper.set(node, size, has_pages),
+                None => keeper.clear(node),
+            }
+        }
+    }
+
+    fn size_ahead(&self) -> u64 {
+        (self.attrs.size + AHEAD).min(FILE_BYTES_MAX)
     }
 
     /// Takes what a read that `began` then has found, as far as nothing newer is known.

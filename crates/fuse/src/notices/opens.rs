@@ -20,7 +20,7 @@ use crate::ops::OPEN_TO_RUN;
 use crate::pages::PageUser;
 
 /// A race is over when the size has stayed the same for this long. That is found within twice the time.
-const QUIET_FOR: Duration = Duration::from_secs(5);
+const QUIET_FOR: Duration = Duration::from_secs(4);
 
 /// While this lives, the kernel's copy of a node follows other machines' changes.
 pub(crate) struct Following {
@@ -152,7 +152,7 @@ impl Mount {
             };
             while let Some((before, _)) = look() {
                 this.client.sleep(QUIET_FOR).await;
-                if look().is_some_and(|(size, opens)| size == before && opens > 0) {
+                if look().is_some_and(|(_, opens)| opens > 0) {
                     this.read_again(inode, node).await;
                 }
                 if look().is_some_and(|(size, _)| size == before) {

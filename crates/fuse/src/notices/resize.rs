@@ -37,8 +37,11 @@ impl Mount {
         node: INodeNo,
         work: impl FnOnce(&mut NodeCopy) -> T,
     ) -> Option<T> {
-        let (result, next, waiters) =
-            self.with_copy(node, |copy| (work(copy), copy.begin_step(), std::mem::take(&mut copy.waiters)))?;
+        let (result, next, waiters) = self.with_copy(node, |copy| {
+            let result = work(copy);
+            copy.update_will(node, &self.will);
+            (result, copy.begin_step(), std::mem::take(&mut copy.waiters))
+        })?;
         drop(waiters);
         match next {
             Some((Step::Raise(size), true, _)) => {
@@ -249,6 +252,7 @@ impl Mount {
         self.await_copy(node, FIT_MAX, |copy| fits(copy) || is_outdated(copy)).await;
         let finish = |copy: &mut NodeCopy| {
             copy.page_ins -= 1;
+            copy.has_paged_in = true;
             copy.has_cut_page |= copy.size.is_cutting() && copy.size.least < end;
             fits(copy) && !is_outdated(copy)
         };
@@ -273,9 +277,9 @@ impl Mount {
         self.drop_tail(node, end.max(kernel_end)).await;
         let is_known = self.with_copy(node, |copy| {
             copy.size.note_writer(kernel_end);
-            copy.learn_from_write(end, began)
+            copy.learn_from_write(end, began) && (end >= kernel_end || copy.goes_by_bound())
         });
-        if is_known == Some(false) || end < kernel_end {
+        if is_known == Some(false) {
             self.read_again(inode, node).await;
         } else if end > kernel_end {
             self.join_race(inode, node);

@@ -8,16 +8,63 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use rustix::fs::{MemfdFlags, memfd_create, sendfile};
-use rustix::io::ioctl_fionread;
+use rustix::io::{Errno, ioctl_fionread};
+use rustix::process::Signal;
 
 use super::stale_copies::kernel_size;
 use super::{shell, together};
 use crate::asynchronous_io::Interface;
-use crate::support::Cluster;
+use crate::support::{Cluster, Node, eventually};
+
+fn send_from(file: &File, mut offset: u64) -> Result<usize, Errno> {
+    sendfile(memfd_create("sink", MemfdFlags::CLOEXEC).unwrap(), file, Some(&mut offset), 4096)
+}
+
+/// Files of four bytes that are open on mount 0. The kernel has the page of the second.
+fn followed_files(cluster: &Cluster) -> [File; 2] {
+    let files = ["plain", "paged"].map(|name| {
+        fs::write(cluster.path(1, name), "old.").unwrap();
+        File::open(cluster.path(0, name)).unwrap()
+    });
+    assert_eq!(send_from(&files[1], 0), Ok(4));
+    files
+}
+
+#[test]
+fn a_mount_that_is_cut_off_reports_no_end_of_file_until_it_is_back() {
+    let cluster = Cluster::up("--sets 1");
+    let files = followed_files(&cluster);
+    (0..6).for_each(|server| cluster.pause(Node::Server(server)));
+    together(2, |index| {
+        let file = &files[index];
+        eventually("the kernel has been made to ask", || kernel_size(file) > 4);
+        assert_eq!(ioctl_fionread(file), Ok(4));
+        assert_eq!(send_from(file, [4, 0][index]).ok(), None);
+    });
+    (0..6).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+    for file in &files {
+        eventually("the kernel has the true size", || kernel_size(file) == 4);
+        assert_eq!([0, 4].map(|offset| send_from(file, offset)), [Ok(4), Ok(0)]);
+    }
+}
+
+#[test]
+fn a_dead_mount_shows_neither_old_pages_nor_an_old_end_of_file() {
+    let cluster = Cluster::up("--sets 1");
+    let files = followed_files(&cluster);
+    let can_abort = !cluster.log(Node::Client(0)).contains("may hang until");
+    cluster.crash_and_remount(0);
+    // The keeper drops no pages if nothing could end its wait for one.
+    for file in &files[..1 + usize::from(can_abort)] {
+        file.metadata().unwrap_err();
+        assert_eq!([0, 4].map(|offset| send_from(file, offset).ok()), [None; 2]);
+    }
+}
 
 /// Logs that three machines have open, and to which they have raced to append. The last can only append.
 fn raced_logs(cluster: &Cluster) -> [File; 3] {
-    let open = |mount| File::options().read(mount < 2).append(true).create(true).open(cluster.path(mount, "log"));
+    let open =
+        |mount| File::options().read(mount < 2).append(true).create(true).open(cluster.path(mount, "log"));
     let logs = [0, 1, 2].map(|mount| open(mount).unwrap());
     together(3, |mount| (0..200).for_each(|_| (&logs[mount]).write_all(b"line").unwrap()));
     assert!(kernel_size(&logs[0]) > 2400, "the appends have not raced");
@@ -37,9 +84,18 @@ fn no_read_by_a_racing_appender_ends_early() {
         }
         assert_eq!(first.metadata().unwrap().len(), size);
     }
-    let sink = memfd_create("sink", MemfdFlags::CLOEXEC).unwrap();
-    assert_eq!(sendfile(&sink, &first, Some(&mut (size - 5)), 4096), Ok(5));
+    assert_eq!(send_from(&first, size - 5), Ok(5));
     assert_eq!(second.seek(SeekFrom::End(0)).unwrap(), size);
+}
+
+#[test]
+fn a_racing_append_costs_no_refresh_of_the_kernels_size() {
+    let cluster = Cluster::up("--sets 1 --mounts 3");
+    let [mut log, _, _] = raced_logs(&cluster);
+    let before = kernel_size(&log);
+    log.write_all(b"line").unwrap();
+    sleep(Duration::from_millis(200));
+    assert_eq!(kernel_size(&log), before + 4);
 }
 
 #[test]
@@ -68,8 +124,10 @@ fn a_running_program_is_busy_in_every_way_and_no_longer_than_it_runs() {
         if round % 2 == 1 {
             fs::set_permissions(&path, Permissions::from_mode(0o644)).unwrap();
         }
-        let errors = [error_of(File::options().append(true)), error_of(File::options().write(true).truncate(true))];
-        let truncate = Command::new("perl").args(["-e", "truncate($ARGV[0], 0) or exit $!"]).arg(&path).status();
+        let errors =
+            [error_of(File::options().append(true)), error_of(File::options().write(true).truncate(true))];
+        let truncate =
+            Command::new("perl").args(["-e", "truncate($ARGV[0], 0) or exit $!"]).arg(&path).status();
         running.kill().and_then(|()| running.wait()).unwrap();
         assert_eq!(errors, [Some(ErrorKind::ExecutableFileBusy); 2]);
         assert_eq!(truncate.unwrap().code(), Some(libc::ETXTBSY));
@@ -83,7 +141,7 @@ fn a_file_cannot_be_run_while_another_machine_has_it_open_for_writing() {
     let cluster = Cluster::up("--sets 1");
     let script = "for round in $(seq 20); do
         exec 3>mnt/1/$round; cat /bin/true >&3; chmod +x mnt/$((round % 2))/$round
-        mnt/0/$round 3>&- 2>&1 | grep -q 'Text file busy' || exit 1
+        (mnt/0/$round || true) 3>&- 2>&1 | grep 'Text file busy' || exit 1
         exec 3>&-; mnt/0/$round || exit 2
     done";
     shell(&cluster.dir, script);

@@ -12,7 +12,7 @@ use rustix::process::{Signal, Uid, geteuid};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity, set_thread_uid};
 
 use super::{may_switch_user, open, shell};
-use crate::support::{Cluster, Node};
+use crate::support::{Cluster, Node, eventually};
 
 const ROUNDS: u64 = 300;
 const NOBODY: u32 = 65534;
@@ -91,9 +91,12 @@ fn a_new_owner_may_change_the_mode_through_an_older_descriptor() {
     }
     let cluster = Cluster::up("--sets 1");
     shell(&cluster.path(1, ""), "touch file log; mkdir dir; mkfifo fifo");
-    for (name, flags) in
-        [("file", OFlags::RDWR), ("log", OFlags::WRONLY | OFlags::APPEND), ("dir", OFlags::RDONLY), ("fifo", OFlags::RDWR)]
-    {
+    for (name, flags) in [
+        ("file", OFlags::RDWR),
+        ("log", OFlags::WRONLY | OFlags::APPEND),
+        ("dir", OFlags::RDONLY),
+        ("fifo", OFlags::RDWR),
+    ] {
         let held = File::from(rustix::fs::open(cluster.path(0, name), flags, Mode::empty()).unwrap());
         let give = || chown(cluster.path(1, name), Some(NOBODY), None).unwrap();
         assert_eq!(change_mode_after(give, &held, Mode::RUSR), Ok(()), "{name}");
@@ -114,8 +117,7 @@ fn a_member_of_a_files_new_group_may_set_its_group_id_bit_through_an_older_descr
 }
 
 #[test]
-#[ignore = "known issue: new-owner"]
-fn a_new_owner_on_a_paused_mount_is_not_refused() {
+fn a_new_owner_is_refused_only_while_the_mount_is_paused() {
     if !may_switch_user() {
         return;
     }
@@ -128,7 +130,12 @@ fn a_new_owner_on_a_paused_mount_is_not_refused() {
             .spawn(|| (thread::sleep(Duration::from_secs(1)), cluster.signal(Node::Client(0), Signal::CONT)));
         change_mode_after(|| (), &held, Mode::RUSR)
     });
-    assert_eq!(changed, Ok(()), "the kernel went by the old owner");
+    assert_eq!(
+        changed,
+        Err(Errno::PERM),
+        "docs/kernel-limits.md says that the kernel answers this by itself"
+    );
+    eventually("the kernel has the new owner", || change_mode_after(|| (), &held, Mode::RUSR).is_ok());
 }
 
 #[test]
@@ -143,7 +150,8 @@ fn a_chmod_that_the_kernel_has_judged_by_an_old_group_is_refused() {
     chown(cluster.path(1, "file"), None, Some(0)).unwrap();
     let change = || change_mode_after(|| (), &held, Mode::SGID | Mode::RWXG);
     let changed = thread::scope(|scope| {
-        scope.spawn(|| (thread::sleep(Duration::from_secs(1)), cluster.signal(Node::Client(0), Signal::CONT)));
+        scope
+            .spawn(|| (thread::sleep(Duration::from_secs(1)), cluster.signal(Node::Client(0), Signal::CONT)));
         change()
     });
     assert_eq!([changed, change()], [Err(Errno::STALE), Ok(())]);

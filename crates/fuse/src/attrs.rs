@@ -13,6 +13,8 @@ const PREFERRED_IO_BYTES: u32 = 64 << 10;
 const SECTOR: u64 = 512;
 
 /// What `stat` shows. An inode's id serves as its number.
+///
+/// Linux has no use for `flags`, so they carry the generation to the replies that need it.
 pub(crate) fn file_attr(inode: InodeId, attrs: &Attrs) -> FileAttr {
     FileAttr {
         ino: INodeNo(inode.0),
@@ -29,7 +31,7 @@ pub(crate) fn file_attr(inode: InodeId, attrs: &Attrs) -> FileAttr {
         gid: attrs.gid,
         rdev: attrs.device,
         blksize: PREFERRED_IO_BYTES,
-        flags: 0,
+        flags: attrs.generation,
     }
 }
 

@@ -34,7 +34,7 @@ static OWN_UID_MAP: LazyLock<Option<String>> =
 #[derive(Clone, Copy)]
 pub(crate) struct Requester {
     pub(crate) uid: u32,
-    gid: u32,
+    pub(crate) gid: u32,
     pub(crate) thread: u32,
 }
 

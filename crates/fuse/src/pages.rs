@@ -26,7 +26,7 @@ use sixfold_protocol::hash::{HashMap, HashSet};
 use sixfold_protocol::{InodeId, Instant, SetId};
 use tokio::sync::{Notify, RwLock};
 
-use self::lease::Hold;
+pub(crate) use self::lease::Hold;
 use self::sweep::Helpers;
 use crate::failure::Result;
 use crate::mount::Mount;
@@ -71,6 +71,7 @@ struct State {
     served_at: Instant,
     /// Where the file ended in a page that was served. The kernel has filled that page up with zeroes.
     tail: Option<u64>,
+    ahead: Option<page_in::Ahead>,
     sweeps: u32,
     /// Counts the events after which a read that is under way may be out of date.
     epoch: u64,

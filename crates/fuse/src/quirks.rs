@@ -4,9 +4,11 @@
 //! some calls from those without asking the mount. On a local disk that is right, but here another machine may have
 //! changed the file. [`KernelTree`] guards the tree, [`notices`](crate::notices) the attributes, and [`pages`](crate::pages) the page cache.
 
-mod attributes;
+mod by_number;
 mod history;
 mod link_count;
+mod links;
+mod moves;
 mod proc_readers;
 mod refreshes;
 mod repeats;
@@ -17,7 +19,7 @@ mod syscall;
 mod tree;
 mod waking;
 
-pub(crate) use attributes::BY_NUMBER;
+pub(crate) use by_number::BY_NUMBER;
 pub(crate) use link_count::LinkCount;
 pub(crate) use proc_readers::ProcReaders;
 pub(crate) use short_reads::{Rings, ShortReads};

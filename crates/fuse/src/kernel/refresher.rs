@@ -47,8 +47,8 @@ pub(crate) static BY_NUMBER_NAME: LazyLock<String> =
 
 /// How to reach a node.
 pub(crate) enum Route {
-    /// By its handle, or else through the hidden directory.
-    Number,
+    /// By its handle, which has this generation, or else through the hidden directory.
+    Number(u32),
     /// By a directory's present path from the top of the volume.
     Path(Name),
     /// Through any program's descriptor.
@@ -162,16 +162,16 @@ impl Shared {
             top_at(&self.mount_point).or_else(|| searches::tops(self.device).iter().find_map(top_at))
         };
         let open = |path: &[u8]| openat(top()?, path, flags, Mode::empty()).ok();
-        let by_handle = || OPENS_HANDLES.then(|| open_node(&top()?, node).ok())?;
+        let by_handle = |generation| OPENS_HANDLES.then(|| open_node(&top()?, node, generation).ok())?;
         match route {
-            Route::Number if inode == InodeId::ROOT => top(),
-            Route::Number if inode.is_directory() => by_handle(),
-            Route::Number => {
-                by_handle().or_else(|| open(format!("{}/{}", *BY_NUMBER_NAME, node.0).as_bytes()))
+            Route::Number(_) if inode == InodeId::ROOT => top(),
+            Route::Number(generation) if inode.is_directory() => by_handle(*generation),
+            Route::Number(generation) => {
+                by_handle(*generation).or_else(|| open(format!("{}/{}", *BY_NUMBER_NAME, node.0).as_bytes()))
             }
             Route::Path(path) => open(path),
             Route::Descriptor => searches::descriptors_of(self.device, [inode.0, node.0])
-                .find_map(|link| openat(CWD, link, flags, Mode::empty()).ok()),
+                .find_map(|link| openat(CWD, link, flags - OFlags::NOFOLLOW, Mode::empty()).ok()),
         }
     }
 
@@ -216,7 +216,7 @@ impl Shared {
 }
 
 /// Opens one of the kernel's nodes as a path, whatever names it has.
-fn open_node(top: &OwnedFd, node: INodeNo) -> io::Result<OwnedFd> {
+fn open_node(top: &OwnedFd, node: INodeNo, generation: u32) -> io::Result<OwnedFd> {
     /// The kernel's `file_handle`, with what `fuse_encode_fh` puts in it.
     #[repr(C)]
     struct Handle {
@@ -227,7 +227,7 @@ fn open_node(top: &OwnedFd, node: INodeNo) -> io::Result<OwnedFd> {
     }
     const FILEID_INO64_GEN: i32 = 0x81;
     let node = [(node.0 >> 32) as u32, node.0 as u32];
-    let handle = Handle { bytes: 12, kind: FILEID_INO64_GEN, node, generation: 0 };
+    let handle = Handle { bytes: 12, kind: FILEID_INO64_GEN, node, generation };
     let top = openat(top, ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?;
     let flags = libc::O_PATH | libc::O_CLOEXEC;
     // SAFETY: the handle is as long as it says, and a descriptor that is returned has no other owner.

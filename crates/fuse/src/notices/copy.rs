@@ -107,6 +107,10 @@ impl NodeCopy {
         }
     }
 
+    pub(crate) fn generation(&self) -> u32 {
+        self.attrs.generation
+    }
+
     /// Whether the node is open, and its machine is not just one of several that race to append.
     pub(super) fn needs_every_size(&self) -> bool {
         self.opens.all > if self.race.is_some() { self.opens.appenders } else { 0 }

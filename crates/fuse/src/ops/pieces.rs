@@ -14,9 +14,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::{Errno, FileHandle};
+use fuser::{Errno, FileHandle, INodeNo};
 use parking_lot::Mutex;
 use sixfold_protocol::hash::HashMap;
+use sixfold_protocol::timing::THREAD_POLL;
 use sixfold_protocol::{IO_BYTES_MAX, STRIPE};
 
 use super::Position;
@@ -24,6 +25,7 @@ use crate::failure::Result;
 use crate::kernel::{behaviour, may_fill_a_request};
 use crate::mount::Mount;
 use crate::notices::Landing;
+use crate::pages::Hold;
 use crate::quirks::{Source, Syscall, Transfer};
 
 /// One request's part of a program's write.
@@ -61,6 +63,11 @@ pub(super) struct Series {
 pub(super) struct Turn {
     pub(super) call: Option<WriteCall>,
     pub(super) is_append: bool,
+    /// Lives while a stripe may have only a part of the call's bytes.
+    pub(super) readers_out: Option<Hold>,
+    /// How often that has been so, and whether a task is waiting for the call to return.
+    tears: u64,
+    pub(super) is_watched: bool,
     /// The answer to every further piece of an append that has stopped, so that none of its bytes are skipped.
     pub(super) outcome: Option<std::result::Result<u32, Errno>>,
 }
@@ -277,6 +284,48 @@ impl Mount {
                 return;
             }
             call.join(length);
+        }
+    }
+
+    /// Keeps readers out if `data` ends a long piece inside a stripe, and more may follow. Returns whether it does.
+    ///
+    /// If they are out already, this first cuts the data back to the stripe's edge, so that they get a turn.
+    pub(super) async fn hide_tear(
+        self: &Arc<Self>,
+        node: INodeNo,
+        call: &WriteCall,
+        data: &mut Bytes,
+        turn: &mut Turn,
+    ) -> Result<bool> {
+        let end = call.committed + data.len() as u64;
+        let (is_short, beyond_edge) =
+            (call.whole.last().is_some_and(|it| it.end == end), end as usize % STRIPE);
+        if !call.is_open_ended || end < call.bytes.end || is_short || beyond_edge == 0 {
+            return Ok(false);
+        }
+        if turn.readers_out.is_some() && beyond_edge < data.len() {
+            data.truncate(data.len() - beyond_edge);
+            return Ok(false);
+        }
+        if turn.tears > 0 {
+            self.client.sleep(THREAD_POLL).await;
+        }
+        turn.readers_out = Some(self.hold_page_lease(node).await?);
+        turn.tears += 1;
+        Ok(true)
+    }
+
+    /// Ends that once the call has let go of the inode's lock, and no piece of it is on its way.
+    pub(super) async fn let_readers_in(self: Arc<Self>, node: INodeNo, series: Arc<Series>) {
+        loop {
+            let tears = series.turn.lock().await.tears;
+            self.kernel.barrier(node).await;
+            self.kernel.drain().await;
+            let mut turn = series.turn.lock().await;
+            if turn.tears == tears {
+                (turn.readers_out, turn.is_watched) = (None, false);
+                return;
+            }
         }
     }
 

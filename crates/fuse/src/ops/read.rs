@@ -19,6 +19,7 @@ impl Mount {
         length: u32,
         (handle, thread): (FileHandle, u32),
     ) -> Result<Bytes> {
+        self.await_holding_calls(from.node).await;
         let data = self.fetch_for(from, length, (handle, thread)).await?;
         self.save_mapped_parts(from, &data, thread).await?;
         Ok(data)

@@ -32,6 +32,9 @@ impl Mount {
             }
             let written = self.write_in_turn(&piece, &series, turn, caller).await;
             turn.note_result(&piece, &written);
+            if turn.readers_out.is_some() && !std::mem::replace(&mut turn.is_watched, true) {
+                self.client.spawn(self.clone().let_readers_in(piece.to.node, series.clone()));
+            }
             if turn.call.is_none() {
                 self.long_writes.end(&piece, &series, turn.outcome.is_some());
             }
@@ -49,7 +52,11 @@ impl Mount {
         let (&Piece { to, drop_set_id, .. }, began) = (piece, Instant::now());
         let mut call = self.call_of(piece, series, turn.call.take()).await;
         turn.is_append = call.landing != Landing::AtOffset;
-        while let Some(data) = self.next_part(&mut call, piece, series).await {
+        while let Some(mut data) = self.next_part(&mut call, piece, series).await {
+            let is_torn = match self.hide_tear(to.node, &call, &mut data, turn).await {
+                Err(_) if call.committed > to.offset => break,
+                is_torn => is_torn?,
+            };
             let (length, offset) = (data.len() as u64, Some(call.committed));
             let change =
                 self.begin_write(to.node, offset.filter(|_| call.landing != Landing::AtEnd), length).await;
@@ -62,6 +69,7 @@ impl Mount {
                 Err(dead) => return Err(dead.errno().into()),
             };
             drop(change);
+            turn.readers_out.take_if(|_| !is_torn);
             match committed {
                 Ok(start) => call.advance(start, length),
                 // The call ends short, and counts exactly the bytes that are committed.

@@ -29,13 +29,17 @@ impl Mount {
     }
 
     async fn find_and_save(&self, from: Position, data: Bytes, thread: u32) -> Result<()> {
-        let Some(read) = self.call_behind(from.node, thread).await.and_then(|call| call.read(thread)) else {
+        let Some(call) = self.call_behind(from.node, thread).await else {
             return Ok(());
         };
         let (nodes, device) = (self.nodes.clone(), self.kernel.device());
         let find = move || {
-            read.file(device).filter(|file| nodes.inode(*file) == from.inode)?;
-            mapped_parts(read, from.offset, data, device)
+            let is_of_file =
+                |read: &Transfer| read.file(device).is_some_and(|file| nodes.inode(file) == from.inode);
+            let reads = call.reads(thread)?.into_iter().filter(is_of_file);
+            let mut fitting = reads.filter_map(|read| mapped_parts(read, from.offset, data.clone(), device));
+            // Nothing says which of the reads in an `io_submit` has sent the request.
+            fitting.next().filter(|_| fitting.next().is_none())
         };
         for (file, part) in self.read_memory(find).await.flatten().unwrap_or_default() {
             let (inode, mut changes) = (self.nodes.inode(file), Vec::new());

@@ -69,9 +69,15 @@ impl Drop for Hold {
 
 impl Mount {
     /// Keeps other machines from reading or changing a file, for a call that has the kernel's lock on its node.
-    #[allow(dead_code, reason = "long writes are about to use it")]
     pub(crate) async fn hold_page_lease(self: &Arc<Self>, node: INodeNo) -> Result<Hold> {
         Ok(self.hold_or_take(&self.pages_or_new(node)?, Holder::Call).await?)
+    }
+
+    /// Has a plain read on this machine wait for such calls too.
+    pub(crate) async fn await_holding_calls(&self, node: INodeNo) {
+        if let Some(pages) = self.pages(node) {
+            pages.until(|state| state.holding_calls == 0).await;
+        }
     }
 
     /// Holds the lease if the node has one. One that has been recalled is given back first, where that can be.

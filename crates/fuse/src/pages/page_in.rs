@@ -36,7 +36,23 @@ impl Lease {
     }
 }
 
+/// Bytes that have been read before the kernel has asked for them. The kernel waits for each of its own reads ahead.
+pub(super) struct Ahead {
+    /// The epoch in which they were read, and how many write-backs had been saved.
+    version: (u64, u64),
+    offset: u64,
+    data: Bytes,
+}
+
 impl State {
+    /// A page-in that continues a run of pages reads as much as that run has.
+    fn with_read_ahead(&self, bytes: &Range<u64>) -> Range<u64> {
+        let run = bytes.start.checked_sub(1).and_then(|last| self.served.get(&last));
+        let length =
+            run.filter(|_| bytes.end - bytes.start > page_bytes()).map_or(0, |run| bytes.start - run.start);
+        bytes.start..bytes.end.max(bytes.start + length.min(IO_BYTES_MAX as u64))
+    }
+
     fn needs_exclusive(&self) -> bool {
         self.mappers > 0 && !self.is_refused
     }
@@ -124,16 +140,24 @@ impl Mount {
         bytes: Range<u64>,
         tries: u32,
     ) -> sixfold_fs::Result<(Lease, u64, Bytes)> {
+        pages.update(|state| state.ahead.take_if(|_| state.shared.as_ref().is_some_and(|it| !it.is_sure())));
         let lease = self.lease_for_page_in(pages).await?;
         let must_queue = tries > 0 || pages.look(|state| state.changes > 0);
         let _turn = if must_queue { Some(pages.turn.write().await) } else { None };
         let epoch = pages.look(|state| state.epoch);
         pages.await_early_answers().await;
         let asks_for_lull = tries % 2 == 1 && matches!(lease, Lease::Shared(_));
-        let read = ReadPages { read: Read(bytes), asks_for_lull };
-        let data = match &lease {
-            Lease::Shared(_) => self.client.apply(pages.inode, read).await?,
-            Lease::Exclusive(hold) => match hold.lease.apply(read).await {
+        let (version, wanted) = pages.look(|state| ((epoch, state.saved), state.with_read_ahead(&bytes)));
+        let is_fit = |ahead: &Ahead| {
+            (ahead.version, ahead.offset) == (pages.look(|state| (state.epoch, state.arrived)), bytes.start)
+                && ahead.offset + ahead.data.len() as u64 >= bytes.end
+        };
+        let ahead = pages.update(|state| state.ahead.take()).filter(is_fit);
+        let read = ReadPages { read: Read(wanted), asks_for_lull };
+        let mut data = match (ahead, &lease) {
+            (Some(ahead), _) => ahead.data,
+            (None, Lease::Shared(_)) => self.client.apply(pages.inode, read).await?,
+            (None, Lease::Exclusive(hold)) => match hold.lease.apply(read).await {
                 // The keeper of the lease is about to hear of its loss too, and the next try takes another.
                 Err(Error::FileLockLost(inode)) => return Err(LogError::Stalled(inode).into()),
                 data => data?,
@@ -141,6 +165,10 @@ impl Mount {
         };
         if !self.client.are_file_locks_sure() {
             self.client.confirm_read().await?;
+        }
+        if data.len() as u64 > bytes.end - bytes.start {
+            let data = data.split_off((bytes.end - bytes.start) as usize);
+            pages.update(|state| state.ahead = Some(Ahead { version, offset: bytes.end, data }));
         }
         Ok((lease, epoch, data))
     }

@@ -41,7 +41,8 @@ impl Mount {
     ) -> Option<Option<KernelCopy>> {
         let refresh = async {
             let by = |route| self.kernel.refresh(inode, node, route, goal.clone());
-            let mut taken = by(Route::Number).await;
+            let mut taken =
+                by(Route::Number(self.with_copy(node, |copy| copy.generation()).unwrap_or(0))).await;
             if taken == Err(Miss::Unreached)
                 && inode.is_directory()
                 && let Some(path) = self.in_time(self.path_of(inode)).await

@@ -38,22 +38,20 @@ pub(crate) struct Source {
 }
 
 impl Transfer {
-    /// The writes among the `iocb`s of an `io_submit`. This reads memory.
-    pub(crate) fn submitted(thread: u32, list_at: u64, count: u64) -> Option<Vec<Self>> {
-        const WRITE: u16 = 1;
-        const VECTORED_WRITE: u16 = 8;
+    /// The reads or the writes among the `iocb`s of an `io_submit`. This reads memory.
+    pub(crate) fn submitted(thread: u32, list_at: u64, count: u64, opcodes: [u16; 2]) -> Option<Vec<Self>> {
         if count > SUBMITTED_MAX || cfg!(target_endian = "big") {
             return None;
         }
-        let mut writes = Vec::new();
+        let mut transfers = Vec::new();
         for request_at in words(thread, list_at, count)? {
             let [_, key, kind, address, count, offset] = words(thread, request_at, 6)?[..] else {
                 return None;
             };
             let (descriptor, flags, is_vectored) =
-                ((kind >> 32) as u32, (key >> 32) as i32, kind as u16 != WRITE);
-            if [WRITE, VECTORED_WRITE].contains(&(kind as u16)) {
-                writes.push(Self {
+                ((kind >> 32) as u32, (key >> 32) as i32, kind as u16 == opcodes[1]);
+            if opcodes.contains(&(kind as u16)) {
+                transfers.push(Self {
                     thread,
                     descriptor,
                     offset: Some(offset),
@@ -64,7 +62,7 @@ impl Transfer {
                 });
             }
         }
-        Some(writes)
+        Some(transfers)
     }
 
     /// Whether the arguments show that a request of the call with so many bytes is its last.

@@ -137,7 +137,6 @@ fn an_append_takes_no_bytes_from_another_write_in_its_io_submit() {
 }
 
 #[test]
-#[ignore = "known issue: torn-stripe"]
 fn a_hidden_callers_large_write_tears_no_stripe() {
     if !may_switch_user() {
         return;
@@ -147,6 +146,7 @@ fn a_hidden_callers_large_write_tears_no_stripe() {
     let writer = File::create(blind.0.join("file")).unwrap();
     let write = |file: &File, memory: &[u8]| file.write_all_at(&memory[16..][..3 * MEBIBYTE], 0).unwrap();
     overwrite_beside_a_reader(&writer, &open(&cluster, 1), write);
+    overwrite_beside_a_reader(&writer, &File::open(blind.0.join("file")).unwrap(), write);
 }
 
 #[test]
@@ -297,15 +297,14 @@ fn an_asynchronous_read_that_reaches_the_end_has_each_byte_once() {
 
 #[test]
 fn a_large_asynchronous_write_tears_no_stripe() {
-    let cluster = Cluster::up("--sets 1");
-    let mount = BlindMount::asynchronous(&cluster);
-    let writer = File::create(mount.0.join("file")).unwrap();
-    for interface in Interface::all() {
-        overwrite_beside_a_reader(&writer, &open(&cluster, 1), |file, memory| {
-            let bytes = &memory[16..][..3 * MEBIBYTE - 100];
-            assert_eq!(interface.write(file, bytes, 100, 0), Ok(bytes.len()));
-        });
-    }
+    in_both_modes(|cluster, _, writer| {
+        for interface in Interface::all() {
+            overwrite_beside_a_reader(&writer, &open(cluster, 1), |file, memory| {
+                let bytes = &memory[16..][..3 * MEBIBYTE - 100];
+                assert_eq!(interface.write(file, bytes, 100, 0), Ok(bytes.len()));
+            });
+        }
+    });
 }
 
 /// The kernel sends all the pieces of such a call at once.

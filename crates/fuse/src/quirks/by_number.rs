@@ -14,9 +14,9 @@ use sixfold_cluster::Connection;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::PERMISSION_REFRESH_MAX;
 
-use super::{Goal, Mount};
 use crate::failure::Result;
-use crate::kernel::{BY_NUMBER_NAME, OPENS_HANDLES};
+use crate::kernel::{BY_NUMBER_NAME, Goal, OPENS_HANDLES};
+use crate::mount::Mount;
 
 /// The directory's node. Inodes have lower numbers, and aliases higher ones.
 pub(crate) const BY_NUMBER: INodeNo = INodeNo(InodeId::END.0);

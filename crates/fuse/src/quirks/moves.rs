@@ -19,9 +19,9 @@ use sixfold_protocol::InodeId;
 use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::{FOLLOW_MAX, FOLLOW_NOTICE_MAX, FOLLOW_OPEN_MAX, MOVE_HOLD_UP_MAX};
 
-use super::{Goal, Mount};
 use crate::failure;
-use crate::kernel::behaviour;
+use crate::kernel::{Goal, behaviour};
+use crate::mount::Mount;
 use crate::ops::Place;
 
 impl Mount {

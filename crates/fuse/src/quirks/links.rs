@@ -2,7 +2,9 @@
 
 use fuser::INodeNo;
 
-use super::{Goal, Mount, Syscall};
+use super::Syscall;
+use crate::kernel::Goal;
+use crate::mount::Mount;
 
 impl Mount {
     /// Makes the kernel count every link of the file that the thread has found last, if the thread's call depends on that.

@@ -1,0 +1,383 @@
+//! A twin of Linux's FUSE client, for one regular file. It has the waits and the late wake-ups that the mount must
+//! allow for: a lock on the inode, a lock on each page, replies that are discarded, and write-backs that a
+//! truncation holds back. A seed decides how long each thread takes to wake.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use fuser::{FileAttr, FileHandle, INodeNo, OpenFlags};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use sixfold_fs::Client;
+use sixfold_fs::identity::Permissions;
+use sixfold_fs::item::Name;
+use sixfold_fs::ops::SetAttrs;
+use sixfold_protocol::InodeId;
+
+use crate::caller::Requester;
+use crate::failure::Result;
+use crate::kernel::{Goal, Kernel, KernelCopy, Lane, Miss, Route, page_bytes};
+use crate::mount::Mount;
+use crate::mount_point::Device;
+use crate::ops::{Piece, Place, Position};
+
+pub(super) const NAME: Name = Name::from_static(b"file");
+/// The file never has more.
+pub(super) const PAGES: usize = 4;
+/// No real thread has so high a number, so `/proc` hides these.
+const PROGRAM: Requester = Requester { uid: 1, gid: 1, thread: 1 << 23 };
+const REFRESHER: Requester = Requester { thread: PROGRAM.thread + 1, ..PROGRAM };
+
+pub(super) struct SimKernel {
+    index: usize,
+    client: Client,
+    pub(super) mount: OnceLock<Weak<Mount>>,
+    rng: Mutex<Rng>,
+    copy: Mutex<Copy>,
+    inode_lock: tokio::sync::Mutex<()>,
+    /// Write-backs share this, and a truncation has it alone (`fuse_set_nowrite`).
+    writing_back: tokio::sync::RwLock<()>,
+    pages: [tokio::sync::Mutex<Option<Page>>; PAGES],
+}
+
+#[derive(Default)]
+struct Copy {
+    attr: Option<FileAttr>,
+    size: u64,
+    /// A reply is discarded if this has changed since its request was sent.
+    version: u64,
+    /// A truncation is under way, during which every other reply is discarded too.
+    is_unstable: bool,
+    lookups: u64,
+}
+
+struct Page {
+    bytes: Vec<u8>,
+    is_dirty: bool,
+}
+
+impl SimKernel {
+    pub(super) fn new(index: usize, client: Client, seed: u64) -> Self {
+        let (mount, copy, inode_lock, writing_back, pages) = Default::default();
+        Self {
+            index,
+            client,
+            mount,
+            rng: Mutex::new(Rng::with_seed(seed)),
+            copy,
+            inode_lock,
+            writing_back,
+            pages,
+        }
+    }
+
+    /// What `FIONREAD` goes by. This sends no request.
+    pub(super) fn size(&self) -> u64 {
+        self.copy.lock().size
+    }
+
+    pub(super) fn mode(&self) -> u16 {
+        self.attr().perm
+    }
+
+    pub(super) fn has_pages(&self) -> bool {
+        self.pages.iter().any(|page| page.try_lock().is_ok_and(|page| page.is_some()))
+    }
+
+    pub(super) fn below(&self, bound: u64) -> u64 {
+        self.rng.lock().u64(..bound)
+    }
+
+    pub(super) async fn open(&self, flags: i32) -> Result<FileHandle> {
+        let (place, version) =
+            (Place { dir: InodeId::ROOT, node: INodeNo::ROOT, name: NAME }, self.version());
+        // The mount times the way from a thread's lookup to its open by the real clock.
+        let attr = self.mount().lookup(place, Requester { thread: PROGRAM.thread + 2, ..PROGRAM }).await?;
+        {
+            let copy = &mut *self.copy.lock();
+            copy.lookups += 1;
+            if copy.attr.is_none() {
+                (copy.attr, copy.size) = (Some(attr), attr.size);
+            }
+        }
+        self.take_reply(attr, version).await;
+        self.stat().await?;
+        let Position { inode, node, .. } = self.at(0);
+        Ok(self.mount().open(inode, node, OpenFlags(flags), PROGRAM).await?.0)
+    }
+
+    /// Writes the stores back, releases the open file, and forgets the node.
+    pub(super) async fn close(&self, handle: FileHandle) {
+        self.invalidate(0..u64::MAX).await;
+        drop(self.mount().handles.take(handle));
+        let node = self.at(0).node;
+        let lookups = std::mem::take(&mut *self.copy.lock()).lookups;
+        self.mount().forget(node, lookups);
+    }
+
+    pub(super) async fn stat(&self) -> Result<u64> {
+        Ok(self.getattr(PROGRAM, false).await?.size)
+    }
+
+    pub(super) async fn seek_to_end(&self) -> Result<u64> {
+        let _locked = self.inode_lock.lock().await;
+        self.getattr(PROGRAM, true).await.map(|_| self.size())
+    }
+
+    /// Without an `offset`, this appends.
+    pub(super) async fn write(&self, handle: FileHandle, offset: Option<u64>, data: Bytes) -> Result<()> {
+        let _locked = self.inode_lock.lock().await;
+        let to = self.at(offset.unwrap_or_else(|| self.size()));
+        self.invalidate(to.offset..to.offset + data.len() as u64).await;
+        self.wake().await;
+        let (thread, has_o_append) = (PROGRAM.thread, offset.is_none());
+        self.mount().note_lock_holder(to.node);
+        let piece = Piece { to, data, handle, thread, has_o_append, drop_set_id: false };
+        self.trace(format_args!("writes at {}", to.offset));
+        let end = to.offset + u64::from(self.mount().write(piece, PROGRAM).await?);
+        self.trace(format_args!("has written up to {end}"));
+        self.wake().await;
+        self.raise_unread(to.node, end);
+        Ok(())
+    }
+
+    pub(super) async fn set_attrs(&self, changes: SetAttrs) -> Result<()> {
+        self.setattr(PROGRAM, changes).await
+    }
+
+    /// Loads a byte through a shared mapping, and stores what `change` makes of it in the same instant.
+    pub(super) async fn touch(&self, offset: u64, change: impl FnOnce(u8) -> u8) -> Result<u8> {
+        let (index, within) = (offset / page_bytes(), (offset % page_bytes()) as usize);
+        let mut slot = self.pages[index as usize].lock().await;
+        if slot.is_none() {
+            let (from, version) = (self.at(index * page_bytes()), self.version());
+            self.trace(format_args!("reads page {index}"));
+            let mut bytes = self.mount().page_in(from, page_bytes() as u32).await?.to_vec();
+            self.trace(format_args!("gets {} bytes for page {index}", bytes.len()));
+            self.wake().await;
+            let copy = &mut *self.copy.lock();
+            let end = from.offset + bytes.len() as u64;
+            if (bytes.len() as u64) < page_bytes()
+                && end < copy.size
+                && copy.version == version
+                && !copy.is_unstable
+            {
+                (copy.size, copy.version) = (end, version + 1);
+            }
+            bytes.resize(page_bytes() as usize, 0);
+            *slot = Some(Page { bytes, is_dirty: false });
+        }
+        let page = slot.as_mut().expect("the page has been read");
+        let old = page.bytes[within];
+        page.bytes[within] = change(old);
+        page.is_dirty |= page.bytes[within] != old;
+        Ok(old)
+    }
+
+    /// A test that fails shows these lines.
+    fn trace(&self, event: std::fmt::Arguments) {
+        eprintln!("{:?} kernel {} has size {}: {event}", self.client.now(), self.index, self.size());
+    }
+
+    /// Most threads get a processor at once.
+    pub(super) async fn wake(&self) {
+        let most = if self.below(8) == 0 { 5000 } else { 50 };
+        self.client.sleep(Duration::from_micros(1 + self.below(most))).await;
+    }
+
+    async fn getattr(&self, caller: Requester, is_for_seek: bool) -> Result<FileAttr> {
+        let (Position { inode, node, .. }, version) = (self.at(0), self.version());
+        self.mount().tree.note_getattr(caller.thread, node);
+        self.trace(format_args!("asks for attributes, to seek: {is_for_seek}"));
+        let attr = self.mount().stat(inode, node, caller, is_for_seek).await?;
+        self.trace(format_args!("is told {}", attr.size));
+        self.take_reply(attr, version).await;
+        Ok(attr)
+    }
+
+    /// `fuse_change_attributes`.
+    async fn take_reply(&self, attr: FileAttr, version: u64) {
+        self.wake().await;
+        if self.version() == version && !self.copy.lock().is_unstable && self.take(attr) != attr.size {
+            self.cut(attr.size).await;
+        }
+    }
+
+    /// `fuse_do_setattr`.
+    async fn setattr(&self, caller: Requester, changes: SetAttrs) -> Result<()> {
+        let (_locked, Position { inode, node, .. }) = (self.inode_lock.lock().await, self.at(0));
+        let frozen = if changes.size.is_some() { Some(self.writing_back.write().await) } else { None };
+        self.copy.lock().is_unstable = frozen.is_some();
+        self.trace(format_args!("sets attributes, with size {:?}", changes.size));
+        let reply = self.mount().set_attrs(inode, node, changes, None, caller).await;
+        self.wake().await;
+        let sizes = reply.map(|attr| (self.take(attr), attr.size));
+        drop(frozen);
+        if let Ok((old, new)) = sizes
+            && old != new
+        {
+            self.cut(old.min(new)).await;
+            self.invalidate(0..u64::MAX).await;
+        }
+        self.copy.lock().is_unstable = false;
+        sizes.map(drop)
+    }
+
+    /// Returns the old size.
+    fn take(&self, attr: FileAttr) -> u64 {
+        let copy = &mut *self.copy.lock();
+        copy.attr = copy.attr.map(|old| FileAttr { ino: old.ino, ..attr });
+        copy.version += 1;
+        std::mem::replace(&mut copy.size, attr.size)
+    }
+
+    /// `truncate_pagecache`, which discards stores.
+    async fn cut(&self, size: u64) {
+        self.trace(format_args!("cuts its pages at {size}"));
+        for (start, slot) in self.pages_of(size..u64::MAX) {
+            let mut slot = slot.lock().await;
+            match slot.as_mut() {
+                Some(page) if start < size => page.bytes[(size - start) as usize..].fill(0),
+                _ => *slot = None,
+            }
+        }
+    }
+
+    /// `invalidate_inode_pages2_range`, which writes stores back as far as the size goes.
+    async fn invalidate(&self, bytes: Range<u64>) {
+        for (start, slot) in self.pages_of(bytes) {
+            let mut slot = slot.lock().await;
+            if let Some(Page { mut bytes, is_dirty: true }) = slot.take() {
+                let _unfrozen = self.writing_back.read().await;
+                bytes.truncate(self.size().saturating_sub(start) as usize);
+                assert!(
+                    bytes.is_empty() || self.mount().write_back(self.at(start), bytes.into()).await.is_ok()
+                );
+            }
+        }
+    }
+
+    fn pages_of(&self, bytes: Range<u64>) -> Vec<(u64, &tokio::sync::Mutex<Option<Page>>)> {
+        let all = (0..).step_by(page_bytes() as usize).zip(&self.pages);
+        all.filter(|(start, _)| bytes.start < start + page_bytes() && *start < bytes.end).collect()
+    }
+
+    fn mount(&self) -> Arc<Mount> {
+        self.mount.get().and_then(Weak::upgrade).expect("the volume is mounted")
+    }
+
+    fn attr(&self) -> FileAttr {
+        self.copy.lock().attr.expect("the file has been looked up")
+    }
+
+    fn at(&self, offset: u64) -> Position {
+        let node = self.attr().ino;
+        Position { inode: InodeId(node.0), node, offset }
+    }
+
+    fn has(&self, node: INodeNo) -> bool {
+        self.copy.lock().attr.is_some_and(|attr| attr.ino == node)
+    }
+
+    fn version(&self) -> u64 {
+        self.copy.lock().version
+    }
+
+    /// The calls that the real refresher makes.
+    async fn meet(&self, goal: Goal) -> Result<()> {
+        match goal {
+            Goal::Permissions if self.getattr(REFRESHER, false).await?.perm == self.mode() => {}
+            Goal::Permissions | Goal::Links => self.setattr(REFRESHER, SetAttrs::default()).await?,
+            Goal::Size => while self.getattr(REFRESHER, false).await?.size != self.size() {},
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+impl Kernel for SimKernel {
+    fn device(&self) -> Device {
+        (0, 0)
+    }
+
+    fn raise(&self, node: INodeNo, size: u64) -> BoxFuture<'_, ()> {
+        async move {
+            self.wake().await;
+            self.trace(format_args!("is raised to {size}"));
+            self.raise_unread(node, size);
+            for (_, page) in self.pages_of(size - 1..size) {
+                drop(page.lock().await);
+            }
+            self.wake().await;
+        }
+        .boxed()
+    }
+
+    fn raise_unread(&self, node: INodeNo, size: u64) {
+        if self.has(node) {
+            let copy = &mut *self.copy.lock();
+            (copy.size, copy.version) = (copy.size.max(size), copy.version + 1);
+        }
+    }
+
+    fn void_replies(&self, node: INodeNo) {
+        self.raise_unread(node, 0);
+    }
+
+    fn drop_pages(&self, node: INodeNo, bytes: Range<u64>) -> BoxFuture<'_, ()> {
+        async move {
+            self.wake().await;
+            self.trace(format_args!("drops {bytes:?}"));
+            self.void_replies(node);
+            self.invalidate(bytes).await;
+            self.wake().await;
+        }
+        .boxed()
+    }
+
+    fn barrier(&self, _: INodeNo) -> BoxFuture<'_, ()> {
+        async {
+            self.wake().await;
+            drop(self.inode_lock.lock().await);
+            self.wake().await;
+        }
+        .boxed()
+    }
+
+    fn refresh(
+        &self,
+        inode: InodeId,
+        node: INodeNo,
+        _: Route,
+        goal: Goal,
+    ) -> BoxFuture<'_, std::result::Result<KernelCopy, Miss>> {
+        async move {
+            self.wake().await;
+            if !self.has(node) {
+                return Err(Miss::Unreached);
+            }
+            self.meet(goal).await.map_err(|_| Miss::Failed)?;
+            let FileAttr { perm: mode, uid, gid, .. } = self.attr();
+            let copy = KernelCopy { permissions: Permissions { inode, mode, uid, gid }, size: self.size() };
+            self.wake().await;
+            Ok(copy)
+        }
+        .boxed()
+    }
+
+    fn drain(&self) -> BoxFuture<'_, ()> {
+        self.wake().boxed()
+    }
+
+    fn is_own_thread(&self, thread: u32) -> bool {
+        thread == REFRESHER.thread
+    }
+
+    fn read_proc(&self, _: Lane, _: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()> {
+        self.wake().boxed()
+    }
+}

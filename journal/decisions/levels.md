@@ -24,11 +24,11 @@ Five servers of each set must have saved the floor, where other changes of the d
 ## What we added to the plan
 
 The plan kept the level only in the description. But a server's copy of that is a file beside its store, which a full disk can refuse and a backup can leave out. An old program would then open the store, and rewrite rows
-while it replayed the WAL, before any peer could tell it. So from level 2 on a leader stamps the level on each inode, and a store keeps the highest stamp in its checkpoint's mark. That costs two bytes in each entry and each inode's row.
+while it replayed the WAL, before any peer could tell it. So from level 2 on a leader tags each inode with the level, and a store keeps the highest tag in its checkpoint's mark. That costs two bytes in each entry and each inode's row.
 
-That opened a hole of its own: one entry with a high stamp, from any writer, would have made a release impossible to put back. So a server takes no stamp above the floor.
+That opened a hole of its own: one entry with a high tag, from any writer, would have made a release impossible to put back. So a server takes no tag above the floor.
 
-A leader goes by the higher of the volume's level and the inode's stamp. It may get a lock before it has heard the news that the last holder had.
+A leader goes by the higher of the volume's level and the inode's tag. It may get a lock before it has heard the news that the last holder had.
 
 ## How it is checked
 
@@ -38,6 +38,14 @@ No older release has levels, so `SIXFOLD_ONLY_LEVEL=1` makes this program play o
 |---|---|
 | `sixfold-sim --runs upgrades` | Restarts every node as the new release amid a storm, puts two back, and raises floor and level while one old client keeps asking. Descriptions spread by the simulator's own rule, and not through the transport |
 | `faults::upgrades` | The same with real processes under the checked load, with no error allowed; and `--force` past an old mount and an absent old server |
+
+The simulator passed 2,000 seeds, and catches both planted bugs within the first three: a server that welcomes any release, and a leader that writes at its release's level.
+
+Once, we also tried three real packages: the last release without levels, this one, and a copy that was patched to have a level 3 with a new field in every inode. Twelve servers and two clients, each in namespaces of its own, ran the upgrade guide's commands with real `apt` and a stand-in for systemd.
+The second upgrade ran under load, with one server put back on the way. No call failed, and all 1,247 files that were made meanwhile read back right.
+
+**That found a bug which the tests could not.** A server refused to start if its volume file was two levels behind its release. But nobody copies that file again, and the server's own newer copy is lost with its disk. So after two upgrades, no disk could have been replaced.
+Such a server now asks its peers first. The variable above used to set only the highest level, and so could not play a release that is too new.
 
 ## What is left
 

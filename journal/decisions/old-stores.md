@@ -33,7 +33,7 @@ nothing later in it looks like a new batch. A forger can thus cause a refusal at
 
 | For | Where | Why there |
 |---|---|---|
-| Snapshots and quotas | Each inode's `Stamp` has an era, an era of birth and a project | Replicas must see them, and an inode's state is opaque to those. Servers refuse any value but 0, so that no writer can plant one before it has a meaning |
+| Snapshots and quotas | Each inode's `Tag` has an era, an era of birth and a project | Replicas must see them, and an inode's state is opaque to those. Servers refuse any value but 0, so that no writer can plant one before it has a meaning |
 | Drives | A segment's row may name a drive | An address names its segment, so no span's row grows. Bits of the address would have fixed the number of drives, and needed every row rewritten to turn an old folder into a drive |
 | Checksums apart from fragments | Field 3 of a span is kept for it | Not built. A span would own two ranges of addresses, where the counting of dead bytes assumes one. It saves only a copy, and a level can add it with no migration |
 

@@ -87,9 +87,9 @@ impl<'a, S: StateMachine> Object<'a, S> {
     /// Ends the batch. Returns what it has changed, if anything, and what its waiting operations need.
     pub(crate) fn finish(self) -> (Option<Batch>, Vec<Want>) {
         if self.batch.is_some() {
-            let Metadata { low_water_mark, mut stamp, .. } = self.cache.metadata;
-            stamp.level = self.level();
-            self.cache.metadata = Metadata { low_water_mark, stamp, ..self.cache.state.to_metadata() };
+            let Metadata { low_water_mark, mut tag, .. } = self.cache.metadata;
+            tag.level = self.level();
+            self.cache.metadata = Metadata { low_water_mark, tag, ..self.cache.state.to_metadata() };
         }
         (self.batch, self.wants)
     }
@@ -116,7 +116,7 @@ impl<'a, S: StateMachine> Object<'a, S> {
     /// The level at which operations run, which is all that they may know of releases. The object's last leader
     /// may have heard of it before this one.
     pub fn level(&self) -> Level {
-        self.sessions.level().max(self.cache.metadata.stamp.level)
+        self.sessions.level().max(self.cache.metadata.tag.level)
     }
 
     /// The time of day.

@@ -27,10 +27,10 @@ pub struct Level(pub u16);
 impl Level {
     /// The level of a volume that was made before there were levels.
     pub const FIRST: Self = Self(1);
-    /// Leaders [stamp](crate::metadata::Stamp) the inodes that they change.
-    pub const STAMPS: Self = Self(2);
+    /// Leaders [tag](crate::metadata::Tag) the inodes that they change.
+    pub const TAGS: Self = Self(2);
     /// This release's own level.
-    pub const NEWEST: Self = Self::STAMPS;
+    pub const NEWEST: Self = Self::TAGS;
 }
 
 impl Default for Level {

@@ -35,13 +35,13 @@ pub struct Metadata {
     /// The state machine's own encoding of its state. It is empty until a log entry first changes that state.
     pub state: Bytes,
     /// What the log notes of the object, whatever its state.
-    pub stamp: Stamp,
+    pub tag: Tag,
 }
 
-/// When an object was written, and on whose account. Below [`Level::STAMPS`] it is the default, which takes
+/// When an object was written, and on whose account. Below [`Level::TAGS`] it is the default, which takes
 /// no bytes. No level has snapshots or quotas yet, so eras and projects must be 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamp {
+pub struct Tag {
     /// The highest level at which it has been changed. Its state and items need no later one to be read.
     pub level: Level,
     /// The era of its last change.

@@ -174,7 +174,7 @@ impl ServerState {
             }
             // One such entry would keep the release before from ever opening this store again.
             Request::Inode(_, InodeRequest::Append { entry, .. })
-                if entry.change.metadata.stamp.level > self.stage.floor =>
+                if entry.change.metadata.tag.level > self.stage.floor =>
             {
                 self.reject(link, "a log entry has a level that the volume has not reached".into())
             }

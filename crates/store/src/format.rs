@@ -46,9 +46,9 @@ forms! {
 
     struct Metadata for metadata::Metadata {
         0 life: Life, 1 length: u64, 2 stripes: u64, 3 low_water_mark: u64, 4 is_settled: bool, 5 is_dying: bool,
-        7 state: Blob, 8 is_locked: bool, 9 stamp: Sparse<Stamp>, 10 is_recovered: Sparse<bool>,
+        7 state: Blob, 8 is_locked: bool, 9 tag: Sparse<Tag>, 10 is_recovered: Sparse<bool>,
     }
-    struct Stamp for metadata::Stamp {
+    struct Tag for metadata::Tag {
         0 level: Level, 1 era: Sparse<Era>, 2 born: Sparse<Era>, 3 project: Sparse<ProjectId>,
     }
     struct Level(u16) for level::Level;

@@ -160,8 +160,8 @@ impl WalRecord {
     /// The level that a program must speak to keep all of the record.
     pub(crate) fn level(&self) -> Level {
         match self {
-            Self::Whole(_, metadata) => metadata.stamp.level,
-            _ => self.entry().map_or(Level::FIRST, |entry| entry.change.metadata.stamp.level),
+            Self::Whole(_, metadata) => metadata.tag.level,
+            _ => self.entry().map_or(Level::FIRST, |entry| entry.change.metadata.tag.level),
         }
     }
 

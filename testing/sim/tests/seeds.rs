@@ -103,7 +103,7 @@ fn promises_hold_while_servers_limp() {
 fn promises_hold_while_the_level_is_raised_amid_faults() {
     let summary = simulate_all(0..60, Runs::Upgrades, 10);
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
-    assert_reached(&summary, &["upgrade.entries_stamped", "upgrade.old_client_served", "disk.empty"]);
+    assert_reached(&summary, &["upgrade.entries_tagged", "upgrade.old_client_served", "disk.empty"]);
 }
 
 #[test]

@@ -159,7 +159,7 @@ fn no_stored_encoding_changes_without_a_new_version_of_the_format() {
     let digests = [&states()[..], &wire::encode(&ENTRY), &answers(), &locks]
         .map(|bytes| format!("{:016x}", xxh3_64(bytes)));
     let format_7 = ["d0bf2937955ce20d", "5689ef221919da36", "18922c76f2e9501c", "1160a2173f4a5017"];
-    assert_eq!(digests, format_7, "add a migration, as docs/STORAGE.md says, before changing these digests");
+    assert_eq!(digests, format_7, "add a level, as docs/STORAGE.md says, before changing these digests");
 }
 
 #[test]
@@ -178,7 +178,7 @@ fn no_counters_encoding_changes_without_a_new_version_of_the_format() {
     bytes.splice(null..=null, [0x82, 6, 0xf4]);
     bytes.splice(null - 2..=null - 2, [0x81, 0x82, 0, 7]);
     let digest = xxh3_64(&bytes);
-    assert_eq!(format!("{digest:016x}"), "6eaac0c769d6f6ec", "add a migration before changing this digest");
+    assert_eq!(format!("{digest:016x}"), "6eaac0c769d6f6ec", "add a level before changing this digest");
     assert_eq!(wire::decode::<InodeState>(&bytes).unwrap(), state);
 }
 
@@ -205,12 +205,26 @@ fn no_pointers_encoding_changes_without_a_new_version_of_the_format() {
     let inherited = Pointer::to(INODE, &to.name, ENTRY);
     let item = [Pointer::key(inherited.stamp.id).0.to_vec(), wire::encode(&inherited)];
     let digest = xxh3_64(&[wire::encode(&state), item.concat()].concat());
-    assert_eq!(format!("{digest:016x}"), "2fb066bf3ed89044", "add a migration before changing this digest");
+    assert_eq!(format!("{digest:016x}"), "2fb066bf3ed89044", "add a level before changing this digest");
+}
+
+#[test]
+fn no_encoding_of_a_page_lease_or_a_lapsed_lock_changes_without_a_new_level() {
+    let state = InodeState {
+        life: Life::Alive(Attrs { was_executable: true, ..attrs(Kind::File) }),
+        page_holder: Some(crate::ops::PageHolder { token: LOCK.id(), is_recalled: true, has_lapsed: false }),
+        lapsed_locks: Some(7),
+        ..InodeState::default()
+    };
+    let record = LockRecord { token: 7, place: None, locks: vec![LOCK], lapsed_at: Some(WallTime(8)) };
+    let answer = encode_answer(&Err(Error::Conflict(Conflict::PageLease))).to_vec();
+    let digest = xxh3_64(&[wire::encode(&state), wire::encode(&record), answer].concat());
+    assert_eq!(format!("{digest:016x}"), "522c672c35680e19", "add a level before changing this digest");
 }
 
 #[test]
 fn the_encoding_of_a_touch_does_not_change_without_a_new_version_of_the_format() {
     let intents = vec![Intent { edits: vec![Touch::default().into()], ..intents().remove(0) }];
     let digest = xxh3_64(&wire::encode(&InodeState { intents, ..InodeState::default() }));
-    assert_eq!(format!("{digest:016x}"), "dea6a5c0a7b480ac", "add a migration before changing this digest");
+    assert_eq!(format!("{digest:016x}"), "dea6a5c0a7b480ac", "add a level before changing this digest");
 }

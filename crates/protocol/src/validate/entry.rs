@@ -9,7 +9,7 @@ use super::{
 use crate::entry::{Change, Extent, FragmentRange, LogEntry, Redundancy};
 use crate::item::Key;
 use crate::level::Level;
-use crate::metadata::{Metadata, Stamp};
+use crate::metadata::{Metadata, Tag};
 use crate::runs::Runs;
 use crate::unless_planted;
 use crate::wire::{self, MESSAGE_BYTES_MAX};
@@ -73,8 +73,8 @@ pub(super) fn entry<P: Payloads>(
 
 /// Returns the highest `seq` that the metadata names. The state machine answers for all but the low-water mark.
 pub(super) fn metadata<P: Payloads>(metadata: &Metadata) -> Result<u64, Invalid> {
-    let level = metadata.stamp.level.clamp(Level::FIRST, Level::NEWEST);
-    ensure(metadata.stamp == Stamp { level, ..Stamp::default() }, "a stamp has what no level allows")?;
+    let level = metadata.tag.level.clamp(Level::FIRST, Level::NEWEST);
+    ensure(metadata.tag == Tag { level, ..Tag::default() }, "a tag has what no level allows")?;
     Ok(P::check_state(metadata)?.max(metadata.low_water_mark))
 }
 

@@ -187,9 +187,9 @@ forms! {
     struct Page for item::Page { 0 items: Vec<(Key, Blob)>, 1 end: Key }
     struct Metadata for metadata::Metadata {
         0 life: Life, 1 length: u64, 2 stripes: u64, 3 low_water_mark: u64, 4 is_settled: bool, 5 is_dying: bool,
-        6 is_locked: bool, 7 state: Blob, 8 stamp: Sparse<Stamp>, 9 is_recovered: Sparse<bool>,
+        6 is_locked: bool, 7 state: Blob, 8 tag: Sparse<Tag>, 9 is_recovered: Sparse<bool>,
     }
-    struct Stamp for metadata::Stamp {
+    struct Tag for metadata::Tag {
         0 level: Level, 1 era: Sparse<Era>, 2 born: Sparse<Era>, 3 project: Sparse<ProjectId>,
     }
     pub struct Level(u16) for level::Level;

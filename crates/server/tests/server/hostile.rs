@@ -64,9 +64,9 @@ fn nobody_writes_or_gets_a_promise_under_another_sessions_grant() {
 fn a_writer_cannot_take_a_store_to_a_level_that_the_volume_has_not_reached() {
     let mut rig = Rig::at_first_level();
     [HONEST, HOSTILE].into_iter().for_each(|client| drop(rig.hello(client, client)));
-    let mut stamped = entry(Version::ZERO, granted(&rig.send(HOSTILE, lock(HOSTILE))));
-    stamped.change.metadata.stamp.level = Level::STAMPS;
-    assert!(refusal(&rig.send(HOSTILE, append(stamped, Version::ZERO))).unwrap().contains("level"));
+    let mut tagged = entry(Version::ZERO, granted(&rig.send(HOSTILE, lock(HOSTILE))));
+    tagged.change.metadata.tag.level = Level::TAGS;
+    assert!(refusal(&rig.send(HOSTILE, append(tagged, Version::ZERO))).unwrap().contains("level"));
     assert_eq!(replica_state(&mut rig), ReplicaState::default());
 }
 

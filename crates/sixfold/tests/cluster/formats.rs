@@ -15,7 +15,9 @@ use std::time::{Duration, SystemTime};
 use rustix::fs::{CWD, FileType, Mode, XattrFlags, getxattr, mknodat, setxattr};
 use sixfold_cluster::{Authority, Volume, replace_file};
 use sixfold_protocol::access::Role;
+use sixfold_protocol::admission::Marks;
 use sixfold_protocol::entry::{Change, LogEntry, Redundancy};
+use sixfold_protocol::ledger::LedgerPage;
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::{FRAGMENT, InodeId, SET_SIZE, ServerId, SetId, Version};
 use sixfold_store::{Disk, FORMAT, FolderDisk, Identity, Options, SETTLED_FORMAT, Store, WalRecord};
@@ -276,7 +278,11 @@ fn store_a_volume_of_this_format() {
 
     add_rare_rows(&mut open_store(&cluster, 0));
     drop(open_store(&cluster, 0));
-    assert_eq!(BTreeSet::from_iter(row_kinds(&cluster, 0)), (1..=14).collect(), "every kind of row");
+    assert_eq!(
+        BTreeSet::from_iter(row_kinds(&cluster, 0)),
+        (1..=14).chain(20..=21).collect(),
+        "every kind of row"
+    );
     let mut tar = Command::new("tar");
     tar.args(["--owner=0", "--group=0", "--numeric-owner", "-cJf"])
         .arg(archive(FORMAT))
@@ -291,6 +297,7 @@ fn store_a_volume_of_this_format() {
 }
 
 /// Logs a tombstone, a copy in quarantine and a prepared entry with bulk fragments, on inodes that nobody uses.
+/// It adds the marks of a set that does not exist.
 fn add_rare_rows(store: &mut Store) {
     let [gone, quarantined, prepared] =
         [1, 2, 3].map(|number| InodeId::new((1 << 40) + number, SetId(0), false));
@@ -299,9 +306,11 @@ fn add_rare_rows(store: &mut Store) {
         Change { runs: [(0, pattern(32 * FRAGMENT).into())].into_iter().collect(), ..Change::default() };
     let entry =
         LogEntry { version, prev: Version::ZERO, members: [None; 6], change, redundancy: Redundancy::None };
+    let marks = [(SetId(1), Marks { timeline: 1, ..Marks::default() })].into();
     for (inode, record) in [
         (gone, WalRecord::Whole(version, Metadata { life: Life::Gone, ..Metadata::default() })),
         (quarantined, WalRecord::Quarantine),
+        (InodeId::VOLUME, WalRecord::Note(LedgerPage { receipts: Vec::new(), marks })),
         (prepared, WalRecord::Accept(Arc::new(entry))),
     ] {
         store.log(inode, record).unwrap();

@@ -13,7 +13,7 @@ use sixfold_protocol::id::{Era, ProjectId};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::ledger::LedgerPage;
 use sixfold_protocol::level::Level;
-use sixfold_protocol::metadata::{Life, Metadata, Stamp};
+use sixfold_protocol::metadata::{Life, Metadata, Tag};
 use sixfold_protocol::runs::Runs;
 use sixfold_protocol::salvage::{Plan, Role, Step};
 use sixfold_protocol::{
@@ -69,12 +69,12 @@ fn metadata(life: Life) -> Metadata {
         length: 5,
         stripes: 6,
         low_water_mark: 7,
-        is_recovered: false,
+        is_recovered: true,
         is_settled: true,
         is_dying: false,
         is_locked: true,
         state: "state".into(),
-        stamp: Stamp { level: Level(8), era: Era(9), born: Era(10), project: ProjectId(11) },
+        tag: Tag { level: Level(8), era: Era(9), born: Era(10), project: ProjectId(11) },
     }
 }
 

@@ -4,16 +4,16 @@ use sixfold_disk::MemoryDisk;
 use sixfold_protocol::Instant;
 use sixfold_protocol::entry::Change;
 use sixfold_protocol::level::Level;
-use sixfold_protocol::metadata::{Metadata, Stamp};
+use sixfold_protocol::metadata::{Metadata, Tag};
 use sixfold_store::{Options, Store, StoreError, WalRecord};
 
 use crate::support::*;
 
 #[test]
 fn a_store_that_holds_a_later_level_in_its_wal_or_its_index_is_refused() {
-    let stamped = Metadata { stamp: Stamp { level: Level::STAMPS, ..Stamp::default() }, ..alive() };
-    let written = WalRecord::Learn(entry(2, Change { metadata: stamped.clone(), ..Change::default() }));
-    let repaired = vec![WalRecord::Partial, WalRecord::Whole(version(2), stamped)];
+    let tagged = Metadata { tag: Tag { level: Level::TAGS, ..Tag::default() }, ..alive() };
+    let written = WalRecord::Learn(entry(2, Change { metadata: tagged.clone(), ..Change::default() }));
+    let repaired = vec![WalRecord::Partial, WalRecord::Whole(version(2), tagged)];
     for (records, is_checkpointed) in
         [(vec![written.clone()], false), (vec![written], true), (repaired, true)]
     {
@@ -29,9 +29,9 @@ fn a_store_that_holds_a_later_level_in_its_wal_or_its_index_is_refused() {
             rest(&mut store, &mut Instant(0));
         }
         drop(store);
-        assert!(matches!(open(Level::FIRST), Err(StoreError::Level(Level::STAMPS))));
+        assert!(matches!(open(Level::FIRST), Err(StoreError::Level(Level::TAGS))));
         let mut store = open(Level::NEWEST).unwrap();
-        assert_eq!((store.superblock().loss, store.level()), (None, Level::STAMPS));
+        assert_eq!((store.superblock().loss, store.level()), (None, Level::TAGS));
         assert_eq!(committed(&mut store, FILE), version(2));
     }
 }

@@ -53,10 +53,10 @@ impl World {
         }
     }
 
-    pub(super) fn watch_stamp(&mut self, request: &InodeRequest) {
+    pub(super) fn watch_tag(&mut self, request: &InodeRequest) {
         if let (Some(signed), InodeRequest::Append { entry, .. }) = (self.signed, request) {
-            let level = entry.change.metadata.stamp.level;
-            self.tally.add("upgrade.entries_stamped", u64::from(level >= Level::STAMPS));
+            let level = entry.change.metadata.tag.level;
+            self.tally.add("upgrade.entries_tagged", u64::from(level >= Level::TAGS));
             self.tally.add("upgrade.entries_ahead_of_the_level", u64::from(level > signed.level));
         }
     }

@@ -486,7 +486,7 @@ impl World {
         }
         self.attacker.iter_mut().for_each(|attacker| attacker.overhear(*inode, request));
         self.inodes.insert(*inode);
-        self.watch_stamp(request);
+        self.watch_tag(request);
         self.nodes[id].votes.note_sent(*inode, request);
         if let InodeRequest::Forward(forward) = request {
             let deadline = self.nodes[node_of(*server)].clock.true_time_of(forward.start_by);

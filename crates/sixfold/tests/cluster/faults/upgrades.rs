@@ -61,7 +61,7 @@ fn stored_level(cluster: &Cluster) -> Level {
         connection.block_on(async move { client.ask(top.set().server(0), Query::Inspect(vec![top])).await });
     connection.close();
     let Ok(Answer::Inspected(inspected)) = answer else { panic!("{answer:?}") };
-    inspected[0].metadata.stamp.level
+    inspected[0].metadata.tag.level
 }
 
 #[test]

@@ -26,6 +26,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [homes](decisions/homes.md) | Homes | current |
 | [hostile-peers](decisions/hostile-peers.md) | One message that killed six servers | current |
 | [ids-and-tickets](decisions/ids-and-tickets.md) | Request ids and lock queues without a wall clock | current |
+| [index-library](decisions/index-library.md) | The index stays on its library, at a pinned release | current |
 | [keeping-the-device](decisions/keeping-the-device.md) | Keeping the device when a mount is killed | current |
 | [kernel-modes](decisions/kernel-modes.md) | Which of the kernel's modes to take | current |
 | [leader](decisions/leader.md) | The leader of a log, in parts | current |

@@ -57,4 +57,4 @@ some of the servers changes nothing. A restart used to call the salvage off, sin
 - No message and no sync for a move. Its deciding vote and its resolves grow by six positions for each other set.
 - Each server has a session with every server of the other sets, and asks each one question a second. Beyond eight sets it asks less often, but the sessions still grow with the square of the servers.
 - Every salvage now stops its set for a mend, even one that rejects nothing. A mend needs five servers of every set.
-- After a cold start, a set removes no name while another set has fewer than three intact servers up. That includes a set that was added and never started.
+- After a cold start, a set removes no name while another set has fewer than three intact servers up.

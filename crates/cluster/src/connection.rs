@@ -72,7 +72,12 @@ impl Connection {
         let is_refused =
             InodeId::ROOT.set().servers().filter(|&it| self.runtime.is_refused_by(it)).count() > 1;
         let may_pass = !is_refused
-            && matches!(cause, sixfold_fs::Error::Log(LogError::Unreachable { .. } | LogError::Stalled(_)));
+            && matches!(
+                cause,
+                sixfold_fs::Error::Log(
+                    LogError::Unreachable { .. } | LogError::Stalled(_) | LogError::Mending(_)
+                )
+            );
         Err(OpenError::Root { cause, faults, may_pass })
     }
 

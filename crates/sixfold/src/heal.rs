@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use serde_json::json;
+use sixfold_protocol::admission::Admission;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::Health;
 use sixfold_protocol::timing::LEASE_MAX;
@@ -100,6 +101,9 @@ fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>]) -> String {
     );
     if let short @ 1.. = total(|health| health.short_of_grants) {
         line += &format!("; {short} leased inodes to lock again");
+    }
+    if health.iter().flatten().any(|health| health.admission == Admission::Mending) {
+        line += "; a set that has gone back is being mended";
     }
     let down: Vec<_> =
         waiting.iter().copied().filter(|server| health[usize::from(server.0)].is_err()).collect();

@@ -10,6 +10,7 @@ use sixfold_cluster::{Access, Connection, Options, Volume};
 use sixfold_fs::Client;
 use sixfold_fs::LogError;
 use sixfold_protocol::activity::Activity;
+use sixfold_protocol::admission::Admission;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::{Answer, Health, Query};
 use sixfold_protocol::timing::{HANGS_AFTER, LEASE_MAX};
@@ -204,6 +205,7 @@ impl<'a> AntiEntropyPasses<'a> {
                 health.finished_pass >= goal
                     && health.loss.is_none()
                     && health.repairable == 0
+                    && health.admission == Admission::Admitted
                     && health.participation == Participation::Voting
             };
             if !health.as_ref().ok().zip(self.goals.get(&server)).is_some_and(has_ended) {

@@ -17,7 +17,7 @@
 Such a name now wins only if some directory above it denies search to its group or to others, by its mode, and is not above the other name too.
 A third model then hid the live tree again, in a studio where every directory has mode 0770. So that directory must also be more private than each one above the other name: it does not count if one of those lets in only its owner, or only its group.
 That model also moved a tree below a private directory that the restore then took altogether. It had no mode left, and so passed for public.
-A missing directory now counts as private if the [tallies](../../../docs/design/healing.md#sets-from-different-times) show that its set has gone back. On any other set it was deleted, and hides nothing.
+A missing directory now counts as private if the [tallies](../../decisions/admission.md#the-problem) show that its set has gone back. On any other set it was deleted, and hides nothing.
 
 **Cost.** If a lost directory cannot be adopted, such a directory keeps both names, and `fsck` says so. If the restore has taken the private name altogether, the public one stays. The runbook warns of that.
 

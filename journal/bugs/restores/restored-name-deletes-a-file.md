@@ -27,7 +27,7 @@ No check that reads only those two can tell the removal of that name from an ord
 
 ## The sets vouch for each other
 
-Each set now keeps a [tally](../../../docs/design/healing.md#sets-from-different-times) for each other set, which mounts advance after a change of names across the two. A set that has heard a higher number than its peer has shows that the peer has gone back.
+Each set now keeps a [tally](../../decisions/admission.md#the-problem) for each other set, which mounts advance after a change of names across the two. A set that has heard a higher number than its peer has shows that the peer has gone back.
 Mounts then refuse `unlink`, `rmdir` and `rename` with `EPERM`, and their logs name the command to run. `fsck --repair` lifts that.
 
 The guard is built to err on one side. Only the loss of a committed write can set it off, or a hostile writer. A tally that cannot be read or written fails no call.

@@ -241,9 +241,8 @@ fn a_deleted_file_that_a_salvage_brings_back_gets_a_name_and_can_be_removed() {
     swap(&cluster, &old, "lost", "old");
     await_stop(&cluster);
     cluster.tool("heal --salvage 0 --force --wait 120").succeeded();
-    cluster.tool("fsck").failed_with(&["orphan", "--repair"]);
+    cluster.tool("fsck").succeeded();
 
-    cluster.tool("fsck --repair").succeeded();
     cluster.crash_and_remount(0);
     assert_eq!(fs::read(&found).unwrap(), b"text");
     fs::remove_file(found).unwrap();

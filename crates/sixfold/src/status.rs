@@ -312,6 +312,7 @@ impl fmt::Display for Set {
                 Some(Health { participation: Participation::Starting, .. }) => {
                     write!(f, "intact, and waiting for three intact peers")?
                 }
+                Some(Health { awaited_set: Some(set), .. }) => write!(f, "waiting to hear from set {set}")?,
                 Some(Health { admission: Admission::Mending, .. }) => write!(f, "waiting for the mend")?,
                 Some(Health { admission: Admission::Suspect, .. }) => {
                     write!(f, "older than another set remembers")?

@@ -45,6 +45,9 @@ pub(crate) trait Kernel: Send + Sync {
     /// Waits until the write, truncation or `lseek` that has a file's lock has let go of it.
     fn barrier(&self, file: INodeNo) -> BoxFuture<'_, ()>;
 
+    /// Has the kernel forget those of these nodes that nothing is using. Before Linux 6.18 it does nothing.
+    fn prune(&self, nodes: Vec<INodeNo>) -> BoxFuture<'_, ()>;
+
     /// Uses a node as a program would, until the kernel's copy meets the `goal`. Gives that copy.
     fn refresh(
         &self,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
 
 use fuser::INodeNo;
 use sixfold_fs::Client;
@@ -14,6 +15,10 @@ use crate::nodes::Nodes;
 use crate::ops::LongWrites;
 use crate::pages::PageCache;
 use crate::quirks::{KernelTree, ProcReaders, Rings};
+
+/// A thousand mounts that share a credential then stay within a server's limit on references.
+const UNUSED_DIRECTORIES_MAX: usize = 8192;
+const PRUNE_CHECK_EVERY: Duration = Duration::from_secs(2);
 
 /// It reaches the world only through its `client` and its `kernel`.
 pub(crate) struct Mount {
@@ -72,6 +77,22 @@ impl Mount {
     pub(crate) fn start(self: &Arc<Self>) {
         self.client.spawn(self.meter.clone().report_for_ever(self.client.clone(), self.handles.clone()));
         self.client.spawn(self.clone().heed_notices_for_ever());
+        self.client.spawn(self.clone().prune_for_ever());
+    }
+
+    /// Each directory that the kernel knows costs its servers a reference, and only a lack of memory makes the
+    /// kernel forget one by itself. Files are pruned too, since each keeps its directory.
+    async fn prune_for_ever(self: Arc<Self>) {
+        let mut kept = 0;
+        loop {
+            self.client.sleep(PRUNE_CHECK_EVERY).await;
+            let known = self.nodes.directories();
+            kept = known.min(kept);
+            if known > kept + UNUSED_DIRECTORIES_MAX {
+                self.kernel.prune(self.nodes.all(|record| Some(record.number))).await;
+                kept = known;
+            }
+        }
     }
 
     /// The kernel hands back so many lookups of a node.

@@ -56,7 +56,6 @@ impl NodeRecord {
     }
 }
 
-#[allow(dead_code, reason = "page leases and notices are about to use these")]
 impl Nodes {
     /// The kernel has the root from the start.
     pub(crate) fn new() -> Self {
@@ -88,6 +87,10 @@ impl Nodes {
     /// What `pick` gives for each record. The kernel may have millions of nodes, so this is for rare events.
     pub(crate) fn all<T>(&self, pick: impl FnMut(&mut NodeRecord) -> Option<T>) -> Vec<T> {
         self.lock().by_inode.values_mut().flatten().filter_map(pick).collect()
+    }
+
+    pub(crate) fn directories(&self) -> usize {
+        self.lock().directories.len()
     }
 
     /// Has lookups get a new node from now on.

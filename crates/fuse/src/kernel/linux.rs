@@ -84,6 +84,10 @@ impl Kernel for Linux {
         self.refresher.refresh(inode, node, route, goal).boxed()
     }
 
+    fn prune(&self, nodes: Vec<INodeNo>) -> BoxFuture<'_, ()> {
+        self.notify(move |channel| notifications::prune(channel, &nodes))
+    }
+
     fn drain(&self) -> BoxFuture<'_, ()> {
         // The kernel checks no permission for this question, and the mount answers it by itself.
         let path = self.path.clone();

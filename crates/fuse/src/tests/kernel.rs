@@ -369,6 +369,10 @@ impl Kernel for SimKernel {
         .boxed()
     }
 
+    fn prune(&self, _: Vec<INodeNo>) -> BoxFuture<'_, ()> {
+        unreachable!("this kernel has only one directory")
+    }
+
     fn drain(&self) -> BoxFuture<'_, ()> {
         self.wake().boxed()
     }

@@ -608,3 +608,45 @@ fn the_directory_beneath_a_dead_mount_never_shows_while_the_mount_is_replaced() 
     cluster.dev("down").succeeded();
     assert_eq!(fs::read_dir(cluster.path(0, "")).unwrap().count(), 0, "a mount was left behind");
 }
+
+/// The kernel opens a node by its handle only while it has that node.
+#[test]
+fn the_kernel_forgets_the_directories_of_a_large_walk_but_not_one_that_is_in_use() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = cluster("mkdir unused used {0..15}; touch unused/file");
+    let (top, held) = (File::open(cluster.path(0, "")).unwrap(), hold(&cluster.path(0, "used")));
+    let [unused, used] = [c"unused", c"used"].map(|name| {
+        let (mut handle, mut mount) = ([12_u32, 0, 0, 0, 0], 0);
+        // SAFETY: the handle has room for the 12 bytes that it offers.
+        let result = unsafe {
+            libc::syscall(
+                libc::SYS_name_to_handle_at,
+                top.as_raw_fd(),
+                name.as_ptr(),
+                &raw mut handle,
+                &raw mut mount,
+                0,
+            )
+        };
+        assert_eq!(result, 0);
+        handle
+    });
+    // SAFETY: the kernel only reads the handle, and nothing else has the descriptor.
+    let is_known = |handle: [u32; 5]| unsafe {
+        libc::close(libc::syscall(
+            libc::SYS_open_by_handle_at,
+            top.as_raw_fd(),
+            &raw const handle,
+            libc::O_PATH,
+        ) as i32)
+            == 0
+    };
+    assert!(is_known(unused));
+    together(16, |dir| {
+        (0..520).for_each(|name| fs::create_dir(cluster.path(0, &format!("{dir}/{name}"))).unwrap())
+    });
+    eventually("the kernel forgets", || !is_known(unused));
+    assert!(is_known(used) && shown_path(&held).ends_with("used"));
+}

@@ -24,6 +24,6 @@ holds back, and threads that wake late. The twin has one file. It knows nothing 
 
 ## The size
 
-We meant the crate to lose a quarter of its 8,253 lines. It ended about as large as it began. Twins, watches, process trees and callers from
+We meant the crate to lose a quarter of its 8,253 lines. It ended slightly larger, at about 8,500. Twins, watches, process trees and callers from
 other namespaces went. But notices, page leases and lost locks each took up to twice their estimates, and probing and asynchronous
 pieces were in no estimate. What could still go serves a promise on older kernels or on mounts without privilege, or saves time.

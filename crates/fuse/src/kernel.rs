@@ -11,6 +11,8 @@ mod terms;
 mod waiters;
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 
 use fuser::INodeNo;
 use futures::future::BoxFuture;
@@ -29,8 +31,8 @@ pub(crate) trait Kernel: Send + Sync {
     fn device(&self) -> Device;
 
     /// Makes the kernel's size at least `size`, even while the kernel discards our replies.
-    /// This waits for the last page, if that is being read.
-    fn raise(&self, node: INodeNo, size: u64) -> BoxFuture<'_, ()>;
+    /// This waits for the last page, if that is being read. The thread that does so first stores its id in `raiser`.
+    fn raise(&self, node: INodeNo, size: u64, raiser: Arc<AtomicU32>) -> BoxFuture<'_, ()>;
 
     /// The same for a file that nobody has open for reading, and that so has no page to wait for.
     fn raise_unread(&self, node: INodeNo, size: u64);

@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use fuser::INodeNo;
 use futures::FutureExt;
@@ -54,8 +56,11 @@ impl Kernel for Linux {
         self.device
     }
 
-    fn raise(&self, node: INodeNo, size: u64) -> BoxFuture<'_, ()> {
-        self.notify(move |channel| notifications::raise(channel, node, size))
+    fn raise(&self, node: INodeNo, size: u64, raiser: Arc<AtomicU32>) -> BoxFuture<'_, ()> {
+        self.notify(move |channel| {
+            raiser.store(rustix::thread::gettid().as_raw_nonzero().get() as u32, Ordering::Relaxed);
+            notifications::raise(channel, node, size)
+        })
     }
 
     fn raise_unread(&self, node: INodeNo, size: u64) {

@@ -3,6 +3,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
@@ -99,9 +100,11 @@ impl Mount {
     async fn take_step(self: Arc<Self>, node: INodeNo, step: Step) {
         let (inode, this, (report, mut reported)) =
             (self.nodes.inode(node), self.clone(), oneshot::channel());
+        let raiser = Arc::new(AtomicU32::new(0));
+        let own_raiser = raiser.clone();
         self.client.spawn(async move {
             if let Step::Raise(size) = step {
-                this.kernel.raise(node, size).await;
+                this.kernel.raise(node, size, own_raiser).await;
                 _ = report.send(Some(size));
                 return;
             }
@@ -118,7 +121,15 @@ impl Mount {
             }
             match (step, select(&mut reported, pin!(self.refresh(inode, node, Goal::Look))).await) {
                 (_, Either::Left((seen, _))) => break seen.ok().flatten(),
-                (Step::Raise(size), Either::Right((Some(seen), _))) if seen.size >= size => break Some(size),
+                (Step::Raise(size), Either::Right((Some(seen), _))) if seen.size >= size => {
+                    // A writer may have set that size. A raise that was left to run late could undo a truncation.
+                    let raiser = raiser.load(Ordering::Relaxed);
+                    if raiser != 0
+                        && self.proc.progress(raiser, &mut Waking::default()).await != Progress::Runnable
+                    {
+                        break Some(size);
+                    }
+                }
                 (Step::Lower, Either::Right((Some(seen), _)))
                     if self.has_been_lowered(node, seen.size, most) =>
                 {

@@ -47,6 +47,7 @@ pub(crate) struct NodeCopy {
     pub(super) page_ins: u32,
     /// Where the pages of each unanswered page-in end. They are locked, and may be waiting for a notice.
     pub(super) locked_pages: Vec<u64>,
+    pub(super) page_ins_answered: u64,
     pub(super) waiters: Vec<oneshot::Sender<()>>,
 
     pub(super) opens: Opens,
@@ -93,6 +94,7 @@ impl NodeCopy {
             is_locked: false,
             has_cut_page: false,
             page_ins: 0,
+            page_ins_answered: 0,
             locked_pages: Vec::new(),
             waiters: Vec::new(),
             opens: Opens::default(),

@@ -1,6 +1,7 @@
 //! Moves the kernel's copy of a size to its goal. While a file is open, nothing else does, but for the
 //! machine's own changes.
 
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -14,7 +15,7 @@ use sixfold_protocol::InodeId;
 
 use super::NodeCopy;
 use super::size::Step;
-use crate::kernel::Goal;
+use crate::kernel::{Goal, page_bytes};
 use crate::mount::Mount;
 use crate::ops::Position;
 use crate::quirks::{Progress, Waking};
@@ -181,12 +182,13 @@ impl Mount {
             if watched.replace(caller) != Some(caller) {
                 waking = Waking::default();
             }
-            if !matches!(
-                self.proc.progress(caller.1, &mut waking).await,
-                Progress::Runnable | Progress::Unknown
-            ) && self.with_copy(node, last) == Some(Some(caller))
+            let locked = || self.with_copy(node, |copy| copy.page_ins_answered);
+            let (before, progress) = (locked(), self.proc.progress(caller.1, &mut waking).await);
+            if !matches!(progress, Progress::Runnable | Progress::Unknown)
+                && locked() == before
+                && self.with_copy(node, last) == Some(Some(caller))
             {
-                self.change_copy(node, |copy| copy.size.note_woken());
+                self.change_copy(node, |copy| copy.size.note_woken(progress == Progress::Blocked));
             }
         }
     }
@@ -219,7 +221,11 @@ impl Mount {
     ) -> T {
         self.change_copy(node, |copy| copy.locked_pages.push(end));
         let answer = page_in.await;
-        self.change_copy(node, |copy| copy.locked_pages.extract_if(.., |other| *other == end).next());
+        self.change_copy(node, |copy| {
+            copy.locked_pages.extract_if(.., |other| *other == end).next();
+            copy.page_ins_answered += 1;
+            copy.size.unblock_writer();
+        });
         answer
     }
 
@@ -247,7 +253,8 @@ impl Mount {
     ///
     /// The kernel fills the pages of a read that `is_short` up with zeroes, and shows those as far as its size
     /// goes. And a write-back zeroes a page beyond the kernel's size.
-    pub(crate) async fn fit_size(self: &Arc<Self>, node: INodeNo, end: u64, is_short: bool) -> bool {
+    pub(crate) async fn fit_size(self: &Arc<Self>, node: INodeNo, pages: &Range<u64>, end: u64) -> bool {
+        let is_short = end < pages.end;
         if self.leave_race(node).await || self.come_back_for_a_moment(node).await {
             return false;
         }
@@ -256,9 +263,13 @@ impl Mount {
             copy.size.overtake_writer();
         });
         let is_outdated = |copy: &NodeCopy| is_short && copy.attrs.size > end;
-        let fits = |NodeCopy { size, attrs, .. }: &NodeCopy| {
+        let fits = |NodeCopy { size, attrs, locked_pages, .. }: &NodeCopy| {
+            // A blocked writer has yet to reach the last locked page, and so drops that before it sets its size.
+            let is_last =
+                pages.end - pages.start <= page_bytes() && locked_pages.iter().all(|it| *it <= pages.end);
+            let most = size.most.max(size.blocked_writer.filter(|_| !is_last).unwrap_or(0));
             (size.least >= end.min(attrs.size) || size.is_cutting())
-                && (!is_short || size.most <= end && !size.awaits_setter() || size.has_given_up())
+                && (!is_short || most <= end && !size.awaits_setter() || size.has_given_up())
         };
         self.await_copy(node, FIT_MAX, |copy| fits(copy) || is_outdated(copy)).await;
         let finish = |copy: &mut NodeCopy| {

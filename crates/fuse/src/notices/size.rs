@@ -36,6 +36,8 @@ pub(super) struct Size {
     pub(super) callers: u64,
     /// Its thread, once that has been sent the answer.
     pub(super) answered: Option<u32>,
+    /// The size that a writer sets once it has dropped its pages, while it waits for one of those.
+    pub(super) blocked_writer: Option<u64>,
     /// The threads whose `CREATE` was answered, with the sizes that they may yet set.
     pub(super) creators: Vec<(u32, u64)>,
 }
@@ -77,6 +79,7 @@ impl Size {
             caller,
             callers,
             answered: None,
+            blocked_writer: None,
             creators,
         }
     }
@@ -204,14 +207,23 @@ impl Size {
     }
 
     pub(super) fn note_caller(&mut self, caller: Caller) {
+        self.unblock_writer();
         (self.caller, self.callers, self.answered) = (Some(caller), self.callers + 1, None);
     }
 
-    /// The last caller has set its size, though it may not have cut the pages yet.
-    pub(super) fn note_woken(&mut self) {
+    /// The last caller's thread has run since its answer. One that `is_blocked` may be waiting for a page.
+    pub(super) fn note_woken(&mut self, is_blocked: bool) {
         match &mut self.caller {
             Some(Caller::Setter { size, cuts: true }) => *size = None,
-            caller => *caller = None,
+            Some(Caller::Writer { to, .. }) if is_blocked => self.blocked_writer = Some(*to),
+            _ => self.note_unlocked(self.callers),
+        }
+    }
+
+    /// Counts again on a writer that may have got its page.
+    pub(super) fn unblock_writer(&mut self) {
+        if let Some(to) = self.blocked_writer.take() {
+            self.note_told(to.max(self.least));
         }
     }
 
@@ -231,6 +243,7 @@ impl Size {
     pub(super) fn note_unlocked(&mut self, callers: u64) {
         if callers == self.callers {
             self.caller = None;
+            self.unblock_writer();
         }
     }
 
@@ -238,7 +251,7 @@ impl Size {
     fn sizes_of_callers(&self) -> RangeInclusive<u64> {
         let (floor, ceiling) = match self.caller {
             Some(Caller::Setter { size: Some(size), .. }) => (size, size),
-            Some(Caller::Writer { to, .. }) => (u64::MAX, to),
+            Some(Caller::Writer { to, .. }) if self.blocked_writer.is_none() => (u64::MAX, to),
             _ => (u64::MAX, 0),
         };
         let created = || self.creators.iter().map(|(_, size)| *size);

@@ -111,7 +111,7 @@ impl Mount {
                 continue;
             }
             let end = asked.start + data.len() as u64;
-            let fits = self.fit_size(from.node, end, end < asked.end).await;
+            let fits = self.fit_size(from.node, &asked, end).await;
             let is_sure = lease.is_sure();
             if !pages.look(is_current) || !is_sure && !std::mem::replace(&mut was_unsure, true) {
                 continue;

@@ -65,6 +65,9 @@ pub(crate) trait Kernel: Send + Sync {
     /// Whether a request comes from a [refresh](Self::refresh). It must then never wait for another.
     fn is_own_thread(&self, thread: u32) -> bool;
 
+    /// A thread's own line of `stat` in `/proc`, unless the thread has gone.
+    fn thread_stat(&self, thread: u32) -> BoxFuture<'_, Option<Vec<u8>>>;
+
     /// Runs a `read` of `/proc` that may wait for the mount, unless the future is dropped before its turn.
     fn read_proc(&self, lane: Lane, read: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()>;
 }

@@ -5,6 +5,7 @@
 //! special file that the kernel knows. When it may no longer get their notices, it makes the kernel ask.
 
 mod copy;
+mod cuts;
 mod ends;
 mod intentions;
 mod opens;
@@ -81,7 +82,11 @@ impl Mount {
         // The last page is filled up with zeroes, which a larger size would show.
         if concerns.contains(Flags::PAGES) {
             // Once a page is dropped, its next page-in would hold up a cut that has yet to reach it.
-            self.await_copy(node, CUT_WAIT_MAX, |it| it.size.cuts == 0 || !it.locked_pages.is_empty()).await;
+            self.await_copy(node, CUT_WAIT_MAX, |it| {
+                it.size.cuts == 0 || !it.size.is_lowering() && it.lacks_cut_page(it.size.least)
+            })
+            .await;
+            self.with_copy(node, |copy| copy.cut_page = None);
             self.recall_shared_pages(node).await;
         }
         if is_race {

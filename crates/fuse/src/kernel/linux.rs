@@ -103,6 +103,15 @@ impl Kernel for Linux {
         self.refresher.has_thread(thread)
     }
 
+    fn thread_stat(&self, thread: u32) -> BoxFuture<'_, Option<Vec<u8>>> {
+        // The file one level up adds the times of all the process's threads.
+        let read = move || std::fs::read(format!("/proc/{thread}/task/{thread}/stat")).ok();
+        self.proc_readers[Lane::Progress as usize]
+            .run(read)
+            .map(|line| line.unwrap_or(Some(Vec::new())))
+            .boxed()
+    }
+
     fn read_proc(&self, lane: Lane, read: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()> {
         self.proc_readers[lane as usize].run(read).map(drop).boxed()
     }

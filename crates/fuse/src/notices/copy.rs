@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use fuser::INodeNo;
 use futures::channel::oneshot;
 use sixfold_fs::Reference;
@@ -48,6 +49,8 @@ pub(crate) struct NodeCopy {
     /// Where the pages of each unanswered page-in end. They are locked, and may be waiting for a notice.
     pub(super) locked_pages: Vec<u64>,
     pub(super) page_ins_answered: u64,
+    /// The offset and bytes of the page that a cut is about to zero in part, and the reference that keeps them true.
+    pub(super) cut_page: Option<(u64, Bytes, Reference)>,
     pub(super) waiters: Vec<oneshot::Sender<()>>,
 
     pub(super) opens: Opens,
@@ -94,6 +97,7 @@ impl NodeCopy {
             is_locked: false,
             has_cut_page: false,
             page_ins: 0,
+            cut_page: None,
             page_ins_answered: 0,
             locked_pages: Vec::new(),
             waiters: Vec::new(),

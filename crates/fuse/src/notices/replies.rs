@@ -191,6 +191,17 @@ impl Mount {
     pub(crate) fn refresh_reply(&self, node: INodeNo, inode: InodeId) -> Result<FileAttr> {
         let began = Instant::now();
         self.wait_for_remover(node, self.with_copy(node, |copy| copy.attrs.links).unwrap_or(0));
+        let is_called_off = |copy: &mut NodeCopy| {
+            let is_called_off =
+                copy.size.is_lowering() && copy.lacks_cut_page(copy.goal().min(copy.size.least));
+            if is_called_off {
+                copy.size.failures = 0;
+            }
+            is_called_off
+        };
+        if self.with_copy(node, is_called_off) == Some(true) {
+            return Err(Errno::EAGAIN.into());
+        }
         let lowered = self.with_copy(node, |copy| {
             let lowers = copy.size.is_lowering() && !copy.size.is_being_set;
             // If the file has grown again meanwhile, that is left to a raise.

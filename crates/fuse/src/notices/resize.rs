@@ -1,7 +1,6 @@
 //! Moves the kernel's copy of a size to its goal. While a file is open, nothing else does, but for the
 //! machine's own changes.
 
-use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -15,7 +14,7 @@ use sixfold_protocol::InodeId;
 
 use super::NodeCopy;
 use super::size::Step;
-use crate::kernel::{Goal, page_bytes};
+use crate::kernel::Goal;
 use crate::mount::Mount;
 use crate::ops::Position;
 use crate::quirks::{Progress, Waking};
@@ -23,7 +22,7 @@ use crate::quirks::{Progress, Waking};
 /// A raise or a refresh that takes this long may be waiting for a page, after the kernel has taken the size.
 const LOOK_AFTER: Duration = Duration::from_millis(2);
 /// How long a page-in waits for the size. A caller that is about to set a false one may be waiting for its pages.
-const FIT_MAX: Duration = Duration::from_millis(50);
+pub(super) const FIT_MAX: Duration = Duration::from_millis(50);
 /// How long any other call waits. Only a kernel thread that gets no processor takes so long.
 pub(super) const RESIZE_MAX: Duration = Duration::from_secs(10);
 
@@ -150,13 +149,6 @@ impl Mount {
             || self.with_copy(node, |copy| copy.size.was_told_in_step(seen)) == Some(true)
     }
 
-    async fn end_cut(self: &Arc<Self>, node: INodeNo) {
-        while self.with_copy(node, |copy| std::mem::take(&mut copy.has_cut_page)) == Some(true) {
-            self.drop_cut_page(node).await;
-        }
-        self.change_copy(node, |copy| copy.size.cuts = copy.size.cuts.saturating_sub(1));
-    }
-
     /// Waits until the inode's lock has been free. No call can be using an earlier size after that.
     async fn pass_caller(self: Arc<Self>, node: INodeNo, callers: u64) {
         let began = Instant::now();
@@ -210,75 +202,6 @@ impl Mount {
             let this = self.clone();
             self.client.spawn(async move { this.end_cut(node).await });
         }
-    }
-
-    /// Runs a page-in whose pages stop at `end`.
-    pub(crate) async fn with_locked_pages<T>(
-        self: &Arc<Self>,
-        node: INodeNo,
-        end: u64,
-        page_in: impl Future<Output = T>,
-    ) -> T {
-        self.change_copy(node, |copy| copy.locked_pages.push(end));
-        let answer = page_in.await;
-        self.change_copy(node, |copy| {
-            copy.locked_pages.extract_if(.., |other| *other == end).next();
-            copy.page_ins_answered += 1;
-            copy.size.unblock_writer();
-        });
-        answer
-    }
-
-    /// Returns if the size cannot rise, because a cut is waiting for locked pages that stop at `end`.
-    pub(crate) async fn holds_up_cut(self: &Arc<Self>, node: INodeNo, end: u64) {
-        let is_held_up = |copy: &NodeCopy| copy.size.is_cutting() && copy.size.least < end.min(copy.goal());
-        while !self.await_copy(node, RESIZE_MAX, is_held_up).await {}
-    }
-
-    pub(crate) fn is_cutting(&self, node: INodeNo) -> bool {
-        self.with_copy(node, |copy| copy.size.is_cutting()) == Some(true)
-    }
-
-    /// Waits until the kernel has cut its pages down to the last smaller size that it was given.
-    pub(crate) async fn await_cut(self: &Arc<Self>, node: INodeNo) {
-        self.await_copy(node, RESIZE_MAX, |copy| !copy.size.is_cutting()).await;
-    }
-
-    /// Whether the kernel's size may be above this one.
-    pub(crate) fn may_have_more(&self, node: INodeNo, size: u64) -> bool {
-        self.with_copy(node, |copy| copy.size.most > size) == Some(true)
-    }
-
-    /// Must come before a page-in is answered with bytes that stop at `end`. Returns whether it may be.
-    ///
-    /// The kernel fills the pages of a read that `is_short` up with zeroes, and shows those as far as its size
-    /// goes. And a write-back zeroes a page beyond the kernel's size.
-    pub(crate) async fn fit_size(self: &Arc<Self>, node: INodeNo, pages: &Range<u64>, end: u64) -> bool {
-        let is_short = end < pages.end;
-        if self.leave_race(node).await || self.come_back_for_a_moment(node).await {
-            return false;
-        }
-        self.with_copy(node, |copy| {
-            copy.page_ins += 1;
-            copy.size.overtake_writer();
-        });
-        let is_outdated = |copy: &NodeCopy| is_short && copy.attrs.size > end;
-        let fits = |NodeCopy { size, attrs, locked_pages, .. }: &NodeCopy| {
-            // A blocked writer has yet to reach the last locked page, and so drops that before it sets its size.
-            let is_last =
-                pages.end - pages.start <= page_bytes() && locked_pages.iter().all(|it| *it <= pages.end);
-            let most = size.most.max(size.blocked_writer.filter(|_| !is_last).unwrap_or(0));
-            (size.least >= end.min(attrs.size) || size.is_cutting())
-                && (!is_short || most <= end && !size.awaits_setter() || size.has_given_up())
-        };
-        self.await_copy(node, FIT_MAX, |copy| fits(copy) || is_outdated(copy)).await;
-        let finish = |copy: &mut NodeCopy| {
-            copy.page_ins -= 1;
-            copy.has_paged_in = true;
-            copy.has_cut_page |= copy.size.is_cutting() && copy.size.least < end;
-            fits(copy) && !is_outdated(copy)
-        };
-        self.change_copy(node, finish) != Some(false)
     }
 
     /// Must come before the answer to a write, copy or allocation that `began` then, and stops at `end`.
@@ -340,10 +263,6 @@ impl NodeCopy {
             Step::Lower => self.page_ins > 0 || !self.would_cut_locked_page(),
             Step::Look => true,
         })
-    }
-
-    pub(super) fn would_cut_locked_page(&self) -> bool {
-        self.locked_pages.iter().any(|end| *end > self.goal())
     }
 
     /// Whether a notice has left a write or a truncation at an earlier size [in doubt](super::intentions).

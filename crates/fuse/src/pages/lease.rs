@@ -155,7 +155,7 @@ impl Mount {
         lease.give_back().await;
         let turn = TURN_MAX.min((self.client.now() - began) * COMMITS_PER_TURN);
         pages.update(|state| {
-            assert!(state.holds == 0 && state.served.is_empty(), "a page has outlasted its lease");
+            assert!(state.holds == 0, "a hold has outlasted its lease");
             (state.exclusive, state.is_recalled, state.turn) = (None, false, turn);
         });
         let node = pages.node;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::Errno;
-use futures::future::{Either, select};
+use futures::future::{pending, select};
 use sixfold_fs::ops::{Read, ReadPages};
 use sixfold_fs::{Error, LogError, Reference};
 use sixfold_protocol::IO_BYTES_MAX;
@@ -60,46 +60,54 @@ impl State {
 
 impl Mount {
     pub(crate) async fn page_in(self: Arc<Self>, from: Position, length: u32) -> Result<Bytes> {
-        let end = from.offset + u64::from(length);
-        let served = async {
-            if u64::from(length) <= page_bytes() {
-                return self.serve_pages(from, length).await;
-            }
-            match select(pin!(self.serve_pages(from, length)), pin!(self.holds_up_cut(from.node, end))).await
-            {
-                Either::Left((served, _)) => served,
-                Either::Right(_) => Err(Errno::EINTR.into()),
-            }
-        };
-        self.with_locked_pages(from.node, end, served).await
-    }
-
-    async fn serve_pages(self: &Arc<Self>, from: Position, length: u32) -> Result<Bytes> {
         let pages = self.pages_or_new(from.node)?;
-        let asked = from.offset..from.offset + u64::from(length).clamp(1, IO_BYTES_MAX as u64);
-        let whole_pages = asked.start..asked.end.next_multiple_of(page_bytes());
+        let asked = from.offset
+            ..from.offset + u64::from(length).clamp(1, IO_BYTES_MAX as u64).next_multiple_of(page_bytes());
         pages.update(|state| {
             state.is_used = true;
-            state.served.remove(whole_pages.clone());
+            state.served.remove(asked.clone());
         });
+        let (served, hurried) = (pin!(self.serve(&pages, &asked)), pin!(self.serve_for_cut(&pages, &asked)));
+        let mut data =
+            self.with_locked_pages(from.node, asked.end, select(served, hurried)).await.factor_first().0?;
+        data.truncate(length as usize);
+        Ok(data)
+    }
+
+    /// These pages are dropped again before the notice is confirmed, so they need only not take a store.
+    async fn serve_for_cut(self: &Arc<Self>, pages: &Arc<Pages>, asked: &Range<u64>) -> Result<Bytes> {
+        loop {
+            let data = self.holds_up_cut(pages.node, asked).await.ok_or(Errno::EINTR)?;
+            if !data.is_empty() && (pages.look(|state| state.mappers > 0 || state.death.is_some())) {
+                return pending().await;
+            } else if pages.look(|state| state.sweeps == 0) {
+                self.note_served(pages, asked, &data, None);
+                return Ok(data);
+            }
+            pages.until(|state| state.sweeps == 0).await;
+        }
+    }
+
+    async fn serve(self: &Arc<Self>, pages: &Arc<Pages>, asked: &Range<u64>) -> Result<Bytes> {
+        let Pages { inode, node, .. } = **pages;
         let (mut tries, mut misfits, mut was_unsure) = (0, 0, false);
         // The kernel does without what it cannot read ahead, and asks again for the one page that it needs.
-        let may_fail = u64::from(length) > page_bytes();
-        if may_fail && self.client.is_out_of_reach(from.inode.set()) {
+        let may_fail = asked.end - asked.start > page_bytes();
+        if may_fail && self.client.is_out_of_reach(inode.set()) {
             return Err(Errno::EIO.into());
         }
         loop {
             pages.check_alive()?;
-            let (lease, epoch, data) = match self.read_leased(&pages, asked.clone(), tries).await {
+            let (lease, epoch, data) = match self.read_leased(pages, asked.clone(), tries).await {
                 Ok(read) => read,
                 Err(error) if may_fail => return Err(error.into()),
                 Err(error) => {
-                    self.wait_out(from.inode, error).await?;
+                    self.wait_out(inode, error).await?;
                     continue;
                 }
             };
             tries += 1;
-            self.end_outage(from.inode);
+            self.end_outage(inode);
             self.meter.note(|usage| usage.read_bytes += data.len() as u64);
             pages.until(|state| state.sweeps == 0).await;
             let is_current = |state: &State| {
@@ -110,8 +118,7 @@ impl Mount {
             if !pages.look(is_current) {
                 continue;
             }
-            let end = asked.start + data.len() as u64;
-            let fits = self.fit_size(from.node, &asked, end).await;
+            let fits = self.fit_size(node, asked, &data, matches!(lease, Lease::Shared(_))).await;
             let is_sure = lease.is_sure();
             if !pages.look(is_current) || !is_sure && !std::mem::replace(&mut was_unsure, true) {
                 continue;
@@ -123,11 +130,12 @@ impl Mount {
                 }
                 continue;
             }
-            self.note_served(&pages, whole_pages, end, lease);
+            let shared = if let Lease::Shared(reference) = lease { Some(reference) } else { None };
+            self.note_served(pages, asked, &data, shared);
             if !is_sure {
                 // The link is so slow that no shared lease outlasts its own answer. The pages serve only this call.
                 let this = self.clone();
-                self.client.spawn(async move { this.recall_shared_pages(from.node).await });
+                self.client.spawn(async move { this.recall_shared_pages(node).await });
             }
             return Ok(data);
         }
@@ -191,12 +199,19 @@ impl Mount {
         Ok(Lease::Shared(reference))
     }
 
-    /// Must come just before the answer, whose bytes stop at `end`.
-    fn note_served(self: &Arc<Self>, pages: &Arc<Pages>, whole_pages: Range<u64>, end: u64, lease: Lease) {
-        let shared = if let Lease::Shared(reference) = lease { Some(reference) } else { None };
+    /// Must come just before the answer.
+    fn note_served(
+        self: &Arc<Self>,
+        pages: &Arc<Pages>,
+        asked: &Range<u64>,
+        data: &Bytes,
+        shared: Option<Reference>,
+    ) {
+        let end = asked.start + data.len() as u64;
         let now = self.client.now();
         // The cut may yet meet another page-in, which must not have to wait for the lease.
-        if self.is_cutting(pages.node)
+        if pages.look(|state| state.holds > 0)
+            && self.is_cutting(pages.node)
             && let Some(hold) = pages.hold(Holder::Call)
         {
             let (this, node) = (self.clone(), pages.node);
@@ -209,12 +224,12 @@ impl Mount {
             self.page_cache.mapped.lock().insert(pages.node);
         }
         drop(pages.update(|state| {
-            if end < whole_pages.end {
+            if end < asked.end {
                 state.tail = Some(state.tail.map_or(end, |tail| tail.min(end)));
             }
-            state.served.insert(whole_pages);
+            state.served.insert(asked.clone());
             state.served_at = now;
-            std::mem::replace(&mut state.shared, shared)
+            shared.and_then(|shared| state.shared.replace(shared))
         }));
     }
 }

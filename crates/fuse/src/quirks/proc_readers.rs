@@ -15,8 +15,8 @@ const CALLER_MEMORY_WAIT_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub(crate) struct ProcReaders {
-    client: Client,
-    kernel: Arc<dyn Kernel>,
+    pub(super) client: Client,
+    pub(super) kernel: Arc<dyn Kernel>,
 }
 
 impl ProcReaders {

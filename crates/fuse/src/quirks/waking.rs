@@ -3,13 +3,13 @@
 //! Such a thread may have gone on to `execve` or `exit`. Reading its `stat` in `/proc` can then wait for its files to be
 //! closed, and so for the mount. So no task reads that file itself.
 
-use std::fs;
+use std::pin::pin;
 
+use futures::future::{Either, select};
 use sixfold_protocol::timing::THREAD_WAIT_MAX;
 
 use super::ProcReaders;
 use super::syscall::MAY_READ_PROC;
-use crate::kernel::Lane;
 
 /// A thread needs microseconds to finish with an answer. One tick may be charged to it for less than that.
 const TICKS_MIN: u64 = 2;
@@ -39,16 +39,10 @@ impl ProcReaders {
         if !*MAY_READ_PROC || thread == 0 {
             return Progress::Unknown;
         }
-        // The file one level up adds the times of all the process's threads.
-        match self
-            .look(Lane::Progress, THREAD_WAIT_MAX, move || {
-                fs::read(format!("/proc/{thread}/task/{thread}/stat"))
-            })
-            .await
-        {
-            Some(Ok(line)) => waking.judge(&String::from_utf8_lossy(&line)),
-            Some(Err(_)) => Progress::Finished,
-            None => Progress::Unknown,
+        match select(self.kernel.thread_stat(thread), pin!(self.client.sleep(THREAD_WAIT_MAX))).await {
+            Either::Left((Some(line), _)) => waking.judge(&String::from_utf8_lossy(&line)),
+            Either::Left((None, _)) => Progress::Finished,
+            Either::Right(_) => Progress::Unknown,
         }
     }
 }

@@ -3,6 +3,7 @@
 //! truncation holds back. A seed decides how long each thread takes to wake.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -28,9 +29,10 @@ use crate::ops::{Piece, Place, Position};
 pub(super) const NAME: Name = Name::from_static(b"file");
 /// The file never has more.
 pub(super) const PAGES: usize = 4;
-/// No real thread has so high a number, so `/proc` hides these.
+/// No real thread has so high a number, so `/proc` shows only their states.
 const PROGRAM: Requester = Requester { uid: 1, gid: 1, thread: 1 << 23 };
 const REFRESHER: Requester = Requester { thread: PROGRAM.thread + 1, ..PROGRAM };
+const RAISER: u32 = PROGRAM.thread + 3;
 
 pub(super) struct SimKernel {
     index: usize,
@@ -53,6 +55,8 @@ struct Copy {
     /// A truncation is under way, during which every other reply is discarded too.
     is_unstable: bool,
     lookups: u64,
+    /// The threads that have been woken, and have yet to set a size.
+    runnable: Vec<u32>,
 }
 
 struct Page {
@@ -140,7 +144,7 @@ impl SimKernel {
         self.trace(format_args!("writes at {}", to.offset));
         let end = to.offset + u64::from(self.mount().write(piece, PROGRAM).await?);
         self.trace(format_args!("has written up to {end}"));
-        self.wake().await;
+        self.wake_as(thread).await;
         self.raise_unread(to.node, end);
         Ok(())
     }
@@ -189,6 +193,12 @@ impl SimKernel {
         self.client.sleep(Duration::from_micros(1 + self.below(most))).await;
     }
 
+    async fn wake_as(&self, thread: u32) {
+        self.copy.lock().runnable.push(thread);
+        self.wake().await;
+        self.copy.lock().runnable.extract_if(.., |other| *other == thread).next();
+    }
+
     async fn getattr(&self, caller: Requester, is_for_seek: bool) -> Result<FileAttr> {
         let (Position { inode, node, .. }, version) = (self.at(0), self.version());
         self.mount().tree.note_getattr(caller.thread, node);
@@ -214,7 +224,7 @@ impl SimKernel {
         self.copy.lock().is_unstable = frozen.is_some();
         self.trace(format_args!("sets attributes, with size {:?}", changes.size));
         let reply = self.mount().set_attrs(inode, node, changes, None, caller).await;
-        self.wake().await;
+        self.wake_as(caller.thread).await;
         let sizes = reply.map(|attr| (self.take(attr), attr.size));
         drop(frozen);
         if let Ok((old, new)) = sizes
@@ -304,9 +314,10 @@ impl Kernel for SimKernel {
         (0, 0)
     }
 
-    fn raise(&self, node: INodeNo, size: u64) -> BoxFuture<'_, ()> {
+    fn raise(&self, node: INodeNo, size: u64, raiser: Arc<AtomicU32>) -> BoxFuture<'_, ()> {
         async move {
-            self.wake().await;
+            raiser.store(RAISER, Ordering::Relaxed);
+            self.wake_as(RAISER).await;
             self.trace(format_args!("is raised to {size}"));
             self.raise_unread(node, size);
             for (_, page) in self.pages_of(size - 1..size) {
@@ -379,6 +390,11 @@ impl Kernel for SimKernel {
 
     fn is_own_thread(&self, thread: u32) -> bool {
         thread == REFRESHER.thread
+    }
+
+    fn thread_stat(&self, thread: u32) -> BoxFuture<'_, Option<Vec<u8>>> {
+        let state = if self.copy.lock().runnable.contains(&thread) { 'R' } else { 'D' };
+        self.wake().map(move |()| Some(format!("{thread} () {state}{}", " 0".repeat(12)).into())).boxed()
     }
 
     fn read_proc(&self, _: Lane, _: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()> {

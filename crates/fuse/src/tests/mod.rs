@@ -139,7 +139,6 @@ fn count_through_mappings(seed: u64) -> Duration {
 }
 
 #[test]
-#[ignore = "known issue: starved-page-in"]
 fn no_store_and_no_write_is_lost_beside_truncations() {
     for seed in 0..SEEDS {
         count_through_mappings(seed);
@@ -152,7 +151,6 @@ fn a_seed_replays_its_run() {
 }
 
 #[test]
-#[ignore = "known issue: raise-behind-cut"]
 fn every_kernel_has_a_change_by_the_time_that_it_returns() {
     for seed in 0..SEEDS {
         let mut studio = Studio::new(seed, 100, &[libc::O_WRONLY, libc::O_RDONLY, libc::O_RDWR]);

@@ -1,0 +1,151 @@
+//! Fits the kernel's size to the pages that are served, and keeps those pages out of the way of its cuts.
+//!
+//! A cut waits for each locked page, a raise for the cut, the leader for the raise, and a page-in for the leader.
+//! So no cut begins beside a page-in that has yet to get its bytes. If one comes to hold up a cut all the same,
+//! it is answered without the leader.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::INodeNo;
+use sixfold_protocol::reference::Flags;
+
+use super::NodeCopy;
+use super::resize::{FIT_MAX, RESIZE_MAX};
+use crate::kernel::page_bytes;
+use crate::mount::Mount;
+
+impl Mount {
+    /// Runs a page-in whose pages stop at `end`.
+    pub(crate) async fn with_locked_pages<T>(
+        self: &Arc<Self>,
+        node: INodeNo,
+        end: u64,
+        page_in: impl Future<Output = T>,
+    ) -> T {
+        self.change_copy(node, |copy| copy.locked_pages.push(end));
+        let answer = page_in.await;
+        self.change_copy(node, |copy| {
+            copy.locked_pages.extract_if(.., |other| *other == end).next();
+            copy.page_ins_answered += 1;
+            copy.size.unblock_writer();
+        });
+        answer
+    }
+
+    /// Returns if a notice is waiting for a cut, and that for these locked pages. For one page it gives the bytes
+    /// from before that notice. More than one are being read ahead, and the kernel can do without them.
+    pub(crate) async fn holds_up_cut(self: &Arc<Self>, node: INodeNo, pages: &Range<u64>) -> Option<Bytes> {
+        let answer = |copy: &NodeCopy| {
+            let size = &copy.size;
+            if !size.is_cutting() || copy.heeding == 0 && size.least >= copy.goal() || size.least >= pages.end
+            {
+                None
+            } else if pages.end - pages.start > page_bytes() {
+                Some(None)
+            } else if size.is(size.least) && !size.awaits_setter() && copy.most_beside(pages) == size.least {
+                copy.bytes_at(pages.start).map(Some)
+            } else {
+                None
+            }
+        };
+        while !self.await_copy(node, RESIZE_MAX, |copy| answer(copy).is_some()).await {}
+        self.with_copy(node, |copy| answer(copy)?.inspect(|_| copy.has_cut_page = true))?
+    }
+
+    pub(crate) fn is_cutting(&self, node: INodeNo) -> bool {
+        self.with_copy(node, |copy| copy.size.is_cutting()) == Some(true)
+    }
+
+    /// Waits until the kernel has cut its pages down to the last smaller size that it was given.
+    pub(crate) async fn await_cut(self: &Arc<Self>, node: INodeNo) {
+        self.await_copy(node, RESIZE_MAX, |copy| !copy.size.is_cutting()).await;
+    }
+
+    /// Whether the kernel's size may be above this one.
+    pub(crate) fn may_have_more(&self, node: INodeNo, size: u64) -> bool {
+        self.with_copy(node, |copy| copy.size.most > size) == Some(true)
+    }
+
+    /// Must come before a page-in is answered with `data`. Returns whether it may be.
+    ///
+    /// The kernel fills the pages of a read that `is_short` up with zeroes, and shows those as far as its size
+    /// goes. And a write-back zeroes a page beyond the kernel's size.
+    pub(crate) async fn fit_size(
+        self: &Arc<Self>,
+        node: INodeNo,
+        pages: &Range<u64>,
+        data: &Bytes,
+        is_shared: bool,
+    ) -> bool {
+        let (inode, end) = (self.nodes.inode(node), pages.start + data.len() as u64);
+        let is_short = end < pages.end;
+        if self.leave_race(node).await || self.come_back_for_a_moment(node).await {
+            return false;
+        }
+        self.with_copy(node, |copy| {
+            copy.page_ins += 1;
+            copy.size.overtake_writer();
+            if is_shared && is_short && !data.is_empty() && (copy.size.most > end || copy.size.cuts > 0) {
+                let start = end - end % page_bytes();
+                let last = data.slice((start - pages.start) as usize..);
+                copy.cut_page = Some((start, last, self.client.refer(inode, Flags::PAGES)));
+            }
+        });
+        let is_outdated = |copy: &NodeCopy| is_short && copy.attrs.size > end;
+        let fits = |copy @ NodeCopy { size, attrs, .. }: &NodeCopy| {
+            (size.least >= end.min(attrs.size) || size.is_cutting())
+                && (!is_short
+                    || copy.most_beside(pages) <= end && !size.awaits_setter()
+                    || size.has_given_up())
+        };
+        self.await_copy(node, FIT_MAX, |copy| fits(copy) || is_outdated(copy)).await;
+        let finish = |copy: &mut NodeCopy| {
+            copy.page_ins -= 1;
+            copy.cut_page.take_if(|_| copy.size.cuts == 0);
+            copy.has_paged_in = true;
+            copy.has_cut_page |= copy.size.is_cutting() && copy.size.least < end;
+            fits(copy) && !is_outdated(copy)
+        };
+        self.change_copy(node, finish) != Some(false)
+    }
+
+    pub(super) async fn end_cut(self: &Arc<Self>, node: INodeNo) {
+        self.with_copy(node, |copy| copy.cut_page = None);
+        while self.with_copy(node, |copy| std::mem::take(&mut copy.has_cut_page)) == Some(true) {
+            self.drop_cut_page(node).await;
+        }
+        self.change_copy(node, |copy| {
+            (copy.size.cuts, copy.cut_page) = (copy.size.cuts.saturating_sub(1), None)
+        });
+    }
+}
+
+impl NodeCopy {
+    pub(super) fn would_cut_locked_page(&self) -> bool {
+        self.locked_pages.iter().any(|end| *end > self.goal())
+    }
+
+    /// Whether a cut to `size` meets a page-in that needs bytes which the mount does not have.
+    pub(super) fn lacks_cut_page(&self, size: u64) -> bool {
+        let end = size.next_multiple_of(page_bytes());
+        size < end
+            && self.locked_pages.contains(&end)
+            && self.page_ins == 0
+            && self.bytes_at(end - page_bytes()).is_none()
+    }
+
+    /// The largest size that the kernel can have while it has these locked pages. A blocked writer has yet to reach
+    /// the last locked page, and so drops that before it sets its size.
+    fn most_beside(&self, pages: &Range<u64>) -> u64 {
+        let is_last =
+            pages.end - pages.start <= page_bytes() && self.locked_pages.iter().all(|end| *end <= pages.end);
+        self.size.most.max(self.size.blocked_writer.filter(|_| !is_last).unwrap_or(0))
+    }
+
+    fn bytes_at(&self, offset: u64) -> Option<Bytes> {
+        let kept = self.cut_page.as_ref().filter(|(start, ..)| *start == offset);
+        if offset >= self.size.least { Some(Bytes::new()) } else { kept.map(|(_, bytes, _)| bytes.clone()) }
+    }
+}

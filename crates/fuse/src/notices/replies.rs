@@ -191,24 +191,16 @@ impl Mount {
     pub(crate) fn refresh_reply(&self, node: INodeNo, inode: InodeId) -> Result<FileAttr> {
         let began = Instant::now();
         self.wait_for_remover(node, self.with_copy(node, |copy| copy.attrs.links).unwrap_or(0));
-        let is_called_off = |copy: &mut NodeCopy| {
-            let is_called_off =
-                copy.size.is_lowering() && copy.lacks_cut_page(copy.goal().min(copy.size.least));
-            if is_called_off {
-                copy.size.failures = 0;
-            }
-            is_called_off
-        };
-        if self.with_copy(node, is_called_off) == Some(true) {
-            return Err(Errno::EAGAIN.into());
-        }
         let lowered = self.with_copy(node, |copy| {
-            let lowers = copy.size.is_lowering() && !copy.size.is_being_set;
             // If the file has grown again meanwhile, that is left to a raise.
-            let attrs = Attrs {
-                size: if lowers { copy.goal().min(copy.size.least) } else { copy.goal() },
-                ..copy.attrs
+            let lower = copy.goal().min(copy.size.least);
+            let (size, lowers) = match copy.size.is_lowering() && !copy.size.is_being_set {
+                // This calls the lowering off.
+                true if copy.lacks_cut_page(lower) => (copy.size.most, false),
+                true => (lower, true),
+                false => (copy.goal(), false),
             };
+            let attrs = Attrs { size, ..copy.attrs };
             if lowers {
                 copy.size.note_told(attrs.size);
             }
@@ -269,9 +261,17 @@ impl Mount {
         };
         self.await_copy(node, CUT_WAIT_MAX, |copy| !copy.size.is_cutting()).await;
         self.await_copy(node, RESIZE_MAX, is_ready).await;
+        let (is_leased, is_refresh) = (self.is_lease_held(node), self.kernel.is_own_thread(thread));
         self.change_copy(node, |copy| {
             let Attrs { mode, uid, gid, .. } = copy.attrs;
-            let size = if copy.size.is_cutting() { copy.goal().min(copy.size.least) } else { copy.goal() };
+            let size = if copy.size.is_cutting() && copy.size.least < copy.goal() {
+                copy.size.least
+            } else if !is_leased && (!copy.locked_pages.is_empty() || is_refresh && copy.opens.readers > 0) {
+                // After a new size the caller would wait for every locked page.
+                copy.size.most.max(copy.goal())
+            } else {
+                copy.goal()
+            };
             attrs = Attrs { size, mode, uid, gid, ..attrs };
             copy.size.note_setter(attrs.size);
             copy.size.answered = Some(thread);

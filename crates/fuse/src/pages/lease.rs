@@ -80,6 +80,11 @@ impl Mount {
         }
     }
 
+    /// Whether a call holds the lease, so that no page-in has to wait for another machine.
+    pub(crate) fn is_lease_held(&self, node: INodeNo) -> bool {
+        self.pages(node).is_some_and(|pages| pages.look(|state| state.holding_calls > 0))
+    }
+
     /// Holds the lease if the node has one. One that has been recalled is given back first, where that can be.
     pub(super) async fn hold(&self, pages: &Arc<Pages>, holder: Holder) -> Option<Hold> {
         let may_go = |state: &State| !state.is_recalled || holder.may_hold_up_recall(state);
@@ -151,13 +156,15 @@ impl Mount {
             }
         }
         pages.until(|state| state.saved == state.arrived).await;
+        pages.update(|state| {
+            assert!(state.holds == 0, "a hold has outlasted its lease");
+            (state.exclusive, state.is_recalled) = (None, false);
+        });
+        // A page-in may ask for the next lease meanwhile. That request waits at the leader, behind those of others.
         let began = self.client.now();
         lease.give_back().await;
         let turn = TURN_MAX.min((self.client.now() - began) * COMMITS_PER_TURN);
-        pages.update(|state| {
-            assert!(state.holds == 0, "a hold has outlasted its lease");
-            (state.exclusive, state.is_recalled, state.turn) = (None, false, turn);
-        });
+        pages.update(|state| state.turn = turn);
         let node = pages.node;
         drop(pages);
         self.forget_idle_pages(node);

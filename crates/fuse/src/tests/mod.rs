@@ -145,6 +145,36 @@ fn no_store_and_no_write_is_lost_beside_truncations() {
     }
 }
 
+/// In each round the file is cut, and a byte is written beyond the cut a moment later.
+#[test]
+#[ignore = "known issue: raise-behind-cut"]
+fn a_mapping_has_a_write_that_has_raced_with_a_truncation() {
+    for seed in 0..SEEDS {
+        let mut studio = Studio::new(seed, 3001, &[libc::O_WRONLY, libc::O_WRONLY, libc::O_RDWR]);
+        let mapper = studio.machines[2].kernel.clone();
+        for _ in 0..ROUNDS {
+            studio.on(1, async |machine| write_at(&machine, 3000, 1).await);
+            studio.everywhere(1, |machine, _| {
+                let mapper = mapper.clone();
+                async move {
+                    let (kernel, client) = (&machine.kernel, &machine.mount.client);
+                    client.sleep(Duration::from_micros(kernel.below(1 + 3000 * machine.index as u64))).await;
+                    match machine.index {
+                        0 => kernel.set_attrs(resize(100)).await?,
+                        1 => {
+                            write_at(&machine, 3000, 1).await?;
+                            let seen = mapper.size();
+                            assert!(seen >= kernel.stat().await?, "a read would end early");
+                        }
+                        _ => _ = kernel.touch(0, |byte| byte).await?,
+                    }
+                    Ok(())
+                }
+            });
+        }
+    }
+}
+
 #[test]
 fn a_seed_replays_its_run() {
     assert_eq!(count_through_mappings(1), count_through_mappings(1));

@@ -23,3 +23,5 @@ Stalls remain too, as the known issue `truncated-mapping`. For a hidden caller o
 and beside a truncation here 25 of 6,000. With no change here, none of 11,000 did. `sendfile_is_not_interrupted_while_another_machine_shortens_the_file` is expected to fail. The random histories allow the error only in these cases.
 
 **Tests.** `sendfile_sends_no_zeroes_while_two_machines_shorten_the_file`, which failed before. Its twin with a hidden caller and a test of mounts without privilege show what is left. The stall that is fixed has no test, since a busy machine alone can slow those calls as much.
+
+**Since then,** [page leases](../../decisions/page-leases.md) have replaced the handling of cached pages. That entry says what is left.

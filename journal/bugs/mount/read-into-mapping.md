@@ -37,3 +37,5 @@ A test shows that no answer of the mount's can close them: it pauses the mount, 
 Reading that list as text took 8 ms for a caller with 2,000 mapped files, so from Linux 6.11 on the mount asks only about the buffer's addresses. A read into a mapping waits for a commit.
 
 **Tests.** The three `*_read_into_a_mapping_*counts_*` in `posix/mappings.rs`, which failed before. Two more show what is left: one through `io_uring`, and one from another file system.
+
+**Since then,** [page leases](../../decisions/page-leases.md) have replaced the handling of cached pages. That entry says what is left.

@@ -28,3 +28,5 @@ As on a local disk, a truncation zeroes the part of a page that a pipe still ref
 
 **Tests.** In `posix/stale_copies.rs`: `the_last_page_of_a_growing_file_shows_no_zeroes_below_the_kernels_size`, `a_change_of_attributes_here_zeroes_nothing_that_another_machine_has_just_appended`, `sendfile_sends_no_zeroes_for_what_another_machine_has_cut_off` and `sendfile_sends_what_the_file_holds_after_a_resize_elsewhere_and_an_append_here`.
 The histories' model is strict again about the length.
+
+**Since then,** [page leases](../../decisions/page-leases.md) have replaced the handling of cached pages. That entry says what is left.

@@ -18,3 +18,5 @@ never locks the log. The mount now claims the `-wal` file together with the inde
 **Cost.** One machine at a time can have a database open in WAL mode.
 
 **Test.** `sqlite_in_wal_mode_works_on_one_machine_at_a_time` and `sqlite_in_wal_mode_cannot_finish_a_commit_after_another_machine_has_taken_over`.
+
+**Since then,** [page leases](../../decisions/page-leases.md) have replaced the handling of cached pages. That entry says what is left.

@@ -26,3 +26,5 @@ wrote, locked and truncated in one page for 15 s, and lost nothing. With the tru
 during a truncation, which waits for the other machines. Such waits now end after 50 ms, which doubled the throughput of that run. The rest of those stalls had [another cause](racing-truncations.md).
 
 **Tests.** The `a_store_of_the_*value*` tests in `posix/mappings.rs`. Four failed before, and the one that pauses its mount shows what is left.
+
+**Since then,** [page leases](../../decisions/page-leases.md) have replaced the handling of cached pages. That entry says what is left.

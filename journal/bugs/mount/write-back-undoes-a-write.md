@@ -24,3 +24,5 @@ A store of the value that the page shows already leaves no trace, so [the page m
 **Cost.** The memory, and a read of the old stripes for each write-back. A working set above 256 MiB in files that are open for writing is read again and again. The wire has one more operation.
 
 **Tests.** In `posix/mappings.rs`: `a_write_back_leaves_*`, the two with `chmod`, `stores_leave_this_machines_writes_to_the_same_page` and `a_store_puts_back_what_a_hole_or_a_truncation_has_removed`. `twins.rs` tests the bound.
+
+**Since then,** [page leases](../../decisions/page-leases.md) have replaced the handling of cached pages. That entry says what is left.

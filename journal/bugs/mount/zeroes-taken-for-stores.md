@@ -37,3 +37,5 @@ A request from any holder of the lock ends that doubt, and pages that were marke
 **Tests.** In `posix/mappings.rs`: `a_store_of_zero_counts_while_another_thread_reads_the_page_of_a_growing_file`, and the four `stores_and_*_at_once_leave_another_machines_appends`. Without the fix, the first and the one with a rare form of `chmod` fail on a busy machine.
 In `twins.rs`: `a_cut_outlasts_the_commit_of_an_earlier_write_back`.
 For truncations: `a_hidden_callers_extension_beside_a_store_leaves_another_machines_later_write`, and `a_store_of_zero_counts_after_an_extension_while_another_call_has_the_inodes_lock`.
+
+**Since then,** [page leases](../../decisions/page-leases.md) have replaced the handling of cached pages. That entry says what is left.

@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 use sixfold_fs::{PageLease, Reference};
 use sixfold_protocol::hash::{HashMap, HashSet};
-use sixfold_protocol::{InodeId, Instant, SetId};
+use sixfold_protocol::{InodeId, Instant, SetId, WallTime};
 use tokio::sync::{Notify, RwLock};
 
 pub(crate) use self::lease::Hold;
@@ -83,6 +83,8 @@ struct State {
     turn: Duration,
     /// The set cannot commit an exclusive lease, so a shared one stands in until it can.
     is_refused: bool,
+    /// The ctime that the file had when pages were first served so.
+    unleased_since: Option<WallTime>,
     /// How many [`Hold`]s there are, and how many of them are for calls that have the kernel's lock on the node.
     holds: u32,
     holding_calls: u32,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use fuser::INodeNo;
 use futures::channel::oneshot;
 use futures::future::{join, select};
-use sixfold_fs::PageLease;
+use sixfold_fs::{Error, PageLease};
 
 use super::{Pages, State};
 use crate::failure::Result;
@@ -128,6 +128,16 @@ impl Mount {
         // Pages pass from a shared lease to this one only if no notice can have been missed.
         if pages.look(|state| state.shared.as_ref().is_some_and(|shared| !shared.is_sure())) {
             self.recall_shared_pages(pages.node).await;
+        }
+        // Stores that were made meanwhile count only if nothing else has changed the file.
+        if pages.look(|state| state.is_refused) {
+            let ctime = self.client.stat(pages.inode).await?.ctime;
+            if pages.update(|state| state.unleased_since.take()).is_some_and(|since| since != ctime) {
+                self.recall_shared_pages(pages.node).await;
+                if pages.look(|state| state.saved < state.arrived) {
+                    self.lose_stores(pages, &Error::FileLockLost(pages.inode));
+                }
+            }
         }
         drop(pages.update(|state| {
             (state.exclusive, state.is_refused, state.epoch) = (Some(lease.clone()), false, state.epoch + 1);

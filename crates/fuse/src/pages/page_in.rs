@@ -154,6 +154,16 @@ impl Mount {
         let _turn = if must_queue { Some(pages.turn.write().await) } else { None };
         let epoch = pages.look(|state| state.epoch);
         pages.await_early_answers().await;
+        let is_first_unleased =
+            |state: &State| state.is_refused && state.served.is_empty() && state.saved == state.arrived;
+        if pages.look(|state| state.is_refused) {
+            let ctime = self.client.stat(pages.inode).await?.ctime;
+            pages.update(|state| {
+                if is_first_unleased(state) {
+                    state.unleased_since = Some(ctime);
+                }
+            });
+        }
         let asks_for_lull = tries % 2 == 1 && matches!(lease, Lease::Shared(_));
         let (version, wanted) = pages.look(|state| ((epoch, state.saved), state.with_read_ahead(&bytes)));
         let is_fit = |ahead: &Ahead| {

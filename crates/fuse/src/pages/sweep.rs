@@ -50,10 +50,6 @@ impl Mount {
         if pages.look(|state| state.shared.is_some()) {
             self.sweep_outdated(&pages).await;
             drop(pages.update(|state| state.shared.take()));
-            // These stores were made while the exclusive lease was refused, and their pages are now out of date.
-            if pages.look(|state| state.is_refused && state.saved < state.arrived) {
-                self.lose_stores(&pages, &sixfold_fs::Error::FileLockLost(pages.inode));
-            }
         }
     }
 

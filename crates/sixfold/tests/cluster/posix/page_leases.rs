@@ -157,6 +157,18 @@ fn a_store_that_cannot_be_saved_fails_every_later_call_through_its_file() {
     assert!(cluster.log(Node::Client(0)).contains("stores into a mapping of"));
 }
 
+#[test]
+fn a_mount_that_dies_with_unsaved_stores_reports_them_and_soon_lets_go_of_the_file() {
+    let (cluster, here, _) = shared_file(b"old");
+    let mut page = map(&here);
+    page.copy_from_slice(b"new");
+    let began = Instant::now();
+    cluster.signal(Node::Client(0), Signal::KILL);
+    assert_eq!(contents(&cluster), b"old");
+    assert!(began.elapsed() < Duration::from_secs(10));
+    assert!(page.flush().is_err() && fs::write(cluster.dir.join("copy"), &page).is_err());
+}
+
 /// Each read of the last page would be overtaken by the notice of another append.
 #[test]
 fn sendfile_keeps_up_with_a_file_that_many_keep_appending_to() {

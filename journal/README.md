@@ -46,6 +46,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [notices](decisions/notices.md) | One notice for each log entry | current |
 | [old-stores](decisions/old-stores.md) | Format 10, and what a server does with an older store | current |
 | [overload](decisions/overload.md) | Overload | current |
+| [page-leases](decisions/page-leases.md) | Cached pages are leased | current |
 | [parallel-changes](decisions/parallel-changes.md) | A tree that many changes can edit at once | current |
 | [permissions](decisions/permissions.md) | Checking permissions where the operation runs | current |
 | [permits](decisions/permits.md) | Checking permissions on a hot directory | current |

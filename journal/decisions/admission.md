@@ -44,6 +44,9 @@ Each of the model's six flaws breaks a promise within seven steps. Two results w
 - Counts of batches alone are not enough. A restored set that cannot reach the others serves file data, and soon passes the mark. So a position names its run.
 - A mark that is older than two replaced disks looks like a restore of those two. So a word says how often its store had been rebuilt.
 - One witness was first enough to accuse a set, and one peer to lead it into a timeline. Then one stolen server's credential could stop every set. Both now take two.
+- "No move escapes" was wrong at first. A mount that was paused between two votes, through the whole restore, sent its deciding vote after the admission. The file had two names in
+  three of eight simulated runs. Heeding hearsay for longer would have handed liars a way to stop the set. So the mount checks: a late deciding vote first reads from the other sets, and
+  its receipts there show the loss. Failing every vote that follows a pause would have been simpler, but gives an error for a move that had already committed.
 - The plan had an unsure set refuse every change of names. A create or a link destroys nothing, and the mend must cope with such names anyway. Only removals and moves wait.
 
 ## The salvage

@@ -33,7 +33,7 @@ use crate::listings::Listings;
 use crate::numbers::InodeNumbers;
 use crate::ops::{ContestPageLease, Op, Operation, Output, Request, Stat};
 use crate::retries::Retries;
-use crate::transaction::{self, Coordinator};
+use crate::transaction::{self, Coordinator, FarVotes};
 use crate::{Conflict, Error, InodeState, Result, Stats};
 
 /// A client of one volume. Clones share its locks and its cache.
@@ -50,6 +50,7 @@ pub struct Client {
     is_admitted: bool,
     /// The sets on whose answers the calls rest.
     rests_on: Vec<SetId>,
+    far_votes: Option<Arc<FarVotes>>,
     shared: Arc<Shared>,
 }
 
@@ -75,6 +76,7 @@ impl Client {
             is_fenced: false,
             is_admitted: false,
             rests_on,
+            far_votes: None,
             shared,
         }
     }
@@ -87,6 +89,7 @@ impl Client {
             is_fenced: self.is_fenced,
             is_admitted: self.is_admitted,
             rests_on: self.rests_on.clone(),
+            far_votes: self.far_votes.clone(),
             shared: self.shared.clone(),
         }
     }
@@ -105,6 +108,19 @@ impl Client {
     /// reach. If one of these then goes back without that other, it finds out.
     pub(crate) fn resting_on(&self, sets: impl IntoIterator<Item = SetId>) -> Self {
         Self { rests_on: sets.into_iter().collect(), ..self.clone() }
+    }
+
+    /// The same client, whose calls start only while these votes are known not to have been lost.
+    pub(crate) fn after(self, votes: FarVotes) -> Self {
+        Self { far_votes: Some(Arc::new(votes)), ..self }
+    }
+
+    /// Until when a call may start, as far as the votes before it go.
+    pub(crate) async fn confirm_far_votes(&self) -> Result<Instant> {
+        match &self.far_votes {
+            Some(votes) => votes.confirm(self).await,
+            None => Ok(Instant(u64::MAX)),
+        }
     }
 
     /// Waits until the servers have room for a call of several steps on these `inodes`. Returns a clone to make the steps
@@ -214,7 +230,8 @@ impl Client {
             true => self.admit(&[inode], properties.mode()).await?,
             false => Vec::new(),
         };
-        if self.is_fenced && request.is_guarded && self.file_locks().may_be_relied_on() {
+        request.is_guarded = self.is_fenced && request.is_guarded && self.file_locks().may_be_relied_on();
+        if request.is_guarded || self.far_votes.is_some() {
             return Box::pin(self.call_guarded(inode, request)).await;
         }
         self.leader.call(inode, request).await

@@ -6,6 +6,7 @@
 mod abandoned;
 mod ancestry;
 mod attempt;
+mod far_votes;
 mod hints;
 mod holds;
 mod outage;
@@ -21,6 +22,7 @@ use sixfold_protocol::{InodeId, OpId, SetId, unless_planted};
 pub(crate) use self::abandoned::get_past;
 pub use self::abandoned::{conclude, resolve_abandoned};
 use self::attempt::Attempt;
+pub(crate) use self::far_votes::FarVotes;
 use self::hints::Hints;
 use self::holds::Holds;
 use self::outage::LastRefusal;

@@ -41,16 +41,22 @@ impl Drop for Stop<'_> {
 }
 
 impl Client {
-    /// Runs a change, provided that it starts while this client's locks on other files still stand.
+    /// Runs a change, provided that it starts while the votes that it rests on still stand, and if it is
+    /// guarded, this client's locks on other files too.
     pub(crate) async fn call_guarded(&self, inode: InodeId, request: Request) -> Result<Output> {
-        let (permit, mut lapses) = Permit::new(self.confirm_locks(inode).await?);
-        let permit = self.file_locks().note_permit(inode, permit);
+        let is_guarded = request.is_guarded;
+        let confirm = async || {
+            let until = self.confirm_far_votes().await?;
+            Ok::<_, Error>(if is_guarded { until.min(self.confirm_locks(inode).await?) } else { until })
+        };
+        let (permit, mut lapses) = Permit::new(confirm().await?);
+        let permit = if is_guarded { self.file_locks().note_permit(inode, permit) } else { Arc::new(permit) };
         let mut answer = pin!(self.call_with(inode, request, Some(Permit::clone(&permit))));
         let refusal = loop {
             if let Either::Left((answer, _)) = select(&mut answer, lapses.next()).await {
                 return answer;
             }
-            match self.confirm_locks(inode).await {
+            match confirm().await {
                 Ok(until) => permit.renew(until),
                 Err(refusal) => break refusal,
             }

@@ -5,10 +5,10 @@ use std::pin::pin;
 
 use futures::future::{join, join_all, pending, select, try_join_all};
 use sixfold_protocol::timing::{INTENT_PATIENCE, RECALL_AHEAD_AFTER};
-use sixfold_protocol::{InodeId, OpId, TermId, is_planted, unless_planted};
+use sixfold_protocol::{InodeId, Instant, OpId, TermId, is_planted, unless_planted};
 
 use super::abandoned::{carry_out_now, resolve, resolve_after_outage};
-use super::{Lessons, Transaction, ancestry};
+use super::{FarVotes, Lessons, Transaction, ancestry};
 use crate::inode::{Decider, Intent, Role};
 use crate::item::DirEntry;
 use crate::ops::{
@@ -42,6 +42,7 @@ pub(super) struct Attempt<'a> {
     turn: Turn,
     /// The inodes that may have an intent.
     laid: BTreeSet<InodeId>,
+    began_at: Instant,
 }
 
 impl<'a> Attempt<'a> {
@@ -57,7 +58,20 @@ impl<'a> Attempt<'a> {
         let vote_slots = &mut *client.coordinator().vote_slots.lock();
         let slot = (0..u32::MAX).take_while(|number| !vote_slots.insert(*number)).count() as u32;
         let (parts, deciders, laid) = Default::default();
-        Self { client, transaction, lessons, tx, slot, rank, parts, deciders, term: None, turn, laid }
+        Self {
+            client,
+            transaction,
+            lessons,
+            tx,
+            slot,
+            rank,
+            parts,
+            deciders,
+            term: None,
+            turn,
+            laid,
+            began_at: client.now(),
+        }
     }
 
     /// Gives the transaction back if it has committed.
@@ -212,6 +226,15 @@ impl<'a> Attempt<'a> {
         let earlier =
             self.client.coordinator().far_records.lock().get(&(self.directory(), self.slot)).cloned();
         self.client.resting_on(self.parts.keys().map(|inode| inode.set()).chain(earlier.unwrap_or_default()))
+    }
+
+    /// The client with which to ask a decider.
+    fn deciding(&self, decider: InodeId) -> Client {
+        let voters = Vec::from_iter(self.laid.iter().copied().filter(|voter| voter.set() != decider.set()));
+        if voters.is_empty() {
+            return self.marking();
+        }
+        self.marking().after(FarVotes { tx: self.tx, voters, asked_at: self.began_at })
     }
 
     fn note_record(&self) {
@@ -386,7 +409,7 @@ impl<'a> Attempt<'a> {
             },
             turn: if is_directory { self.turn } else { Turn::Pass },
         };
-        let client = if vote.decides.is_some() { &self.marking() } else { self.client };
+        let client = if vote.decides.is_some() { &self.deciding(inode) } else { self.client };
         match client.apply_under_file_locks(inode, vote).await {
             // Rule 6. The directory will refuse, unless its entry is left over from a fault.
             Err(Error::Gone(_))

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use sixfold_disk::Snapshot;
 use sixfold_fs::inode::Kind;
+use sixfold_fs::ops::{self, Op};
 use sixfold_fs::{Client, Error, Locking, LogError, Rename, Result};
 use sixfold_protocol::admission::Admission;
 use sixfold_protocol::generation::Synced;
@@ -323,6 +324,43 @@ fn a_set_is_mended_while_one_server_of_each_set_is_down() {
             scene.farm.world.stop(set * SET_SIZE + seed as usize, Stop::PowerCut);
         }
         scene.check_file_outlasts_its_old_name()
+    });
+}
+
+/// The second set has voted, and loses those votes while the mount sleeps. The first set has yet to decide.
+#[test]
+fn a_mount_that_sleeps_between_two_votes_does_not_finish_its_move_after_a_restore() {
+    on_cases(8, |seed| {
+        let Move { mut farm, dirs, file, backup } = Move::backed_up(seed);
+        let (mount, (votes, sent), (new, old)) = (farm.mount(), channel(), (dirs[0], dirs[1]));
+        farm.world.tamper(mount, move |request| {
+            if let Request::Inode(inode, InodeRequest::Forward(forward)) = request
+                && forward.seen.is_some()
+                && ops::Request::decode(&forward.op).is_ok_and(|it| matches!(it.op, Op::Vote(_)))
+            {
+                _ = votes.send(*inode);
+            }
+        });
+        let rename =
+            async move |it: Client| it.rename(old, "file".into(), new, "file".into(), Rename::Replace).await;
+        let (renamed, mut voters) = (farm.start(mount, rename), BTreeSet::new());
+        while voters != BTreeSet::from([old, file]) {
+            assert!(farm.world.step(100 * SECOND), "the votes went to {voters:?}");
+            voters.extend(sent.try_iter());
+        }
+        farm.world.pause(mount);
+        farm.pass(50 * MILLISECOND);
+        farm.start_on(1, &backup);
+        farm.pass(20 * SECOND);
+        farm.world.resume(mount);
+        let outcome = farm.wait(renamed, 200 * SECOND);
+        let reader = farm.mount();
+        match farm.attempt(reader, names)?.remove(&file) {
+            Some(found) if found == [(if outcome == Some(Ok(())) { new } else { old }, "file".into())] => {
+                Ok(())
+            }
+            found => Err(format!("the rename gave {outcome:?}, and the file has the names {found:?}")),
+        }
     });
 }
 

@@ -97,7 +97,7 @@ impl Gate {
     fn start_appends(&mut self, pause: Duration) -> Vec<Call> {
         let start = |_| {
             let call = self.start(async |client, file| client.append(file, "line".into()).await);
-            self.farm.pass(pause);
+            self.pass(pause);
             call
         };
         (0..40).map(start).collect()
@@ -105,7 +105,7 @@ impl Gate {
 
     /// Checks that all the calls succeed, or all fail, and that none takes as long as `limit`.
     fn assert_all_end(&mut self, calls: Vec<Call>, must_succeed: bool, limit: Duration) {
-        self.farm.pass(limit);
+        self.pass(limit);
         for call in calls {
             let (has_succeeded, took) = call.try_recv().unwrap_or((must_succeed, limit));
             assert!(took < limit, "a call has been held back for over {limit:?} at idle servers");
@@ -115,7 +115,7 @@ impl Gate {
 
     /// Checks that the calls that are under way succeed within `time` from now.
     fn assert_all_end_within(&mut self, calls: Vec<Call>, time: Duration) {
-        self.farm.pass(time);
+        self.pass(time);
         let left = calls.iter().filter(|call| !matches!(call.try_recv(), Ok((true, _)))).count();
         assert_eq!(left, 0, "calls are still held back after {time:?} at idle servers");
     }

@@ -25,6 +25,8 @@ Make a loss rare, and then treat it as a crash of the whole mount until the kern
 | Processes that seem to count on the lock | 960 lines, and wrong both ways |
 | The mount | Chosen. It needs no knowledge of processes. The price is errors for bystanders |
 
+The cut and the switch's restart now cost no lock and no file. The append beside 500 locks costs 0.42 ms after the outage, and 0.44 before it.
+
 ## Taking a lock only when it is asked for
 
 | Option | Verdict |
@@ -47,6 +49,8 @@ The same mark serves a serial that is given up. So a failed unlock of one range 
 - **A change fails at once when a loss is known.** We first meant to let bystanders' changes wait a few seconds for the holder to go. But a killed holder's asynchronous writes would have waited too, and then landed under the next holder.
 - **Only the last unlock returns `EIO`.** At first every unlock of a lost lock did. SQLite gives up unlocking at the first error, so after `ROLLBACK` it kept its shared range, and the mount stayed cut off.
 - **`read` gives `ENOLCK`,** [as before](../bugs/file-locks/lost-lock-reads.md).
+- **No pages are dropped for the fence.** A cached page is under a lease, which the next holder must recall before it changes or reads the file. At first every later page-in failed, which would have
+  killed an editor that runs from the volume. A file whose ctime is the one seen before the loss shows nothing of the next holder's, so it is now served.
 - **Nobody is killed by default.** `/proc` does not say which open file a descriptor is of, so a kill of all who have the file would hit readers and waiters. The mount borrows each descriptor with `pidfd_getfd`, and its own
   `ioctl` arrives with the handle. If it may not borrow, or the lock was an earlier mount's, it goes by the file.
 

@@ -34,6 +34,11 @@ impl Failure {
         }
     }
 
+    /// Whether the error tells a program what the volume holds, as `ENOENT` does.
+    pub(crate) fn shows_volume(&self) -> bool {
+        matches!(self, Self::Volume(_)) && self.cluster_error().is_none()
+    }
+
     pub(crate) fn is_lost_lock(&self) -> bool {
         matches!(self, Self::Volume(Error::FileLockLost(_)))
     }

@@ -10,6 +10,8 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use sixfold_fs::Error;
+use sixfold_protocol::InodeId;
 use sixfold_protocol::activity::LostLock;
 use sixfold_protocol::hash::HashMap;
 
@@ -46,7 +48,7 @@ impl Warden {
         kills: bool,
     ) -> io::Result<impl Future<Output = ()>> {
         let (client, predecessors) = (mount.client.clone(), list.predecessors()?);
-        let mut warden = Self { mount, locks, list, kills, predecessors, named: Vec::new() };
+        let mut warden = Self { mount: mount.clone(), locks, list, kills, predecessors, named: Vec::new() };
         warden.search();
         let (alarm, alarms) = mpsc::sync_channel(1);
         thread::Builder::new().name("lost-locks".into()).spawn(move || warden.run(&alarms))?;
@@ -54,7 +56,10 @@ impl Warden {
             loop {
                 client.sleep(RENEW_EVERY).await;
                 client.renew_file_locks();
-                if !client.are_file_locks_sure() {
+                let now = Instant::now();
+                if client.are_file_locks_sure() {
+                    *mount.locks_stood_at.lock() = Some(now);
+                } else {
                     _ = alarm.try_send(());
                 }
             }
@@ -126,5 +131,36 @@ impl Warden {
             tracing::error!(%inode, "the mount is cut off by the file lock on {path:?}: process {pid} ({command:?}) {cure}");
         }
         LostLock { inode, path, pid, command }
+    }
+}
+
+impl Mount {
+    /// Fails if a lost lock must keep a file's pages from the kernel, and is not let go within `patience`.
+    ///
+    /// A fault that fails ends its program. So a file that is only read goes on if it has not changed since before the loss, as a
+    /// running program's own files have not.
+    pub(crate) async fn confirm_page_in(
+        &self,
+        inode: InodeId,
+        may_store: bool,
+        patience: Duration,
+    ) -> sixfold_fs::Result<()> {
+        let mut began = None;
+        while !self.client.are_file_locks_sure() {
+            let began = *began.get_or_insert_with(|| self.client.now());
+            let confirmed = self.client.confirm_read().await;
+            let Err(Error::FileLockLost(_)) = confirmed else { return confirmed };
+            let stood_at = self.locks_stood_at.lock().filter(|_| !may_store);
+            if let Some(stood_at) = stood_at {
+                let ctime = self.client.stat(inode).await?.ctime;
+                if self.nodes.lock().has_stayed(inode, ctime, stood_at) {
+                    break;
+                }
+            }
+            if self.client.now() - began >= patience {
+                return confirmed;
+            }
+        }
+        Ok(())
     }
 }

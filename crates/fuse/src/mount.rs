@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
+use parking_lot::Mutex;
 use sixfold_fs::Client;
 
 use crate::fd_keeper::LastWill;
@@ -30,6 +31,8 @@ pub(crate) struct Mount {
     pub(crate) meter: Meter,
     #[allow(dead_code, reason = "references are about to use it")]
     pub(crate) will: LastWill,
+    /// When every file lock was last seen to stand.
+    pub(crate) locks_stood_at: Mutex<Option<Instant>>,
 
     // Names, and calls that come in pieces.
     pub(crate) tree: Arc<KernelTree>,
@@ -70,6 +73,7 @@ impl Mount {
             handles,
             meter,
             will,
+            locks_stood_at: Mutex::default(),
         })
     }
 

@@ -134,7 +134,10 @@ impl FileLocks {
     /// The locks that are lost, and have not been let go.
     pub(crate) fn lost(&self) -> Vec<LockedFile> {
         let (lost, local) = (self.client.lost_file_locks(), self.local.lock());
-        lost.into_iter().filter_map(|holder| local.shares.get(holder)).collect()
+        // A claim is let go together with the table's own locks.
+        let any_on =
+            |inode| local.owners.get(&inode)?.keys().find_map(|owner| local.shares.get((inode, *owner)));
+        lost.into_iter().filter_map(|holder| local.shares.get(holder).or_else(|| any_on(holder.0))).collect()
     }
 
     /// Whether one of them was taken through this open file.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::Errno;
@@ -11,6 +12,7 @@ use sixfold_fs::ops::{Read, ReadPages};
 use sixfold_fs::{Error, LogError, Reference};
 use sixfold_protocol::IO_BYTES_MAX;
 use sixfold_protocol::reference::Flags;
+use sixfold_protocol::timing::OUTAGE_GRACE;
 
 use super::lease::{Hold, Holder};
 use super::{Pages, State};
@@ -95,6 +97,13 @@ impl Mount {
         let may_fail = asked.end - asked.start > page_bytes();
         if may_fail && self.client.is_out_of_reach(inode.set()) {
             return Err(Errno::EIO.into());
+        }
+        let patience = if may_fail { Duration::ZERO } else { OUTAGE_GRACE };
+        // An outage is waited out below.
+        if let Err(lost @ Error::FileLockLost(_)) =
+            self.confirm_page_in(pages.inode, pages.look(State::needs_exclusive), patience).await
+        {
+            return Err(lost.into());
         }
         loop {
             pages.check_alive()?;
@@ -181,9 +190,7 @@ impl Mount {
                 data => data?,
             },
         };
-        if !self.client.are_file_locks_sure() {
-            self.client.confirm_read().await?;
-        }
+        self.confirm_page_in(pages.inode, matches!(lease, Lease::Exclusive(_)), Duration::ZERO).await?;
         if data.len() as u64 > bytes.end - bytes.start {
             let data = data.split_off((bytes.end - bytes.start) as usize);
             pages.update(|state| state.ahead = Some(Ahead { version, offset: bytes.end, data }));

@@ -160,6 +160,8 @@ pub(crate) enum Call {
     LoseLeases,
     /// Not a system call: the mount has been paused for so long that its file locks may have been freed.
     LoseLocks,
+    /// Not a system call: another trial has yet to let go of a lock that this mount may have lost.
+    CutOff,
 }
 
 impl Call {
@@ -177,7 +179,7 @@ impl Call {
             Sendfile(slot) | Lock(slot, _) | LockWait(slot, _) | GetLock(slot, _) => vec![*slot],
             Truncate(slot, _) | AwaitUnlocked(slot) | PreadByte(slot, _) => vec![*slot],
             SetXattr(slot, _) | GetXattr(slot) | Store(slot, ..) | CopyRange(slot, _) => vec![*slot],
-            Fork | Reap | FallBehind | LoseLeases | LoseLocks => Vec::new(),
+            Fork | Reap | FallBehind | LoseLeases | LoseLocks | CutOff => Vec::new(),
         }
     }
 }
@@ -343,7 +345,7 @@ impl fmt::Display for Record {
             Lock(at, request) | LockWait(at, request) | GetLock(at, request) => {
                 format!("{}, {:?} {:?} {:?}", slot(at), request.api, request.mode, request.bytes)
             }
-            Fork | Reap | FallBehind | LoseLeases | LoseLocks => String::new(),
+            Fork | Reap | FallBehind | LoseLeases | LoseLocks | CutOff => String::new(),
         };
         let name: String = format!("{:?}", self.call).chars().take_while(char::is_ascii_alphabetic).collect();
         write!(f, "{start:9.3} to {end:9.3} ms  mount {mount} process {process:<2} uid {:<4}  ", user.uid)?;

@@ -95,6 +95,7 @@ impl<'a> Search<'a> {
         });
         let stale = those(|it| it.outcome == Outcome::Failed(libc::ESTALE));
         let silences = those(|it| it.call == Call::LoseLocks);
+        let cuts = those(|it| it.call == Call::CutOff);
         let entries = history.iter().zip(1..).map(|(&record, id)| {
             let overlaps = |other: &Record| other.start <= record.end && record.start <= other.end;
             let spans_silence =
@@ -110,6 +111,7 @@ impl<'a> Search<'a> {
                 is_rightly_interrupted: model::is_rightly_interrupted(record, history),
                 races_with_stale: stale.iter().any(|other| overlaps(other)),
                 spans_silence,
+                may_be_cut_off: cuts.iter().any(|it| it.caller.mount == record.caller.mount && overlaps(it)),
                 is_cut_short: record.outcome == Outcome::Failed(libc::EIO) && spans_silence,
             }
         });

@@ -1,5 +1,6 @@
 //! Runs a round: starts its processes, pauses some of them and a mount, and has each trial's history judged.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, Permissions};
 use std::io::BufReader;
 use std::os::fd::OwnedFd;
@@ -86,7 +87,50 @@ pub(crate) fn run(subject: &Subject, round: &Round, meanwhile: impl FnOnce(Time)
         side_by_side(stages.iter_mut(), |stage| stage.race(start, &spans, core));
         silences.join().unwrap().unwrap_or_default()
     });
-    side_by_side(stages.into_iter(), |stage| stage.finish(&silences))
+    side_by_side(stages.iter_mut(), Stage::close_all);
+    // The trials share their mounts, so one trial's lost lock fails the others' calls too.
+    let silence = silences.iter().find(|record| record.call == Call::LoseLocks);
+    let cuts = Vec::from_iter(stages.iter().map(|stage| cut_off_by(&stage.history, silence?)));
+    side_by_side(stages.into_iter().enumerate(), |(own, stage)| {
+        let others =
+            cuts.iter().enumerate().filter(|(other, _)| *other != own).filter_map(|(_, cut)| cut.clone());
+        stage.finish(&Vec::from_iter(silences.iter().cloned().chain(others.max_by_key(|cut| cut.end))))
+    })
+}
+
+/// From a mount's `silence`, until the locks that a trial had asked for by its end have all been let go.
+fn cut_off_by(history: &[Record], silence: &Record) -> Option<Record> {
+    let mut records = Vec::from_iter(history.iter().filter(|it| it.caller.mount == silence.caller.mount));
+    records.sort_by_key(|record| record.start);
+    // The locked bytes, by process, file, the description that owns them if any, and whether they are a `flock`'s.
+    let (mut held, mut end) = (BTreeMap::<(u8, u64, Option<u32>, bool), BTreeSet<u8>>::new(), None);
+    for record in records {
+        let (process, before) = (record.caller.process, held.len());
+        if let Call::Lock(_, request) | Call::LockWait(_, request) = &record.call {
+            let (file, is_flock) = (record.used[0], request.api == LockApi::Flock);
+            let owner =
+                (process, file.number, (request.api != LockApi::Fcntl).then_some(file.serial), is_flock);
+            let (own, bytes) =
+                (held.entry(owner).or_default(), if is_flock { 0..1 } else { request.bytes.clone() });
+            if request.mode == LockMode::Unlock {
+                own.retain(|byte| !bytes.contains(byte));
+            } else if record.outcome == Outcome::Done && (record.start <= silence.end || !own.is_empty()) {
+                own.extend(bytes);
+            }
+        }
+        held.retain(|&(holder, number, description, _), bytes| {
+            let is_closed = match description {
+                None => matches!(record.call, Call::Close(_)) && record.used[0].number == number,
+                Some(serial) => record.released.iter().any(|it| it.serial == serial),
+            };
+            !(bytes.is_empty() || holder == process && is_closed)
+        });
+        if held.len() < before && record.end >= silence.start {
+            end = end.max(Some(record.end.max(silence.end)));
+        }
+    }
+    assert!(held.is_empty(), "every file has been closed");
+    Some(Record { call: Call::CutOff, end: end?, ..silence.clone() })
 }
 
 fn side_by_side<T: Send, U: Send>(items: impl Iterator<Item = T>, work: impl Fn(T) -> U + Sync) -> Vec<U> {
@@ -242,10 +286,13 @@ impl<'a> Stage<'a> {
         self.history.extend(self.racers.iter_mut().flat_map(Worker::records));
     }
 
-    fn finish(mut self, silences: &[Record]) -> Verdict {
+    fn close_all(&mut self) {
         let closing: Vec<_> =
             (DIR..SLOTS.len()).map(Call::Close).chain([Call::Reap]).map(|it| vec![it]).collect();
         self.history.extend(self.racers.iter_mut().flat_map(|racer| racer.run(closing.clone())));
+    }
+
+    fn finish(mut self, silences: &[Record]) -> Verdict {
         self.history.extend(self.auditors.iter_mut().flat_map(|auditor| audit(auditor, &[])));
         self.history.extend_from_slice(silences);
         self.history.sort_by_key(|record| record.start);

@@ -51,7 +51,7 @@ fn bears_on(record: &Record, culprit: &Record) -> bool {
     let depends_on_locks = is_locking(&culprit.call) || is_writing(&culprit.call);
     match &record.call {
         _ if record.is_look() => true,
-        FallBehind | LoseLeases | LoseLocks => true,
+        FallBehind | LoseLeases | LoseLocks | CutOff => true,
         call if is_locking(call) || matches!(call, Close(_) | Fork | Reap) => depends_on_locks,
         call if is_writing(call) => {
             matches!(

@@ -370,7 +370,7 @@ impl Worker {
                 rustix::process::kill_process(child, Signal::KILL)?;
                 rustix::process::waitpid(Some(child), WaitOptions::empty())?;
             }
-            Call::FallBehind | Call::LoseLeases | Call::LoseLocks => {
+            Call::FallBehind | Call::LoseLeases | Call::LoseLocks | Call::CutOff => {
                 unreachable!("only the test itself records a pause")
             }
         }

@@ -52,6 +52,7 @@ impl Script {
     }
 
     /// A Python program that maps `file` and then runs `setup`. For each line, it stores into the mapping and calls `msync`.
+    /// The lines `keep` and `sync` each do only one of the two.
     fn mapping(cluster: &Cluster, file: &str, setup: &str) -> Self {
         let program = format!(
             "import ctypes, fcntl, mmap, os, sys
@@ -59,8 +60,8 @@ libc, data = ctypes.CDLL(None), os.open('{file}', os.O_RDWR)
 pages = mmap.mmap(data, 0)
 {setup}
 for line in sys.stdin:
-    pages[0] += 1
-    print(-libc.msync(ctypes.byref(ctypes.c_char.from_buffer(pages)), 1, {}), flush=True)",
+    if not line.startswith('sync'): pages[0] += 1
+    print(0 if line.startswith('keep') else -libc.msync(ctypes.byref(ctypes.c_char.from_buffer(pages)), 1, {}), flush=True)",
             libc::MS_SYNC
         );
         let mut script = Self::start(cluster, &format!("exec python3 -c \"{program}\""));
@@ -204,7 +205,6 @@ fn a_lost_lock_stops_the_stores_into_a_mapping_that_its_holder_has_inherited() {
 }
 
 #[test]
-#[ignore = "known issue: lost-lock-bystanders"]
 fn a_lost_lock_stops_the_stores_into_an_inherited_mapping_on_a_mount_that_may_not_trace_its_holder() {
     if !may_switch_user() {
         return;
@@ -230,18 +230,19 @@ job = subprocess.Popen(['flock', '{lock}2', 'sh', '-c', 'echo; exec cat'], stdin
 job.stdout.readline()"
     );
     let mut launcher = Script::mapping(&cluster, &own, &job);
+    assert!(stranger.succeeds("keep") && launcher.succeeds("keep"));
     signal("STOP");
     eventually("the lock is free", || flock(open_named(&cluster, 1, "lock"), TRY).is_ok());
     open_named(&cluster, 1, "data").write_all_at(b"theirs", 0).unwrap();
     signal("CONT");
     assert!(!worker.succeeds("store"), "the next holder's data is overwritten");
     assert_eq!(fs::read(cluster.path(1, "data")).unwrap(), b"theirs");
-    assert!(stranger.succeeds("store"), "a process without the lock is stopped");
-    assert!(launcher.succeeds("store"), "a program without a lock has lost its stores");
+    assert!(stranger.succeeds("sync"), "a process without the lock is stopped");
+    assert!(launcher.succeeds("sync"), "a program without a lock has lost its stores");
+    assert_eq!(shell(&cluster.path(1, ""), "cat other own"), "deforedefore");
 }
 
 #[test]
-#[ignore = "known issue: lost-lock-bystanders"]
 fn a_lost_lock_costs_an_unrelated_daemon_none_of_its_stores() {
     let cluster = Cluster::up("--sets 1");
     fs::write(cluster.path(0, "mapped"), "0").unwrap();
@@ -251,10 +252,10 @@ fn a_lost_lock_costs_an_unrelated_daemon_none_of_its_stores() {
     // The job ends when the shell does.
     let mut supervisor =
         Script::start(&cluster, "exec 9> lock; flock 9; exec 7> >(cat); exec 9>&-; exec bash");
-    assert!(supervisor.succeeds("true"));
+    assert!(supervisor.succeeds("true") && daemon.succeeds("keep") && tidy_daemon.succeeds("keep"));
     lose(&cluster, &["lock"], || {});
     let outcomes =
-        [daemon.succeeds("store"), tidy_daemon.succeeds("store"), supervisor.succeeds("echo ours > data")];
+        [daemon.succeeds("sync"), tidy_daemon.succeeds("sync"), supervisor.succeeds("echo ours > data")];
     assert_eq!(outcomes, [true, true, false], "a process without the lock is stopped");
     assert_eq!(fs::read(cluster.path(1, "mapped")).unwrap(), b"2");
 }
@@ -583,8 +584,7 @@ locked('lock')";
 }
 
 #[test]
-#[ignore = "known issue: lost-lock-bystanders"]
-fn a_lost_lock_does_not_stop_a_process_that_has_left_it_to_a_child() {
+fn a_lost_lock_costs_a_process_that_has_left_it_to_a_child_none_of_its_stores() {
     let cluster = Cluster::up("--sets 1");
     fs::write(cluster.path(0, "mapped"), "0").unwrap();
     // The child ends when its parent does.
@@ -593,8 +593,37 @@ fcntl.flock(lock, fcntl.LOCK_EX)
 if not os.fork(): os.close(end); os.read(wait, 1); os._exit(0)
 os.close(lock)";
     let mut parent = Script::mapping(&cluster, "mapped", setup);
+    assert!(parent.succeeds("keep"));
     lose(&cluster, &["lock"], || {});
-    assert!(parent.succeeds("store"), "a process without the lock is stopped");
+    assert!(parent.succeeds("sync"), "a process without the lock is stopped");
+    assert_eq!(fs::read(cluster.path(1, "mapped")).unwrap(), b"2");
+}
+
+#[test]
+fn a_mapping_goes_on_under_a_lost_lock_only_if_its_file_has_not_changed() {
+    let cluster = Cluster::up("--sets 1");
+    let [mut library, mut data] = ["library", "data"].map(|name| {
+        fs::write(cluster.path(1, name), "before").unwrap();
+        Script::python(&cluster, &format!("pages = mmap.mmap(os.open('{name}', 0), 0, prot=mmap.PROT_READ)"))
+    });
+    let mut holder = Script::python(&cluster, "locked('lock')");
+    assert!(data.succeeds("pages[0]"));
+    thread::sleep(Duration::from_secs(3));
+    lose(&cluster, &["lock"], || open_named(&cluster, 1, "data").write_all_at(b"theirs", 0).unwrap());
+    assert!(!holder.succeeds("change()"));
+    assert!(library.succeeds("assert pages[:] == b'before'"), "a program without the lock is killed");
+    assert!(!data.succeeds("pages[0]"), "the file has changed under a lock");
+}
+
+#[test]
+fn a_holder_cannot_store_into_a_file_once_the_next_holder_has_read_it() {
+    let cluster = Cluster::up("--sets 1");
+    fs::write(cluster.path(0, "data"), "0").unwrap();
+    let mut holder = Script::mapping(&cluster, "data", &take_lock("lock"));
+    lose(&cluster, &["lock"], || {});
+    assert_eq!(fs::read(cluster.path(1, "data")).unwrap(), b"1");
+    assert!(!holder.succeeds("store"));
+    assert_eq!(fs::read(cluster.path(1, "data")).unwrap(), b"1");
 }
 
 #[test]

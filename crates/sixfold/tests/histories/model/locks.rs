@@ -228,7 +228,8 @@ impl Step<'_> {
             Standing::InDoubt | Standing::Lost => true,
             Standing::Closed => may_linger && self.tree.get(lock.inode).fenced & self.mount_bit() != 0,
         };
-        let is_excused = is_refused && self.tree.locks.iter().any(|it| it.owner.mount == mount && stands(it));
+        let may_have_lost = self.tree.locks.iter().any(|it| it.owner.mount == mount && stands(it));
+        let is_excused = is_refused && (may_have_lost || self.entry.may_be_cut_off);
         if is_excused { Err(Stop::Returned) } else { Ok(()) }
     }
 

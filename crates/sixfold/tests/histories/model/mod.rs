@@ -196,6 +196,8 @@ pub(crate) struct Entry<'a> {
     pub(crate) races_with_stale: bool,
     /// Whether it ran across a long pause of its mount.
     pub(crate) spans_silence: bool,
+    /// Whether another trial's lock may have cut its mount off meanwhile.
+    pub(crate) may_be_cut_off: bool,
     /// Whether it failed with `EIO` across a long pause of its mount. Such a call is whole or absent.
     pub(crate) is_cut_short: bool,
 }
@@ -372,7 +374,7 @@ impl Step<'_> {
             LockWait(_, request) => self.lock(request, &[EINTR, libc::EDEADLK]),
             GetLock(_, request) => self.get_lock(request),
             Close(_) | Reap => self.close(),
-            Fork | AwaitUnlocked(_) | FallBehind => self.succeed(),
+            Fork | AwaitUnlocked(_) | FallBehind | CutOff => self.succeed(),
             LoseLocks => self.lose_locks(),
             LoseLeases => {
                 self.tree.lapsed |= self.mount_bit();

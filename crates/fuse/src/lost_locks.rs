@@ -79,12 +79,10 @@ impl Warden {
     }
 
     fn search(&mut self) {
-        // A descriptor that moves to a new process, or to another number, can be missed once.
         let own = self.mount.kernel.device();
-        let is_held =
-            |old: &Predecessor| !self.list.sought(old, own).holders(&holders::processes()).is_empty();
-        let is_over =
-            |old: &mut Predecessor| !(self.list.has_live_locks(old) || is_held(old) || is_held(old));
+        let is_over = |old: &mut Predecessor| {
+            !(self.list.has_live_locks(old) || self.list.sought(old, own).has_holder(&self.named))
+        };
         for old in self.predecessors.extract_if(.., is_over) {
             self.list.dismiss(&old);
         }

@@ -75,7 +75,7 @@ impl Client {
 
     /// Must come between a read and its answer. Fails unless all this client's file locks have stood until now.
     pub async fn confirm_read(&self) -> Result<()> {
-        let began = self.now();
+        let mut first_failed_at = None;
         loop {
             let inherited = *self.file_locks().inherited.lock();
             let (confirmed, patience) = match inherited {
@@ -87,7 +87,9 @@ impl Client {
                     (found.await.into_iter().collect(), CLOSE_REPORTED_WITHIN)
                 }
             };
-            if !matches!(confirmed, Err(Error::FileLockLost(_))) || self.now() - began >= patience {
+            if !matches!(confirmed, Err(Error::FileLockLost(_)))
+                || self.now() - *first_failed_at.get_or_insert(self.now()) >= patience
+            {
                 return confirmed;
             }
             self.sleep(RECHECK_AFTER).await;
@@ -104,6 +106,10 @@ impl Client {
             let any = FileLock { owner: state.owner, bytes: 0..1, exclusive: false, pid: 0, serial: 0 };
             self.apply_with_tokens(inode, TestFileLock(any), vec![state.token()], false).await
         };
+        if let Err(Error::FileLockLost(_)) = found {
+            // An unlock may be waiting for its turn behind a renewal.
+            drop(state.turn.lock().await);
+        }
         match found {
             // The program's own unlock may have overtaken the question.
             _ if !state.is_relied_on() => Ok(()),

@@ -1,5 +1,6 @@
 //! Which processes have certain files of a mount open or mapped. This may wait for the mount, so no task may call it.
 
+use std::collections::BTreeSet;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
 use std::{fs, io};
@@ -92,11 +93,27 @@ impl Sought {
     }
 
     pub(super) fn holders(&self, processes: &[u32]) -> Vec<Holder> {
-        let has_ended = self.origin == Origin::Dead && matches!(control_file(self.device), Ok(None));
-        if self.files.is_empty() || has_ended {
+        if self.is_void() {
             return Vec::new();
         }
         processes.iter().filter_map(|&pid| self.holder(pid)).collect()
+    }
+
+    /// Whether any process has one of the files. The `known` holders are looked at first.
+    ///
+    /// A descriptor can move to a new process, or to another number, during the search. So there is a second look at
+    /// the new processes and the known holders, or at all if none is known.
+    pub(super) fn has_holder(&self, known: &[u32]) -> bool {
+        if self.is_void() {
+            return false;
+        }
+        let (first, holds) = (BTreeSet::from_iter(processes()), |pid: &u32| self.holder(*pid).is_some());
+        let is_suspect = |pid: &&u32| known.is_empty() || known.contains(pid) || !first.contains(pid);
+        known.iter().chain(&first).any(holds) || processes().iter().filter(is_suspect).any(holds)
+    }
+
+    fn is_void(&self) -> bool {
+        self.files.is_empty() || self.origin == Origin::Dead && matches!(control_file(self.device), Ok(None))
     }
 
     fn holder(&self, pid: u32) -> Option<Holder> {
@@ -128,7 +145,7 @@ impl Sought {
         pid: u32,
         process: Option<&OwnedFd>,
     ) -> io::Result<Option<(Evidence, InodeId)>> {
-        let mut best = text_of(format!("/proc/{thread}/maps"))?.lines().find_map(|line| self.mapped_by(line));
+        let mut best = self.mapped_in(&text_of(format!("/proc/{thread}/maps"))?);
         for descriptor in numbers_in(format!("/proc/{thread}/fd"))? {
             let Some(file) = self.opened_as(thread, descriptor) else { continue };
             let evidence = match self.origin {
@@ -155,12 +172,17 @@ impl Sought {
         (is_it && (self.origin != Origin::Dead || may_be_dead(&link))).then_some(file)
     }
 
-    /// Reads a line of `maps`.
-    fn mapped_by(&self, line: &str) -> Option<(Evidence, InodeId)> {
-        let mut words = line.split_whitespace().skip(3);
-        let (device, file) = (words.next()?, self.files.get(&words.next()?.parse().ok()?)?);
-        let evidence = if self.origin == Origin::Detached { Evidence::StillLocked } else { Evidence::Mapped };
-        (device == format!("{:02x}:{:02x}", self.device.0, self.device.1)).then_some((evidence, file.inode))
+    /// In `maps`, a file's number follows its device.
+    fn mapped_in(&self, maps: &str) -> Option<(Evidence, InodeId)> {
+        let device = format!(" {:02x}:{:02x} ", self.device.0, self.device.1);
+        let file = maps
+            .split(&device)
+            .skip(1)
+            .find_map(|rest| self.files.get(&rest.split(' ').next()?.parse().ok()?))?;
+        Some((
+            if self.origin == Origin::Detached { Evidence::StillLocked } else { Evidence::Mapped },
+            file.inode,
+        ))
     }
 }
 

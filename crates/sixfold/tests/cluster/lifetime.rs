@@ -77,32 +77,27 @@ fn signal_servers(cluster: &Cluster, signal: Signal) {
     (0..SET_SIZE).for_each(|server| cluster.signal(Node::Server(server), signal));
 }
 
-/// A `stat` after a write has the mount notify the kernel, which waits if the file's last page is being read. With
-/// the servers paused, the mount can answer that `stat` for as long as it holds the file's lock, but cannot read the page.
+/// A mount that loses touch drops a mapped file's pages, which waits until their stores have been written back. With the
+/// servers paused, it cannot answer that write-back.
 ///
-/// That read comes after `reads_ahead` others. Leaves the servers paused, and returns the threads that are in those calls.
+/// It comes after `reads_ahead` reads. Leaves the servers paused, and returns the threads that are in calls on the mount.
 fn catch_mount_waiting(cluster: &Cluster, reads_ahead: u64) -> Vec<JoinHandle<()>> {
-    let mut stats = Vec::new();
-    eventually("the mount is caught waiting", || {
-        signal_servers(cluster, Signal::CONT);
-        let name = stats.len().to_string();
-        fs::write(cluster.path(1, &name), noise(1, 1 << 20)).unwrap();
-        fs::write(cluster.path(1, "other"), noise(2, 1 << 20)).unwrap();
-        let other = File::open(cluster.path(0, "other")).unwrap();
-        // With a descriptor that could map the file for writing, the write itself would raise the kernel's size.
-        let file = File::open(cluster.path(0, &name)).unwrap();
-        File::options().append(true).open(cluster.path(0, &name)).unwrap().write_all(b"line").unwrap();
-        signal_servers(cluster, Signal::STOP);
-        for read in 0..reads_ahead {
-            fadvise(&other, read << 13, NonZero::new(1), Advice::WillNeed).unwrap();
-        }
-        let last = file.try_clone().unwrap();
-        stats.push(thread::spawn(move || _ = fadvise(last, 15 << 16, None, Advice::WillNeed)));
-        thread::sleep(Duration::from_millis(20));
-        stats.push(thread::spawn(move || drop((file.metadata(), other))));
-        is_stuck(cluster)
-    });
-    stats
+    for name in ["mapped", "other"] {
+        fs::write(cluster.path(1, name), noise(1, 1 << 20)).unwrap();
+    }
+    let others = Vec::from_iter((0..reads_ahead).map(|_| File::open(cluster.path(0, "other")).unwrap()));
+    let file = File::options().read(true).write(true).open(cluster.path(0, "mapped")).unwrap();
+    // SAFETY: the mapping is only written to, and the file never shrinks.
+    let mut pages = unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap();
+    pages[0] = 1;
+    signal_servers(cluster, Signal::STOP);
+    let read = |(other, at): (File, u64)| {
+        thread::spawn(move || _ = fadvise(other, at << 13, NonZero::new(1), Advice::WillNeed))
+    };
+    let mut calls = Vec::from_iter(others.into_iter().zip(0..).map(read));
+    eventually("the mount is caught waiting", || is_stuck(cluster));
+    calls.push(thread::spawn(move || drop((file.sync_all(), pages))));
+    calls
 }
 
 /// Whether all the threads of a process end within so many seconds.

@@ -8,6 +8,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixDatagram;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -77,26 +78,51 @@ fn signal_servers(cluster: &Cluster, signal: Signal) {
     (0..SET_SIZE).for_each(|server| cluster.signal(Node::Server(server), signal));
 }
 
-/// A mount that loses touch drops a mapped file's pages, which waits until their stores have been written back. With the
-/// servers paused, it cannot answer that write-back.
+/// Runs `work` while the mount's thread that reads the kernel's requests is stopped, and its others go on.
+fn with_requests_unread(cluster: &Cluster, work: impl FnOnce()) {
+    let threads =
+        fs::read_dir(format!("/proc/{}/task", cluster.pid(Node::Client(0)).unwrap().as_raw_nonzero()));
+    let is_reader =
+        |thread: &DirEntry| fs::read(thread.path().join("comm")).is_ok_and(|it| it == b"fuser-0\n");
+    let reader = threads.unwrap().flatten().find(is_reader).unwrap().file_name();
+    let reader: i32 = reader.to_str().unwrap().parse().unwrap();
+    // SAFETY: none of these requests has an address, and no status is asked for.
+    let trace = |request| assert_eq!(unsafe { libc::ptrace(request, reader, 0_usize, 0_usize) }, 0);
+    trace(libc::PTRACE_SEIZE);
+    trace(libc::PTRACE_INTERRUPT);
+    // SAFETY: as above.
+    assert_eq!(unsafe { libc::waitpid(reader, std::ptr::null_mut(), libc::__WALL) }, reader);
+    work();
+    trace(libc::PTRACE_DETACH);
+}
+
+/// A mount that loses touch drops the pages that it has served, which waits for one that the kernel has just begun to read
+/// again. With the servers paused, the mount cannot answer that read.
 ///
-/// It comes after `reads_ahead` reads. Leaves the servers paused, and returns the threads that are in calls on the mount.
+/// That read comes after `reads_ahead` others. Leaves the servers paused, and returns the threads that are in those calls.
 fn catch_mount_waiting(cluster: &Cluster, reads_ahead: u64) -> Vec<JoinHandle<()>> {
-    for name in ["mapped", "other"] {
+    let [file, other] = ["file", "other"].map(|name| {
         fs::write(cluster.path(1, name), noise(1, 1 << 20)).unwrap();
-    }
-    let others = Vec::from_iter((0..reads_ahead).map(|_| File::open(cluster.path(0, "other")).unwrap()));
-    let file = File::options().read(true).write(true).open(cluster.path(0, "mapped")).unwrap();
-    // SAFETY: the mapping is only written to, and the file never shrinks.
-    let mut pages = unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap();
-    pages[0] = 1;
-    signal_servers(cluster, Signal::STOP);
-    let read = |(other, at): (File, u64)| {
-        thread::spawn(move || _ = fadvise(other, at << 13, NonZero::new(1), Advice::WillNeed))
+        Arc::new(File::open(cluster.path(0, name)).unwrap())
+    });
+    let read_page = |file: &Arc<File>, page: u64| {
+        let file = file.clone();
+        thread::spawn(move || _ = fadvise(file, page << 13, NonZero::new(1), Advice::WillNeed))
     };
-    let mut calls = Vec::from_iter(others.into_iter().zip(0..).map(read));
-    eventually("the mount is caught waiting", || is_stuck(cluster));
-    calls.push(thread::spawn(move || drop((file.sync_all(), pages))));
+    read_page(&file, 0).join().unwrap();
+    fadvise(&file, 0, None, Advice::DontNeed).unwrap();
+    let mut calls = Vec::new();
+    with_requests_unread(cluster, || {
+        calls.extend((0..reads_ahead).map(|page| read_page(&other, page)));
+        thread::sleep(Duration::from_millis(100));
+        calls.push(read_page(&file, 0));
+        thread::sleep(Duration::from_millis(100));
+        signal_servers(cluster, Signal::STOP);
+        eventually("the mount is caught waiting", || is_stuck(cluster));
+    });
+    // The mount has read the earlier requests once it has answered this one.
+    drop(file.try_clone());
+    assert!(is_stuck(cluster));
     calls
 }
 

@@ -268,13 +268,17 @@ fn sqlite_with_a_rollback_journal_undoes_no_commit_of_the_machine_that_has_taken
         Mutex::new(Some((name, here, there, rest)))
     });
     cluster.signal(Node::Client(0), Signal::CONT);
-    together(CASES, |case| {
+    let names = together(CASES, |case| {
         let (name, mut here, mut there, rest) = cases[case].lock().unwrap().take().unwrap();
         here.run(&rest);
         drop(here);
         there.run("rollback;");
         drop(there);
-        assert_eq!(Sqlite::open_in(&cluster.path(0, &name)).run(CHECK), "ok\n1|1\n8", "{name}");
+        name
+    });
+    together(CASES, |case| {
+        let name = &names[case];
+        assert_eq!(Sqlite::open_in(&cluster.path(0, name)).run(CHECK), "ok\n1|1\n8", "{name}");
     });
 }
 

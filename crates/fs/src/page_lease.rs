@@ -8,7 +8,7 @@ use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::timing::{PAGES_DROPPED_WITHIN, RECONNECT_AFTER};
 use sixfold_protocol::{InodeId, Instant, unless_planted};
 
-use crate::ops::{AwaitPageRecall, FreeFileLock, Operation, TakePageLease};
+use crate::ops::{AwaitPageRecall, EndPageLease, Operation, TakePageLease};
 use crate::{Client, Error, Result};
 
 /// While this stands, no other client reads or changes a file's contents, so its holder may keep stores back.
@@ -68,8 +68,7 @@ impl PageLease {
 
     /// Ends the lease. If that cannot be committed, it is left to lapse.
     pub async fn give_back(&self) {
-        let free = FreeFileLock { token: self.token, bytes: 0..u64::MAX, serial: self.token.serial };
-        if self.client.apply(self.inode, free).await.is_ok() {
+        if self.client.apply(self.inode, EndPageLease(self.token)).await.is_ok() {
             self.client.with_held_locks(|held| held.retire(self.token.serial));
         }
     }

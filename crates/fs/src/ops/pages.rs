@@ -120,7 +120,7 @@ pub(super) fn wait_for_pages(
     Err(Stop::Blocked(OpId { client: holder.token.client, counter: holder.token.serial }))
 }
 
-/// Takes the exclusive lease, under this token. [`FreeFileLock`](super::FreeFileLock) gives it back.
+/// Takes the exclusive lease, under this token.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct TakePageLease(pub AdvisoryLockId);
 
@@ -139,6 +139,31 @@ impl Operation for TakePageLease {
         let owner = FileLockOwner { client, token: LEASED_BYTES.start, flock: false };
         let mut table = Table::load(inode)?;
         table.lock(serial, FileLock { owner, bytes: LEASED_BYTES, exclusive: true, pid: 0, serial });
+        table.store(inode)
+    }
+}
+
+/// Ends the lease with this token, if it stands.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct EndPageLease(pub AdvisoryLockId);
+
+impl Operation for EndPageLease {
+    type Output = ();
+    // The calls that have waited then run next, and not the holder's request for another lease.
+    const PROPERTIES: Properties = Properties {
+        jumps_queue: true,
+        needs_no_credit: true,
+        waits_for_room: true,
+        ..Properties::IDEMPOTENT_WRITE
+    };
+
+    fn validate(&self, sender: Sender) -> Checked {
+        validate::own_lock(sender, &self.0)
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<()> {
+        let mut table = Table::load(inode)?;
+        table.remove(self.0);
         table.store(inode)
     }
 }
@@ -177,9 +202,7 @@ impl Operation for ContestPageLease {
     fn apply(&self, inode: &mut View) -> Step<()> {
         let Some(holder) = inode.state().page_holder else { return Ok(()) };
         if unless_planted!(holder.has_lapsed, "pages-end-a-live-lease", true) {
-            let mut table = Table::load(inode)?;
-            table.remove(holder.token);
-            table.store(inode)?;
+            EndPageLease(holder.token).apply(inode)?;
             // A faulty leader may have stored a holder that has no record.
             inode.state_mut().page_holder = None;
         } else {

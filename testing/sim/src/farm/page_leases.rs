@@ -112,7 +112,9 @@ fn machines_that_keep_taking_the_lease_take_turns_and_lose_no_update() {
         let lease = client.take_page_lease(file).await?;
         save(&lease, vec![lease.apply(Read(0..1)).await?[0] + 1]).await?;
         client.sleep(MILLISECOND).await;
-        lease.give_back().await;
+        // As on a mount, the request for the next lease follows at once.
+        client.spawn(async move { lease.give_back().await });
+        client.sleep(Duration::ZERO).await;
         Ok(())
     }
     on_cases(10, |seed| {

@@ -19,6 +19,8 @@ use crate::{allocator, trust};
 
 /// How long to wait for the FUSE session to end after an unmount. It ends that soon unless files are still open.
 const TIDY_WITHIN: Duration = Duration::from_millis(100);
+/// How long a mount that is stopping tries to save the stores into mapped files.
+const SAVE_WITHIN: Duration = Duration::from_secs(10);
 /// The pause between two tries to reach the servers before mounting.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 pub(crate) const PATIENCE_VARIABLE: &str = "SIXFOLD_WAIT_FOR_SERVERS";
@@ -142,11 +144,12 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     tracing::info!(%at, volume = %access.volume().id(), client = %connection.client().id(), locking = %args.locking, "mounted");
     say(format_args!("Mounted at {at}."));
 
-    // After a signal, the mount does not wait for open files to be closed. No data is lost, because a write is
-    // committed before it returns.
+    // After a signal, the mount does not wait for open files to be closed. A write is committed before it
+    // returns, so only mappings have anything left to save.
     let outcome = ended
         .recv()?
         .unwrap_or_else(|| unmounter.unmount().inspect(|()| drop(ended.recv_timeout(TIDY_WITHIN))));
+    unmounter.end_mappings(SAVE_WITHIN);
     // `close` would drop the tasks, and so fail their system calls at once. A forwarded write could then be reported as
     // failed while it was still on its way to a home, and take effect afterwards.
     connection.leave();

@@ -76,6 +76,22 @@ impl Mount {
         join_all(mapped.into_iter().map(|node| self.save_stores(node))).await.into_iter().collect()
     }
 
+    /// Saves every store and ends every mapping, so that no other machine waits for a mount that is stopping.
+    pub(crate) async fn give_up_pages(self: Arc<Self>) {
+        let mapped = self.page_cache.mapped.lock().clone();
+        let give_up = async |pages: Arc<Pages>| {
+            // A loss has been logged.
+            _ = self.save_stores(pages.node).await;
+            let lease = pages.look(|state| state.exclusive.clone());
+            self.kill_node(pages.node);
+            self.sweep_all(&pages).await;
+            if let Some(lease) = lease {
+                lease.give_back().await;
+            }
+        };
+        join_all(Vec::from_iter(mapped.into_iter().filter_map(|node| self.pages(node)).map(give_up))).await;
+    }
+
     async fn save_all(self: Arc<Self>, pages: Arc<Pages>) {
         while pages.look(|state| state.saved < state.arrived) {
             let (unsaved, arrived) =

@@ -169,6 +169,18 @@ fn a_mount_that_dies_with_unsaved_stores_reports_them_and_soon_lets_go_of_the_fi
     assert!(page.flush().is_err() && fs::write(cluster.dir.join("copy"), &page).is_err());
 }
 
+#[test]
+fn a_mount_that_is_told_to_stop_saves_its_stores_and_lets_go_at_once() {
+    let (cluster, here, _) = shared_file(b"old");
+    let mut page = map(&here);
+    page.copy_from_slice(b"new");
+    cluster.signal(Node::Client(0), Signal::TERM);
+    thread::sleep(Duration::from_secs(2));
+    let began = Instant::now();
+    assert_eq!(contents(&cluster), b"new");
+    assert!(began.elapsed() < Duration::from_secs(2));
+}
+
 /// Each read of the last page would be overtaken by the notice of another append.
 #[test]
 fn sendfile_keeps_up_with_a_file_that_many_keep_appending_to() {

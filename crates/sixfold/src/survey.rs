@@ -19,6 +19,9 @@ use sixfold_protocol::{ServerId, SetId};
 /// How often to ask again while waiting for servers to change.
 pub(crate) const POLL_EVERY: Duration = Duration::from_millis(100);
 
+/// A survey reads each directory once.
+const CACHE_BYTES: usize = 8 << 20;
+
 /// What a server said, or why it said nothing.
 pub(crate) type Heard<T> = Result<T, Absence>;
 
@@ -38,7 +41,10 @@ pub(crate) struct Survey {
 
 impl Survey {
     pub(crate) fn start(access: &Access) -> Result<Self> {
-        let connection = Connection::start(access, Options { name: "survey".into(), ..Options::default() })?;
+        let connection = Connection::start(
+            access,
+            Options { name: "survey".into(), cache_bytes: Some(CACHE_BYTES), ..Options::default() },
+        )?;
         let survey = Self { connection };
         // A server shows its description before its first answer.
         survey.health();

@@ -1,4 +1,4 @@
-# `setxattr` moved a directory's mtime (partly open)
+# `setxattr` moved a directory's mtime
 
 **Found by** following up a suspicion about `setxattr`, in the simulator. With no fault, it showed in none of 200 tries.
 
@@ -12,5 +12,8 @@
 
 **Test.** `a_change_of_an_extended_attribute_leaves_a_directorys_mtime_alone`.
 
-**Still open,** as `late-mtime`: a rename of the directory overtakes such an intent in the same way. To make its vote wait would add a wait between transactions.
-An intent needs a second time for this, which changes the disk format. To keep the later of the two ctimes instead would freeze a ctime that a wrong clock has set ahead. We have tried neither.
+**What that left:** a rename of the directory overtakes such an intent in the same way. To make its vote wait would add a wait between transactions.
+An intent needs a second time for this, which changes the disk format. To keep the later of the two ctimes instead would freeze a ctime that a wrong clock has set ahead.
+
+**The second fix.** Since format 10 an intent has both times, and only a later change of names moves its mtime. So `setxattr` no longer pauses
+anything. The test is `a_rename_of_a_directory_leaves_its_mtime_alone`.

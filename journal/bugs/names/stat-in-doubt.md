@@ -1,6 +1,6 @@
-# A `stat` depends on another set while a change of names is in doubt (open)
+# A `stat` depends on another set while a change of names is in doubt
 
-Open: a `stat` depends on another set while a change of names is in doubt.
+Fixed by [showing the old times](../../decisions/stat-in-doubt.md). The rest of this entry is from before that.
 
 **Found by** whom was not recorded. It is what remains of [refusals that moved times](refusal-moves-times.md).
 

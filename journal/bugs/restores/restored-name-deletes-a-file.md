@@ -1,5 +1,7 @@
 # Removing a name that a restore had brought back deleted a live file
 
+The tallies below are superseded by [parent pointers](../../decisions/parent-pointers.md).
+
 Removing a name that a restore had brought back deleted a file that had another.
 
 **Found by** a model's independent attempt to break the code, with real processes.

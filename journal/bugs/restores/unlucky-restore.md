@@ -1,6 +1,7 @@
 # A restore with right clocks was safe only by the odds
 
 With right clocks a restore is certain to use no id again; and the proof that some odds must stay.
+The fix below is superseded by [inode numbers without a clock](../../decisions/inode-numbers.md).
 
 **Found by** reading our own fix for [inode numbers that were used twice](inode-numbers-used-twice.md). It is a regression from d582294e, whose count kept up with the wall clock.
 

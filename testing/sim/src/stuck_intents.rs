@@ -5,20 +5,22 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
-use sixfold_fs::inode::{Decider, FileLock, FileLockOwner, Intent, Kind, Role};
-use sixfold_fs::item::DirEntry;
-use sixfold_fs::ops::{SetAttrs, SetName, Vote};
-use sixfold_fs::{Client, Rename};
-use sixfold_protocol::{InodeId, SET_SIZE, SetId, WallTime};
+use sixfold_fs::inode::{Attrs, Decider, FileLock, FileLockOwner, Intent, Kind, Life, Role};
+use sixfold_fs::item::{DirEntry, vote_slot_key};
+use sixfold_fs::ops::{SetAttrs, SetName, Touch, Vote};
+use sixfold_fs::{Client, Error, InodeState, LogError, Rename};
+use sixfold_protocol::entry::Change;
+use sixfold_protocol::{InodeId, SET_SIZE, SetId, WallTime, access};
 
 use crate::harness::{Farm, ROOT, SECOND, new};
+use crate::hostile::Attacker;
 use crate::plan::Plan;
 use crate::world::{NodeId, Stop};
 
 const SECOND_SET: Range<NodeId> = SET_SIZE..2 * SET_SIZE;
 
 /// Has the top directory vote for a new name, in a transaction whose `decider` is never asked.
-fn leave_intent(farm: &mut Farm, mount: NodeId, name: impl Into<Bytes>, decider: InodeId) {
+fn leave_intent(farm: &mut Farm, mount: NodeId, name: impl Into<Bytes>, decider: InodeId) -> Intent {
     let name = name.into();
     let vote = farm.answer(mount, async move |client| {
         let to = Some(DirEntry::new(InodeId::new(1 << 30, SetId(0), false), Kind::File));
@@ -33,9 +35,9 @@ fn leave_intent(farm: &mut Farm, mount: NodeId, name: impl Into<Bytes>, decider:
             time: client.wall(),
             mtime: None,
         };
-        client.apply(ROOT, Vote::new(intent)).await
+        client.apply(ROOT, Vote::new(intent.clone())).await.map(|_| intent)
     });
-    vote.unwrap();
+    vote.unwrap()
 }
 
 fn directory_in(farm: &mut Farm, mount: NodeId, set: SetId) -> InodeId {
@@ -80,7 +82,7 @@ fn a_directory_can_be_listed_past_many_intents_whose_decider_is_read_only() {
     let lister = farm.idle_mount();
     let decider = directory_in(&mut farm, lister, SetId(1));
     [SET_SIZE, SET_SIZE + 1].into_iter().for_each(|server| farm.world.stop(server, Stop::Crash));
-    (0..120).for_each(|number| leave_intent(&mut farm, lister, number.to_string(), decider));
+    (0..120).for_each(|number| _ = leave_intent(&mut farm, lister, number.to_string(), decider));
     let listing = farm.start(lister, async |client| client.list(ROOT, 0).await.map(drop));
     assert_eq!(farm.wait(listing, 200 * SECOND), Some(Ok(())));
 }
@@ -90,7 +92,7 @@ fn a_call_waits_once_for_all_the_intents_that_were_abandoned_together() {
     let mut farm = Farm::slower(0);
     let (mount, lister) = (farm.idle_mount(), farm.idle_mount());
     let decider = directory_in(&mut farm, mount, SetId(0));
-    ["a", "b", "c"].into_iter().for_each(|name| leave_intent(&mut farm, mount, name, decider));
+    ["a", "b", "c"].into_iter().for_each(|name| _ = leave_intent(&mut farm, mount, name, decider));
     let listing = farm.start(lister, async |client| client.list(ROOT, 0).await.map(|lines| lines.len()));
     assert_eq!(farm.wait(listing, 3 * SECOND / 2), Some(Ok(1)));
 }
@@ -387,4 +389,76 @@ fn a_files_ctime_does_not_depend_on_when_its_intent_is_resolved() {
         assert!(during.ctime > before.ctime, "after a {call}");
         assert_eq!(farm.answer(other, stat), during, "after a {call}");
     }
+}
+
+/// The mount dies as its call returns, and the decider's set with it.
+#[test]
+fn a_move_across_sets_that_has_returned_shows_without_its_decider() {
+    let mut farm = Farm::slower_with(0, |plan| Plan { sets: 2, ..plan });
+    let (mount, other) = (farm.idle_mount(), farm.idle_mount());
+    let dir = directory_in(&mut farm, other, SetId(1));
+    let file = farm.create(other, ROOT, "file", new(Kind::File));
+    let ctimes = |farm: &mut Farm| {
+        [ROOT, file]
+            .map(|inode| farm.answer(other, async move |client| client.stat(inode).await).unwrap().ctime)
+    };
+    let before = ctimes(&mut farm);
+    farm.pass(SECOND);
+    farm.answer(mount, async move |client| {
+        client.rename(ROOT, "file".into(), dir, "file".into(), Rename::Replace).await
+    })
+    .unwrap();
+    farm.world.network.block(&Vec::from_iter((0..SET_SIZE).map(|server| (mount, server))));
+    for node in SECOND_SET.chain([mount]) {
+        farm.world.stop(node, Stop::PowerCut);
+    }
+    let after = ctimes(&mut farm);
+    assert!(after[0] != before[0] && after[1] != before[1], "a call that has returned does not show");
+}
+
+/// The decider votes while the top directory's set is read-only, and goes down between two calls of `stat`.
+#[test]
+fn a_stat_with_four_servers_shows_nothing_that_an_outage_of_the_decider_takes_back() {
+    let mut farm = Farm::slower_with(0, |plan| Plan { sets: 2, ..plan });
+    let mount = farm.idle_mount();
+    let decider = directory_in(&mut farm, mount, SetId(1));
+    let intent = leave_intent(&mut farm, mount, "stuck", decider);
+    for server in 0..2 {
+        farm.world.stop(server, Stop::Crash);
+    }
+    let vote = Vote { decides: Some(vec![ROOT]), ..Vote::new(intent) };
+    farm.answer(mount, async move |client| client.apply(decider, vote).await).unwrap();
+    let stat = async |client: Client| client.stat(ROOT).await.unwrap();
+    let first = farm.answer(mount, stat);
+    for server in SECOND_SET {
+        farm.world.stop(server, Stop::Crash);
+    }
+    farm.pass(3 * SECOND);
+    assert_eq!(farm.answer(mount, stat), first);
+}
+
+/// The rename may have returned, so the old ctime would be a guess too.
+#[test]
+fn a_stat_of_a_file_whose_decider_is_ruined_fails() {
+    let (mut farm, ruined) = (Farm::slower(0), Attacker::inodes()[2]);
+    let mount = farm.idle_mount();
+    let file = farm.create(mount, ROOT, "file", new(Kind::File));
+    let life = Life::Alive(Attrs::new(Kind::Directory, 0o777, WallTime(0)));
+    let state = InodeState { life, ..InodeState::default() };
+    let slot = vote_slot_key(farm.world.client(mount).unwrap().id(), 0);
+    let mut change = Change { metadata: state.encode(), ..Change::default() };
+    change.items.insert(slot, Some("nonsense".into()));
+    farm.world.attack_with(access::Role::Client, |attacker, _| {
+        attacker.plant_change(ruined, 1, 0..SET_SIZE, change)
+    });
+    farm.pass(SECOND);
+    let stat = farm.answer(mount, async move |client| {
+        let (tx, time, edits) = (client.new_id(), client.wall(), vec![Touch::default().into()]);
+        let deciders = vec![Decider { inode: ruined, role: Role::Directory, seen: 0 }];
+        client
+            .apply(file, Vote::new(Intent { tx, slot: 0, rank: 0, deciders, edits, time, mtime: None }))
+            .await?;
+        client.stat(file).await
+    });
+    assert!(matches!(stat, Err(Error::Log(LogError::Damaged(inode))) if inode == ruined), "{stat:?}");
 }

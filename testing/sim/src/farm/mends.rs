@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use fastrand::Rng;
-use sixfold_fs::inode::Kind;
-use sixfold_fs::ops::ListPointers;
+use sixfold_fs::inode::{Attrs, Decider, Intent, Kind, Role};
+use sixfold_fs::item::DirEntry;
+use sixfold_fs::ops::{Birth, Edit, ListPointers, SetName, Vote};
 use sixfold_fs::pointer::Pointer;
 use sixfold_fs::{Client, Rename, Result, tree};
 use sixfold_protocol::{InodeId, SET_SIZE, SetId};
@@ -150,4 +151,48 @@ fn is_out_of_loop(inode: InodeId, name: &Pointer, kept: &[Pointer]) -> bool {
     inode.is_directory()
         && kept[0].stamp.renames == name.stamp.renames + 1
         && kept[0].name == inode.to_string()
+}
+
+/// Makes one edit as a program before disk format 10 would have left it.
+async fn plant(client: &Client, inode: InodeId, edit: Edit) -> Result<()> {
+    let (tx, time, edits) = (client.new_id(), client.wall(), vec![edit]);
+    let deciders = vec![Decider { inode, role: Role::Directory, seen: u64::MAX }];
+    let intent = Intent { tx, slot: 0, rank: 0, deciders, edits, time, mtime: None };
+    client.apply(inode, Vote { decides: Some(Vec::new()), ..Vote::new(intent) }).await.map(drop)
+}
+
+#[test]
+fn old_names_can_be_renamed_and_removed_while_their_pointers_are_filled_in() {
+    const NAMES: [&str; 4] = ["kept", "removed", "renamed", "renamed and removed"];
+    on_cases(60, |seed| {
+        let (mut farm, top, file) = (Farm::new(seed), InodeId::ROOT, InodeId::new(77, SetId(0), false));
+        farm.make(async move |client| {
+            let attrs = Attrs { links: NAMES.len() as u32, ..Attrs::new(Kind::File, 0o644, client.wall()) };
+            plant(&client, file, Birth { attrs, target: Bytes::new(), pointer: None }.into()).await?;
+            for name in NAMES {
+                let to = Some(DirEntry::new(file, Kind::File));
+                plant(&client, top, SetName { name: name.into(), from: None, to }.into()).await?;
+            }
+            Ok(())
+        });
+        let (mount, admin) = (farm.mount(), farm.admin());
+        let [calls_at, walk_at] = [(); 2].map(|()| MILLISECOND * farm.rng.u32(..60));
+        let walk = farm.begin(admin, async move |client| {
+            client.sleep(walk_at).await;
+            tree::fill_in(&client).await
+        });
+        let (changed, _) = farm.call(mount, async move |client| {
+            client.sleep(calls_at).await;
+            client.unlink(top, NAMES[1].into()).await?;
+            client.rename(top, NAMES[3].into(), top, "new".into(), Rename::Replace).await?;
+            client.unlink(top, "new".into()).await?;
+            client.rename(top, NAMES[2].into(), top, "new".into(), Rename::Replace).await?;
+            client.stat(file).await
+        });
+        super::outcome(&mut farm, walk)?;
+        let (page, _) = farm.call(admin, async move |client| client.apply(file, ListPointers(0)).await);
+        assert_eq!((page.attrs, changed.links, page.unlisted), (changed, 2, 0), "case {seed}");
+        assert_eq!(page.pointers, farm.call(admin, read_names).0[&file], "case {seed}");
+        Ok(())
+    });
 }

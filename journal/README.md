@@ -27,6 +27,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [hostile-peers](decisions/hostile-peers.md) | One message that killed six servers | current |
 | [ids-and-tickets](decisions/ids-and-tickets.md) | Request ids and lock queues without a wall clock | current |
 | [index-library](decisions/index-library.md) | The index stays on its library, at a pinned release | current |
+| [inode-numbers](decisions/inode-numbers.md) | Inode numbers without a clock | current |
 | [keeping-the-device](decisions/keeping-the-device.md) | Keeping the device when a mount is killed | current |
 | [kernel-modes](decisions/kernel-modes.md) | Which of the kernel's modes to take | current |
 | [leader](decisions/leader.md) | The leader of a log, in parts | current |
@@ -36,6 +37,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [lock-queue](decisions/lock-queue.md) | A queue for file locks | current |
 | [loopback](decisions/loopback.md) | A server reaches itself without a socket | current |
 | [lost-lock-is-a-crash](decisions/lost-lock-is-a-crash.md) | A lost file lock is a crash | current |
+| [mending](decisions/mending.md) | Checking and mending in fixed memory | current |
 | [mount-options](decisions/mount-options.md) | What `mount -o` means | current |
 | [mount-structure](decisions/mount-structure.md) | The mount's parts, and a link that failed | superseded |
 | [mount](decisions/mount.md) | The mount: a thin layer that lets the kernel assume nothing | current |
@@ -48,6 +50,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [overload](decisions/overload.md) | Overload | current |
 | [page-leases](decisions/page-leases.md) | Cached pages are leased | current |
 | [parallel-changes](decisions/parallel-changes.md) | A tree that many changes can edit at once | current |
+| [parent-pointers](decisions/parent-pointers.md) | Inodes list their names | current |
 | [permissions](decisions/permissions.md) | Checking permissions where the operation runs | current |
 | [permits](decisions/permits.md) | Checking permissions on a hot directory | current |
 | [read-leases](decisions/read-leases.md) | Read leases | current |
@@ -61,6 +64,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [setting-aside](decisions/setting-aside.md) | When a store is set aside | current |
 | [simulator](decisions/simulator.md) | A simulator that can tell when it is blind | current |
 | [stale-copies](decisions/stale-copies.md) | Sizes and link counts that the kernel discards | current |
+| [stat-in-doubt](decisions/stat-in-doubt.md) | What a `stat` shows while a change across sets is in doubt | current |
 | [state-machine](decisions/state-machine.md) | Parting the file system from the log | current |
 | [stopped-clocks](decisions/stopped-clocks.md) | A clock that stands still | current |
 | [store-heap](decisions/store-heap.md) | The heap: addresses that are never used twice | current |

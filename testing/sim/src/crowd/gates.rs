@@ -78,7 +78,7 @@ impl Gate {
 
     fn stop_servers(&mut self, count: usize) {
         (SET_SIZE - count..SET_SIZE).for_each(|server| self.farm.world.stop(server, Stop::Crash));
-        self.farm.pass(2 * SECOND);
+        self.pass(2 * SECOND);
     }
 
     /// Begins a call on a file that no call has used.

@@ -24,18 +24,20 @@ each piece before it learns of the next, and **a crash can come in between.**
 
 Short of a crash, readers can be kept out until the next piece has come or the call has returned. The mount does so for pieces of
 over 1020 KiB. A piece of 256 small buffers, though, is the same request as any plain `write` of 256 bytes or more. Only by leasing
-the file for every such write could a mount hide that cut. ext4 does not: it tore 6% of racing reads of 4 KiB. The promise covers
-one buffer. With `fs.fuse.max_pages_limit` at 2,304, a mebibyte in 1,024 buffers fits one request, and the case is gone.
+the file for every such write could a mount hide that cut. That is a cost, and no proof. ext4 tore 6% of racing reads of 4 KiB, but our
+promise allows no torn stripe. So this part is the known issue `torn-stripe`. With `fs.fuse.max_pages_limit` at 2,304, a mebibyte in 1,024 buffers fits one request, and the case is gone.
 
 ## A moved directory
 
 `getcwd` and the links in `/proc` walk the kernel's tree of names, and send no request. Only a lookup of the new name moves a
-directory there, so the mount makes one when it is told of the move. It cannot in two cases.
+directory there, so the mount makes one when it is told of the move. It cannot in three cases.
 
 - **It is stopped or cut off.** It hears nothing, and the mover may not wait for a silent machine.
 - **Its kernel is renaming between directories.** `__d_unalias` only tries for the file system's rename lock, and for the old
   parent's. A rename holds the first until it is answered. If two machines move each other's working directories at once, each
   kernel can follow only after its own rename has returned. So one rename returns first.
+- **Its programs keep changing the old parent.** Each takes that lock before its request is sent, so the mount cannot hold one back.
+  Two that take turns leave the lock never free.
 
 A call that uses the directory does send a request, and waits for the move. If a lock stays taken for that long, the call can get
 a second node, which has none of the mounts beneath the first. So where there are such mounts it gets `ESTALE` instead.

@@ -369,6 +369,17 @@ fn a_working_directory_shows_its_new_place_once_its_paused_mount_runs_again() {
 
 /// No request tells that a program keeps these.
 #[test]
+#[ignore = "known issue: deep-move"]
+fn a_working_directory_gets_its_new_parent_however_long_the_path_to_that_is() {
+    let cluster = cluster("mkdir -p queue/job running");
+    let worker = Worker::start(&cluster.path(0, "queue/job"));
+    let bury = "job=$PWD/queue/job long=$(printf %0255d 0); cd running
+        for _ in $(seq 18); do mkdir $long; cd $long; done; touch sibling; mv $job .";
+    shell(&cluster.path(1, ""), bury);
+    assert!(worker.dir().join("../sibling").exists(), "the kernel went by the directory's old place");
+}
+
+#[test]
 fn any_number_of_held_directories_show_their_new_places_before_they_are_used() {
     let cluster = cluster("mkdir -p queue/{0..299} running");
     let held = Vec::from_iter((0..300).map(|job| hold(&cluster.path(0, &format!("queue/{job}")))));

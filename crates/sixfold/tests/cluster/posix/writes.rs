@@ -150,6 +150,23 @@ fn a_hidden_callers_large_write_tears_no_stripe() {
 }
 
 #[test]
+#[ignore = "known issue: torn-stripe"]
+fn a_hidden_callers_long_list_of_small_buffers_tears_no_stripe() {
+    const BUFFER: usize = 512;
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let blind = BlindMount::new(&cluster);
+    let writer = File::create(blind.0.join("file")).unwrap();
+    let offset = (MEBIBYTE + STRIPE / 2 - 256 * BUFFER) as u64;
+    overwrite_beside_a_reader(&writer, &open(&cluster, 1), |file, memory| {
+        let buffers = vec![IoSlice::new(&memory[..BUFFER]); 512];
+        assert_eq!(pwritev2(file, &buffers, offset, ReadWriteFlags::empty()), Ok(512 * BUFFER));
+    });
+}
+
+#[test]
 fn a_large_write_has_each_of_its_bytes_once_and_in_place() {
     let cluster = Cluster::up("--sets 1");
     let (memory, mut rng) = (noise(1, 4 * MEBIBYTE), fastrand::Rng::with_seed(1));

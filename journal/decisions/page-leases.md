@@ -115,3 +115,4 @@ only notification that writes into a page raises the size first (`fuse_notify_st
 the mount is paused. It sends `FUSE_SYNCFS` only if it has offered `FUSE_HAS_SYNCFS`, which protocol 7.47 does for a mount by root.
 The mount asks for that, and then commits every store. Linux 7.3 does not offer it, so that path has not been run.
 A `fuseblk` mount also gets the request, but needs a block device of its own, which a user or a container does not have.
+Root can use a loop device, so for root's mounts this is no limit, but the known issue `early-syncfs`.

@@ -14,7 +14,7 @@ use rustix::process::Signal;
 
 use super::mappings::{contents, map, shared_file};
 use super::programs::Sqlite;
-use super::{errno, open, together};
+use super::{errno, may_switch_user, open, together};
 use crate::support::{Cluster, Node, noise};
 
 fn rounds(seconds: u64) -> impl Iterator<Item = u64> {
@@ -81,6 +81,25 @@ fn a_write_back_leaves_an_mtime_that_was_set_after_its_store() {
         page.flush().unwrap();
         assert_eq!(there.metadata().unwrap().modified().unwrap(), time);
     }
+}
+
+#[test]
+#[ignore = "known issue: early-syncfs"]
+fn a_syncfs_on_roots_mount_waits_until_stores_are_saved() {
+    if !may_switch_user() {
+        return;
+    }
+    let (cluster, here, _) = shared_file(b"old");
+    let mut page = map(&here);
+    page[0] = b'x';
+    cluster.pause(Node::Client(0));
+    thread::scope(|scope| {
+        let sync = scope.spawn(|| rustix::fs::syncfs(&here).unwrap());
+        thread::sleep(Duration::from_secs(2));
+        let has_waited = !sync.is_finished();
+        cluster.signal(Node::Client(0), Signal::CONT);
+        assert!(has_waited, "syncfs has returned before the store was saved");
+    });
 }
 
 /// The kernel writes these back one page at a time, so a commit for each would take many seconds.

@@ -87,6 +87,13 @@ confirms the notice, and raises the size one round trip later. The simulated ker
 | Raise the size at once | The cut would zero the new bytes, and a store would write those zeroes back |
 | Lower a size only with the page's bytes and lease in hand, after confirming | `FIONREAD` and an append's position would be wrong for a moment after every truncation, on every machine that can read the file |
 
+`put-off-cut` is the price of the same cycle. A cut would wait for a locked page, that page for the leader, and the leader
+for the notice. So beside a waiting page-in the notice is confirmed first, and the size is lowered one round trip later.
+
+A sweep of 3 GiB took 1.7 s, so the servers gave its mount up, and a load showed an old byte after a write had returned.
+Dropping the written pages first would have saved only the first write. So a holder of many pages says so, and gets 10 s while
+it pings. A read-only credential does not, because it must not be able to stop writers. That is `long-sweep`.
+
 ## The kernel's limits
 
 **A cached page on a paused mount.** A load, a store or a `sendfile` that finds its page sends no request and looks at no
@@ -108,7 +115,7 @@ from the new end to the end of that page, on ext4 too. The second load above saw
 
 **Zeroes after an append.** `filemap_splice_read` takes the old last page, and then reads the size. A thread that found the page
 cached has sent no request, so the mount cannot wait for it. If it loses its processor between the two steps for over 1 ms, it
-sends the page's padding as far as the new size goes. That needs a fully preemptible kernel, and has never been seen. The
+sends the page's padding as far as the new size goes. A preemption, an interrupt or a hypervisor can do that, though we have never seen it. The
 only notification that writes into a page raises the size first (`fuse_notify_store`), and no flag keeps `sendfile` from the cache.
 
 **`syncfs` and `sync`.** The kernel starts a FUSE mount's write-backs and does not wait for them, so the call returns even while

@@ -44,6 +44,8 @@ bitflags::bitflags! {
         const RUNS = 1 << 6;
         /// Keeps the inode when its last name has gone.
         const KEEPS = 1 << 7;
+        /// May have so many cached pages that it needs longer to heed a notice.
+        const MANY_PAGES = 1 << 8;
     }
 }
 

@@ -109,6 +109,8 @@ pub const VOUCH_MIN: Duration = millis(850);
 pub const VOUCH_MARGIN: Duration = millis(50);
 /// How long a holder that goes on pinging has to confirm a notice, at least.
 pub const NOTICE_PATIENCE: Duration = millis(600);
+/// The same for a holder that has many pages to drop, unless its credential is read-only.
+pub const SWEEP_PATIENCE: Duration = secs(10);
 /// How long a reference may rest on a lock or a read lease. Halfway through, the servers are told of it.
 pub const COVER_USED_FOR: Duration = millis(200);
 /// How long a reference keeps flags after their last use, unless a notice comes for them.

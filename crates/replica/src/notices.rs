@@ -12,7 +12,7 @@ use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::InodeReply;
 use sixfold_protocol::reference::{Audiences, Change, Flags, Notice, Notified};
-use sixfold_protocol::timing::{HELD_UP, NOTICE_PATIENCE};
+use sixfold_protocol::timing::{HELD_UP, NOTICE_PATIENCE, SWEEP_PATIENCE};
 use sixfold_protocol::{InodeId, Instant, OpId, unless_planted};
 
 use crate::Result;
@@ -43,7 +43,7 @@ struct Pending {
     inode: InodeId,
     change: Change,
     sent_at: Instant,
-    /// With the end of the vouches that each had been given by then.
+    /// With the end of the vouches that each had been given by then, or of its time to drop many pages.
     awaited: BTreeMap<LinkId, Instant>,
     /// Absent once a holder has been given up.
     audiences: Option<Audiences>,
@@ -65,12 +65,15 @@ impl Notices {
             Some(client) => cx.sessions.links_of(client),
             None => others(cx, inode, notice.change).collect(),
         };
+        let sweepers = Vec::from_iter(cx.sessions.references.holders(inode, Flags::MANY_PAGES));
         let mut awaited = BTreeMap::new();
         for link in holders {
             if cx.sessions.is_open(link) {
                 cx.outbox.reply_about(link, inode, InodeReply::Notice(id.client, Box::new(notice.clone())));
             }
-            awaited.insert(link, cx.sessions.vouch(link).until);
+            let is_sweeping = sweepers.binary_search(&link).is_ok() && !is_read_only(cx, link);
+            let until = cx.sessions.vouch(link).until;
+            awaited.insert(link, if is_sweeping { until.max(cx.now + SWEEP_PATIENCE) } else { until });
         }
         let audiences = cx.sessions.references.audiences(inode);
         let pending = Pending { sender, inode, change: notice.change, sent_at: cx.now, awaited, audiences };

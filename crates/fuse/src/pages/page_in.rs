@@ -23,6 +23,8 @@ use crate::ops::Position;
 
 /// How often the kernel's size may fail to fit a single page, before the page-in fails.
 const MISFITS_MAX: u32 = 200;
+/// With pages beyond this offset, a sweep may take longer than the servers usually wait.
+const QUICK_SWEEP_BYTES: u64 = 128 << 20;
 
 enum Lease {
     Shared(Reference),
@@ -53,6 +55,11 @@ impl State {
         let length =
             run.filter(|_| bytes.end - bytes.start > page_bytes()).map_or(0, |run| bytes.start - run.start);
         bytes.start..bytes.end.max(bytes.start + length.min(IO_BYTES_MAX as u64))
+    }
+
+    fn shared_flags(&self) -> Flags {
+        let has_many = self.served.overlaps(&(QUICK_SWEEP_BYTES..u64::MAX));
+        if has_many { Flags::PAGES | Flags::MANY_PAGES } else { Flags::PAGES }
     }
 
     fn needs_exclusive(&self) -> bool {
@@ -211,7 +218,7 @@ impl Mount {
         if let Some(hold) = self.hold(pages, Holder::PageIn).await {
             return Ok(Lease::Exclusive(hold));
         }
-        let reference = self.client.refer(pages.inode, Flags::PAGES);
+        let reference = self.client.refer(pages.inode, pages.look(State::shared_flags));
         reference.stand().await?;
         Ok(Lease::Shared(reference))
     }

@@ -83,3 +83,36 @@ fn a_reader_that_follows_again_and_again_leaves_a_writer_most_of_its_time() {
     assert!(delays.iter().all(|took| *took < NOTICE_PATIENCE + REPLICA_IDLE_TICK), "{delays:?}");
     assert!(delays.iter().sum::<Duration>() < ROUND * ROUNDS * 2 / 5, "{delays:?}");
 }
+
+#[test]
+fn a_write_waits_longer_only_for_a_holder_of_many_pages() {
+    const SWEEP: Duration = Duration::from_secs(8);
+    for flags in [Flags::PAGES, Flags::PAGES | Flags::MANY_PAGES] {
+        let mut world = Lockstep::new(Locking::Home);
+        let holder = world.clients[1].clone();
+        let mut notices = Box::pin(holder.notices());
+        holder.clone().spawn(async move {
+            while let Some(notice) = notices.next().await {
+                let sweeper = holder.clone();
+                holder.spawn(async move {
+                    if let News::Changed { .. } = notice.news {
+                        sweeper.sleep(SWEEP).await;
+                    }
+                    drop(notice);
+                });
+            }
+        });
+        let _reference = world.call(1, async move |client, file| {
+            let reference = client.refer(file, flags);
+            reference.stand().await.unwrap();
+            reference
+        });
+        world.round_takes = Duration::from_millis(10);
+        let (took, _) = world.call(0, async |client, file| {
+            let began = client.now();
+            client.write(file, 0, "line".into()).await.unwrap();
+            client.now() - began
+        });
+        assert_eq!(took >= SWEEP, flags.contains(Flags::MANY_PAGES), "{took:?}");
+    }
+}

@@ -1,7 +1,7 @@
 //! A mapped file is one memory on all machines, and a store that cannot be saved is reported.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Seek, Write};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
@@ -252,4 +252,26 @@ fn racing_truncations_inside_a_mapped_page_lose_no_store_or_write() {
     });
     println!("rounds, and the slowest: {results:.2?}");
     assert_eq!(contents(&cluster)[..12], Vec::from_iter(results.iter().map(|(last, _)| *last as u8)));
+}
+
+#[test]
+#[ignore = "known issue: put-off-cut"]
+fn an_append_beside_page_ins_has_its_position_after_a_truncation_elsewhere() {
+    let cluster = Cluster::up("--sets 1 --mounts 2");
+    let there = open(&cluster, 1);
+    let here = cluster.path(0, "file");
+    together(3, |index| {
+        let (reader, sink) = (File::open(&here).unwrap(), memfd_create("sink", MemfdFlags::empty()).unwrap());
+        let mut appender = File::options().append(true).open(&here).unwrap();
+        for _ in rounds(5) {
+            if index > 0 {
+                _ = sendfile(&sink, &reader, Some(&mut 9000), 1);
+                continue;
+            }
+            there.write_all_at(&[1; 10_000], 0).unwrap();
+            there.set_len(100).unwrap();
+            appender.write_all(b"+").unwrap();
+            assert_eq!(appender.stream_position().unwrap(), 101, "the append began at an old size");
+        }
+    });
 }

@@ -32,3 +32,7 @@ directory is expected to show its old names, and dropping it could undo a `link`
 **Wrong guesses.** The first test of 200 random restores failed in about 80. In most the test was at fault: a rename
 whose inode and destination are both restored is simply lost. The other nine passed once the last call's intents were
 resolved before the restore. If its decider goes back first, such a call is aborted whole.
+
+A review found two gaps. The walk that fills in old volumes passed over stale names and then called itself done, so
+it now mends when it meets one. And a mend left orphans nameless if `/lost+found` was open to others, which was fair
+for a command but not for servers that then serve as healthy. It now makes `/lost+found.2`.

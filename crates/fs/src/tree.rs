@@ -75,7 +75,11 @@ pub async fn mend_telling(client: &Client, gone_back: &[SetId], listener: Listen
 /// Gives a pointer to each name from before disk format 10. If it meets no problem, it notes on every set that
 /// this is done.
 pub async fn fill_in(client: &Client) -> Result<Report> {
-    let report = Walk::run(client, Goal::FillIn, &|event| tracing::debug!("{event}")).await?;
+    let mut report = Walk::run(client, Goal::FillIn, &|event| tracing::debug!("{event}")).await?;
+    // The older program may have missed a restore.
+    if report.problems.iter().any(|problem| !problem.kind.may_pass()) {
+        report = mend(client, &[]).await?;
+    }
     if report.problems.is_empty() {
         for set in sets(client) {
             client.apply(InodeId::counter(set), NoteFilledIn).await?;

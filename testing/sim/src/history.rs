@@ -100,11 +100,26 @@ impl History {
         }
     }
 
+    /// How many calls may have changed the names in `dir`, without having succeeded before `time`.
+    fn unacknowledged_in(&self, dir: Handle, time: Duration) -> u32 {
+        let is_open =
+            |it: &&Observed| it.end >= time || matches!(it.ending, Ending::Unknown(_) | Ending::Crashed);
+        let ended = self.ended.iter().filter(is_open).map(|observed| &observed.call);
+        let calls = ended.chain(self.running.values().map(|running| &running.call));
+        calls.filter(|call| !call.is_read() && call.places().any(|place| place.dir == dir)).count() as u32
+    }
+
     /// The next call that has ended, provided that it was served as promised.
     pub(crate) fn poll(&mut self, world: &mut World) -> Result<Option<(TaskId, &Observed)>, String> {
         let Ok((task, ending)) = self.endings.try_recv() else { return Ok(None) };
         let running = self.running.remove(&task).expect("a call ends once");
         let mut observed = running.end(running.caller.service.judge(&running.call, ending), world)?;
+        if let Ending::Ok(Output::StatInDoubt { left_out, .. }) = &mut observed.ending {
+            let is_healthy = running.caller.service.writes_succeed;
+            let allowed =
+                if is_healthy { 0 } else { self.unacknowledged_in(observed.call.subject(), running.start) };
+            *left_out = allowed.min(*left_out);
+        }
         if observed.ending == Ending::Crashed {
             // A dead client cannot take back what it has forwarded, and nobody else knows of it.
             let (forwards, votes) = (world.forwards(running.caller.node), world.votes(running.caller.node));

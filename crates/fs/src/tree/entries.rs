@@ -184,9 +184,12 @@ impl Walk<'_> {
                 self.note_verdict(verdict, entry, own);
                 return Ok(true);
             }
-            (Verdict::Unlisted { parent, .. }, goal) => {
+            (verdict @ Verdict::Unlisted { parent, .. }, goal) => {
                 if inode.is_directory() && parent != own.dir && !self.inherited.lock().takes_strays {
-                    self.inherited.lock().has_strays = goal != Goal::FillIn;
+                    match goal {
+                        Goal::FillIn => self.note_verdict(verdict, entry, own),
+                        _ => self.inherited.lock().has_strays = true,
+                    }
                     return Ok(true);
                 }
                 return list(None, false).await;
@@ -197,7 +200,11 @@ impl Walk<'_> {
                 }
                 format!("now counts its name {here}")
             }
-            (Verdict::Sound, _) | (_, Goal::FillIn) => return Ok(true),
+            (Verdict::Sound, _) => return Ok(true),
+            (verdict, Goal::FillIn) => {
+                self.note_verdict(verdict, entry, own);
+                return Ok(true);
+            }
             // This client may not have heard of a new set yet.
             (verdict @ Verdict::Dangling, _) if !self.has_set(inode.set()) => {
                 self.note_verdict(verdict, entry, own);

@@ -96,10 +96,8 @@ impl Walk<'_> {
             let moved = DirEntry { stamp: pointer.stamp.next(), ..entry };
             let from = (pointer.dir, pointer.name.clone());
             if self.try_once(Transaction::new(&to, None, Some(moved)).and(&from, Some(entry), None)).await? {
-                self.note_mended(
-                    dir,
-                    format!("was inside itself, and is now /lost+found/{}", to.1.escape_ascii()),
-                );
+                let path = self.found_path(to.0, &to.1).await;
+                self.note_mended(dir, format!("was inside itself, and is now {path}"));
                 return Ok(true);
             }
         }

@@ -1,9 +1,11 @@
 //! The third pass, which finds an entry for each name that a suspect counts, or makes one.
 
+use std::fmt::Display;
+
 use sixfold_protocol::InodeId;
 
 use super::inventory::Pass;
-use super::report::place;
+use super::report::{path_of, place};
 use super::{Fault, Goal, Walk};
 use crate::inode::{Attrs, Kind};
 use crate::item::{DirEntry, Name};
@@ -126,7 +128,7 @@ impl Walk<'_> {
         let ((dir, name), entry) = (to, DirEntry { inode, kind, stamp });
         let deed = match from.is_some_and(|from| (from.dir, &from.name) == (dir, &name)) {
             true => format!("has its name {} again", place(dir, &name)),
-            false => format!("now has the name /{LOST_AND_FOUND}/{}", name.escape_ascii()),
+            false => format!("now has the name {}", self.found_path(dir, &name).await),
         };
         let repoint = Repoint { from: from.cloned(), to: Pointer { stamp, dir, name }, adds_link: false };
         let is_made = self.repoint(repoint, None, entry).await?;
@@ -141,17 +143,9 @@ impl Walk<'_> {
         if !matches!(self.goal, Goal::Mend { .. }) {
             return Ok(None);
         }
-        let (dir, attrs) = self.lost_and_found().await?;
-        // What is found may have lain in a private directory, so only root may see it.
-        if attrs.kind != Kind::Directory || attrs.uid != 0 || attrs.mode & 0o077 != 0 {
-            let detail = format!(
-                "cannot be put in /{LOST_AND_FOUND}, which is not a directory that only root may enter; rename that"
-            );
-            self.note_problem(Fault::Orphan, inode, detail);
-            return Ok(None);
-        }
+        let dir = self.lost_and_found().await?;
         loop {
-            let name = Name::from(if *number == 1 { inode.to_string() } else { format!("{inode}.{number}") });
+            let name = numbered(inode, *number);
             *number = number.wrapping_add(1);
             if self.client.entry(dir, &name).await?.is_none() {
                 return Ok(Some((dir, name)));
@@ -159,24 +153,46 @@ impl Walk<'_> {
         }
     }
 
-    /// Whether a name is one that [`found_place`](Self::found_place) gives.
-    pub(super) async fn is_found(&self, inode: InodeId, pointer: &Pointer) -> Result<bool> {
-        let dir = self.client.entry(InodeId::ROOT, &LOST_AND_FOUND.into()).await?;
-        Ok(dir.is_some_and(|dir| dir.inode == pointer.dir)
-            && pointer.name.starts_with(inode.to_string().as_bytes()))
+    pub(super) async fn found_path(&self, dir: InodeId, name: &Name) -> String {
+        let path = path_of(self.client, dir).await;
+        path.map_or_else(|| place(dir, name), |path| format!("{path}/{}", name.escape_ascii()))
     }
 
-    async fn lost_and_found(&self) -> Result<(InodeId, Attrs)> {
-        let look_up = || self.client.lookup(InodeId::ROOT, LOST_AND_FOUND.into());
+    /// Whether a name is one that [`found_place`](Self::found_place) gives.
+    pub(super) async fn is_found(&self, inode: InodeId, pointer: &Pointer) -> Result<bool> {
+        if !pointer.name.starts_with(inode.to_string().as_bytes()) {
+            return Ok(false);
+        }
+        let attrs = self.client.stat(pointer.dir).await?;
+        Ok(attrs.parent == InodeId::ROOT && is_for_root_alone(attrs))
+    }
+
+    /// If a user has taken the name, this is `/lost+found.2`, and so on.
+    async fn lost_and_found(&self) -> Result<InodeId> {
         let new =
             NewInode { kind: Kind::Directory, mode: 0o700, uid: 0, gid: 0, device: 0, target: Name::new() };
-        match look_up().await {
-            Err(Error::NotFound) => match self.client.create(InodeId::ROOT, LOST_AND_FOUND.into(), new).await
-            {
-                Err(Error::Exists) => look_up().await,
-                made => made,
-            },
-            found => found,
+        let (mut number, mut retries) = (1, Retries::default());
+        loop {
+            let name = numbered(LOST_AND_FOUND, number);
+            let found = match self.client.lookup(InodeId::ROOT, name.clone()).await {
+                Err(Error::NotFound) => self.client.create(InodeId::ROOT, name, new.clone()).await,
+                found => found,
+            };
+            match found {
+                Ok((dir, attrs)) if is_for_root_alone(attrs) => return Ok(dir),
+                Ok(_) => number += 1,
+                Err(Error::Exists) => retries.next(self.client, InodeId::ROOT).await?,
+                Err(error) => return Err(error),
+            }
         }
     }
+}
+
+/// What is found may have lain in a private directory, so nobody else may see it.
+fn is_for_root_alone(attrs: Attrs) -> bool {
+    attrs.kind == Kind::Directory && attrs.uid == 0 && attrs.mode & 0o077 == 0
+}
+
+fn numbered(stem: impl Display, number: u32) -> Name {
+    if number == 1 { stem.to_string() } else { format!("{stem}.{number}") }.into()
 }

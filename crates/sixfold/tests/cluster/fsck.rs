@@ -324,8 +324,11 @@ fn an_orphan_is_not_put_where_others_can_see_it_nor_while_it_may_have_a_name() {
     fs::remove_dir(cluster.path(0, "dir/undecodable")).unwrap();
     vandal.point(dir, "file", Some(file), None);
     fs::set_permissions(cluster.path(0, "lost+found"), PermissionsExt::from_mode(0o755)).unwrap();
-    cluster.tool("fsck --repair --wait 0").failed_with(&["only root may enter", "orphan"]);
+    cluster.tool("fsck --repair").succeeded();
     assert!(!found.exists());
+    let other = cluster.path(0, "lost+found.2");
+    assert_eq!(other.metadata().map(|it| (it.uid(), it.mode() & 0o777)).unwrap(), (0, 0o700));
+    assert!(other.join(file.to_string()).exists());
 }
 
 #[test]

@@ -196,3 +196,23 @@ fn old_names_can_be_renamed_and_removed_while_their_pointers_are_filled_in() {
         Ok(())
     });
 }
+
+/// A restore before the upgrade has brought back the name from which the directory was moved.
+#[test]
+fn filling_in_leaves_an_old_directory_only_its_name_in_its_parent() {
+    let (mut farm, moved) = (Farm::new(0), InodeId::new(77, SetId(0), true));
+    let parent = farm.make(async move |client| {
+        let parent = create(&client, InodeId::ROOT, "parent", Kind::Directory).await?;
+        let attrs = Attrs { parent, ..Attrs::new(Kind::Directory, 0o755, client.wall()) };
+        plant(&client, moved, Birth { attrs, target: Bytes::new(), pointer: None }.into()).await?;
+        for dir in [InodeId::ROOT, parent] {
+            let to = Some(DirEntry::new(moved, Kind::Directory));
+            plant(&client, dir, SetName { name: "moved".into(), from: None, to }.into()).await?;
+        }
+        Ok(parent)
+    });
+    let admin = farm.admin();
+    farm.call(admin, async |client| tree::fill_in(&client).await);
+    let (names, _) = farm.call(admin, read_names);
+    assert_eq!(Vec::from_iter(names[&moved].iter().map(|name| name.dir)), [parent]);
+}

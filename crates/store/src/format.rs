@@ -33,8 +33,6 @@ pub(crate) const MIGRATIONS: &[Migration] =
     &[migrate::to_format_8, migrate::to_format_9, migrate::to_format_10];
 /// The version of all that a store writes, including the state machine's values, which it keeps as opaque bytes.
 pub const FORMAT: u32 = OLDEST_FORMAT + MIGRATIONS.len() as u32;
-/// The newest version whose encodings and volume the tests have stored. A later one may still change.
-pub const SETTLED_FORMAT: u32 = 9;
 
 forms! {
     pub(crate) struct InodeId(u64) for id::InodeId;

@@ -47,7 +47,7 @@ mod wal_batch;
 
 pub use disk::{BLOCK, Batch, Cache, Disk, FileName, FolderDisk, Index, Scan};
 pub use error::StoreError;
-pub use format::{FORMAT, SETTLED_FORMAT};
+pub use format::FORMAT;
 pub use identity::Identity;
 pub use job::{Done, Job};
 pub use ledger::Ledger;

@@ -20,7 +20,7 @@ use sixfold_protocol::entry::{Change, LogEntry, Redundancy};
 use sixfold_protocol::ledger::LedgerPage;
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::{FRAGMENT, InodeId, SET_SIZE, ServerId, SetId, Version};
-use sixfold_store::{Disk, FORMAT, FolderDisk, Identity, Options, SETTLED_FORMAT, Store, WalRecord};
+use sixfold_store::{Disk, FORMAT, FolderDisk, Identity, Options, Store, WalRecord};
 
 use crate::fsck::Vandal;
 use crate::support::{BASE_PORT, Cluster, Node, PROGRAM, Ran, eventually, sixfold};
@@ -130,7 +130,7 @@ fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 
 #[test]
 fn a_stored_volume_of_each_format_is_served_in_full_and_takes_new_writes() {
-    for format in OLDEST_FORMAT..=SETTLED_FORMAT {
+    for format in OLDEST_FORMAT..=FORMAT {
         assert!(archive(format).exists(), "store a volume of format {format}, as docs/STORAGE.md says");
         let cluster = unpack(format);
         // A store that took an old encoding for damage would start empty, and its peers would hide that.
@@ -276,6 +276,8 @@ fn store_a_volume_of_this_format() {
     vandal.intend_to_link(InodeId(locked.metadata().unwrap().ino()), InodeId::ROOT);
     cluster.kill((0..SET_SIZE).map(Node::Server).chain([Node::Client(0)]));
 
+    // A killed process loses its command line before its locks.
+    (0..SET_SIZE).for_each(|server| File::open(cluster.data(server)).unwrap().lock().unwrap());
     add_rare_rows(&mut open_store(&cluster, 0));
     drop(open_store(&cluster, 0));
     assert_eq!(

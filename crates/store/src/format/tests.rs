@@ -28,7 +28,7 @@ use crate::span::{Place, Span};
 use crate::state::{InodeRow, State};
 use crate::superblock::{Notes, NumberedSuperblock};
 use crate::wal_batch::Start;
-use crate::{Counts, FORMAT, Identity, Patch, Replica, SETTLED_FORMAT, WalRecord, extent_store, format};
+use crate::{Counts, FORMAT, Identity, Patch, Replica, WalRecord, extent_store, format};
 
 const INODE: InodeId = InodeId(0x1234_5678);
 
@@ -279,9 +279,6 @@ fn no_encoding_changes_without_a_new_version_of_the_format() {
     list_wal_records(&mut listing);
     list_rows(&mut listing);
     list_superblocks_and_checksums(&mut listing);
-    if FORMAT > SETTLED_FORMAT {
-        return; // Each sample has been read back as it was written, and there is no record to compare with.
-    }
     let path = format!("{}/tests/encodings/{FORMAT}.txt", env!("CARGO_MANIFEST_DIR"));
     let Ok(recorded) = std::fs::read_to_string(&path) else {
         std::fs::write(&path, &listing.0).unwrap();

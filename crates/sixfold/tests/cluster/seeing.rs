@@ -159,5 +159,7 @@ fn evicting_a_client_frees_its_file_lock_and_it_stays_out_even_after_the_servers
     assert!(cluster.log(Node::Client(0)).contains("an administrator has evicted it"));
 
     cluster.crash_and_remount(0);
+    fs::read(cluster.path(0, "queue")).unwrap_err();
+    drop(stuck);
     assert_eq!(fs::read_to_string(cluster.path(0, "queue")).unwrap(), "free");
 }

@@ -229,7 +229,9 @@ impl Step<'_> {
             Standing::Closed => may_linger && self.tree.get(lock.inode).fenced & self.mount_bit() != 0,
         };
         let may_have_lost = self.tree.locks.iter().any(|it| it.owner.mount == mount && stands(it));
-        let is_excused = is_refused && (may_have_lost || self.entry.may_be_cut_off);
+        // A call that the pause itself has cut short may also be whole.
+        let is_excused =
+            is_refused && !self.entry.is_cut_short && (may_have_lost || self.entry.may_be_cut_off);
         if is_excused { Err(Stop::Returned) } else { Ok(()) }
     }
 

@@ -11,6 +11,7 @@ use sixfold_fs::{Error, InodeState, LogError, Rename, Result};
 use sixfold_log::{StateMachine, forge_replies};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::entry::Change;
+use sixfold_protocol::ledger::LANES;
 use sixfold_protocol::timing::WAIT_MAX;
 use sixfold_protocol::{InodeId, SET_SIZE, SetId, WallTime, wire};
 
@@ -20,6 +21,8 @@ use crate::hostile::{Attacker, Forge};
 use crate::world::NodeId;
 
 const PLANTED_REPLIES: u64 = 1000;
+/// A mount with few writes at a time uses only its first lanes.
+const PLANTED_LANES: u64 = 4;
 /// A call may use up one deadline for each of a few steps.
 const CALL_MAX: Duration = WAIT_MAX.saturating_mul(4);
 
@@ -35,8 +38,9 @@ fn plant_replies(farm: &mut Farm, mount: NodeId, mut answer: impl FnMut() -> Res
         let attrs = Attrs { size: 1, ..Attrs::new(entry(inode).kind, 0o777, WallTime(0)) };
         let metadata = InodeState { life: Life::Alive(attrs), ..InodeState::default() }.encode();
         let answer = InodeState::encode_answer(&answer());
-        let count = PLANTED_REPLIES.min(60_000 / (answer.len() as u64 + 8));
-        let replies = forge_replies(client, (0..count).map(|counter| (counter, answer.clone())).collect());
+        let count = (PLANTED_REPLIES * PLANTED_LANES).min(60_000 / (answer.len() as u64 + 10));
+        let counters = (0..count).map(|it| it / PLANTED_LANES * u64::from(LANES) + it % PLANTED_LANES);
+        let replies = forge_replies(client, counters.map(|counter| (counter, answer.clone())).collect());
         let name = (entry_key(b"user.a"), wire::encode(&entry(inodes[0])).into());
         let items = [replies, name].into_iter().map(|(key, value)| (key, Some(value))).collect();
         let change = Change { metadata, items, ..Change::default() };

@@ -47,6 +47,8 @@ Each of the model's six flaws breaks a promise within seven steps. Two results w
 - "No move escapes" was wrong at first. A mount that was paused between two votes, through the whole restore, sent its deciding vote after the admission. The file had two names in
   three of eight simulated runs. Heeding hearsay for longer would have handed liars a way to stop the set. So the mount checks: a late deciding vote first reads from the other sets, and
   its receipts there show the loss. Failing every vote that follows a pause would have been simpler, but gives an error for a move that had already committed.
+- Deleting the tallies lost data at first. Sets that had been restored to different times under format 9 had no marks, were admitted after the upgrade, and `rm -r` of an old name deleted a live
+  directory. A mend at every upgrade would cure that, at the price of a walk of the whole volume. So starting servers compare the old tallies instead.
 - The plan had an unsure set refuse every change of names. A create or a link destroys nothing, and the mend must cope with such names anyway. Only removals and moves wait.
 
 ## The salvage
@@ -60,4 +62,4 @@ some of the servers changes nothing. A restart used to call the salvage off, sin
 - No message and no sync for a move. Its deciding vote and its resolves grow by six positions for each other set.
 - Each server has a session with every server of the other sets, and asks each one question a second. Beyond eight sets it asks less often, but the sessions still grow with the square of the servers.
 - Every salvage now stops its set for a mend, even one that rejects nothing. A mend needs five servers of every set.
-- After a cold start, a set removes no name while another set has fewer than three intact servers up.
+- After a cold start, a set removes no name while another set has fewer than three intact servers that their peers have vouched for, which takes four.

@@ -118,6 +118,7 @@ impl Prober {
     fn judge(&self) -> Duration {
         let (accused, laggard) = (self.peers.accused(), self.peers.laggard());
         let (mut local, mut comparison) = (self.local(), self.comparison.lock());
+        comparison.note_runs(local.peering().runs());
         let slowest = comparison.judge(local.now());
         let (slowest_by_peers, reported) = (comparison.slowest_by_peers(), comparison.reported());
         local.note_findings(Findings { slowest, slowest_by_peers, reported, accused, laggard });

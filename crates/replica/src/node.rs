@@ -90,9 +90,12 @@ pub(crate) struct ServerState {
 
 impl ServerState {
     pub(crate) fn new(config: Config, store: Store, clock: Arc<dyn Clock>) -> Self {
-        let (Config { volume, stage, levels, id, boot, limits, signer }, now) = (config, clock.now());
+        let (Config { volume, stage, levels, id, boot, limits, signer, old_tallies }, now) =
+            (config, clock.now());
         let stage = stage.joined_with(Stage::at(store.level()));
-        let peering = Peering::new(id, boot, store.superblock().clone()).begin_at(store.next_batch());
+        let peering = Peering::new(id, boot, store.superblock().clone())
+            .begin_at(store.next_batch())
+            .with_old_tallies(old_tallies);
         Self {
             clock,
             now,

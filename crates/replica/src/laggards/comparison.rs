@@ -34,6 +34,8 @@ const RELAPSE_WITHIN: Duration = Duration::from_secs(30);
 pub(super) struct Comparison {
     peers: BTreeMap<ServerId, Peer>,
     report: Option<Report>,
+    /// By slot, the run in which each peer has last greeted this server.
+    greeted: [Option<BootId>; SET_SIZE],
     /// The pause between two rounds of probes, if the set is overloaded.
     overloaded_pause: Option<Duration>,
     /// This server's count of its work, and when that last changed.
@@ -51,6 +53,8 @@ struct Report {
 struct Peer {
     /// The run that all this is about. A restart ends any report, or a rolling restart would lack two homes at once.
     boot: Option<BootId>,
+    /// The session may be one with an earlier run that lost its power. Its silence says nothing about this run.
+    may_have_dead_session: bool,
     /// When the probe went out that has not been answered.
     asked_at: Option<Instant>,
     /// Absent while there is no session. The peer's lag then stays as it is: a server that is down needs no report, and
@@ -84,7 +88,13 @@ struct Sample {
 impl Comparison {
     pub(super) fn new(own: ServerId) -> Self {
         let peers = own.set().servers().filter(|&peer| peer != own).map(|peer| (peer, Peer::default()));
-        Self { peers: peers.collect(), report: None, overloaded_pause: None, work: (0, Instant(0)) }
+        Self {
+            peers: peers.collect(),
+            report: None,
+            greeted: Default::default(),
+            overloaded_pause: None,
+            work: (0, Instant(0)),
+        }
     }
 
     pub(super) fn reported(&self) -> Option<ServerId> {
@@ -97,6 +107,17 @@ impl Comparison {
         std::array::from_fn(|_| peers.next()?.last?.slowest)
     }
 
+    /// A peer's greeting tells of its restart seconds before a dead connection to it is given up.
+    pub(super) fn note_runs(&mut self, runs: [Option<BootId>; SET_SIZE]) {
+        let before = std::mem::replace(&mut self.greeted, runs);
+        for (id, peer) in &mut self.peers {
+            let boot = runs[id.slot()];
+            if boot != before[id.slot()] && peer.boot.is_some() && peer.boot != boot {
+                *peer = Peer { may_have_dead_session: true, ..Peer::default() };
+            }
+        }
+    }
+
     /// The peers to probe now. Each has one probe under way at most.
     pub(super) fn begin_probes(
         &mut self,
@@ -105,6 +126,7 @@ impl Comparison {
     ) -> Vec<ServerId> {
         let free = self.peers.iter_mut().filter(|(_, peer)| peer.asked_at.is_none());
         let due = free.filter_map(|(&id, peer)| {
+            peer.may_have_dead_session &= has_session(id);
             peer.last = has_session(id).then(|| peer.last.unwrap_or_default());
             peer.asked_at = peer.last.and(Some(now));
             peer.last.and(Some(id))
@@ -232,7 +254,8 @@ impl Peer {
     /// The last sample, with the round trip that is under way if that is longer already.
     fn sample(&self, now: Instant) -> Option<Sample> {
         let under_way = self.asked_at.map_or(Duration::ZERO, |at| now - at);
-        self.last.map(|last| Sample { round_trip: last.round_trip.max(under_way), ..last })
+        let last = self.last.filter(|_| !self.may_have_dead_session);
+        last.map(|last| Sample { round_trip: last.round_trip.max(under_way), ..last })
     }
 
     fn has_lagged_within(&self, time: Duration, now: Instant) -> bool {

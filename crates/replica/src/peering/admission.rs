@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sixfold_protocol::admission::{Admission, Marks, Standing, Testimony, Timelines, Word};
+use sixfold_protocol::admission::{Admission, Marks, OldTally, Standing, Testimony, Timelines, Word};
 use sixfold_protocol::generation::{Greeting, Synced};
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{FORGETFUL_MAX, Instant, SET_SIZE, ServerId, SetId, WRITE_QUORUM, is_planted};
@@ -33,6 +33,7 @@ pub(super) struct Inquiry {
     started_at: Option<Instant>,
     sets: usize,
     findings: BTreeMap<ServerId, Finding>,
+    old_tallies: Option<BTreeMap<SetId, OldTally>>,
 }
 
 /// What one server's last testimony says of this store.
@@ -51,6 +52,15 @@ struct Finding {
 }
 
 impl Peering {
+    pub(crate) fn with_old_tallies(mut self, old_tallies: Option<BTreeMap<SetId, OldTally>>) -> Self {
+        self.inquiry.old_tallies = old_tallies;
+        self
+    }
+
+    fn old_tally(&self, set: SetId) -> Option<OldTally> {
+        Some(self.inquiry.old_tallies.as_ref()?.get(&set).copied().unwrap_or_default())
+    }
+
     pub(crate) fn admission(&self) -> Admission {
         match self.inquiry.standing {
             _ if self.timelines().is_mend_due() => Admission::Mending,
@@ -114,6 +124,7 @@ impl Peering {
             is_intact: self.is_vouched_for && self.loss().is_none(),
             timeline: store.superblock().timelines.begun,
             admission: self.admission(),
+            old_tally: self.old_tally(asker).map_or(0, |tally| tally.heard),
             word: Word { rebuilds: self.synced.rebuilds(), synced },
         }
     }
@@ -130,6 +141,9 @@ impl Peering {
             // A store that has been rebuilt since the mark has what its peers had, and they speak for it.
             Ok(reached.map_or(!is_rebuilt, |batches| batches < mark.batches))
         };
+        // Writers kept the tallies, so they are hearsay too. The first mend makes up for whatever they show.
+        let is_behind_in_tally = self.timelines().begun == 0
+            && self.old_tally(from.set()).is_some_and(|tally| tally.own < said.old_tally);
         let finding = Finding {
             occasion: self.occasion(),
             timeline,
@@ -138,7 +152,8 @@ impl Peering {
             is_decided: said.admission.is_decided(),
             is_mending: said.admission == Admission::Mending,
             lacks_word: timeline > self.timelines().begun || lacks(words[slot].map(|word| word.synced))?,
-            lacks_hearsay: lacks(hearsay[slot])? && !is_planted!("starting-set-ignores-hearsay"),
+            lacks_hearsay: lacks(hearsay[slot])? && !is_planted!("starting-set-ignores-hearsay")
+                || is_behind_in_tally,
         };
         self.inquiry.findings.insert(from, finding);
         Ok(())

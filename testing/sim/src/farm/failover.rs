@@ -103,6 +103,22 @@ fn a_home_that_is_told_to_stop_keeps_its_promise_to_a_reader_that_is_cut_off() {
     }
 }
 
+/// Otherwise the next restart would find two homes of some inodes missing.
+#[test]
+fn a_server_that_has_lost_its_power_is_no_laggard_once_it_has_started_again() {
+    for seed in 0..20 {
+        let mut farm = Farm::new(seed);
+        let (file, mount) = (farm.make_file(), farm.mount());
+        let _appending = farm.keep_appending(mount, 20 * MILLISECOND, file);
+        farm.pass_some_of(SECOND);
+        farm.world.stop(0, Stop::PowerCut);
+        farm.pass(2 * SECOND);
+        farm.world.start(0);
+        farm.pass(SECOND);
+        assert_eq!(farm.client(mount).laggard(SetId(0)), None, "seed {seed}");
+    }
+}
+
 /// Makes directories of small files, and returns all their inodes.
 async fn make_library(client: Client, dirs: Range<usize>, files_each: usize) -> Result<Vec<InodeId>> {
     let mut inodes = Vec::new();

@@ -69,3 +69,6 @@ these, but then any idle shell on the dead mount would stop the new one.
 `RELEASE` is a background request, so another machine could be refused a lock after the holder's `close` had returned.
 Marking the lock at `FLUSH` would cost a commit for each child of a script that holds a lock, and `munmap` sends no `FLUSH`. So the asker pays: it has the holder's mount drain its kernel's queue, and
 tries again. A request does not say whether an `fcntl` lock belongs to an open file, so those refusals pay too.
+
+On loopback, on an overloaded machine, a refusal now takes 1.1 to 1.2 ms, against 0.24 at 1bebff9. A `flock` and its unlock that meet nobody take 2.0 to 2.1 ms, against 2.6 to 2.8.
+These are medians of 300 calls, in two runs each. A request that waits asks nobody.

@@ -18,6 +18,9 @@ The fence of a lost file lock and the vouches for notices rest on the same clock
 The client adds what it has missed to its own clock. Every mechanism then sees an ordinary pause, which they all handle already, and none of them had to change.
 It costs one ping for all the requests that are waiting, which any server answers from memory.
 
+On loopback, on an overloaded machine, the median cached `fstat` took 58 and 205 µs in two runs with the check, and 11 and 12 µs with `--trust-clock`.
+A small write took 1.7 and 2.0 ms against 1.4 and 1.6. A time namespace gave the mount its foreign clock. Only the simulator has stopped one.
+
 ## What we got wrong on the way
 
 - **A jump forward is not always safe.** We first meant to assume a long stop whenever no pong could tell. But a write is reported as failed once its deadline has passed by this clock, so a false jump could

@@ -29,7 +29,6 @@ pub(crate) struct Mount {
     pub(crate) nodes: Arc<Nodes>,
     pub(crate) handles: Arc<Handles>,
     pub(crate) meter: Meter,
-    #[allow(dead_code, reason = "references are about to use it")]
     pub(crate) will: LastWill,
     /// When every file lock was last seen to stand.
     pub(crate) locks_stood_at: Mutex<Option<Instant>>,

@@ -26,7 +26,7 @@ impl HeldLocks {
     }
 
     /// A serial for a lock or an unlock. The serial is listed before it reaches any log entry, or a server could
-    /// revoke the new lock as given up.
+    /// take the new lock for given up.
     pub fn issue(&mut self) -> u64 {
         self.list.issued += 1;
         self.list.serials.insert(self.list.issued);
@@ -38,7 +38,7 @@ impl HeldLocks {
         self.list.serials.remove(&serial);
     }
 
-    /// Drops a serial that committed locks may still carry, so that the servers revoke those locks.
+    /// Drops a serial that committed locks may still carry, so that the servers let those locks lapse.
     pub fn give_up(&mut self, serial: u64) {
         if self.list.serials.remove(&serial) {
             (self.is_needed, self.has_news) = (true, true);

@@ -2,7 +2,7 @@
 //!
 //! A waiter has a record of its own in the inode, with a serial of its own. It does not keep its owner's turn, so the
 //! owner's other threads can lock and unlock meanwhile, and they leave that record alone even once it has been granted.
-//! However a wait ends, its record is taken over by the owner, removed, or given up for the servers to revoke.
+//! However a wait ends, its record is taken over by the owner, removed, or given up to lapse.
 
 use std::pin::{Pin, pin};
 
@@ -52,7 +52,7 @@ impl Client {
             match left? {
                 Left::Adopted | Left::Merged => return Ok(true),
                 Left::Removed => {}
-                // The servers would revoke the old record too, but only after some seconds. Until then it could be granted
+                // The servers would let the old record lapse, but only after some seconds. Until then it could be granted
                 // the lock, so even an interrupted call must not return before this.
                 Left::OutOfTouch => self
                     .apply(inode, RevokeFileLocks([lock.id()].into()))

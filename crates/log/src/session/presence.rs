@@ -1,4 +1,4 @@
-//! For how long a server is sure not to count this client as silent, and so not to help revoke its advisory locks.
+//! For how long a server is sure not to count this client as silent, and so not to let its advisory locks lapse.
 
 use std::ops::Range;
 

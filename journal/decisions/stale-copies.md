@@ -1,6 +1,6 @@
 # Sizes and link counts that the kernel discards
 
-Status: current.
+Status: current for link counts. For sizes, superseded by [notices](notices.md).
 
 Sizes and link counts that the kernel discards, how it is made to take them, and what it leaves no way to fix.
 

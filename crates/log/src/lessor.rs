@@ -58,7 +58,7 @@ struct Record {
 #[derive(Default)]
 struct Releasing {
     /// When each unanswered recall runs out, by its client and serial. One answer does not stand for another, because a
-    /// client may [delay](crate::delayed_recalls) that for the whole inode and give that for the stable part at once.
+    /// client may [delay](crate::references) that for the whole inode and give that for the stable part at once.
     awaited: BTreeMap<(LinkId, u64), Instant>,
     /// Those times, with their serials. A lost client is waited for only until its own recalls run out, and not until those
     /// do that others have answered.

@@ -18,7 +18,6 @@ mod call;
 mod client;
 mod config;
 mod context;
-mod delayed_recalls;
 mod engine;
 mod follow_ups;
 mod held_locks;

@@ -10,6 +10,7 @@
 //! [`Flags::KEEPS`] needs no answer and goes with the next ping. The servers wait for every client's pings
 //! before they delete an inode that has lost its last name.
 
+mod delayed_recalls;
 mod reference;
 mod vouches;
 
@@ -22,9 +23,9 @@ use sixfold_protocol::reference::{Flags, Notice};
 use sixfold_protocol::timing::{COVER_USED_FOR, UNUSED_FLAGS_MAX};
 use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, SetId};
 
+use self::delayed_recalls::DelayedRecalls;
 use self::reference::{Cover, Reference, Touch};
 use self::vouches::Vouches;
-use crate::delayed_recalls::DelayedRecalls;
 use crate::notices::{News, Notices};
 use crate::session::Sessions;
 
@@ -38,7 +39,7 @@ pub(crate) struct References {
     all: BTreeMap<InodeId, Reference>,
     vouches: Vouches,
     pub(crate) notices: Notices,
-    pub(crate) delayed_recalls: DelayedRecalls,
+    delayed_recalls: DelayedRecalls,
     /// Those with new flags, by when the servers must be told.
     untold: BTreeSet<(Instant, InodeId)>,
     /// Those whose flags may differ from what the servers have. The next ping looks at them.
@@ -64,7 +65,8 @@ impl References {
             return;
         }
         let mut due = now;
-        if is_covered && (reference.cover.is_some() || self.delayed_recalls.begin(inode)) {
+        if is_covered {
+            self.delayed_recalls.begin(inode);
             let began_at = reference.cover.map_or(now, |cover| cover.began_at);
             reference.cover = Some(Cover { began_at, flags: reference.wanted() | reference.told });
             due = began_at + COVER_USED_FOR / 2;

@@ -359,9 +359,9 @@ pub const SIZE_REFRESH_MAX: Duration = secs(10);
 pub const FOLLOW_MAX: Duration = millis(20);
 /// The same wait if the directory is open, since an alias could then not be opened.
 pub const FOLLOW_OPEN_MAX: Duration = millis(750);
-/// The same wait for the machine that has moved a watched directory. It leaves room within [`NOTICE_PATIENCE`].
+/// The same wait for the machine that has moved the directory. It leaves room within [`NOTICE_PATIENCE`].
 pub const FOLLOW_NOTICE_MAX: Duration = millis(400);
-/// The same wait if this machine is moving a watched directory too, so that each may be waiting for the other.
+/// The same wait if this machine is moving a directory too, so that each may be waiting for the other.
 pub const MOVE_HOLD_UP_MAX: Duration = millis(50);
 /// The kernel repeats a call only once after `ESTALE`, so the repeat must not risk a second `ESTALE`. Nothing tells
 /// the repeat from a later call with the same arguments, so it is assumed to last at most this long.
@@ -378,11 +378,6 @@ pub const REFILL_WAIT_MAX: Duration = millis(250);
 pub const REFILL_POLL: Duration = millis(2);
 /// How long it waits in all, while machine after machine gets in first.
 pub const EMPTYING_TURN_WAIT_MAX: Duration = millis(500);
-/// How long a mount that heeds a change waits for the kernel's lock on the file, while the change's author waits too.
-pub const WRITERS_PASS_MAX: Duration = millis(300);
-/// How long a truncation waits for a drop of its file's pages, here or on a machine that is truncating the file too. The
-/// kernel writes no page back during a truncation, so the drop may be waiting for it in turn.
-pub const TRUNCATION_HOLD_UP_MAX: Duration = millis(50);
 /// For how long after its answer a caller of `stat` is taken to be waiting for a processor. A higher value only makes more
 /// writes read the size.
 pub const CALLER_DELAY_MAX: Duration = secs(60);
@@ -390,14 +385,10 @@ pub const CALLER_DELAY_MAX: Duration = secs(60);
 pub const READER_LOOK_MAX: Duration = secs(5);
 /// How often to check on a thread that is only waiting for a processor.
 pub const THREAD_POLL: Duration = millis(1);
-/// For how long a process that had no descriptor of a locked file is taken not to have inherited one.
-pub const DESCRIPTORS_TRUSTED_FOR: Duration = secs(1);
 /// How long a database waits for another machine's claim on its shared memory to end, before it is refused.
 pub const CLAIM_RETRY_FOR: Duration = secs(1);
 /// The pause between two tries to claim that memory.
 pub const CLAIM_RETRY_AFTER: Duration = millis(20);
-/// How long a database's writer waits for the last writer's lock on the journal. A silent machine's locks are free by then.
-pub const JOURNAL_WAIT_MAX: Duration = secs(10);
 /// How long the mount stays awake for the next request. It covers the wake-up of a caller on another core.
 pub const BUSY_POLL_MAX: Duration = Duration::from_micros(100);
 /// How often the mount checks that the machine has a core to spare for that.
@@ -452,7 +443,7 @@ const _: () = {
     assert!(ms(HOSTED_LEASE.least) / (PINGS_PER_LEASE as u128) < ms(LAGGARD_RETURNS_AFTER));
     // A client that does not answer the recall of its read lease holds a write up for less than that second too.
     assert!(ms(HOSTED_LEASE.least) + ms(LEADER_TICK) + ms(TURN_MAX.least) < 1000);
-    // Nor does one that leaves a notice unanswered as well, and a watcher that pings on time never counts as silent.
+    // Nor does one that leaves a notice unanswered as well, and a holder that pings on time never counts as silent.
     assert!(ms(outlasting(VOUCH_MIN)) + ms(REPLICA_TICK) + ms(LEADER_TICK) < 1000);
     assert!(
         ms(HOSTED_LEASE.least) + ms(HEDGE_AFTER.least) + 2 * ms(LEADER_TICK) + ms(HELD_UP) + ms(REPLICA_TICK)

@@ -78,6 +78,9 @@ the moment of every answer, under crashes and cuts. In 300 cases it found two fa
 - We took "a grant shows it committed" as proof that an entry's notice was over. But a repair commits a recovery entry that
   four servers have, with no leader. The metadata now says that its entry is a recovery's, and then the notice is repeated.
 
+The simulated kernel found that a notice of a race could take the size ahead between an `lseek`'s answer and its
+caller's waking, so that the call returned 65,536. A node with such a caller now joins no race.
+
 An older test found that a reader in debt still cost each write one tick of 25 ms. It is now dropped at once.
 
 [The figures](../experiments/notices.md) compare this with watches, and [what is left](unasked-calls.md) is the kernel's.

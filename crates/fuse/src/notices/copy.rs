@@ -66,6 +66,8 @@ pub(crate) struct NodeCopy {
     will: Option<(u64, bool)>,
     /// When appends by several machines overlapped, unless the file has been quiet since.
     pub(super) race: Option<Instant>,
+    /// How many callers of `lseek` are waiting for their answer.
+    pub(super) seeks: u32,
     /// Since when the file has been running as a program here, by the client's clock, and its mtime then.
     pub(super) running: Option<(sixfold_protocol::Instant, WallTime)>,
 }
@@ -109,6 +111,7 @@ impl NodeCopy {
             has_paged_in: false,
             will: None,
             race: None,
+            seeks: 0,
             running: None,
         }
     }
@@ -120,6 +123,11 @@ impl NodeCopy {
     /// Whether the node is open, and its machine is not just one of several that race to append.
     pub(super) fn needs_every_size(&self) -> bool {
         self.opens.all > if self.race.is_some() { self.opens.appenders } else { 0 }
+    }
+
+    /// A race would take a reader's size ahead, and `lseek` uses that size at some time after its answer.
+    pub(super) fn may_join_race(&self) -> bool {
+        self.race.is_none() && (self.opens.readers == 0 || self.seeks == 0 && !self.size.has_seeker())
     }
 
     pub(super) fn goes_by_bound(&self) -> bool {

@@ -141,7 +141,7 @@ impl Mount {
 
     /// Notes that appends by several machines have overlapped.
     pub(super) fn join_race(self: &Arc<Self>, inode: InodeId, node: INodeNo) {
-        if self.with_copy(node, |copy| copy.race.is_some()) != Some(false) || self.may_have_pages(node) {
+        if self.with_copy(node, |copy| copy.may_join_race()) != Some(true) || self.may_have_pages(node) {
             return;
         }
         let (this, began) = (self.clone(), Instant::now());

@@ -120,7 +120,10 @@ impl Mount {
             let created = copy.size.creators.extract_if(.., |(creator, _)| *creator == thread).count();
             (created > 0).then_some(copy.attrs)
         });
-        match (self.read_attrs(inode, node, thread, is_for_seek).await, created.flatten()) {
+        self.with_copy(node, |copy| copy.seeks += u32::from(is_for_seek));
+        let read = self.read_attrs(inode, node, thread, is_for_seek).await;
+        self.with_copy(node, |copy| copy.seeks = copy.seeks.saturating_sub(is_for_seek.into()));
+        match (read, created.flatten()) {
             (Err(Failure::Volume(Error::Gone(_))), Some(attrs)) => {
                 Ok(file_attr(inode, &Attrs { links: 0, ..attrs }))
             }

@@ -220,7 +220,6 @@ fn every_kernel_has_a_change_by_the_time_that_it_returns() {
 }
 
 #[test]
-#[ignore = "known issue: racing-seek"]
 fn racing_appends_are_all_kept_and_a_seek_finds_those_that_have_returned() {
     for seed in 0..SEEDS {
         let mut studio =

@@ -257,7 +257,12 @@ impl References {
         }
         self.notices.confirm(sessions, inode, number);
         self.unheeded_doubts.remove(&number);
-        if self.under_review.remove(&number).is_some() && self.needs_review(inode, now) {
+        let Some(reference) = self.under_review.remove(&number).and(self.all.get_mut(&inode)) else { return };
+        if reference.touch == Touch::New {
+            // The read has failed, and the user waits for another review.
+            reference.touch = Touch::Out;
+        }
+        if self.needs_review(inode, now) {
             self.to_review_later.insert((inode.is_directory(), inode));
         }
     }
@@ -350,7 +355,9 @@ impl References {
         let Some(reference) = self.all.get_mut(&inode) else { return };
         reference.note_any_gap(now);
         let is_in_touch = reference.is_in_touch(vouching, now);
-        if reference.touch == Touch::In && !is_in_touch && reference.wanted().intersects(GUARDED) {
+        let was_in_touch = std::mem::replace(&mut reference.was_in_touch, is_in_touch);
+        let may_be_trusted = was_in_touch || reference.touch == Touch::In;
+        if may_be_trusted && !is_in_touch && reference.wanted().intersects(GUARDED) {
             reference.touch = Touch::Out;
             self.unheeded_doubts.extend(self.notices.deliver(inode, News::OutOfTouch));
         }

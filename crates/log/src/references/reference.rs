@@ -32,6 +32,8 @@ pub(super) struct Reference {
     pub(super) claimed: Flags,
     pub(super) cover: Option<Cover>,
     pub(super) touch: Touch,
+    /// When it was last assessed. The user may have found that out by asking, whatever it was told.
+    pub(super) was_in_touch: bool,
     pub(super) waiters: Vec<oneshot::Sender<()>>,
     pub(super) heard: Option<Box<Heard>>,
 }

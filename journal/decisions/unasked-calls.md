@@ -31,3 +31,13 @@ It follows that one number is both the end of every read and the position of the
 touch it cannot be both too large, so that reads ask, and the last true size, which a lone appender needs. A file that is
 open both ways on one machine keeps its size. Otherwise each slow pong would put an appender's position 4 GiB out, and
 kill it with `SIGXFSZ` under a limit on file sizes.
+
+## What else sees a raised size
+
+We first thought that only files opened with `O_APPEND` did. A pause of the servers for 1.3 s showed three more cases.
+
+| Call | What went wrong | Now |
+|---|---|---|
+| `RWF_APPEND`, or `O_APPEND` set by `fcntl` | The position was 4 GiB out, and the next plain write landed there | `EINTR`, once. The node then counts as an appender's |
+| A file lock with `SEEK_END` | It locked other bytes, and excluded nobody | `ENOLCK`. We tried `EINTR`, which `fuse_setlk` turns into error 512 |
+| `copy_file_range` within one file | `EINVAL`, since the ranges seem to overlap | The same. `generic_copy_file_checks` sends no request, and the true size would end the copy early instead |

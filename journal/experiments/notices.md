@@ -20,6 +20,10 @@ counts mean much. The newer program also has page leases. Each figure is a media
 | | `stat`, p99 | 175 ms | 296 ms |
 | | Messages an operation | 30.4 | 24.9 |
 
+The p99 of `stat` was higher in each of those runs of `peak`, which start cold and saturate the cores. With `--warm-up 5`
+and half the rate it was 7, 12 and 48 ms with watches, and 9, 11 and 37 ms with notices. A cold mount now takes a
+reference to each directory, which may be the cause.
+
 In the simulator an append with three followers takes 18 messages, where it took 84. It takes 20 if the writer holds the
 lock itself. With 40 idle readers the servers spend 3.3 times as long on a lone writer's append as with none.
 

@@ -208,6 +208,8 @@ pub struct Attrs {
     pub generation: u32,
     /// The file has lost its last execute bit, and so may be running without one.
     pub was_executable: bool,
+    /// Counts the changes of the contents while the file [may be running](Self::may_be_running).
+    pub revision: u32,
 }
 
 impl Attrs {
@@ -228,6 +230,7 @@ impl Attrs {
             ctime: time,
             generation: 0,
             was_executable: false,
+            revision: 0,
         }
     }
 

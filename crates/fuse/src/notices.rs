@@ -147,13 +147,15 @@ impl Mount {
         }
         let (this, inode, began) = (self.clone(), self.nodes.inode(node), Instant::now());
         let Ok(attrs) = self.client.stat(inode).await else { return true };
-        let is_overwritten = self.learn_after_gap(inode, node, &attrs, began);
-        self.with_copy(node, |copy| copy.is_out_of_touch = false);
+        self.with_copy(node, |copy| {
+            copy.learn(&attrs, began);
+            copy.is_out_of_touch = false;
+        });
         self.client.spawn(async move {
             this.client.sleep(CUT_WAIT_MAX).await;
             this.check_touch(inode, node).await;
         });
-        is_overwritten
+        false
     }
 
     async fn catch_up_after_gap(
@@ -163,7 +165,8 @@ impl Mount {
         attrs: &Attrs,
         began: Instant,
     ) {
-        self.learn_after_gap(inode, node, attrs, began);
+        self.with_copy(node, |copy| copy.learn(attrs, began));
+        self.compare_program(inode, node, attrs);
         self.check_touch(inode, node).await;
         self.give_permissions(inode, node).await;
         if inode.is_directory() {
@@ -171,29 +174,29 @@ impl Mount {
         }
     }
 
-    /// Once this machine counts as gone, another may overwrite a program that is running here. That program must
-    /// not go on with a mix of old and new pages. Returns whether that has happened.
-    fn learn_after_gap(
-        self: &Arc<Self>,
-        inode: InodeId,
-        node: INodeNo,
-        attrs: &Attrs,
-        began: Instant,
-    ) -> bool {
-        let running = self.with_copy(node, |copy| {
-            copy.learn(attrs, began);
-            copy.running
+    /// A machine that has been silent can overwrite a running program, or have its own overwritten. The program must
+    /// not go on with a mix of old and new pages, so this follows the read of each. Returns whether it may go on.
+    async fn check_program(self: &Arc<Self>, node: INodeNo) -> sixfold_fs::Result<bool> {
+        if self.with_copy(node, |copy| copy.opens.runners > 0) != Some(true) {
+            return Ok(true);
+        }
+        let inode = self.nodes.inode(node);
+        let attrs = self.client.stat(inode).await?;
+        self.with_copy(node, |copy| {
+            copy.running = copy.running.or((copy.opens.runners > 0).then_some(attrs.revision))
         });
-        let is_overwritten = running.flatten().is_some_and(|(since, mtime)| {
-            mtime != attrs.mtime && self.client.present_until(inode.set(), since) < self.client.now()
-        });
-        if is_overwritten {
-            tracing::error!(
-                "{:?} was overwritten while it ran on this machine, which was out of touch",
-                self.handles.path(inode)
-            );
+        Ok(self.compare_program(inode, node, &attrs))
+    }
+
+    fn compare_program(self: &Arc<Self>, inode: InodeId, node: INodeNo, attrs: &Attrs) -> bool {
+        let running = self.with_copy(node, |copy| copy.running).flatten();
+        // The read may be older than the program's start.
+        let is_intact =
+            running.is_none_or(|revision| attrs.revision.wrapping_sub(revision).cast_signed() <= 0);
+        if !is_intact {
+            tracing::error!("{:?} was overwritten while it ran on this machine", self.handles.path(inode));
             self.kill_node(node);
         }
-        is_overwritten
+        is_intact
     }
 }

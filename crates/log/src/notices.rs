@@ -64,13 +64,22 @@ struct Unheeded {
     owed: Vec<(ServerId, OpId)>,
 }
 
+/// Whether another client still has a flag.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Held {
+    No,
+    /// It is silent, and may have stopped using the flag.
+    Perhaps,
+    Yes,
+}
+
 struct Announcement {
     inode: InodeId,
     notice: Notice,
-    /// By slot, whether the flag is still held.
-    answers: [Option<bool>; SET_SIZE],
+    /// By slot.
+    answers: [Option<Held>; SET_SIZE],
     until: Instant,
-    done: oneshot::Sender<bool>,
+    done: oneshot::Sender<Held>,
 }
 
 impl Notices {
@@ -140,7 +149,7 @@ impl Notices {
         inode: InodeId,
         notice: Notice,
         now: Instant,
-    ) -> oneshot::Receiver<bool> {
+    ) -> oneshot::Receiver<Held> {
         let (done, answer) = oneshot::channel();
         sessions.send_to_all(inode, InodeRequest::Notify(Box::new(notice.clone())));
         let (serial, answers, until) = (notice.serial, [None; SET_SIZE], now + OUTAGE_GRACE);
@@ -153,7 +162,11 @@ impl Notices {
         let Some(Announcement { answers, .. }) = self.announcements.get_mut(&notified.serial) else {
             return false;
         };
-        answers[server.slot()] = Some(notified.is_still_held);
+        answers[server.slot()] = Some(match (notified.is_still_held, notified.has_given_up) {
+            (false, _) => Held::No,
+            (true, true) => Held::Perhaps,
+            (true, false) => Held::Yes,
+        });
         if answers.iter().flatten().count() >= NOTICE_QUORUM
             && let Some(announcement) = self.announcements.remove(&notified.serial)
         {
@@ -182,6 +195,6 @@ impl Notices {
 impl Announcement {
     fn end(self) {
         // A task that has gone away needs no answer.
-        _ = self.done.send(self.answers.contains(&Some(true)));
+        _ = self.done.send(self.answers.into_iter().flatten().max().unwrap_or(Held::No));
     }
 }

@@ -144,6 +144,8 @@ pub struct Notified {
     pub told: Option<Audiences>,
     /// For an announcement, whether any of those clients still has the flag.
     pub is_still_held: bool,
+    /// A holder has let the notice run out.
+    pub has_given_up: bool,
 }
 
 #[cfg(test)]

@@ -47,6 +47,7 @@ struct Pending {
     awaited: BTreeMap<LinkId, Instant>,
     /// Absent once a holder has been given up.
     audiences: Option<Audiences>,
+    has_given_up: bool,
 }
 
 impl Notices {
@@ -76,7 +77,15 @@ impl Notices {
             awaited.insert(link, if is_sweeping { until.max(cx.now + SWEEP_PATIENCE) } else { until });
         }
         let audiences = cx.sessions.references.audiences(inode);
-        let pending = Pending { sender, inode, change: notice.change, sent_at: cx.now, awaited, audiences };
+        let pending = Pending {
+            sender,
+            inode,
+            change: notice.change,
+            sent_at: cx.now,
+            awaited,
+            audiences,
+            has_given_up: false,
+        };
         if self.pending.insert(id, pending).is_none() {
             *self.counts.entry(id.client.credential()).or_default() += 1;
         }
@@ -135,12 +144,15 @@ impl Notices {
         }
         for (link, waited) in waits {
             // The leader may have waited as long for another server first.
-            self.charge(cx, link, waited + HELD_UP);
+            // A holder in debt was not waited for, and must get out of debt while the writes go on.
+            if !self.is_in_debt(cx, link) {
+                self.charge(cx, link, waited + HELD_UP);
+            }
         }
         for &(id, link, _) in &overdue {
             let pending = self.pending.get_mut(&id).expect("it awaits this holder");
             pending.awaited.remove(&link);
-            pending.audiences = None;
+            (pending.audiences, pending.has_given_up) = (None, true);
             self.answer_if_over(cx, id);
         }
         overdue.into_iter().map(|(_, link, inode)| (link, inode)).collect()
@@ -166,7 +178,7 @@ impl Notices {
     }
 
     fn answer_if_over(&mut self, cx: &mut Context, id: OpId) {
-        let Some(&Pending { sender, inode, change, audiences, .. }) =
+        let Some(&Pending { sender, inode, change, audiences, has_given_up, .. }) =
             self.pending.get(&id).filter(|pending| pending.awaited.is_empty())
         else {
             return;
@@ -175,7 +187,7 @@ impl Notices {
         self.counts.entry(id.client.credential()).and_modify(|count| *count -= 1);
         let is_still_held = !change.concerns.intersects(Flags::FOLLOWS)
             && others(cx, inode, change).any(|link| cx.sessions.is_present(link, cx.now));
-        let notified = Notified { serial: id.counter, told: audiences, is_still_held };
+        let notified = Notified { serial: id.counter, told: audiences, is_still_held, has_given_up };
         cx.outbox.reply_about(sender, inode, InodeReply::Notified(notified));
     }
 

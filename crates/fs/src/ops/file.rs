@@ -437,7 +437,8 @@ fn zero(inode: &mut View, bytes: Range<u64>, attrs: Attrs) -> Step<Attrs> {
 fn store_contents(inode: &mut View, attrs: Attrs, size: u64) -> Attrs {
     // The count is exact, unless a faulty client has stored a false one.
     let (stripes, mtime) = (attrs.stripes.min(stripes_of(0..size).end), inode.wall());
-    inode.store_attrs(Attrs { size, stripes, mtime, ..attrs })
+    let revision = attrs.revision.wrapping_add(attrs.may_be_running().into());
+    inode.store_attrs(Attrs { size, stripes, mtime, revision, ..attrs })
 }
 
 fn checked_size(size: u64) -> Step<u64> {

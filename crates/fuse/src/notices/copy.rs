@@ -17,7 +17,7 @@ use crate::fd_keeper::LastWill;
 
 /// A kernel whose size is this much too large asks before it ends a read. `FIONREAD` has only 32 bits, and
 /// so shows no difference.
-const AHEAD: u64 = 1 << 32;
+pub(super) const AHEAD: u64 = 1 << 32;
 /// For how long after its answer a caller of `stat` is taken to be waiting for a processor.
 const CALLER_DELAY_MAX: Duration = Duration::from_secs(60);
 
@@ -68,8 +68,12 @@ pub(crate) struct NodeCopy {
     pub(super) race: Option<Instant>,
     /// How many callers of `lseek` are waiting for their answer.
     pub(super) seeks: u32,
-    /// Since when the file has been running as a program here, by the client's clock, and its mtime then.
-    pub(super) running: Option<(sixfold_protocol::Instant, WallTime)>,
+    /// The revision of the contents that is running as a program here.
+    pub(super) running: Option<u32>,
+    /// An append has come, perhaps through a file that was not opened for that.
+    pub(super) has_appended: bool,
+    /// When the kernel's size may last have been [`AHEAD`].
+    pub(super) was_ahead_at: Option<Instant>,
 }
 
 /// How many open files a node has, and how many of them read, write at an offset, append or run.
@@ -113,6 +117,8 @@ impl NodeCopy {
             race: None,
             seeks: 0,
             running: None,
+            has_appended: false,
+            was_ahead_at: None,
         }
     }
 
@@ -136,7 +142,17 @@ impl NodeCopy {
 
     /// An append takes its position from the size, so a node with an appender keeps that.
     pub(super) fn may_go_ahead(&self) -> bool {
-        self.opens.readers > 0 && self.opens.appenders == 0
+        self.opens.readers > 0 && self.opens.appenders == 0 && !self.has_appended
+    }
+
+    pub(super) fn is_far_ahead(&self, size: u64) -> bool {
+        size > self.attrs.size + AHEAD / 2
+    }
+
+    pub(super) fn note_if_ahead(&mut self) {
+        if self.is_far_ahead(self.size.most) {
+            self.was_ahead_at = Some(Instant::now());
+        }
     }
 
     /// The size that the kernel should have.

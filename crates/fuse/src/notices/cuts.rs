@@ -81,7 +81,10 @@ impl Mount {
     ) -> bool {
         let (inode, end) = (self.nodes.inode(node), pages.start + data.len() as u64);
         let is_short = end < pages.end;
-        if self.leave_race(node).await || self.come_back_for_a_moment(node).await {
+        if self.leave_race(node).await
+            || self.come_back_for_a_moment(node).await
+            || !self.check_program(node).await.unwrap_or(false)
+        {
             return false;
         }
         self.with_copy(node, |copy| {

@@ -8,16 +8,21 @@
 //! on evidence of what the program asked for, or if the wrong reading destroys nothing. Otherwise it is refused. The
 //! kernel [follows](super) other machines' changes, so that happens only to a call that races with one.
 
+use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use fuser::{Errno, FileHandle, INodeNo};
 use sixfold_fs::inode::Attrs;
 use sixfold_protocol::{InodeId, WallTime};
 
-use crate::failure::Failure;
+use super::copy::AHEAD;
+use crate::failure::{Failure, Result};
 use crate::mount::Mount;
 use crate::quirks::Syscall;
+
+/// How long after the kernel has read its size a request for a file lock is taken to arrive.
+const LOCK_DELAY_MAX: Duration = Duration::from_millis(500);
 
 /// Where a write must land.
 #[derive(Clone, Copy, PartialEq)]
@@ -71,6 +76,42 @@ impl Mount {
         // The caller holds the inode's lock, so no other call can be using an earlier size.
         self.with_copy(node, |copy| copy.size.ends.forget_before(Instant::now()));
         Errno::EINTR.into()
+    }
+
+    /// Refuses an append that would leave its file's position far beyond the end, because the mount has been out
+    /// of touch and knew of no appender. The size then stays true until the file's last close.
+    pub(crate) async fn check_append(
+        self: &Arc<Self>,
+        inode: InodeId,
+        node: INodeNo,
+        offset: u64,
+    ) -> Result<()> {
+        let is_misplaced = self.with_copy(node, |copy| {
+            copy.has_appended |= copy.opens.writers > 0;
+            copy.opens.writers > 0 && copy.was_ahead_at.is_some() && copy.is_far_ahead(offset)
+        });
+        if is_misplaced == Some(true) { Err(self.correct_end(inode, node).await) } else { Ok(()) }
+    }
+
+    /// Refuses a file lock that the kernel may have counted from a size that was ahead. When the call is
+    /// repeated, it is no longer in doubt.
+    pub(crate) async fn check_lock(self: &Arc<Self>, inode: InodeId, bytes: &Range<u64>) -> Result<()> {
+        if bytes.start < AHEAD {
+            return Ok(());
+        }
+        for node in self.nodes.of(inode) {
+            let is_in_doubt = self.change_copy(node, |copy| {
+                copy.was_ahead_at.is_some_and(|at| at.elapsed() < LOCK_DELAY_MAX)
+                    && bytes.start < copy.attrs.size + 2 * AHEAD
+            });
+            if is_in_doubt == Some(true) {
+                self.catch_up_size(inode, node).await?;
+                self.client.sleep(LOCK_DELAY_MAX).await;
+                // The kernel would show `EINTR` to the program as its own `ERESTARTSYS`.
+                return Err(Errno::ENOLCK.into());
+            }
+        }
+        Ok(())
     }
 
     /// A rollback is the same request as an `ftruncate` to the kernel's size.

@@ -77,11 +77,10 @@ impl Mount {
 
     fn count_open(self: &Arc<Self>, node: INodeNo, flags: OpenFlags, change: i32) {
         let (mode, appends) = (flags.acc_mode(), flags.0 & libc::O_APPEND != 0);
-        self.change_needs(node, |NodeCopy { opens, size, running, attrs, .. }| {
+        self.change_needs(node, |NodeCopy { opens, size, running, has_appended, .. }| {
             if flags.0 & OPEN_TO_RUN != 0 {
                 opens.runners += change;
-                *running =
-                    running.or_else(|| Some((self.client.now(), attrs.mtime))).filter(|_| opens.runners > 0);
+                running.take_if(|_| opens.runners == 0);
             }
             opens.all += change;
             opens.readers += change * i32::from(mode != OpenAccMode::O_WRONLY);
@@ -89,6 +88,7 @@ impl Mount {
             opens.appenders += change * i32::from(mode != OpenAccMode::O_RDONLY && appends);
             if opens.all == 0 {
                 size.creators.clear();
+                *has_appended = false;
             }
         });
     }
@@ -112,6 +112,7 @@ impl Mount {
         node: INodeNo,
     ) -> sixfold_fs::Result<()> {
         self.read_for_references(inode, node).await?;
+        self.check_program(node).await?;
         self.give_permissions(inode, node).await;
         if !inode.is_directory() {
             self.await_goal(node).await;
@@ -128,7 +129,7 @@ impl Mount {
         if !self.is_sure(inode) {
             let began = Instant::now();
             let attrs = self.client.review(inode).await?;
-            self.learn_after_gap(inode, node, &attrs, began);
+            self.with_copy(node, |copy| copy.learn(&attrs, began));
         }
         self.check_touch(inode, node).await;
         Ok(())

@@ -39,6 +39,7 @@ impl Mount {
         work: impl FnOnce(&mut NodeCopy) -> T,
     ) -> Option<T> {
         let (result, next, waiters) = self.with_copy(node, |copy| {
+            copy.note_if_ahead();
             let result = work(copy);
             copy.update_will(node, &self.will);
             (result, copy.begin_step(), std::mem::take(&mut copy.waiters))

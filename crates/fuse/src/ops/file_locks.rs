@@ -109,6 +109,7 @@ impl FileLocks {
 
     pub(crate) async fn test(self: Arc<Self>, inode: InodeId, lock: FileLock) -> Result<Option<FileLock>> {
         let is_local = |lock: &FileLock| lock.owner.client == self.client.id();
+        self.mount.check_lock(inode, &lock.bytes).await?;
         let conflict = self.past_closes(inode, || self.client.test_file_lock(inode, lock.clone())).await?;
         // Another machine's process id would name an innocent process here.
         Ok(conflict.map(|lock| if is_local(&lock) { lock } else { FileLock { pid: 0, ..lock } }))
@@ -176,6 +177,7 @@ impl FileLocks {
     async fn change(&self, request: SetLock, interrupt: Option<oneshot::Receiver<()>>) -> Result<()> {
         let SetLock { inode, owner, user, kind, .. } = request;
         let bytes = request.bytes.clone();
+        self.mount.check_lock(inode, &bytes).await?;
         if kind == LockType::Unlock {
             return match self.free(inode, owner, bytes).await {
                 Ok(Unlocked::AfterLoss) => Err(Errno::EIO.into()),

@@ -52,6 +52,9 @@ impl Mount {
         let (&Piece { to, drop_set_id, .. }, began) = (piece, Instant::now());
         let mut call = self.call_of(piece, series, turn.call.take()).await;
         turn.is_append = call.landing != Landing::AtOffset;
+        if call.landing == Landing::AtEnd && call.committed == to.offset {
+            self.check_append(to.inode, to.node, to.offset).await?;
+        }
         while let Some(mut data) = self.next_part(&mut call, piece, series).await {
             let is_torn = match self.hide_tear(to.node, &call, &mut data, turn).await {
                 Err(_) if call.committed > to.offset => break,
@@ -74,7 +77,10 @@ impl Mount {
                 Ok(start) => call.advance(start, length),
                 // The call ends short, and counts exactly the bytes that are committed.
                 Err(_) if call.committed > to.offset => break,
-                Err(Error::NotAtEnd) => return Err(self.correct_end(to.inode, to.node).await),
+                Err(Error::NotAtEnd) => {
+                    self.check_append(to.inode, to.node, to.offset).await?;
+                    return Err(self.correct_end(to.inode, to.node).await);
+                }
                 Err(error) => return Err(error.into()),
             }
         }

@@ -67,7 +67,9 @@ forms! {
         0 serial: u64, 1 change: NoticedChange, 2 value: Option<(Version, Metadata)>, 3 is_race: bool,
         4 recipient: Option<ClientId>,
     }
-    struct Notified for reference::Notified { 0 serial: u64, 1 told: Option<Audiences>, 2 is_still_held: bool }
+    struct Notified for reference::Notified {
+        0 serial: u64, 1 told: Option<Audiences>, 2 is_still_held: bool, 3 has_given_up: Sparse<bool>,
+    }
     struct Lock for message::Lock {
         0 term: TermId, 1 ticket: Ticket, 2 mode: Mode, 3 fragments: Option<Needed>,
     }

@@ -391,6 +391,17 @@ fn a_file_is_never_run_and_written_at_once() {
 }
 
 #[test]
+fn a_program_can_be_run_although_its_writer_has_died_just_after_closing_it() {
+    let mut farm = Farm::new(0);
+    let (file, [runner, writer]) = (farm.make_file(), farm.mounts(2).try_into().unwrap());
+    drop(farm.call(writer, async move |it| Ok(it.claim(file, Flags::WRITES).await)).0.unwrap());
+    farm.world.pause(writer);
+    let running = farm.start(runner, async move |it| it.claim(file, Flags::RUNS).await);
+    farm.pass(OPEN_REF_LEASE + SECOND);
+    assert!(running.try_recv().unwrap().is_some());
+}
+
+#[test]
 fn a_program_may_be_written_as_soon_as_it_has_ended_or_its_machine_counts_as_gone() {
     let mut farm = Farm::new(0);
     let (file, [runner, writer]) = (farm.make_file(), farm.mounts(2).try_into().unwrap());

@@ -1,18 +1,19 @@
 //! What a mount's references do for its programs, also while it is out of touch or its appends race.
 
 use std::fs::{self, File, Permissions};
-use std::io::{ErrorKind, Seek, SeekFrom, Write};
+use std::io::{ErrorKind, IoSlice, Seek, SeekFrom, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
 use rustix::fs::{MemfdFlags, memfd_create, sendfile};
-use rustix::io::{Errno, ioctl_fionread};
+use rustix::io::{Errno, ReadWriteFlags, ioctl_fionread, pwritev2};
 use rustix::process::Signal;
 
 use super::stale_copies::kernel_size;
-use super::{shell, together};
+use super::{open, shell, together};
 use crate::asynchronous_io::Interface;
 use crate::support::{Cluster, Node, eventually};
 
@@ -46,6 +47,72 @@ fn a_mount_that_is_cut_off_reports_no_end_of_file_until_it_is_back() {
         eventually("the kernel has the true size", || kernel_size(file) == 4);
         assert_eq!([0, 4].map(|offset| send_from(file, offset)), [Ok(4), Ok(0)]);
     }
+}
+
+/// Starts a call on a file of four bytes while the kernel's size is ahead, and lets the mount get in touch again.
+fn across_a_gap(cluster: &Cluster, call: impl Fn(&File) -> Result<(), Errno> + Sync) -> File {
+    let file = open(cluster, 0);
+    file.set_len(4).unwrap();
+    (0..6).for_each(|server| cluster.pause(Node::Server(server)));
+    eventually("the kernel has been made to ask", || kernel_size(&file) > 4);
+    together(2, |role| {
+        if role == 0 {
+            return match call(&file) {
+                Err(Errno::INTR | Errno::NOLCK) => call(&file).unwrap(),
+                first => first.unwrap(),
+            };
+        }
+        sleep(Duration::from_millis(200));
+        (0..6).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+    });
+    file
+}
+
+#[test]
+fn an_append_that_begins_out_of_touch_leaves_the_position_at_its_end() {
+    let cluster = Cluster::up("--sets 1");
+    let append =
+        |file: &File| pwritev2(file, &[IoSlice::new(b"new.")], u64::MAX, ReadWriteFlags::APPEND).map(drop);
+    assert_eq!(across_a_gap(&cluster, append).stream_position().unwrap(), 8);
+}
+
+#[test]
+fn a_lock_that_begins_out_of_touch_counts_from_the_true_end() {
+    let cluster = Cluster::up("--sets 1");
+    let lock = |file: &File| {
+        let (l_type, l_whence) = (libc::F_WRLCK as _, libc::SEEK_END as _);
+        let lock = libc::flock { l_type, l_whence, l_start: 0, l_len: 1, l_pid: 0 };
+        // SAFETY: the pointer is valid.
+        let result = unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &lock) };
+        if result == 0 {
+            Ok(())
+        } else {
+            Err(Errno::from_io_error(&std::io::Error::last_os_error()).unwrap())
+        }
+    };
+    let _holder = across_a_gap(&cluster, lock);
+    assert_eq!(lock(&open(&cluster, 1)), Err(Errno::AGAIN));
+}
+
+#[test]
+fn a_silent_machines_program_gets_no_new_page_whatever_its_mtime_says() {
+    let cluster = Cluster::up("--sets 1");
+    shell(&cluster.path(1, ""), "cp -p /bin/sleep touched; cp -p /bin/sleep changed");
+    let names = ["touched", "changed"].map(|name| cluster.path(0, name));
+    let running = names.each_ref().map(|name| Command::new(name).arg("60").spawn().unwrap());
+    cluster.pause(Node::Client(0));
+    sleep(sixfold_protocol::timing::OPEN_REF_LEASE + Duration::from_secs(1));
+    shell(&cluster.path(1, ""), "touch touched; echo new 1<>changed; touch -r /bin/sleep changed");
+    cluster.signal(Node::Client(0), Signal::CONT);
+    let touched = File::open(format!("/proc/{}/exe", running[0].id())).unwrap();
+    eventually("the mount has noticed", || cluster.log(Node::Client(0)).contains("was overwritten"));
+    let changed = || File::open(format!("/proc/{}/exe", running[1].id()));
+    eventually("the old pages have gone", || !changed().is_ok_and(|file| send_from(&file, 0).is_ok()));
+    let touched = send_from(&touched, 0);
+    for mut program in running {
+        program.kill().and_then(|()| program.wait()).unwrap();
+    }
+    assert_eq!(touched, Ok(4096));
 }
 
 #[test]

@@ -26,6 +26,10 @@ impl<K: Hash + Eq, const N: usize> Slots<K, N> {
         self.used.is_empty()
     }
 
+    pub(crate) fn contains(&self, key: &K) -> bool {
+        self.used.contains_key(key)
+    }
+
     pub(crate) fn set(&mut self, key: K, row: [u64; N]) -> io::Result<()> {
         let next = self.used.len();
         let index = *self.used.entry(key).or_insert_with(|| self.free.pop().unwrap_or(next));

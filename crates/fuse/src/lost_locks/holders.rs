@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
-use std::{fs, io};
+use std::{fs, io, iter};
 
 use fuser::INodeNo;
 use rustix::fs::CWD;
@@ -119,10 +119,18 @@ impl Sought {
     fn holder(&self, pid: u32) -> Option<Holder> {
         let process = pidfd_open(Pid::from_raw(pid as i32)?, PidfdFlags::empty()).ok();
         // A first thread that has exited shows no files.
-        let status_of = |thread| Some((thread, text_of(format!("/proc/{thread}/status")).ok()?));
-        let mut threads = numbers_in(format!("/proc/{pid}/task")).ok()?.into_iter().filter_map(status_of);
-        let (thread, status) = threads.find(|(_, status)| field(status, "VmSize:").is_some())?;
-        let (evidence, inode) = match self.find_in(thread, pid, process.as_ref()) {
+        let status_of = |thread: u32| text_of(format!("/proc/{thread}/status")).ok();
+        let mut threads = numbers_in(format!("/proc/{pid}/task")).ok()?.into_iter();
+        let (first, status) = threads
+            .find_map(|it| Some((it, status_of(it).filter(|status| field(status, "VmSize:").is_some())?)))?;
+        let apart = threads.filter(|&thread| !share_descriptors(first, thread));
+        let mut finds = iter::once(first)
+            .chain(apart)
+            .map(|thread| self.find_in(thread, pid, process.as_ref().filter(|_| thread == pid)))
+            .filter(|found| {
+                !found.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::PermissionDenied)
+            });
+        let (evidence, inode) = match finds.find_map(Result::transpose)? {
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                 let users =
                     Vec::from_iter(field(&status, "Uid:")?.split_whitespace().flat_map(str::parse::<u32>));
@@ -134,7 +142,7 @@ impl Sought {
                         .inode,
                 )
             }
-            found => found.ok()??,
+            found => found.ok()?,
         };
         Some(Holder { pid, inode, evidence, process })
     }
@@ -192,6 +200,13 @@ fn may_be_dead(link: &str) -> bool {
         Ok(found) => found.f_namelen == 0,
         Err(error) => [Errno::NOTCONN, Errno::CONNABORTED].contains(&error),
     }
+}
+
+/// Whether two threads are known to have one table of descriptors.
+fn share_descriptors(one: u32, other: u32) -> bool {
+    const KCMP_FILES: i32 = 2;
+    // SAFETY: the call takes only numbers.
+    unsafe { libc::syscall(libc::SYS_kcmp, one, other, KCMP_FILES, 0_usize, 0_usize) == 0 }
 }
 
 /// Gives nothing if the mount may not borrow the descriptor.

@@ -1,6 +1,6 @@
 //! Tells the next mount on the same directory which files this one's programs have locked.
 //!
-//! A dead mount's descriptors fail, but a program may go on by path. So each lock is listed before it is asked for. The
+//! A dead mount's descriptors fail, but a program may go on by path. So each lock is listed before its program hears of it. The
 //! list lies in the directory that the mount covers, where a successor finds it from any container and as any user.
 //!
 //! Each mount also locks one byte of that directory, whose offset is the time of its start. That tells a successor
@@ -71,7 +71,7 @@ impl LockList {
         Ok(Self { mount_point, covered, places, boot, stem, started_at, slots: Mutex::default() })
     }
 
-    /// Must succeed before an owner asks for its first lock on a file.
+    /// Must succeed before a program is told that it has a lock.
     pub(crate) fn add(&self, owner: FileLockOwner, file: LockedFile) -> io::Result<()> {
         let LockedFile { inode, node, user, taker, is_flock, opening } = file;
         let lock = (inode, owner);
@@ -80,6 +80,9 @@ impl LockList {
             Some(slots) => slots,
             None => slots.insert(Slots::new(self.create()?)),
         };
+        if slots.contains(&lock) {
+            return Ok(());
+        }
         // A successor takes its byte and then reads the list, so one of the two sees the other.
         let mut listed = slots.set(
             lock,

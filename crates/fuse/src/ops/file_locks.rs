@@ -304,32 +304,29 @@ impl FileLocks {
         let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid, serial: 0 };
         let _waiting = wait.map(|_| self.mount.meter.note_wait(inode, pid));
         // From here on, a late release of the owner's earlier file leaves its locks alone.
-        self.note_owner(request)?;
+        self.note_owner(request);
         // This always runs to its end. If it were dropped halfway, it might take a lock that nobody frees.
         let result = self.acquire(inode, handle, lock, interrupt).await;
         // The owner is noted again, because another thread's close may have removed the owner meanwhile.
-        let noted = self.note_owner(request);
-        if noted.is_err() {
-            self.free(inode, owner, WHOLE_FILE).await?;
-        }
-        self.return_share_if_unused(inode, owner);
-        result.and(noted)
-    }
-
-    /// Fails if the next mount could not be told of the owner's lock.
-    fn note_owner(&self, &SetLock { inode, node, handle, owner, pid, user, .. }: &SetLock) -> Result<()> {
-        let opening = self.mount.handles.opening(handle);
-        let file = LockedFile { inode, node, user, taker: pid, is_flock: owner.flock, opening };
-        if self.local.lock().shares.get((inode, owner)).is_none()
+        let file = self.note_owner(request);
+        if result.is_ok()
             && let Err(cause) = self.list.add(owner, file)
         {
             tracing::error!("refused a file lock on {:?}: {cause}", self.mount.handles.path(inode));
+            self.free(inode, owner, WHOLE_FILE).await?;
             return Err(Errno::ENOLCK.into());
         }
+        self.return_share_if_unused(inode, owner);
+        result
+    }
+
+    fn note_owner(&self, &SetLock { inode, node, handle, owner, pid, user, .. }: &SetLock) -> LockedFile {
+        let opening = self.mount.handles.opening(handle);
+        let file = LockedFile { inode, node, user, taker: pid, is_flock: owner.flock, opening };
         let local = &mut *self.local.lock();
         local.note(inode, owner, handle);
         local.shares.add((inode, owner), file);
-        Ok(())
+        file
     }
 
     fn return_share_if_unused(&self, inode: InodeId, owner: FileLockOwner) {

@@ -765,3 +765,25 @@ fn a_lock_that_is_lost_with_its_mount_stops_the_daemon_that_has_inherited_it() {
     let change = format!("echo ours > {:?}", cluster.path(0, "data"));
     assert!(!daemon.succeeds(&change), "the next holder's data is overwritten");
 }
+
+#[test]
+fn a_new_mount_waits_for_a_thread_with_descriptors_of_its_own_and_not_for_a_waiter() {
+    let cluster = Cluster::up("--sets 1");
+    let theirs = open_named(&cluster, 1, "wanted");
+    flock(&theirs, TRY).unwrap();
+    let mut waiter = Script::start(&cluster, "exec 9> wanted; flock 9; exec bash");
+    eventually("it waits", || cluster.tool("locks /wanted").succeeded().contains("has waited"));
+    let setup = format!(
+        "import threading
+ready, end = threading.Event(), threading.Event()
+def hold(): assert ctypes.CDLL(None).unshare({}) == 0; locked('lock'); ready.set(); end.wait()
+threading.Thread(target=hold, daemon=True).start(); ready.wait()",
+        libc::CLONE_FILES
+    );
+    let mut holder = Script::python(&cluster, &setup);
+    cluster.crash_and_remount(0);
+    let change = format!("echo ours > {:?}", cluster.path(0, "data"));
+    assert!(!waiter.succeeds(&change), "the next holder's data is overwritten");
+    assert!(holder.succeeds("end.set()"));
+    eventually("the mount works", || waiter.succeeds(&change));
+}

@@ -18,6 +18,10 @@ pub(crate) async fn run(client: Client, host: ServerId) {
     let mut rest = LOOK_EVERY;
     loop {
         client.sleep(rest).await;
+        // A server that is cut off could ask for ever about an entry that only its peers can settle.
+        if !client.is_writable(host.set()) {
+            continue;
+        }
         match lacks_pointers(&client, host).await {
             Some(false) => return,
             Some(true) if has_turn(&client, host).await => {}

@@ -1,15 +1,19 @@
 //! The holder's side of a file's exclusive [page lease](crate::ops::PageHolder).
 
 use std::pin::pin;
+use std::time::Duration;
 
 use futures::future::select;
 use sixfold_log::HeldLocks;
 use sixfold_protocol::metadata::AdvisoryLockId;
-use sixfold_protocol::timing::{PAGES_DROPPED_WITHIN, RECONNECT_AFTER};
+use sixfold_protocol::timing::RECONNECT_AFTER;
 use sixfold_protocol::{InodeId, Instant, unless_planted};
 
 use crate::ops::{AwaitPageRecall, EndPageLease, Operation, TakePageLease};
 use crate::{Client, Error, Result};
+
+/// A mount begins to drop its pages this long before their exclusive lease can lapse.
+const PAGES_DROPPED_WITHIN: Duration = Duration::from_secs(2);
 
 /// While this stands, no other client reads or changes a file's contents, so its holder may keep stores back.
 /// One that is dropped before it has been [given back](Self::give_back) lapses.

@@ -9,13 +9,16 @@
 use std::fs::File;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 use std::time::Instant;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use sixfold_protocol::timing::{BUSY_POLL_MAX, LOAD_CHECK_EVERY};
+use sixfold_protocol::timing::BUSY_POLL_MAX;
 
 /// However often polling has failed, it is tried again after this many answers.
 const RETRY_EVERY: u64 = 256;
+/// How often the mount checks that the machine has a core to spare for that.
+const LOAD_CHECK_EVERY: Duration = Duration::from_millis(2);
 
 pub(crate) struct BusyPoll {
     device: OwnedFd,

@@ -61,9 +61,6 @@ const fn secs(count: u64) -> Duration {
 pub const HOSTED_LEASE: Timeout = Timeout::new(600, 3);
 /// How often a client pings in each of its leases.
 pub const PINGS_PER_LEASE: u32 = 3;
-/// The same for a home that has given read leases. A read lease cannot outlast the home's own lease,
-/// so the more often the home pings, the less often its clients have to renew.
-pub const HOME_PINGS_PER_LEASE: u32 = 6;
 /// What one client has changed is not leased to another for this long. A lease that is recalled sooner would seldom
 /// have saved as much as it costs the writer.
 pub const LEASE_AFTER: Duration = secs(1);
@@ -82,8 +79,6 @@ pub const SLOW_HOLDER_MAX: Duration = millis(6500);
 pub const WRITERS_FIRST_FOR: Duration = secs(3);
 /// The longest time between two of a client's pings. Any change to its open references goes with the next.
 pub const PING_GAP_MAX: Duration = LEASE_MAX.checked_div(PINGS_PER_LEASE).unwrap();
-/// A mount leaves out a ping if it has sent one within this time that is still unanswered.
-pub const PING_SKIPPED_WITHIN: Duration = millis(1500);
 /// How long a client may be paused or cut off, and still keep its unlinked files and its file locks.
 pub const SILENT_CLIENT_MAX: Duration = secs(6);
 /// How long those last after a server has last heard from their client.
@@ -97,8 +92,6 @@ pub const SERVER_PAUSE_MIN: Duration = secs(1);
 pub const OPEN_WITHIN: Duration = millis(750);
 /// An orphan is collected only once every client has sent a ping this long after the last name went.
 pub const OPEN_REPORTED_WITHIN: Duration = outlasting(OPEN_WITHIN.saturating_add(PING_GAP_MAX));
-/// The longest that a client whose pings lag can hold that up.
-pub const REPORT_LAG_MAX: Duration = secs(60);
 
 // References and notices.
 
@@ -109,8 +102,6 @@ pub const VOUCH_MIN: Duration = millis(850);
 pub const VOUCH_MARGIN: Duration = millis(50);
 /// How long a holder that goes on pinging has to confirm a notice, at least.
 pub const NOTICE_PATIENCE: Duration = millis(600);
-/// The same for a holder that has many pages to drop, unless its credential is read-only.
-pub const SWEEP_PATIENCE: Duration = secs(10);
 /// How long a reference may rest on a lock or a read lease. Halfway through, the servers are told of it.
 pub const COVER_USED_FOR: Duration = millis(200);
 /// How long a reference keeps flags after their last use, unless a notice comes for them.
@@ -131,15 +122,11 @@ pub const PROBE_AFTER: Timeout = Timeout::new(100, 1);
 pub const HANGS_AFTER: Duration = secs(5);
 /// The pause before a lost server is called again.
 pub const RECONNECT_AFTER: Duration = millis(200);
-/// The pause after two rejections in a row, so that a farm with a revoked credential does not keep the servers busy.
-pub const REAPPLY_AFTER: Duration = secs(5);
 /// Each call waits this long for a set that is short of servers, which rides out a restart.
 pub const OUTAGE_GRACE: Duration = secs(5);
 /// Higher latencies stretch no timeout further, so that a recalled holder releases before the servers revoke its
 /// grants.
 pub const LATENCY_MAX: Duration = millis(1500);
-/// A server that was overloaded when it was last heard is taken to be working through its queue for this long.
-pub const SWAMPED_MAX: Duration = secs(15);
 /// A server is overloaded while its queueing delay stays above this.
 pub const QUEUE_MAX: Duration = millis(250);
 /// A server is silent once a ping has been unanswered this long.
@@ -189,8 +176,6 @@ pub const LOCK_MOVE_PAYS_AFTER: Duration = secs(10);
 pub const FREQUENT_WRITE_GAP: Duration = millis(50);
 /// A client that has been advised to take a lock does so if it writes again within this time.
 pub const ADVICE_LASTS: Duration = secs(2);
-/// A client that has turned to an inode's home to avoid a crowd stays there until it has had no call for this long.
-pub const CROWDED_FOR: Duration = secs(1);
 /// How long a home may take to start a call.
 pub const START_WITHIN: Duration = millis(2400);
 /// The same for a read, which does no harm by being late. If it were handed back, the home would drop its fetch.
@@ -210,12 +195,6 @@ pub const QUICK_PING: Duration = millis(100);
 pub const WAIT_MAX: Duration = secs(100);
 /// How long the first servers asked may take before the others are asked too.
 pub const HEDGE_AFTER: Timeout = Timeout::new(50, 2);
-/// A server that lags is told so again and again, because it may have been busy repairing to an older version.
-pub const PROMPT_EVERY: Timeout = Timeout::new(100, 1);
-/// Once writes have waited this long for such a server, their leader offers to relay its repair.
-pub const RELAY_AFTER: Duration = millis(300);
-/// After this long, a mount that misses another server sends the writes to the home, which may reach that one.
-pub const TRY_HOME_AFTER: Duration = secs(2);
 /// How long a client may keep some grants from others while it cannot get enough. A writer that reaches only four
 /// servers would otherwise keep readers out.
 pub const PARTIAL_LOCK_MAX: Timeout = Timeout::new(200, 3);
@@ -224,11 +203,6 @@ pub const TURN_MAX: Timeout = Timeout::new(300, 3);
 /// The limit on all phases of a recalled term together. Under high latency their own timeouts add up to more than the
 /// servers allow.
 pub const IN_THE_WAY_MAX: Duration = DEAF_MAX.saturating_sub(secs(1));
-/// How long a quorum of grants waits for the rest. Those usually make a recovery needless, and let a write do without
-/// any one disk.
-pub const GRANTS_GRACE: Timeout = Timeout::new(50, 2);
-/// The furthest that a client dates a ticket ahead, to make up for the time that its request takes to arrive.
-pub const TICKET_LEAD_MAX: Duration = secs(5);
 /// A call that has taken this long may be waiting for a server that has stopped.
 pub const HELD_UP: Duration = millis(100);
 /// How long servers that answer pings may take to sync before the lock is taken afresh.
@@ -253,10 +227,6 @@ pub const PROMISES_GRACE: Duration = millis(300);
 /// A read that is parked until an item changes is answered after this long anyway, so that a leader keeps nothing for a
 /// caller that has gone. It is also how long a request for a file lock stays behind a waiter that does not move.
 pub const PARKED_MAX: Duration = secs(2);
-/// The longest that a reader of pages keeps other clients' changes back, so that its next read is not overtaken.
-pub const LULL_MAX: Timeout = Timeout::new(30, 4);
-/// A mount begins to drop its pages this long before their exclusive lease can lapse.
-pub const PAGES_DROPPED_WITHIN: Duration = secs(2);
 /// How often busy inodes look at the time. No healthy operation waits for a tick.
 pub const LEADER_TICK: Duration = millis(50);
 /// A client that has had no call for this long keeps only a part of its cache, and a server probes its peers less often.
@@ -266,16 +236,8 @@ pub const UNUSED_LOCK_MAX: Duration = secs(300);
 
 // The replica.
 
-/// A gap in the log that has not closed by itself in this time needs repair.
-pub const LOG_GAP_MAX: Duration = millis(50);
 /// A buffer is dropped when its copy has not moved on for this long, unless a repair may still use it.
 pub const BUFFERED_MAX: Duration = secs(4);
-/// A request may overtake a waiter whose ticket is younger than this, because the request may only have been slower on
-/// the network. This is also the most that a false ticket can delay anybody.
-pub const OVERTAKE_FOR: Duration = millis(100);
-/// A new holder may still be gathering its grants from the other servers for this long. A client that takes longer, and
-/// is recalled, releases the lock.
-pub const GATHER_FOR: Duration = millis(250);
 /// How often a request that waits for a lock is told that it has moved up, if it has.
 pub const MOVED_UP_EVERY: Duration = secs(10);
 /// How often leases, buffered entries and the disk are checked.
@@ -284,31 +246,19 @@ pub const REPLICA_TICK: Duration = millis(25);
 pub const REPLICA_IDLE_TICK: Duration = millis(100);
 /// How often a busy store's generation advances. A snapshot that is older than about twice this is recognised as old.
 pub const ADVANCE_EVERY: Duration = millis(250);
-/// How often a server greets each peer.
-pub const GREET_EVERY: Duration = secs(2);
 /// A server that has heard too few peers for this long may have missed a revocation, and serves nobody. Each
 /// answer counts from when it was asked for.
 pub const REVOCATIONS_KNOWN_FOR: Duration = secs(8);
 /// So this long after four servers of a set have a revocation, the other two serve that credential no more.
 pub const REVOKED_WITHIN: Duration = outlasting(REVOCATIONS_KNOWN_FOR);
-/// The pause after a greeting that failed.
-pub const GREET_AGAIN_AFTER: Duration = millis(100);
 /// Long enough for an unlink to be resolved and its file collected as an orphan, or for the news that a log entry is
 /// committed to arrive. From then on the store itself knows that it has something to free.
 pub const FREED_WITHIN: Duration = secs(6);
 /// By then a ping has told the servers of a close, and their garbage collection has looked at the inode.
 pub const CLOSE_HEARD_WITHIN: Duration = PING_GAP_MAX.saturating_add(GC_ROUND).saturating_add(GC_ROUND);
-/// How often a server that is stopping checks whether its commits are all announced and synced.
-pub const DRAIN_POLL: Duration = millis(10);
-/// How often a server offers its description of the volume to another.
-pub const GOSSIP_EVERY: Duration = secs(5);
 
 // Healing, garbage collection and the store.
 
-/// How often the healer checks whether what it has logged is synced.
-pub const SYNC_POLL: Duration = millis(1);
-/// The pause between two lines of the list of files that cannot be rebuilt. The log takes any line this often.
-pub const NAME_LOSSES_EVERY: Duration = secs(1);
 /// The pause after a repair that failed.
 pub const REPAIR_RETRY_AFTER: Duration = millis(100);
 /// The pause between two rounds of garbage collection.
@@ -333,15 +283,9 @@ pub const UNLOCK_WITHIN: Timeout = Timeout::new(2000, 4);
 pub const LOCK_SERIAL_USED_FOR: Duration = secs(4);
 /// How long an intent may hold an operation up before its transaction is taken for dead.
 pub const INTENT_PATIENCE: Timeout = Timeout::new(1000, 10);
-/// How often a call looks whether a slow transaction of its own client, which is in its way, has ended.
-pub const OWN_ATTEMPT_POLL: Duration = millis(10);
-/// The same for a transaction that another set, which is slow, has yet to decide.
-pub const SLOW_DECIDER_POLL: Duration = millis(250);
 /// A transaction whose intent has taken this long may be waiting for a lost reader. It has the leases on its later inodes
 /// recalled meanwhile.
 pub const RECALL_AHEAD_AFTER: Timeout = Timeout::new(100, 3);
-/// How long a create waits for a counter of inode numbers while its set can write. That outlasts a change of home.
-pub const RESERVE_WITHIN: Timeout = Timeout::new(2000, 10);
 /// The same, once every home has declined. None of them is asked again for [`SHUN_FOR`].
 pub const RESERVE_DECLINED_WITHIN: Timeout = Timeout::new(250, 3);
 
@@ -352,37 +296,16 @@ pub const KERNEL_CACHE_FOR: Duration = Duration::ZERO;
 /// A refresh of permissions may need a kernel lock that the waiting caller holds. Such a caller keeps writers out
 /// itself, so the reply is safe to send after this long.
 pub const PERMISSION_REFRESH_MAX: Duration = secs(1);
-/// A refresh of the size needs no lock that the caller holds. This limit is for a pool full of refreshes that do.
-pub const SIZE_REFRESH_MAX: Duration = secs(10);
-/// How long a call waits for the kernel to follow another machine's move of a directory, which takes locks that local
-/// programs may hold all the time. After that the call gets an alias.
-pub const FOLLOW_MAX: Duration = millis(20);
-/// The same wait if the directory is open, since an alias could then not be opened.
-pub const FOLLOW_OPEN_MAX: Duration = millis(750);
-/// The same wait for the machine that has moved the directory. It leaves room within [`NOTICE_PATIENCE`].
+/// How long a move waits for another kernel to follow it. That leaves room within [`NOTICE_PATIENCE`].
 pub const FOLLOW_NOTICE_MAX: Duration = millis(400);
-/// The same wait if this machine is moving a directory too, so that each may be waiting for the other.
-pub const MOVE_HOLD_UP_MAX: Duration = millis(50);
-/// The kernel repeats a call only once after `ESTALE`, so the repeat must not risk a second `ESTALE`. Nothing tells
-/// the repeat from a later call with the same arguments, so it is assumed to last at most this long.
-pub const ESTALE_REPEAT_MAX: Duration = secs(5);
-/// For how long after `ESTALE` the mount keeps the last few inodes that the thread finds. That is longer, since to keep them
-/// in vain only delays their deletion.
-pub const KEPT_FOR_REPEAT: Duration = secs(30);
 /// How long we wait for a thread that should need only microseconds: a caller of `SETATTR` that `/proc` does not show,
 /// or a raise that such a caller may be holding up.
 pub const THREAD_WAIT_MAX: Duration = millis(400);
 /// How long an `open` that empties a file waits for another machine, which has just done the same, to write to it.
 pub const REFILL_WAIT_MAX: Duration = millis(250);
-/// How often it tries meanwhile.
-pub const REFILL_POLL: Duration = millis(2);
-/// How long it waits in all, while machine after machine gets in first.
-pub const EMPTYING_TURN_WAIT_MAX: Duration = millis(500);
 /// For how long after its answer a caller of `stat` is taken to be waiting for a processor. A higher value only makes more
 /// writes read the size.
 pub const CALLER_DELAY_MAX: Duration = secs(60);
-/// How long a read for the page cache waits to learn its caller's system call, which an `execve` can hide for a while.
-pub const READER_LOOK_MAX: Duration = secs(5);
 /// How often to check on a thread that is only waiting for a processor.
 pub const THREAD_POLL: Duration = millis(1);
 /// How long a database waits for another machine's claim on its shared memory to end, before it is refused.
@@ -391,8 +314,6 @@ pub const CLAIM_RETRY_FOR: Duration = secs(1);
 pub const CLAIM_RETRY_AFTER: Duration = millis(20);
 /// How long the mount stays awake for the next request. It covers the wake-up of a caller on another core.
 pub const BUSY_POLL_MAX: Duration = Duration::from_micros(100);
-/// How often the mount checks that the machine has a core to spare for that.
-pub const LOAD_CHECK_EVERY: Duration = millis(2);
 
 // Explaining stalls.
 

@@ -22,7 +22,7 @@ use sixfold_protocol::entry::{LogEntry, ReplicaState};
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{InodeReply, Promise};
-use sixfold_protocol::timing::{BUFFERED_MAX, LOG_GAP_MAX};
+use sixfold_protocol::timing::BUFFERED_MAX;
 use sixfold_protocol::validate::STEP_MAX;
 use sixfold_protocol::{GrantId, InodeId, Instant, Version, unless_planted};
 use sixfold_store::{Position, Replica, Store, WalRecord};
@@ -39,6 +39,8 @@ use crate::{Limits, Result, invariants};
 
 /// An honest holder waits for a promise before it asks for another, and has only a few log entries in flight.
 const UNSYNCED_MAX: usize = 2 * PREPARED_MAX;
+/// A gap in the log that has not closed by itself in this time needs repair.
+const LOG_GAP_MAX: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(crate) struct Acceptor {

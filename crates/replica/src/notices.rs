@@ -12,7 +12,7 @@ use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::InodeReply;
 use sixfold_protocol::reference::{Audiences, Change, Flags, Notice, Notified};
-use sixfold_protocol::timing::{HELD_UP, NOTICE_PATIENCE, SWEEP_PATIENCE};
+use sixfold_protocol::timing::{HELD_UP, NOTICE_PATIENCE};
 use sixfold_protocol::{InodeId, Instant, OpId, unless_planted};
 
 use crate::Result;
@@ -28,6 +28,8 @@ const PROMPT_HOLDER: Duration = Duration::from_millis(50);
 const SLOW_HOLDERS_DIVISOR: u32 = 4;
 /// Nobody vouches for a read-only credential that needs this long to make up for its slow answers.
 const DEBT_MAX: Duration = Duration::from_secs(5);
+/// How long a notice waits for a holder that has many pages to drop, unless its credential is read-only.
+const SWEEP_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Notices {

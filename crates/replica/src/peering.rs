@@ -20,12 +20,13 @@ mod salvage;
 mod stints;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use sixfold_protocol::chronicle::Stint;
 use sixfold_protocol::generation::{Generation, Greeting, History, Loss, Pass, Superblock};
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::salvage::{Plan, Step};
-use sixfold_protocol::timing::{ADVANCE_EVERY, GREET_AGAIN_AFTER, GREET_EVERY, REVOCATIONS_KNOWN_FOR};
+use sixfold_protocol::timing::{ADVANCE_EVERY, REVOCATIONS_KNOWN_FOR};
 use sixfold_protocol::{
     BootId, FORGETFUL_MAX, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, unless_planted,
 };
@@ -37,6 +38,10 @@ use crate::roll_call::Heard;
 /// Any quorum that this server was part of has three other members, and so shares one with this many peers.
 pub(crate) const WITNESSES_MIN: usize = 3;
 const _: () = assert!(WITNESSES_MIN + (READ_QUORUM - 1) > SET_SIZE - 1);
+/// How often a server greets each peer.
+const GREET_EVERY: Duration = Duration::from_secs(2);
+/// The pause after a greeting that failed.
+const GREET_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// A revocation reaches four servers, so at most one peer has missed it together with this server.
 const COMPANIONS_MIN: usize = SET_SIZE - READ_QUORUM;

@@ -21,8 +21,8 @@ use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Answer;
 use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::{
-    ACTIVITY_REPORT_EVERY, LEASE_MAX, OPEN_REF_LEASE, PING_GAP_MAX, REPORT_LAG_MAX, SERVER_PAUSE_MIN,
-    SILENCE_MAX, SLOW_HOLDER_MAX, outlasting,
+    ACTIVITY_REPORT_EVERY, LEASE_MAX, OPEN_REF_LEASE, PING_GAP_MAX, SERVER_PAUSE_MIN, SILENCE_MAX,
+    SLOW_HOLDER_MAX, outlasting,
 };
 use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId, WRITE_QUORUM, unless_planted};
 
@@ -30,6 +30,9 @@ use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId, WRITE_QUO
 const OUTAGE_EXCUSES_FOR: Duration = Duration::from_secs(3600);
 
 use crate::references::References;
+
+/// The longest that a client whose pings lag can hold up an orphan's collection.
+const REPORT_LAG_MAX: Duration = Duration::from_secs(60);
 
 /// The client of each open session. The server's home reads this from its own thread.
 #[derive(Clone, Default)]

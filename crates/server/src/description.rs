@@ -5,15 +5,17 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::Duration;
 use std::{fs, io, thread};
 
 use sixfold_cluster::{Access, Volume};
 use sixfold_protocol::relay::Signer;
-use sixfold_protocol::timing::GOSSIP_EVERY;
 use sixfold_protocol::{ServerId, SetId};
 use sixfold_transport::random;
 
 const KEPT_VOLUME: &str = "sixfold-volume.toml";
+/// How often a server offers its description of the volume to another.
+const GOSSIP_EVERY: Duration = Duration::from_secs(5);
 
 /// Uses the copy of the volume file in a server's data folder, if that is newer than the one in `access`, or has a
 /// revocation that the other lacks. If the copy is lost, the other servers supply it again.

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use sixfold_log::{Data, Object, Properties, Stop};
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::reference::Flags;
-use sixfold_protocol::timing::{INTENT_PATIENCE, LULL_MAX};
+use sixfold_protocol::timing::{INTENT_PATIENCE, Timeout};
 use sixfold_protocol::validate::{Checked, Sender, count};
 use sixfold_protocol::{ClientId, IO_BYTES_MAX, Instant, OpId, unless_planted};
 
@@ -22,6 +22,8 @@ use crate::inode::{FileLock, FileLockOwner, InodeState, LockRecord};
 use crate::{Conflict, validate};
 
 const LEASED_BYTES: Range<u64> = u64::MAX - 2..u64::MAX - 1;
+/// The longest that a reader of pages keeps other clients' changes back, so that its next read is not overtaken.
+const LULL_MAX: Timeout = Timeout::new(30, 4);
 
 /// Who has a file's exclusive page lease. The state repeats this from the lock's record, so that a read or a write
 /// need fetch no item.

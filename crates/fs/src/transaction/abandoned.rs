@@ -1,11 +1,10 @@
 //! Getting past the intent of a transaction whose client seems to have died.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures::future::{join_all, try_join, try_join_all};
-use sixfold_protocol::timing::{
-    INTENT_PATIENCE, OWN_ATTEMPT_POLL, RECONNECT_AFTER, SLOW_DECIDER_POLL, WAIT_MAX,
-};
+use sixfold_protocol::timing::{INTENT_PATIENCE, RECONNECT_AFTER, WAIT_MAX};
 use sixfold_protocol::{InodeId, OpId, unless_planted};
 
 use crate::inode::{Intent, TxRecord};
@@ -14,6 +13,11 @@ use crate::ops::{
 };
 use crate::retries::Retries;
 use crate::{Client, Conflict, Error, Result};
+
+/// How often a call looks whether a slow transaction of its own client, which is in its way, has ended.
+const OWN_ATTEMPT_POLL: Duration = Duration::from_millis(10);
+/// The same for a transaction that another set, which is slow, has yet to decide.
+const SLOW_DECIDER_POLL: Duration = Duration::from_millis(250);
 
 /// Carries out an intent on `inode` if its transaction has committed, and otherwise aborts that transaction. For an
 /// attempt that this client is still making, it only waits a while.

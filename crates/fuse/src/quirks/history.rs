@@ -18,7 +18,6 @@ use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
-use sixfold_protocol::timing::ESTALE_REPEAT_MAX;
 
 use super::syscall::Syscall;
 use crate::ops::Place;
@@ -27,6 +26,9 @@ use crate::ops::Place;
 const LOOKUPS_MAX: usize = 2;
 /// Threads that have ended are cleared out when there are this many histories, or twice as many as last time.
 const PRUNE_AT_MIN: usize = 1024;
+/// The kernel repeats a call only once after `ESTALE`, so the repeat must not risk a second `ESTALE`. Nothing tells
+/// the repeat from a later call with the same arguments, so it is assumed to last at most this long.
+const ESTALE_REPEAT_MAX: Duration = Duration::from_secs(5);
 
 /// A name that was looked up, and the answer.
 #[derive(Clone)]

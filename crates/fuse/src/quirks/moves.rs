@@ -17,12 +17,20 @@ use sixfold_fs::ops::List;
 use sixfold_fs::{Error, Result};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::reference::Flags;
-use sixfold_protocol::timing::{FOLLOW_MAX, FOLLOW_NOTICE_MAX, FOLLOW_OPEN_MAX, MOVE_HOLD_UP_MAX};
+use sixfold_protocol::timing::FOLLOW_NOTICE_MAX;
 
 use crate::failure;
 use crate::kernel::{Goal, behaviour};
 use crate::mount::Mount;
 use crate::ops::Place;
+
+/// How long a call waits for the kernel to follow another machine's move of a directory, which takes locks that local
+/// programs may hold all the time. After that the call gets an alias.
+const FOLLOW_MAX: Duration = Duration::from_millis(20);
+/// The same wait if the directory is open, since an alias could then not be opened.
+const FOLLOW_OPEN_MAX: Duration = Duration::from_millis(750);
+/// The same wait if this machine is moving a directory too, so that each may be waiting for the other.
+const MOVE_HOLD_UP_MAX: Duration = Duration::from_millis(50);
 
 impl Mount {
     /// Makes a move that had to wait for the answer to the thread's last lookup. Must come before its next

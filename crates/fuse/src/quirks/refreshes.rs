@@ -6,12 +6,14 @@ use std::time::Duration;
 use fuser::INodeNo;
 use futures::future::{Either, select};
 use sixfold_protocol::InodeId;
-use sixfold_protocol::timing::{PERMISSION_REFRESH_MAX, SIZE_REFRESH_MAX};
+use sixfold_protocol::timing::PERMISSION_REFRESH_MAX;
 
 use crate::kernel::{Goal, KernelCopy, Miss, Route};
 use crate::mount::Mount;
 
 const WAIT_STEPS: u32 = 8;
+/// A refresh of the size needs no lock that the caller holds. This limit is for a pool full of refreshes that do.
+const SIZE_REFRESH_MAX: Duration = Duration::from_secs(10);
 
 impl Mount {
     pub(crate) async fn sleep_while_running(&self, time: Duration) {

@@ -5,16 +5,19 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use sixfold_fs::{Client, Open};
 use sixfold_protocol::Instant;
 use sixfold_protocol::hash::HashMap;
-use sixfold_protocol::timing::KEPT_FOR_REPEAT;
 
 /// A call has two names at most, and a directory for each.
 const KEPT_MAX: usize = 4;
+/// For how long after `ESTALE` the mount keeps the last few inodes that the thread finds. That is longer, since to keep them
+/// in vain only delays their deletion.
+const KEPT_FOR_REPEAT: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub(super) struct Repeats {

@@ -8,11 +8,14 @@ use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::message::{InodeReply, InodeRequest, Lock, Mode, Waiter};
 use sixfold_protocol::reference::{Audiences, Change};
 use sixfold_protocol::relay::Offer;
-use sixfold_protocol::timing::PROMPT_EVERY;
+use sixfold_protocol::timing::Timeout;
 use sixfold_protocol::{GrantId, InodeId, Instant, SET_SIZE, TermId, Ticket, Version, WRITE_QUORUM};
 
 use super::notice::Reports;
 use crate::context::Context;
+
+/// A server that lags is told so again and again, because it may have been busy repairing to an older version.
+const PROMPT_EVERY: Timeout = Timeout::new(100, 1);
 
 /// For each server, the grant under which it may accept a log entry.
 pub(super) type Members = [Option<GrantId>; SET_SIZE];

@@ -6,10 +6,12 @@
 //! The lock is readable only while four grants are under unexpired leases. Any writer needs five, so none can have
 //! committed anything since. Writes do not rest on leases: a server refuses an entry whose grant it has revoked.
 
+use std::time::Duration;
+
 use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::message::{self, Grant, InodeReply, Mode, Needed};
 use sixfold_protocol::metadata::{Life, Metadata};
-use sixfold_protocol::timing::{GRANTS_GRACE, HOSTED_LEASE, TICKET_LEAD_MAX};
+use sixfold_protocol::timing::{HOSTED_LEASE, Timeout};
 use sixfold_protocol::{
     InodeId, Instant, READ_QUORUM, SET_SIZE, TermId, Ticket, Version, WRITE_QUORUM, unless_planted,
 };
@@ -24,6 +26,12 @@ use crate::context::Context;
 use crate::recovery::{Agreed, agreed};
 use crate::session::QUORUMS;
 use crate::slow::Wait;
+
+/// How long a quorum of grants waits for the rest. Those usually make a recovery needless, and let a write do without
+/// any one disk.
+const GRANTS_GRACE: Timeout = Timeout::new(50, 2);
+/// The furthest that a client dates a ticket ahead, to make up for the time that its request takes to arrive.
+const TICKET_LEAD_MAX: Duration = Duration::from_secs(5);
 
 pub(super) struct Lock {
     inode: InodeId,

@@ -1,15 +1,20 @@
 //! Opening and closing the connection to each server, what is sent on it, and what its replies say.
 
+use std::time::Duration;
+
 use sixfold_protocol::entry::Batch;
 use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::{Hello, InodeReply, InodeRequest, Reply, Request};
-use sixfold_protocol::timing::{HANGS_AFTER, QUEUE_MAX, REAPPLY_AFTER, RECONNECT_AFTER, SUSPECT_MORE_AFTER};
+use sixfold_protocol::timing::{HANGS_AFTER, QUEUE_MAX, RECONNECT_AFTER, SUSPECT_MORE_AFTER};
 use sixfold_protocol::validate::Invalid;
 use sixfold_protocol::{InodeId, Instant, SET_SIZE, ServerId, SetId};
 
 use super::{Class, Session, Sessions, State};
 use crate::Config;
 use crate::outgoing::{Header, Outgoing};
+
+/// The pause after two rejections in a row, so that a farm with a revoked credential does not keep the servers busy.
+const REAPPLY_AFTER: Duration = Duration::from_secs(5);
 
 impl Sessions {
     /// Connects to a set at its first use, so that a client pays only for the sets that it touches.

@@ -5,14 +5,17 @@ use std::time::Duration;
 
 use futures::channel::oneshot::Receiver;
 use sixfold_protocol::message::{Mode, Request};
-use sixfold_protocol::timing::{
-    LEADER_TICK, PEAK_FADES_IN, PING_SKIPPED_WITHIN, QUEUE_MAX, QUICK_PING, SWAMPED_MAX,
-};
+use sixfold_protocol::timing::{LEADER_TICK, PEAK_FADES_IN, QUEUE_MAX, QUICK_PING};
 use sixfold_protocol::{InodeId, Instant, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
 use super::gate::{GateVerdict, Load, Rest, Work};
 use super::write_credit::WriteCredit;
 use super::{Class, Session, Sessions, State};
+
+/// A mount leaves out a ping if it has sent one within this time that is still unanswered.
+const PING_SKIPPED_WITHIN: Duration = Duration::from_millis(1500);
+/// A server that was overloaded when it was last heard is taken to be working through its queue for this long.
+const SWAMPED_MAX: Duration = Duration::from_secs(15);
 
 impl Session {
     /// Whether a pong has shown a queue at the server, or at most of its set, in the seconds before `at`.

@@ -30,7 +30,6 @@ use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::inventory::{Page, Scope};
 use sixfold_protocol::message::Surrender;
 use sixfold_protocol::query::{Answer, Inspected, Query};
-use sixfold_protocol::timing::{NAME_LOSSES_EVERY, SYNC_POLL};
 use sixfold_protocol::{InodeId, Instant, ServerId, SetId};
 use sixfold_store::Deferred;
 
@@ -38,6 +37,11 @@ pub(crate) use self::backlog::Backlog;
 pub use self::unsettled::{Abandoned, Collector};
 use crate::node::{Local, ServerState};
 use crate::sync_point::SyncPoint;
+
+/// How often the healer checks whether what it has logged is synced.
+const SYNC_POLL: Duration = Duration::from_millis(1);
+/// The pause between two lines of the list of files that cannot be rebuilt. The log takes any line this often.
+const NAME_LOSSES_EVERY: Duration = Duration::from_secs(1);
 
 /// What another server knows of an inode.
 pub type View = (ServerId, Inspected);

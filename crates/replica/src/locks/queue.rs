@@ -4,13 +4,14 @@
 //! request made [`OVERTAKE_FOR`] ago or more. It never corrects a ticket, because the six queues would then differ.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use sixfold_protocol::activity::Claim;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Grant, InodeReply, Lock, Mode, Needed, Waiter};
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::runs::stripes_of;
-use sixfold_protocol::timing::{DEAF_MAX, GATHER_FOR, MOVED_UP_EVERY, OVERTAKE_FOR, READ_ONLY_DEAF_MAX};
+use sixfold_protocol::timing::{DEAF_MAX, MOVED_UP_EVERY, READ_ONLY_DEAF_MAX};
 use sixfold_protocol::{ClientId, FILE_BYTES_MAX, GrantId, InodeId, Instant, Ticket, unless_planted};
 
 use crate::Result;
@@ -19,6 +20,12 @@ use crate::stalls::is_slow;
 
 /// The line about a slow lock names this many of its holders.
 const HOLDERS_NAMED_MAX: usize = 3;
+/// A request may overtake a waiter whose ticket is younger than this, because the request may only have been slower on
+/// the network. This is also the most that a false ticket can delay anybody.
+const OVERTAKE_FOR: Duration = Duration::from_millis(100);
+/// A new holder may still be gathering its grants from the other servers for this long. A client that takes longer, and
+/// is recalled, releases the lock.
+const GATHER_FOR: Duration = Duration::from_millis(250);
 
 /// A request's place in the queue. It is the same on all six servers.
 type Place = (Ticket, ClientId);

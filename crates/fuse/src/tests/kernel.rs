@@ -57,6 +57,7 @@ struct Copy {
     lookups: u64,
     /// The threads that have been woken, and have yet to set a size.
     runnable: Vec<u32>,
+    hides_threads: bool,
 }
 
 struct Page {
@@ -77,6 +78,11 @@ impl SimKernel {
             writing_back,
             pages,
         }
+    }
+
+    /// As the option `hidepid` of `/proc` does.
+    pub(super) fn hide_threads(&self) {
+        self.copy.lock().hides_threads = true;
     }
 
     /// What `FIONREAD` goes by. This sends no request.
@@ -393,6 +399,9 @@ impl Kernel for SimKernel {
     }
 
     fn thread_stat(&self, thread: u32) -> BoxFuture<'_, Option<Vec<u8>>> {
+        if self.copy.lock().hides_threads {
+            return self.wake().map(|()| None).boxed();
+        }
         let state = if self.copy.lock().runnable.contains(&thread) { 'R' } else { 'D' };
         self.wake().map(move |()| Some(format!("{thread} () {state}{}", " 0".repeat(12)).into())).boxed()
     }

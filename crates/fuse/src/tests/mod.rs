@@ -115,9 +115,12 @@ async fn write_at(Machine { kernel, handle, .. }: &Machine, offset: u64, byte: u
 }
 
 /// Three machines add to two counters through mappings, beside writes, `stat`s and truncations of the last page.
-fn count_through_mappings(seed: u64) -> Duration {
+fn count_through_mappings(seed: u64, prepare: fn(&SimKernel)) -> Duration {
     let (mut studio, counters) =
         (Studio::new(seed, page_bytes() + 200, &[libc::O_RDWR; 3]), [0, page_bytes()]);
+    for machine in &studio.machines {
+        prepare(&machine.kernel);
+    }
     studio.everywhere(3, |machine, thread| async move {
         let kernel = &machine.kernel;
         for round in 1..=ROUNDS {
@@ -141,7 +144,14 @@ fn count_through_mappings(seed: u64) -> Duration {
 #[test]
 fn no_store_and_no_write_is_lost_beside_truncations() {
     for seed in 0..SEEDS {
-        count_through_mappings(seed);
+        count_through_mappings(seed, |_| {});
+    }
+}
+
+#[test]
+fn no_fault_starves_beside_truncations_by_threads_that_proc_hides() {
+    for seed in 0..SEEDS {
+        count_through_mappings(seed, SimKernel::hide_threads);
     }
 }
 
@@ -177,7 +187,7 @@ fn a_mapping_has_a_write_that_has_raced_with_a_truncation() {
 
 #[test]
 fn a_seed_replays_its_run() {
-    assert_eq!(count_through_mappings(1), count_through_mappings(1));
+    assert_eq!(count_through_mappings(1, |_| {}), count_through_mappings(1, |_| {}));
 }
 
 #[test]

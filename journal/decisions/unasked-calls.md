@@ -32,6 +32,8 @@ touch it cannot be both too large, so that reads ask, and the last true size, wh
 open both ways on one machine keeps its size. Otherwise each slow pong would put an appender's position 4 GiB out, and
 kill it with `SIGXFSZ` under a limit on file sizes.
 
+That is a trade, and no proof: the mount could refuse such an append instead. So it is the known issue `cut-off-appender`.
+
 ## What else sees a raised size
 
 We first thought that only files opened with `O_APPEND` did. A pause of the servers for 1.3 s showed three more cases.

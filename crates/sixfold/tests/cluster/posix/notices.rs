@@ -116,6 +116,24 @@ fn a_silent_machines_program_gets_no_new_page_whatever_its_mtime_says() {
 }
 
 #[test]
+#[ignore = "known issue: cut-off-appender"]
+fn a_mount_that_is_cut_off_reports_no_end_of_a_file_that_it_also_has_open_to_append() {
+    let cluster = Cluster::up("--sets 1");
+    let [file, witness] = followed_files(&cluster);
+    let _log = File::options().append(true).open(cluster.path(0, "plain")).unwrap();
+    for server in 0..6 {
+        cluster.pause(Node::Server(server));
+    }
+    eventually("the kernel has been made to ask", || kernel_size(&witness) > 4);
+    sleep(Duration::from_secs(1));
+    let sent = send_from(&file, 4);
+    for server in 0..6 {
+        cluster.signal(Node::Server(server), Signal::CONT);
+    }
+    assert_ne!(sent, Ok(0), "the kernel went by a size that nobody vouches for");
+}
+
+#[test]
 fn a_dead_mount_shows_neither_old_pages_nor_an_old_end_of_file() {
     let cluster = Cluster::up("--sets 1");
     let files = followed_files(&cluster);

@@ -48,7 +48,8 @@ Each of the model's six flaws breaks a promise within seven steps. Two results w
   three of eight simulated runs. Heeding hearsay for longer would have handed liars a way to stop the set. So the mount checks: a late deciding vote first reads from the other sets, and
   its receipts there show the loss. Failing every vote that follows a pause would have been simpler, but gives an error for a move that had already committed.
 - Deleting the tallies lost data at first. Sets that had been restored to different times under format 9 had no marks, were admitted after the upgrade, and `rm -r` of an old name deleted a live
-  directory. A mend at every upgrade would cure that, at the price of a walk of the whole volume. So starting servers compare the old tallies instead.
+  directory. We first had starting servers compare the old tallies, to keep the upgrade quick. Backups that were taken a moment apart had equal tallies, and still lost three files.
+  So a volume of several sets is mended once at its first start in format 10, at the price of a walk of all its names.
 - The plan had an unsure set refuse every change of names. A create or a link destroys nothing, and the mend must cope with such names anyway. Only removals and moves wait.
 
 ## The salvage

@@ -135,15 +135,4 @@ pub struct Testimony {
     pub admission: Admission,
     /// Its position. That counts only if its store is intact and its admission is decided.
     pub word: Word,
-    /// The [`heard`](OldTally::heard) of its old tally of the asker's set.
-    pub old_tally: u64,
-}
-
-/// What a set knew of another in disk format 9, which had no marks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct OldTally {
-    /// A number that rose when names changed across the two sets.
-    pub own: u64,
-    /// The highest `own` that the other set was known to have committed.
-    pub heard: u64,
 }

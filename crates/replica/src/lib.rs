@@ -34,20 +34,18 @@ mod surrenders;
 mod sync_point;
 mod told;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sixfold_protocol::admission::OldTally;
 use sixfold_protocol::histogram::Histogram;
 use sixfold_protocol::level::{Levels, Stage};
 use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::Request;
 use sixfold_protocol::query::Health;
 use sixfold_protocol::relay::Signer;
-use sixfold_protocol::{BootId, Clock, Instant, ServerId, SetId, Ticket, VolumeId};
+use sixfold_protocol::{BootId, Clock, Instant, ServerId, Ticket, VolumeId};
 use sixfold_store::{Store, StoreError};
 
 use crate::heal::Healer;
@@ -76,8 +74,8 @@ pub struct Config {
     pub boot: BootId,
     /// How much memory and work its clients may take.
     pub limits: Limits,
-    /// What the store knows of the other sets from disk format 9, unless it has lost data.
-    pub old_tallies: Option<BTreeMap<SetId, OldTally>>,
+    /// The store has names from before disk format 10, of which no other set has marks.
+    pub predates_marks: bool,
     /// Signs what leaders relay to its peers, and checks what they relay to it.
     pub signer: Arc<dyn Signer>,
 }

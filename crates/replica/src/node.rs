@@ -90,12 +90,12 @@ pub(crate) struct ServerState {
 
 impl ServerState {
     pub(crate) fn new(config: Config, store: Store, clock: Arc<dyn Clock>) -> Self {
-        let (Config { volume, stage, levels, id, boot, limits, signer, old_tallies }, now) =
+        let (Config { volume, stage, levels, id, boot, limits, signer, predates_marks }, now) =
             (config, clock.now());
         let stage = stage.joined_with(Stage::at(store.level()));
         let peering = Peering::new(id, boot, store.superblock().clone())
             .begin_at(store.next_batch())
-            .with_old_tallies(old_tallies);
+            .predating_marks(predates_marks);
         Self {
             clock,
             now,
@@ -383,9 +383,16 @@ impl ServerState {
     }
 
     pub(crate) fn footprint(&self) -> Footprint {
+        let mut locks_of_peers = [0; sixfold_protocol::SET_SIZE];
+        for (link, ..) in self.sessions.accounts() {
+            if let Some(host) = self.sessions.host(link).filter(|it| it.set() == self.peering.id().set()) {
+                locks_of_peers[host.slot()] += self.shard.locks.count_for(link);
+            }
+        }
         Footprint {
             sessions: self.sessions.accounts().count(),
             locks: self.shard.locks.count(),
+            locks_of_peers,
             open_refs: self.sessions.references.count(),
             buffered_bytes: self.shard.acceptor.buffered_bytes(),
             wanted_repairs: self.shard.backlog.count_wanted(),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use sixfold_fs::{Client, InodeState, tree};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::{InodeId, ServerId, SetId};
+use sixfold_store::Store;
 
 const LOOK_EVERY: Duration = Duration::from_secs(5);
 /// A ruined directory, or a set that is full, makes every walk fall short.
@@ -66,4 +67,12 @@ async fn lacks_pointers(client: &Client, server: ServerId) -> Option<bool> {
         .first()
         .filter(|it| it.voter.is_some() && it.replica_state.last == it.replica_state.committed)?;
     Some(InodeState::decode(counter, &copy.metadata).ok()?.has_counted_without_pointers())
+}
+
+/// Whether a store's own copy of its set's counter shows names that lack their pointers, or cannot be read.
+pub(crate) fn is_due_by(store: &mut Store, set: SetId) -> bool {
+    let counter = InodeId::counter(set);
+    let Ok(copy) = store.replica(counter) else { return true };
+    let latest = copy.prepared.last().map_or(&copy.metadata, |entry| &entry.change.metadata);
+    InodeState::decode(counter, latest).ok().is_none_or(|state| state.has_counted_without_pointers())
 }

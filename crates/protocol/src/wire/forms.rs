@@ -20,7 +20,6 @@ crate::encoded! {
     message::Forward => Forward, message::Data => Data, message::InodeReply => InodeReply, query::Answer => Answer,
     query::Inspected => Inspected, activity::ClientActivity => ClientActivity,
     metadata::Metadata => Metadata, entry::LogEntry => LogEntry, Arc<entry::LogEntry> => Shared<LogEntry>,
-    admission::OldTally => OldTally,
     // These are signed.
     relay::Question => Question, relay::Finding => Finding,
 }
@@ -246,7 +245,7 @@ forms! {
     enum Standing for admission::Standing { 0 Unchecked, 1 Clear, 2 Short(0 timeline: u64), 3 Admitted, 4 Mends }
     enum Admission for admission::Admission { 0 Admitted, 1 Unsure, 2 Suspect, 3 Mending }
     struct Testimony for admission::Testimony {
-        0 marks: Marks, 1 is_intact: bool, 2 timeline: u64, 3 admission: Admission, 4 word: Word, 5 old_tally: u64,
+        0 marks: Marks, 1 is_intact: bool, 2 timeline: u64, 3 admission: Admission, 4 word: Word,
     }
 
     struct Activity for activity::Activity {
@@ -275,7 +274,6 @@ forms! {
     pub struct WallTime(Wide) for time::WallTime;
     pub struct OpId for id::OpId { 0 client: ClientId, 1 counter: u64 }
     pub struct AdvisoryLockId for metadata::AdvisoryLockId { 0 client: ClientId, 1 serial: u64 }
-    pub struct OldTally for admission::OldTally { 0 own: u64, 1 heard: u64 }
     pub struct SetId(u16) for id::SetId;
     pub struct ServerId(u16) for id::ServerId;
     pub enum LogError for error::LogError {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sixfold_protocol::admission::{Admission, Marks, OldTally, Standing, Testimony, Timelines, Word};
+use sixfold_protocol::admission::{Admission, Marks, Standing, Testimony, Timelines, Word};
 use sixfold_protocol::generation::{Greeting, Synced};
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{FORGETFUL_MAX, Instant, SET_SIZE, ServerId, SetId, WRITE_QUORUM, is_planted};
@@ -33,7 +33,7 @@ pub(super) struct Inquiry {
     started_at: Option<Instant>,
     sets: usize,
     findings: BTreeMap<ServerId, Finding>,
-    old_tallies: Option<BTreeMap<SetId, OldTally>>,
+    predates_marks: bool,
 }
 
 /// What one server's last testimony says of this store.
@@ -52,13 +52,9 @@ struct Finding {
 }
 
 impl Peering {
-    pub(crate) fn with_old_tallies(mut self, old_tallies: Option<BTreeMap<SetId, OldTally>>) -> Self {
-        self.inquiry.old_tallies = old_tallies;
+    pub(crate) fn predating_marks(mut self, predates_marks: bool) -> Self {
+        self.inquiry.predates_marks = predates_marks;
         self
-    }
-
-    fn old_tally(&self, set: SetId) -> Option<OldTally> {
-        Some(self.inquiry.old_tallies.as_ref()?.get(&set).copied().unwrap_or_default())
     }
 
     pub(crate) fn admission(&self) -> Admission {
@@ -124,7 +120,6 @@ impl Peering {
             is_intact: self.is_vouched_for && self.loss().is_none(),
             timeline: store.superblock().timelines.begun,
             admission: self.admission(),
-            old_tally: self.old_tally(asker).map_or(0, |tally| tally.heard),
             word: Word { rebuilds: self.synced.rebuilds(), synced },
         }
     }
@@ -141,9 +136,6 @@ impl Peering {
             // A store that has been rebuilt since the mark has what its peers had, and they speak for it.
             Ok(reached.map_or(!is_rebuilt, |batches| batches < mark.batches))
         };
-        // Writers kept the tallies, so they are hearsay too. The first mend makes up for whatever they show.
-        let is_behind_in_tally = self.timelines().begun == 0
-            && self.old_tally(from.set()).is_some_and(|tally| tally.own < said.old_tally);
         let finding = Finding {
             occasion: self.occasion(),
             timeline,
@@ -152,8 +144,7 @@ impl Peering {
             is_decided: said.admission.is_decided(),
             is_mending: said.admission == Admission::Mending,
             lacks_word: timeline > self.timelines().begun || lacks(words[slot].map(|word| word.synced))?,
-            lacks_hearsay: lacks(hearsay[slot])? && !is_planted!("starting-set-ignores-hearsay")
-                || is_behind_in_tally,
+            lacks_hearsay: lacks(hearsay[slot])? && !is_planted!("starting-set-ignores-hearsay"),
         };
         self.inquiry.findings.insert(from, finding);
         Ok(())
@@ -184,6 +175,13 @@ impl Peering {
     /// Decides anew what this store's standing is, and what the standings of all add up to.
     pub(crate) fn review_admission(&mut self, now: Instant) {
         let knows_sets = now - *self.inquiry.started_at.get_or_insert(now) >= SETS_KNOWN_AFTER;
+        let Inquiry { predates_marks, is_admitted, sets, .. } = self.inquiry;
+        if predates_marks && !is_admitted && knows_sets && sets > 1 && self.timelines().begun == 0 {
+            tracing::warn!(
+                "sets from before disk format 10 may be from different times, so they are mended once"
+            );
+            self.begin_timeline(1);
+        }
         let peers = self.peers.iter().filter(|peer| peer.is_reachable && peer.is_intact());
         let (ours, greetings) = (self.timelines(), peers.filter_map(|peer| peer.greeting.as_ref()));
         let said = Vec::from_iter(greetings.map(|it| (it.superblock.timelines, it.standing)));
@@ -283,4 +281,30 @@ fn second_highest(numbers: impl Iterator<Item = u64>) -> Option<u64> {
     let mut numbers = Vec::from_iter(numbers);
     numbers.sort_unstable();
     numbers.into_iter().nth_back(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use sixfold_protocol::BootId;
+    use sixfold_protocol::generation::Superblock;
+
+    use super::*;
+
+    #[test]
+    fn folders_that_predate_marks_are_mended_once_if_there_are_other_sets() {
+        let admission = |predates_marks, sets, timeline| {
+            let timelines = Timelines { begun: timeline, mended: timeline };
+            let superblock = Superblock { timelines, ..Superblock::default() };
+            let mut peering =
+                Peering::new(ServerId(0), BootId(1), superblock).predating_marks(predates_marks);
+            peering.note_sets(sets);
+            peering.review_admission(Instant(0));
+            peering.review_admission(Instant(0) + SETS_KNOWN_AFTER);
+            peering.admission()
+        };
+        assert_eq!(admission(true, 2, 0), Admission::Mending);
+        assert_eq!(admission(true, 2, 1), Admission::Unsure);
+        assert_eq!(admission(false, 2, 0), Admission::Unsure);
+        assert_eq!(admission(true, 1, 0), Admission::Admitted);
+    }
 }

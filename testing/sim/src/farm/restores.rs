@@ -364,31 +364,6 @@ fn a_mount_that_sleeps_between_two_votes_does_not_finish_its_move_after_a_restor
     });
 }
 
-/// The values are those that format 9 stored: a set's own number, and the highest that it had heard.
-#[test]
-fn a_set_whose_old_tally_is_behind_is_mended_once() {
-    let Move { mut farm, .. } = Move::backed_up(0);
-    let admin = farm.admin();
-    for (set, tally, is_mended) in [
-        (1, b"\x82\x02\x02", false),
-        (0, b"\x82\x02\x02", false),
-        (0, b"\x82\x03\x03", true),
-        (0, b"\x82\x03\x03", false),
-    ] {
-        let (counter, name) = (InodeId::counter(SetId(set)), Bytes::from(format!("tally.{}", 1 - set)));
-        farm.call(admin, async move |client| client.set_xattr(counter, name, tally[..].into(), None).await);
-        for set in 0..2 {
-            for server in servers_of(set) {
-                farm.world.stop(server, Stop::PowerCut);
-                farm.world.start(server);
-                // The first set reads its tallies again in a rolling restart, and the second starts cold.
-                farm.pass(if set == 0 { 4 * SECOND } else { MILLISECOND / 100 });
-            }
-        }
-        assert_eq!(farm.await_admission(1), Ok(is_mended), "{tally:?}");
-    }
-}
-
 #[test]
 fn marks_outlast_the_replacement_of_every_disk_that_had_them() {
     on_cases(2, |seed| {

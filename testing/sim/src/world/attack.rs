@@ -11,6 +11,7 @@ use super::network::SocketId;
 use super::node::Process;
 use super::{NodeId, World};
 use crate::hostile::{Attacker, Choose};
+use crate::plan::Scenario;
 
 /// Stands for the attacker in the network.
 pub(super) const ATTACKER: NodeId = NodeId::MAX;
@@ -82,8 +83,22 @@ impl World {
         else {
             return;
         };
-        let (Footprint { sessions, locks, open_refs, buffered_bytes, wanted_repairs, evictions }, limits) =
-            (server.footprint(), Limits::tiny());
+        let (
+            Footprint {
+                sessions,
+                mut locks,
+                locks_of_peers,
+                open_refs,
+                buffered_bytes,
+                wanted_repairs,
+                evictions,
+            },
+            limits,
+        ) = (server.footprint(), Limits::tiny());
+        // A staged test can plant more inodes than the limit, and all six servers may queue to collect each.
+        if !matches!(self.plan.scenario, Scenario::Attack(_)) {
+            locks -= locks_of_peers.iter().sum::<usize>() - locks_of_peers.into_iter().max().unwrap_or(0);
+        }
         for (what, kept, limit) in [
             ("sessions", sessions, limits.sessions),
             ("locks", locks, limits.locks),

@@ -484,7 +484,8 @@ impl Rules for Repoint {
 
     fn check(&self, inode: &mut View) -> Step<()> {
         linked(inode)?;
-        if self.from.is_none() {
+        // An uncounted name puts its file at risk, so it may use all of the reserve.
+        if self.from.is_none() && !self.adds_link {
             inode.check_room(Growth::Slight)?;
         }
         let is_counted = self.from.is_some() || inode.state().unlisted_names(inode.id()) > 0;

@@ -13,7 +13,7 @@ use crate::ops::{ListPointers, PointerPage, Repoint};
 use crate::pointer::Pointer;
 use crate::retries::Retries;
 use crate::transaction::Transaction;
-use crate::{Error, Result};
+use crate::{Error, LogError, Result};
 
 /// The most inodes whose unlisted names a check counts.
 const COUNTED_MAX: usize = 1 << 16;
@@ -118,6 +118,10 @@ impl Walk<'_> {
             }
         };
         let outcome = Box::pin(until_done).await;
+        // If the mend went on, mounts could remove an old name that the inode still takes for its last.
+        if matches!(outcome, Err(Error::Log(LogError::Full(_)))) && self.goal != Goal::Check {
+            return outcome;
+        }
         self.inherited.lock().has_gaps |= outcome.is_err();
         self.pass_over(entry.inode, "cannot be matched with its name", outcome)
     }

@@ -60,6 +60,7 @@ and truncate. In the other, three call `sendfile` while two machines refill and 
 | Calls of 2.8 s | A notice waited for a barrier, that for a `pwrite`, and that for a locked page | Confirm without the barrier while a page is locked. Calls then took up to 0.7 s |
 | `SIGBUS` after 4.5 s | A page-in needed a new size, which had to wait until the last `SETATTR`'s caller had woken. The barrier that shows this was behind a call that waited for the page | Read that thread's state in `/proc` |
 | 12,000 of 260,000 calls sent zeroes | Our guess that a sleeping writer has set its size was wrong. This kernel first drops the written pages, and can sleep there | Keep counting on that size, except for a page that the writer has yet to drop |
+| Cuts began beside waiting page-ins, and a load inside the file got `SIGBUS` | A page-in that was answered for a cut went on counting as one that has its bytes | Count it with a guard |
 | Writes of 10 s | A write's answer waited for a cut, after its size had been noted, and that size kept the page-in from being served | Wait first |
 | Five times a second, a larger size was confirmed before the kernel had it | A cut lost the race for a page's lock to the next page-in, which waited for that very notice | Keep the cut page's bytes, and answer such a page-in from those |
 

@@ -16,6 +16,15 @@ use super::resize::{FIT_MAX, RESIZE_MAX};
 use crate::kernel::page_bytes;
 use crate::mount::Mount;
 
+/// Counts a page-in that has its bytes and waits for the size. One that holds up a cut is dropped in that wait.
+struct Fitting<'a>(&'a Mount, INodeNo);
+
+impl Drop for Fitting<'_> {
+    fn drop(&mut self) {
+        self.0.with_copy(self.1, |copy| copy.page_ins -= 1);
+    }
+}
+
 impl Mount {
     /// Runs a page-in whose pages stop at `end`.
     pub(crate) async fn with_locked_pages<T>(
@@ -87,7 +96,7 @@ impl Mount {
         {
             return false;
         }
-        self.with_copy(node, |copy| {
+        let fitting = self.with_copy(node, |copy| {
             copy.page_ins += 1;
             copy.size.overtake_writer();
             if is_shared && is_short && !data.is_empty() && (copy.size.most > end || copy.size.cuts > 0) {
@@ -95,6 +104,7 @@ impl Mount {
                 let last = data.slice((start - pages.start) as usize..);
                 copy.cut_page = Some((start, last, self.client.refer(inode, Flags::PAGES)));
             }
+            Fitting(self, node)
         });
         let is_outdated = |copy: &NodeCopy| is_short && copy.attrs.size > end;
         let fits = |copy @ NodeCopy { size, attrs, .. }: &NodeCopy| {
@@ -104,8 +114,8 @@ impl Mount {
                     || size.has_given_up())
         };
         self.await_copy(node, FIT_MAX, |copy| fits(copy) || is_outdated(copy)).await;
+        drop(fitting);
         let finish = |copy: &mut NodeCopy| {
-            copy.page_ins -= 1;
             copy.cut_page.take_if(|_| copy.size.cuts == 0);
             copy.has_paged_in = true;
             copy.has_cut_page |= copy.size.is_cutting() && copy.size.least < end;

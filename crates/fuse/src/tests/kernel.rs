@@ -11,6 +11,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use fuser::{FileAttr, FileHandle, INodeNo, OpenFlags};
 use futures::FutureExt;
+use futures::channel::oneshot;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use sixfold_fs::Client;
@@ -35,6 +36,7 @@ const REFRESHER: Requester = Requester { thread: PROGRAM.thread + 1, ..PROGRAM }
 const RAISER: u32 = PROGRAM.thread + 3;
 
 pub(super) struct SimKernel {
+    this: Weak<Self>,
     index: usize,
     client: Client,
     pub(super) mount: OnceLock<Weak<Mount>>,
@@ -66,9 +68,10 @@ struct Page {
 }
 
 impl SimKernel {
-    pub(super) fn new(index: usize, client: Client, seed: u64) -> Self {
+    pub(super) fn new(index: usize, client: Client, seed: u64) -> Arc<Self> {
         let (mount, copy, inode_lock, writing_back, pages) = Default::default();
-        Self {
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
             index,
             client,
             mount,
@@ -77,7 +80,7 @@ impl SimKernel {
             inode_lock,
             writing_back,
             pages,
-        }
+        })
     }
 
     /// As the option `hidepid` of `/proc` does.
@@ -345,15 +348,18 @@ impl Kernel for SimKernel {
         self.raise_unread(node, 0);
     }
 
+    /// A drop goes on to its end, even if the mount stops waiting for it.
     fn drop_pages(&self, node: INodeNo, bytes: Range<u64>) -> BoxFuture<'_, ()> {
-        async move {
-            self.wake().await;
-            self.trace(format_args!("drops {bytes:?}"));
-            self.void_replies(node);
-            self.invalidate(bytes).await;
-            self.wake().await;
-        }
-        .boxed()
+        let (this, (end, ended)) = (self.this.upgrade().expect("it is borrowed"), oneshot::channel());
+        self.client.spawn(async move {
+            this.wake().await;
+            this.trace(format_args!("drops {bytes:?}"));
+            this.void_replies(node);
+            this.invalidate(bytes).await;
+            this.wake().await;
+            _ = end.send(());
+        });
+        ended.map(drop).boxed()
     }
 
     fn barrier(&self, _: INodeNo) -> BoxFuture<'_, ()> {

@@ -53,7 +53,7 @@ impl Studio {
         let file = stage.finish(made).unwrap();
         let start = |(index, &flags): (usize, &i32)| {
             let (host, client) = stage.add_host();
-            let kernel = Arc::new(SimKernel::new(index, client.clone(), seed << 8 | index as u64));
+            let kernel = SimKernel::new(index, client.clone(), seed << 8 | index as u64);
             let mount = Mount::new(client, kernel.clone(), Meter::default(), LastWill::default());
             kernel.mount.set(Arc::downgrade(&mount)).unwrap();
             mount.start();

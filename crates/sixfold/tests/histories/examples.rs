@@ -292,6 +292,19 @@ fn a_store_changes_its_own_byte_and_nothing_else() {
 }
 
 #[test]
+fn a_copy_takes_a_zero_only_beside_a_truncation_that_cuts_its_page() {
+    let copied = |size, text| {
+        let start = History::new().then(HERE, Call::Pwrite(FD, 2, b'a'), Done);
+        let cut = start.then(NEIGHBOUR, Call::Truncate(FD, size), Done);
+        cut.during(1, HERE, Call::CopyRange(FD, 0), Done).then(THERE, Call::Pread(FD), bytes(text))
+    };
+    copied(2, b"a\0").is_accepted();
+    copied(2, b"\0\0").is_accepted();
+    copied(3, b"\0\0a").is_rejected();
+    copied(0, b"\0").is_rejected();
+}
+
+#[test]
 fn a_copy_takes_a_byte_that_the_file_has() {
     let start = History::new().then(THERE, Call::Pwrite(FD, 2, b'a'), Done);
     let copied = start.clone().then(HERE, Call::CopyRange(FD, 0), Done);

@@ -134,12 +134,18 @@ impl Step<'_> {
         self.answer(matches!(self.record.outcome, Outcome::Done | Outcome::Byte(None)))
     }
 
-    /// A copy reads and then writes.
+    /// A copy takes a page and then writes from it. A truncation in between zeroes the rest of that page, as on ext4.
     pub(super) fn copy(&mut self, offset: u8) -> Flow {
-        if self.progress.stage == 1 {
+        if self.progress.stage == 2 {
             return self.write(Some(offset), self.progress.copied);
         }
         let contents = self.held()?.contents;
+        if self.progress.stage == 1 {
+            if (1..=COPIED.into()).contains(&contents.size) {
+                self.progress.copied = 0;
+            }
+            return self.next_stage();
+        }
         if contents.size <= COPIED.into() {
             return self.answer(self.record.outcome == Outcome::Byte(None));
         }

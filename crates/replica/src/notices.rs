@@ -145,10 +145,10 @@ impl Notices {
             }
         }
         for (link, waited) in waits {
-            // The leader may have waited as long for another server first.
             // A holder in debt was not waited for, and must get out of debt while the writes go on.
             if !self.is_in_debt(cx, link) {
-                self.charge(cx, link, waited + HELD_UP);
+                // The leader also waits for other servers, whose debts run out at other moments.
+                self.charge(cx, link, waited + 2 * HELD_UP);
             }
         }
         for &(id, link, _) in &overdue {

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use memmap2::{Mmap, MmapOptions};
-use rustix::fs::{MemfdFlags, memfd_create, sendfile};
+use rustix::fs::{MemfdFlags, copy_file_range, memfd_create, sendfile};
 use rustix::io::Errno;
 use rustix::process::Signal;
 
@@ -99,6 +99,24 @@ fn a_syncfs_on_roots_mount_waits_until_stores_are_saved() {
         let has_waited = !sync.is_finished();
         cluster.signal(Node::Client(0), Signal::CONT);
         assert!(has_waited, "syncfs has returned before the store was saved");
+    });
+}
+
+#[test]
+#[ignore = "known issue: copied-zeroes"]
+fn a_copy_beside_truncations_stores_no_zero_that_its_source_never_had() {
+    let (cluster, source, _) = shared_file(b"aaa");
+    let target = File::create_new(cluster.path(0, "copy")).unwrap();
+    together(4, |index| {
+        for _ in rounds(10) {
+            let (at, mut byte) = (index as u64, [0]);
+            if index == 0 {
+                source.set_len(2).and_then(|()| source.write_all_at(b"aaa", 0)).unwrap();
+            } else if copy_file_range(&source, Some(&mut 2), &target, Some(&mut { at }), 1) == Ok(1) {
+                target.read_exact_at(&mut byte, at).unwrap();
+                assert_eq!(&byte, b"a", "a zero has been copied");
+            }
+        }
     });
 }
 

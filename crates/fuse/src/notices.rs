@@ -8,6 +8,7 @@ mod copy;
 mod cuts;
 mod ends;
 mod intentions;
+mod locked_calls;
 mod opens;
 mod permissions;
 mod replies;
@@ -28,6 +29,7 @@ use sixfold_protocol::reference::Flags;
 
 pub(crate) use self::copy::NodeCopy;
 pub(crate) use self::intentions::{Landing, Truncation};
+pub(crate) use self::locked_calls::LockedCall;
 pub(crate) use self::opens::{Following, claim_of};
 use crate::mount::Mount;
 
@@ -110,7 +112,7 @@ impl Mount {
                     .await_copy(node, HEED_MAX - CUT_WAIT_MAX, |it| is_heeded(it) || it.size.is_cutting())
                     .await
         };
-        join(give_size, self.give_permissions(inode, node)).await;
+        join(give_size, self.heed_permissions(inode, node)).await;
         self.with_copy(node, |copy| copy.heeding = copy.heeding.saturating_sub(1));
         if inode.is_directory() {
             // The machine that moves a directory says so itself, unless it has died.

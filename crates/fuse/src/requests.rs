@@ -177,13 +177,13 @@ impl Filesystem for Requests {
         reply: ReplyEmpty,
     ) {
         self.on_inode("setxattr", request, ino, reply, |inode| {
-            self.mount.clone().set_xattr(Requester::of(request), inode, bytes(name), Bytes::copy_from_slice(value), flags)
+            self.mount.clone().set_xattr(Requester::of(request), inode, ino, bytes(name), Bytes::copy_from_slice(value), flags)
         });
     }
 
     fn removexattr(&self, request: &Request, ino: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         self.on_inode("removexattr", request, ino, reply, |inode| {
-            self.mount.clone().remove_xattr(Requester::of(request), inode, bytes(name))
+            self.mount.clone().remove_xattr(Requester::of(request), inode, ino, bytes(name))
         });
     }
 
@@ -243,8 +243,8 @@ impl Filesystem for Requests {
         &self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u64, mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        // Before Linux 6.1, an allocation that keeps the size may come without the inode's lock.
-        if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
+        // Before Linux 6.1, an allocation that changes no byte may come without the inode's lock.
+        if mode != FallocateFlags::FALLOC_FL_KEEP_SIZE {
             self.mount.note_lock_holder(ino);
         }
         self.on_inode("fallocate", request, ino, reply, |inode| {

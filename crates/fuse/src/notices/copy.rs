@@ -40,8 +40,8 @@ pub(crate) struct NodeCopy {
     /// A size that the kernel is to be raised to once, although that is beyond the goal.
     pub(super) excess: Option<u64>,
     pub(super) has_barrier: bool,
-    /// A call that has the inode's lock is waiting for the mount.
-    pub(super) is_locked: bool,
+    /// How many [calls](super::locked_calls) have the inode's lock, and may be waiting for the leader.
+    pub(super) locked_calls: u32,
     /// A page has been served that a cut is about to zero.
     pub(super) has_cut_page: bool,
     /// How many page-ins are waiting for the size.
@@ -100,7 +100,7 @@ impl NodeCopy {
             size: Size::new(attrs.size),
             excess: None,
             has_barrier: false,
-            is_locked: false,
+            locked_calls: 0,
             has_cut_page: false,
             page_ins: 0,
             cut_page: None,

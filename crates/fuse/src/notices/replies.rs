@@ -75,7 +75,6 @@ impl Mount {
         began: Instant,
         thread: u32,
     ) -> FileAttr {
-        self.note_lock_holder(node);
         self.enter_copy(node, &attrs, began, false);
         FileAttr { ino: node, ..self.binding_reply(node, inode, attrs, thread).await }
     }
@@ -107,9 +106,7 @@ impl Mount {
         Requester { thread, .. }: Requester,
         is_for_seek: bool,
     ) -> Result<FileAttr> {
-        if is_for_seek {
-            self.note_lock_holder(node);
-        }
+        let _locked = is_for_seek.then(|| self.begin_locked_call(node));
         self.ensure_move(thread, node, None).await?;
         if self.kernel.is_own_thread(thread)
             && (!inode.is_directory() || self.with_copy(node, |copy| copy.heeding > 0) == Some(true))
@@ -184,7 +181,6 @@ impl Mount {
         });
         if is_for_seek {
             self.await_goal(node).await;
-            self.with_copy(node, |copy| copy.is_locked = false);
         } else {
             self.await_copy(node, RESIZE_MAX, |copy| copy.size.least >= size.min(copy.goal())).await;
         }
@@ -234,7 +230,7 @@ impl Mount {
             copy.size.is_being_set = true;
             (copy.heeding > 0).then_some(copy.attrs)
         });
-        self.note_lock_holder(node);
+        let _locked = self.begin_locked_call(node);
         let began = Instant::now();
         // The refresher's `chown` changes nothing: it only wants a reply that the kernel cannot discard.
         let changed = match (self.kernel.is_own_thread(thread), noticed.flatten()) {
@@ -278,7 +274,7 @@ impl Mount {
             attrs = Attrs { size, mode, uid, gid, ..attrs };
             copy.size.note_setter(attrs.size);
             copy.size.answered = Some(thread);
-            (copy.size.is_being_set, copy.is_locked) = (false, false);
+            copy.size.is_being_set = false;
             copy.permissions.note_taken(Permissions::of(inode, &attrs));
         });
         self.tree.with_link_count(node, |count| count.note_exact(attrs.links));

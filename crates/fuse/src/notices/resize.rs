@@ -158,7 +158,7 @@ impl Mount {
             copy.has_barrier = false;
             copy.size.ends.forget_before(began);
         });
-        self.note_unlocked(node, Some(callers), false);
+        self.note_unlocked(node, Some(callers));
     }
 
     /// A barrier may be behind a call that waits for a locked page, while that page waits for the size. Only
@@ -189,14 +189,13 @@ impl Mount {
     /// Notes a request whose caller has the inode's lock, or has had it since the last was answered.
     /// This must be called in the order of the kernel's requests.
     pub(crate) fn note_lock_holder(self: &Arc<Self>, node: INodeNo) {
-        self.note_unlocked(node, None, true);
+        self.note_unlocked(node, None);
     }
 
-    fn note_unlocked(self: &Arc<Self>, node: INodeNo, callers: Option<u64>, is_locked: bool) {
+    fn note_unlocked(self: &Arc<Self>, node: INodeNo, callers: Option<u64>) {
         let has_cut_page = self.change_copy(node, |copy| {
             copy.size.note_unlocked(callers.unwrap_or(copy.size.callers));
             copy.size.cuts += u32::from(copy.has_cut_page);
-            copy.is_locked = is_locked;
             copy.has_cut_page
         });
         if has_cut_page == Some(true) {
@@ -219,20 +218,25 @@ impl Mount {
     ) {
         let Position { inode, node, .. } = to;
         // A cut that came after the caller had raised the size would zero these very bytes.
-        self.await_cut(node).await;
-        self.drop_tail(node, end.max(kernel_end)).await;
+        let clear_the_way = || async {
+            self.await_cut(node).await;
+            self.drop_tail(node, end.max(kernel_end)).await;
+        };
+        clear_the_way().await;
         let is_known = self.with_copy(node, |copy| {
-            copy.size.note_writer(kernel_end);
             copy.learn_from_write(end, began) && (end >= kernel_end || copy.goes_by_bound())
-        });
-        if is_known == Some(false) {
+        }) != Some(false);
+        if !is_known {
+            // The read may wait for a notice of a smaller size, which a noted writer would hold up.
             self.read_again(inode, node).await;
-        } else if end > kernel_end {
+            clear_the_way().await;
+        }
+        self.with_copy(node, |copy| copy.size.note_writer(kernel_end));
+        if is_known && end > kernel_end {
             self.join_race(inode, node);
         }
         let may_exceed = end < kernel_end && !self.may_have_pages(node);
         self.change_copy(node, |copy| {
-            copy.is_locked = false;
             if may_exceed && (copy.goal()..copy.shown()).contains(&kernel_end) {
                 // The size will be false in any case, and this one hides nothing from a `stat`.
                 copy.excess = Some(copy.shown());
@@ -268,7 +272,7 @@ impl NodeCopy {
 
     /// Whether a notice has left a write or a truncation at an earlier size [in doubt](super::intentions).
     pub(super) fn has_old_ends(&self) -> bool {
-        self.heeding > 0 && self.opens.writers > 0 && !self.is_locked && self.size.ends.has_outgrown()
+        self.heeding > 0 && self.opens.writers > 0 && self.locked_calls == 0 && self.size.ends.has_outgrown()
     }
 
     /// Also gives whether no page can be locked, and how many callers have been answered.

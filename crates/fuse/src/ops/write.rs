@@ -26,6 +26,7 @@ impl Mount {
     ) -> impl Future<Output = Result<u32>> {
         let series = self.long_writes.arrive(&piece);
         async move {
+            let _locked = self.count_locked_call(piece.to.node);
             let turn = &mut *series.turn.lock().await;
             if let Some(outcome) = turn.outcome {
                 return Ok(outcome?);
@@ -121,6 +122,7 @@ impl Mount {
         length: u64,
         caller: Requester,
     ) -> Result<u32> {
+        let _locked = self.count_locked_call(to.node);
         // The caller goes on with another copy, so this one must not stop inside a stripe for lack of room.
         let room = IO_BYTES_MAX as u64;
         let length = if length > room { room - to.offset % STRIPE as u64 } else { length };
@@ -151,6 +153,7 @@ impl Mount {
         if !FallocateFlags::all().contains(mode) {
             return Err(Errno::EOPNOTSUPP.into());
         }
+        let _locked = self.count_locked_call(from.node);
         let allocate = Allocate {
             bytes: from.offset..from.offset.saturating_add(length),
             zero: mode

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::{Errno, XattrFlags};
+use fuser::{Errno, INodeNo, XattrFlags};
 use sixfold_fs::item::Name;
 use sixfold_protocol::InodeId;
 
@@ -52,10 +52,12 @@ impl Mount {
         self: Arc<Self>,
         caller: Requester,
         inode: InodeId,
+        node: INodeNo,
         name: Name,
         value: Bytes,
         flags: XattrFlags,
     ) -> Result<()> {
+        let _locked = self.begin_locked_call(node);
         let exists = match flags {
             XattrFlags::XATTR_CREATE => Some(false),
             XattrFlags::XATTR_REPLACE => Some(true),
@@ -72,8 +74,10 @@ impl Mount {
         self: Arc<Self>,
         caller: Requester,
         inode: InodeId,
+        node: INodeNo,
         name: Name,
     ) -> Result<()> {
+        let _locked = self.begin_locked_call(node);
         let name = supported(name)?;
         Ok(self.act(caller, async |client| client.remove_xattr(inode, name.clone()).await).await?)
     }

@@ -339,6 +339,10 @@ impl KernelTree {
         Ok(())
     }
 
+    pub(crate) fn file_found_at(&self, thread: u32, place: &Place) -> Option<INodeNo> {
+        Some(self.history.lock().found_at(thread, place).filter(|found| !found.inode.is_directory())?.node)
+    }
+
     pub(crate) fn close_directory(&self, node: INodeNo) {
         self.nodes.lock().close_directory(node);
     }

@@ -1,10 +1,12 @@
 //! Calls that wait for a refresh of the kernel's attributes which cannot come.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
+use std::io::Write;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, XattrFlags, fallocate, fsetxattr};
 
 use super::stale_ends::BlindMount;
 use super::{may_switch_user, shell, together};
@@ -55,4 +57,38 @@ fn a_moved_mount_runs_a_program_that_was_once_longer_without_a_stall() {
     fs::write(cluster.path(1, "program"), fs::read("/bin/true").unwrap()).unwrap();
     let prompt = (0..24).filter(|_| !stalls(|| _ = shell(&mount.0, "./program")));
     assert_eq!(prompt.take(4).count(), 4, "the runs have waited for refreshes");
+}
+
+#[test]
+fn a_notice_waits_for_no_call_that_has_the_inodes_lock() {
+    let (cluster, mut stalled_pairs) = (Cluster::up("--sets 1"), Vec::new());
+    let beside = |first| ["write", "punch", "link", "xattr", "cut"].map(|second| [first, second]);
+    for pair in ["append", "cut"].into_iter().flat_map(beside).chain([["chmod", "cut"]]) {
+        let name = pair.concat();
+        fs::write(cluster.path(0, &name), [1; 9000]).unwrap();
+        let stalled = together(2, |mount| {
+            let [path, linked, moved] = [&name, "linked", "moved"].map(|name| cluster.path(mount, name));
+            let file =
+                File::options().read(true).write(true).append(pair[mount] == "append").open(&path).unwrap();
+            let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            let call = |round: u64| match pair[mount] {
+                "append" => (&file).write_all(&[1; 50]),
+                "write" => file.write_all_at(&[1; 50], 0),
+                "cut" => file.write_all_at(&[1; 9000], 0).and_then(|()| file.set_len(round + 1)),
+                "punch" => Ok(fallocate(&file, hole, round, 50)?),
+                "xattr" => Ok(fsetxattr(&file, "user.round", &round.to_le_bytes(), XattrFlags::empty())?),
+                "chmod" => file.set_permissions(Permissions::from_mode([0o600, 0o644][round as usize % 2])),
+                _ => {
+                    fs::hard_link(&path, &linked)?;
+                    fs::rename(&linked, &moved)?;
+                    fs::remove_file(&moved)
+                }
+            };
+            (0..200).filter(|&round| stalls(|| call(round).unwrap())).nth(4).is_some()
+        });
+        if stalled.contains(&true) {
+            stalled_pairs.push(pair);
+        }
+    }
+    assert!(stalled_pairs.is_empty(), "these calls have held each other up: {stalled_pairs:?}");
 }

@@ -50,7 +50,8 @@ that lock and was waiting for the leader, which was waiting for the notice. Only
 A flag was meant to show such a call. But a barrier that ended late cleared it, and links, renames, removals, holes and
 extended attributes never set it. Now each of these calls is counted for as long as it runs. That left 2 stalls in 56 mixes.
 In those, a write that had raced with a truncation presumably read the size again after it had been noted as a writer,
-which keeps the size from being lowered. It now reads first.
+which keeps the size from being lowered. It now reads first, and none of 94 mixes stalled.
+Last, `setxattr` checks its permissions under the lock. The mount tells that `GETATTR` from others by `/proc`, so a hidden caller can still stall there.
 
 The first guess was the page lease that a truncation takes. Mixes without any truncation showed that it was wrong.
 The test is `a_notice_waits_for_no_call_that_has_the_inodes_lock`. Before the fix, 8 of its 11 pairs stalled.

@@ -145,6 +145,8 @@ impl Mount {
         // Of an inode that others keep changing, the mount asks only for what the call uses.
         let call =
             (self.client.is_changing(inode) && !is_for_seek).then(|| Syscall::at_once(thread)).flatten();
+        let _locked =
+            call.as_ref().is_some_and(Syscall::is_checked_under_lock).then(|| self.count_locked_call(node));
         let open_mode = call.as_ref().filter(|_| !inode.is_directory()).and_then(Syscall::open_mode);
         let needs_only_permissions = inode.is_directory()
             && !self.may_be_a_layer.load(Ordering::Relaxed)

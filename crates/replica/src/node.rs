@@ -383,16 +383,9 @@ impl ServerState {
     }
 
     pub(crate) fn footprint(&self) -> Footprint {
-        let mut locks_of_peers = [0; sixfold_protocol::SET_SIZE];
-        for (link, ..) in self.sessions.accounts() {
-            if let Some(host) = self.sessions.host(link).filter(|it| it.set() == self.peering.id().set()) {
-                locks_of_peers[host.slot()] += self.shard.locks.count_for(link);
-            }
-        }
         Footprint {
             sessions: self.sessions.accounts().count(),
             locks: self.shard.locks.count(),
-            locks_of_peers,
             open_refs: self.sessions.references.count(),
             buffered_bytes: self.shard.acceptor.buffered_bytes(),
             wanted_repairs: self.shard.backlog.count_wanted(),

@@ -106,8 +106,6 @@ impl Limits {
 pub struct Footprint {
     pub sessions: usize,
     pub locks: usize,
-    /// By slot, those of the locks that the clients inside a server of this set hold or wait for.
-    pub locks_of_peers: [usize; sixfold_protocol::SET_SIZE],
     pub open_refs: usize,
     pub buffered_bytes: usize,
     pub wanted_repairs: usize,

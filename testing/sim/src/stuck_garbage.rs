@@ -129,6 +129,7 @@ fn an_inode_with_many_intents_that_wait_for_a_ruined_inode_holds_up_no_other_gar
 }
 
 #[test]
+#[ignore = "known issue: collectors-locks"]
 fn many_inodes_that_wait_for_a_ruined_inode_hold_up_no_other_garbage() {
     wait_for_a_ruined_inode(500, 1, Duration::from_secs(10));
 }

@@ -11,7 +11,6 @@ use super::network::SocketId;
 use super::node::Process;
 use super::{NodeId, World};
 use crate::hostile::{Attacker, Choose};
-use crate::plan::Scenario;
 
 /// Stands for the attacker in the network.
 pub(super) const ATTACKER: NodeId = NodeId::MAX;
@@ -83,22 +82,8 @@ impl World {
         else {
             return;
         };
-        let (
-            Footprint {
-                sessions,
-                mut locks,
-                locks_of_peers,
-                open_refs,
-                buffered_bytes,
-                wanted_repairs,
-                evictions,
-            },
-            limits,
-        ) = (server.footprint(), Limits::tiny());
-        // A staged test can plant more inodes than the limit, and all six servers may queue to collect each.
-        if !matches!(self.plan.scenario, Scenario::Attack(_)) {
-            locks -= locks_of_peers.iter().sum::<usize>() - locks_of_peers.into_iter().max().unwrap_or(0);
-        }
+        let (Footprint { sessions, locks, open_refs, buffered_bytes, wanted_repairs, evictions }, limits) =
+            (server.footprint(), Limits::tiny());
         for (what, kept, limit) in [
             ("sessions", sessions, limits.sessions),
             ("locks", locks, limits.locks),

@@ -1,7 +1,8 @@
 # Breaking the mount's five rules
 
 A model that wrote none of the mount listed its promises, read its code for weak points, and tried to break each rule on
-real processes. **No acknowledged byte was lost, and nothing hung.** It found wrong answers and stalls, and three wrong answers remain.
+real processes. No acknowledged `write` or `msync` was lost. **But SQLite lost commits in WAL mode, and one file hung.**
+It also found wrong answers and stalls. The names in `code` below are the known issues that remained.
 
 The runs used Linux 7.3, the `dev` profile, one or two sets on tmpfs, and three mounts. All shared four cores of a machine
 with a load average of 50 to 160, so the times are rough. The scripts are not part of this repository.
@@ -10,7 +11,7 @@ with a load average of 50 to 160, so the times are rough. The scripts are not pa
 
 | Rule | Promise | Verdict |
 |---|---|---|
-| 1. Pages are leased | A mapped file is one memory. Saved stores stay, and lost ones are reported | Held, but for `raise-behind-cut`, `early-syncfs` and one fix |
+| 1. Pages are leased | A mapped file is one memory. Saved stores stay, and lost ones are reported | Broke; fixed but for `last-wal-commit`, `hung-truncation`, `raise-behind-cut` and `early-syncfs` |
 | 2. One notice for each entry | No call that starts after a change has returned misses it. A running program gets no new page. Nobody waits over 1 s | Broke; fixed but for `put-off-cut` |
 | 3. Out of touch, the kernel asks | A mount that is cut off or dead shows nothing old, and the raised size misleads nobody | Broke; fixed but for `many-open-files`. Others found `cut-off-appender` |
 | 4. A lost lock is a crash | Its holder changes and sees nothing, also after a remount. An outage takes no lock | Held, after two fixes |
@@ -38,9 +39,20 @@ with a load average of 50 to 160, so the times are rough. The scripts are not pa
 | With no fault, a load missed a write to a file with 3 GiB of cached pages | The sweep outlasted the server's wait | Fixed |
 | A mount that was told to stop dropped unsaved stores | It did not sweep | Fixed |
 | A successor let a thread with its own descriptors write under a lost lock, and stayed cut off for a mere waiter | It searched only processes, and listed requests too | Fixed |
-| With 12,000 mappings, 25 to 40 of 40 reads on a mount that was cut off or killed were old. With 2,000, none | The mount has 50 ms to make its kernel ask, however many nodes that takes. The fd keeper has what is left of the vouch | `many-open-files` |
+| With 12,000 mappings, 25 to 40 of 40 reads on a mount that was cut off or killed were old. With 2,000, none | The mount has 50 ms to make its kernel ask, however many nodes that takes. The fd keeper has what is left of the vouch. A cluster test with 16,000 files that `sendfile` had paged in did not show it | `many-open-files` |
 | An append's position counted from the size before a truncation, in 4 of 12 runs | A waiting page-in puts the cut off | `put-off-cut` |
 | A load inside the file got `SIGBUS`, in 3 of 31 runs | Probably a raise that waits for a cut. Ten runs that would have shown the stacks did not fail | `raise-behind-cut` |
+| After a pause of 12 s, a truncation, a write and a mapper on that mount hung until it was killed, 84 s later. Seen once | Not found. Two barriers were waiting for the inode's lock | `hung-truncation` |
+
+## SQLite's lost commits
+
+A history lost one row. Staged, it was all of them: one machine commits 20 rows and dies, and another with an idle connection counts 0.
+The log was synced, but its index is a mapping that SQLite never syncs. The idle connection keeps the index from being
+rebuilt, so the survivor trusts the old one and overwrites the log. Busy connections had hidden this, since each recall saves the stores.
+
+An unlock now saves the locked file's stores first, and SQLite ends each commit with one. So each unlock also drops that file's pages,
+if it is open with `O_RDWR`. That cost has not been measured. SQLite ignores that unlock's result, so by our reading the commit
+that a fault interrupts can still be reported and lost. That may be what the history saw.
 
 ## The stalls
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rustix::fs::{MemfdFlags, memfd_create, sendfile};
 use rustix::io::{Errno, ReadWriteFlags, ioctl_fionread, pwritev2};
-use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use rustix::process::Signal;
 
 use super::stale_copies::kernel_size;
 use super::{open, shell, together};
@@ -113,33 +113,6 @@ fn a_silent_machines_program_gets_no_new_page_whatever_its_mtime_says() {
         program.kill().and_then(|()| program.wait()).unwrap();
     }
     assert_eq!(touched, Ok(4096));
-}
-
-#[test]
-#[ignore = "known issue: many-open-files"]
-fn a_killed_mount_with_many_open_files_shows_no_old_page() {
-    const FILES: usize = 16_000;
-    const THREADS: usize = 40;
-    let limit = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
-    let cluster = Cluster::up("--sets 1");
-    let groups = together(THREADS, |thread| {
-        let path = |mount, index| cluster.path(mount, &format!("{thread}-{index}"));
-        let files = Vec::from_iter((0..FILES / THREADS).map(|index| {
-            fs::write(path(0, index), "old.").unwrap();
-            File::open(path(0, index)).unwrap()
-        }));
-        (files, File::options().write(true).open(path(1, 0)).unwrap())
-    });
-    together(THREADS, |thread| groups[thread].0.iter().for_each(|it| assert_eq!(send_from(it, 0), Ok(4))));
-    // The writes below must not have to wait out a read lease as well.
-    sleep(Duration::from_secs(3));
-    cluster.signal(Node::Client(0), Signal::KILL);
-    let sent = together(THREADS, |thread| {
-        (&groups[thread].1).write_all(b"new.").unwrap();
-        send_from(&groups[thread].0[0], 0)
-    });
-    assert!(sent.iter().all(Result::is_err), "the kernel still had old pages: {sent:?}");
 }
 
 #[test]

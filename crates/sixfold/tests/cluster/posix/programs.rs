@@ -139,6 +139,17 @@ fn sqlite_in_wal_mode_works_across_machines() {
 }
 
 #[test]
+fn sqlite_in_wal_mode_keeps_the_commits_of_a_machine_that_dies_while_another_is_idle() {
+    let cluster = Cluster::up("--sets 1");
+    let [mut here, mut there] = [0, 1].map(|mount| Sqlite::open(&cluster, mount));
+    here.run("pragma journal_mode = wal; create table takes (number);");
+    assert_eq!([there.run(ADD_TAKE), here.run(ADD_TAKE), here.run(ADD_TAKE)], ["1", "2", "3"]);
+    cluster.signal(Node::Client(0), Signal::KILL);
+    there.run("pragma busy_timeout = 60000;");
+    assert_eq!(there.run(ADD_TAKE), "4");
+}
+
+#[test]
 fn sqlite_in_exclusive_wal_mode_cannot_commit_after_another_machine_has_taken_over() {
     let cluster = Cluster::up("--sets 1");
     let [mut here, mut there] = [0, 1].map(|mount| Sqlite::open(&cluster, mount));

@@ -6,15 +6,21 @@
 //! reply with new permissions waits until a refresh has seen the kernel take them. An `fchmod` asks for nothing
 //! first (`setattr_prepare`), so a notice waits for the same.
 
+use std::time::Instant;
+
 use fuser::INodeNo;
 use sixfold_fs::identity::Permissions;
+use sixfold_fs::inode::Attrs;
 use sixfold_protocol::InodeId;
+use sixfold_protocol::timing::PERMISSION_REFRESH_MAX;
 
 use crate::kernel::Goal;
 use crate::mount::Mount;
 use crate::nodes::Nodes;
 
 const SET_ID_BITS: u16 = 0o6000;
+/// Each try fails only if a move of the size or a drop of pages overtakes it.
+const REFUSAL_TRIES_MAX: usize = 20;
 
 /// What the kernel has been told of one node.
 pub(super) struct ToldPermissions {
@@ -25,12 +31,14 @@ pub(super) struct ToldPermissions {
     taken: Permissions,
     /// It still has those.
     is_sure: bool,
+    /// A `SETATTR` has the node's lock, and waits for a refresh before it fails.
+    pub(super) is_refusing: bool,
 }
 
 impl ToldPermissions {
     /// For a node that is new to the kernel.
     pub(super) fn new(told: Permissions) -> Self {
-        Self { told, changes: 0, taken: told, is_sure: true }
+        Self { told, changes: 0, taken: told, is_sure: true, is_refusing: false }
     }
 
     /// If the kernel may have other permissions, gives the count of changes so far.
@@ -75,6 +83,31 @@ impl Mount {
                 }
             });
         }
+    }
+
+    /// The same for a `SETATTR` that is refused for `attrs`, which a read that `began` then has found. An error
+    /// carries no attributes, so the kernel would judge a repeat by the old ones too.
+    pub(crate) async fn give_permissions_before_refusal(
+        &self,
+        inode: InodeId,
+        node: INodeNo,
+        attrs: &Attrs,
+        began: Instant,
+    ) {
+        self.with_copy(node, |copy| {
+            copy.learn_permissions(attrs, began);
+            copy.permissions.is_refusing = true;
+        });
+        // The caller has the lock, and only a refresh of the size never falls back on a `chown`.
+        for _ in 0..REFUSAL_TRIES_MAX {
+            let refresh = self.refresh_within(PERMISSION_REFRESH_MAX, inode, node, Goal::Size);
+            let Some(seen) = refresh.await else { break };
+            if seen.map(|it| it.permissions.gid) == self.with_copy(node, |copy| copy.attrs.gid) {
+                break;
+            }
+        }
+        self.give_permissions(inode, node).await;
+        self.with_copy(node, |copy| copy.permissions.is_refusing = false);
     }
 
     /// The oldest group by which the kernel may have judged the request that has just come.

@@ -199,6 +199,8 @@ impl Mount {
                 // This calls the lowering off.
                 true if copy.lacks_cut_page(lower) => (copy.size.most, false),
                 true => (lower, true),
+                // No lowering can run before the refusal, and a reply with another size would be voided.
+                false if copy.permissions.is_refusing && copy.opens.all > 0 => (copy.size.most, false),
                 false => (copy.goal(), false),
             };
             let attrs = Attrs { size, ..copy.attrs };

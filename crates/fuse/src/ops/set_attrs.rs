@@ -1,6 +1,7 @@
 //! `chmod`, `chown`, `truncate` and `utimensat`.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use fuser::{Errno, FileAttr, FileHandle, INodeNo};
 use sixfold_fs::Client;
@@ -33,7 +34,7 @@ impl Mount {
             if let Some(group) =
                 group.filter(|_| caller.uid != 0 && changes.mode.is_some_and(|it| it & SET_GROUP_ID == 0))
             {
-                self.check_group(inode, group, caller).await?;
+                self.check_group(inode, node, group, caller).await?;
             }
             let mut _claim = None;
             if changes.size.is_some() && handle.is_none() {
@@ -69,9 +70,17 @@ impl Mount {
     }
 
     /// Fails if the kernel may have stripped a set-group-id bit because the caller is not in an `old_group`.
-    async fn check_group(&self, inode: InodeId, old_group: u32, caller: Requester) -> Result<()> {
-        let group = self.client.permissions(inode).await?.gid;
-        if group != old_group && caller.is_in(group) && !caller.is_in(old_group) {
+    async fn check_group(
+        &self,
+        inode: InodeId,
+        node: INodeNo,
+        old_group: u32,
+        caller: Requester,
+    ) -> Result<()> {
+        let began = Instant::now();
+        let attrs = self.client.permissions(inode).await?;
+        if attrs.gid != old_group && caller.is_in(attrs.gid) && !caller.is_in(old_group) {
+            self.give_permissions_before_refusal(inode, node, &attrs, began).await;
             return Err(Errno::ESTALE.into());
         }
         Ok(())

@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use fuser::INodeNo;
 use parking_lot::{Mutex, MutexGuard};
+use sixfold_fs::pointer::Stamp;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::{InodeId, WallTime};
 
@@ -43,6 +44,8 @@ pub(crate) struct NodeRecord {
     naming: Naming,
     /// The ctime that lookups have found, and since when. A move changes it.
     ctime: Option<(WallTime, Instant)>,
+    /// The link that lookups have found, and since when.
+    link: Option<(Stamp, Instant)>,
 
     /// Absent while the node is idle.
     pub(crate) pages: Option<Arc<Pages>>,
@@ -52,7 +55,17 @@ pub(crate) struct NodeRecord {
 
 impl NodeRecord {
     fn new(inode: InodeId, number: INodeNo, naming: Naming) -> Self {
-        Self { inode, number, lookups: 0, is_retired: false, naming, ctime: None, pages: None, copy: None }
+        Self {
+            inode,
+            number,
+            lookups: 0,
+            is_retired: false,
+            naming,
+            ctime: None,
+            link: None,
+            pages: None,
+            copy: None,
+        }
     }
 }
 
@@ -124,6 +137,20 @@ impl NodeTable {
             self.by_inode.remove(&inode);
         }
         record
+    }
+
+    pub(crate) fn note_link(&mut self, number: INodeNo, stamp: Stamp) {
+        if let Some(record) = self.get_mut(number).filter(|it| it.link.is_none_or(|(old, _)| old != stamp)) {
+            record.link = Some((stamp, Instant::now()));
+        }
+    }
+
+    /// Whether a link that has this `stamp` now is known to have kept its name from `since` on.
+    pub(crate) fn has_kept_name(&self, inode: InodeId, stamp: Stamp, since: Instant) -> bool {
+        self.of(inode)
+            .iter()
+            .filter_map(|it| it.link)
+            .any(|(known, seen_at)| known == stamp && seen_at <= since)
     }
 
     pub(crate) fn note_ctime(&mut self, number: INodeNo, ctime: WallTime) {

@@ -5,6 +5,7 @@ use sixfold_protocol::InodeId;
 use crate::inode::{Attrs, Kind};
 use crate::item::{DirEntry, NAME_BYTES_MAX, Name};
 use crate::ops::{Lookup, StatToRead};
+use crate::pointer::Stamp;
 use crate::retries::Retries;
 use crate::{Client, Error, Result};
 
@@ -13,6 +14,8 @@ use crate::{Client, Error, Result};
 pub struct Found {
     /// The inode.
     pub inode: InodeId,
+    /// The link by which it was found. A rename changes this.
+    pub stamp: Stamp,
     /// Its attributes.
     pub attrs: Attrs,
     /// Of `attrs`, only the [`permissions`](Client::permissions) are sure to be current.
@@ -49,7 +52,7 @@ impl Client {
         }
         let mut retries = Retries::default();
         loop {
-            let DirEntry { inode, kind, .. } = entry;
+            let DirEntry { inode, kind, stamp } = entry;
             let has_only_permissions = permissions_suffice(inode);
             let attrs = if has_only_permissions {
                 self.permissions(inode).await
@@ -67,7 +70,7 @@ impl Client {
                     }
                     retries.next(self, dir).await?;
                 }
-                attrs => return Ok(Found { inode, attrs: attrs?, has_only_permissions }),
+                attrs => return Ok(Found { inode, stamp, attrs: attrs?, has_only_permissions }),
             }
         }
     }

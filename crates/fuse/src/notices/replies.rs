@@ -39,7 +39,7 @@ impl Mount {
     pub(crate) async fn lookup_reply(
         &self,
         node: INodeNo,
-        Found { inode, attrs, has_only_permissions }: Found,
+        Found { inode, attrs, has_only_permissions, .. }: Found,
         known: Option<INodeNo>,
         began: Instant,
         thread: u32,

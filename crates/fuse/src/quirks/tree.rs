@@ -7,6 +7,7 @@ use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::item::DirEntry;
+use sixfold_fs::pointer::Stamp;
 use sixfold_fs::{Client, Error, Rename};
 use sixfold_protocol::InodeId;
 
@@ -57,17 +58,18 @@ impl KernelTree {
         if is_repeat {
             self.repeats.expect(thread);
         }
-        let (open, result @ sixfold_fs::Found { inode, attrs, .. }) = if self.repeats.is_expected(thread) {
-            let (open, found) = Box::pin(self.client.find_and_open(search, |found| found.inode)).await?;
-            (Some(open), found)
-        } else {
-            (None, search().await?)
-        };
+        let (open, result @ sixfold_fs::Found { inode, stamp, attrs, .. }) =
+            if self.repeats.is_expected(thread) {
+                let (open, found) = Box::pin(self.client.find_and_open(search, |found| found.inode)).await?;
+                (Some(open), found)
+            } else {
+                (None, search().await?)
+            };
         let mut found = Found::plain(place, inode, began);
         if let Some(source) = &context.source
             && !self.are_hard_links(source, place, inode, &attrs).await
         {
-            if self.may_hide_target(source, place, inode, thread).await? {
+            if self.may_hide_target(source, place, (inode, stamp), thread).await? {
                 return Err(Errno::ENOENT.into());
             }
             // The kernel would skip a rename between equal nodes, and takes a replaced node for deleted.
@@ -86,6 +88,7 @@ impl KernelTree {
 
         let (node, is_moving) = self.nodes.lock().enter(&found);
         self.nodes.lock().note_ctime(node, attrs.ctime);
+        self.nodes.lock().note_link(node, stamp);
         if let Some(open) = open {
             self.repeats.keep(thread, node, open);
         }
@@ -367,7 +370,7 @@ impl KernelTree {
         &self,
         source: &Lookup,
         place: &Place,
-        target: InodeId,
+        (target, stamp): (InodeId, Stamp),
         thread: u32,
     ) -> Result<bool> {
         let would_refuse = match Syscall::of(thread, &self.client).await.and_then(|call| call.rename_flags())
@@ -384,8 +387,7 @@ impl KernelTree {
         if !self.is_in_use(target, place).await {
             return Ok(true);
         }
-        let ctime = self.client.stat(target).await?.ctime;
-        if self.nodes.lock().has_stayed(target, ctime, source.began) {
+        if self.nodes.lock().has_kept_name(target, stamp, source.began) {
             return Ok(false);
         }
         if !behaviour().spares_mounts || self.is_repeat(thread).await {

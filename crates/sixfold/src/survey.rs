@@ -210,6 +210,7 @@ impl<'a> AntiEntropyPasses<'a> {
             let has_ended = |(health, &goal): (&Health, &u64)| {
                 health.finished_pass >= goal
                     && health.loss.is_none()
+                    && health.salvage.is_none()
                     && health.repairable == 0
                     && health.admission == Admission::Admitted
                     && health.participation == Participation::Voting

@@ -1,6 +1,6 @@
 # Files stayed absent if the salvage that took them back was interrupted
 
-Files stay absent if the salvage that takes them back is interrupted (open).
+Files stay absent if the salvage that takes them back is interrupted.
 
 **Found by** a model's independent attempt to break the code, in the fix for [files that somebody had looked for](salvage-not-taken-back.md).
 

@@ -34,7 +34,7 @@ A salvage in between that [rejects no store](second-salvage.md) marks those copi
 **Cause.** A home had each file's lock, and had it cached as absent. A copy leaves the quarantine with no log entry, so nothing told the home. Every other salvage follows a restart.
 
 **Fix.** Once the set has healed, the command takes the lock of each inode that it has kept and that some store had lacked. If that fails, it says to restart the servers.
-A command that is cut short cannot do that, and the next finds no quarantine to go by. That is [still open](interrupted-take-back.md).
+A command that is cut short cannot do that, and the next finds no quarantine to go by. That was [fixed later](interrupted-take-back.md).
 
 **Cost.** One lock for each file that comes back.
 

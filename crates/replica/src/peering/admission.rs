@@ -256,6 +256,7 @@ impl Peering {
         self.timelines().is_mend_due()
             && self.votes
             && self.salvage().is_none()
+            && !self.is_salvage_due()
             && !greetings.into_iter().any(is_busy)
             && self.awaited_set().is_none()
     }
@@ -287,8 +288,23 @@ fn second_highest(numbers: impl Iterator<Item = u64>) -> Option<u64> {
 mod tests {
     use sixfold_protocol::BootId;
     use sixfold_protocol::generation::Superblock;
+    use sixfold_protocol::salvage::{Plan, Role, Step};
 
     use super::*;
+
+    #[test]
+    fn a_server_that_follows_its_peers_into_the_timeline_of_a_salvage_mends_only_after_that() {
+        let mut peering = Peering::new(ServerId(0), BootId(1), Superblock::default());
+        let plan = Plan { roles: [Role::Complete; SET_SIZE], boots: [BootId(1); SET_SIZE], timeline: 1 };
+        peering.votes = true;
+        assert!(peering.agree_to(plan));
+        peering.begin_timeline(plan.timeline);
+        assert!(!peering.may_mend());
+        peering.take_step(Step::Prepare, plan);
+        assert!(!peering.may_mend());
+        peering.take_step(Step::Done, plan);
+        assert!(peering.may_mend());
+    }
 
     #[test]
     fn folders_that_predate_marks_are_mended_once_if_there_are_other_sets() {

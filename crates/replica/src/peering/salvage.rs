@@ -15,6 +15,12 @@ impl Peering {
         self.superblock.salvage_under_way()
     }
 
+    /// Whether this server is in the timeline of a salvage that it has yet to begin. Peers show a timeline
+    /// at once, but a step only when it is synced.
+    pub(super) fn is_salvage_due(&self) -> bool {
+        matches!(self.superblock.salvage, Some((Step::Agreed, plan)) if plan.timeline <= self.timelines().begun)
+    }
+
     pub(crate) fn is_at(&self, step: Step) -> bool {
         self.salvage().is_some_and(|(reached, _)| reached == step)
     }

@@ -31,6 +31,7 @@ pub(crate) use self::copy::NodeCopy;
 pub(crate) use self::intentions::{Landing, Truncation};
 pub(crate) use self::locked_calls::LockedCall;
 pub(crate) use self::opens::{Following, claim_of};
+pub(crate) use self::resize::Extender;
 use crate::mount::Mount;
 
 /// A caller here that has yet to wake can keep the size from moving. After this long the leader would go on anyway.

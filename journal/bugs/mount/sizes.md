@@ -108,3 +108,17 @@ could have run the writer, and two mounts of three hung. Tokio's lock is a plain
 **What is left.** The wait for a setter ends after 0.4 s. And a lookup takes no turn unless its size is below the kernel's, so on paper one that
 is overtaken by a growth *and* a shrink can still get through. We have not seen either.
 Both were [taken up later](../../decisions/stale-copies.md#the-two-gaps-in-turns).
+
+## The same fault under notices
+
+[Notices](../../decisions/notices.md) replaced the turns, and `a_stat_sees_another_mounts_growth_while_its_own_is_extending_the_file`
+failed again.
+
+**Cause.** The old lower bound on the kernel's size rose only with a raise. The new one also counts this machine's own change as soon as it
+is answered, though the kernel takes that size only when the caller wakes. If another machine had finished a write up to the same end as a
+`fallocate` here, neither its notice nor a `stat` saw any need for a raise, and the kernel showed its own, smaller size.
+
+**Fix.** An extending `fallocate` raises the size before it is answered. Writes and copies do not, since by the first table they hide nothing
+from `stat`. Raising in each `stat` that follows a local change would also work, but would slow a program that appends and then calls `fstat`.
+
+Side by side on twelve busy cores, the test failed in 5 runs of 5 without the fix, with 4 to 97 old sizes, and in none of 11 with it.

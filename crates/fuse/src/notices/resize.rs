@@ -26,6 +26,16 @@ pub(super) const FIT_MAX: Duration = Duration::from_millis(50);
 /// How long any other call waits. Only a kernel thread that gets no processor takes so long.
 pub(super) const RESIZE_MAX: Duration = Duration::from_secs(10);
 
+/// Who takes the kernel's size up to the end of a change.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Extender {
+    /// The thread that made the change, when it wakes.
+    Caller,
+    /// The mount, by a raise. Until the caller of `fallocate` wakes, Linux 7.3 shows `stat` no more than its
+    /// own size, although another machine may have finished a write up to the same end.
+    Mount,
+}
+
 impl Mount {
     /// Gives nothing if the kernel does not have the node.
     pub(crate) fn with_copy<T>(&self, node: INodeNo, work: impl FnOnce(&mut NodeCopy) -> T) -> Option<T> {
@@ -215,6 +225,7 @@ impl Mount {
         kernel_end: u64,
         began: Instant,
         thread: u32,
+        extender: Extender,
     ) {
         let Position { inode, node, .. } = to;
         // A cut that came after the caller had raised the size would zero these very bytes.
@@ -231,7 +242,12 @@ impl Mount {
             self.read_again(inode, node).await;
             clear_the_way().await;
         }
-        self.with_copy(node, |copy| copy.size.note_writer(kernel_end));
+        self.with_copy(node, |copy| {
+            copy.size.note_writer(kernel_end);
+            if extender == Extender::Mount {
+                copy.size.overtake_writer();
+            }
+        });
         if is_known && end > kernel_end {
             self.join_race(inode, node);
         }

@@ -13,7 +13,7 @@ use super::pieces::{Piece, Series, Turn};
 use crate::caller::Requester;
 use crate::failure::Result;
 use crate::mount::Mount;
-use crate::notices::Landing;
+use crate::notices::{Extender, Landing};
 
 impl Mount {
     /// Commits a piece, and returns how many of its bytes are written.
@@ -86,7 +86,7 @@ impl Mount {
             }
         }
         let kernel_end = piece.end().min(call.committed);
-        self.note_written(to, call.landed_end, kernel_end, began, caller.thread).await;
+        self.note_written(to, call.landed_end, kernel_end, began, caller.thread, Extender::Caller).await;
         if call.landing == Landing::Unknown {
             self.note_possible_append(to.node, call.landed_end);
         }
@@ -138,7 +138,7 @@ impl Mount {
         let committed = self.commit_write(Landing::AtOffset, to.inode, write, caller).await;
         drop(change);
         if committed.is_ok() {
-            self.note_written(to, end, end, began, caller.thread).await;
+            self.note_written(to, end, end, began, caller.thread, Extender::Caller).await;
         }
         Ok(committed.map(|_| length)?)
     }
@@ -165,7 +165,8 @@ impl Mount {
         self.act(caller, async |client| client.allocate(from.inode, allocate.clone()).await).await?;
         drop(change);
         if !allocate.keep_size {
-            self.note_written(from, allocate.bytes.end, allocate.bytes.end, began, caller.thread).await;
+            let end = allocate.bytes.end;
+            self.note_written(from, end, end, began, caller.thread, Extender::Mount).await;
         }
         Ok(())
     }

@@ -6,6 +6,7 @@
 //! reply with new permissions waits until a refresh has seen the kernel take them. An `fchmod` asks for nothing
 //! first (`setattr_prepare`), so a notice waits for the same.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use fuser::INodeNo;
@@ -14,6 +15,7 @@ use sixfold_fs::inode::Attrs;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::PERMISSION_REFRESH_MAX;
 
+use super::resize::RESIZE_MAX;
 use crate::kernel::Goal;
 use crate::mount::Mount;
 use crate::nodes::Nodes;
@@ -88,7 +90,7 @@ impl Mount {
     /// The same for a `SETATTR` that is refused for `attrs`, which a read that `began` then has found. An error
     /// carries no attributes, so the kernel would judge a repeat by the old ones too.
     pub(crate) async fn give_permissions_before_refusal(
-        &self,
+        self: &Arc<Self>,
         inode: InodeId,
         node: INodeNo,
         attrs: &Attrs,
@@ -100,6 +102,10 @@ impl Mount {
         });
         // The caller has the lock, and only a refresh of the size never falls back on a `chown`.
         for _ in 0..REFUSAL_TRIES_MAX {
+            // Every reply is voided while the size moves, so one slow move could use up all tries.
+            if !self.await_copy(node, RESIZE_MAX, |copy| !copy.size.is_moving()).await {
+                break;
+            }
             let refresh = self.refresh_within(PERMISSION_REFRESH_MAX, inode, node, Goal::Size);
             let Some(seen) = refresh.await else { break };
             if seen.map(|it| it.permissions.gid) == self.with_copy(node, |copy| copy.attrs.gid) {

@@ -71,7 +71,7 @@ impl Mount {
 
     /// Fails if the kernel may have stripped a set-group-id bit because the caller is not in an `old_group`.
     async fn check_group(
-        &self,
+        self: &Arc<Self>,
         inode: InodeId,
         node: INodeNo,
         old_group: u32,

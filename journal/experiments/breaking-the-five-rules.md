@@ -42,7 +42,7 @@ with a load average of 50 to 160, so the times are rough. The scripts are not pa
 | With 12,000 mappings, 25 to 40 of 40 reads on a mount that was cut off or killed were old. With 2,000, none | The mount has 50 ms to make its kernel ask, however many nodes that takes. The fd keeper has what is left of the vouch. A cluster test with 16,000 files that `sendfile` had paged in did not show it | `many-open-files` |
 | An append's position counted from the size before a truncation, in 4 of 12 runs | A waiting page-in puts the cut off | `put-off-cut` |
 | A load inside the file got `SIGBUS`, in 3 of 31 runs | Probably a raise that waits for a cut. Ten runs that would have shown the stacks did not fail | `raise-behind-cut` |
-| After a pause of 12 s, a truncation, a write and a mapper on that mount hung until it was killed, 84 s later. Seen once | Not found. Two barriers were waiting for the inode's lock | `hung-truncation` |
+| After a pause of 12 s, a truncation, a write and a mapper on that mount hung until it was killed, 84 s later. Three more runs all hung, for 60 s | By our reading, the truncation holds a lost lease and waits for a locked page, whose page-in waits for a new lease. Any other page-in restarts the 60 s | `hung-truncation` |
 
 ## SQLite's lost commits
 

@@ -181,7 +181,9 @@ impl FileLocks {
         if kind == LockType::Unlock {
             // SQLite never syncs the mapped index of its log, and other machines would go on with an old one if
             // this one died. A failure kills the node, and is reported below.
-            _ = self.mount.save_stores(request.node).await;
+            if !owner.flock {
+                _ = self.mount.save_stores(request.node).await;
+            }
             return match self.free(inode, owner, bytes).await {
                 Ok(Unlocked::AfterLoss) => Err(Errno::EIO.into()),
                 Ok(_) if !self.client.holds_file_lock(inode, owner) => {

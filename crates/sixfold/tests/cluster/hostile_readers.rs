@@ -216,5 +216,5 @@ fn open_references_that_have_been_removed_take_no_memory() {
     };
     let peaks = Vec::from_iter((1..=10).map(&mut add_and_remove));
     println!("peaks in MiB: {peaks:?}");
-    assert!(peaks[9] - peaks[1] < 8 * 8);
+    assert!(peaks[9] < peaks[1] + 8 * 8);
 }

@@ -1,4 +1,4 @@
-"""Reads testing/known-issues/, where each open bug has a file. docs/TESTING.md describes the keys."""
+"""Reads testing/known-issues/, where each open bug has a file. docs/contributing.md describes the keys."""
 
 import tomllib
 from dataclasses import dataclass

@@ -1,4 +1,4 @@
-# Each alert names its section of docs/RUNBOOK.md.
+# Each alert names its section of docs/troubleshoot.md.
 groups:
   - name: sixfold
     rules:

@@ -64,3 +64,54 @@ some of the servers changes nothing. A restart used to call the salvage off, sin
 - Each server has a session with every server of the other sets, and asks each one question a second. Beyond eight sets it asks less often, but the sessions still grow with the square of the servers.
 - Every salvage now stops its set for a mend, even one that rejects nothing. A mend needs five servers of every set.
 - After a cold start, a set removes no name while another set has fewer than three intact servers that their peers have vouched for, which takes four.
+
+## Marks in detail
+
+As of 01f28ed8.
+
+A store's **position** is its server's run and its count of synced WAL batches. Every store keeps [**marks**](../../crates/protocol/src/admission.rs) of each other set:
+
+| Part | What it is | Where it comes from |
+|---|---|---|
+| timeline | How often that set has gone back. The positions are from this timeline | Any two of its servers |
+| words | The position of each of its six stores | Each server, which is asked once a second, or less often beyond eight sets |
+| hearsay | The highest positions that log entries have shown since | Writers |
+
+A deciding vote or a resolve carries the positions of the other sets in its transaction, as their answers have shown them. They go into the same
+log entry, so a move across sets is never durable without its mark, and costs no further message or sync.
+A mount that has not sent the deciding vote within 2 s [first reads](../../crates/fs/src/transaction/far_votes.rs) from the other voters again, which fails if their set has lost the votes.
+
+A server's word counts only if its store is intact and its set is admitted or mending. It replaces the hearsay that came before the question.
+A store copies its peers' marks in its first anti-entropy pass, and whenever it has lost data.
+
+## Finding out in detail
+
+As of 01f28ed8.
+
+A store **falls short** of a mark if the mark has a later timeline, or names a run that the store never had or that ended sooner. A store that has been
+rebuilt since the mark does not, and marks of an earlier timeline count for nothing. Each server [tells its peers](../../crates/replica/src/peering/admission.rs) what it finds.
+
+- If two intact stores each fall short of two servers of one set, their own set has gone back, and begins a new timeline. One alone is within the fault budget. A salvage always begins one, and so does the first start of folders from before format 10, which have no marks, if the volume has several sets.
+- A server follows two peers into a new timeline. So no single server can stop a set by lying.
+- A store is **clear** once three intact servers of every other set have shown marks of which it does not fall short. Three clear stores **admit** the set.
+- A server that restarts is admitted at once if two of its peers are. So is the only set of a volume, and a store that has never run is clear. Sets that are not open yet are not asked.
+- An admitted server goes on comparing, but by words alone. That finds a set of virtual machines that were reverted with their memory.
+
+| The server's admission | Mounts |
+|---|---|
+| `admitted` | are served |
+| `unsure`: another set is silent | read, write and create. A call that removes or moves a name of this set waits 5 s, and gives `EROFS` |
+| `suspect`: its own store falls short | use the other five servers |
+| `mending` | wait 5 s, and get `EIO`. The other sets serve them as ever |
+
+An unsure set has the same disks and inputs as one that has lost power, so it cannot both be safe and remove names.
+
+## The mend in detail
+
+As of 01f28ed8.
+
+A new timeline ends every grant and read lease in the set. From then on it serves only the clients inside servers, which freezes every name that involves it.
+
+The mend begins once five servers of every other set have saved the new timeline. Otherwise the folders from before the restore would pass as current if they came back
+after the mend. One server [runs it](../../crates/replica/src/heal/admission.rs), and another begins again if that one fails. The superblocks say that it is due until it has finished.
+A server that has agreed to a salvage does not mend that salvage's timeline before it has taken the last step.

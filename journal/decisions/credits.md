@@ -112,3 +112,30 @@ With real processes we saw no difference. Six servers on one core, 60 mounts and
 - A mount that holds its locks, or runs with `--locking eager`, forwards nothing, so no window slows it down in an overload.
 - The reads that wait for a server's disk are served in order of arrival. Credit bounds each client's share of that queue, and nothing else makes it fair.
 - The credit is for each server, so a mount that streams from many sets has more under way: 12 MiB for each set.
+
+## Credits and the bulk connection in detail
+
+As of 01f28ed8.
+
+A fetch of fragments spends **credit** at each server that it asks: the size of the answer. The answer gives the credit back. A session has 8 MiB, and a server drops a connection that has asked for more than
+that and has not read it.
+
+- **Small fetches and streams do not wait for each other.** A fetch of more than 128 KiB of a file belongs to a stream. Each kind has half of the credit, and a queue in which inodes take turns, one fetch each.
+- **A fetch starts when four servers have under 2 MiB of its kind unanswered.** The rest of the credit is for asking the other two. So a server whose disk hangs keeps its credit, and is passed over.
+- **A stream asks the other two only if some servers are much quicker than the rest.** When all are slow, the client's own link is full.
+- **A stream's fetches have a second connection,** so that no small message waits behind their answers. It needs no session, because a fetch names its version. A client with log entries in flight fetches on the session
+  instead, or the fetch could overtake the entry that it reads. The connection is opened at the first such fetch, and closed after 8 s without one. While it is not up, fetches use the session's connection. They are
+  sent there again if it fails, or brings no byte for one to two seconds. Its answers do not count as signs of life, since the session's connection may be dead.
+
+Large log entries stay on the session's connection, because a release must not overtake them. So **writes spend credit too,** at their set:
+
+- A client's own write of more than 8 KiB spends its size before it is first tried, and gets it back with the answer. That covers its forwarded requests, log entries and recovery entries. Writes of up to 128 KiB have credit of their own, and inodes take turns.
+- The limit is what the set has lately taken in 250 ms plus the time of four syncs, and lies between 256 KiB and 16 MiB. One more write may pass it whenever pongs show that the link has drained, so writes that wait for a lock hold up no others.
+- Whatever the disks do not use of that time would be spent in the link's queue. So the limit has a ceiling, 4 MiB at first, which each round of pings raises or lowers so as to keep that queue near 0.1 s.
+- The wait for credit counts towards no deadline. An outage fails a waiting write like any other.
+- On a slow link even one log entry keeps the pings waiting. A server counts any bytes from a client as a sign of life, and answers `Receiving` every 0.1 s while a request is arriving.
+  The client then neither suspects that server nor gives the entry up, unless the other five keep up, which shows that the slow link is the server's.
+- TCP may starve one of the six connections of a full link for many seconds. So for 5 s after any `Receiving`, the client closes no silent connection to that set, and suspects no second server.
+- While a mount's request is arriving, the server revokes none of its grants until 6.5 s after its last ping. The client does not count on that time. Garbage collection leaves such a writer's prepared entries alone for as long as it is heard.
+- A write whose attempt has failed while its data kept the pings waiting for 2 s is forwarded from then on, at any size. A home keeps an operation of 8 KiB or more that arrives after its deadline, and answers `Kept`.
+  The next try brings a new deadline and no operation. So the data travels while nobody waits for it.

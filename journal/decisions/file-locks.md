@@ -119,3 +119,26 @@ The simulator's locks are on files whose names never change, so only the cluster
 
 A first batch of 15,009 runs with file locks found [one bug in the new client and one in the reference](../bugs/checks/bugs-found.md#a-test-for-a-file-lock-met-its-own-programs-lock).
 With both mended the same runs all pass, and fence 42,417 calls.
+
+## A silent holder in detail
+
+As of 01f28ed8.
+
+When five servers have not heard from a client for 6.9 s, its locks **lapse**. A lapsed lock keeps no other machine out, but stays its owner's. The log entry that grants a
+conflicting lock removes it, and so does an `F_GETLK` that calls its bytes free. Only then is it **lost**. A lapsed lock costs the servers no work, and may be cleared away after a week.
+
+A server leaves its own pauses out of a client's silence. While it hears fewer than four peers it blames the network, for up to an hour, and then gives each client the whole 6.9 s again.
+
+**A fencing token keeps a client that has lost its lock from writing.** Each lock owner gets a token for a file, which lasts from its first lock until
+it has unlocked its last byte, and is never used again. Every change to the file names all of its client's tokens for that file, also those that are being unlocked.
+The leader refuses the change unless each token still has a lock. A further lock names its own token too, so an owner
+whose locks were taken cannot quietly get them back. If the client's own last unlock overtakes a change, the client retries the change without that token,
+but only if the unlock found its locks still in place.
+
+**A serial number keeps a late order from touching a newer lock.** The order to let a lock lapse names the client and the serial, which are also the item's key. A lock or unlock gives the owner's
+locks a new serial, unless they have had four within 4 s. A new serial also ends a lapse, so after a silence the mount renews all its locks.
+
+A client that is alive but cannot commit an unlock would keep everybody out. So it gives the serial up when an unlock has failed or has taken 2 s, or when
+a lock's outcome is unknown. With its next ping, and on every later session, it lists the serials that it still holds, and the servers let the rest lapse.
+A serial never returns to that list, so one server's word is enough. When it can, the client frees the bytes in question and renews the owner's other locks.
+Only a change of mode with an unknown outcome loses them at once.

@@ -51,3 +51,21 @@ Where clients pass the directory's lock around, each step of a call waits for a 
 - Seventy-eight eager threads that replace, with one mover, in one run of twelve. That call was a replace, and each move makes the queue start again.
 
 Seed 94038 of the runs about contended names still fails, and is such slowness. A replace among 38 clients that lock for each operation is outranked, loses its place in the queue, and is outdated once, which takes a second. It never comes to a hold.
+
+## Holding a name in detail
+
+As of 01f28ed8.
+
+Only a call that will take any victim can queue. One that moves or exchanges what a popular name leads to must look the name up, and get its vote in before the name
+changes again. Rank alone does not help, because each replace has come and gone by the time that the vote arrives.
+
+12. **A call that has been outdated, or has lost three times in any way, lays a hold on each of its names, and only then looks them up.** A **hold** is an intent that has the call's rank and never commits.
+    A vote that would set the name, or join its queue, is refused if the hold outranks it, and otherwise passes. A place in the queue refuses in the same way the votes that would pass it.
+    So the oldest call finds its names as it left them. The holds stay until the call ends, and are laid anew if it goes on losing.
+    - The refusal names the youngest of the older calls. So the calls form a line, in which each waits for the one before it.
+    - A call that can queue lays no hold for having been outranked. Otherwise a crowd of replaces would never commit together again.
+    - A vote that has a place already passes every hold. Otherwise all behind it would lose theirs (rule 10).
+    - No vote waits for a hold. A refused client drops its intents first, as in rule 8, or the holder's lookup could be waiting for one of those.
+    - That client keeps its own holds while it waits. Such waits lead only to higher ranks, so two calls that hold the same names cannot deadlock.
+
+No answer rests on a hold, since the votes check everything as always. So lookups and read leases ignore it, and if its client dies, it is cleared away like any intent.

@@ -143,3 +143,44 @@ round trip of 2 ms when idle. Runs at 45,000 a second lasted 15 s, and those at 
 
 - **That a home which declines a request may have run it.** The mount marked every declined write as in doubt. A create in doubt must consult the reply cache of an inode that may
   not exist yet, and 17 of the simulator's first 5,000 seeds went round that for ever. The home knows whether it has tried the write, and now says so.
+
+## Homes in detail
+
+As of 01f28ed8.
+
+Taking a lock costs a message to each of six servers, and a lock that passes round forty writers commits one write at each stop. So the
+usual holder of an inode's lock is its **home**: a client inside one of the set's servers. Other clients **forward** their operations to
+the home, in one request each, and read under the [leases](../../docs/design/read-leases.md) that it gives them.
+
+An inode's group fixes an order of the set's six servers, and its home is the first that answers and is not the set's [laggard](../../docs/design/homes.md#a-server-that-lags). A file joins the group of its
+directory, and so does a new directory's first subdirectory. Other directories are spread over all groups. Groups with the same first choice differ in their second, so a dead server's work is shared by the other five.
+
+The home is an ordinary leader. It finds many operations in its queue, and commits them as one log entry. If clients disagree about
+which server is the home, two homes share the lock like any other clients, which costs only time. A home's session lease is short, so the next
+server in line takes over within a second. A home that cannot reach its peers declines a request, and the client goes to the next. So does a home that
+reaches only four servers and would have to recover the inode, if the client reaches five and so the next home may too. A client that all six have declined takes the lock itself.
+A home also declines writes if it reaches just five servers and one of them is full, lags or has a hung disk, unless the same is true of the client. A mount of which that is true forwards its writes at any size,
+though it gives a mere laggard one attempt first.
+A client that has only just connected to a set waits up to 0.1 s for the first in line, because a second home would take the lock and so end everybody's read leases.
+
+## When a client takes the lock in detail
+
+As of 01f28ed8.
+
+Under its own lock a client writes in one round trip, and reads with none. A client takes the lock in three cases:
+
+- **The home advises it to.** The home does so once one client is seven writes ahead of twenty a second, which takes eight writes at full speed, if no other client has asked for
+  anything on that inode for a second. A slower writer is better off at the home, where a write is one packet from the client instead of six. It gives no such advice for a directory that others are walking through. What the client had forwarded just before it asked for the lock
+  is handed back to it, or the home would take the lock straight back.
+- **The write is larger than 256 KiB,** and so not worth a second trip through the network.
+- **The inode is new,** and is a directory, or a file in a directory whose lock the client has, or comes within 50 ms of the client's last create, or has an overloaded home. Unpacking a tree thus passes no home.
+
+Anybody else's request goes to the home, which asks for the lock, so the servers recall it. From then on the former holder forwards too. It gets the lock back
+only on new advice, which takes a second without other callers, or ten seconds if the last advice was less than ten seconds old when the other client came. So a lock
+that others want more often than that stays at its home. Before it advises a client, the home recalls the leases of the others, so that no write has to wait for that recall.
+
+A mount that runs with `--locking eager` or `per-op` turns to the home too, if others already wait for a directory's lock when it gets it, or if it has to hand a lock on while a call waits for an intent.
+A change of names has many steps, and each would otherwise wait for the lock to go round. The mount stays there, without read leases, until the home advises it to take the lock, or it has had no call for a second.
+Nor does it take a lock just for a resolve, or for the vote of what it removes or renames.
+
+A client that hears no server at all does not turn to the next home. Its requests might still arrive, and would take the lock from the usual one.

@@ -46,7 +46,7 @@ Reading the code for relatives turned up these, none of which had been seen in a
 
 ## What a server keeps
 
-Quotas are by credential, since ids and connections cost a peer nothing. [SECURITY.md](../../docs/SECURITY.md#what-a-credential-can-use-up)
+Quotas are by credential, since ids and connections cost a peer nothing. [docs/security.md](../../docs/security.md#what-a-credential-can-use-up)
 lists them. They come from arithmetic on 600 mounts, and have not been tried with 600. Sessions, locks and pins are only ever added to an
 account, which is counted afresh from the tables when it reaches its limit. So the many places that free them cannot get the count wrong.
 
@@ -112,3 +112,123 @@ checks the right to write again. The test fails when both checks are gone.
   tombstones. It is not fixed: the seed has since passed only because other changes moved its timing. A sweep needs a way to set aside an inode that it cannot repair.
 - The limits bound a server, but at over 20 GB for one credential.
 - A server that lies is kept from crashing its peers, and from nothing else. Only the fuzzer has one, and no mount is among its listeners.
+
+## Roles in detail
+
+As of 01f28ed8.
+
+The servers check every request against the caller's role. The rules are in
+[one module](#what-a-peer-may-send-in-detail), `crates/protocol/src/validate`.
+
+| Role | May | If it is stolen |
+|---|---|---|
+| none | learn the protocol's version, and see a server's certificate | |
+| `read-only` | read every file, and take shared locks | Every file can be read. |
+| `client` | also change every file | Every file can be changed, deleted or corrupted. |
+| `admin` | also look into servers, evict clients, salvage a set, and set its count of inode numbers | As for a client, and any mount can be turned out, or a set stopped by a false salvage. |
+| `server-N` | do what a client may, look into servers, and be server N and no other | As for a client, and server N can be impersonated. |
+| `authority.pem` | issue any of these, and sign a new description of the volume | Make a new volume. |
+
+**Users are the client's business**, as with NFS. Each operation carries the user that its mount names, and whoever holds the
+inode's lock checks that user against the mode, owner and group. Nothing proves the name. Whoever has root on a client, or can read its credential, is therefore past all file
+permissions. Keep credentials readable by root only, as they are when they are made.
+
+A client's id begins with 16 bits of its credential's, and a server accepts no other id from it. So a machine
+cannot end the sessions, or free the locks, of one that has another credential, unless those bits happen to be
+the same. Machines that share a credential trust each other.
+
+### Read-only clients
+
+They get no exclusive locks, and a server ignores what they say about which log entries are committed. When a read needs
+a recovery, because a writer died half way, they forward it to a server, whose home does the recovery. So
+they read with two servers down too. File locks are stored in the file's inode,
+so a read-only client cannot take them: `flock` and `fcntl` fail with `EPERM`.
+
+They get no shared lock that a writer has or has lately wanted, and read such an inode only through a home. One that sits on an older grant holds
+a writer up for 2.5 s, once for each inode that the writer's call changes.
+
+Writers wait for the machines that [follow](../../docs/design/notices.md) their file. Those of one read-only credential can add 50 ms to each write, and beyond that take a quarter of the time, 0.9 s at once.
+
+### What a writer is trusted with
+
+Servers store log entries without knowing what they mean, and whoever holds an inode's lock decides what is in them. So a
+`client` credential is trusted with **the whole state of any inode**, and can:
+
+- write any data, attributes and names, with or without the lock, because a server applies any log entry that a writer calls committed;
+- write or delete other clients' cached replies, intents, transaction records and file locks in that inode, and so make their operations
+  *on that inode* fail, repeat or vanish;
+- finish or abort another client's transaction either way, as every client may for one that has died;
+- tell different servers different things, so that the copies of that inode never agree again. `sixfold status` then names
+  the inode. `sixfold heal --salvage` ends a disagreement about what is committed, and no command ends any other. Other inodes are healed as ever, and a replaced disk [catches up without it](../../docs/design/healing.md#ruined-inodes). A server that alone was
+  told of a commit repairs its copy, unless three of its peers restart before it has noticed;
+- hold an inode up for 4 s at a time, with news of a log entry that never existed;
+- hold another client's create up, by taking the id that it was about to use. That client then draws its ids at random;
+- make anti-entropy list any number of inodes whenever one of them differs, by giving them ids that fall in one bucket;
+- stop all writes, by filling the disks or the
+  [room for unsettled inodes](../../docs/security.md#what-a-credential-can-use-up).
+
+The one exception is the inode that hands out a set's [inode numbers](../../docs/design/admission.md#inode-numbers), which a `client` credential can only ask for more.
+
+A writer cannot hide the restore of a set, or stop a running one, with false [marks](../../docs/design/admission.md#marks): the servers replace them with each other's word every second. A set that
+stops whole within that second is mended once for nothing. A writer can forge another client's [receipts](../../docs/design/healing.md#what-clients-remember), and so hide a revert with memory from that client.
+
+A writer cannot make a server or a mount crash, forge a [repair that it relays](replica.md#repair-through-the-leader-in-detail), act under a grant that another session holds or will hold, or forward an operation, begin a transaction or take a file lock in
+another client's name. It changes what another client's operation means only in the ways listed, each of which takes a change to an
+inode that the operation uses. A `read-only` credential cannot change the meaning of any operation.
+
+## What a peer may send in detail
+
+As of 01f28ed8.
+
+Every request passes `validate::Validator` before a server sees it, and every reply passes `validate::reply` before a mount or a
+server's own client does. An invalid request ends the session, with the reason in the reply and in the server's log. An invalid
+reply ends the connection. A client holds its own operations to the same rules, so a program gets `ENAMETOOLONG` or `EINVAL`.
+
+| What | Limit |
+|---|---|
+| A request | 32 MiB, and 4 million numbers, strings and lists; 512 KiB from a read-only client |
+| A name; a key; a symlink's target; an extended attribute | 255, 512 and 4,095 bytes; 64 KiB |
+| Any item, such as a client's cached replies | 2 MiB |
+| A read or write; a fetch | 1 MiB; 512 stripes |
+| An inode | It must belong to the server's set |
+| The id of a forwarded request or a new transaction; the owner of a file lock | It must name the session's client |
+| Metadata | 1.5 MiB. At 1 MiB it takes no more transactions |
+| A log entry's sequence number | One more than the last. A recovery entry may add 2^24, and one for each epoch |
+| An epoch | 2^24 above the server's promise |
+| A lease | 2 s |
+
+A log entry whose metadata, items or numbers are too large is dropped without ending the session, because its sender may only be building on
+what a hostile holder left.
+
+## What a credential can use up in detail
+
+As of 01f28ed8.
+
+These limits are for each server. Machines that share a credential share them. `sixfold_server::Limits` and
+`crates/transport/src/quota.rs` have the numbers.
+
+| For each credential | Limit | Beyond it |
+|---|---|---|
+| Connections; sessions | 8,192 each, and connections for half of the server's limit on open files | Refused, with the reason |
+| Bytes in connections' buffers, with the fragments that have been asked for and not yet read from disk | 4 GiB, and 48 MiB unread on one | A connection that buffers over 512 KiB is dropped |
+| Fragments that one connection has asked for and not read | 8 MiB | The connection is dropped |
+| Locks held or waited for; open files and file locks together | 16 million each | The session that asks is ended, with the reason |
+| Forwarded requests under way | 2 GiB, and half of that for those that wait for file locks | Handed back, to be sent again |
+| The home's cache and its records of read leases, for all credentials together | 512 MiB | The least recently used inodes are dropped, and their leases recalled |
+| Reads that wait for the disk; pages and answers in one tick, of 100 ms at most | 16,384; 256 MiB | Refused, and the client asks other servers |
+| Recovery promises on inodes that do not exist | 65,536 | No answer until garbage collection has removed older ones |
+
+| For all peers together | Limit | Beyond it |
+|---|---|---|
+| Clients' connections | Five eighths of the server's limit on open files | Refused, with the reason |
+| Log entries buffered out of order | 256 MiB | The largest are dropped, and repair makes up for them |
+| Metadata and prepared entries of unsettled inodes, which are those that garbage collection still has to look after | 4 GiB, and for one inode 29 MiB of ordinary entries and one recovery entry of as much | Writes wait, as on a full disk, while the servers collect garbage |
+| Requests that have been read, and wait for a busy server or home | 32 MiB for each of the two, counting 256 bytes more than its length for a request | The server stops reading |
+| Answers to queries that wait for a sync | 512, and 256 MiB | Refused, and asked again |
+| Requests that wait for their inodes to be read from the index | 64 MiB | The server reads the index itself, and all others wait meanwhile |
+| Reads of one inode's items from the disk | 2 at a time | The rest wait |
+| Inodes that peers want repaired | 65,536 | Left to the next anti-entropy pass |
+| Evicted clients | 65,536 | `sixfold evict` fails |
+
+These numbers are for a farm that shares one credential, and a server with 48 GiB or more, of which one credential that reaches them all can take about half. With less memory, in the
+machine or in the server's control group, the limits on buffers, locks, open files, forwarded requests and unsettled inodes shrink in proportion, down to a sixteenth at 3 GiB.

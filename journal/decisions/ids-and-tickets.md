@@ -114,3 +114,74 @@ rightly wrote on. Contests of two now last four times as many turns, under the s
 - The fuzzer asks only that no server stops. A server just passed a false ticket on, and the damage was in the client that it recalled.
 - The model of the queue gives three clients fixed tickets, and the model of relays has one update. Neither asks where a number comes from.
 - The type's comment said that wrong clocks "cost fairness or a retry, never a right answer". That was true of clocks, and nobody asked it of peers.
+
+## Locks in detail
+
+As of 01f28ed8.
+
+Each server keeps its own lock table, in memory. A writer needs exclusive grants from five servers, and a reader needs
+grants from four. A client keeps its lock after its call has returned. When another client waits, the servers **recall** the
+lock, and the holder releases it right behind its last entry. It does not wait for that entry's answers, so a server that has
+not accepted the entry by then answers that the grant is revoked.
+
+A client also releases a lock unasked: when the inode is deleted, after five minutes without use, or when its cache is full.
+
+### One order in six queues
+
+Two clients could each get three grants and wait for each other for ever. So every request carries a **ticket**, the same
+one to all six servers, and each server serves the oldest ticket first. A client that does not have a quorum yet yields its
+grants to an older ticket, and stays in the queue. If a server has revoked the grant meanwhile, the client asks it again. A
+client that still cannot get a quorum soon releases everything, so that a writer who reaches only four servers does not keep readers out.
+
+A ticket is the time of asking, on a logical clock that the set's servers share. Each server starts that clock at zero, advances it
+with its monotonic clock, and moves it up to what its peers report. Clients read it from the answers to their pings. Wall clocks
+play no part, because a client with a slow one would always be first. Equal tickets are ordered by client id.
+
+A client can lie about its ticket, so the servers limit what a lie can do:
+
+- A ticket from the future delays only its sender.
+- A server refuses a ticket that would go ahead of one that is 0.1 s old, if that one is still waiting or has held the lock for under
+  0.25 s. The refused client asks all six again with a new ticket, so the six queues keep one order. If that is refused too, it pauses before each further try.
+- A recall says only whether the waiter is older or younger than the holder. No client sees another's ticket, so a false one cannot spread.
+- A holder that yields without having been told of an older ticket loses its place. Otherwise it would get its grant straight back, and could do so at every recall.
+
+A read-only client says so in its hello. A server refuses it a lock that a writer holds or waits for, and for 3 to 6 s afterwards, which covers the pause
+of a writer that has released everything. It loses its session if it ignores a recall for 0.5 s. Such a client asks for a lock only when no home will serve it.
+
+### Leases
+
+A lease covers all the grants of one session. The client pings each server and asks for a lease of up to 2 s. The answer says
+that every grant not yet revoked still stands. The client counts the lease from when it *sent* the ping, so the lease ends on
+the client before it ends on the server, however long the messages took.
+
+A server revokes a grant only if another client waits and the holder's lease has run out. A holder that ignores a recall for
+too long gets no more answers to its pings, so that its lease does run out. A client inside a server that hears none of its peers asks for no lease beyond the one
+in its first unanswered ping, since its pings might arrive while no recall can reach it.
+
+A client runs an operation only while a quorum of its leases is unexpired. That is what makes a read from its cache safe.
+Writes do not depend on timing, because a server refuses an entry under a revoked grant. Two more rules close gaps:
+
+- A restart loses the lock table, so a server that has just started opens no session for the length of a lease. Otherwise it could
+  grant a lock while a client still trusts a grant from before the restart.
+- A grant that arrives after a lock term has begun to serve joins that term only while four of the term's leases are unexpired.
+  Otherwise another leader might have come and gone in between, and the cache would be stale.
+
+A client that has lost only one server cannot release its grants there, and a waiter that has lost another needs them. So after a release, a client pings any server that it
+does not hear from. If that server becomes suspect, the client **surrenders** its lease there: it stops trusting the lease, and has the other five tell that server so.
+
+- The client ignores the pongs to its earlier pings. The server may have revoked the grants since it sent them.
+- The server ignores a surrender if a later ping has overtaken it, since the client may trust the lease again. It believes only its own peers, and they take a surrender only from the client that it names.
+- A home never surrenders its lease, because its read leases rest on it.
+
+### Starting a lock term
+
+A grant carries the server's replica state: its committed version, its last version, and the epoch that it has promised. A
+server is **in sync** at version v if its last version is v and it has promised no epoch later than v's. The new leader starts
+from v, with no further message, in two cases:
+
+- Five servers are in sync at v. That in itself makes v committed.
+- Four are, and v is already decided: some grant reports it committed, or it is a recovery entry. This is enough to
+  read. Before it writes, the leader waits until a fifth server has caught up with v.
+
+Those four or five servers have fenced every earlier leader. So any entry after v is on two servers at most, for ever, and no
+recovery keeps such an entry.

@@ -25,3 +25,31 @@ of a leap. After 2.6 million mounts, a leap is still above 2<sup>36</sup>.
 
 A hop is a weak guard. Two first blocks are the same once in 2,000 times, and a lost count that ran on for millions
 of files covers the hop. Until a mend has run, the random ids of names are what keeps files safe.
+
+## Inode numbers in detail
+
+As of 01f28ed8.
+
+An id includes its set, so each set numbers its own inodes, and a create needs no set but those of its directory
+and its new inode. A client reserves 1,024 numbers at a time from the set's **counter**, an inode without a name.
+It always forwards that request, since only servers and administrators may lock a counter.
+
+A client does without the counter if that has not answered in 2 s during which the set could write, if it has been
+deleted, or if one of the client's ids turns out to be taken. It then draws a block at random from 2<sup>34</sup>
+that no counter gives out. A birth checks that its id is free.
+
+The count can go back, with a backup or in a salvage. Four things keep a new file from passing for a lost one, and
+none of them reads a clock.
+
+- **A leap.** The counter records the runs of its six servers, and skips about 2<sup>37</sup> numbers whenever it
+  finds another run, unless only the same one server has restarted again. The distance is random, because the lost
+  count may have leapt too. Leaps shrink as the numbers run out, to 2<sup>30</sup> at the ten thousandth.
+- **A hop.** Virtual machines that are reverted with their memory do not restart. So each client's first block
+  comes after a random gap of about 2<sup>21</sup> numbers.
+- **A [mend](../../docs/design/admission.md#the-mend)** leaps from the highest number that any directory, inode or quarantine still has. It
+  ignores a number more than 70 leaps ahead, since a writer can choose any id.
+- **A generation,** 32 random bits that each inode gets at birth. Every name of an inode has a random
+  [id](../../docs/design/admission.md#pointers) too, so removing a lost file's name cannot delete a new file with the same number.
+
+So a number can be used again only if the volume has no trace of it, and if the lost count had leapt. The odds are
+then one in 140,000 for each million files.

@@ -75,3 +75,35 @@ shows a stripe that it has not fetched, and a busy inode is not forgotten.
 The obvious one, that versions rise, is left out on purpose. A holder with a stolen credential can commit the highest sequence number,
 and the next honest leader must not crash on that. For the same reason a new term now drops the deferred changes of the one that it replaces.
 Honest inodes never have any at that point, but we could not rule it out for forged metadata.
+
+## Exactly once in detail
+
+As of 01f28ed8.
+
+A client that gets no answer cannot tell whether its write was committed, so it retries. An append must not then land twice.
+
+Every write operation has an id: its client's id, and a counter that only that client advances. The log entry that carries the
+operation also updates the inode's **reply cache**, which has one item for each client. That item lists the results that the
+client may still be waiting for. The operation and its cached reply are thus committed together or not at all.
+
+- A leader consults the reply cache whenever it may be seeing an operation for the second time. For a forwarded operation that is
+  nearly always, because the first copy may be delayed and run after the retry. The exception spares a cold home a fetch: the client had tried
+  none of its unanswered writes when it sent this one, and no log entry has been written since the one that it names.
+- The item also says up to which counter the client has had its answers. That stops a stray copy of an operation whose result is no longer listed.
+- A retry's result is cached even if it is a refusal, and the client heeds only the answer to its latest copy. Otherwise a delayed first copy
+  could succeed after the client had reported the refusal.
+
+The cache must not grow for ever, and a pruned reply must not look like an operation that never ran. Once in 8,192 entries,
+the leader prunes the items that those entries have not touched, except for the newest 1,024. It raises the inode's **low-water mark** to the
+sequence number of the last entry that wrote a pruned item. Each write operation names an entry that its client had seen
+committed before its first attempt, so its cached reply can only be in a later entry. When the leader finds no cached reply:
+
+| The operation names | So |
+|---|---|
+| an entry at or above the low-water mark | It has never run, and runs now |
+| an older entry, on its first attempt | It is handed back with a newer entry to name |
+| an older entry, on a retry | It may have run, and fails with an unknown outcome (`EIO`) |
+| no entry, because the client knows nothing of the inode | It is handed back with an entry to name. That costs a round trip |
+
+The reply cache is deleted with its inode. A retry on a deleted inode therefore has an unknown outcome, unless it is the
+[vote](../../docs/design/transactions.md) of an inode that does not decide. That transaction cannot have committed, so the client is simply told that the inode is gone.

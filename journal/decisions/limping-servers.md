@@ -102,3 +102,35 @@ A server with a hung disk grew by 8 MiB a second, to 1.2 GiB in 150 s. The limit
 
 A holder that yielded to nobody kept the time of its first recall, so that it would lose its session after 7 s. Twenty that yielded together each seemed to yield to the one before, and only the first kept that time.
 A correct client yields only when it has been told of an older ticket. So any other yield now counts as a release, and the timer is gone. A client that simply ignores a recall still holds a writer up for 9 s.
+
+## A server that lags in detail
+
+As of 01f28ed8.
+
+A server on a slow or lossy link, on a hung disk or short of processor time still answers, so no timeout gets round it. Its peers judge it instead, by comparing it with each other.
+
+1. Each server probes its five peers twenty times a second, or five times while it has no work. A probe and its answer are each too large for one packet of 1,500 bytes, so a wrong MTU shows too.
+2. A peer is **late** while its round trip, or its oldest sync, takes 10 ms more than three times the median peer's recent worst.
+3. Nobody is newly found late while the set is overloaded, which is when two probes in a row have queued for 1 ms at most of the peers. The busiest server would otherwise lose its work to one that then became the busiest. The probes
+   slow down meanwhile, to one in 2 s.
+4. A server **reports** a peer that has been late for 0.2 s to all its clients. It reports nobody new while another peer is down, or has lagged in the last second: a set can do without only one server.
+5. A server that two report is the set's **laggard**: its home needs one of those two for every write. All clients hear the same reports at the same moment. If each went by its own pings, two homes would fight over the locks.
+
+The laggard still votes, and is sent every log entry. But:
+
+- Clients pass over its home, and take back what they had forwarded to it. That home declines whatever still reaches it. If it is cut off from those that report it, it can tell by the leases that it is refused.
+- No server renews the leases of that home, whose pings might arrive long before its releases. Those leases already shrink while any peer finds it late, which the peers tell each other in their probes' answers. So its grants end 0.6 to 0.8 s after its trouble began.
+- A new lock term does not start on five grants that include the laggard's, while the sixth may still come. An entry commits only on its members, and would wait for the laggard. An entry that does so anyway
+  is abandoned and run again, once five other servers can take it. So is an entry that waits for a server whose disk has just filled up.
+- Recoveries and fetches wait for the laggard only if they cannot do without it.
+- It collects only the garbage that no peer has, since others might have to wait for the locks that it takes.
+
+A report outlasts the lag by 2 s, and by four times as long after each relapse, up to 128 s. A starved server is quick whenever it has no work, and would otherwise get that work back every few seconds.
+A report ends sooner if its server restarts, or if another begins to lag, unless that one did so within 2 s of the report and so may only have inherited the work.
+
+## A dead connection to a live server in detail
+
+As of 01f28ed8.
+
+A set that lacks one server cannot commit without all the other five, so it cannot wait for TCP to give up on a connection. If a ping then goes unanswered for 0.1 s and the kernel is
+retransmitting, the client opens a standby connection. If that gets through, and the old one is still retransmitting after 0.4 s, the client starts a new session on the standby.

@@ -72,3 +72,33 @@ tries again. A request does not say whether an `fcntl` lock belongs to an open f
 
 On loopback, on an overloaded machine, a refusal now takes 1.1 to 1.2 ms, against 0.24 at 1bebff9. A `flock` and its unlock that meet nobody take 2.0 to 2.1 ms, against 2.6 to 2.8.
 These are medians of 300 calls, in two runs each. A request that waits asks nobody.
+
+## A lost lock is a crash in detail
+
+As of 01f28ed8.
+
+Nothing says which files a lock guards, or which processes work for its holder. So while any lock is lost, its whole mount is **cut off**: it changes nothing and shows nothing.
+Closes, unlocks and write-backs under a standing page lease go on. So do page-ins of a file that is open only to read and has not changed, or running programs would get `SIGBUS`.
+Any other page-in first waits 5 s for the lock to be let go. The kernel reports when the lock is let go, whoever had it: by an unlock, a `FLUSH` or a `RELEASE`.
+
+Only the locked file's leader can check a token. Everything else is fenced by time, so here safety rests on the clocks' rates, as it does for a read lease.
+
+1. **Pongs show until when a lock must stand.** For each server the client keeps the latest unbroken time in which that server cannot have found it silent. If two servers' times began before the lock's serial was issued,
+   there are no five witnesses until one of them ends. Past that time the lock is **in doubt**.
+2. **A change is run or forwarded only while 3 s of that are left,** which outlasts [a forwarded write's deadline](../../docs/design/homes.md#forwarded-writes). That goes for every try, and for every vote of a transaction. Otherwise the call waits for pongs.
+   Its log entry may arrive much later, but no read can miss an entry that is kept.
+3. **A change under a lock in doubt needs a new serial first.** To find the lock in place is not enough, since an order to let it lapse may be on its way.
+4. **An answer is checked once it has been read.** If a lock is in doubt then, a `TestFileLock` that names its token must find it in place. Four servers are enough for that.
+5. **A client that gives a serial up first stops its changes.** It allows no further try, and waits until the tries that it has made have ended or can no longer start. That is 3 s at most.
+
+The mount searches `/proc` for the processes that must let go, only to name or kill them. It borrows each descriptor of the file, and asks itself by an `ioctl` whether the lock was taken through it.
+
+### Across a remount
+
+A program can go on by path after its mount has died. So each lock is first listed in a file under the mount point, or in `/dev/shm` if that directory cannot take it.
+A successor that finds a list starts cut off. It works again when the old connection has ended, or a search of `/proc` finds no process with a listed file open or mapped.
+That includes a process which had such a file open without a lock. A process that hides its files counts if it runs as the lock's user, and took the lock, opened the file, or started after that.
+
+After `umount -l` the old mount's live locks count in the same way, and it grants no new ones once it has a successor.
+
+The successor must be on the same directory. It cannot see a descriptor that is inside a socket, or was sent through one to an older process that hides its files, or is held outside its PID namespace.

@@ -36,3 +36,29 @@ resolved before the restore. If its decider goes back first, such a call is abor
 A review found two gaps. The walk that fills in old volumes passed over stale names and then called itself done, so
 it now mends when it meets one. And a mend left orphans nameless if `/lost+found` was open to others, which was fair
 for a command but not for servers that then serve as healthy. It now makes `/lost+found.2`.
+
+## A mend in detail
+
+As of 01f28ed8.
+
+The servers and `sixfold fsck` run the same [four passes](../../crates/fs/src/tree.rs). The first reads every
+inode's state and every directory, and adds their stamps into 131,072 checksums that cancel where all is sound. The
+second and third look only at the inodes whose checksum did not. The last follows each directory up to the top.
+
+| What a pass finds | What a mend does |
+|---|---|
+| An entry whose inode is gone | Drops the entry |
+| An entry with a lower count than its pointer | Drops it, after making the newer entry if that is missing too |
+| An entry with a higher count | Moves the pointer, and drops the older entry |
+| A file's entry with an unknown id | Counts it as a hard link |
+| A pointer whose entry is missing, when only the directory's set has gone back | Makes the entry again, if the name is free |
+| Any other pointer whose entry is missing | Names the inode by its number in `/lost+found`, since somebody may have deleted it |
+| A directory that is inside itself | Moves it to `/lost+found` |
+
+No step deletes an inode. Only root may enter `/lost+found`, and a name that turns up later replaces the one there.
+If anything else has that name, the mend uses `/lost+found.2`.
+
+A mend is safe while the volume is in use. It reads one side of a name before and after the other, and a stamp
+never comes back, so no rename passes for a fault. Each step is one transaction, so a mend may be cut short or run
+twice at once. It passes over a ruined inode, and fails if a set is down. It also fails if a set has no room to
+correct a pointer, so that set stays unadmitted until its disks are enlarged.

@@ -7,7 +7,7 @@ Status: current.
 `mount -o remount,ro` exited with 0 and changed nothing. The helper took `remount` for an option of `sixfold mount`, but never got that far: it first saw that the volume was mounted, and
 returned early, as it must for `mount -a`. And it passed every option that it did not know to `sixfold mount`, which refused `noexec`, `relatime` and `user`.
 
-The helper now puts each generic option in one of three classes, which [the guide](../../docs/DEPLOYMENT.md#mount-it) lists: the kernel enforces it, it asks for nothing that we do not do, or it fails.
+The helper now puts each generic option in one of three classes, which [the guide](../../docs/install.md#mount-it) lists: the kernel enforces it, it asks for nothing that we do not do, or it fails.
 
 - **A remount** changes only the kernel's flags, so the helper hands it to `mount --internal-only`. mount(8) repeats the options in fstab, so the helper cannot refuse every `cache=`. It refuses
   those that are not on the running mount's command line.

@@ -82,4 +82,4 @@ that `getcwd` does not follow a move made by another machine.
 We had assumed that `direct_io` covers every read. A probe from two mounts showed three that it does not. `sendfile`
 goes through the page cache, and returned old bytes. Asynchronous reads and `copy_file_range` stop at the size that the
 kernel last saw, without asking. The mount copies ranges itself, and has the kernel drop its pages whenever it sees a
-new mtime, so all three are right after an `fstat`. The rest is stated in `docs/SEMANTICS.md`.
+new mtime, so all three are right after an `fstat`. The rest is stated in `docs/guarantees.md`.

@@ -84,3 +84,18 @@ caller's waking, so that the call returned 65,536. A node with such a caller now
 An older test found that a reader in debt still cost each write one tick of 25 ms. It is now dropped at once.
 
 [The figures](../experiments/notices.md) compare this with watches, and [what is left](unasked-calls.md) is the kernel's.
+
+## Announcements in detail
+
+As of 01f28ed8.
+
+Some news is no log entry's. A client then sends a notice without a value through all six servers, and waits for four.
+
+- **A moved directory.** A transaction shows before its last entries commit, so the mover tells the holders of `PLACE`.
+  If it dies first, the entry with the new parent tells them a moment later.
+- **`ETXTBSY`.** A machine takes `RUNS` or `WRITES`, and then asks the holders of the other flag. They first deal with
+  the closes that their kernels have queued. Only a file that is executable, or has been, needs the question.
+  A machine no longer counts once it has been silent for 7 s, or across a restart of the servers. A program's start
+  waits that long for a silent writer.
+  Such a file also counts the changes of its contents. Each page-in of a running program checks that count, and a new
+  one kills the node.

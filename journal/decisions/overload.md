@@ -121,3 +121,33 @@ This list is as it stood then. [Gates](../bugs/overload/overload-fails-calls.md)
 - They can also still fail, since portions limit each client and not how many there are. 180 clients of 24 programs did in 6 runs of 24.
 - Nothing is held back for slow disks, only timeouts grow. With syncs of 2 s no call failed.
 - It has not been run again on many machines.
+
+## Overload in detail
+
+As of 01f28ed8.
+
+Under overload, fixed timeouts make things worse: work that is only queued is given up and done again. So a client measures each set's **latency**. It times its
+pings, and each answer also says how long the server's disk has been taking. The latency is the worst of these in the last few seconds, at the
+fifth quickest server.
+
+- **Timeouts grow.** Every timeout is at least a few times the latency. So is a home's lease, once two round trips in a row have been slow, and it has its full 2 s for as long as any server of the set has lately had a standing queue. Only the wait for a ping's answer shrinks again as soon as the other servers are quick.
+- **The servers say whether a queue is theirs.** Each pong tells how long the server's own pings to its set have lately been queued, again at the fifth quickest. A mount blames the servers for at most twice that. The rest is on its own link.
+  A long queue there narrows its gates to four places and its windows to two calls, but nothing rests.
+- **Work waits at a gate before it begins.** A mount has a **gate** for each home, with four places at first. A call takes a place whether it is forwarded or not, and a transaction takes one for all its steps, at each directory's home. Inodes take turns, and so do an inode's reads and writes.
+  A pong that shows a standing queue, at two servers, or at that one while another has some queue too, halves the gate, down to one place. A quick pong doubles it if work is waiting, once 4 s have passed without a queue. So does one that was queued for under 250 ms, if no place has come back for 0.5 s.
+  Round trips that stay within a sixteenth of each other eight times count as distance, and not as a queue.
+  Streams, parked reads and calls that others may be waiting for pass no gate. A mount that is streaming widens its gates whenever the servers are idle, since its pongs wait behind its own data. Work at a gate fails only in an outage, 5 s after it began, and none is admitted while the set cannot be read.
+- **A place rests between two calls,** for a random time that grows with the square of the queue: 3 s on average at 0.5 s, and 18 s at 1 s. A forwarded call that comes back as late rests as long. So a crowd of any size can be slowed to what the servers can do.
+  Each pong that shows the home idle halves every rest that is under way, so none lasts more than a few seconds beyond the queue.
+- **Pings do not pile up.** While a mount's ping to an overloaded server is unanswered, it sends a sign of life that needs no answer in place of the next two.
+- **Forwarded calls spend credit.** A client has a **window** for each home: how many calls it may have unanswered there. It has no limit until the home has a standing queue of over 250 ms. Each pong then halves it,
+  down to two calls. A pong that was queued for under 0.1 s doubles it if calls are waiting, so calls that wait for another client hold up no others. Inodes take turns. A parked read needs no credit, and nor does
+  a call that others may be waiting for, such as an unlock or the end of a transaction.
+- **A crowd does not move at a hiccup.** A write that lacks its fifth server, or a call whose home has not yet answered a ping, waits where it is and does not ask for the lock. A server that has just had a standing queue becomes suspect only after 3 s,
+  and for 15 s it keeps its connection and makes no outage. Garbage collection aborts no transaction of a living client while any server of the set has a queue.
+- **Failover starts slowly.** A home may have fallen silent only because it was swamped, and the same crowd would swamp the next. So when a client loses a home, its windows for that set go back to two.
+- **Waiting is not failing.** A call fails after 20 s of failed attempts: a failed recovery, log entry or fetch, or a lack of servers. A server whose sync has lasted 5 s counts as
+  lacking. A forwarded request that is handed back because its deadline has passed is no failed attempt, and nor is any other refusal by a home that has a queue. A call also fails after 100 s. That time starts
+  again whenever the set's latency is over 250 ms, and when a home hands the call back as late that has a queue, or has committed other writes to the inode meanwhile.
+  It also starts again after a pause of the client's own machine, and when the call moves up in a lock's queue. A server tells each waiter of that, at most once in 10 s, and a home passes the news on.
+- **Slower sets vote first.** A leader waits for an intent by its own set's latency, so an intent in a quick set must not wait for a vote in a slow one. Deciders come last all the same, so whoever would abort a transaction first allows for the latency of their sets.

@@ -8,7 +8,7 @@ file, and removing that name deleted the file. Mounts kept
 before an outage. `a_file_outlasts_a_name_that_it_did_not_count` showed the loss.
 
 **The decision.** Each name is stored on both sides, with an id and a count of renames.
-[The design](../../docs/design/mending.md) has the rules.
+[The design](../../docs/design/admission.md#the-mend) has the rules.
 
 ## Where a vote finds the pointer
 
@@ -52,3 +52,12 @@ set serves anybody.
 
 **Removals are judged when they are resolved, not when they vote.** A victim that refused a stale name would need a
 second kind of attempt without a victim, and a queued replace has only a forecast of its victim.
+
+## Names from before disk format 10 in detail
+
+As of 01f28ed8.
+
+An old entry has no stamp, so its id is a hash of its directory and name. An inode accepts such a name for as long
+as it counts more names than it lists. After the upgrade one server walks the volume in the background, and gives
+each old name its pointer. That moves no time. If the walk meets a stale name, it goes on to mend the tree.
+`sixfold fsck` says how many names are left.

@@ -25,7 +25,7 @@ trip for each open. A readable open shares that `stat` with the check of the ker
 
 ### Transactions
 
-Each inode checks what it alone knows ([the table](../../docs/design/permissions.md)). Two cases needed thought.
+Each inode checks what it alone knows ([the table](../../docs/design/transactions.md#permissions)). Two cases needed thought.
 
 **The sticky bit** needs the directory's mode and the victim's owner. We could have put an intent on every renamed file, at a record for
 each rename. Instead a sticky directory refuses a transaction that lacks the owner's check, and the client adds the check and tries

@@ -42,7 +42,7 @@ looking the file up, 66 and 155 of 500 `lseek`s to the end were stale in another
 We looked for a way to keep the gain. Pushing the true size in with a `STORE` notification makes the kernel discard the new
 mtime instead, and with it the cue to empty its page cache. So files get no permits, and a write that opens a hot file is
 still four round trips. With fresh answers the same race remains within one round trip (2 and 10 of 500 seeks, and no short
-`sendfile`). It is older than permits, and [SEMANTICS.md](../../docs/SEMANTICS.md) now owns up to it.
+`sendfile`). It is older than permits, and [docs/guarantees.md](../../docs/guarantees.md) now owns up to it.
 
 The review also pointed out that before Linux 5.7 a look at `/proc` can wait for the very thread that waits for us. The mount
 now looks only on 5.11 and later.

@@ -42,3 +42,39 @@ A bug that leaves a senseless row stops each server that reads the row, until th
 ## A wrong guess
 
 We first left `EINVAL` off the list for opening. The test that flips bits found a table whose offsets are used before they are checked, so that a seek fails with it.
+
+## Damage in detail
+
+As of 01f28ed8.
+
+The protocol tolerates one server of a set with an old or empty disk. So a store that meets damage turns itself into
+an old or an empty one, logs a warning, marks its superblock, and is healed by the others.
+
+**Damage means synced bytes that have been read and found wrong or missing, and nothing else.** Rot strikes one server, but a limit, a bug or a
+lack of descriptors can strike all six at once. Those stop the server, and leave its files as they are. After an error from the index's library, the store
+[reads the index's files again](setting-aside.md) to tell which it was.
+
+| Damaged | What happens |
+|---|---|
+| a fragment | It is left out of the read, reported, and repaired. |
+| the data of a large prepared entry, at a restart | That log entry and those after it are forgotten. A crash between the syncs of the WAL and of the data looks the same. |
+| a file of the extent store is missing, cut short or all holes | The store counts as having lost data, from when it opens. |
+| the WAL, or one of its files is missing, empty or an old copy | Replay stops there, a copy is kept, and the store counts as having lost data. The superblock notes four times a second how far the WAL is synced. Damage to a last batch that is newer than that cannot be told from a torn write. |
+| the superblock | The copy before it is used. With neither, the store counts as having lost data, and compares everything with its peers. |
+| some copies of the identity | They are restored from a good one. |
+| the index, or all of the identity; or the index is older than the WAL, newer than the superblock allows, or of a newer format than the identity | Everything moves to `sixfold-damaged.N`, and the store starts empty. If it was running, it stops with `Damaged`, and moves everything at its next start. |
+
+| Not damage | What happens |
+|---|---|
+| a write finds the disk full | It waits for room. |
+| any other write, or a sync, fails | The server stops. Nothing that waited for the sync is acknowledged. |
+| a read of fragments fails | They are left out, and repaired like damaged ones. If a restart cannot read a prepared entry's fragments, the server stops. |
+| any other read fails, also with `EIO` | The server stops. If the disk stays bad, [replace it](../../docs/troubleshoot.md). |
+| the index's library fails, or a row or WAL record passes its checksum and makes no sense | The server stops, and says that it has met a bug. |
+
+A store that has lost data, in any way, then **verifies** the fragments that it has kept: it reads them all, as fast as its disk goes, and rebuilds the bad ones. It votes
+meanwhile, but `status` does not call it in sync and `heal` does not return. A restart begins that pass afresh.
+
+`sixfold-damaged.N` is deleted only when the disk has no room left for new data, and all five peers are up and intact.
+Delete it yourself once the server has healed. The **scrub** reads every row and fragment at 16 MiB or 250 reads a second, rests ten minutes
+between passes, and keeps its place across restarts. At that pace a pass over 50 TB takes five weeks.

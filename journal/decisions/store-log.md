@@ -54,3 +54,33 @@ do harm. `frames_in_the_other_log_file_never_continue_a_later_run` now catches i
 
 The random tests (jobs in any order, power cuts, torn writes, flipped bits) were run once with 30,000 seeds each,
 and found nothing. The one serious bug, in [the table](store-table.md), was in a part that they do not simulate.
+
+## The life of a write in detail
+
+As of 01f28ed8.
+
+1. The server hands the store a **WAL record**, such as "accept this log entry" or "this version is committed". Its effect shows at once
+   in the **memtable**.
+2. Large data skips the WAL. A run of 32 fragments or more, as from a write of 128 KiB, goes straight to fresh space in the **extent store**,
+   and the record holds only its address. That inode's records wait until the data is synced, so that no record points at data which a crash
+   could lose. Other inodes' records do not wait. To save time, the record of an ordinary log entry is synced side by side with its data, and
+   the server answers when both are done. Data that arrives during one write to the extent store shares the next.
+3. All the records that are ready share one **WAL batch** and one sync. Now the server may answer. The WAL bypasses the page cache; the extent store does not.
+4. A **checkpoint** begins after 16 to 64 MiB of WAL, by the size of the disk, or 16,384 changed inodes, large data that amounts to a quarter of the free
+   space, 2 quiet seconds, or 30 seconds in all (2 if 16 MiB of fragments have been deleted). The WAL
+   continues in its other file. In the background, the superblock notes the checkpoint's number, the memtable's small fragments go to the extent store and are synced, and then
+   its rows go to the **index** in one atomic commit. Nothing else writes to the index of a store that is open.
+5. Blocks that the checkpoint left dead are punched out, once no read that began earlier is running.
+
+The index is read in jobs too, [with a few exceptions](../experiments/index-reads.md). A request about an inode that is not in memory waits for its row, while the server serves others.
+
+A restart opens the index, replays the WAL from where the index says, and checkpoints. It also adds a row that says [where the last run ended](../../docs/design/healing.md#what-clients-remember).
+
+| | Layout | Checked by |
+|---|---|---|
+| WAL batch | the store's secret, checksum, number, length, WAL records; starts on a 4 KiB block | 64-bit XXH3 that includes its offset and the secret |
+| fragment | checksum, then 1,024 bytes; the last fragment of a run loses its trailing zeros | 32 bits of XXH3 that include volume, server, inode, stripe and version |
+| row | a [key](../../crates/store/src/format/row.rs), and a value in its [form](../../crates/store/src/format.rs) | the tree's checksums on each block and on its list of files; each bucket's digest, when it is listed |
+
+The **secret** is 64 random bits, which each store draws once and keeps in its index. Records hold users' bytes as they were given, and without it a user could
+[forge batches](../bugs/security/forged-wal-batches.md). Nothing else on the disk is found by searching for it.

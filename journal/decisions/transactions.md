@@ -131,3 +131,107 @@ One doubt is left. An error such as `ENOTEMPTY` stands if the names led to the s
 
 - **That followers were needed for replaces to batch.** They only need to know their victims early.
 - **That a replace which had lost its forecast could simply go to the back of the queue.** Its new forecast would come from another that was about to lose its own, for ever. Hence rule 10.
+
+## Transactions in detail
+
+As of 01f28ed8.
+
+A create, link, unlink or rename changes several inodes, which may be on different sets. Its client makes it a transaction of single-inode
+operations, so nobody ever holds one lock while waiting for another.
+
+The client asks each inode for its **vote**. The inode checks its own edits, and either refuses or stores them as an **intent**: a change that is
+recorded but not yet in effect. An intent keeps out whatever could make the check untrue, and a read that depends on it waits.
+The one or two inodes that are asked last are the **deciders**. The transaction has committed once every decider's vote is committed.
+
+| Call | Asked first, together | Deciders | Syncs in series |
+|---|---|---|---|
+| create, mkdir | | the directory and the new inode | 1 |
+| unlink, rmdir | | the directory and the **victim**, which loses its name | 1 |
+| link | the file | the directory | 2 |
+| rename | whatever moves, any victim, and the source if it is another directory | the destination | 2 |
+
+So a directory and one other inode decide together on a birth or a removal. Otherwise the directory of the name that is made decides alone, and
+its vote takes effect in the same log entry.
+
+Times are part of the edits, so a call that fails moves none. A directory's move to the time of its vote, or of any later change that has been carried out first.
+A `stat` therefore waits for the intents that it finds. Only a later change of names postpones the mtime.
+
+A change of a file's attributes, and a file lock, wait for the file's move only if that rests on its owner or on a lock. New moves of the file are refused meanwhile, as under rule 8,
+or one with many names would never be without them. Any other file that is renamed votes only for its ctime and its [pointer](../../docs/design/admission.md#pointers).
+
+Once the client knows the outcome, the call returns, and the client **resolves** each intent, which puts the intent into effect or drops it.
+Nobody waits for those log entries, so each is deferred for up to 0.2 s, in the hope of sharing its inode's next one. Calls [across sets](../../docs/design/transactions.md#across-sets) are the exception.
+
+A call that meets conflicts is tried again 32 times at once, and then with rests. After 100 s it gives `EIO`, and has changed nothing.
+Both limits begin anew, up to 4,096 times, when the call has lost a race or has met another intent than before. So an overload does not fail it.
+
+## The rules in detail
+
+As of 01f28ed8.
+
+1. **Anyone can finish a transaction.** Whoever has waited too long for an intent asks each decider whether it has voted, and resolves the intent accordingly.
+   Otherwise a client that died would hide its names for ever. The wait counts from when the inode's leader first saw the intent in a wait. A client whose own
+   attempt an outage has cut short finishes it in the same way, once the sets are back.
+2. **A decider that says no to that question never votes afterwards.** The client may only be slow, and would otherwise commit a transaction of which an
+   intent has been dropped. The decider raises its **abort watermark**, a sequence number in its log. Each vote names an entry that the client had seen
+   committed on the decider when the attempt began, and is refused if that entry is below the watermark. The watermark never rises above the
+   question's own entry, so a false number cannot block transactions that begin later.
+3. **A new inode decides only in the lock term that its client saw before it asked the directory.** That term is the client's own, or the home's. An inode with no log cannot store a watermark. But the question
+   is never forwarded, so it takes the lock, and ends that term. A client does not ask the question about an attempt that it is still making, since that might end no term. Each attempt has a new inode.
+   Only a call's first attempt lets the new inode decide, because a leader that is short of memory could end every term too soon.
+4. **A client drops its intents only if a decider has refused or will never be asked.** A vote whose answer is lost may have committed the transaction.
+5. **A decider remembers its vote until every intent is resolved.** Otherwise whoever met one of those would drop half of a committed transaction. The record stays
+   in a **vote slot**, a numbered item that belongs to the client. The client uses a number again only once every resolution is committed, so no message is
+   needed to forget a vote. When an inode prunes its reply cache, or a directory is about to be deleted, [garbage collection](../../docs/design/healing.md#garbage-collection) first resolves the
+   intents that the slots name.
+6. **A new inode that is alive, and a victim that has no link left, count as having voted.** So neither needs a record, and deleting a file costs nothing on its directory.
+   The answer matters only while the directory's intent is there. That intent holds the name, so no other transaction can have made the one or emptied the other.
+   The transaction's own client cannot know that the intent is still there. So if it finds its victim gone, it finishes the attempt as anybody would, and then asks the directory for its record.
+7. **A record names the inodes whose intents it commits.** An attempt that has [queued](../../docs/design/transactions.md#a-popular-name) has left an intent on a file that is no longer its victim.
+8. **A vote waits for an intent only if it outranks that intent, or if its transaction holds nothing that a vote could wait for.** Otherwise it is refused. The client then
+   drops its own intents, waits for the other's to go, and tries again. Waits thus lead only downwards, so there is no deadlock, and
+   the attempt with the highest rank is never refused, so there is no livelock. **The older a call, the higher its rank,** so nobody starves. Its age is that of a [ticket](ids-and-tickets.md#one-order-in-six-queues)
+   from the first set that answers, with a random number to break ties. No wall clock has a say. A link's intent on its file has the lowest rank of all, and a `chmod`'s [pause](../../docs/design/transactions.md#permissions) the highest.
+   A new inode's intent holds nothing, and nor does a file's lost link: only a link's vote waits for that, and it is asked first.
+
+**With only four servers,** nobody can abort or resolve, since both are writes. A read that meets an intent then reads each
+decider, and answers as if the committed intents had been resolved and the others dropped. For other intents it waits as usual. It does this twice, and gives the first answer if
+the verdicts are the same both times. That is because a transaction may commit, or its slot be used again, between two of those reads.
+No change rests on such an answer. A vote checks again whatever its client has read, except for [a mover's walk](../../docs/design/transactions.md#directory-moves), which does not read in this way.
+
+## Directory moves in detail
+
+As of 01f28ed8.
+
+Moving `a` into `b` while another client moves `b` into `a` would cut both off from the root. There is no volume-wide lock against this.
+
+11. **A mover gets the moved directory's vote, then walks from the new parent up to the root, and only then asks the decider.** Of any moves
+    that would make a loop together, the last to get that vote therefore meets all the others on its walk. If they have committed, it finds itself among
+    its ancestors, and fails once it has seen the same path twice. If one is still under way, rule 8 says whether it waits.
+    The walk never reads past an intent, as other reads do with four servers: that move may yet commit. If the intent cannot be resolved, the call fails.
+    It also fails beyond 4,096 levels, and at a directory that goes on naming a parent which does not exist.
+
+## Refusals in detail
+
+As of 01f28ed8.
+
+A victim or a moved directory knows nothing of the names. When it refuses, they may lead elsewhere, and be back in place before the client can look.
+
+13. **A removal or a rename is refused only in a rehearsal.** That is an attempt with no deciders, so it never commits. The directories vote first. Their intents
+    keep the names and the sticky bit as they are while the other inodes are asked. The refusal stands if those intents are still there afterwards.
+    A call rehearses after an inode has refused it.
+
+A directory that has more entries than its intents could remove refuses its own removal at once, without waiting for them.
+A change of a directory's times or extended attributes, and a `stat` that subdirectories keep coming and going under, use a `chmod`'s [pause](../../docs/design/transactions.md#permissions) to get their turn.
+A read-only mount cannot lay a pause. For its `stat`, the leader has new changes of the link count wait, by rule 8, until those under way have been resolved.
+
+### Across sets
+
+Every path through a directory needs its `stat`, so that must not depend on another set.
+
+14. **If a decider is on another set, a `stat` shows a change of entries or a rename only once its resolve is committed.** The call waits for
+    those resolves, which costs one more sync, and gives `EIO` if they fail. A `stat` that cannot have the intent resolved shows the old times and
+    link count. So it misses no call that has succeeded, and shows nothing that an abort or a lost resolve could take back.
+
+A `stat` that depends on a birth, or on a link that a file gains or loses, needs the decider and fails without it.
+A directory whose decider is ruined shows its old times.

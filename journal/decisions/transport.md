@@ -47,7 +47,7 @@ bucket. `prometheus-client`'s own is behind a lock and cannot be sent to a serve
 ## Forms on the wire
 
 Every message, and every value that the file system stores, now has a numbered CBOR form, made with the store's macro.
-[The design](../../docs/design/wire.md) has the rules. A test adds a field to a hello and decodes it with today's code.
+[The design](../../docs/design/store.md#levels) has the rules. A test adds a field to a hello and decodes it with today's code.
 
 - The old decoder bounded a request's memory by counting the bytes that were not bulk data. The new one counts tokens in a pass of
   its own, and only for a message of over 4 MiB, since a smaller one cannot have too many.

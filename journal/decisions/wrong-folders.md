@@ -133,3 +133,76 @@ go quiet before a loss for good, so nothing was only prepared. It now has a fork
 - Folders that are put back one at a time, after stand-ins have voted, can need `--salvage` although nothing is lost.
 - A salvage with fewer than two intact stores can bring back deleted files as orphans. `fsck` lists them, and nothing removes them.
 - A server that restarts out of reach of three peers does not vote, even if clients can reach it.
+
+## Deleted inodes stay deleted in detail
+
+As of 01f28ed8.
+
+Once its tombstones are erased, a deleted inode has blank logs, just like one that is yet to be born. An old disk may still hold any entry that the inode ever had, or its tombstone.
+These rules keep the two apart, however many disks go back in turn. [A model](../../testing/model/src/lives.rs) checks them.
+
+1. **Only the first try of a birth starts a log.** A retry that finds the logs blank writes nothing, and a leader whose grants are all blank runs no recovery. So no id has a tombstone before its birth,
+   and a tombstone may win over any other copy, whatever their versions.
+2. **A recovery that keeps no birth deletes the inode.** A stale copy can call for such a recovery, and a second stale copy could outrank any other verdict.
+3. **A recovery adopts no birth that four servers lack.** That recovery entry was never decided, or else its inode has been deleted since. If the birth is on one of only four servers that answer, the recovery waits for a fifth.
+4. **A committed inode is on five servers, so if three intact peers have no trace of it, it has been deleted.** A copy of it goes into [quarantine](../../docs/design/healing.md#stores-that-have-lost-data).
+5. **A store that has lost data treats a copy that is merely prepared in the same way,** since that may have been committed and deleted after the backup was taken. Until then its garbage collection leaves the inode alone.
+6. **Such a store keeps a copy only if two intact peers have the inode too.** One alone may have been away during the deletion, and old stores that took its word in turn would add up to a quorum.
+7. **Its copies in quarantine show as absent.** If they showed as partial, three old disks in turn would leave too few servers to tell the fourth, or a client, that the inode is gone.
+
+## Stores that have lost data in detail
+
+As of 01f28ed8.
+
+The quorums allow for one store in a set that has lost synced data. Three empty stores would outvote the rest, and make every file look deleted. So the servers keep count.
+
+Each store has a **generation**, which advances a few times a second while the server votes and the store changes. The store's superblock lists
+its own recent generations, and those with which each peer has voted. Servers exchange superblocks when they start, and whenever those
+change. A store has lost data if it was formatted as a replacement, was found damaged, or lacks a generation that a peer remembers, or the end of one.
+Otherwise it is **intact**. The loss stays marked on disk until the store has finished an anti-entropy pass against three intact peers.
+For a loss from before the server's start, any pass since then counts if three of its peers have stayed intact and have not restarted, because a peer that was away can reveal a loss long after its repair.
+The superblock records the last pass too. After restarts, that counts for a loss that branched off before the pass, if three of its peers are intact, still have their generations of that time, and remember nothing that the store lacks.
+The store counts as intact, to its peers and to `sixfold heal`, only once the superblock without the mark is synced.
+
+| Stores that have lost data | What they do | The set |
+|---|---|---|
+| one | It catches up, and votes on an inode once it has compared that inode with three intact peers | works |
+| two | They catch up, and do not vote until they have. A write that both accepted would be left on three servers if their right disks came back | is read-only |
+| three or more | Nothing | stops |
+
+- A server that has heard fewer than two voting peers, and fewer than three of any kind, for 8 s stops voting until it hears them again. A pong counts from when its ping was sent. Such a server may have missed a [revocation](../../docs/security.md#revoking).
+  From the third second on it asks them through its mounts too, with a question that no mount can foresee. A peer counts as heard if it signs that its description is no newer than the server's own.
+- A store signs the history in its greetings, and its peers keep that signature. A memory that would condemn a store counts only with it. The same holds for stints that one server passes on about another.
+- A server opens no session until another has [called it at its address](../../docs/security.md#roles).
+- A server that starts votes only once three intact peers have seen its superblock. Otherwise four old stores could serve a read before
+  they heard of the two newer ones.
+- A server reports a replica on which it does not vote as partial. So that replica is never evidence that the inode is absent or deleted.
+- A replica that three intact peers have no trace of is not erased, but put in **quarantine** for a day. An intact store does this for at most 1,000 inodes in one
+  run. Beyond that it keeps what it has, and `status` says so. It does the same with a committed version that is ahead of three intact peers.
+
+- A store has **diverged** if it lacks a generation that a peer remembers, and also has one that the peer never saw. Another folder has then served in its
+  place. Such a store may be the right one, and its peers may have forked from it. A fork takes four servers, of which only one can have missed a write
+  by being down, so at least three served on wrong folders. The store is treated like an old one once that is ruled out: all five peers are in reach, at most one of them
+  has lost data, and three intact ones have not been rebuilt since it last knew them. Until then it neither votes nor catches up, unless a pass has repaired it already.
+
+Only an administrator can start a **salvage**, and no server chooses what it keeps. The command reads the six superblocks and finds the set's **sides**:
+the largest groups of stores in which none remembers another folder in the place of another. If there is one side, it is kept. If there are several, the
+administrator must name the stores to keep, and the others are **rejected**. A kept store is **complete** if it has lost nothing that the kept stores remember.
+With `--right-folders` the administrator vouches for all six, and only a store that knows itself to be empty, damaged or rejected is not complete.
+
+The command lists all six stores, applies [the same rules](../../crates/protocol/src/salvage.rs) as the servers will, shows the result, and asks. It then sends each
+server the **plan**: the six roles, and the six boot ids. A server refuses a plan that was made for another run of itself, and otherwise stores it in its superblock.
+Once all six have it, they go on by themselves, also after a restart, and serve no mount. They call the salvage off only if one comes back on another folder. There are three steps, and all six finish each before any takes the next:
+
+1. Every quarantine ends, but for the copies that old stores have set aside as deleted. Those are restored in the next step, and only if the inode is kept without them.
+2. Each store settles its own replicas. A rejected store first marks itself so on disk, and takes no part until a salvage has finished.
+   - An inode that two complete stores lack, or that no kept store has, is **written off**. Its replicas go into quarantine, and show as absent instead of partial.
+     Four partial replicas would leave too few servers to say that the inode is gone. They are erased after a day, or when a new inode takes their id.
+   - A rejected store discards every other replica that ends at a version which no kept store has. Otherwise a recovery among old folders would outrank newer data by its epoch.
+   - If fewer than four stores are complete, they commit the prepared entries that may have been acknowledged. Otherwise the next recovery would drop those entries silently.
+     A recovery entry that three kept stores hold is left prepared, because the next recovery repeats it from its whole stripes.
+3. Each server takes the newest committed version of each inode from any peer. All six supply fragments. A stripe that is on fewer than four is stored as damaged.
+
+Each server then ends its grants, since copies have changed without log entries. The set stays down until it has been [mended](../../docs/design/admission.md#the-mend), which also raises the [count of inode numbers](../../docs/design/admission.md#inode-numbers) past all that are in quarantine.
+
+[The journal](wrong-folders.md) has the reasons.

@@ -44,7 +44,7 @@ The price is that a mount in a crowded cluster cannot use a second core for a st
 cores, which is our guess for one `manifest` run of 11,808 writes a second among others of 16,000.
 
 **Under overload it may be unfair.** With 600 mounts at 30,000 a second, 92% was served, yet the stat p99 was 30 s after half a minute of warm-up. At 38,000 the same machine did 36,000. So it
-had time to spare, which some programs did not get: we suspect those whose mount shares its core with a busy server, and cannot move. [The whole comparison](../../docs/RESULTS.md#on-one-machine) has the other figures.
+had time to spare, which some programs did not get: we suspect those whose mount shares its core with a busy server, and cannot move. [The whole comparison](results-of-0.1.md#on-one-machine) has the other figures.
 
 ## Quicker looks
 

@@ -54,3 +54,21 @@ One run, on cfe98d8, with one set. The times include the 2 s for which a new ser
 During the second, two mounts wrote at random places in that file, two appended to a log, and one created and renamed files.
 The slowest of their 40,729 operations took 61 ms. Then two other servers were killed, and a mount that had never seen the
 file read all of it correctly.
+
+## The checks in detail
+
+As of 01f28ed8.
+
+`./check` runs all but the last column. The tests with real processes are in `crates/sixfold/tests/cluster`. Most of those
+in `faults` record every call that three mounts make while the damage is done, and then check that history.
+
+| | Real processes | `testing/model` | By hand |
+|---|---|---|---|
+| 1 | `faults::servers`, `faults::clients`, `appends` | `entries`, `forward` | [Real power cuts](power-cuts.md) |
+| 2 | every load in `faults`; `posix::{races, moves, stale_copies, contents}` | `leases`, `read_leases`, `forward`, `names` | [One-way partitions, jumping clocks](power-cuts.md) |
+| 3 | `faults::servers` | `entries` | [Two servers killed under bulk writes](../bugs/checks/bugs-found.md) |
+| 4 | `faults::clients`, `faults::servers`: progress, but not its speed | `queue` | [Timed under faults](fault-tests.md) |
+| 5 | `faults::healing`, `faults::full`, `disks` | `entries` | [Healing a 5 GB file](fault-tests.md) |
+
+The simulator in `testing/sim` runs the production client and server through faults that real machines cannot be made to
+have on demand, and checks all five for the library, though not for the mount. Its `farm` tests time promise 4 with 600 readers. [journal/bugs/checks/bugs-found.md](../bugs/checks/bugs-found.md) tells what the checks have caught.

@@ -3,7 +3,7 @@
 Why `peak` was too kind, and how it became cold, complete and counted.
 
 Our own `peak` flattered us. Generators that others wrote from the same description of the studio got far worse figures, and a
-design tuned on ours would have been tuned for the wrong farm. [docs/BENCHMARKS.md](../../docs/BENCHMARKS.md#peak) says what the load now is.
+design tuned on ours would have been tuned for the wrong farm. [The account of `peak`](load-generator.md#peak) says what the load now is.
 The timings here come from a machine of 32 cores with load averages of 100 to 260, so they show that things work, and no more.
 
 ## What was too kind

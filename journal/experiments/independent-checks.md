@@ -1,7 +1,7 @@
 # Independent checks
 
 Language models that wrote none of Sixfold have listed what its documents promise, recorded what programs sent and got back while nodes failed under load, and judged the record. This page is the one report of
-that work. Their tools use only system calls and the command line, and are not part of this repository. [TESTING.md](../../docs/TESTING.md) has the project's own checks, and another page the
+that work. Their tools use only system calls and the command line, and are not part of this repository. [docs/contributing.md](../../docs/contributing.md) has the project's own checks, and another page the
 [bugs that are open](../../docs/known-issues.md).
 
 ## The present code
@@ -26,4 +26,4 @@ Each of those bugs has [an entry](../bugs) and a test.
 | 6828ed5 | Mostly one machine | 16 scenarios, 20 power cuts, 180 rounds of restarts, and 70 mixes of wrong folders | Beyond the fault budget, old folders and a salvage lost data, the salvage in silence |
 | b2f44fc, ff5ff52, 638077e | Mostly one machine | The same, with 34 power cuts and 40 restored snapshots | Three folders that went back by 0.1 s cost data. A rename landed under a file lock's next holder in 2 of 576 tries |
 
-What broke there has since been fixed, or is among the known issues, or is one of the [two limits](../../docs/PROMISES.md#two-limits).
+What broke there has since been fixed, or is among the known issues, or is one of the [two limits](../../docs/guarantees.md#two-limits).

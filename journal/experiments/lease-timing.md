@@ -97,7 +97,7 @@ The last two changes could have made an overload worse. These are the routines c
 
 ## Budgets
 
-[docs/TESTING.md](../../docs/TESTING.md#budgets-and-times) has the counts. Two are over one request, and stay so. A subdirectory has its own home, so only that home can give its attributes. The same request brings the names
+[The table of budgets](../decisions/simulator.md#budgets-and-times) has the counts. Two are over one request, and stay so. A subdirectory has its own home, so only that home can give its attributes. The same request brings the names
 in it, which a walk needs next. And a long listing comes in pages. Two more were wrong, and are mended:
 
 - A lookup brought no attributes of a file whose lock had once gone to a client, because that client might be the caller. The home now remembers whom it advised.

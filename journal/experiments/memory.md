@@ -134,3 +134,50 @@ We ran a like load for 49 minutes at 7870b3d (`results/one-machine/soak-after-th
 
 A server took four times as much memory as at 172d8c4, and twenty minutes to get there. We did not find out how much of that is the overload's doing. It then rose by under 0.2 MiB a minute, which is within the noise of the samples.
 So this run neither shows the drift nor rules it out. The disks' figure includes a log that grows all the time.
+
+## Memory and start-up in detail
+
+As of 01f28ed8.
+
+Memory holds two memtables, about 131,000 replicas, a 64 MiB cache of the index, and up to 256 MiB of large data that waits for the disk.
+A server whose disk lags further takes no more entries, and is repaired later. Start-up reads the WAL and a few blocks
+of each of the index's files. Tombstones cost neither memory nor start-up time: they have rows of their own, and wait to be
+erased in a queue that is part of the index.
+
+The following figures are for one store alone, with 10 million files of 100 bytes, made as fast as it would take them. The process then ended
+without a checkpoint, and its files were dropped from the page cache. This was one run on a 32-core virtual machine with ext4,
+busy with other work (load averages of 9 to 67). `crates/store/examples/measure.rs` repeats it, with `fill` and `open`.
+
+| Index | Whole folder | Peak memory while filling | Start-up | Peak memory, then reading 50,000 files |
+|---|---|---|---|---|
+| 897 MiB | 1,933 MiB | 639 MiB | 0.19 s | 49 MiB |
+
+A crash while checkpoints lag costs more, because the WAL may then reach 256 MiB. The slowest start that we saw, in
+such a state, took 2.4 s.
+
+That time and all the figures below are from before format 5, which has another encoding and another library for the index.
+The next figures are for six real servers, on that machine at load averages of 59 to 124, one run each. Their folders were filled
+by `measure.rs` with such files, or through a mount with large ones, and left as after a crash, with a cold page cache.
+The time runs until a new mount has listed the root, and includes the 2 s for which a server that starts opens no session.
+One server then got an empty disk, and was watched for up to 40 s.
+
+| Stored | One server's folder | Answering after | Largest peak memory | Healing | Peak memory of the healing server |
+|---|---|---|---|---|---|
+| 100,000 files | 37 MiB | 2.3 s | 42 MiB | 38 s | 47 MiB |
+| 1,000,000 files | 194 MiB | 2.5 s | 34 MiB | not waited for | 46 MiB |
+| 10,000,000 files | 1,790 MiB | 6.3 s | 505 MiB | not waited for | 39 MiB |
+| 256 MiB | 69 MiB | 2.2 s | 22 MiB | 2.2 s | 15 MiB |
+| 1 GiB | 267 MiB | 2.2 s | 22 MiB | 4.0 s | 17 MiB |
+| 4 GiB | 1,058 MiB | 2.2 s | 27 MiB | 14 s | 25 MiB |
+
+We put the third row's time and memory down to replaying a long WAL, since that fill had outrun its checkpoints. The same
+store, opened again later, took 0.12 s and 42 MB. Each kept lock also costs a server some hundreds of bytes; a client gives
+one up when it has not used it for five minutes.
+
+**Extrapolated, not measured:** healing takes time in proportion to what is stored. At the rates above, 10 million files
+would take an hour, and 50 TB about a week. Its memory should not grow with that.
+
+**Also extrapolated:** 50 TB written 1 MiB at a time is about 190 million runs, an index of about 10 GB in some
+600 files, and 190,000 segments. Start-up would list those segments and open those files, which should take a few
+seconds, and memory should grow by a few megabytes. Deleting a file takes no more memory however large it is: a checkpoint removes at most
+100,000 of its runs, or of a stale directory's names, and carries the rest over to the next.

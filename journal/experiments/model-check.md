@@ -2,7 +2,7 @@
 
 Every state of small models.
 
-The takeover rules in `docs/PROTOCOL.md` were first only reasoned. `crates/model` has five small models of
+The takeover rules in `docs/design/log.md` were first only reasoned. `crates/model` has five small models of
 them and searches every state that each can reach. The first rules lost acknowledged data in two ways, neither
 of which needed a lost disk.
 
@@ -140,3 +140,56 @@ The last took 9.4 GB of memory.
 - Names has four directories with two names each, and one file. It has no create, no loans of names, and no reading
   past an intent that cannot be resolved.
 - States are compared by 64-bit fingerprints, so the largest search has about two chances in a thousand of having skipped one.
+
+## The model of transactions in detail
+
+As of 01f28ed8.
+
+[`testing/model/src/names`](../../testing/model/src/names/mod.rs) checks the [rules of transactions](../../docs/design/transactions.md) in every order of their steps. In a scenario, up to three clients each make one call on a tree of
+five directories and four files. They choose from [60 calls](../../testing/model/src/names/scenarios.rs): creates, links, removals, renames, exchanges, directory moves and `chmod`, some with wrong hints of what their names lead to.
+One more test takes every pair of the tree's 172 links, removals, renames and exchanges, and every three moves of its directories.
+
+```sh
+cargo test -p sixfold-model --test names -- --show-output   # 76 million states in 40 s on eight threads, and a trace for each planted flaw
+cargo run --release -p sixfold-model names                  # the larger searches below
+```
+
+Each call runs on a reference tree at the moment when its last decider votes. In every state, what the inodes store must equal that tree once the committed intents are counted, link counts included. An error, or the answer to a
+read, must be one that the reference had during the call. No name may lead to a freed inode, no link may lack a name, no directory may be inside itself, and nothing may change under a read lease.
+
+| Faults | What may happen | Must every call end? |
+|---|---|---|
+| None | Any request is delayed for any time, but nobody times out | Yes: no deadlock, and no history comes back to a state, however unfair its order |
+| A death | One client dies at any step, and others finish only its attempt | Yes, likewise |
+| Timeouts | Anybody finishes any attempt at any time, and may be slow about it. Inodes without links are deleted | No, since every attempt may be aborted |
+| Every fault | Timeouts; answers to votes are lost; vote slots are pruned; resolves are seen, and then lost before they commit | No |
+
+These figures are from before every rename had a single decider.
+
+| Larger search | Scenarios | States | Seconds, on eight threads |
+|---|---|---|---|
+| Any three calls | 216,000 | 227,059,467 | 61 |
+| Any three calls, and a death | 216,000 | 842,075,223 | 264 |
+| Any two calls, and every fault | 1,830 | 129,257,148 | 85 |
+| Three calls on files, and timeouts | 1,140 | 49,484,510 | 30 |
+| Three calls on directories, and timeouts | 969 | 213,070,091 | 145 |
+| Three calls on a popular name, and timeouts | 165 | 104,835,947 | 81 |
+| Three calls on a new inode, timeouts and lost answers | 30 | 7,383,786 | 5 |
+| Three calls, and a read that waits | 34,422 | 80,495,564 | 30 |
+| Two calls, every fault, and a read that waits | 1,107 | 237,399,035 | 264 |
+| Three calls, and a read with four servers | 34,422 | 198,327,321 | 120 |
+| Two calls, every fault, and a read with four servers | 1,107 | 731,489,557 | 748 |
+
+The tests plant [48 flaws](../../testing/model/src/names/flaws.rs), with at least one for each of the twelve rules and five about leases. Each must break a stated promise, in a scenario that holds without it.
+
+Two smaller models take that one for granted. [One](../../testing/model/src/names/pointers.rs) checks a file's pointers under any four calls and a restore, and
+[the other](../../testing/model/src/names/doubt.rs) what a `stat` shows of a change across sets.
+
+The model is written apart from the code, and leaves these to the simulator:
+
+- The log and the reply cache. An operation on one inode is one step, and a vote runs at most once.
+- The numbers in rules 2 and 3. A decider that has said no simply bars that attempt, so a false sequence number, a client that questions its own attempt, and a new inode that is used twice do not arise.
+- Attempts of one call that overlap. The next begins once the last one's intents have gone.
+- The vote of a file that is merely renamed, which holds no other vote up.
+- A lost answer from the first decider, listings, times, sticky directories, file locks and `RENAME_NOREPLACE`.
+- A fourth call, and so starvation by an endless stream of them. Holds have ten calls of their own, in threes and without faults. A call there lays and drops its holds in one step.

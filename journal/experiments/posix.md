@@ -8,7 +8,7 @@ that things ended; they are not benchmarks. Runs marked † were made before dir
 
 | Run | Result |
 |---|---|
-| pjdfstest, whole, twice † and once after | 8,798 checks pass; see [SEMANTICS.md](../../docs/SEMANTICS.md#conformance) |
+| pjdfstest, whole, twice † and once after | 8,798 checks pass; see [conformance](#conformance-in-detail) |
 | fsx 0.3.2, ten seeds at once on four mounts, 100,000 operations each | clean, in under 6 minutes |
 | fsx, one run of 1,000,000 operations on a file of 256 KiB, with six servers keeping their data in memory | clean |
 | fio †, four jobs of 128 MiB, `libaio`, random sizes of 512 B to 256 KiB, `crc32c` | verifies on the same mount and on another |
@@ -77,3 +77,20 @@ A hidden mount is one in a PID namespace of its own, which sees none of its call
 | xfstests' fsx, changed to make each operation on one file through any of three mounts, after an `fstat`; 4,000 operations each with plain calls, `libaio` and `io_uring` | clean. `posix/exerciser.rs` does the like in `./check` |
 | fsstress, six processes in one tree through three mounts, one of them hidden, 1,000 operations each | ends, with no hang |
 | `>`, `>>`, `cp`, `cp -al`, `mv`, `fallocate`, `truncate`, rsync, git, SQLite and fio, on files that a second mount was changing | [found a bug](../bugs/mount/plain-writes-refused.md), and pass with its fix |
+
+## Conformance in detail
+
+As of 01f28ed8.
+
+[pjdfstest](https://github.com/pjd/pjdfstest) (commit `85a8aea`) passes in full: 238 scripts and 8,798 checks, as
+root on Linux 6.18. Scripts for what only FreeBSD has skip themselves, as on any Linux file system. The suite
+marks 28 checks as known to fail on Linux, and the same number of each kind fail on ext4:
+
+| Checks | What POSIX says, and Linux does not do |
+|---|---|
+| 19 | `chown` with neither an owner nor a group need not move the `ctime` |
+| 8 | `chown` drops the set-id bits of a directory too |
+| 1 | `unlink` of a directory gives `EPERM`, not `EISDIR` |
+
+[journal/experiments/posix.md](posix.md) has the runs of fsx, fio and real programs. Smaller versions of them are
+part of `./check`, in `crates/sixfold/tests/cluster/posix`.

@@ -12,7 +12,7 @@ unmounted a tmpfs, root in a container got `EACCES` from a harmless `chmod`, a s
 - Our tests of git, rsync and tar used several mounts, but one after the other.
 - Root in our races always had every capability.
 
-[docs/TESTING.md](../../docs/TESTING.md#real-programs-that-race) says what the new test does.
+[The last section](#real-programs-that-race-in-detail) says what the new test does.
 
 ## The choices
 
@@ -59,3 +59,34 @@ closing lines of tar and of rsync after a directory vanished just before its `op
 - The scripts were written knowing the four faults. `shells.sh` tries 13 first uses, and a fourteenth may walk the path in yet another way.
 - The local run shows that a script asks no more than a local disk gives. Only review shows that a pattern allows no more.
 - The patterns are the words of GNU coreutils 9.1, tar 1.34, rsync 3.2 and git 2.47. Other versions may need others, and the local run will usually say so.
+
+## Real programs that race in detail
+
+As of 01f28ed8.
+
+The random histories judge what each system call returns. They do not see what the kernel does as a result, such as detaching a mount or
+marking a running program as deleted. `crates/sixfold/tests/cluster/posix/scenarios` looks for that, with ordinary programs that race on three mounts.
+
+```sh
+cargo test -p sixfold --test cluster scenarios -- --show-output   # with each run's time, and how many messages it tolerated
+```
+
+| Script | The race | What must hold |
+|---|---|---|
+| `claims.sh` | All three claim each job with `mv JOB done` | One winner for each job. A tmpfs below `done` stays mounted |
+| `permissions.sh` | make, `cp -al`, tar, rsync, find and git, under a `chmod` and `chown` that take no right away | No refusal. Builds, copies and commits are right |
+| `shells.sh` | A shell's directory moves elsewhere, and one of 13 commands is the first to use the new path | `ls`, make, `getcwd`, `..`, a `flock` and a tmpfs inside all follow the move |
+| `walks.sh` | find, du, tar and rsync, while a directory moves from parent to parent and files come and go | Every walk finds all that stays, and copies only right bytes |
+| `link_farms.sh` | `cp -al`, du and `rm -r` on a release that is in use | `/proc` still names the program. Every hard link gives `ETXTBSY`, or leads to the same FIFO. Link counts are right |
+| `replaces.sh` | rsync and `mv` publish a file, a program and a symbolic link while they are read and run | No name is ever missing, and no version mixed |
+| `pushes.sh` | Three git clones push to one branch | Each commit lands once, and `git fsck` finds nothing |
+
+Each script runs as a user whose rights come from a supplementary group, as root, and as root with Docker's default capabilities. The files belong to yet another
+user. If the test is not run by root it needs user namespaces, and the three differ only in their capabilities.
+
+A script fails if a command fails, if a result is wrong, or if a program prints anything that the script does not tolerate by a pattern. The patterns are what the
+loser of a race says on a local disk. Each script first runs on three bind mounts of one local directory, with the same patterns and checks, so a failure
+headed `local/` is the script's own fault. Add a pattern only for a message that a local disk gives, or for a harm that [docs/guarantees.md](../../docs/guarantees.md) states.
+
+The scripts stay clear of one stated harm: `shells.sh` asks for `getcwd` only once its machine has used the new path. They do not cover faults, overlayfs, or callers outside
+the mount's PID namespace. The three mounts share one kernel and one clock.

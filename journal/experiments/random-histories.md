@@ -7,7 +7,7 @@ Random system calls on several real mounts, checked against a model.
 Outside testing found wrong answers that all our checks had passed: two winners of one rename, stale names, permissions judged by an old
 copy, a short `sendfile`, a lock that outlived its `close`, and a write by a machine that had lost its lock. Each got a fix and a test of its
 own. A test of a recipe finds only that recipe, so we also wanted a check that is told none, written by somebody who wrote none of the fixes.
-[docs/TESTING.md](../../docs/TESTING.md#random-histories-on-real-mounts) says what it does.
+[The last section](#random-histories-on-real-mounts-in-detail) says what it does.
 
 ## Why the checks missed it
 
@@ -94,7 +94,7 @@ Three more changes to the test came from runs on Sixfold:
 ## Read leases
 
 The ordinary rounds seldom hold a lease: they change things all the time, and a home leases only what has been still for a second. So leases have
-[rounds of their own](../../docs/TESTING.md#rounds-for-read-leases), with the same model and search. For large files, each byte of the model stands for 48 or 250 KiB of equal bytes.
+[rounds of their own](#rounds-for-read-leases), with the same model and search. For large files, each byte of the model stands for 48 or 250 KiB of equal bytes.
 
 We planted bugs by hand, one at a time, and ran the six rounds that `./check` runs. The table counts the trials that failed, in the first draft of the rounds and in the present ones.
 
@@ -137,3 +137,95 @@ that a server's own recovery of an unsettled inode ran on four. A leader that re
 
 A count of the calls that had done their work found 13 to 30 mapped stores in a run of 30 s on a busy machine, and no copy at all: few trials drew one, and their files were too short. Runs now print those counts.
 A second test has both in every trial, and made 278 stores and 229 copies. Asynchronous callers use `io_uring` as well as `io_submit`. Neither addition has found a bug.
+
+## Random histories on real mounts in detail
+
+As of 01f28ed8.
+
+The simulator never runs the mount or the kernel. `crates/sixfold/tests/histories` does: it has real processes make random system calls on
+three mounts, records each call with its start and end on one clock, and searches for an order of the calls that a local disk could
+give. `./check` starts rounds for 30 s, and meanwhile runs six [rounds for read leases](#rounds-for-read-leases) on a second cluster. Other users and groups take part only if the test runs as root.
+
+```sh
+cargo test -p sixfold --test histories -- --nocapture                                  # as ./check does
+HISTORIES_SECONDS=3600 HISTORIES_SEED=1000 cargo test -p sixfold --test histories several_mounts -- --nocapture
+HISTORIES_SEED=28 HISTORIES_STEP=0 cargo test -p sixfold --test histories several_mounts -- --nocapture   # one seed, again and again
+```
+
+A third of the processes read and write through `io_submit` and `io_uring`. They append with `RWF_APPEND`, and some of their writes follow one that fails with `EFAULT`.
+
+With `HISTORIES_CLUSTER=DIR` it uses a running `sixfold dev up --mounts 3 --dir DIR`, which may be of another version.
+
+### What a seed draws
+
+A seed is one round of 12 to 48 trials, which run at once in directories of their own. A trial enables a few kinds of call on two or three
+names. Its 5 to 12 processes differ in mount, user and pace, keep descriptors open, and are sometimes stopped or run at nice 19 on a busy core.
+
+- **Names:** `open` with `O_CREAT`, `O_EXCL` or `O_TRUNC`, `mkdir`, `symlink`, `link`, `unlink`, `rmdir`, `rename` with each flag, and
+  `readdir`. Paths start at the top or at an open directory, which may have moved.
+- **Attributes:** `stat`, `lstat`, `access`, `chmod` and `chown`, by path and by descriptor, with sticky directories and shared groups.
+- **Bytes:** `pwrite`, appends, `ftruncate`, `pread`, `sendfile`, `copy_file_range`, and stores into a shared mapping. Few trials draw the last two, so a second test has them in every trial, and counts them.
+- **Locks:** `flock`, `fcntl` and open file description locks, with and without waiting; `F_GETLK`; `close` and `fork`.
+
+| Seed | The round |
+|---|---|
+| 4 more than a multiple of 24 | A mount is stopped for 8 s, so that it loses its file locks |
+| 12 more than a multiple of 24 | A mount is stopped for 2.7 s, so that it loses its leases |
+| 2 more than a multiple of 4 | Processes only read for 1.4 s, so that caches settle, and then the changes begin |
+| Any other | 0.4 s of races, often with three more processes that keep writing. One such round in four stops a mount briefly |
+
+At the end every descriptor is closed, and each mount reads the whole tree and checks that no lock is left.
+
+### Rounds for read leases
+
+```sh
+HISTORIES_SECONDS=600 cargo test -p sixfold --test histories leases -- --nocapture
+```
+
+In these rounds nothing changes for 1.3 s, while readers on all three mounts repeat the same few calls and so get [read leases](../../docs/design/read-leases.md). Then a
+fault begins, and the changes begin during it. Each of the 42 trials changes one thing: names and symbolic links, permissions, a small file, a file of up to 1,000 KiB, or an
+extended attribute. In some, another process keeps the directories and the file busy throughout, so that only parts of them are leased.
+
+Four of a trial's seven readers are **late callers**: each starts a call the moment that a change has returned. On a paused mount that call waits in the kernel,
+behind the calls that began before the change, and meets the recall when the mount wakes.
+
+| Seed, modulo 6 | The fault |
+|---|---|
+| 0, 4, 5 | A mount is stopped for over 2 s, for about 1 s, or for less than its leases last |
+| 2 | A mount is stopped about fifty times, each time for under 60 ms |
+| 1 | The home of every trial's top directory is stopped for about 1 s |
+| 3 | That home is killed, and started again |
+
+Each round prints from the nodes' metrics how many leases were given, used, renewed and recalled, and how many recalls ran out. The test fails if any of those stays at zero.
+[The journal](#read-leases) says which planted bugs these rounds catch, and which they do not.
+
+### What the model allows
+
+Every call must take effect between its start and its end, and no call may fail for a reason that a local disk lacks. The model is looser
+than that only where Linux is, or where [docs/guarantees.md](../../docs/guarantees.md) says that Sixfold is:
+
+- A path is walked one name at a time. `open` checks permissions after its lookup, and `link`, `unlink` and `rename` check those of the
+  named inode just before they act. A listing may show each name as of a different moment. A link count is not judged while a link comes or goes.
+- If several errors apply at one moment, any of them will do.
+- `sendfile` must see what was written before its `open`. Its length must be one that the file has had since. It may see a store on its own mount that is not yet committed.
+- `sendfile` or a copy may get `EINTR` after another mount has truncated the file, but only beside a write or a change of attributes on its own mount, or after half a second.
+- A copy reads and then writes. A store beyond the end of the file is dropped.
+- Only after their mount has been paused for 0.5 s, or some call has taken that long, `fchmod` and `fchown` may give `EPERM` by an owner or group that the file has had since their mount last fetched its attributes. They may never succeed by one.
+- Removing, replacing or opening a directory may give `ESTALE` if the mount has that directory open, and another mount moves or replaces that same directory during the call.
+- A lock on a directory binds one mount. Other mounts may still meet a `flock` or an open file description lock just after its last `close`.
+- After a mount has been stopped for 2 s, its open files that have no name may give `ESTALE`. After 5 s, its calls under way may fail with `EIO`, and are
+  then whole or absent. Its locks may then be given to others, and from that moment it **must** fail to change the file until it has unlocked, unless the change began before the call that took the lock had returned.
+  Until a lock that may be lost is unlocked or closed, any call on its mount may get `EIO`, and must then not happen.
+  An `open` that finds its file and does not truncate is no change. For an asynchronous caller the excuse outlasts the `close`, because the kernel can keep its file a moment longer.
+  A program that waits there may be handed a lock, keep others out until its mount's locks are lost, and still get `EINTR`.
+
+`examples.rs` gives the checker wrong histories that it must reject, each beside a right one. The same rounds also run on tmpfs, to show that
+the model raises no false alarm. There a lock keeps `stat`, reads and writes apart, because only Sixfold promises that they are atomic.
+
+It does not cover faults of the network or of several servers, timestamps, mappings that outlast a call, set-id bits, `..`, or two threads of one process.
+
+### When a trial fails
+
+The test prints the seed, the first return that no order explains, the calls that bear on it, and the model's tree. Reads that the proof does
+not need are left out. The whole history goes to a file in `target/tmp`. A seed decides the calls but not their timing, so a failure may
+take many repeats to come back: the printed history is the evidence.

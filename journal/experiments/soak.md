@@ -34,7 +34,7 @@ as it should while the hot logs grow. After the run had removed its files, `sixf
 
 **Memory did not level off, so we cannot claim that it has no drift.** A server grew by about 2.8 MiB a minute in the
 second ten minutes and 3.0 in the third; the largest ended at 163 MiB. That is within what its bounded parts may hold
-(see [STORAGE.md](../../docs/STORAGE.md)), and our guess is that they were still filling: one server had numbered 316 table
+(see [docs/design/store.md](../../docs/design/store.md)), and our guess is that they were still filling: one server had numbered 316 table
 files by minute 21 and kept two, so its 64 MiB cache may be holding blocks of dead ones. We did not check. A run of
 some hours would tell that from a leak. A mount grew by about 0.2 MiB a minute at the end, and the largest stayed at
 115 MiB from minute 18. The step in minute 27 follows a `find` that we let wander through all the mounts by mistake.

@@ -225,6 +225,9 @@ mod tests {
         let replies = Replies { written: 1, confirmed: 2, answers: vec![(3, "a".into())] };
         let stored = [&key_of(ClientId(4)).0[..], &sixfold_protocol::wire::encode(&replies)].concat();
         let format_7 = b"\x00\0\0\0\0\0\0\0\x04\x83\x01\x02\x81\x82\x03\x41a";
-        assert_eq!(stored, format_7, "add a level, as docs/STORAGE.md says, before changing these bytes");
+        assert_eq!(
+            stored, format_7,
+            "add a level, as docs/contributing.md says, before changing these bytes"
+        );
     }
 }

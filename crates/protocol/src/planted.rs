@@ -1,4 +1,4 @@
-//! Switches for deliberate bugs, which show that the checks bite. `docs/TESTING.md` says how to run them.
+//! Switches for deliberate bugs, which show that the checks bite. `docs/contributing.md` says how to run them.
 //!
 //! A debug build has the one bug that [`VARIABLE`] names. A release build has none of their code.
 

@@ -3,7 +3,7 @@
 //! A request passes [`Validator::judge`] before a server sees it, on real sockets, in the simulator and in the fuzzers.
 //! A reply passes [`reply()`] before a client sees it, which includes the clients inside a server. Code behind those two
 //! may rely on what they check. Both hand the opaque parts of a message to the state machine's [`Payloads`].
-//! `docs/SECURITY.md` lists the limits.
+//! `docs/security.md` lists the main limits.
 //!
 //! The checks name every variant and every field, with no `..` and no wildcard arm, so a new one does not
 //! compile until somebody has decided its limits. A field bound to `_` may have any value.

@@ -1,4 +1,4 @@
-//! Times stores by themselves, with no network. `journal/` and `docs/STORAGE.md` quote the results.
+//! Times stores by themselves, with no network. `journal/` and `docs/performance.md` quote the results.
 //!
 //! `cargo run --release -p sixfold-store --example measure -- FOLDER lone|hot|bulk|fill|steady|open [NUMBER]`
 //!

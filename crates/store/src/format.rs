@@ -1,7 +1,7 @@
 //! The disk format: its version, its migrations, and the form of every value that reaches the disk.
 //!
 //! Any change to what is stored needs a new level, and is written only once the volume has that level.
-//! `docs/STORAGE.md` has the steps. The keys of the index are in [`row`].
+//! `docs/contributing.md` has the steps. The keys of the index are in [`row`].
 
 pub(crate) mod row;
 

@@ -1,4 +1,4 @@
-//! One server's disk. `docs/STORAGE.md` has the layout and the reasons.
+//! One server's disk. `docs/design/store.md` has the layout and the reasons.
 //!
 //! A [`WalRecord`] goes two ways at once: into the write-ahead log (**WAL**), which makes it durable, and into a
 //! **memtable**, which makes it visible. A **checkpoint** later moves a whole memtable to the **extent store**, which

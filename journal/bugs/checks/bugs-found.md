@@ -207,7 +207,7 @@ of settling the entry. But catching up ignores a peer that does not vote, so the
 - **A relay outlives its client** (seed 4553, 15efae8). A client crashed with a write waiting at the combiner.
   Others read the file without it, and 14 ms later it ran. This is a price of relaying: a write under the
   client's own lock is fenced by the next holder, and a relayed one is not. So the check was not simply wrong. We narrowed
-  the promise, in `docs/PROMISES.md`. An independent review found the new check too loose, for it excused every call of the
+  the promise, in `docs/guarantees.md`. An independent review found the new check too loose, for it excused every call of the
   dead client, by that client's own deadline. It was cut down to calls on an inode with a relay, and to 2.5 s at most. A second
   review found that this still excused a call for another's relay, for an intent, and for a relay that had been answered. Now
   only the call's own write or commit counts, while it is unanswered.
@@ -255,7 +255,7 @@ A promise now includes parked records. They lend their cells and count for nothi
 unchanged. We did not try giving such records a spare, which would double the traffic of most bulk writes after a handoff.
 
 With eight contended files and ten rounds of killing two servers, 19 of 80 cold reads did not finish within 4 s before,
-and 0 of 80 after. What remains is in [docs/PROMISES.md](../../../docs/PROMISES.md): parked records last 4 s.
+and 0 of 80 after. What remains is in [docs/guarantees.md](../../../docs/guarantees.md): parked records last 4 s.
 
 ### One rename had several winners
 
@@ -382,7 +382,7 @@ the history does not show which of them was at work.
 - An `open` compared the file's size with a bound on the kernel's size that it had read *before* its `stat`, and so missed an append that finished meanwhile. It now reads the bound afterwards.
 
 The last two are fixed by reasoning alone. **A window remains,** from the append's reply until the correction, which needs the inode's lock that the appender holds. Holding a short page read back until then would not close
-it, because a cached page causes no request, and the next write would wait for that page while it held the lock. `docs/SEMANTICS.md` now states the window.
+it, because a cached page causes no request, and the next write would wait for that page while it held the lock. `docs/guarantees.md` now states the window.
 
 We then read the kernel's code for a way to close the window, and found none.
 
@@ -399,7 +399,7 @@ The test's model now allows both sums, and only after a resize by another mount 
 ### A stalled waiter held a lock that the model did not know of
 
 Seed 4 of the same rounds, at a load of 100. A `flock` got `EAGAIN` while nobody seemed to hold the lock. An unlock had just handed it to a waiter whose mount was then stopped for 8 s, so the servers revoked it again, and the waiter woke to `EINTR`.
-`docs/SEMANTICS.md` says that a stalled waiter may keep the others out, and the model did not allow it. It now does, if the wait lasts until its mount may have lost its locks.
+`docs/guarantees.md` says that a stalled waiter may keep the others out, and the model did not allow it. It now does, if the wait lasts until its mount may have lost its locks.
 
 ## By reading
 
@@ -409,7 +409,7 @@ A model that had written none of the code read all of it, and tried what looked 
   after 2.5 s. One mount opened a file, another removed it, and the first was at once paused for 4.5 s. Its next read got `ESTALE`
   in one try of three, and in neither of two in which the file had been open for a second. To close the gap, every open would
   cost messages, or every deleted file would keep its room for over twice as long. We did neither, and
-  [SEMANTICS.md](../../../docs/SEMANTICS.md) now names the edge.
+  [docs/guarantees.md](../../../docs/guarantees.md) now names the edge.
 - **`status` called a volume unavailable** between `volume add-set` and the start of the new servers, though a set that is not
   open holds no files. Only open sets now decide how the volume is.
 - **`bench --warm-up` panicked** on a number that overflowed the clock.

@@ -4,7 +4,7 @@ One credential could take 20 GB of a server that had less.
 
 **Found by** the independent review of 4a7cdd4, among the limits that our own documents admitted.
 
-**How it showed.** By adding up the [limits](../../../docs/SECURITY.md#what-a-credential-can-use-up). They let one credential take over 20 GB, so on a smaller machine the kernel would kill the server before any limit was met.
+**How it showed.** By adding up the [limits](../../../docs/security.md#what-a-credential-can-use-up). They let one credential take over 20 GB, so on a smaller machine the kernel would kill the server before any limit was met.
 
 **The cause.** The limits were constants, sized for 600 mounts on one credential.
 

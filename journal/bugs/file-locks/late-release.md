@@ -15,6 +15,6 @@ That also ends the case of `killed-keeper` in which the kernel had held a read b
 
 **Cost.** Write-backs that wait their turn are copied into the mount's memory. The kernel's limit on dirty pages bounds that.
 
-**The histories' model** had excused `EIO` for ever after such a `close`. It also excused it for any process's store, and for an `O_CREAT` that found its file. It now allows [only what SEMANTICS says](../../../docs/TESTING.md#what-the-model-allows).
+**The histories' model** had excused `EIO` for ever after such a `close`. It also excused it for any process's store, and for an `O_CREAT` that found its file. It now allows [only what SEMANTICS says](../../experiments/random-histories.md#what-the-model-allows).
 
 **Tests.** `a_program_goes_on_as_soon_as_it_has_closed_its_lost_locks_however_many_they_are`, and the two examples of the model that begin with `a_lost_lock_excuses`.

@@ -10,7 +10,7 @@ of its old pages. The next reader played that back, and none of B's rows was lef
 **Cause.** A [fencing token](../../decisions/file-locks.md#fencing) is checked by the locked inode's leader, so it protected only that inode. SQLite locks `db`, and never `db-journal`. Every program with a separate lock file had the same hole.
 
 **Fix.** Until it lets go, a program that has lost a lock can change nothing on the mount. [The protocol](../../../docs/design/file-locks.md#a-lost-lock-is-a-crash) has the rules, and
-[SEMANTICS](../../../docs/SEMANTICS.md#limits-and-exceptions) says which processes are the program.
+[SEMANTICS](../../../docs/guarantees.md#limits-and-exceptions) says which processes are the program.
 
 | Option | Why not, or why |
 |---|---|

@@ -10,7 +10,7 @@ Every mount reached five servers. It also showed with no server dead: one server
 **Cause.** The home could not send its entries over the broken link, so the server at the other end fell behind. Then a write needed that server as its fifth. A repair needs four sources, and the server reached three.
 The leader could only tell it to catch up.
 
-**Fix.** The leader [relays the repair](../../../docs/design/healing.md#repair-through-the-leader). It reaches five servers, and a committed version is on five of six, so it always reaches four sources. A relay through another server would not do, since
+**Fix.** The leader [relays the repair](../../decisions/replica.md#repair-through-the-leader-in-detail). It reaches five servers, and a committed version is on five of six, so it always reaches four sources. A relay through another server would not do, since
 the one that is behind may have no peers at all. The copying is the ordinary repair's, with other reads.
 
 A relay can be long, and the home may not need it. So after 2 s a mount that misses a server also forwards its large writes.

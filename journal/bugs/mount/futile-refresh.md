@@ -14,6 +14,6 @@ All three count now, and each program makes 1,800 calls in 3 s.
 **A moved mount.** After `mount --move`, a program that another machine had replaced by a shorter one took 0.65 s on every run, against 0.01 s. The mount could not reach the node by its old path, so it could not look at the kernel's size.
 If that path fails, it now looks itself up in `/proc/self/mountinfo`.
 
-**Cost.** On a moved mount, each refresh reads that file. A mount that is left only in other namespaces, or only as a subdirectory, still reaches a node only through [a descriptor](../../../docs/SEMANTICS.md#limits-and-exceptions).
+**Cost.** On a moved mount, each refresh reads that file. A mount that is left only in other namespaces, or only as a subdirectory, still reaches a node only through [a descriptor](../../../docs/guarantees.md#limits-and-exceptions).
 
 **Tests.** `posix/stalls.rs`.

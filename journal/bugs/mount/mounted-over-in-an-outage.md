@@ -4,7 +4,7 @@
 
 **How it showed.** With three servers of one set killed, `mount -a` succeeded and left two mounts on the directory. File systems that were mounted beneath the first vanished from view, and a `remount,ro` was undone.
 
-**Cause.** `mount.sixfold` took any failure of `statfs` to mean that the mount's process was gone. Since [`statfs` fails in an outage](../../../docs/SEMANTICS.md), a live mount passed for dead.
+**Cause.** `mount.sixfold` took any failure of `statfs` to mean that the mount's process was gone. Since [`statfs` fails in an outage](../../../docs/guarantees.md), a live mount passed for dead.
 
 **Fix.** Only `ENOTCONN` and `ECONNABORTED` count as death, as in `sixfold mount` itself.
 

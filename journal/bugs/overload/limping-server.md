@@ -9,7 +9,7 @@ each missed another server.
 
 **Cause.** A home was the first server that answered at all, and no timeout gets round one that answers slowly. And a release that missed a server left a grant there until the mount's lease of 2 s ran out.
 
-**Fix.** The servers time each other, and a set [does without the one](../../../docs/design/tuning.md#a-server-that-lags) that two find much slower than the rest. A mount [surrenders its lease](../../../docs/design/log.md#leases) at a server that its release has not reached.
+**Fix.** The servers time each other, and a set [does without the one](../../../docs/design/homes.md#a-server-that-lags) that two find much slower than the rest. A mount [surrenders its lease](../../../docs/design/log.md#leases) at a server that its release has not reached.
 [An earlier entry](../../decisions/limping-servers.md) has the options. That design had been taken out because it passed healthy servers over in an overload, and it differs now in these ways:
 
 | Then | Now | Why |

@@ -17,7 +17,7 @@ still hung five minutes after the load had stopped. Sixty mounts got `EIO` from 
 | Mounts left a swamped home after a moment's silence, and the next home then took hundreds of locks from it. Its lease shrank in each lull | A busy server is suspect only after 3 s, and homes take the longest lease while any server has a queue |
 | Garbage collection goes by the fifth quickest server. It aborted the transactions that waited for the slowest, and took that home's locks to do so | It leaves living clients' intents alone while any server has a queue |
 
-Besides, a call's 100 s now start again while the set is slow, and two servers that fall silent with a queue make no outage for 15 s. [The design](../../../docs/design/tuning.md#overload) has the rules.
+Besides, a call's 100 s now start again while the set is slow, and two servers that fall silent with a queue make no outage for 15 s. [The design](../../../docs/design/homes.md#overload) has the rules.
 
 **Cost.**
 

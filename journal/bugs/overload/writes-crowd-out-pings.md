@@ -8,7 +8,7 @@ machine. With 600 threads on 1 Gbit/s, the mount lost about a hundred sessions i
 **Cause.** Only each inode's log entries were limited, not their sum. Pings queued behind them, and a server counted only pings as signs of life. At 64 MiB
 unsent the transport dropped the connection, and the recoveries that followed filled the next one.
 
-**Fix.** Three parts, which [the design](../../../docs/design/tuning.md#credits-and-the-bulk-connection) describes.
+**Fix.** Three parts, which [the design](../../decisions/credits.md#credits-and-the-bulk-connection-in-detail) describes.
 
 - A write spends credit before its first try. The credit belongs to the call and not to the log entry. So it also covers forwarded writes and the recovery of the
   call's own entry, and no holder waits for credit while others wait for its lock.

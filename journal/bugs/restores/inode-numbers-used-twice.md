@@ -13,7 +13,7 @@ A restore or an interrupted salvage gave ids out again, and a first create neede
 
 **The cause.** One count on set 0 was the only record of the numbers in use. It went back with that set, and every first create needed it, under a mutex.
 
-**The fix.** Each set has a counter of its own, which [leaps at random](../../../docs/design/inode-numbers.md) after a restart of its servers. Nothing on the restored disks can know what was given out after the backup, so the
+**The fix.** Each set has a counter of its own, which [leaps at random](../../../docs/design/admission.md#inode-numbers) after a restart of its servers. Nothing on the restored disks can know what was given out after the backup, so the
 difference has to come from a clock or from chance. Random blocks would collide without any fault, since an id has room for only 48 bits of number. Random leaps of one count never do.
 The count is kept apart from the counter's size, so no operation lowers it, and a hostile writer [cannot touch a counter](../security/writer-tampers-with-the-counter.md). A count that has reached the end starts again. Callers that have waited behind a failed reservation try side by side.
 

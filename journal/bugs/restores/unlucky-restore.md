@@ -11,7 +11,7 @@ An old name on another set then leads to a stranger's file. The odds were one in
 **The cause.** The servers cannot tell whether their clocks have gone back with their disks, so the count never trusted a clock.
 
 **The fix.** The mount that asks for numbers has a clock too, and it is not restored with the servers. If the two agree, the block comes from a count that leaps to the present time and never runs 2 s ahead of it.
-If they disagree, it comes from [a second count](../../../docs/design/inode-numbers.md), which leaps at random as before.
+If they disagree, it comes from [a second count](../../../docs/design/admission.md#inode-numbers), which leaps at random as before.
 
 A mount also drew its numbers at random if the counter had not answered in 2 s, even if those had gone on an outage. So an ordinary restart could cause a draw. The wait now starts again after an outage.
 

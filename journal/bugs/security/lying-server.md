@@ -31,6 +31,6 @@ Four cases were not in the first plan.
 
 **The cost.** A server signs up to four times a second while its store changes. A greeting and a superblock each grow by eleven or twelve signatures, each with its certificate.
 
-**What is left.** A thief who answers *at the server's address* can still [hand out false data](../../../docs/SECURITY.md#what-is-not-defended), and show mounts a false chronicle, since mounts check no signatures.
+**What is left.** A thief who answers *at the server's address* can still [hand out false data](../../../docs/security.md#what-is-not-defended), and show mounts a false chronicle, since mounts check no signatures.
 
 **The tests.** `a_set_goes_on_once_a_server_that_has_called_all_stores_old_is_gone` and the three after it. `five_old_disks_serve_nobody_even_after_the_only_server_that_knew_better_has_gone` is unchanged.

@@ -4,7 +4,7 @@ Three tables of a server's could grow far beyond its limits.
 
 **Found by** reading the code. Who did that was not recorded.
 
-**How it showed.** By reading each of a server's tables against its [limits](../../../docs/SECURITY.md#what-a-credential-can-use-up), and then in tests.
+**How it showed.** By reading each of a server's tables against its [limits](../../../docs/security.md#what-a-credential-can-use-up), and then in tests.
 
 | Table | What one credential could take | The fix |
 |---|---|---|

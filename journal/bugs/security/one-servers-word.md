@@ -10,7 +10,7 @@ Open: a stolen server's credential can stop its set.
 
 **Why it is open.** Believing only two accusers would turn that case from an outage into a wrong answer. The accused cannot check the claim against its own disk, because an old disk has no trace of what it lost. The claim would
 have to carry the accused's own signature on each generation, which changes the superblock, and must outlive the replacement of a credential. That was not built, because the same credential could still
-delete every file, evict every mount and hand out false data. Servers are [believed](../../../docs/SECURITY.md#what-is-not-defended).
+delete every file, evict every mount and hand out false data. Servers are [believed](../../../docs/security.md#what-is-not-defended).
 
 **Signatures would not be enough.** The same credential can begin a false salvage, which rejects the stores just as well. If that were kept for administrators, a server would still be the home of its inodes. A home writes log entries on the
 word of its clients, and no peer can check that a client asked. So a thief who acts as the home of the root directory can empty it, and its peers see just what an honest `rm -r` would show them. To keep a set of use against one server's

@@ -69,7 +69,7 @@ The price is that a statement which names each of thousands of inodes names only
 
 This needed no hostile peer. The 5 s that a call waits for missing servers counted from the start of the outage, so later calls failed at once.
 When frozen servers woke, calls still failed until the client had reconnected. The 5 s now count from the call, which is what
-[the promise](../../../docs/PROMISES.md) always said.
+[the promise](../../../docs/guarantees.md) always said.
 
 Failing at once had a use. With two servers down, each refused change now takes 5 s where it took 10 ms, and the kernel holds the directory's lock on that mount
 meanwhile. We weighed failing as soon as one new attempt to connect has failed. That is quick only if the connection is refused, and a machine without power refuses nothing.

@@ -15,7 +15,7 @@ A mount shows nothing that a server would refuse: no description without a good 
 A server that is cut off now also refuses a revoked credential as soon as any honest mount has told it.
 
 **Cost.** A mount checks one signature and sends one description for each connection. No message is new.
-A description that a [second copy of the administrator's folder](../../../docs/SECURITY.md#revoking) has signed can now spread through mounts too.
+A description that a [second copy of the administrator's folder](../../../docs/security.md#revoking) has signed can now spread through mounts too.
 
 **Tests.** `a_server_that_only_mounts_reach_learns_of_a_revocation_from_them` fails without the fix. `a_running_client_carries_a_revocation_to_servers_that_hear_no_peer` follows a revocation through a client on real sockets.
 `a_mount_shows_only_what_a_server_takes_and_is_refused_for_a_false_description` tries forged, edited and old descriptions.

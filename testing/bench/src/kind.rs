@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Workload;
 
-/// A kind of operation. `docs/BENCHMARKS.md` describes each under its workload.
+/// A kind of operation. `journal/experiments/load-generator.md` describes each under its workload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 #[expect(missing_docs)]

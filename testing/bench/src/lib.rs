@@ -3,7 +3,7 @@
 //!
 //! `programs` holds what a machine does with a file, together with the checks on it. `workloads` says
 //! which client runs which programs, and how fast. `harness` runs and times them.
-//! `docs/BENCHMARKS.md` describes all this for users.
+//! `docs/performance.md` describes all this for users.
 
 mod args;
 mod cost;

@@ -1,5 +1,5 @@
 //! Searches the models at bounds that are too large for the tests. Give the start of a model's name
-//! to search only that one. `journal/experiments/model-check.md` and `docs/TESTING.md` say how long they take.
+//! to search only that one. `journal/experiments/model-check.md` and `docs/contributing.md` say how long they take.
 
 use std::fmt::Debug;
 use std::process::ExitCode;

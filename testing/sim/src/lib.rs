@@ -2,7 +2,7 @@
 //!
 //! A seed decides everything: the `plan`, the calls of the `workload`, each `fault`, and every delay
 //! in the `world`. The `run` takes these through their phases and writes a `history`, which `check`
-//! holds against a reference file system. `docs/TESTING.md` says how to use it.
+//! holds against a reference file system. `docs/contributing.md` says how to use it.
 
 mod agenda;
 mod call;

@@ -160,7 +160,7 @@ fn no_stored_encoding_changes_without_a_new_version_of_the_format() {
     let digests = [&states()[..], &wire::encode(&ENTRY), &answers(), &locks]
         .map(|bytes| format!("{:016x}", xxh3_64(bytes)));
     let format_7 = ["d0bf2937955ce20d", "5689ef221919da36", "18922c76f2e9501c", "1160a2173f4a5017"];
-    assert_eq!(digests, format_7, "add a level, as docs/STORAGE.md says, before changing these digests");
+    assert_eq!(digests, format_7, "add a level, as docs/contributing.md says, before changing these digests");
 }
 
 #[test]

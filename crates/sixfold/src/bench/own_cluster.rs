@@ -31,7 +31,7 @@ pub(super) struct Args {
     #[arg(long, conflicts_with = "mounts", default_value_t = 2)]
     sets: u16,
     /// Leave its own cluster's traffic unencrypted, to see what encryption costs.
-    // Gained about a sixth more writes in `manifest`, and nothing clear in `lone` or `frames` (docs/RESULTS.md). Off
+    // Gained about a sixth more writes in `manifest`, and nothing clear in `lone` or `frames` (journal/experiments/results-of-0.1.md). Off
     // because real volumes are encrypted. Turn it on to compare the two. See journal/decisions/encryption.md.
     #[arg(long, conflicts_with = "mounts")]
     insecure: bool,

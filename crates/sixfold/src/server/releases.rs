@@ -44,7 +44,7 @@ pub(super) fn check_no_peer_is_from_before_levels(access: &Access, own: ServerId
         "a release that cannot talk to this one still runs on {}. {} has been left as it is, in format \
          {format}, so the old program can be put back. To upgrade, unmount the volume everywhere, stop every \
          server, and only then start them with this program. No later upgrade needs such a stop; see \
-         docs/UPGRADING.md",
+         docs/upgrade.md",
         name_servers(old),
         data.display()
     );

@@ -131,7 +131,7 @@ fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 #[test]
 fn a_stored_volume_of_each_format_is_served_in_full_and_takes_new_writes() {
     for format in OLDEST_FORMAT..=FORMAT {
-        assert!(archive(format).exists(), "store a volume of format {format}, as docs/STORAGE.md says");
+        assert!(archive(format).exists(), "store a volume of format {format}, as docs/contributing.md says");
         let cluster = unpack(format);
         // A store that took an old encoding for damage would start empty, and its peers would hide that.
         for server in 0..SET_SIZE as u16 {
@@ -261,7 +261,7 @@ fn a_folder_of_an_older_format_is_refused_clearly_and_left_alone() {
 }
 
 #[test]
-#[ignore = "run once for each new format, as docs/STORAGE.md says"]
+#[ignore = "run once for each new format, as docs/contributing.md says"]
 fn store_a_volume_of_this_format() {
     assert!(!archive(FORMAT).exists(), "a stored volume is never replaced");
     let cluster = Cluster::up("--sets 1 --mounts 1");

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # shellcheck disable=SC2033 # Here ssh is a function, which can call other functions.
-# Runs the commands of docs/DEPLOYMENT.md as they stand, with two clients working throughout the changes.
+# Runs the commands of docs/install.md and docs/operate.md as they stand, with two clients working throughout the changes.
 #
 # Each machine is a set of namespaces with the package unpacked in it. Only ssh, scp and systemctl are stand-ins.
 # This script is the first process of a process namespace, so nothing outlives it.
@@ -145,6 +145,6 @@ set_up_machines
 declare -A loads=()
 cd admin
 awk '/^```/ { inside = ($0 == "```sh"); next } inside; !inside && sub(/^##+ /, "") { print "reach \"" $0 "\"" }' \
-  "$source/docs/DEPLOYMENT.md" >../commands
+  "$source"/docs/{install,operate}.md >../commands
 . ../commands
 check_the_outcome

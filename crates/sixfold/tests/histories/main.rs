@@ -1,4 +1,4 @@
-//! Random system calls on several real mounts, checked against a model. `docs/TESTING.md` says how to run it by hand.
+//! Random system calls on several real mounts, checked against a model. `docs/contributing.md` says how to run it by hand.
 //!
 //! A seed draws a round of trials (`plan`). In each trial (`trial`), a few processes (`worker`) race on a few names
 //! and record every call (`call`). The history must have an explanation (`search`) in the reference file system

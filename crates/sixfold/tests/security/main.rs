@@ -1,4 +1,4 @@
-//! What docs/SECURITY.md promises about credentials that are misused, checked on real processes.
+//! What docs/security.md promises about credentials that are misused, checked on real processes.
 
 #![allow(missing_docs)]
 

@@ -35,7 +35,7 @@ fn is_refused_by_all(access: &Access, servers: impl IntoIterator<Item = u16>) ->
     servers.into_iter().all(refuses)
 }
 
-/// As in docs/DEPLOYMENT.md, a server has the volume file that it was installed with, and its newer one is on its disk.
+/// As in docs/install.md, a server has the volume file that it was installed with, and its newer one is on its disk.
 /// The thief is sure to reach the new disk's server first, because its peers are paused.
 /// Once they run again, `signed` is given the description that they had, and returns the one that all must
 /// come to.

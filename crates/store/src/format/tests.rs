@@ -286,7 +286,10 @@ fn no_encoding_changes_without_a_new_version_of_the_format() {
     };
     let changed: Vec<_> =
         listing.0.lines().filter(|line| !recorded.lines().any(|old| old == *line)).collect();
-    assert!(listing.0 == recorded, "add a level, as docs/STORAGE.md says; these have changed: {changed:#?}");
+    assert!(
+        listing.0 == recorded,
+        "add a level, as docs/contributing.md says; these have changed: {changed:#?}"
+    );
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The budgets for changes of names. docs/TESTING.md has the same table.
+//! The budgets for changes of names.
 
 use bytes::Bytes;
 use sixfold_fs::inode::Kind;

@@ -1,4 +1,4 @@
-//! What `docs/SEMANTICS.md` tells programs to expect.
+//! What `docs/guarantees.md` tells programs to expect.
 
 mod attributes;
 mod callers;

@@ -1,6 +1,6 @@
 //! File locks, kept byte by byte.
 //!
-//! They are as on a local disk, with three differences that `docs/SEMANTICS.md` states. FUSE never hears of a lock on
+//! They are as on a local disk, with three differences that `docs/guarantees.md` states. FUSE never hears of a lock on
 //! a directory, so that binds one mount only. FUSE reports a last `close` after it has returned, so other mounts may
 //! still meet the locks that it frees. And a mount that was silent for long may lose its locks.
 

@@ -46,7 +46,7 @@ for job in "${!FIRST_USES[@]}"; do
   touch a/queue/$job/scratch/mounted
   tell "at the start" "cd /tmp/a/queue/$job" ''
   on b mv queue/$job running
-  # Until this machine uses the new path, getcwd may give the old one (docs/SEMANTICS.md). All else must work.
+  # Until this machine uses the new path, getcwd may give the old one (docs/guarantees.md). All else must work.
   tell "before $use" 'ls . && echo early >log' $'Makefile\nscratch'
 
   on a eval "$use" >/dev/null

@@ -1,12 +1,14 @@
-# Results
+# The results of release 0.1 and its fixes
 
-What Sixfold does under [its benchmarks](BENCHMARKS.md), and which of its targets it misses. Every run here passed
-every check, unless it says otherwise. [results/](../results) has each run and its conditions, and the script that draws the charts.
+[The manual](../../docs/performance.md) has the latest figures and targets.
 
-**Most of these figures are from older code, which was quicker.** The [fixes for faults](../journal/experiments/cost-of-the-fault-fixes.md) have since cost 16 to 25% of the rate of `manifest`, `log` and `rename`,
-and [removing special cases](../journal/experiments/trimming.md) another 11% of `manifest`. Runs on one machine with more mounts than cores also pinned their nodes to cores, which `dev` no longer does.
+What Sixfold does under [its benchmarks](../../docs/performance.md), and which of its targets it misses. Every run here passed
+every check, unless it says otherwise. [results/](../../results) has each run and its conditions, and the script that draws the charts.
 
-**`peak` has since become [a harder load](../journal/experiments/honest-peak.md).** The last figures under it, of 666068e, are in [journal/experiments/packets.md](../journal/experiments/packets.md#what-it-gave).
+**Most of these figures are from older code, which was quicker.** The [fixes for faults](cost-of-the-fault-fixes.md) have since cost 16 to 25% of the rate of `manifest`, `log` and `rename`,
+and [removing special cases](trimming.md) another 11% of `manifest`. Runs on one machine with more mounts than cores also pinned their nodes to cores, which `dev` no longer does.
+
+**`peak` has since become [a harder load](honest-peak.md).** The last figures under it, of 666068e, are in [journal/experiments/packets.md](packets.md#what-it-gave).
 
 ## In brief
 
@@ -15,20 +17,20 @@ go to files that 40 machines share, and should have a p99 of 20 ms.
 
 | Load | Commit | On | Measured |
 |---|---|---|---|
-| The peak, from cold | 666068e | 42 virtual machines, with 8 cores for each server | [All served](../journal/experiments/packets.md#what-it-gave), but at a hot write p99 of 116 to 234 ms. The longest small call took 1.4 to 3.2 s |
-| The same | 1e8effd | The same, with 4 cores | [74% served](../journal/decisions/homes.md#on-separate-machines), at a hot write p99 of 8.3 s |
+| The peak, from cold | 666068e | 42 virtual machines, with 8 cores for each server | [All served](packets.md#what-it-gave), but at a hot write p99 of 116 to 234 ms. The longest small call took 1.4 to 3.2 s |
+| The same | 1e8effd | The same, with 4 cores | [74% served](../decisions/homes.md#on-separate-machines), at a hot write p99 of 8.3 s |
 | One writer | f163b65 | One virtual machine of 32 cores | 1.0 ms for each durable write |
 | 40 writers on one file | f163b65 | The same | 8,500 writes a second, at a p99 of 8.1 ms |
 | 40 appenders to one log | f163b65 | The same | 3,600 writes a second, at a p99 of 16 ms |
 | Large files | f163b65 | The same | 0.18 GB/s written and 1.5 GB/s read, where the targets are 1 and 3 |
 
-The first two commits are older than many bug fixes, some of which [cost speed](../journal/experiments/cost-of-the-bug-fixes.md), and the peak has not been run since.
+The first two commits are older than many bug fixes, some of which [cost speed](cost-of-the-bug-fixes.md), and the peak has not been run since.
 
 ## On separate machines
 
 600 mounts on 30 virtual machines of 6 cores offered 90,000 operations a second to 12 servers of 8, encrypted. Each figure is
 one run, after 20 or 25 s of warm-up. The three clusters differed, above all in their networks, so the columns do not compare code. The journal has the worse
-runs and the bottlenecks, for [the first](../journal/experiments/peak.md), [the second](../journal/experiments/peak-again.md) and [the third](../journal/experiments/crowding.md#on-separate-machines).
+runs and the bottlenecks, for [the first](peak.md), [the second](peak-again.md) and [the third](crowding.md#on-separate-machines).
 
 | | Target | First cluster | Second | Third, before the last fixes for stalls | |
 |---|---|---|---|---|---|
@@ -50,30 +52,30 @@ its 8 cores, half of them for the network's tunnel, and a client machine 1.6 to 
 The chart is of the third. A server lost power for 7 s, another was cut off for 8, a third paused for 6, and a fourth came back empty. Then a mount that was fighting for two hot files
 was killed, and another stopped. Only the healing stands out: there the p99 of a second was two to five times the healthy one, for about 7 s.
 
-![Hot write p99 in each second, through failures](server-failure.svg)
+![Hot write p99 in each second, through failures](../../docs/server-failure.svg)
 
 With a file for each writer, 8 sets served 4.07 times what 2 did. With `peak` they kept up with 33,000 operations a second,
 where two volumes of 2 sets kept up with 16,300 and 8,100, so the target of three times is **missed** against the better.
 
 The largest run had 1,095 mounts and 24 servers on **243 machines**; 1,000 could not be had. All mounted at once, and had each written a file, within 2.7 s. With all writing one
 file, the longest write took 0.32 s and fairness was over 0.9. A killed or stopped holder kept them waiting 1.85 s at most. `peak` at 13,000 a second had a hot write p99 of 36 ms.
-At 90,000 from cold caches, 99.8% was served and no call failed, but hot writes fell behind, to a p99 of 7.4 s. These are [one short run each](../journal/experiments/scale.md#243-machines).
+At 90,000 from cold caches, 99.8% was served and no call failed, but hot writes fell behind, to a p99 of 7.4 s. These are [one short run each](scale.md#243-machines).
 
-In [half an hour of load](../journal/experiments/memory.md)
+In [half an hour of load](memory.md)
 on one machine, latency did not drift. A server's resident memory, about 70 MiB, still rose by 0.3 MiB a minute, and its disk by 0.2 more than its files explain.
 In an 11-minute profile its live heap was level at 16 MiB from the third minute, so we suspect the allocator. At 7870b3d, on an overloaded machine, it rose to 300 MiB in twenty minutes, and was level for the next thirty.
 
 ## On one machine
 
 A quiet 32-core virtual machine (AMD EPYC) held 12 servers, all the mounts and the generator. Traffic was on loopback,
-and encrypted. The [floor](BENCHMARKS.md#floor), which is one round trip and one flush with nothing else, was 0.46 to 0.53 ms for one writer.
+and encrypted. The [floor](load-generator.md#floor), which is one round trip and one flush with nothing else, was 0.46 to 0.53 ms for one writer.
 For 40 it was 24,000 to 25,700 writes a second, at a p99 of 3.0 to 3.2 ms. Runs were short, 2 to 8 seconds, so they say
 little about rare stalls or drift.
 
 ### The last round, against its start and the first version
 
 Three runs each, in turn, from cold caches. For the first two columns the host was busy, and less so in each run than in the one before, which favours the second.
-The last two had another machine. [The journal](../journal/experiments/crowding.md) has the steps, and `results/one-machine/crowding-whole.txt` the rest of the figures.
+The last two had another machine. [The journal](crowding.md) has the steps, and `results/one-machine/crowding-whole.txt` the rest of the figures.
 
 | | 5d641ee | 172d8c4 | First version | 172d8c4 |
 |---|---|---|---|---|
@@ -99,7 +101,7 @@ Commit 31bd9fe, unless another is named. A range covers two to four runs, and a 
 
 | | Target | Measured | |
 |---|---|---|---|
-| `lone` write, p50 | 1.5 x floor | 0.72-0.84 ms, 1.5-1.8 x ([six runs](../journal/experiments/lone-writer.md#what-it-gained-and-cost)) | **missed** |
+| `lone` write, p50 | 1.5 x floor | 0.72-0.84 ms, 1.5-1.8 x ([six runs](lone-writer.md#what-it-gained-and-cost)) | **missed** |
 | the same | half of `per-op` | a quarter (c7fad1d) | met |
 | `lone` open, write, close, p50 | 2 x floor | 0.89-1.06 ms, 1.9-2.2 x (the same runs) | **missed** in four |
 | `manifest`, 40 writers | a third of the floor's rate | 12,361-13,186 a second, 0.47-0.49 (613b91c) | met |
@@ -108,9 +110,9 @@ Commit 31bd9fe, unless another is named. A range covers two to four runs, and a 
 | both: slowest writer over the mean | 0.8 | 0.92-0.97 | met |
 | both: longest write | 1 s | 50 ms | met |
 | beside a greedy client: longest write | 1 s | 54 ms | met |
-| `rename` | 5,000 a second | 5,078-5,254 ([with votes](../journal/decisions/renames.md#results), on another machine of the kind) | met in those runs, and in four of the six latest (above) |
+| `rename` | 5,000 a second | 5,078-5,254 ([with votes](../decisions/renames.md#results), on another machine of the kind) | met in those runs, and in four of the six latest (above) |
 | `rename` p99 | 50 ms | 16-17 ms (the same) | met |
-| `frames` written | 1 GB/s | 0.17-0.18 GB/s; 0.26 with no readers ([runs and causes](../journal/decisions/bulk-data.md#second-round)) | **missed** |
+| `frames` written | 1 GB/s | 0.17-0.18 GB/s; 0.26 with no readers ([runs and causes](../decisions/bulk-data.md#second-round)) | **missed** |
 | `frames` read | 3 GB/s | 2.2-2.3 GB/s; 3.0-3.2 with no writers | **missed** |
 | `frames`, one reader | 0.8 GB/s | 0.56-0.64 GB/s; `dd` 0.64-0.80 | **missed** |
 | bulk data reaches the disks | once | once from 128 KiB a write, twice below | met in part |
@@ -125,12 +127,12 @@ Commit 31bd9fe, unless another is named. A range covers two to four runs, and a 
 
 ### Small files, job starts and sizes
 
-These came after 0282c93. [Small files](../journal/experiments/small-files.md), [memory](../journal/experiments/memory.md) and
-[the store](STORAGE.md#memory-and-start-up) have the conditions; the last two rows are from a busy machine.
+These came after 0282c93. [Small files](small-files.md), [memory](memory.md) and
+[the store](memory.md#memory-and-start-up-in-detail) have the conditions; the last two rows are from a busy machine.
 
 | | Target | Measured | |
 |---|---|---|---|
-| `tar -x` of real trees, of 763 and 2,100 files | 5 x GlusterFS | 2.4 x and 3.7 x; a like tree has since taken [5 to 21% less](../journal/experiments/small-files.md#head-starts-for-creates) | **missed** |
+| `tar -x` of real trees, of 763 and 2,100 files | 5 x GlusterFS | 2.4 x and 3.7 x; a like tree has since taken [5 to 21% less](small-files.md#head-starts-for-creates) | **missed** |
 | `ls -lR` of them | the same | 106 x, and over 59 x | met |
 | `rm -r` of the first | the same | 3.0 x (1.7 ms a file); it was 1.6 x | **missed** |
 | 600 mounts read the same 1,000 files at once | all finish | in 52 s cold and 13 s warm, all on this one machine | met |
@@ -141,7 +143,7 @@ These came after 0282c93. [Small files](../journal/experiments/small-files.md), 
 
 ### More writers
 
-![Rate and p99 of manifest against the number of writers](writers-manifest.svg)
+![Rate and p99 of manifest against the number of writers](../../docs/writers-manifest.svg)
 
 Writes a second, and their p99: the median of three runs, at 613b91c. GlusterFS's runs were on another machine of
 the same kind, whose host was busier and whose floor was 22,700 to 23,300.
@@ -153,7 +155,7 @@ the same kind, whose host was busier and whose floor was 22,700 to 23,300.
 | 20 | 8,392, 5.1 ms | 814, 57.4 ms | 817, 56.0 ms | 252, 186.6 ms | 100, 436 ms |
 | 40 | 12,670, 7.4 ms | 842, 107.4 ms | 763, 120.0 ms | 256, 346.0 ms | 108, 814 ms |
 
-![Rate and p99 of log against the number of writers](writers-log.svg)
+![Rate and p99 of log against the number of writers](../../docs/writers-log.svg)
 
 | `log` writers | Sixfold | `eager` | First version | `per-op` | GlusterFS |
 |---|---|---|---|---|---|
@@ -172,7 +174,7 @@ that open the file first. On a busy Xeon it did about 170 writes a second with `
 ### All the workloads
 
 An earlier commit, c7fad1d, in turn with the first version: the median and range of three runs. `peak` had 43 clients,
-and `smallfiles` is a tree of 200 files. The floor was 23,100 to 30,000. [The journal](../journal/experiments/baseline.md) has more.
+and `smallfiles` is a tree of 200 files. The floor was 23,100 to 30,000. [The journal](baseline.md) has more.
 
 |  | Sixfold | First version | `per-op` | GlusterFS |
 |---|---|---|---|---|

@@ -43,6 +43,8 @@ pub enum Error {
     ValueTooLarge,
     #[error("no such extended attribute")]
     NoXattr,
+    #[error("the file has nothing of that kind from this offset on")]
+    NothingAhead,
     #[error("inode {0} has been deleted")]
     Gone(InodeId),
     #[error("the file lock on inode {0} has been lost, and its holder has yet to unlock or close that file")]

@@ -66,6 +66,7 @@ fn errno(error: &Error) -> Errno {
         Error::ValueTooLarge => Errno::E2BIG,
         Error::TooManyFileLocks => Errno::ENOLCK,
         Error::NotAtEnd => Errno::EINTR,
+        Error::NothingAhead => Errno::ENXIO,
         Error::NoXattr => Errno::ENODATA,
         // The kernel answers this by walking the path again, if the call had one.
         Error::Gone(_) | Error::StaleName(_) => Errno::ESTALE,

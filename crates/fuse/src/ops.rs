@@ -7,6 +7,7 @@ mod names;
 mod open;
 mod pieces;
 mod read;
+mod seek;
 mod set_attrs;
 mod shared_memory;
 mod write;

@@ -14,6 +14,7 @@ mod sweep;
 mod write_back;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -204,6 +205,12 @@ impl Mount {
     pub(crate) fn may_have_pages(&self, node: INodeNo) -> bool {
         self.pages(node)
             .is_some_and(|pages| pages.look(|state| !state.served.is_empty() || state.tail.is_some()))
+    }
+
+    /// From the first to the last of the pages into which a program may have stored.
+    pub(crate) fn span_of_writable_pages(&self, node: INodeNo) -> Option<Range<u64>> {
+        let span = |state: &State| Some(state.served.first()?.start..state.served.last()?.end);
+        self.pages(node)?.look(|state| span(state).filter(|_| state.mappers > 0))
     }
 
     pub(crate) fn check_alive(&self, node: INodeNo) -> Result<()> {

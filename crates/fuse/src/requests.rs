@@ -211,6 +211,12 @@ impl Filesystem for Requests {
         }
     }
 
+    fn lseek(&self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek) {
+        self.on_inode("lseek", request, ino, reply, |inode| {
+            self.mount.clone().seek(Position { inode, node: ino, offset }, whence)
+        });
+    }
+
     fn write(
         &self, request: &Request, ino: INodeNo, handle: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
         flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,

@@ -190,6 +190,16 @@ impl<S: StateMachine> Cache<S> {
         )
     }
 
+    /// The first stripe from `from` on that `is_allocated` or else is a hole, or the first for which that is not known.
+    pub(crate) fn find_stripe(&self, from: u64, is_allocated: bool) -> Result<u64, u64> {
+        let known = from..self.known_allocation.get(&from).ok_or(from)?.end;
+        let found = match is_allocated {
+            true => self.allocated.overlapping(&known).next().map(|run| run.start.max(from)),
+            false => self.allocated.gaps(&known).next().map(|hole| hole.start),
+        };
+        found.ok_or(known.end)
+    }
+
     pub(crate) fn set_allocated(&mut self, stripes: Range<u64>, is_allocated: bool) {
         if stripes.is_empty() {
             return;

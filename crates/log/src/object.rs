@@ -269,6 +269,16 @@ impl<'a, S: StateMachine> Object<'a, S> {
         self.cache.count_allocated(&stripes).or_else(|unknown| self.miss(Want::Extents(unknown)))
     }
 
+    /// Looks for the first stripe from `from` on that `is_allocated`, or else that is a hole. Gives how far the cache
+    /// has taken the search, and whether that is the stripe. It fetches only if it would get nowhere.
+    pub fn find_stripe(&mut self, from: u64, is_allocated: bool) -> Step<(u64, bool), S> {
+        match self.cache.find_stripe(from, is_allocated) {
+            Ok(found) => Ok((found, true)),
+            Err(unknown) if unknown > from => Ok((unknown, false)),
+            Err(unknown) => self.miss(Want::Extents(unknown)),
+        }
+    }
+
     /// Writes `data` at `start`. The operation must first [`need`](Self::need) the [`ragged_ends`] of those bytes.
     pub fn overwrite(&mut self, start: u64, data: Bytes) {
         let [before, after] = ragged_ends(start..start + data.len() as u64);

@@ -72,6 +72,7 @@ impl Op {
         match self {
             Self::Read(_)
             | Self::ReadPages(_)
+            | Self::Seek(_)
             | Self::Write(_)
             | Self::WriteAtEnd(_)
             | Self::WriteBack(_) => true,

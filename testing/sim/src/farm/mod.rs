@@ -4,6 +4,7 @@
 
 mod contended_names;
 mod failover;
+mod holes;
 mod hostile_writers;
 mod inode_numbers;
 mod limping;

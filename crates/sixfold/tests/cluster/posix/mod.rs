@@ -7,6 +7,7 @@ mod directories;
 mod exerciser;
 mod file_locks;
 mod guarded_mappings;
+mod holes;
 mod hot;
 mod in_use;
 mod late_stats;

@@ -23,6 +23,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [formats](decisions/formats.md) | Formats that can change, and an index used through its public interface | current |
 | [handoff](decisions/handoff.md) | Handing the lock on, and what goes in a record | current |
 | [holding-names](decisions/holding-names.md) | Holding a name | current |
+| [holes](decisions/holes.md) | Finding holes | current |
 | [homes](decisions/homes.md) | Homes | current |
 | [hostile-peers](decisions/hostile-peers.md) | One message that killed six servers | current |
 | [ids-and-tickets](decisions/ids-and-tickets.md) | Request ids and lock queues without a wall clock | current |

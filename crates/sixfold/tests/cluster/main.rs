@@ -20,6 +20,7 @@ mod interruptions;
 mod lifetime;
 mod monitoring;
 mod mount_options;
+mod packages;
 mod posix;
 mod restores;
 mod seeing;

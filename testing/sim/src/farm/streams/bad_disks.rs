@@ -2,7 +2,7 @@
 
 use super::*;
 
-/// docs/guarantees.md gives 9 s as the longest call beside a hung disk.
+/// The longest that a call may take beside a hung disk, with streams running.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// How a call has ended after up to two minutes, and how long it took.

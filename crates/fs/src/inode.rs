@@ -374,6 +374,8 @@ pub enum Standing {
     Reserved,
     /// A lock that is held is in the way.
     Blocked,
+    /// The same, but all such locks are [readers'](AdvisoryLockId::is_readers).
+    BlockedByReaders,
     /// Only other waiters are in the way, of which this is the first.
     Behind(AdvisoryLockId),
     /// The request has been withdrawn or revoked.

@@ -57,7 +57,9 @@ impl Warden {
                 client.sleep(RENEW_EVERY).await;
                 client.renew_file_locks();
                 let now = Instant::now();
-                if client.are_file_locks_sure() {
+                if client.are_file_locks_sure()
+                    || client.is_read_only() && client.confirm_read().await.is_ok()
+                {
                     *mount.locks_stood_at.lock() = Some(now);
                 } else {
                     _ = alarm.try_send(());

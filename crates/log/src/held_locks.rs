@@ -6,6 +6,7 @@
 
 use sixfold_protocol::ServerId;
 use sixfold_protocol::message::{HeldAdvisoryLocks, Request};
+use sixfold_protocol::metadata::AdvisoryLockId;
 
 use crate::session::Sessions;
 
@@ -20,6 +21,11 @@ pub struct HeldLocks {
 }
 
 impl HeldLocks {
+    pub(crate) fn new(is_read_only: bool) -> Self {
+        let issued = if is_read_only { AdvisoryLockId::READERS_SERIALS_FROM } else { 0 };
+        Self { list: HeldAdvisoryLocks { issued, ..HeldAdvisoryLocks::default() }, ..Self::default() }
+    }
+
     /// Whether another lock may be taken. Half of the list is kept for the serials of unlocks in flight.
     pub fn has_room(&self) -> bool {
         self.list.serials.len() < HeldAdvisoryLocks::MAX / 2

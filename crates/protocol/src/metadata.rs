@@ -97,6 +97,14 @@ pub struct AdvisoryLockId {
 }
 
 impl AdvisoryLockId {
+    /// A read-only client counts its serials from here, and the servers take no others from it.
+    pub const READERS_SERIALS_FROM: u64 = 1 << 62;
+
+    /// Whether these are a read-only client's locks, which a writer may take away.
+    pub fn is_readers(self) -> bool {
+        self.serial >= Self::READERS_SERIALS_FROM
+    }
+
     /// The key of the item that records these locks. Its value is the state machine's.
     pub fn key(self) -> Key {
         Key::new(Key::ADVISORY_LOCKS, [self.client.0, self.serial].map(u64::to_be_bytes).as_flattened())

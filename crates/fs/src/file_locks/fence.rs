@@ -70,7 +70,15 @@ impl Client {
 
     /// Whether every file lock of this client's is known to stand at this moment. It is cheap to ask.
     pub fn are_file_locks_sure(&self) -> bool {
-        self.file_locks().inherited.lock().is_none() && self.sort_locks(|now, until| now < until).1.is_empty()
+        self.file_locks().inherited.lock().is_none() && self.locks_to_look_for().is_empty()
+    }
+
+    /// The locks that may have been lost by now. No pong vouches for a read-only client's, since a writer can oust them.
+    fn locks_to_look_for(&self) -> Vec<(InodeId, Arc<LockState>)> {
+        match self.is_read_only() {
+            true => self.sort_locks(|_, until| until == FOR_EVER).1,
+            false => self.sort_locks(|now, until| now < until).1,
+        }
     }
 
     /// Must come between a read and its answer. Fails unless all this client's file locks have stood until now.
@@ -81,7 +89,7 @@ impl Client {
             let (confirmed, patience) = match inherited {
                 Some(locked) => (Err(Error::FileLockLost(locked)), CLOSE_FOUND_WITHIN),
                 None => {
-                    let (_, doubtful) = self.sort_locks(|now, until| now < until);
+                    let doubtful = self.locks_to_look_for();
                     let found =
                         join_all(doubtful.iter().map(|(inode, state)| self.find_in_place(*inode, state)));
                     (found.await.into_iter().collect(), CLOSE_REPORTED_WITHIN)
@@ -114,6 +122,12 @@ impl Client {
             // The program's own unlock may have overtaken the question.
             _ if !state.is_relied_on() => Ok(()),
             Ok(_) | Err(Error::Conflict(Conflict::FileLock(_))) => Ok(()),
+            // No renewal would come upon this loss, since the pongs are in time.
+            Err(lost @ Error::FileLockLost(_)) if self.is_read_only() => {
+                state.belief.lock().is_lost = true;
+                self.give_up_file_locks(inode, state);
+                Err(lost)
+            }
             Err(Error::Gone(_)) => Err(Error::FileLockLost(inode)),
             Err(error) => Err(error),
         }

@@ -5,6 +5,7 @@
 //! However a wait ends, its record is taken over by the owner, removed, or given up to lapse.
 
 use std::pin::{Pin, pin};
+use std::time::Duration;
 
 use futures::future::{Either, MaybeDone, maybe_done, select};
 use sixfold_log::HeldLocks;
@@ -12,6 +13,7 @@ use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::timing::{PARKED_MAX, UNLOCK_WITHIN};
 use sixfold_protocol::{InodeId, Instant, unless_planted};
 
+use super::patience::PATIENCE_WITH_READERS;
 use crate::inode::{FileLock, Standing};
 use crate::ops::{AwaitFileLock, Queueing, RevokeFileLocks, WithdrawFileLock};
 use crate::retries::Retries;
@@ -76,12 +78,18 @@ impl Client {
         if last == Standing::Granted {
             return Ok(Left::Merged);
         }
+        let mut kept_out_for = Duration::ZERO;
         loop {
+            let asked_at = self.now();
             let news = pin!(self.next_standing(inode, lock.id(), interrupt.as_mut()));
             let too_late = pin!(self.sleep(PARKED_MAX + self.allow(UNLOCK_WITHIN, inode.set())));
             let Either::Left((Ok(standing), _)) = select(news, too_late).await else {
                 return Ok(Left::OutOfTouch);
             };
+            let is_kept_out = standing == Standing::BlockedByReaders;
+            if is_kept_out && standing == last {
+                kept_out_for += self.now() - asked_at;
+            }
             let may_take = match standing {
                 Standing::Granted if self.adopt(inode, lock, issued).await => return Ok(Left::Adopted),
                 Standing::Granted | Standing::Reserved => true,
@@ -91,10 +99,11 @@ impl Client {
                     unless_planted!(standing == last, "queue-never-pass-a-waiter-that-is-stuck", false)
                 }
                 Standing::Blocked => false,
+                Standing::BlockedByReaders => kept_out_for >= PATIENCE_WITH_READERS,
                 Standing::Absent => return Ok(Left::Removed),
             };
             if may_take {
-                match self.take_file_lock(inode, lock, Queueing::Leave(lock.serial)).await {
+                match self.take_file_lock(inode, lock, Queueing::Leave(lock.serial), is_kept_out).await {
                     Err(Error::Conflict(Conflict::FileLock(_))) => {}
                     taken => return taken.map(|_| Left::Merged),
                 }
@@ -107,7 +116,7 @@ impl Client {
     async fn join_queue(&self, inode: InodeId, lock: &FileLock) -> Result<Standing> {
         let mut retries = Retries::default();
         loop {
-            match self.take_file_lock(inode, lock, Queueing::Join(lock.serial)).await {
+            match self.take_file_lock(inode, lock, Queueing::Join(lock.serial), false).await {
                 Err(Error::Conflict(Conflict::FileLock(own))) => self.settle_own(inode, &own).await,
                 result => return result,
             }

@@ -17,9 +17,33 @@ pub use self::table::DecodedLocks;
 use self::table::record;
 pub(super) use self::table::{Table, check_tokens};
 use super::view::refuse;
-use super::{Edit, Operation, Step, View};
+use super::{Edit, Op, Operation, Step, View};
 use crate::inode::{FILE_LOCKS_MAX, FileLock, InodeState, Standing};
 use crate::{Conflict, validate};
+
+impl Op {
+    /// Whether a read-only client may ask for this write. It must leave only shared locks that a writer can oust, and none
+    /// on the bytes that stand for page leases and claims.
+    pub(super) fn is_open_to_readers(&self) -> bool {
+        let is_programs =
+            |bytes: &Range<u64>, is_flock| bytes.end <= 1 << 63 || is_flock && *bytes == (0..u64::MAX);
+        let is_shared = |lock: &FileLock| !lock.exclusive && is_programs(&lock.bytes, lock.owner.flock);
+        match self {
+            Self::TakeFileLock(TakeFileLock { lock, queueing, .. }) => {
+                let serial = if let Queueing::Join(serial) = *queueing { serial } else { lock.serial };
+                is_shared(lock)
+                    && lock.id().is_readers()
+                    && AdvisoryLockId { serial, ..lock.id() }.is_readers()
+            }
+            Self::FreeFileLock(FreeFileLock { token, bytes, serial }) => {
+                is_programs(bytes, true) && AdvisoryLockId { serial: *serial, ..*token }.is_readers()
+            }
+            Self::ContestFileLock(ContestFileLock(lock)) => is_shared(lock),
+            Self::WithdrawFileLock(_) | Self::RevokeFileLocks(_) => true,
+            _ => false,
+        }
+    }
+}
 
 /// Gives the lowest of the held locks that are in the way of this one, if any.
 ///
@@ -80,6 +104,8 @@ pub struct TakeFileLock {
     /// The [token](crate::inode::LockRecord::token) of the owner's locks, or the serial of `lock` if that is its first.
     pub token: u64,
     pub queueing: Queueing,
+    /// If only [readers' locks](AdvisoryLockId::is_readers) are in the way, their owners lose them.
+    pub ousts_readers: bool,
 }
 
 /// What a request for a lock has to do with the file's queue.
@@ -98,18 +124,21 @@ impl Operation for TakeFileLock {
     const PROPERTIES: Properties = Properties::WRITE;
 
     fn validate(&self, sender: Sender) -> Checked {
-        let Self { lock, token: _, queueing: _ } = self;
+        let Self { lock, token: _, queueing: _, ousts_readers: _ } = self;
         validate::own_lock(sender, &lock.id()).and_then(|()| validate::file_lock(lock))
     }
 
     fn apply(&self, inode: &mut View) -> Step<Standing> {
-        let Self { lock, token, queueing } = self;
+        let Self { lock, token, queueing, ousts_readers } = self;
         inode.attrs()?;
         let has_waited = matches!(queueing, Queueing::Leave(_));
         if !has_waited {
             inode.check_room(Growth::Slight)?;
         }
         let mut table = Table::load(inode)?;
+        if *ousts_readers {
+            table.oust_readers(lock);
+        }
         if !has_waited && let Some(own) = table.own_lapsed_conflict(lock) {
             let lowest = table.lowest_conflict(lock).filter(|_| *queueing == Queueing::Ignore);
             return refuse(Conflict::FileLock(Box::new(lowest.unwrap_or(own).clone())));

@@ -111,7 +111,7 @@ impl Request {
             extra_waits: _,
             met_pages_at: _,
         } = self;
-        if op.properties().is_write {
+        if op.properties().is_write && !(op.is_open_to_readers() && dependencies.is_empty()) {
             sender.needs(Role::Client)?;
         }
         if inode.is_counter() && !matches!(op, Op::ReserveNumbers(_)) {

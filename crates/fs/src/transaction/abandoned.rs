@@ -116,6 +116,11 @@ pub(crate) async fn get_past(
     intent: Intent,
     request: &Request,
 ) -> Result<Option<Output>> {
+    // A read-only client's file lock waits for garbage collection.
+    if client.is_read_only() && request.op.properties().is_write {
+        client.sleep(SLOW_DECIDER_POLL).await;
+        return Ok(None);
+    }
     if !request.may_pass_intents() {
         return resolve_abandoned(client, inode, &intent).await.map(|()| None);
     }

@@ -143,6 +143,11 @@ impl<S: StateMachine> Queue<S> {
         if writes { Mode::Exclusive } else { Mode::Shared }
     }
 
+    /// Whether the servers would give this client the lock for these calls. Only a home can store a read-only client's file locks.
+    pub(super) fn may_be_led(&self, cx: &Context) -> bool {
+        cx.config.may_lead(self.inode) && !(cx.config.read_only && self.iter().any(Call::is_write))
+    }
+
     pub(super) fn is_paused(&self, at: Instant) -> bool {
         at < self.paused_until || self.undecided.as_ref().is_some_and(|run| at < run.rest_until)
     }

@@ -65,9 +65,9 @@ impl Validator {
                     },
                 )
             }
-            Request::HeldAdvisoryLocks(HeldAdvisoryLocks { issued: _, serials }) => sender
-                .needs(Role::Client)
-                .and_then(|()| count("the number of file locks held", serials.len(), HeldAdvisoryLocks::MAX)),
+            Request::HeldAdvisoryLocks(HeldAdvisoryLocks { issued: _, serials }) => {
+                count("the number of file locks held", serials.len(), HeldAdvisoryLocks::MAX)
+            }
             Request::Inode(inode, request) => {
                 let verdict =
                     in_set(self.set, *inode).and_then(|()| inode_request::<P>(sender, *inode, request));

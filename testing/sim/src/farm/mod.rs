@@ -14,6 +14,7 @@ mod mixes;
 mod notices;
 mod page_leases;
 mod pauses;
+mod readers_locks;
 mod rebuilds;
 mod recalls;
 mod recoveries;

@@ -82,7 +82,8 @@ impl Table {
     /// Grants what can now be granted, and writes the changes. So a lock is handed on by the log entry that frees it.
     pub(in crate::ops) fn store(mut self, inode: &mut Object<InodeState>) -> Step<()> {
         // An unlock or a conversion can add a range too.
-        if self.held().count() + self.queue.len() > FILE_LOCKS_MAX {
+        let of_readers = self.held().chain(self.queue.values()).filter(|lock| lock.id().is_readers()).count();
+        if self.held().count() + self.queue.len() > FILE_LOCKS_MAX || of_readers > FILE_LOCKS_MAX / 2 {
             return Err(Error::TooManyFileLocks.into());
         }
         unless_planted!(self.serve_queue(), "queue-hand-nothing-on");
@@ -135,8 +136,10 @@ impl Table {
 
     /// What keeps a request at this place in the queue from being granted, if anything does.
     pub(super) fn obstacle(&self, wanted: &FileLock, place: u64) -> Option<Standing> {
-        if self.held().any(|held| conflict(held, wanted)) {
-            return Some(Standing::Blocked);
+        let mut in_the_way = self.held().filter(|held| conflict(held, wanted)).peekable();
+        if in_the_way.peek().is_some() {
+            let are_readers = in_the_way.all(|held| held.id().is_readers());
+            return Some(if are_readers { Standing::BlockedByReaders } else { Standing::Blocked });
         }
         let is_holder = self.held().any(|held| held.owner == wanted.owner);
         let is_holder = unless_planted!(is_holder, "queue-let-readers-pass-a-writer", true);
@@ -164,6 +167,11 @@ impl Table {
     /// Removes each lapsed record that has a lock in the way of this one.
     pub(super) fn evict_lapsed(&mut self, wanted: &FileLock) {
         self.remove_holders(|it| it.has_lapsed() && it.locks.iter().any(|lapsed| conflict(lapsed, wanted)));
+    }
+
+    /// The same for each read-only client's record.
+    pub(super) fn oust_readers(&mut self, wanted: &FileLock) {
+        self.remove_holders(|it| it.id().is_readers() && it.locks.iter().any(|held| conflict(held, wanted)));
     }
 
     /// Lets a holder's locks lapse, or removes a waiter.

@@ -1,0 +1,37 @@
+//! A mount of a test's cluster with options of its own.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::support::{Cluster, PROGRAM};
+
+/// It must be dropped before its cluster.
+pub(super) struct ExtraMount {
+    pub(super) path: PathBuf,
+    process: Child,
+}
+
+impl ExtraMount {
+    pub(super) fn start(cluster: &Cluster, options: &[&str]) -> Self {
+        let path = cluster.dir.join(format!("extra-{}", fastrand::u32(..)));
+        fs::create_dir(&path).unwrap();
+        let mut command = Command::new(PROGRAM);
+        command.args(["mount", "--volume"]).arg(cluster.volume_file()).args(options).arg(&path);
+        let (process, mut line) = (command.stdout(Stdio::piped()).spawn().unwrap(), String::new());
+        let mut mount = Self { path, process };
+        BufReader::new(mount.process.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+        assert!(line.starts_with("Mounted"), "the mount has failed");
+        mount
+    }
+}
+
+impl Drop for ExtraMount {
+    fn drop(&mut self) {
+        _ = kill_process(Pid::from_child(&self.process), Signal::TERM);
+        _ = self.process.wait();
+    }
+}

@@ -55,6 +55,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [permissions](decisions/permissions.md) | Checking permissions where the operation runs | current |
 | [permits](decisions/permits.md) | Checking permissions on a hot directory | current |
 | [read-leases](decisions/read-leases.md) | Read leases | current |
+| [readers-locks](decisions/readers-locks.md) | File locks for a read-only credential | current |
 | [receipts](decisions/receipts.md) | Receipts | current |
 | [renames](decisions/renames.md) | A cheaper rename | current |
 | [replica](decisions/replica.md) | The replica, apart from the server | current |

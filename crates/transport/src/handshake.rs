@@ -5,14 +5,15 @@
 //! unencrypted connection the next byte belongs to a frame and must not go to rustls.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
+use std::net::TcpStream;
 
 use rustls::Connection;
 
+use crate::addresses::resolve;
 use crate::endpoint::first_name;
 use crate::system::retransmit_sooner;
 use crate::timing::HANDSHAKE_MAX;
-use crate::{Channel, Endpoint, Fault, random};
+use crate::{Channel, Endpoint, Fault};
 
 const MAGIC: &[u8; 8] = b"sixfold\n";
 const PREAMBLE_BYTES: usize = MAGIC.len() + size_of::<u32>();
@@ -37,13 +38,6 @@ pub fn connect(address: &str, endpoint: &Endpoint) -> Result<Channel, Fault> {
     socket.set_read_timeout(Some(HANDSHAKE_MAX))?;
     let mut handshake = Handshake::new(socket, endpoint.start_calling()?, endpoint.version())?;
     if handshake.advance()? { handshake.finish() } else { Err(Fault::Silent) }
-}
-
-/// Picks one of a host's addresses at random, so that retries find the one on which the server listens.
-fn resolve(name: &str) -> io::Result<SocketAddr> {
-    let addresses: Vec<_> = name.to_socket_addrs()?.collect();
-    let pick = (random() as usize).checked_rem(addresses.len());
-    pick.map(|index| addresses[index]).ok_or_else(|| io::Error::other("the host has no address"))
 }
 
 impl Handshake {

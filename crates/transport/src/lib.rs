@@ -7,6 +7,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
+//! | `addresses` | A host name has an address, even while no name server answers |
 //! | `endpoint`, `handshake`, `acceptor` | Both ends of a new connection prove who they are |
 //! | `frame`, `channel` | An authenticated socket carries encrypted frames |
 //! | `pipe`, `peer_limits`, `credit` | A channel never blocks, and its buffers are bounded |
@@ -16,6 +17,7 @@
 //! | `runtime` | The threads and the mutex that run the machine |
 
 mod acceptor;
+mod addresses;
 mod channel;
 mod credit;
 mod endpoint;

@@ -447,6 +447,9 @@ pub enum InodeReply {
     Leased(Box<ReadLease>),
     /// The server's home wants a read lease back. The answer is [`InodeRequest::ReturnLease`] with the same serial.
     RecallLease(Part, u64),
+    /// A repair that writes are waiting for is getting on. The server says so when it is told to catch up or is offered
+    /// a relay, and a home passes that on with the calls that it hands back.
+    CatchingUp,
     /// The server has caught up since it gave this grant.
     CaughtUp(Box<Grant>),
     /// Somebody waits for a grant that the client holds.

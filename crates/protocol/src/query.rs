@@ -29,6 +29,10 @@ const NUMBERS_TOGETHER: u64 = 256;
 /// The most inodes that one [`Query::Inspect`] may ask about.
 pub const INSPECT_MAX: usize = 512;
 
+/// A client's advisory locks lapse once so many servers find it [absent](Inspected::absent), and five have
+/// [missed](Inspected::missed) it. So a client that can read, which takes four servers, never loses them.
+pub const ABSENCE_QUORUM: usize = crate::SET_SIZE - crate::READ_QUORUM + 1;
+
 /// The most inodes that a server names in its [`Health`].
 pub const NAMED_INODES_MAX: usize = 20;
 
@@ -158,6 +162,9 @@ pub struct Inspected {
     pub locks: Vec<AdvisoryLockId>,
     /// The clients that have advisory locks on the inode, and from which the server has long heard nothing.
     pub absent: Vec<ClientId>,
+    /// Those, and the ones from which it has heard nothing since it started. There is no list for the first
+    /// [few seconds](crate::timing::MISSED_AFTER).
+    pub missed: Option<Vec<ClientId>>,
     /// The advisory locks whose clients have told the server that they no longer hold them.
     pub given_up: Vec<AdvisoryLockId>,
     /// The server has no room for a log entry, or cannot reach a peer. A recovery may fail for that alone.

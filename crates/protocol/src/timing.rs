@@ -83,6 +83,8 @@ pub const PING_GAP_MAX: Duration = LEASE_MAX.checked_div(PINGS_PER_LEASE).unwrap
 pub const SILENT_CLIENT_MAX: Duration = secs(6);
 /// How long those last after a server has last heard from their client.
 pub const OPEN_REF_LEASE: Duration = outlasting(SILENT_CLIENT_MAX.saturating_add(PING_GAP_MAX));
+/// A server that has heard nothing from a client in this time after its start has [missed](crate::query::Inspected::missed) it.
+pub const MISSED_AFTER: Duration = secs(4);
 /// A client that has not run for this long was paused, since even an idle one wakes to ping.
 pub const CLIENT_PAUSE_MIN: Duration = PING_GAP_MAX.saturating_add(secs(1));
 /// A server that has not run for this long was paused, and could not have heard its clients.
@@ -389,6 +391,10 @@ const _: () = {
     assert!(
         ms(outlasting(LEASE_MAX)) < ms(OPEN_REF_LEASE) && ms(outlasting(OPEN_REF_LEASE)) < ms(SILENCE_MAX)
     );
+    // A client that pings on time can start a change under its locks, even if only two servers answer it.
+    assert!(ms(PING_GAP_MAX) + ms(FORWARD_OVER_AFTER) < ms(surely_within(MISSED_AFTER)));
+    // While servers restart in turn, each as soon as the last votes, there are moments at which five can have missed a client.
+    assert!(ms(MISSED_AFTER) < 2 * ms(outlasting(LEASE_MAX)) && ms(MISSED_AFTER) < ms(OPEN_REF_LEASE));
     // A client that comes back from a silence does not lock under a serial that is about to be revoked for that silence.
     assert!(ms(outlasting(LOCK_SERIAL_USED_FOR)) < ms(OPEN_REF_LEASE));
     // A run of failed attempts ends a call before the limit on unexplained waits does.

@@ -240,11 +240,11 @@ impl ServerState {
                 self.sessions.references.note_unnoticed(inode, version, change)
             }
             InodeRequest::Heeded(id) => self.shard.notices.handle_heeded(&mut context!(self), link, id),
-            InodeRequest::CatchUp => self.shard.backlog.want_if_room(inode, true),
+            InodeRequest::CatchUp => self.catch_up(link, inode),
             InodeRequest::OfferRelay(offer) => {
                 if self.shard.locks.writer(inode, Some(offer.grant)) == Some(link) {
                     self.shard.relays.add_offer(inode, link, offer, self.now);
-                    self.shard.backlog.want_if_room(inode, true);
+                    self.catch_up(link, inode);
                 }
             }
             InodeRequest::Attest(serial, question) => {
@@ -259,6 +259,13 @@ impl ServerState {
             InodeRequest::Forward(_) | InodeRequest::ReturnLease(..) => self.reject(link, NO_HOME.into()),
         }
         Ok(())
+    }
+
+    fn catch_up(&mut self, link: LinkId, inode: InodeId) {
+        self.shard.backlog.want_if_room(inode, true);
+        if self.shard.backlog.is_getting_on(inode, self.now) {
+            self.outbox.reply_about(link, inode, InodeReply::CatchingUp);
+        }
     }
 
     /// Does all that can be done, and returns when it next needs to run.

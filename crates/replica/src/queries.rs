@@ -78,6 +78,8 @@ pub(crate) fn inspect(cx: &mut Context, inode: InodeId) -> Result<Inspected> {
     } else {
         Vec::new()
     };
+    let holders = locks.iter().map(|lock| lock.client);
+    let unheard = Vec::from_iter(holders.filter(|&client| cx.sessions.is_unheard(client, cx.now)));
     Ok(Inspected {
         replica_state,
         voter: cx.peering.votes_on(inode).then_some(cx.peering.boot()),
@@ -85,11 +87,8 @@ pub(crate) fn inspect(cx: &mut Context, inode: InodeId) -> Result<Inspected> {
         recovery_entry_metadata,
         referenced: unless_planted!(cx.sessions.may_be_referenced(inode, cx.now), "delete-open-files", false),
         report_lag: cx.sessions.report_lag(cx.now),
-        absent: locks
-            .iter()
-            .map(|lock| lock.client)
-            .filter(|&it| cx.sessions.is_absent(it, cx.now))
-            .collect(),
+        absent: if cx.sessions.knows_all_clients(cx.now) { unheard.clone() } else { Vec::new() },
+        missed: cx.sessions.may_miss_clients(cx.now).then_some(unheard),
         given_up: locks.iter().copied().filter(|&lock| cx.sessions.has_given_up(lock)).collect(),
         locks,
         is_impaired: !(cx.store.has_room() && cx.peering.are_all_peers_in_reach()),

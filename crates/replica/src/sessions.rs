@@ -21,8 +21,8 @@ use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Answer;
 use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::{
-    ACTIVITY_REPORT_EVERY, LEASE_MAX, OPEN_REF_LEASE, PING_GAP_MAX, SERVER_PAUSE_MIN, SILENCE_MAX,
-    SLOW_HOLDER_MAX, outlasting,
+    ACTIVITY_REPORT_EVERY, LEASE_MAX, MISSED_AFTER, OPEN_REF_LEASE, PING_GAP_MAX, SERVER_PAUSE_MIN,
+    SILENCE_MAX, SLOW_HOLDER_MAX, outlasting,
 };
 use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId, WRITE_QUORUM, unless_planted};
 
@@ -508,8 +508,13 @@ impl Sessions {
     }
 
     /// Clients that were here before a restart get as long to come back as they would have had without it.
-    fn knows_all_clients(&self, now: Instant) -> bool {
+    pub(crate) fn knows_all_clients(&self, now: Instant) -> bool {
         now >= self.knows_all_at
+    }
+
+    /// Whether this server has been listening for [`MISSED_AFTER`].
+    pub(crate) fn may_miss_clients(&self, now: Instant) -> bool {
+        now + (OPEN_REF_LEASE - MISSED_AFTER) >= self.knows_all_at
     }
 
     pub(crate) fn may_be_referenced(&self, inode: InodeId, now: Instant) -> bool {
@@ -521,9 +526,9 @@ impl Sessions {
         (now - self.reported_through).clamp(PING_GAP_MAX, REPORT_LAG_MAX)
     }
 
-    pub(crate) fn is_absent(&self, client: ClientId, now: Instant) -> bool {
+    pub(crate) fn is_unheard(&self, client: ClientId, now: Instant) -> bool {
         let is_present = |session: &Session| session.hello.client == client && session.is_present(now);
-        self.knows_all_clients(now) && !self.by_link.values().any(is_present)
+        !self.by_link.values().any(is_present)
     }
 
     pub(crate) fn has_given_up(&self, lock: AdvisoryLockId) -> bool {

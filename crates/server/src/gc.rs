@@ -21,7 +21,7 @@ use sixfold_fs::transaction::{conclude, resolve_abandoned};
 use sixfold_log::recovery::is_in_sync;
 use sixfold_protocol::query::Inspected;
 use sixfold_protocol::timing::SLOW_ENTRY_MAX;
-use sixfold_protocol::{ClientId, InodeId, OpId, READ_QUORUM, WRITE_QUORUM, is_planted};
+use sixfold_protocol::{ClientId, InodeId, OpId, WRITE_QUORUM, is_planted};
 use sixfold_replica::{Abandoned, Collector, View};
 
 use self::allowance::Allowance;
@@ -130,13 +130,8 @@ impl GarbageCollector {
             let was_born = after.life != Life::Unborn;
             steps.extend(self.begin(inode, Step::CollectOrphan, self.collect_orphan(inode, was_born)));
         }
-        // A client that one server cannot hear may be alive, so silence needs five witnesses. A client's own word that it
-        // has given a lock up needs none.
-        let is_absent = |owner| {
-            now.absent.contains(owner)
-                && peers().filter(|view| view.absent.contains(owner)).count() >= READ_QUORUM
-        };
-        let absent = now.locks.iter().filter(|lock| is_absent(&lock.client)).copied();
+        // Silence needs witnesses. A client's own word that it has given a lock up needs none.
+        let absent = now.locks.iter().filter(|lock| abandoned.is_silent(lock.client, views)).copied();
         let lapsed: BTreeSet<_> = absent
             .filter(|_| !is_planted!("never-revoke-a-silent-clients-locks"))
             .chain(now.given_up.iter().copied())
@@ -164,7 +159,8 @@ impl Collector for GarbageCollector {
         let (before, after) = (state(inode, then), state(inode, now));
         has_stuck_tail(then, now)
             || stays_nameless(&before, &after) && !now.referenced
-            || !(now.absent.is_empty() && now.given_up.is_empty())
+            || now.missed.as_ref().is_some_and(|missed| !missed.is_empty())
+            || !now.given_up.is_empty()
             || lasting(&before.intents, &after.intents, |intent| intent.tx).next().is_some()
             || lasting(&before.tx_records, &after.tx_records, |record| record.tx).next().is_some()
     }

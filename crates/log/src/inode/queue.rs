@@ -3,12 +3,13 @@
 //! Waiting behind other work is no reason to fail. Every queue is fair, and a program that waits makes no more calls,
 //! so an overload only slows programs down. A call fails if its set is short of servers or disks, or if its inode meets
 //! one **failed attempt** after another: a log entry, recovery or fetch that got its turn and came to nothing.
+//! Attempts do not count while the server that they lack is catching up.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use sixfold_protocol::message::{Forwarded, Mode};
+use sixfold_protocol::message::{Forwarded, InodeReply, Mode, Reply};
 use sixfold_protocol::timing::{BACK_OFF, FAILED_ATTEMPTS_MAX, FAILURE_STREAK_GAP, START_WITHIN, rest_after};
 use sixfold_protocol::{ClientId, InodeId, Instant, LogError, ServerId, WRITE_QUORUM};
 
@@ -28,6 +29,8 @@ pub(super) struct Queue<S: StateMachine> {
     paused_until: Instant,
     /// When a log entry of this client's was last committed, or its request for the lock moved up.
     moved_at: Instant,
+    /// When a server that the writes need last said that its repair is getting on.
+    catching_up_at: Instant,
     /// From the first to the last of the latest run of failed attempts.
     failures: Option<Range<Instant>>,
     pub(super) undecided: Option<Box<Undecided>>,
@@ -43,8 +46,17 @@ pub(crate) struct Undecided {
 
 impl<S: StateMachine> Queue<S> {
     pub(super) fn new(inode: InodeId) -> Self {
-        let (calls, throttled, paused_until, moved_at) = Default::default();
-        Self { inode, calls, throttled, paused_until, moved_at, failures: None, undecided: None }
+        let (calls, throttled, paused_until, moved_at, catching_up_at) = Default::default();
+        Self {
+            inode,
+            calls,
+            throttled,
+            paused_until,
+            moved_at,
+            catching_up_at,
+            failures: None,
+            undecided: None,
+        }
     }
 
     /// Takes a call that has not been tried yet.
@@ -171,6 +183,12 @@ impl<S: StateMachine> Queue<S> {
         self.iter_mut().filter(|call| call.is_own()).for_each(|call| call.renew_wait(now));
     }
 
+    /// A repair can take hours. The failed attempts stay on record, since they make the calls look for a way round it.
+    pub(super) fn note_catching_up(&mut self, now: Instant) {
+        self.catching_up_at = now;
+        self.note_moved_up(now);
+    }
+
     pub(super) fn note_failed_attempt(&mut self, now: Instant) {
         self.failures = Some(self.recent_failures(now).map_or(now, |run| run.start)..now);
     }
@@ -209,8 +227,8 @@ impl<S: StateMachine> Queue<S> {
 
     /// When a call must end, as things stand.
     pub(super) fn deadline(&self, call: &Call<S>, now: Instant) -> Instant {
-        let failing =
-            self.recent_failures(now).map(|run| run.start.max(call.arrived_at) + FAILED_ATTEMPTS_MAX);
+        let since = call.arrived_at.max(self.catching_up_at);
+        let failing = self.recent_failures(now).map(|run| run.start.max(since) + FAILED_ATTEMPTS_MAX);
         failing.map_or(call.deadline, |deadline| deadline.min(call.deadline))
     }
 
@@ -235,6 +253,9 @@ impl<S: StateMachine> Queue<S> {
                 _ => Forwarded::Declined { in_doubt: call.in_doubt },
             };
             any_late |= matches!(reply, Forwarded::Late { .. });
+            if let Some(caller) = call.remote_caller().filter(|_| self.catching_up_at > call.arrived_at) {
+                cx.sessions.reply(caller.link, Reply::Inode(self.inode, InodeReply::CatchingUp));
+            }
             call.hand_back(cx, reply, &[]);
             false
         });

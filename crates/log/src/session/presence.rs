@@ -1,32 +1,46 @@
-//! For how long a server is sure not to count this client as silent, and so not to let its advisory locks lapse.
+//! For how long the servers are sure not to count this client as silent, and so not to let its advisory locks lapse.
+//!
+//! A lapse takes three servers that find the client absent, and five that have missed it. So four servers that are sure not to
+//! say the first rule it out, and so do two that are sure not to say the second. A server can miss a client sooner than it
+//! finds it absent, by restarting.
 
 use std::ops::Range;
+use std::time::Duration;
 
-use sixfold_protocol::timing::{OPEN_REF_LEASE, surely_within};
+use sixfold_protocol::query::ABSENCE_QUORUM;
+use sixfold_protocol::timing::{MISSED_AFTER, OPEN_REF_LEASE, surely_within};
 use sixfold_protocol::{Instant, SET_SIZE, SetId, WRITE_QUORUM};
 
 use super::Sessions;
 
-/// The latest unbroken time for which pongs show that. It spans sessions and restarts, as the server's own count does.
+/// For each of the two findings, the silence that it needs at least, and how many servers a lapse needs it from.
+const FINDINGS: [(Duration, usize); 2] = [(OPEN_REF_LEASE, ABSENCE_QUORUM), (MISSED_AFTER, WRITE_QUORUM)];
+
+/// For each finding, the latest unbroken time for which one server's pongs rule it out. It spans sessions and restarts.
 #[derive(Default)]
-pub(super) struct Presence(Range<Instant>);
+pub(super) struct Presence([Range<Instant>; FINDINGS.len()]);
 
 impl Presence {
     /// The server heard the ping at some moment between `pinged_at` and `now`.
     pub(super) fn note_pong(&mut self, pinged_at: Instant, now: Instant) {
-        let since = if now < self.0.end { self.0.start } else { now };
-        self.0 = since..self.0.end.max(pinged_at + surely_within(OPEN_REF_LEASE));
+        for (span, (silence, _)) in self.0.iter_mut().zip(FINDINGS) {
+            let since = if now < span.end { span.start } else { now };
+            *span = since..span.end.max(pinged_at + surely_within(silence));
+        }
     }
 }
 
 impl Sessions {
     /// See [`Leader::present_until`](crate::Leader::present_until).
     pub(crate) fn present_until(&self, set: SetId, since: Instant) -> Instant {
-        let mut ends = [Instant(0); SET_SIZE];
-        for server in set.servers().filter(|&server| self[server].presence.0.start <= since) {
-            ends[server.slot()] = self[server].presence.0.end;
-        }
-        ends.sort_unstable();
-        ends[WRITE_QUORUM - 1]
+        let ruled_out_until = |(finding, (_, witnesses)): (usize, (Duration, usize))| {
+            let mut ends: [Instant; SET_SIZE] = std::array::from_fn(|slot| {
+                let span = &self[set.server(slot)].presence.0[finding];
+                if span.start <= since { span.end } else { Instant(0) }
+            });
+            ends.sort_unstable();
+            ends[witnesses - 1]
+        };
+        FINDINGS.into_iter().enumerate().map(ruled_out_until).max().unwrap_or_default()
     }
 }

@@ -73,6 +73,7 @@ fn inode_reply<P: Payloads>(set: SetId, reply: &InodeReply) -> Checked {
         InodeReply::Recall(_, _) | InodeReply::WritersFirst(_) | InodeReply::Revoked(_) => Ok(()),
         InodeReply::TicketTooOld(_, _)
         | InodeReply::MovedUp(_)
+        | InodeReply::CatchingUp
         | InodeReply::Released
         | InodeReply::CannotPromise(_)
         | InodeReply::Accepted(_, _, _) => Ok(()),
@@ -196,6 +197,7 @@ fn inspected<P: Payloads>(
         report_lag: _,
         locks: _,
         absent: _,
+        missed: _,
         given_up: _,
         is_impaired: _,
     }: &Inspected,

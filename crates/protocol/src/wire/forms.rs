@@ -124,7 +124,7 @@ forms! {
         9 Accepted(0 version: Version, 1 batches: u64, 2 audiences: Option<Audiences>),
         10 Fetched(0 serial: u64, 1 data: Option<Data>), 11 RecallLease(0 part: Part, 1 serial: u64),
         12 WritersFirst(0 term: TermId),
-        13 CannotPromise(0 grant: GrantId), 21 MovedUp(0 term: TermId),
+        13 CannotPromise(0 grant: GrantId), 21 MovedUp(0 term: TermId), 30 CatchingUp,
         14 Notice(0 sender: ClientId, 1 notice: Box<Notice>), 15 Notified(0 notified: Notified), 16 Dropped,
         22 Relay(0 source: ServerId, 1 question: Box<Question>), 23 Attested(0 serial: u64, 1 signed: Option<Box<Signed>>),
     }
@@ -168,6 +168,7 @@ forms! {
         0 replica_state: ReplicaState, 1 voter: Option<BootId>, 2 metadata: Metadata,
         3 recovery_entry_metadata: Option<Metadata>, 4 referenced: bool, 5 absent: Vec<ClientId>,
         6 given_up: Vec<AdvisoryLockId>, 7 locks: Vec<AdvisoryLockId>, 8 report_lag: Duration, 9 is_impaired: bool,
+        14 missed: Option<Vec<ClientId>>,
     }
     struct Health for query::Health {
         0 participation: Participation, 1 loss: Option<Loss>, 2 finished_pass: u64, 3 behind: u64,

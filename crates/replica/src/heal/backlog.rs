@@ -13,11 +13,14 @@ use sixfold_protocol::timing::rest_after;
 use sixfold_protocol::{InodeId, Instant};
 use sixfold_store::Store;
 
+use super::progress::Progress;
 use super::ruins::Ruins;
 use crate::sync_point::SyncPoint;
 
 /// How many repairs run at once. More may start for inodes that a client is using.
 pub(super) const REPAIRS_MAX: usize = 8;
+/// The most that may have begun, with the [long](super::progress) ones that wait for their turn.
+const BEGUN_MAX: usize = 512;
 /// The search for bad fragments pauses while this many inodes wait for theirs to be rebuilt.
 const DAMAGED_AHEAD_MAX: u64 = 4096;
 /// So many inode numbers fit into a line of the log.
@@ -53,6 +56,7 @@ pub(crate) struct Backlog {
     /// Those of the wanted inodes that a client is using.
     urgent: BTreeSet<InodeId>,
     repairing: BTreeSet<InodeId>,
+    progress: Progress,
     /// Inodes whose repair has failed, and is not due again unless a client needs it.
     resting: BTreeSet<InodeId>,
     /// The inodes that have turned out to be behind, and are not yet whole, each with the time since when.
@@ -179,8 +183,18 @@ impl Backlog {
         self.behind.contains_key(&inode) && (self.repairing.contains(&inode) || self.resting.contains(&inode))
     }
 
+    pub(super) fn progress(&mut self) -> &mut Progress {
+        &mut self.progress
+    }
+
+    /// Whether the writes that need this server should go on waiting for an inode's repair.
+    pub(crate) fn is_getting_on(&self, inode: InodeId, now: Instant) -> bool {
+        self.progress.is_getting_on(inode, self.urgent.contains(&inode), now)
+    }
+
     pub(super) fn start_next(&mut self) -> Option<InodeId> {
-        let urgent = self.urgent.first().filter(|_| self.repairing.len() < 3 * REPAIRS_MAX);
+        let places = BEGUN_MAX.min(3 * REPAIRS_MAX + self.progress.count_long());
+        let urgent = self.urgent.first().filter(|_| self.repairing.len() < places);
         let inode = *urgent.or(self.wanted.first().filter(|_| self.repairing.len() < REPAIRS_MAX))?;
         self.claim(inode).then_some(inode)
     }
@@ -195,6 +209,7 @@ impl Backlog {
     /// An inode that is still not whole waits for another try.
     pub(super) fn unclaim(&mut self, inode: InodeId) {
         self.repairing.remove(&inode);
+        self.progress.end_repair(inode, self.behind.contains_key(&inode));
         self.want_if_unfinished(inode);
     }
 

@@ -12,6 +12,7 @@ use sixfold_protocol::message::{Data, Want};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::relay::{Finding, Subject};
 use sixfold_protocol::runs::Stripes;
+use sixfold_protocol::timing::REPAIR_RETRY_AFTER;
 use sixfold_protocol::{
     DATA_FRAGMENTS, FRAGMENT, InodeId, SET_SIZE, ServerId, Version, code, unless_planted,
 };
@@ -35,6 +36,7 @@ pub(super) struct Copier<'a> {
     is_salvage: bool,
     /// The leader through which the sources are read, if they are not asked directly.
     relay: Option<LinkId>,
+    steps: u64,
 }
 
 impl<'a> Copier<'a> {
@@ -47,7 +49,7 @@ impl<'a> Copier<'a> {
         // Listings come from the first source, which should not be the same for every inode.
         let first = inode.scatter() as usize % sources.len();
         sources.rotate_left(first);
-        Self { healer, inode, target, sources, horizon: target, is_salvage: false, relay: None }
+        Self { healer, inode, target, sources, horizon: target, is_salvage: false, relay: None, steps: 0 }
     }
 
     pub(super) fn salvaging(self, is_salvage: bool) -> Self {
@@ -288,11 +290,24 @@ impl<'a> Copier<'a> {
         }
     }
 
-    async fn apply(&self, patch: Patch) -> Result<()> {
-        match (patch.items.is_empty() && patch.fragment_range.extents.is_empty(), patch.holes.is_empty()) {
-            (true, true) => return Ok(()),
-            (true, false) => self.healer.wait_until_all_is_synced(&[self.inode]).await?,
-            (false, _) => self.pace().await?,
+    /// Ends a step, and waits until the next may begin.
+    async fn apply(&mut self, patch: Patch) -> Result<()> {
+        let has_data = !(patch.items.is_empty() && patch.fragment_range.extents.is_empty());
+        self.log(patch, has_data).await?;
+        self.steps += 1;
+        let now = self.healer.now();
+        self.healer.local().backlog().progress().note_step(self.inode, self.steps, has_data, now);
+        while self.healer.local().backlog().progress().awaits_turn(self.inode) {
+            self.healer.peers.sleep(REPAIR_RETRY_AFTER).await;
+        }
+        Ok(())
+    }
+
+    async fn log(&self, patch: Patch, has_data: bool) -> Result<()> {
+        match (has_data, patch.holes.is_empty()) {
+            (false, true) => return Ok(()),
+            (false, false) => self.healer.wait_until_all_is_synced(&[self.inode]).await?,
+            (true, _) => self.pace().await?,
         }
         self.healer.with_local(|local| {
             let items: usize = patch

@@ -10,6 +10,7 @@ mod anti_entropy;
 mod backlog;
 mod copy;
 mod ledger;
+mod progress;
 mod quarantine;
 mod relay;
 mod repair;

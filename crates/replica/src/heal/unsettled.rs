@@ -21,7 +21,7 @@ use futures::channel::oneshot;
 use futures::future::{BoxFuture, select};
 use futures::{StreamExt, stream};
 use sixfold_protocol::metadata::Life;
-use sixfold_protocol::query::{INSPECT_MAX, Inspected};
+use sixfold_protocol::query::{ABSENCE_QUORUM, INSPECT_MAX, Inspected};
 use sixfold_protocol::timing::{GC_ROUND, GC_STAGGER};
 use sixfold_protocol::{ClientId, InodeId, Instant, Version, WRITE_QUORUM, unless_planted};
 
@@ -36,6 +36,8 @@ const TURNS_MAX: usize = 32;
 const TURNS_PER_GRACE_PERIOD: u32 = 50;
 /// The wait for the fifth peer's answer is this many times shorter than the grace period.
 const WAITS_PER_GRACE_PERIOD: u32 = 10;
+/// How often a peer that has just started is asked whether it is a witness yet.
+const WITNESS_POLL: Duration = Duration::from_millis(100);
 /// How many inodes one round takes from each of its sources.
 const DUE_MAX: usize = 8 * INSPECT_MAX;
 
@@ -71,6 +73,24 @@ pub struct Abandoned {
     pub has_live_writer: bool,
     /// The clients that this server has heard from lately enough to keep their open files.
     pub present: Arc<BTreeSet<ClientId>>,
+}
+
+impl Abandoned {
+    /// Whether this server and its peers have not heard a client for so long that its advisory locks must lapse. A client
+    /// that some of them cannot hear may be alive, and may count on the others.
+    pub fn is_silent(&self, client: ClientId, views: &[View]) -> bool {
+        let all = || views.iter().map(|(_, view)| view).chain([&self.now]);
+        let has_missed = |view: &&Inspected| view.missed.as_ref().is_some_and(|it| it.contains(&client));
+        all().filter(has_missed).count() >= WRITE_QUORUM
+            && all().filter(|view| view.absent.contains(&client)).count() >= ABSENCE_QUORUM
+    }
+
+    /// Whether a peer that has only just started may be about to tip that balance.
+    fn awaits_witness(&self, views: &[View]) -> bool {
+        views.iter().any(|(_, view)| view.missed.is_none())
+            && self.now.given_up.is_empty()
+            && self.now.missed.iter().flatten().any(|&client| !self.is_silent(client, views))
+    }
 }
 
 /// An inode's first inspection.
@@ -233,6 +253,7 @@ impl Healer {
 
     /// A peer whose disk hangs answers pings, and no question. It must not hold the rounds up, since they free a dead
     /// client's file locks. But it may be alone in knowing that a file is open, so deletions wait for it, in the background.
+    /// So do those locks for a witness, since the next restart may take another before the inode is due again.
     async fn settle_batch(
         &self,
         collector: &Arc<dyn Collector>,
@@ -243,17 +264,31 @@ impl Healer {
         let views =
             self.inspect_patiently(&inodes_of(&batch), enough, grace_period / WAITS_PER_GRACE_PERIOD).await;
         let in_reach = self.others().iter().filter(|peer| !self.peers.down().contains(peer)).count();
-        let (waiting, ready): (Vec<_>, Vec<_>) = (batch.into_iter().zip(views))
-            .partition(|(abandoned, views)| views.len() < in_reach && collector.may_delete(abandoned));
+        let (waiting, ready): (Vec<_>, Vec<_>) =
+            (batch.into_iter().zip(views)).partition(|(abandoned, views)| {
+                views.len() < in_reach && collector.may_delete(abandoned) || abandoned.awaits_witness(views)
+            });
         if !waiting.is_empty() {
             let (healer, collector) = (self.clone(), collector.clone());
             let waiting = Vec::from_iter(waiting.into_iter().map(|(abandoned, _)| abandoned));
             self.spawn(async move {
-                let views = healer.inspect(&inodes_of(&waiting), |_| false).await;
+                let views = healer.await_witnesses(&waiting, grace_period).await;
                 healer.take_turns(&collector, waiting.into_iter().zip(views).collect(), grace_period).await;
             });
         }
         self.take_turns(collector, ready, grace_period).await;
+    }
+
+    /// The views of all peers in reach, once no further witness is to be expected within `patience`.
+    async fn await_witnesses(&self, batch: &[Abandoned], patience: Duration) -> Vec<Vec<View>> {
+        let until = self.now() + patience;
+        loop {
+            let views = self.inspect(&inodes_of(batch), |_| false).await;
+            if self.now() >= until || !batch.iter().zip(&views).any(|(it, views)| it.awaits_witness(views)) {
+                return views;
+            }
+            self.peers.sleep(WITNESS_POLL).await;
+        }
     }
 
     async fn take_turns(

@@ -218,6 +218,7 @@ impl Rig {
             report_lag: Duration::ZERO,
             locks: Vec::new(),
             absent: Vec::new(),
+            missed: Some(Vec::new()),
             given_up: Vec::new(),
             is_impaired: false,
         };

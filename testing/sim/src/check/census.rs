@@ -212,6 +212,7 @@ mod tests {
                 report_lag: Default::default(),
                 locks: vec![],
                 absent: vec![],
+                missed: None,
                 given_up: vec![],
                 is_impaired: false,
             };

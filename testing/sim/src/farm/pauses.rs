@@ -288,7 +288,6 @@ fn no_call_fails_because_its_own_machine_was_paused_for_minutes() {
 
 /// Each server votes again before the next is stopped, as with `sixfold heal` between them.
 #[test]
-#[ignore = "known issue: restarts-keep-locks"]
 fn a_dead_mount_loses_its_lock_within_ten_seconds_while_the_servers_restart_in_turn() {
     let mut farm = Farm::new(1);
     let (file, mounts) = (farm.make_file(), farm.mounts(2));
@@ -302,6 +301,60 @@ fn a_dead_mount_loses_its_lock_within_ten_seconds_while_the_servers_restart_in_t
         farm.pass(SECOND * 5 / 2);
     }
     assert!(farm.try_lock(mounts[1], file), "the dead mount still has its lock");
+}
+
+/// Restarts `count` servers in a random order, each as soon as the last votes, and calls `meanwhile` every 0.1 s.
+fn restart_in_turn(farm: &mut Farm, count: usize, mut meanwhile: impl FnMut(&mut Farm, usize)) {
+    let mut servers = Vec::from_iter(0..SET_SIZE);
+    farm.rng.shuffle(&mut servers);
+    for tick in 0..24 * count {
+        if tick % 24 == 0 {
+            farm.world.stop(servers[tick / 24 % SET_SIZE], Stop::Crash);
+            farm.world.start(servers[tick / 24 % SET_SIZE]);
+        }
+        meanwhile(farm, tick);
+        farm.pass(SECOND / 10);
+    }
+}
+
+#[test]
+fn a_mount_that_dies_at_any_moment_of_a_rolling_restart_loses_its_lock_within_ten_seconds() {
+    on_cases(96, |case| {
+        let mut farm = Farm::new(case);
+        let (file, mounts) = (farm.make_file(), farm.mounts(2));
+        let _open = farm.client(mounts[0]).open(file);
+        assert!(farm.try_lock(mounts[0], file));
+        let (dies_at, mut is_free) = (case as usize, false);
+        restart_in_turn(&mut farm, 9, |farm, tick| {
+            if tick == dies_at {
+                farm.world.stop(mounts[0], Stop::PowerCut);
+            } else if tick == dies_at + 99 {
+                is_free = farm.try_lock(mounts[1], file);
+            }
+        });
+        is_free.then_some(()).ok_or("the dead mount still has its lock".into())
+    });
+}
+
+/// The holder reaches ever fewer servers. It may lose its lock, but not while it counts on that lock.
+#[test]
+fn a_rolling_restart_takes_no_lock_from_a_mount_that_is_sure_of_it() {
+    on_cases(48, |case| {
+        let mut farm = Farm::new(case);
+        let (file, mounts) = (farm.make_file(), farm.mounts(2));
+        let holder = farm.client(mounts[0]);
+        let (_open, issued, mut is_taken) = (holder.open(file), holder.now(), false);
+        assert!(farm.try_lock(mounts[0], file));
+        let cuts = [(); SET_SIZE].map(|()| farm.rng.usize(..100));
+        restart_in_turn(&mut farm, 9, |farm, tick| {
+            let cut = (0..SET_SIZE).filter(|&server| cuts[server] == tick);
+            farm.world.network.block(&both_ways(cut.map(|server| (mounts[0], server))));
+            is_taken = is_taken || farm.try_lock(mounts[1], file);
+            let is_sure = holder.now() < holder.present_until(file.set(), issued);
+            assert!(!(is_taken && is_sure), "case {case}: two mounts count on the lock");
+        });
+        is_taken.then_some(()).ok_or("the lock has not moved".into())
+    });
 }
 
 /// Most of these calls wait at the home's gate.

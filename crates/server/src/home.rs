@@ -28,21 +28,24 @@ const LESSEE_SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// How long a home keeps a large operation that has come too late. The next try may be behind other large ones.
 const OPERATION_KEPT_FOR: Duration = Duration::from_secs(100);
 
+/// The inode, credential and weight of a forwarded request.
+type Unanswered = (InodeId, CredentialPrefix, usize);
+
 /// A server's home. Its replies go out on that server's links.
 pub struct Home {
     client: Client,
     sessions: OpenSessions,
     short_of_grants: Arc<AtomicU64>,
     refusals: Vec<Action>,
-    /// The credential and the weight of each forwarded request that has not been answered. A caller may repeat a
-    /// serial, so each has a list.
-    unanswered: HashMap<(LinkId, u64), Vec<(CredentialPrefix, usize)>>,
+    /// The forwarded requests that have not been answered. A caller may repeat a serial, so each has a list.
+    unanswered: HashMap<(LinkId, u64), Vec<Unanswered>>,
     /// The large operations that came too late, and until when each is kept. Over a slow link every copy would be as late.
     kept: HashMap<(LinkId, InodeId, OpId), (Forward, Instant)>,
     /// Those weights and the sizes of those operations, added up by credential.
     forward_bytes: HashMap<CredentialPrefix, usize>,
     forward_bytes_max: usize,
     sweep_at: Instant,
+    is_retired: bool,
 }
 
 /// Roughly what a forwarded request, its inode's state and its result take in memory until it is answered.
@@ -64,17 +67,18 @@ impl Home {
             forward_bytes,
             forward_bytes_max: limits.forward_bytes,
             sweep_at: Instant(0),
+            is_retired: false,
         }
     }
 
     /// Roughly the memory of the forwarded requests that it has taken and not yet answered, from all credentials.
     pub fn unanswered_bytes(&self) -> usize {
-        self.unanswered.values().flatten().map(|(_, weight)| weight).sum()
+        self.unanswered.values().flatten().map(|(.., weight)| weight).sum()
     }
 
     fn note_answer(&mut self, link: LinkId, serial: u64) {
         let Entry::Occupied(mut forwards) = self.unanswered.entry((link, serial)) else { return };
-        if let Some((credential, weight)) = forwards.get_mut().pop() {
+        if let Some((_, credential, weight)) = forwards.get_mut().pop() {
             *self.forward_bytes.entry(credential).or_default() -= weight;
         }
         if forwards.get().is_empty() {
@@ -92,6 +96,9 @@ impl Home {
             return self
                 .refusals
                 .push(Action::Reply(link, Reply::Rejected("the session is not open".into())));
+        }
+        if self.is_retired {
+            return self.refuse(link, inode, forward.serial, Forwarded::Declined { in_doubt: false });
         }
         if let Some((Forward { op, .. }, _)) = self.kept.remove(&(link, inode, forward.id)) {
             *self.forward_bytes.entry(forward.id.client.credential()).or_default() -= op.len();
@@ -121,12 +128,21 @@ impl Home {
             return;
         }
         *used += weight;
-        self.unanswered.entry((link, forward.serial)).or_default().push((credential, weight));
+        self.unanswered.entry((link, forward.serial)).or_default().push((inode, credential, weight));
         self.client.execute(link, inode, forward, request);
     }
 
     fn refuse(&mut self, link: LinkId, inode: InodeId, serial: u64, reply: Forwarded) {
         self.refusals.push(Action::Reply(link, Reply::Inode(inode, InodeReply::Forwarded(serial, reply))));
+    }
+
+    /// Sends the callers of a home that retires to the next, without waiting for this process to end.
+    fn decline_all(&mut self) {
+        for ((link, serial), forwards) in std::mem::take(&mut self.unanswered) {
+            for (inode, ..) in forwards {
+                self.refuse(link, inode, serial, Forwarded::Declined { in_doubt: true });
+            }
+        }
     }
 
     /// Drops the kept operations that no further try will ask for.
@@ -157,6 +173,9 @@ impl Machine<Sixfold> for Home {
     }
 
     fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
+        if self.client.has_left() && !std::mem::replace(&mut self.is_retired, true) {
+            self.decline_all();
+        }
         actions.append(&mut self.refusals);
         let now = self.client.now();
         if now >= self.sweep_at {

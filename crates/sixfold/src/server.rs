@@ -4,13 +4,14 @@ mod releases;
 
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver};
-use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use sixfold_cluster::{Access, credential_path};
 use sixfold_protocol::ServerId;
 use sixfold_protocol::access::Role;
+use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_server::{Probe, ServeError, with_kept_volume};
 use sixfold_store::{FolderDisk, Format, Options, StoreError};
 
@@ -22,9 +23,11 @@ use crate::trust;
 
 /// How long a server that is told to stop may wait for its disk, and for the pings with which leaders announce commits.
 const DRAIN_MAX: Duration = Duration::from_secs(1);
-/// How long it may then wait for the mounts to return their read leases. Its home's own lease runs out meanwhile, so this
-/// delays no call further than a crash would.
-const RETIRE_MAX: Duration = Duration::from_millis(250);
+/// How long its home may then take to hand its locks back. After that they have run out.
+const RETIRE_MAX: Duration = LEASE_MAX;
+/// How long a server that is starting waits for its last process to end.
+const PREDECESSOR_ENDS_WITHIN: Duration = Duration::from_secs(5);
+const PREDECESSOR_POLL: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -98,9 +101,11 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     }
     let address = args.listen.as_deref().unwrap_or(address);
     check_no_peer_is_from_before_levels(&access, server, &args.data)?;
-    let listener = sixfold_transport::listen(address)
+    let listener = outlast_predecessor(|| Ok(sixfold_transport::listen(address)?))
         .with_context(|| format!("server {server} cannot listen on {address}"))?;
-    let metrics = args.metrics.listen()?;
+    let metrics = outlast_predecessor(|| args.metrics.listen())?;
+    // Whatever else is wrong with the folder is reported when the store is opened.
+    _ = outlast_predecessor(|| Ok(FolderDisk::identify(&args.data)?));
 
     let (started, running) = mpsc::channel();
     on_termination(move || stop(&running))?;
@@ -129,6 +134,23 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         error => error.into(),
     };
     Err(error.context(format!("server {server} cannot run on {}", args.data.display())))
+}
+
+/// Tries again while a port or the data folder is in use, as it is until the server's last process has quite ended.
+fn outlast_predecessor<T>(take: impl Fn() -> Result<T>) -> Result<T> {
+    let is_in_use = |error: &anyhow::Error| {
+        matches!(error.downcast_ref(), Some(StoreError::InUse(_)))
+            || error.downcast_ref().is_some_and(|error: &io::Error| error.kind() == io::ErrorKind::AddrInUse)
+    };
+    let began = Instant::now();
+    loop {
+        match take() {
+            Err(error) if is_in_use(&error) && began.elapsed() < PREDECESSOR_ENDS_WITHIN => {
+                thread::sleep(PREDECESSOR_POLL)
+            }
+            outcome => return outcome,
+        }
+    }
 }
 
 /// A folder that is missing is made only for a new store, since it may be on a disk that is not mounted.

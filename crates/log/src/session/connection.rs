@@ -69,10 +69,6 @@ impl Sessions {
         self.wake_at
     }
 
-    pub(crate) fn is_flushed(&self) -> bool {
-        self.outbox.is_empty()
-    }
-
     /// Notes a message, which shows that the server is alive. Returns it if it concerns others too.
     pub(crate) fn handle_reply(&mut self, server: ServerId, reply: Reply, now: Instant) -> Option<Reply> {
         // A stream's fragments may have come on the bulk connection, while the session's own is dead.

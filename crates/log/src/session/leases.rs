@@ -40,6 +40,17 @@ impl Sessions {
         )
     }
 
+    /// Sends pings that ask for no lease. Their pongs show that all which went before has arrived.
+    pub(crate) fn send_last_pings(&mut self, now: Instant) {
+        let ping = Request::Ping(Lease { from: now, lasts: Duration::ZERO });
+        self.servers().for_each(|server| self.send(server, ping.clone()));
+    }
+
+    /// Whether all that was `sent_by` then has reached each server whose grants would otherwise still stand.
+    pub(crate) fn have_all_heard(&self, sent_by: Instant, now: Instant) -> bool {
+        self.sessions.iter().all(|session| session.arrived_through >= sent_by || !session.is_leased(now))
+    }
+
     /// On a home, the longest renewal of read leases, and so the longest that a lost reader holds a write up. It grows
     /// only while a queue stands, whereas the home's own leases stay longer for some seconds afterwards.
     pub(crate) fn renewal_max(&self) -> Duration {

@@ -9,7 +9,7 @@ use sixfold_fs::{Client, Result};
 use sixfold_protocol::query::Health;
 use sixfold_protocol::{InodeId, SET_SIZE, SetId};
 
-use super::{Farm, LINE, MILLISECOND, SECOND, create, home_of, slowest};
+use super::{Farm, LINE, MILLISECOND, SECOND, create, home_of, on_cases, slowest};
 use crate::world::{NodeId, Stop};
 
 #[test]
@@ -82,6 +82,40 @@ fn nobody_waits_for_the_lease_of_a_home_that_was_told_to_stop() {
         let took = slowest(&programs);
         assert!(took < 200 * MILLISECOND, "seed {seed}: a call took {took:?}");
     }
+}
+
+/// On a busy machine the process may take long to end.
+#[test]
+fn nobody_waits_for_the_end_of_a_home_that_was_told_to_stop() {
+    on_cases(20, |case| {
+        let mut farm = Farm::new(case);
+        let (file, mounts) = (farm.make_file(), farm.mounts(4));
+        let writes = Vec::from_iter(mounts.iter().map(|&node| farm.keep_appending(node, MILLISECOND, file)));
+        farm.pass(SECOND);
+        farm.world.server(home_of(file)).retire_home();
+        farm.pass(SECOND);
+        farm.world.stop(home_of(file), Stop::Crash);
+        farm.pass(SECOND);
+        let took = slowest(&writes);
+        (took < 200 * MILLISECOND).then_some(()).ok_or(format!("a write took {took:?}"))
+    });
+}
+
+#[test]
+fn a_home_that_is_told_to_stop_is_not_done_until_its_peers_have_its_locks_back() {
+    let mut farm = Farm::new(0);
+    let (file, mount) = (farm.make_file(), farm.mount());
+    farm.call(mount, async move |client| client.append(file, LINE).await);
+    let [home, peer, ..] = file.group().homes();
+    let is_done_after = |farm: &mut Farm, time| {
+        farm.world.server(home).retire_home();
+        farm.pass(time);
+        farm.world.server(home).retire_home()
+    };
+    farm.world.pause(peer);
+    assert!(!is_done_after(&mut farm, 300 * MILLISECOND), "a peer has yet to read the release");
+    farm.world.resume(peer);
+    assert!(is_done_after(&mut farm, 10 * MILLISECOND));
 }
 
 /// One reader hears neither the recall nor that the home has gone.

@@ -1,7 +1,9 @@
 //! Losing servers may cost time, or writes for a while, but never a right answer.
 
-use std::fs;
 use std::io::Write;
+use std::net::TcpListener;
+use std::time::Duration;
+use std::{fs, thread};
 
 use rustix::io::Errno;
 use rustix::process::Signal;
@@ -27,25 +29,47 @@ fn no_call_fails_while_each_server_in_turn_is_killed() {
     load.check();
 }
 
-/// After a crash its grants stand for seconds, unless somebody asks for them. A starved server may give up, so it gets five tries.
+/// After a crash its grants stand for seconds, unless somebody asks for them. A mount would have the next home do that.
 #[test]
-#[ignore = "known issue: stop-keeps-locks"]
 fn a_server_that_is_told_to_stop_hands_its_locks_back() {
-    let hands_back = || {
-        let (cluster, top) = (Cluster::up("--sets 1 --mounts 1"), InodeId::ROOT);
-        let [home, peer, ..] = top.group().homes();
-        let connection = Connection::open(&cluster.access(Role::Admin), <_>::default()).unwrap();
-        let is_free = || {
-            let (client, peer) = (connection.client().clone(), top.set().server(peer));
-            let claims = connection.block_on(async move { client.ask(peer, Query::Claims(top)).await });
-            matches!(claims, Ok(Answer::Claims(claims)) if claims.is_empty())
-        };
-        eventually("the home takes the lock", || fs::metadata(cluster.path(0, "")).is_ok() && !is_free());
-        cluster.signal(Node::Server(home), Signal::TERM);
-        eventually("the server ends", || cluster.pid(Node::Server(home)).is_none());
-        is_free()
+    let (cluster, top) = (Cluster::up("--sets 1 --mounts 0"), InodeId::ROOT);
+    let [home, peers @ ..] = top.group().homes();
+    let connection = Connection::open(&cluster.access(Role::Admin), <_>::default()).unwrap();
+    let is_free = |peer| {
+        let (client, peer) = (connection.client().clone(), top.set().server(peer));
+        let claims = connection.block_on(async move { client.ask(peer, Query::Claims(top)).await });
+        if let Ok(Answer::Claims(claims)) = claims { Some(claims.is_empty()) } else { None }
     };
-    assert!((0..5).any(|_| hands_back()));
+    eventually("the home takes the lock", || peers.map(is_free).contains(&Some(false)));
+    cluster.signal(Node::Server(home), Signal::TERM);
+    eventually("the server ends", || cluster.pid(Node::Server(home)).is_none());
+    let mut found = None;
+    eventually("the next home answers", || {
+        found = is_free(peers[0]);
+        found.is_some()
+    });
+    assert_eq!(found, Some(true));
+}
+
+/// The test stands in for a process that has been killed, and is slow to end.
+#[test]
+fn a_restarted_server_waits_for_its_port_and_its_folder() {
+    let cluster = Cluster::up("--sets 1 --mounts 0");
+    cluster.kill([Node::Server(0)]);
+    let (mut port, folder) = (None, fs::File::open(cluster.data(0)).unwrap());
+    eventually("the server has ended", || {
+        port = folder.try_lock().ok().and_then(|()| TcpListener::bind((cluster.host, BASE_PORT)).ok());
+        port.is_some()
+    });
+    thread::scope(|scope| {
+        let start = scope.spawn(|| cluster.dev("start --servers"));
+        thread::sleep(Duration::from_millis(700));
+        drop(port);
+        thread::sleep(Duration::from_millis(700));
+        drop(folder);
+        start.join().unwrap().succeeded();
+    });
+    cluster.tool("heal --wait 60").succeeded();
 }
 
 /// A paused home wakes with operations that have been run elsewhere since.

@@ -46,6 +46,7 @@ pub struct Client {
     leader: Leader<InodeState>,
     identity: Identity,
     is_fenced: bool,
+    may_tear: bool,
     /// The calls are steps of a larger one, which has been admitted as a whole.
     is_admitted: bool,
     /// The sets on whose answers the calls rest.
@@ -74,6 +75,7 @@ impl Client {
             leader: Leader::new(config, clock),
             identity,
             is_fenced: false,
+            may_tear: false,
             is_admitted: false,
             rests_on,
             far_votes: None,
@@ -87,6 +89,7 @@ impl Client {
             leader: self.leader.clone(),
             identity,
             is_fenced: self.is_fenced,
+            may_tear: self.may_tear,
             is_admitted: self.is_admitted,
             rests_on: self.rests_on.clone(),
             far_votes: self.far_votes.clone(),
@@ -102,6 +105,11 @@ impl Client {
     /// A clone whose changes fail only for a lost lock on the very file.
     pub fn unfenced(&self) -> Self {
         Self { is_fenced: false, ..self.clone() }
+    }
+
+    /// The same client, for a write under a page lease that [`may_tear`](Request::may_tear) a stripe.
+    pub fn tearing(self, may_tear: bool) -> Self {
+        Self { may_tear, ..self }
     }
 
     /// A clone whose changes leave [marks](sixfold_protocol::admission) of these sets in any other that they
@@ -160,7 +168,7 @@ impl Client {
 
     pub(crate) fn request(&self, op: impl Into<Op>) -> Request {
         let mut request = Request::new(op, self.identity.clone());
-        request.may_pause = !self.is_read_only();
+        (request.may_pause, request.may_tear) = (!self.is_read_only(), self.may_tear);
         request
     }
 
@@ -182,7 +190,7 @@ impl Client {
                     retries.next(self, inode).await?;
                 }
                 Err(Error::Conflict(Conflict::PageLease)) => {
-                    if !self.is_read_only() {
+                    if !self.is_read_only() && self.is_writable(inode.set()) {
                         // The next try finds out what has come of this.
                         _ = Box::pin(self.apply_once(inode, ContestPageLease)).await;
                     }

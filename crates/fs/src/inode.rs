@@ -45,6 +45,9 @@ pub struct InodeState {
     /// The last lull that this leader has granted. It is not stored.
     #[serde(skip)]
     pub lull: Option<Lull>,
+    /// The `seq` at which a read has met a tear that its set could not mend, and since when. It is not stored.
+    #[serde(skip)]
+    pub tear_met: Option<(u64, Instant)>,
     /// The [`LockRecord`]s, if this leader has decoded them. It is not stored.
     #[serde(skip)]
     pub decoded_locks: DecodedLocks,

@@ -4,7 +4,7 @@
 
 mod naming;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use fuser::INodeNo;
@@ -16,6 +16,7 @@ use sixfold_protocol::{InodeId, WallTime};
 pub(crate) use self::naming::Found;
 use self::naming::Naming;
 use crate::notices::NodeCopy;
+use crate::ops::Traffic;
 use crate::pages::Pages;
 
 /// Far above any inode's id.
@@ -49,6 +50,7 @@ pub(crate) struct NodeRecord {
 
     /// Absent while the node is idle.
     pub(crate) pages: Option<Arc<Pages>>,
+    pub(crate) traffic: Weak<Traffic>,
     /// Absent until the first reply with attributes.
     pub(crate) copy: Option<Box<NodeCopy>>,
 }
@@ -64,6 +66,7 @@ impl NodeRecord {
             ctime: None,
             link: None,
             pages: None,
+            traffic: Weak::new(),
             copy: None,
         }
     }

@@ -10,6 +10,7 @@ mod read;
 mod seek;
 mod set_attrs;
 mod shared_memory;
+mod tears;
 mod write;
 mod xattrs;
 
@@ -20,6 +21,7 @@ pub(crate) use file_locks::{FileLocks, SetLock, WHOLE_FILE};
 pub(crate) use names::{Place, new_inode};
 pub(crate) use open::OPEN_TO_RUN;
 pub(crate) use pieces::{LongWrites, Piece};
+pub(crate) use tears::Traffic;
 pub(crate) use xattrs::XattrReply;
 
 /// A byte of a file.

@@ -1,5 +1,6 @@
 //! A set of servers in the simulated world, for the tests of the mount.
 
+use std::ops::Range;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use sixfold_protocol::timing::LEASE_MAX;
 
 use crate::plan::{Plan, Scenario};
 use crate::trace::{Detail, Trace};
-use crate::world::{NodeId, World};
+use crate::world::{NodeId, Stop, World};
 
 /// A call that takes longer has stalled.
 const PATIENCE: Duration = Duration::from_secs(200);
@@ -80,6 +81,16 @@ impl Stage {
                 answer => return answer.expect("a call has stalled"),
             }
         }
+    }
+
+    /// Crashes the servers with these numbers.
+    pub fn stop_servers(&mut self, servers: Range<usize>) {
+        servers.for_each(|server| self.0.stop(server, Stop::Crash));
+    }
+
+    /// Starts them again.
+    pub fn start_servers(&mut self, servers: Range<usize>) {
+        servers.for_each(|server| self.0.start(server));
     }
 
     /// Cuts a client off from every server, or ends that.

@@ -81,6 +81,7 @@ fn states() -> Vec<u8> {
     let state = |life| InodeState {
         page_holder: None,
         lull: None,
+        tear_met: None,
         life,
         abort_watermark: 1,
         intents: intents(),
@@ -213,7 +214,12 @@ fn no_pointers_encoding_changes_without_a_new_version_of_the_format() {
 fn no_encoding_of_a_page_lease_or_a_lapsed_lock_changes_without_a_new_level() {
     let state = InodeState {
         life: Life::Alive(Attrs { was_executable: true, ..attrs(Kind::File) }),
-        page_holder: Some(crate::ops::PageHolder { token: LOCK.id(), is_recalled: true, has_lapsed: false }),
+        page_holder: Some(crate::ops::PageHolder {
+            token: LOCK.id(),
+            is_recalled: true,
+            has_lapsed: false,
+            hides_tear: false,
+        }),
         lapsed_locks: Some(7),
         ..InodeState::default()
     };

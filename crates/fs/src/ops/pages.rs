@@ -11,7 +11,7 @@ use serde::Deserialize;
 use sixfold_log::{Data, Object, Properties, Stop};
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::reference::Flags;
-use sixfold_protocol::timing::{INTENT_PATIENCE, Timeout};
+use sixfold_protocol::timing::{FAILED_ATTEMPTS_MAX, INTENT_PATIENCE, OUTAGE_GRACE, Timeout};
 use sixfold_protocol::validate::{Checked, Sender, count};
 use sixfold_protocol::{ClientId, IO_BYTES_MAX, Instant, OpId, unless_planted};
 
@@ -35,6 +35,8 @@ pub struct PageHolder {
     pub is_recalled: bool,
     /// The holder has fallen silent, so whoever needs the file may end the lease.
     pub has_lapsed: bool,
+    /// The holder has committed what may be only a part of a write.
+    pub hides_tear: bool,
 }
 
 impl PageHolder {
@@ -42,8 +44,11 @@ impl PageHolder {
     pub(super) fn among(records: &[LockRecord], before: Option<Self>) -> Option<Self> {
         let record = records.iter().find(|record| record.locks[0].is_page_lease())?;
         let token = record.locks[0].id();
-        let is_recalled = before.is_some_and(|before| before.token == token && before.is_recalled);
-        Some(Self { token, is_recalled, has_lapsed: record.lapsed_at.is_some() })
+        let has_lapsed = record.lapsed_at.is_some();
+        Some(match before {
+            Some(before) if before.token == token => Self { has_lapsed, ..before },
+            _ => Self { token, is_recalled: false, has_lapsed, hides_tear: false },
+        })
     }
 }
 
@@ -109,7 +114,10 @@ pub(super) fn wait_for_pages(
     let is_rival = |holder: &PageHolder| holder.token.client != caller || matches!(op, Op::TakePageLease(_));
     let Some(holder) = holder.filter(is_rival) else { return Ok(()) };
     // Nothing can be saved or ended, so the read gets what is committed. That has every acknowledged store.
-    let cannot_end = !inode.is_writable(set) || holder.has_lapsed && !may_write;
+    let cannot_end = match holder {
+        PageHolder { has_lapsed: true, .. } => !inode.is_writable(set) || !may_write,
+        PageHolder { hides_tear, .. } => !inode.is_writable(set) && (!hides_tear || has_write_ended(inode)),
+    };
     if !is_write && unless_planted!(cannot_end, "pages-read-past-a-lease", true) {
         return Ok(());
     }
@@ -121,6 +129,24 @@ pub(super) fn wait_for_pages(
         return refuse(Conflict::PageLease);
     }
     Err(Stop::Blocked(OpId { client: holder.token.client, counter: holder.token.serial }))
+}
+
+/// Notes that the caller's lease, if it has one, hides a tear from now on.
+pub(super) fn note_tear(inode: &mut Object<InodeState>) {
+    let is_news = |holder: &PageHolder| holder.token.client == inode.caller() && !holder.hides_tear;
+    if let Some(holder) = inode.state().page_holder.filter(is_news) {
+        inode.state_mut().page_holder = Some(PageHolder { hides_tear: true, ..holder });
+    }
+}
+
+/// Whether the file has not changed for longer than the rest of a write waits for its set. That write has ended short.
+fn has_write_ended(inode: &mut Object<InodeState>) -> bool {
+    let (seq, now) = (inode.seq(), inode.now());
+    let (_, since) = inode.with_notes(|state| {
+        state.tear_met.take_if(|(met_after, _)| *met_after != seq);
+        *state.tear_met.get_or_insert((seq, now))
+    });
+    now - since > OUTAGE_GRACE + FAILED_ATTEMPTS_MAX
 }
 
 /// Takes the exclusive lease, under this token.
@@ -185,8 +211,8 @@ impl Operation for AwaitPageRecall {
     }
 
     fn apply(&self, inode: &mut View) -> Step<bool> {
-        let undisturbed = PageHolder { token: self.0, is_recalled: false, has_lapsed: false };
-        if inode.state().page_holder != Some(undisturbed) {
+        let is_undisturbed = |it: PageHolder| it.token == self.0 && !it.is_recalled && !it.has_lapsed;
+        if !inode.state().page_holder.is_some_and(is_undisturbed) {
             return Ok(true);
         }
         inode.park_until_changed(self.0.key()).map(|()| false)

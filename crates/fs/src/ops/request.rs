@@ -16,7 +16,7 @@ use sixfold_protocol::{InodeId, Instant, OpId, WallTime, unless_planted, wire};
 
 use super::earlier::Earlier;
 use super::file_lock::check_tokens;
-use super::pages::wait_for_pages;
+use super::pages::{note_tear, wait_for_pages};
 use super::{
     Edit, Op, OpForm, Operation, Output, Prune, Resolve, Stat, StatPermissions, StatToRead, Step, View,
 };
@@ -44,6 +44,8 @@ pub struct Request {
     /// The client can write. So it can end a lapsed page lease or pause a directory, and would rather hear
     /// [`Conflict::Busy`] than have a `stat` wait again and again.
     pub may_pause: bool,
+    /// The write may be only the first part of a program's, so its page lease [hides a tear](super::PageHolder::hides_tear).
+    pub may_tear: bool,
     /// What a change rests on in other sets.
     pub dependencies: Dependencies,
     /// It is a change that a [fenced](crate::Client::fenced) client must not make once it has lost a lock on any other file.
@@ -64,7 +66,8 @@ sixfold_format::forms! {
     struct RequestForm for Request {
         0 op: OpForm, 1 identity: forms::Identity, 2 lock_tokens: Vec<wire::forms::AdvisoryLockId>,
         3 verdicts: Vec<(wire::forms::OpId, bool)>, 4 may_pause: bool,
-        5 dependencies: sixfold_format::Sparse<sixfold_format::Map<wire::forms::SetId, [Option<wire::forms::Synced>; 6]>>;
+        5 dependencies: sixfold_format::Sparse<sixfold_format::Map<wire::forms::SetId, [Option<wire::forms::Synced>; 6]>>,
+        20 may_tear: sixfold_format::Sparse<bool>;
         without is_guarded, earlier, extra_waits, met_pages_at
     }
 }
@@ -80,6 +83,7 @@ impl Request {
             lock_tokens,
             verdicts,
             may_pause,
+            may_tear: false,
             dependencies,
             is_guarded: false,
             earlier: None,
@@ -105,6 +109,7 @@ impl Request {
             lock_tokens,
             verdicts,
             may_pause: _,
+            may_tear: _,
             dependencies,
             is_guarded: _,
             earlier: _,
@@ -151,7 +156,11 @@ impl Request {
             }
             object.with_notes(|state| state.keep_back(Edit::changes_links));
         }
-        self.op.apply(&mut View::new(object, &self.identity, self.earlier.as_ref()))
+        let output = self.op.apply(&mut View::new(object, &self.identity, self.earlier.as_ref()))?;
+        if self.may_tear && matches!(self.op, Op::Write(_) | Op::WriteAtEnd(_)) {
+            note_tear(object);
+        }
+        Ok(output)
     }
 
     /// Resolves intents in a copy of the inode, and reads that copy.

@@ -33,7 +33,8 @@ const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
 /// The most pages of a caller's memory that one request holds. Linux has had the setting since 6.13.
 pub(crate) static REQUEST_PAGES: LazyLock<u64> = LazyLock::new(|| {
     let limit = fs::read_to_string("/proc/sys/fs/fuse/max_pages_limit").unwrap_or_default();
-    limit.trim().parse().unwrap_or(256).min(pages_wanted())
+    // A simulated kernel must not depend on the real one.
+    limit.trim().parse().ok().filter(|_| !cfg!(test)).unwrap_or(256).min(pages_wanted())
 });
 
 /// A call's buffers can take this many pages more than its bytes need.

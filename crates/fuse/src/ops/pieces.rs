@@ -7,25 +7,24 @@
 //! - A plain call sends each piece only when the last has been answered. The mount reads the caller's memory.
 //! - With `FUSE_ASYNC_DIO`, an asynchronous call sends all its pieces at once, and may return. The mount joins those.
 //!
-//! Where it can do neither, it keeps readers out from one piece to the next.
+//! Where it can do neither, it [keeps readers out](super::tears) from one piece to the next.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::{Errno, FileHandle, INodeNo};
+use fuser::{Errno, FileHandle};
 use parking_lot::Mutex;
 use sixfold_protocol::hash::HashMap;
-use sixfold_protocol::timing::THREAD_POLL;
 use sixfold_protocol::{IO_BYTES_MAX, STRIPE};
 
 use super::Position;
+use super::tears::{Burst, Cover};
 use crate::failure::Result;
 use crate::kernel::{behaviour, may_fill_a_request};
 use crate::mount::Mount;
 use crate::notices::Landing;
-use crate::pages::Hold;
 use crate::quirks::{Source, Syscall, Transfer};
 
 /// One request's part of a program's write.
@@ -51,8 +50,8 @@ pub(crate) struct LongWrites(Mutex<HashMap<(FileHandle, u32), Sequel>>);
 type Sequel = (u64, Arc<Series>);
 
 /// Pieces that may belong to one call. They take turns, in the order in which they came.
-#[derive(Default)]
 pub(super) struct Series {
+    burst: Arc<Burst>,
     pub(super) turn: tokio::sync::Mutex<Turn>,
     /// The data of the pieces that have not had their turn.
     waiting: Mutex<VecDeque<Bytes>>,
@@ -64,10 +63,7 @@ pub(super) struct Turn {
     pub(super) call: Option<WriteCall>,
     pub(super) is_append: bool,
     /// Lives while a stripe may have only a part of the call's bytes.
-    pub(super) readers_out: Option<Hold>,
-    /// How often that has been so, and whether a task is waiting for the call to return.
-    tears: u64,
-    pub(super) is_watched: bool,
+    pub(super) cover: Option<Arc<Cover>>,
     /// The answer to every further piece of an append that has stopped, so that none of its bytes are skipped.
     pub(super) outcome: Option<std::result::Result<u32, Errno>>,
 }
@@ -106,11 +102,11 @@ enum Rest {
 
 impl LongWrites {
     /// This must be called in the order of the kernel's requests.
-    pub(super) fn arrive(&self, piece: &Piece) -> Arc<Series> {
+    pub(super) fn arrive(&self, piece: &Piece, burst: Arc<Burst>) -> Arc<Series> {
         let (sequels, key) = (&mut *self.0.lock(), (piece.handle, piece.thread));
         let series = match sequels.remove(&key) {
             Some((offset, series)) if offset == piece.to.offset => series,
-            _ => Arc::default(),
+            _ => Arc::new(Series { burst, turn: Default::default(), waiting: Mutex::default() }),
         };
         series.waiting.lock().push_back(piece.data.clone());
         if may_fill_a_request(piece.data.len()) {
@@ -132,6 +128,11 @@ impl LongWrites {
     /// Forgets the calls on a handle that has been closed.
     pub(crate) fn forget(&self, handle: FileHandle) {
         self.0.lock().retain(|(through, _), _| *through != handle);
+    }
+
+    /// Forgets the calls of a burst that has ended.
+    pub(super) fn forget_burst(&self, burst: &Arc<Burst>) {
+        self.0.lock().retain(|_, (_, series)| !Arc::ptr_eq(&series.burst, burst));
     }
 }
 
@@ -204,16 +205,21 @@ impl Mount {
             is_open_ended: true,
         };
         call.join(length);
-        let is_asynchronous = behaviour().is_asynchronous();
+        let (is_asynchronous, mut may_be_later_call) = (behaviour().is_asynchronous(), false);
         if let Some(seen) = seen.filter(|_| call.is_open_ended) {
             let plain = seen.write(piece.thread);
-            if plain.is_some_and(|write| write.is_one_request_of(length as u64)) {
+            // A splice is many writes in any case.
+            if plain.is_some_and(|write| write.is_one_request_of(length as u64))
+                || seen.splices() && !call.whole.is_empty()
+            {
                 call.is_open_ended = false;
+                may_be_later_call =
+                    plain.is_none_or(|write| write.is_vectored) && !piece.end().is_multiple_of(STRIPE as u64);
             } else if is_first && (plain.is_some() || seen.submits() && !is_asynchronous) {
                 self.find_in_memory(&mut call, piece, seen).await;
             }
         }
-        if call.is_open_ended && is_asynchronous {
+        if (call.is_open_ended || may_be_later_call) && is_asynchronous {
             self.kernel.drain().await;
         }
         if matches!(call.rest, Rest::Waiting) {
@@ -287,46 +293,32 @@ impl Mount {
         }
     }
 
-    /// Keeps readers out if `data` ends a long piece inside a stripe, and more may follow. Returns whether it does.
+    /// Keeps readers out if `data` may end inside a stripe, and more may follow. Returns whether that is so.
     ///
-    /// If they are out already, this first cuts the data back to the stripe's edge, so that they get a turn.
+    /// If they are out already, this first cuts a long piece back to the stripe's edge, so that they get a turn.
     pub(super) async fn hide_tear(
         self: &Arc<Self>,
-        node: INodeNo,
+        (piece, series): (&Piece, &Series),
         call: &WriteCall,
         data: &mut Bytes,
         turn: &mut Turn,
     ) -> Result<bool> {
         let end = call.committed + data.len() as u64;
-        let (is_short, beyond_edge) =
-            (call.whole.last().is_some_and(|it| it.end == end), end as usize % STRIPE);
-        if !call.is_open_ended || end < call.bytes.end || is_short || beyond_edge == 0 {
+        let (is_short, beyond_edge) = (call.whole.iter().any(|it| it.end == end), end as usize % STRIPE);
+        // An append need not land at the kernel's offset.
+        let is_at_edge = beyond_edge == 0 && !(is_short && call.landing == Landing::AtEnd);
+        if is_at_edge || !call.may_go_on_from(end) {
             return Ok(false);
         }
-        if turn.readers_out.is_some() && beyond_edge < data.len() {
-            data.truncate(data.len() - beyond_edge);
-            return Ok(false);
-        }
-        if turn.tears > 0 {
-            self.client.sleep(THREAD_POLL).await;
-        }
-        turn.readers_out = Some(self.hold_page_lease(node).await?);
-        turn.tears += 1;
-        Ok(true)
-    }
-
-    /// Ends that once the call has let go of the inode's lock, and no piece of it is on its way.
-    pub(super) async fn let_readers_in(self: Arc<Self>, node: INodeNo, series: Arc<Series>) {
-        loop {
-            let tears = series.turn.lock().await.tears;
-            self.kernel.barrier(node).await;
-            self.kernel.drain().await;
-            let mut turn = series.turn.lock().await;
-            if turn.tears == tears {
-                (turn.readers_out, turn.is_watched) = (None, false);
-                return;
+        match turn.cover {
+            Some(_) if !is_short && beyond_edge < data.len() => {
+                data.truncate(data.len() - beyond_edge);
+                return Ok(false);
             }
+            Some(_) => {}
+            None => turn.cover = Some(Box::pin(self.cover(piece.to, &series.burst)).await?),
         }
+        Ok(true)
     }
 
     /// The bytes to commit next, unless the piece has been committed in full.

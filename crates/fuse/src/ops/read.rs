@@ -19,7 +19,6 @@ impl Mount {
         length: u32,
         (handle, thread): (FileHandle, u32),
     ) -> Result<Bytes> {
-        self.await_holding_calls(from.node).await;
         let data = self.fetch_for(from, length, (handle, thread)).await?;
         self.save_mapped_parts(from, &data, thread).await?;
         Ok(data)
@@ -68,6 +67,8 @@ impl Mount {
 
     pub(crate) async fn fetch(&self, from: Position, length: u32) -> Result<Bytes> {
         self.await_stores(from.node).await?;
+        let traffic = self.traffic(from.node);
+        let _uncovered = traffic.reads.read().await;
         let data = self.client.read(from.inode, from.offset, IO_BYTES_MAX.min(length as usize)).await?;
         self.meter.note(|usage| usage.read_bytes += data.len() as u64);
         Ok(data)

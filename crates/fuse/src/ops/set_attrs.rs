@@ -27,6 +27,9 @@ impl Mount {
         handle: Option<FileHandle>,
         caller: Requester,
     ) -> Result<FileAttr> {
+        if self.kernel.is_own_thread(caller.thread) {
+            self.end_burst(node);
+        }
         let group = self.kernels_group(node);
         // This is how `chown(-1, -1)` comes. The kernel sends the same before a write that must drop the bits too.
         changes.drop_set_id |= changes == SetAttrs::default() && !inode.is_directory();

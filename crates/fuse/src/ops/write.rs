@@ -24,7 +24,7 @@ impl Mount {
         piece: Piece,
         caller: Requester,
     ) -> impl Future<Output = Result<u32>> {
-        let series = self.long_writes.arrive(&piece);
+        let series = self.traffic(piece.to.node).arrive(|burst| self.long_writes.arrive(&piece, burst));
         async move {
             let _locked = self.count_locked_call(piece.to.node);
             let turn = &mut *series.turn.lock().await;
@@ -33,9 +33,6 @@ impl Mount {
             }
             let written = self.write_in_turn(&piece, &series, turn, caller).await;
             turn.note_result(&piece, &written);
-            if turn.readers_out.is_some() && !std::mem::replace(&mut turn.is_watched, true) {
-                self.client.spawn(self.clone().let_readers_in(piece.to.node, series.clone()));
-            }
             if turn.call.is_none() {
                 self.long_writes.end(&piece, &series, turn.outcome.is_some());
             }
@@ -57,7 +54,7 @@ impl Mount {
             self.check_append(to.inode, to.node, to.offset).await?;
         }
         while let Some(mut data) = self.next_part(&mut call, piece, series).await {
-            let is_torn = match self.hide_tear(to.node, &call, &mut data, turn).await {
+            let is_torn = match self.hide_tear((piece, series), &call, &mut data, turn).await {
                 Err(_) if call.committed > to.offset => break,
                 is_torn => is_torn?,
             };
@@ -66,14 +63,14 @@ impl Mount {
                 self.begin_write(to.node, offset.filter(|_| call.landing != Landing::AtEnd), length).await;
             let committed = match &change {
                 Ok(_) => {
-                    self.commit_write(call.landing, to.inode, Write { offset, data, drop_set_id }, caller)
-                        .await
+                    let write = Write { offset, data, drop_set_id };
+                    self.commit_write(call.landing, to.inode, write, is_torn, caller).await
                 }
                 Err(_) if call.committed > to.offset => break,
                 Err(dead) => return Err(dead.errno().into()),
             };
             drop(change);
-            turn.readers_out.take_if(|_| !is_torn);
+            turn.cover.take_if(|_| !is_torn);
             match committed {
                 Ok(start) => call.advance(start, length),
                 // The call ends short, and counts exactly the bytes that are committed.
@@ -102,6 +99,7 @@ impl Mount {
         landing: Landing,
         inode: InodeId,
         write: Write,
+        is_torn: bool,
         caller: Requester,
     ) -> sixfold_fs::Result<u64> {
         let commit = async |client: Client| match landing {
@@ -109,7 +107,7 @@ impl Mount {
             Landing::AtEnd => client.write_with(inode, Write { offset: None, ..write.clone() }).await,
             Landing::Unknown => client.write_at_end(inode, write.clone()).await,
         };
-        let start = self.act(caller, &commit).await?;
+        let start = self.act(caller, async |client: Client| commit(client.tearing(is_torn)).await).await?;
         self.meter.note(|usage| usage.written_bytes += write.data.len() as u64);
         Ok(start)
     }
@@ -123,6 +121,7 @@ impl Mount {
         caller: Requester,
     ) -> Result<u32> {
         let _locked = self.count_locked_call(to.node);
+        self.end_burst(to.node);
         // The caller goes on with another copy, so this one must not stop inside a stripe for lack of room.
         let room = IO_BYTES_MAX as u64;
         let length = if length > room { room - to.offset % STRIPE as u64 } else { length };
@@ -135,7 +134,7 @@ impl Mount {
         let change = self.begin_copy(to.node, to.offset..end).await?;
         let write = Write { offset: Some(to.offset), data, drop_set_id: true };
         let began = Instant::now();
-        let committed = self.commit_write(Landing::AtOffset, to.inode, write, caller).await;
+        let committed = self.commit_write(Landing::AtOffset, to.inode, write, false, caller).await;
         drop(change);
         if committed.is_ok() {
             self.note_written(to, end, end, began, caller.thread, Extender::Caller).await;

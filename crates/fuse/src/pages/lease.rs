@@ -73,13 +73,6 @@ impl Mount {
         Ok(self.hold_or_take(&self.pages_or_new(node)?, Holder::Call).await?)
     }
 
-    /// Has a plain read on this machine wait for such calls too.
-    pub(crate) async fn await_holding_calls(&self, node: INodeNo) {
-        if let Some(pages) = self.pages(node) {
-            pages.until(|state| state.holding_calls == 0).await;
-        }
-    }
-
     /// Whether a call holds the lease, so that no page-in has to wait for another machine.
     pub(crate) fn is_lease_held(&self, node: INodeNo) -> bool {
         self.pages(node).is_some_and(|pages| pages.look(|state| state.holding_calls > 0))

@@ -143,19 +143,61 @@ impl SimKernel {
 
     /// Without an `offset`, this appends.
     pub(super) async fn write(&self, handle: FileHandle, offset: Option<u64>, data: Bytes) -> Result<()> {
+        self.write_pieces(handle, offset, vec![data], Duration::ZERO).await
+    }
+
+    /// One call that takes several requests, with a `rest` after each.
+    pub(super) async fn write_pieces(
+        &self,
+        handle: FileHandle,
+        offset: Option<u64>,
+        pieces: Vec<Bytes>,
+        rest: Duration,
+    ) -> Result<()> {
         let _locked = self.inode_lock.lock().await;
-        let to = self.at(offset.unwrap_or_else(|| self.size()));
-        self.invalidate(to.offset..to.offset + data.len() as u64).await;
-        self.wake().await;
+        let mut to = self.at(offset.unwrap_or_else(|| self.size()));
         let (thread, has_o_append) = (PROGRAM.thread, offset.is_none());
-        self.mount().note_lock_holder(to.node);
-        let piece = Piece { to, data, handle, thread, has_o_append, drop_set_id: false };
-        self.trace(format_args!("writes at {}", to.offset));
-        let end = to.offset + u64::from(self.mount().write(piece, PROGRAM).await?);
-        self.trace(format_args!("has written up to {end}"));
+        for data in pieces {
+            self.invalidate(to.offset..to.offset + data.len() as u64).await;
+            self.wake().await;
+            self.mount().note_lock_holder(to.node);
+            let piece = Piece { to, data, handle, thread, has_o_append, drop_set_id: false };
+            self.trace(format_args!("writes at {}", to.offset));
+            to.offset += u64::from(self.mount().write(piece, PROGRAM).await?);
+            self.trace(format_args!("has written up to {}", to.offset));
+            if !rest.is_zero() {
+                self.client.sleep(rest).await;
+            }
+        }
         self.wake_as(thread).await;
-        self.raise_unread(to.node, end);
+        self.raise_unread(to.node, to.offset);
         Ok(())
+    }
+
+    /// An asynchronous call, which lets go of the lock once its requests are sent. Gives the wait for their answers.
+    pub(super) async fn submit(
+        &self,
+        handle: FileHandle,
+        mut offset: u64,
+        pieces: Vec<Bytes>,
+    ) -> BoxFuture<'static, Result<()>> {
+        let (_locked, mut answers) = (self.inode_lock.lock().await, Vec::new());
+        for data in pieces {
+            self.wake().await;
+            let (to, thread) = (self.at(offset), PROGRAM.thread);
+            offset += data.len() as u64;
+            let piece = Piece { to, data, handle, thread, has_o_append: false, drop_set_id: false };
+            let (task, answer) = self.mount().write(piece, PROGRAM).remote_handle();
+            self.client.spawn(task);
+            answers.push(answer);
+        }
+        futures::future::try_join_all(answers).map(|lengths| lengths.map(drop)).boxed()
+    }
+
+    /// A plain read of the whole file.
+    pub(super) async fn read(&self, handle: FileHandle) -> Result<Bytes> {
+        self.wake().await;
+        self.mount().read(self.at(0), 1 << 20, (handle, PROGRAM.thread)).await
     }
 
     pub(super) async fn set_attrs(&self, changes: SetAttrs) -> Result<()> {

@@ -1,6 +1,7 @@
 //! Whole mounts between [simulated kernels](kernel) and simulated servers. A seed replays any failure.
 
 mod kernel;
+mod tears;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

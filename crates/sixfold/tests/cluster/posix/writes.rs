@@ -150,7 +150,6 @@ fn a_hidden_callers_large_write_tears_no_stripe() {
 }
 
 #[test]
-#[ignore = "known issue: torn-stripe"]
 fn a_hidden_callers_long_list_of_small_buffers_tears_no_stripe() {
     const BUFFER: usize = 512;
     if !may_switch_user() {
@@ -163,6 +162,34 @@ fn a_hidden_callers_long_list_of_small_buffers_tears_no_stripe() {
     overwrite_beside_a_reader(&writer, &open(&cluster, 1), |file, memory| {
         let buffers = vec![IoSlice::new(&memory[..BUFFER]); 512];
         assert_eq!(pwritev2(file, &buffers, offset, ReadWriteFlags::empty()), Ok(512 * BUFFER));
+    });
+}
+
+/// Each call starts where the last has ended, so the requests look like those of one call without an end.
+#[test]
+fn a_hidden_callers_stream_of_long_lists_is_read_whole_while_it_lasts() {
+    const RECORD: usize = 700;
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let blind = BlindMount::new(&cluster);
+    let writer = File::options().create(true).append(true).open(blind.0.join("file")).unwrap();
+    let paths = [blind.0.join("file"), cluster.path(1, "file")];
+    std::thread::scope(|scope| {
+        let readers = paths.map(|path| {
+            scope.spawn(move || {
+                let (file, mut buffer, mut end) = (File::open(path).unwrap(), vec![0; 1000 * RECORD], 0);
+                let mut read = || file.read_at(&mut buffer, end).inspect(|it| end += *it as u64).unwrap();
+                let lengths = std::iter::repeat_with(&mut read).filter(|length| *length > 0);
+                assert!(lengths.take(20).all(|length| length % RECORD == 0), "a stripe is torn");
+            })
+        });
+        let is_read = |_: &u32| !readers.iter().all(|reader| reader.is_finished());
+        let append = |_: &u32| {
+            assert_eq!((&writer).write_vectored(&[IoSlice::new(b"x"); RECORD]).unwrap(), RECORD);
+        };
+        eprintln!("{} appends", (0..).take_while(is_read).inspect(append).count());
     });
 }
 

@@ -14,8 +14,11 @@ use std::{fs, io, thread};
 use fuser::INodeNo;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags, chownat, openat, statx};
+use rustix::fs::{
+    AtFlags, CWD, Mode, OFlags, ResolveFlags, Statx, StatxFlags, chownat, openat, openat2, statx,
+};
 use rustix::io::Errno;
+use rustix::mount::{OpenTreeFlags, open_tree};
 use rustix::thread::{CapabilitySet, capabilities};
 use sixfold_cluster::Connection;
 use sixfold_fs::identity::Permissions;
@@ -161,7 +164,7 @@ impl Shared {
             };
             top_at(&self.mount_point).or_else(|| searches::tops(self.device).iter().find_map(top_at))
         };
-        let open = |path: &[u8]| openat(top()?, path, flags, Mode::empty()).ok();
+        let open = |path: &[u8]| walk(&top()?, path).ok();
         let by_handle = |generation| OPENS_HANDLES.then(|| open_node(&top()?, node, generation).ok())?;
         match route {
             Route::Number(_) if inode == InodeId::ROOT => top(),
@@ -203,15 +206,38 @@ impl Shared {
                 }
             }
             Goal::Look => {}
-            Goal::Child(name) => {
-                let stat = || statx(&file, &name[..], AtFlags::SYMLINK_NOFOLLOW, StatxFlags::BASIC_STATS);
-                while stat().err() == Some(Errno::STALE) && !job.done.is_canceled() {
-                    thread::sleep(THREAD_POLL);
+            Goal::Child(path) => loop {
+                let stat = |child| statx(child, "", AtFlags::EMPTY_PATH, StatxFlags::BASIC_STATS);
+                match walk(&file, path).and_then(stat) {
+                    Err(Errno::STALE) if !job.done.is_canceled() => thread::sleep(THREAD_POLL),
+                    Err(barred @ (Errno::ACCESS | Errno::XDEV)) => return Err(barred.into()),
+                    _ => break,
                 }
-            }
+            },
         }
         look(AtFlags::STATX_DONT_SYNC)
             .map(|(permissions, seen)| KernelCopy { permissions, size: seen.stx_size })
+    }
+}
+
+/// Opens the volume's own file at a path of any length. With root's powers it goes beneath the mounts on the way.
+fn walk(from: &OwnedFd, path: &[u8]) -> rustix::io::Result<OwnedFd> {
+    let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let step =
+        |dir: OwnedFd, name: &[u8]| match openat2(&dir, name, flags, Mode::empty(), ResolveFlags::NO_XDEV) {
+            // A container's filter may not know that call.
+            Err(Errno::NOSYS | Errno::PERM) => openat(&dir, name, flags, Mode::empty()),
+            opened => opened,
+        };
+    let walk_from = |top| path.split(|byte| *byte == b'/').try_fold(top, step);
+    match walk_from(rustix::io::fcntl_dupfd_cloexec(from, 0)?) {
+        Err(Errno::XDEV) => {
+            let bare = OpenTreeFlags::OPEN_TREE_CLONE
+                | OpenTreeFlags::OPEN_TREE_CLOEXEC
+                | OpenTreeFlags::AT_EMPTY_PATH;
+            walk_from(open_tree(from, "", bare).map_err(|_| Errno::XDEV)?)
+        }
+        opened => opened,
     }
 }
 

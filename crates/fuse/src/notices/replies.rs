@@ -161,7 +161,7 @@ impl Mount {
         };
         self.enter_copy(node, &attrs, began, needs_only_permissions);
         if inode.is_directory() && attrs.links > 0 {
-            self.ensure_parent(node, (!needs_only_permissions).then_some(attrs.parent), thread).await;
+            self.ensure_parent(node, (!needs_only_permissions).then_some(attrs.parent), thread).await?;
         }
         self.wait_for_remover(node, attrs.links);
         if !self.kernel.is_own_thread(thread) {

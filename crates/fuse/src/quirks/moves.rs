@@ -13,9 +13,10 @@ use fuser::{Errno, INodeNo};
 use futures::channel::oneshot;
 use futures::future::{Either, select};
 use sixfold_fs::item::Name;
-use sixfold_fs::ops::List;
+use sixfold_fs::ops::{List, ListPointers, PointerPage};
 use sixfold_fs::{Error, Result};
 use sixfold_protocol::InodeId;
+use sixfold_protocol::hash::HashSet;
 use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::FOLLOW_NOTICE_MAX;
 
@@ -31,6 +32,8 @@ const FOLLOW_MAX: Duration = Duration::from_millis(20);
 const FOLLOW_OPEN_MAX: Duration = Duration::from_millis(750);
 /// The same wait if this machine is moving a directory too, so that each may be waiting for the other.
 const MOVE_HOLD_UP_MAX: Duration = Duration::from_millis(50);
+/// Each of these waits is for so many levels of a path.
+const LEVELS_PER_WAIT: usize = 64;
 
 impl Mount {
     /// Makes a move that had to wait for the answer to the thread's last lookup. Must come before its next
@@ -64,21 +67,33 @@ impl Mount {
     }
 
     /// Must come before the reply to a directory's `GETATTR`. `parent` is its present parent, if that has been read.
-    pub(crate) async fn ensure_parent(&self, node: INodeNo, parent: Option<InodeId>, thread: u32) {
-        let Some(place) = self.place_to_follow_from(node) else { return };
+    ///
+    /// Fails if the directory has moved to where the mount may not go, since `..` would lead to the old parent.
+    pub(crate) async fn ensure_parent(
+        &self,
+        node: INodeNo,
+        parent: Option<InodeId>,
+        thread: u32,
+    ) -> failure::Result<()> {
+        let Some(place) = self.place_to_follow_from(node) else { return Ok(()) };
         if parent == Some(place.dir) || self.kernel.is_own_thread(thread) {
-            return;
+            return Ok(());
         }
         let dir = self.tree.inode(node);
         // Even a thread that has just looked this directory up may be in its next call by now.
         if parent.is_none() && self.in_time(self.tree.leads_to(&place, dir)).await != Some(false) {
-            return;
+            return Ok(());
         }
         // A rename takes the locks that a move needs only after its walks. Any other call has locked at most this directory.
-        if self.tree.history.lock().is_past_target(thread) {
-            self.walk_to(dir, FOLLOW_MAX).await;
+        let has_a_way = if self.tree.history.lock().is_past_target(thread) {
+            self.walk_to(dir, FOLLOW_MAX).await
         } else {
-            self.follow(node).await;
+            self.follow(node).await
+        };
+        if has_a_way || self.client.stat(dir).await?.parent == place.dir {
+            Ok(())
+        } else {
+            Err(Errno::ESTALE.into())
         }
     }
 
@@ -142,39 +157,48 @@ impl Mount {
     }
 
     /// Each move gets one try, so that a directory which cannot be followed does not hold up call after call.
-    async fn follow(&self, node: INodeNo) {
-        let Some(from) = self.place_to_follow_from(node) else { return };
-        self.walk_to(self.tree.inode(node), FOLLOW_OPEN_MAX).await;
-        self.nodes.lock().note_tried(node, &from);
-    }
-
-    async fn walk_to(&self, dir: InodeId, limit: Duration) {
-        if let Some(path) = self.in_time(self.path_of(dir)).await {
-            self.refresh_within(limit, InodeId::ROOT, INodeNo::ROOT, Goal::Child(path)).await;
+    async fn follow(&self, node: INodeNo) -> bool {
+        let Some(from) = self.place_to_follow_from(node) else { return true };
+        let has_a_way = self.walk_to(self.tree.inode(node), FOLLOW_OPEN_MAX).await;
+        if has_a_way {
+            self.nodes.lock().note_tried(node, &from);
         }
+        has_a_way
     }
 
-    /// A directory's present path from the top of the volume.
-    pub(crate) async fn path_of(&self, mut dir: InodeId) -> Result<Name> {
-        let mut path = b".".to_vec();
+    /// Returns false if the refresher is barred from the path.
+    async fn walk_to(&self, dir: InodeId, limit: Duration) -> bool {
+        let Some(path) = self.path_of(dir).await else { return true };
+        let waits = 1 + path.split(|byte| *byte == b'/').count() / LEVELS_PER_WAIT;
+        self.refresh_within(limit * waits as u32, InodeId::ROOT, INodeNo::ROOT, Goal::Child(path)).await
+            != Some(None)
+    }
+
+    /// A directory's present path from the top of the volume, if each step up is answered in time.
+    pub(crate) async fn path_of(&self, mut dir: InodeId) -> Option<Name> {
+        let (mut names, mut seen) = (vec![Name::from_static(b".")], HashSet::default());
         while dir != InodeId::ROOT {
-            if path.len() > libc::PATH_MAX as usize {
-                return Err(Error::NameTooLong);
-            }
-            let parent = self.client.stat(dir).await?.parent;
-            (path, dir) = ([&self.name_in(parent, dir).await?[..], b"/", &path].concat(), parent);
+            // Moves during the walk can lead it in a circle.
+            seen.insert(dir).then_some(())?;
+            let (parent, name) = self.in_time(self.place_of(dir)).await?;
+            names.push(name);
+            dir = parent;
         }
-        Ok(path.into())
+        names.reverse();
+        Some(names.join(&b'/').into())
     }
 
-    /// A directory does not record its name. It usually keeps it in a move, and otherwise its parent must be listed.
-    async fn name_in(&self, parent: InodeId, dir: InodeId) -> Result<Name> {
-        let last_name = self.nodes.lock().path_up(INodeNo(dir.0)).next().map(|(_, place)| place.name.clone());
-        if let Some(name) = last_name
-            && self.client.entry(parent, &name).await?.is_some_and(|entry| entry.inode == dir)
-        {
-            return Ok(name);
+    async fn place_of(&self, dir: InodeId) -> Result<(InodeId, Name)> {
+        let PointerPage { attrs, unlisted, mut pointers } = self.client.apply(dir, ListPointers(0)).await?;
+        match pointers.pop() {
+            Some(pointer) => Ok((pointer.dir, pointer.name)),
+            None if unlisted == 0 => Err(Error::NotFound),
+            None => Ok((attrs.parent, self.name_in(attrs.parent, dir).await?)),
         }
+    }
+
+    /// A directory from before disk format 10 may have no pointer yet.
+    async fn name_in(&self, parent: InodeId, dir: InodeId) -> Result<Name> {
         let mut list = List::AfterPosition(0);
         loop {
             let page = self.client.apply(parent, list).await?;

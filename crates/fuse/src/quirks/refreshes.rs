@@ -47,7 +47,7 @@ impl Mount {
                 by(Route::Number(self.with_copy(node, |copy| copy.generation()).unwrap_or(0))).await;
             if taken == Err(Miss::Unreached)
                 && inode.is_directory()
-                && let Some(path) = self.in_time(self.path_of(inode)).await
+                && let Some(path) = self.path_of(inode).await
             {
                 taken = by(Route::Path(path)).await;
             }

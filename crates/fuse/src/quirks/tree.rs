@@ -365,7 +365,8 @@ impl KernelTree {
     /// directory, although the target may have come only after the source went.
     ///
     /// The kernel would drop a name that it has, so one that is in use is never hidden. The refusal is right if that
-    /// target has been there since before the source was looked up. If it may have left, the call starts again.
+    /// target has been there since before the source was looked up. If it may have left, the call gets `EINTR`. After
+    /// `ESTALE` the kernel would start again by itself, but would first drop the name.
     async fn may_hide_target(
         &self,
         source: &Lookup,
@@ -387,14 +388,8 @@ impl KernelTree {
         if !self.is_in_use(target, place).await {
             return Ok(true);
         }
-        if self.nodes.lock().has_kept_name(target, stamp, source.began) {
-            return Ok(false);
-        }
-        if !behaviour().spares_mounts || self.is_repeat(thread).await {
-            return Err(Errno::EINTR.into());
-        }
-        self.note_risk(thread).await;
-        Err(Errno::ESTALE.into())
+        let has_stayed = self.nodes.lock().has_kept_name(target, stamp, source.began);
+        if has_stayed { Ok(false) } else { Err(Errno::EINTR.into()) }
     }
 
     /// Whether it would do harm if the kernel dropped this name of an inode.

@@ -295,12 +295,12 @@ fn the_mount_goes_on_while_it_searches_the_processes_for_mounts() {
     }
     let cluster = cluster("mkdir -p queue/job running");
     // The search waits for as long as `sleep` has the FIFO open. Other tests' mounts must not see that FIFO.
-    // The mount searches only for a directory that it has not followed, so the new path is too long for that.
+    // The mount searches only for a directory that it has not followed, so it may not search the new parent.
     let script = format!(
-        "mkdir apart; mkfifo gate; {PROGRAM} mount --volume volume.toml apart >/dev/null 2>&1 &
+        "mkdir apart; mkfifo gate
+        setpriv --bounding-set -dac_override,-dac_read_search {PROGRAM} mount --volume volume.toml apart >/dev/null 2>&1 &
         timeout 60 sh -c 'until mountpoint -q apart; do sleep 0.01; done'; trap 'umount -l apart' EXIT
-        test -d apart/queue/job; job=$PWD/mnt/1/queue/job; long=$(printf %0255d 0)
-        (cd mnt/1/running; for _ in $(seq 18); do mkdir $long; cd $long; done; mv $job .)
+        test -d apart/queue/job; chmod 0 mnt/1/running; mv mnt/1/queue/job mnt/1/running
         mount --bind gate /proc/1/mountinfo
         test -d apart/queue/job &
         exec 3>gate; umount -l /proc/1/mountinfo; sleep 30 & exec 3>&-
@@ -369,7 +369,6 @@ fn a_working_directory_shows_its_new_place_once_its_paused_mount_runs_again() {
 
 /// No request tells that a program keeps these.
 #[test]
-#[ignore = "known issue: deep-move"]
 fn a_working_directory_gets_its_new_parent_however_long_the_path_to_that_is() {
     let cluster = cluster("mkdir -p queue/job running");
     let worker = Worker::start(&cluster.path(0, "queue/job"));
@@ -377,6 +376,37 @@ fn a_working_directory_gets_its_new_parent_however_long_the_path_to_that_is() {
         for _ in $(seq 18); do mkdir $long; cd $long; done; touch sibling; mv $job .";
     shell(&cluster.path(1, ""), bury);
     assert!(worker.dir().join("../sibling").exists(), "the kernel went by the directory's old place");
+}
+
+#[test]
+fn a_working_directory_follows_a_move_to_beneath_another_mount() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = cluster("mkdir -p queue/job running/today; echo today >running/today/state");
+    let script = format!(
+        "mkdir apart; {PROGRAM} mount --volume volume.toml apart >/dev/null 2>&1 &
+        timeout 60 sh -c 'until mountpoint -q apart; do sleep 0.01; done'; top=$PWD; trap 'umount -l $top/apart' EXIT
+        mount -t tmpfs cover apart/running; cd apart/queue/job
+        mv $top/mnt/1/queue/job $top/mnt/1/running/today; cat ../state"
+    );
+    let ran = Ran::new(unshare("--mount timeout 120 bash -ec").arg(script).current_dir(&cluster.dir));
+    assert_eq!(ran.succeeded(), "today\n");
+}
+
+#[test]
+fn a_working_directory_is_refused_while_it_lies_where_its_mount_may_not_search() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = cluster("mkdir -p queue/job closed/today; touch queue/state; chmod 0 closed");
+    let mount = mount_without("-dac_override,-dac_read_search", &cluster, "user");
+    let job = hold(&mount.0.join("queue/job"));
+    let look = || openat(&job, "../state", OFlags::PATH, Mode::empty()).map(drop);
+    shell(&cluster.path(1, ""), "mv queue/job closed/today");
+    assert_eq!(look(), Err(Errno::STALE));
+    shell(&cluster.path(1, ""), "chmod 755 closed");
+    assert_eq!(look(), Err(Errno::NOENT));
 }
 
 #[test]
@@ -481,6 +511,32 @@ fn a_rename_is_not_refused_for_a_mount_point_that_came_back_after_its_source_had
     if may_switch_user() {
         race_with_a_target_that_comes_back(Container::start);
     }
+}
+
+/// The target leaves and returns while the mount is paused, so the kernel keeps its name. The source then goes while the
+/// target's lookup waits for its paused servers.
+#[test]
+fn a_lost_rename_detaches_no_mount_beneath_a_target_that_has_been_away() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 2");
+    shell(&directory_in(&cluster, 1, SetId(0)), "touch source; mv source ..");
+    shell(&directory_in(&cluster, 1, SetId(1)), "mkdir scratch; mv $PWD ../target");
+    let [source, target] = ["source", "target"].map(|name| cluster.path(0, name));
+    let (container, held) = (Container::start(&target.join("scratch")), hold(&target));
+    cluster.pause(Node::Client(0));
+    shell(&cluster.path(1, ""), "mv target away; mv away target");
+    (6..12).for_each(|server| cluster.pause(Node::Server(server)));
+    cluster.signal(Node::Client(0), Signal::CONT);
+    let call = move || renameat_with(CWD, &source, CWD, &target, RenameFlags::NOREPLACE);
+    let call = thread::spawn(move || retry_on_intr(call));
+    thread::sleep(Duration::from_millis(500));
+    fs::remove_file(cluster.path(1, "source")).unwrap();
+    (6..12).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+    let result = call.join().unwrap();
+    assert!(matches!(result, Err(Errno::NOENT | Errno::EXIST)), "{result:?}");
+    assert!(container.has_its_mount(&cluster) && shown_path(&held).ends_with("target"));
 }
 
 /// The kernel takes the directory that it found for the one that was removed.

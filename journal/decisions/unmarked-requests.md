@@ -22,10 +22,9 @@ buffers it had, or whether more follow. A plain call sends its next piece only a
 if the piece was the last. A short answer ends the call. So a mount that can read neither the call nor its memory must commit
 each piece before it learns of the next, and **a crash can come in between.**
 
-Short of a crash, readers can be kept out until the next piece has come or the call has returned. The mount does so for pieces of
-over 1020 KiB. A piece of 256 small buffers, though, is the same request as any plain `write` of 256 bytes or more. Only by leasing
-the file for every such write could a mount hide that cut. That is a cost, and no proof. ext4 tore 6% of racing reads of 4 KiB, but our
-promise allows no torn stripe. So this part is the known issue `torn-stripe`. With `fs.fuse.max_pages_limit` at 2,304, a mebibyte in 1,024 buffers fits one request, and the case is gone.
+Short of a crash, readers can be kept out until the next piece has come or the call has returned. The mount [does so](hiding-tears.md).
+If it falls silent in between, others cannot tell that from a crash after the last piece. They must go on within 10 s, and must show
+a piece that may have been acknowledged as a whole write. With `fs.fuse.max_pages_limit` at 2,304, a mebibyte in 1,024 buffers fits one request.
 
 ## A moved directory
 

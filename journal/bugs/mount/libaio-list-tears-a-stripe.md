@@ -15,6 +15,6 @@ The same, for many small buffers through `libaio`.
 **Tried against the fix.** An independent test by a model submitted an append together with a long list for another file, whose offset was the first file's size and whose bytes began alike. The mount took the list for the append, and appended the rest of it.
 That had been possible for a mebibyte before. A write that may be an append is now matched only if it is alone in its `io_submit`.
 
-**What is left** is part of `torn-stripe`. If one `io_submit` has several writes, the mount knows the right one only by its offset. So it cannot tell two at one offset, or appends, apart.
+**What is left** is now [hidden by a lease](../../decisions/hiding-tears.md). If one `io_submit` has several writes, the mount knows the right one only by its offset. So it cannot tell two at one offset, or appends, apart.
 
 **Tests.** `a_long_list_of_small_buffers_through_libaio_tears_no_stripe` and `an_append_takes_no_bytes_from_another_write_in_its_io_submit`.

@@ -8,4 +8,9 @@ And we took the kernel to spare the mounts, because it does after `EIO`. It seem
 
 **Fix.** The mount goes by the stamp of the target's entry, which only a rename changes.
 
-**Left.** A target that has really moved away and back still gets `ESTALE`. That is the known issue `returning-mount-point`.
+**A target that has really been away** still got `ESTALE`, and no test showed the harm. The tests that we had let the kernel follow
+the target away, so it no longer had the name. `a_lost_rename_detaches_no_mount_beneath_a_target_that_has_been_away` moves it
+away and back while the mount is paused, and failed at once.
+
+No answer to that lookup gives the true `ENOENT` and keeps the name: success means `EEXIST`, and after `ENOENT` or `ESTALE` the kernel drops it.
+So the call now gets `EINTR`, as it did on older kernels, and its repeat finds the source gone.

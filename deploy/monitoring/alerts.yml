@@ -37,7 +37,7 @@ groups:
           summary: "Set {{ $labels.set }} has gone back in time and is being mended, or cannot reach another set to tell."
           runbook: Restoring a set
       - alert: SixfoldSetIsFull
-        expr: min by (set) (sixfold_server_free_bytes * on (instance) group_left (set) sixfold_server_info) == 0
+        expr: max by (set) (sixfold_server_full * on (instance) group_left (set) sixfold_server_info) > 0
         for: 30s
         labels: {severity: critical}
         annotations:

@@ -36,6 +36,12 @@ pub const ABSENCE_QUORUM: usize = crate::SET_SIZE - crate::READ_QUORUM + 1;
 /// The most inodes that a server names in its [`Health`].
 pub const NAMED_INODES_MAX: usize = 20;
 
+/// A disk counts as full with less than one part in this many left, which is a quarter of its store's reserve.
+const FULL_SHARE: u64 = 32;
+const FULL_BYTES_MAX: u64 = 256 << 20;
+/// Operators are warned once less than one part in this many is left.
+const NEARLY_FULL_SHARE: u64 = 10;
+
 /// The bucket of an inode. The index sorts by bucket, so this is part of the disk format.
 ///
 /// Each group has a range of buckets to itself. Files that were made together share a bucket, and so are neighbours in
@@ -250,9 +256,14 @@ impl Health {
         self.counts_for_writes() && self.loss.is_none()
     }
 
-    /// Whether its disk has no room for new data.
+    /// Whether its disk has no room for new data, or so little that the store's own upkeep can take it at any moment.
     pub fn is_full(&self) -> bool {
-        self.space.free_bytes == 0 && self.space.total_bytes > 0
+        self.space.free_bytes < FULL_BYTES_MAX.min(self.space.total_bytes / FULL_SHARE)
+    }
+
+    /// Whether it is time to delete files or add a set.
+    pub fn is_nearly_full(&self) -> bool {
+        self.space.free_bytes < self.space.total_bytes / NEARLY_FULL_SHARE
     }
 
     /// How many inodes are ruined, disputed or unrepairable.

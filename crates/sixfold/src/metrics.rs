@@ -148,6 +148,7 @@ impl Page {
             ("sessions", "Clients that are connected to it", health.sessions),
             ("disk_bytes", "The size of its disk", health.space.total_bytes),
             ("free_bytes", "The room that is left for new data", health.space.free_bytes),
+            ("full", "Whether writes can be refused for lack of room on its disk", health.is_full().into()),
         ] {
             page.add(&format!("server_{name}"), help, ConstGauge::new(value as f64));
         }

@@ -174,6 +174,26 @@ impl Set {
         fitting.map(|server| server.id).collect()
     }
 
+    fn advice_on_room(&self) -> Option<String> {
+        let (id, nearly_full) = (self.id, self.servers_that(Health::is_nearly_full));
+        let crowded = self.servers_that(|it| it.is_full() && it.loss == Some(Loss::Damaged));
+        Some(if !crowded.is_empty() {
+            format!(
+                "move any folder sixfold-damaged.N off the disk of {}, where the rebuild has run out of room.",
+                name_servers(crowded)
+            )
+        } else if !self.servers_that(Health::is_full).is_empty() {
+            format!("delete some files or add a set, for a server of set {id} is full.")
+        } else if !nearly_full.is_empty() {
+            format!(
+                "make room or add a set soon: set {id} has less than a tenth left of the disk of {}.",
+                name_servers(nearly_full)
+            )
+        } else {
+            return None;
+        })
+    }
+
     /// What to do about a loss of data on more servers than the set can repair by itself.
     fn advice_on_losses(&self) -> Vec<String> {
         let (mut advice, id) = (Vec::new(), self.id);
@@ -263,16 +283,7 @@ fn advice(sets: &[Set]) -> Vec<String> {
     {
         advice.push(format!("let the servers catch up; {} shows their progress.", command("heal")));
     }
-    for set in sets.iter().filter(|set| set.free_bytes == Some(0)) {
-        let crowded = set.servers_that(|it| it.space.free_bytes == 0 && it.loss == Some(Loss::Damaged));
-        advice.push(match crowded.is_empty() {
-            true => format!("delete some files or add a set, for a server of set {} is full.", set.id),
-            false => format!(
-                "move any folder sixfold-damaged.N off the disk of {}, where the rebuild has run out of room.",
-                name_servers(crowded)
-            ),
-        });
-    }
+    advice.extend(sets.iter().filter_map(Set::advice_on_room));
     advice
 }
 
@@ -388,9 +399,10 @@ mod tests {
     fn a_rebuild_that_has_no_room_points_to_what_was_set_aside() {
         let addresses: Vec<_> = (1..=SET_SIZE).map(|port| format!("a:{port}")).collect();
         let mut in_sync = Health { finished_pass: 1, ..Health::default() };
+        in_sync.space.total_bytes = 1 << 40;
         let crowded =
             Health { loss: Some(Loss::Damaged), participation: Participation::LostData, ..in_sync.clone() };
-        in_sync.space.free_bytes = 1;
+        in_sync.space.free_bytes = 1 << 39;
         let mut health = vec![Ok(crowded); 2];
         health.resize(SET_SIZE, Ok(in_sync));
         let report = Report::new(&Volume::new(VolumeId(1), &addresses).unwrap(), health).to_string();
@@ -427,6 +439,24 @@ mod tests {
                 Report::new(&Volume::new(VolumeId(1), &addresses).unwrap(), health).condition,
                 expected
             );
+        }
+    }
+
+    #[test]
+    fn a_set_is_full_with_a_little_room_left_and_is_warned_of_long_before() {
+        let addresses: Vec<_> = (1..=SET_SIZE).map(|port| format!("a:{port}")).collect();
+        let volume = Volume::new(VolumeId(1), &addresses).unwrap();
+        for (total_bytes, free_bytes, expected, advice) in [
+            (64 << 20, 250 << 10, Condition::Full, Some("delete some files")),
+            (1 << 40, 100 << 20, Condition::Full, Some("delete some files")),
+            (1 << 40, 100 << 30, Condition::Healthy, Some("make room or add a set soon")),
+            (1 << 40, 200 << 30, Condition::Healthy, None),
+        ] {
+            let mut health = Health { finished_pass: 1, ..Health::default() };
+            (health.space.total_bytes, health.space.free_bytes) = (total_bytes, free_bytes);
+            let report = Report::new(&volume, vec![Ok(health); SET_SIZE]);
+            assert_eq!((report.condition, report.advice.len()), (expected, advice.iter().len()));
+            assert!(advice.is_none_or(|words| report.advice[0].starts_with(words)), "{report}");
         }
     }
 

@@ -81,7 +81,6 @@ fn only_live_data_fills_the_disks() {
 }
 
 #[test]
-#[ignore = "known issue: nearly-full-set"]
 fn status_calls_a_full_set_full() {
     let cluster = cluster_on_small_disks();
     assert!((0..1000).any(|piece| write_piece(&cluster, piece).is_err()));

@@ -3,6 +3,8 @@
 //! The space of deleted data comes back seconds after the call that deleted it has returned. A program that deletes
 //! one file to make room for the next must not be refused in between.
 
+use std::time::Duration;
+
 use sixfold_protocol::Instant;
 use sixfold_protocol::entry::{Change, LogEntry};
 use sixfold_protocol::item::deletes_users_item;
@@ -14,6 +16,11 @@ use sixfold_store::Store;
 use crate::context::Outbox;
 use crate::sessions::Sessions;
 
+/// Clients place new inodes by the free room, so they hear when it has changed by one part in this many.
+const NEWS_SHARE: u64 = 8;
+/// The least time between two such pieces of news. Each goes to every session.
+const NEWS_GAP: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(crate) struct Room {
     /// Until then, data that clients have deleted may not have reached the store's reclaiming yet.
@@ -21,6 +28,10 @@ pub(crate) struct Room {
     /// What every open session was last told: whether data had no room, whether names had none, whether anything had any,
     /// and whether space was coming back.
     announced: [bool; 4],
+    /// The room for data that they were told of then.
+    announced_bytes: u64,
+    /// Until then, a change of that alone is no news.
+    quiet_until: Instant,
     may_have_changed: bool,
 }
 
@@ -57,7 +68,10 @@ impl Room {
         self.may_have_changed = false;
         let space = self.space(store, now);
         let news = [space.free_bytes == 0, space.spare_bytes == 0, space.exhausted, space.reclaiming];
-        if std::mem::replace(&mut self.announced, news) != news {
+        let has_moved = space.free_bytes.abs_diff(self.announced_bytes) > self.announced_bytes / NEWS_SHARE;
+        if self.announced != news || has_moved && now >= self.quiet_until {
+            (self.announced, self.announced_bytes, self.quiet_until) =
+                (news, space.free_bytes, now + NEWS_GAP);
             sessions.open_links().into_iter().for_each(|link| outbox.reply(link, Reply::Space(space)));
         }
     }

@@ -104,11 +104,12 @@ fn the_directories_of_a_full_set_take_some_new_files_and_can_always_be_emptied()
     let create = async |client: Client, name| client.create(ROOT, name, new(Kind::File)).await.map(drop);
     let names = make_names_until_full(&mut farm, mount, create);
     assert!(names > 10, "the second set has taken only {names} files");
+    // Otherwise the next file would rightly go to the second set.
+    leave_room(&mut farm, 1, 1 << 20);
     deleting_makes_room(farm, mount, names);
 }
 
 #[test]
-#[ignore = "known issue: cramped-set"]
 fn new_files_go_to_the_set_with_room_while_their_directorys_set_has_a_little_left() {
     let (mut farm, mount, _) = with_full_set(2);
     (0..SET_SIZE).for_each(|server| farm.world.drive(server).leave_only(4 << 20));
@@ -117,6 +118,53 @@ fn new_files_go_to_the_set_with_room_while_their_directorys_set_has_a_little_lef
     farm.pass(SECOND);
     assert!(!farm.world.client(mount).unwrap().is_full(SetId(0)));
     assert_eq!(farm.create(mount, ROOT, "next", new(Kind::File)).set(), SetId(1), "it is on the cramped set");
+}
+
+/// Leaves each disk of a set so much room, and gives its servers the time to say so.
+fn leave_room(farm: &mut Farm, set: usize, free_bytes: u64) {
+    (0..SET_SIZE).for_each(|slot| farm.world.drive(set * SET_SIZE + slot).leave_only(free_bytes));
+    farm.pass(2 * SECOND);
+}
+
+/// Makes and removes so many inodes in the top directory, and counts those that were on the first set.
+fn count_on_first_set(farm: &mut Farm, mount: NodeId, kind: Kind, count: usize) -> usize {
+    let make = async move |client: Client| {
+        let inode = client.create(ROOT, "probe".into(), new(kind)).await?.0;
+        match kind {
+            Kind::Directory => client.rmdir(ROOT, "probe".into()).await?,
+            _ => client.unlink(ROOT, "probe".into()).await?,
+        }
+        Ok(inode)
+    };
+    (0..count).filter(|_| farm.call(mount, make).0.set() == SetId(0)).count()
+}
+
+#[test]
+fn a_running_mount_follows_the_room_as_it_changes_and_counts_none_that_cannot_be_written() {
+    let mut farm = Farm::slower_with(0, |plan| Plan { sets: 2, ..plan });
+    let mount = farm.mount();
+    farm.call(mount, async |client| client.space().await);
+    for (free_bytes, stays) in [(1 << 30, 0), (1 << 40, 10), (1 << 30, 0)] {
+        leave_room(&mut farm, 0, free_bytes);
+        assert_eq!(count_on_first_set(&mut farm, mount, Kind::File, 10), stays, "with {free_bytes} free");
+    }
+    farm.world.stop(SET_SIZE, Stop::Crash);
+    farm.world.drive(SET_SIZE + 1).overfill();
+    farm.pass(3 * SECOND);
+    assert_eq!(count_on_first_set(&mut farm, mount, Kind::File, 10), 10);
+}
+
+#[test]
+fn directories_favour_the_roomier_set_long_before_files_leave_the_other() {
+    let mut farm = Farm::slower_with(0, |plan| Plan { sets: 2, ..plan });
+    let mount = farm.mount();
+    farm.call(mount, async |client| client.space().await);
+    // A directory's first subdirectory may join it, as a file does.
+    farm.create(mount, ROOT, "first", new(Kind::Directory));
+    leave_room(&mut farm, 0, 100 << 30);
+    assert_eq!(count_on_first_set(&mut farm, mount, Kind::File, 10), 10);
+    let directories = count_on_first_set(&mut farm, mount, Kind::Directory, 200);
+    assert!((5..40).contains(&directories), "a tenth of the room has got {directories} of 200 directories");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! A log entry that is sent to such a set stays on four servers or fewer, and leaves its calls in doubt. So the calls are
 //! refused before they run.
 
+use sixfold_protocol::message::Space;
 use sixfold_protocol::timing::OUTAGE_GRACE;
 use sixfold_protocol::{Instant, LogError, ServerId, SetId, WRITE_QUORUM};
 
@@ -22,6 +23,12 @@ impl Sessions {
         let may_end =
             now - since < OUTAGE_GRACE || self.answering(set).filter(expects_room).count() >= WRITE_QUORUM;
         Some(if may_end { LogError::Reclaiming(set) } else { LogError::Full(set) })
+    }
+
+    /// The room on the fullest of a set's disks, if enough of them are known to be working for a write.
+    pub(crate) fn room(&self, set: SetId) -> Option<Space> {
+        let spaces = || self.answering(set).filter(|it| !it.disk_hangs).filter_map(|session| session.space);
+        spaces().min_by_key(|space| space.free_bytes).filter(|_| spaces().count() >= WRITE_QUORUM)
     }
 
     /// Whether a server would take no log entry, while the other five of its set would. It is then no member, so that a

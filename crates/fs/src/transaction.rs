@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use sixfold_protocol::{InodeId, OpId, SetId, unless_planted};
 
 pub(crate) use self::abandoned::get_past;
-pub use self::abandoned::{conclude, resolve_abandoned};
+pub use self::abandoned::{conclude, resolve_abandoned_if};
 use self::attempt::Attempt;
 pub(crate) use self::far_votes::FarVotes;
 use self::hints::Hints;

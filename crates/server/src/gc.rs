@@ -17,16 +17,17 @@ use futures::future::{BoxFuture, join_all};
 use sixfold_fs::Client;
 use sixfold_fs::inode::{InodeState, Life};
 use sixfold_fs::ops::{CollectOrphan, Hold, LapseFileLocks};
-use sixfold_fs::transaction::{conclude, resolve_abandoned};
+use sixfold_fs::transaction::{conclude, resolve_abandoned_if};
 use sixfold_log::recovery::is_in_sync;
-use sixfold_protocol::query::Inspected;
-use sixfold_protocol::timing::SLOW_ENTRY_MAX;
-use sixfold_protocol::{ClientId, InodeId, OpId, WRITE_QUORUM, is_planted};
+use sixfold_protocol::query::{Answer, Inspected, Query};
+use sixfold_protocol::timing::{GC_ROUND, GC_STAGGER, SLOW_ENTRY_MAX};
+use sixfold_protocol::{ClientId, InodeId, Instant, OpId, ServerId, WRITE_QUORUM, is_planted};
 use sixfold_replica::{Abandoned, Collector, View};
 
 use self::allowance::Allowance;
 
 pub(crate) struct GarbageCollector {
+    id: ServerId,
     client: Client,
     home: Client,
     under_way: Mutex<BTreeSet<(InodeId, Step)>>,
@@ -42,8 +43,8 @@ enum Step {
 }
 
 impl GarbageCollector {
-    pub(crate) fn new(client: Client, home: Client) -> Self {
-        Self { client, home, under_way: Mutex::default(), allowance: Allowance::default() }
+    pub(crate) fn new(id: ServerId, client: Client, home: Client) -> Self {
+        Self { id, client, home, under_way: Mutex::default(), allowance: Allowance::default() }
     }
 
     /// Has this server's home delete an orphan. The inode's own home is the first to try, and usually holds the lock
@@ -91,14 +92,38 @@ impl GarbageCollector {
         let records = Vec::from_iter(lasting(&before.tx_records, &after.tx_records, |record| record.tx));
         let step = |place: usize| match intents.get(place) {
             Some(intent) => {
-                (intent.deciders.len().max(1), resolve_abandoned(&self.client, inode, intent).boxed())
+                let is_left = self.is_left_to_us(inode, intent.tx, self.client.now());
+                (
+                    intent.deciders.len().max(1),
+                    resolve_abandoned_if(&self.client, inode, intent, is_left).boxed(),
+                )
             }
             None => {
                 let record = records[place - intents.len()];
-                (record.others.len().max(1), conclude(&self.client, inode, record.clone()).boxed())
+                let is_left = self.is_left_to_us(inode, record.tx, self.client.now());
+                (record.others.len().max(1), conclude(&self.client, inode, record.clone(), is_left).boxed())
             }
         };
         self.allowance.spend_on(inode, intents.len() + records.len(), step).await
+    }
+
+    /// Whether this server should lock an inode to finish a transaction, which it `began` to do by asking other inodes.
+    ///
+    /// The servers begin in turn, so that only one takes the lock. But a slow answer lets the others catch up, and then
+    /// reaches all six at once. So they take their turns again, and each first looks at its own copy, which needs no lock.
+    async fn is_left_to_us(&self, inode: InodeId, tx: OpId, began: Instant) -> bool {
+        if self.client.now() - began < GC_ROUND {
+            return true;
+        }
+        let before_us = inode.group().homes().into_iter().take_while(|slot| *slot != self.id.slot());
+        self.client.sleep(GC_STAGGER * before_us.count() as u32).await;
+        let Ok(Answer::Inspected(copies)) = self.client.ask(self.id, Query::Inspect(vec![inode])).await
+        else {
+            return true;
+        };
+        copies.iter().map(|copy| state(inode, copy)).any(|state| {
+            state.intents.iter().any(|it| it.tx == tx) || state.tx_records.iter().any(|it| it.tx == tx)
+        })
     }
 
     async fn collect(&self, abandoned: &Abandoned, views: &[View]) -> u64 {

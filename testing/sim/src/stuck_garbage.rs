@@ -18,7 +18,7 @@ use sixfold_protocol::access::Role;
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{ClientId, InodeId, OpId, SET_SIZE, SetId, WallTime};
 
-use crate::harness::Farm;
+use crate::harness::{Farm, on_cases};
 use crate::hostile::Attacker;
 use crate::plan::Plan;
 use crate::world::{NodeId, Stop};
@@ -129,9 +129,40 @@ fn an_inode_with_many_intents_that_wait_for_a_ruined_inode_holds_up_no_other_gar
 }
 
 #[test]
-#[ignore = "known issue: collectors-locks"]
 fn many_inodes_that_wait_for_a_ruined_inode_hold_up_no_other_garbage() {
     wait_for_a_ruined_inode(500, 1, Duration::from_secs(10));
+}
+
+/// With three copies on each side, no repair ever ends the wait.
+#[test]
+fn many_inodes_that_wait_for_good_hold_up_no_other_garbage() {
+    let (mut pair, decider) = (Pair::new(0), attackers(0));
+    let locked = pair.create("locked");
+    for (term, slots) in [(1, 0..3), (2, 3..SET_SIZE)] {
+        pair.plant(decider, term, slots, &linked(Vec::new()));
+    }
+    let state = linked(intents(1, decider, &Move(InodeId::ROOT).into()));
+    (1..=500).for_each(|number| pair.plant(attackers(number), 1, 0..SET_SIZE, &state));
+    pair.farm.pass(Duration::from_secs(10));
+    pair.assert_collection_goes_on(locked);
+}
+
+/// The decider's two odd copies are repaired after some seconds, which ends the wait of all six collectors at once.
+#[test]
+fn intents_whose_decider_answers_late_are_not_resolved_by_all_servers_at_once() {
+    const INODES: u64 = 200;
+    on_cases(8, |seed| {
+        let (mut pair, decider) = (Pair::new(seed), attackers(0));
+        pair.ruin(decider);
+        let state = linked(intents(1, decider, &Move(InodeId::ROOT).into()));
+        (1..=INODES).for_each(|number| pair.plant(attackers(number), 1, 0..SET_SIZE, &state));
+        pair.farm.pass(Duration::from_secs(30));
+        let held = pair.farm.world.server(0).stats().replica.store.held;
+        match (pair.farm.of_homes().terms, held.unsettled_bytes) {
+            (terms, 0) if terms < 3 * INODES => Ok(()),
+            (terms, left) => Err(format!("{terms} locks were taken, and {left} bytes are unsettled")),
+        }
+    });
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join, try_join_all};
+use futures::future::{join_all, ready, try_join, try_join_all};
 use sixfold_protocol::timing::{INTENT_PATIENCE, RECONNECT_AFTER, WAIT_MAX};
 use sixfold_protocol::{InodeId, OpId, unless_planted};
 
@@ -21,7 +21,17 @@ const SLOW_DECIDER_POLL: Duration = Duration::from_millis(250);
 
 /// Carries out an intent on `inode` if its transaction has committed, and otherwise aborts that transaction. For an
 /// attempt that this client is still making, it only waits a while.
-pub async fn resolve_abandoned(client: &Client, inode: InodeId, intent: &Intent) -> Result<()> {
+async fn resolve_abandoned(client: &Client, inode: InodeId, intent: &Intent) -> Result<()> {
+    resolve_abandoned_if(client, inode, intent, ready(true)).await
+}
+
+/// The same, but once the verdict is known, the inode is touched only if that `is_still_needed`.
+pub async fn resolve_abandoned_if(
+    client: &Client,
+    inode: InodeId,
+    intent: &Intent,
+    is_still_needed: impl Future<Output = bool>,
+) -> Result<()> {
     // A client's question would not end its own lock term on a new inode, and so would not bar the birth (rule 3).
     let is_under_way = || {
         unless_planted!(
@@ -42,6 +52,9 @@ pub async fn resolve_abandoned(client: &Client, inode: InodeId, intent: &Intent)
         return Ok(());
     }
     let committed = verdict(client, inode, intent, Decide).await.map_err(Error::nothing_changed)?;
+    if !is_still_needed.await {
+        return Ok(());
+    }
     let client = client.resting_on(intent.deciders.iter().map(|decider| decider.inode.set()));
     client.count(|stats| stats.transactions_aborted += u64::from(!committed));
     client
@@ -66,12 +79,18 @@ async fn outlasts_slow_deciders(client: &Client, inode: InodeId, intent: &Intent
     Ok(true)
 }
 
-/// Resolves the intents that a record names, after which `decider` no longer needs the record.
-pub async fn conclude(client: &Client, decider: InodeId, record: TxRecord) -> Result<()> {
+/// Resolves the intents that a record names, after which `decider` no longer needs the record. It is removed if
+/// that `is_still_needed`.
+pub async fn conclude(
+    client: &Client,
+    decider: InodeId,
+    record: TxRecord,
+    is_still_needed: impl Future<Output = bool>,
+) -> Result<()> {
     let client = &client.resting_on(record.others.iter().chain([&decider]).map(|inode| inode.set()));
     let (near, far): (Vec<_>, _) = record.others.into_iter().partition(|other| other.set() == decider.set());
     try_join(resolve(client, record.tx, near, true), carry_out_now(client, record.tx, &far)).await?;
-    client.apply(decider, Forget(vec![record.tx])).await
+    if is_still_needed.await { client.apply(decider, Forget(vec![record.tx])).await } else { Ok(()) }
 }
 
 pub(super) async fn resolve(

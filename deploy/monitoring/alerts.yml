@@ -77,6 +77,13 @@ groups:
         annotations:
           summary: "A flush at {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
           runbook: A dead disk
+      - alert: SixfoldCommitIsDisputed
+        expr: sixfold_server_disputed_inodes > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps changes to {{ $value }} files that the other servers lack."
+          runbook: A disputed change
       - alert: SixfoldDiskIsNearlyFull
         expr: sixfold_server_free_bytes / sixfold_server_disk_bytes < 0.1
         for: 5m

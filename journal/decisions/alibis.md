@@ -30,4 +30,4 @@ highest count of any that has left, which can only lose a proof. That is one com
 
 The proof is in memory. If the server restarts too, or has not heard its peers between the lie and their restart, it still disputes the inode, `status` names it, and a salvage ends that.
 In the second case it has seen exactly what it sees in `a_true_commit_is_kept_by_the_one_server_that_has_not_lost_it`. The first could be narrowed by storing each inode's last WAL batch.
-Both remain as the known issue `disputed-commit`.
+In both, the server now [keeps its copy aside](disputed-commits.md).

@@ -106,7 +106,7 @@ pub fn probe_padding() -> Bytes {
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 pub enum Answer {
     /// To [`Query::Health`].
-    Health(Health),
+    Health(Box<Health>),
     /// To [`Query::Greet`] and [`Query::Superblock`].
     Greeting(Box<Greeting>),
     /// To [`Query::Testimony`].
@@ -200,11 +200,13 @@ pub struct Health {
     pub repairable: u64,
     /// Those of them with stripes that cannot be rebuilt, although all its peers answer.
     pub unrepairable: u64,
-    /// Those of them for which the server has a newer version than its peers can have lost. Repair leaves these alone.
+    /// Inodes of which the server keeps a newer version than its peers can have lost.
     pub disputed: u64,
+    /// Those of them whose newer version it has set aside, in order to follow its peers. Repair leaves the others alone.
+    pub set_aside: Vec<InodeId>,
     /// Inodes whose copies cannot be made to agree. They do not count as behind, and it heals without them.
     pub ruined: u64,
-    /// The first [few](NAMED_INODES_MAX) of the inodes that are ruined, disputed or unrepairable.
+    /// The first [few](NAMED_INODES_MAX) of the inodes that are [beyond repair](Self::count_beyond_repair).
     pub beyond_repair: Vec<InodeId>,
     /// Inodes that its peers have forgotten, and that it keeps aside before it erases them.
     pub quarantined: u64,
@@ -266,9 +268,14 @@ impl Health {
         self.space.free_bytes < self.space.total_bytes / NEARLY_FULL_SHARE
     }
 
-    /// How many inodes are ruined, disputed or unrepairable.
+    /// How many of its copies are ahead of its peers', and stay so.
+    pub fn count_ahead(&self) -> u64 {
+        self.disputed.saturating_sub(self.set_aside.len() as u64)
+    }
+
+    /// How many inodes are ruined, unrepairable or [ahead](Self::count_ahead).
     pub fn count_beyond_repair(&self) -> u64 {
-        self.unrepairable.saturating_add(self.disputed).saturating_add(self.ruined)
+        self.unrepairable.saturating_add(self.count_ahead()).saturating_add(self.ruined)
     }
 
     /// Whether its disk has stopped. The server still answers, but can accept no write.

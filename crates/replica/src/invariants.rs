@@ -11,6 +11,10 @@ use crate::Result;
 
 /// Appends a record to the write-ahead log. Every change to a copy comes through here.
 pub(crate) fn append_checked(store: &mut Store, inode: InodeId, record: WalRecord) -> Result<()> {
+    // No client is shown a copy that is kept aside, and it follows no log.
+    if store.asides().contains_key(&inode) {
+        return store.log(inode, record);
+    }
     // A copy that shows as absent must act so. A recovery may write to it, and after a salvage a new inode may need its id.
     if store.replica(inode)?.is_written_off() && !matches!(record, WalRecord::Restore | WalRecord::Erase) {
         tracing::warn!(%inode, "erasing a copy that has been written off, because its id is in use again");
@@ -34,7 +38,7 @@ pub(crate) fn append_checked(store: &mut Store, inode: InodeId, record: WalRecor
 }
 
 /// Committed data is overwritten only by its committed successor, or by a repair that has first made the copy partial.
-fn is_allowed(record: &WalRecord, copy: &Replica) -> bool {
+pub(crate) fn is_allowed(record: &WalRecord, copy: &Replica) -> bool {
     let ReplicaState { committed, last, promised, partial, .. } = copy.replica_state;
     match record {
         WalRecord::Accept(entry) => {
@@ -49,6 +53,7 @@ fn is_allowed(record: &WalRecord, copy: &Replica) -> bool {
             partial || last == Default::default() || items.is_empty() && holes.is_empty()
         }
         WalRecord::Erase => copy.is_tombstone() || copy.quarantined.is_some(),
+        WalRecord::SetAside(_) => copy.replica_state == ReplicaState::default(),
         WalRecord::Partial
         | WalRecord::Whole(..)
         | WalRecord::Quarantine

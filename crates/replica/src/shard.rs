@@ -115,7 +115,9 @@ impl Shard {
     /// keeps, no faster than the bad ones are rebuilt.
     pub(crate) fn review_damage(&mut self, cx: &mut Context) {
         while let Some((inode, stripes)) = cx.store.poll_damaged() {
-            self.backlog.note_damage(inode, stripes);
+            if !cx.store.asides().contains_key(&inode) {
+                self.backlog.note_damage(inode, stripes);
+            }
         }
         cx.store.remember_damaged(self.backlog.all_damage());
         if cx.peering.loss().is_some() {

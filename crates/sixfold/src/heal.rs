@@ -113,7 +113,7 @@ fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>]) -> String {
     if health
         .iter()
         .flatten()
-        .any(|health| health.participation == Participation::LostData || health.disputed > 0)
+        .any(|health| health.participation == Participation::LostData || health.count_ahead() > 0)
     {
         line += &format!("; several servers have lost data, so see {}", command("status"));
     }

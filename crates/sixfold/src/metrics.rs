@@ -141,6 +141,7 @@ impl Page {
             ("sync_seconds", "How long its oldest sync has been under way", health.sync_seconds),
             ("quarantined_inodes", "Copies that it keeps aside", health.quarantined),
             ("behind_inodes", "Inodes that it knows it has to repair", health.behind),
+            ("disputed_inodes", "Inodes of which it keeps a commit that its peers lack", health.disputed),
             ("ruined_inodes", "Inodes whose copies cannot be made to agree", health.ruined),
             ("damaged_inodes", "Inodes that it cannot repair, for any reason", health.count_beyond_repair()),
             ("inodes", "Inodes that it stores", health.inodes),

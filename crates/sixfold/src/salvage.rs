@@ -134,7 +134,8 @@ impl Set<'_> {
             (Plan::keeping(&kept, &servers), !is_one_side)
         };
         let set_aside = servers.each_ref().map(|server| server.superblock.loss == Some(Loss::Damaged));
-        let damaged = (self.health()?)
+        let health = self.health()?;
+        let damaged = (health.each_ref())
             .map(|health| health.loss == Some(Loss::Damaged) || health.repairable + health.unrepairable > 0);
         let mut forecast = Forecast {
             set: self.id,
@@ -146,6 +147,9 @@ impl Set<'_> {
             writes_off_whole: false,
             losses: Losses::default(),
         };
+        let kept = health.iter().zip(plan.roles).filter(|(_, role)| *role != Role::Rejected);
+        let disputed = BTreeSet::from_iter(kept.flat_map(|(health, _)| &health.set_aside));
+        disputed.into_iter().for_each(|inode| forecast.losses.disputed.add(*inode));
         let mut cursor = Cursor::over_all_buckets();
         while let Some(scope) = cursor.scope() {
             let mut held = self.ask(&Query::Holdings(scope), |answer| match answer {
@@ -221,7 +225,7 @@ impl Set<'_> {
 
     fn health(&self) -> Result<[Health; SET_SIZE]> {
         self.ask(&Query::Health, |answer| match answer {
-            Answer::Health(health) => Some(health),
+            Answer::Health(health) => Some(*health),
             _ => None,
         })
     }
@@ -261,6 +265,8 @@ struct Losses {
     written_off: Inodes,
     /// Inodes of which a rejected store has a version that no kept store has.
     discarded: Inodes,
+    /// Inodes of which a kept store has set a newer version aside.
+    disputed: Inodes,
 }
 
 /// A count of inodes, with the first few.
@@ -329,7 +335,7 @@ impl fmt::Display for Inodes {
 
 impl fmt::Display for Forecast {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Losses { short_of_fragments, written_off, discarded } = &self.losses;
+        let Losses { short_of_fragments, written_off, discarded, disputed } = &self.losses;
         writeln!(f, "A salvage of set {} would use its stores like this:", self.set)?;
         for (role, words) in [
             (Role::Complete, "kept, with nothing missing"),
@@ -387,6 +393,13 @@ impl fmt::Display for Forecast {
             f,
             "Files and directories that are taken for deleted, and go into quarantine: {written_off}."
         )?;
+        if disputed.count > 0 {
+            write!(
+                f,
+                "\nFiles and directories that get back a version which was kept aside, and may be unreadable where it \
+                 differs: {disputed}. To keep one as it is now, change it first."
+            )?;
+        }
         if self.plan.roles.contains(&Role::Rejected) {
             write!(
                 f,

@@ -10,7 +10,7 @@ use sixfold_cluster::Volume;
 use sixfold_protocol::admission::Admission;
 use sixfold_protocol::generation::Loss;
 use sixfold_protocol::message::Participation;
-use sixfold_protocol::query::Health;
+use sixfold_protocol::query::{Health, NAMED_INODES_MAX};
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{DATA_FRAGMENTS, FORGETFUL_MAX, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
@@ -199,7 +199,7 @@ impl Set {
         let (mut advice, id) = (Vec::new(), self.id);
         let salvage = command(format!("heal --salvage {id}"));
         let lost = self.servers_that(|health| health.loss.is_some());
-        let disputing = self.servers_that(|health| health.disputed > 0);
+        let disputing = self.servers_that(|health| health.count_ahead() > 0);
         let diverged = self.servers_that(|health| health.loss == Some(Loss::Diverged));
         let rejected =
             self.servers_that(|health| health.loss == Some(Loss::Rejected) && health.salvage.is_none());
@@ -233,6 +233,12 @@ impl Set {
             advice.push(format!(
                 "if these are the newest folders that are left, run {salvage}. It first says \
                  what it would keep and lose, and asks."
+            ));
+        }
+        if !self.servers_that(|health| !health.set_aside.is_empty()).is_empty() {
+            advice.push(format!(
+                "if no folder of set {id} has been restored, change or delete the disputed files. Otherwise put the \
+                 right folders back and run {salvage}, which brings back the versions that are kept aside."
             ));
         }
         let unrepairable = self.servers_that(|health| health.unrepairable > 0);
@@ -328,8 +334,8 @@ impl fmt::Display for Set {
                 Some(Health { admission: Admission::Suspect, .. }) => {
                     write!(f, "older than another set remembers")?
                 }
-                Some(Health { disputed: count @ 1.., .. }) => {
-                    write!(f, "ahead of its peers on {count} inodes")?
+                Some(health) if health.count_ahead() > 0 => {
+                    write!(f, "ahead of its peers on {} inodes", health.count_ahead())?
                 }
                 Some(Health { unrepairable: count @ 1.., .. }) => write!(f, "cannot rebuild {count} inodes")?,
                 Some(Health { behind: 0, .. }) => write!(f, "comparing its disk with the others")?,
@@ -339,6 +345,14 @@ impl fmt::Display for Set {
         let up = self.servers.iter().filter_map(|server| server.health.as_ref());
         for inode in BTreeSet::from_iter(up.flat_map(|health| &health.beyond_repair)) {
             write!(f, "\n    inode {inode} is beyond repair")?;
+        }
+        for Server { id, health, .. } in &self.servers {
+            for inode in health.iter().flat_map(|health| &health.set_aside).take(NAMED_INODES_MAX) {
+                write!(
+                    f,
+                    "\n    inode {inode} is disputed: server {id} keeps a version aside that the others lack"
+                )?;
+            }
         }
         for server in self.servers_that(|health| health.quarantined > 0) {
             write!(f, "\n    server {server} keeps old copies of deleted files in quarantine for a day")?;
@@ -383,6 +397,12 @@ mod tests {
             (3, &abstaining, Condition::Stopped, true),
             (6, &abstaining, Condition::Stopped, true),
             (1, &Health { disputed: 1, behind: 1, ..in_sync.clone() }, Condition::Damaged, true),
+            (
+                1,
+                &Health { disputed: 1, set_aside: vec![InodeId(7)], ..in_sync.clone() },
+                Condition::Healthy,
+                true,
+            ),
             (1, &Health { unrepairable: 1, behind: 1, ..in_sync.clone() }, Condition::Damaged, false),
         ] {
             let mut health = vec![Ok(odd.clone()); count];

@@ -95,7 +95,7 @@ impl Survey {
 
     pub(crate) fn health_of(&self, servers: &[ServerId]) -> Vec<Heard<Health>> {
         self.ask(servers, &Query::Health, |answer| match answer {
-            Answer::Health(health) => Some(health),
+            Answer::Health(health) => Some(*health),
             _ => None,
         })
     }

@@ -235,6 +235,7 @@ impl Writes<'_> {
             (Kind::Unsettled, old_rows.unsettled, rows.unsettled),
             (Kind::Bulk, old_rows.bulk, rows.bulk),
             (Kind::Quarantined, old_rows.quarantined, rows.quarantined),
+            (Kind::Aside, old_rows.aside, rows.aside),
         ] {
             if had != has {
                 self.set::<format::InodeId>(row::of(kind, inode), has.then_some(&inode));

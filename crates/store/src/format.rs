@@ -73,8 +73,9 @@ forms! {
         0 Accept(0 entry: Shared<LogEntry>), 1 Committed(0 version: Version), 2 Learn(0 entry: Shared<LogEntry>),
         3 Promise(0 epoch: u64), 4 Partial, 5 Patch(0 patch: Patch), 6 Whole(0 version: Version, 1 metadata: Metadata),
         7 Quarantine, 8 Restore, 9 Erase, 10 Discard, 11 WriteOff, 12 Forget,
-        20 Note(0 page: LedgerPage),
+        20 Note(0 page: LedgerPage), 30 SetAside(0 aside: Aside),
     }
+    struct Aside for record::Aside { 0 inode: InodeId, 1 replaced_by: Version }
     struct Patch for record::Patch {
         0 items: Map<Key, Option<Blob>>, 1 holes: Vec<Range<u64>>, 2 fragment_range: FragmentRange,
     }
@@ -84,7 +85,7 @@ forms! {
     /// The row of an inode or of a tombstone.
     pub(crate) struct InodeRow for state::InodeRow {
         0 inode: InodeId, 1 replica: Replica, 2 bulk: Vec<Vec<Span>>, 3 is_written_off: bool,
-        #[default] 4 is_forgotten: bool,
+        #[default] 4 is_forgotten: bool, 10 aside: Option<Aside>,
     }
     struct Replica for record::Replica {
         0 replica_state: ReplicaState, 1 metadata: Metadata, 2 prepared: Vec<Shared<LogEntry>>,

@@ -54,7 +54,7 @@ pub use ledger::Ledger;
 pub use lookup::Deferred;
 pub use options::Options;
 pub use read::Read;
-pub use record::{Patch, Replica, WalRecord};
+pub use record::{Aside, Patch, Replica, WalRecord};
 pub use recover::Format;
 pub use replicas::{Counts, InventoryRows};
 pub use store::{Extents, Stats, Store};

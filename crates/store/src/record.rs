@@ -50,8 +50,19 @@ pub enum WalRecord {
     /// Forgets the copy's versions and log entries, and marks it partial. Its items and fragments stay, so that a repair
     /// can keep those that are right.
     Discard,
+    /// Makes an unused id the place of an [`Aside`]. The records that follow fill it, and it stays partial until it is erased.
+    SetAside(Aside),
     /// Adds receipts and marks that no log entry has brought. It changes no replica.
     Note(LedgerPage),
+}
+
+/// A second copy of an inode, which the store keeps under an id of its own and shows in no list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Aside {
+    /// The inode that it is a copy of.
+    pub inode: InodeId,
+    /// The older version for which it has made way.
+    pub replaced_by: Version,
 }
 
 /// Part of an inode, copied from other servers.

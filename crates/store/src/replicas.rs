@@ -14,6 +14,7 @@ use sixfold_protocol::inventory::{Page, Scope};
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::{BUCKETS, bucket_of};
 
+use crate::Aside;
 use crate::checkpoint::{Hole, Mark};
 use crate::error::{Result, StoreError};
 use crate::format::{self, row};
@@ -55,6 +56,8 @@ pub(crate) struct Replicas {
     /// The inodes that were unsettled before a change or after it, each with whether it is now.
     unsettled_changes: BTreeMap<InodeId, bool>,
     tombstones: TombstoneQueue,
+    /// By the ids under which they are kept.
+    asides: BTreeMap<InodeId, Aside>,
     counts: Counts,
     /// How often any inode's committed version has changed since the store was opened.
     commits: u64,
@@ -200,8 +203,14 @@ impl Replicas {
             let (bucket, digest) = row?;
             digests[usize::from(bucket) % BUCKETS] = digest;
         }
+        let mut asides = BTreeMap::new();
+        for id in storage.inodes(row::Kind::Aside, InodeId(0)) {
+            let id = id?;
+            asides.extend(Cached::read(&storage, id, false)?.state.aside().map(|aside| (id, aside)));
+        }
         Ok(Self {
             storage,
+            asides,
             cache: IndexMap::default(),
             capacity,
             latest: 0,
@@ -252,6 +261,7 @@ impl Replicas {
         let state = Arc::make_mut(&mut cached.state);
         let (was_unsettled, committed) = (state.is_unsettled(), state.replica().replica_state.committed);
         change(state);
+        let aside = state.aside();
         let is_commit = state.replica().replica_state.committed != committed;
         let (digest, counts, is_unsettled) =
             (state.digest(inode), Counts::of(inode, state), state.is_unsettled());
@@ -266,6 +276,10 @@ impl Replicas {
             audit.digest ^= old_digest ^ digest;
         }
         self.counts.replace(old_counts, counts);
+        match aside {
+            Some(aside) => self.asides.insert(inode, aside),
+            None => self.asides.remove(&inode),
+        };
         if was_unsettled || is_unsettled {
             self.unsettled_changes.insert(inode, is_unsettled);
         }
@@ -303,6 +317,10 @@ impl Replicas {
 
     pub(crate) fn last_commit(&mut self, inode: InodeId) -> Result<u64> {
         Ok(self.load(inode)?.last_commit)
+    }
+
+    pub(crate) fn asides(&self) -> &BTreeMap<InodeId, Aside> {
+        &self.asides
     }
 
     pub(crate) fn counts(&self) -> Counts {

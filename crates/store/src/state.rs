@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::memtable::{Delta, Memtables};
 use crate::record::{entry_without, last_recovery_entry, leading_to};
 use crate::span::{Dead, Span};
-use crate::{Replica, WalRecord};
+use crate::{Aside, Replica, WalRecord};
 
 /// All that the store has of an inode but its items and committed fragments.
 #[derive(Clone)]
@@ -26,6 +26,7 @@ pub(crate) struct State {
     stand_in: Option<Box<Replica>>,
     /// It was written off by [`WalRecord::Forget`].
     is_forgotten: bool,
+    aside: Option<Box<Aside>>,
 }
 
 /// A [`State`] as the index has it. The prepared entries are there too, so that they outlive the WAL, but without
@@ -36,6 +37,7 @@ pub(crate) struct InodeRow {
     pub bulk: Vec<Vec<Span>>,
     pub is_written_off: bool,
     pub is_forgotten: bool,
+    pub aside: Option<Aside>,
 }
 
 /// Which [kinds of row](crate::format::row::Kind) an inode has in the index.
@@ -46,6 +48,7 @@ pub(crate) struct Rows {
     pub unsettled: bool,
     pub bulk: bool,
     pub quarantined: bool,
+    pub aside: bool,
 }
 
 impl State {
@@ -53,7 +56,7 @@ impl State {
         let (replica_state, prepared, superseded, quarantined) = Default::default();
         let replica =
             Replica { replica_state, metadata: Metadata::initial(inode), prepared, superseded, quarantined };
-        Self { replica, bulk: Vec::new(), exists: false, stand_in: None, is_forgotten: false }
+        Self { replica, bulk: Vec::new(), exists: false, stand_in: None, is_forgotten: false, aside: None }
     }
 
     /// Does what `record` says. `bulk` says where its bulk fragments went.
@@ -70,6 +73,7 @@ impl State {
                 delta.mark_new();
             }
             self.apply_to(inode, record, bulk, delta, dead);
+            self.replica.replica_state.partial |= self.aside.is_some();
             self.derive_replica_state();
             stripes_before.saturating_sub(self.stripes())
         });
@@ -135,6 +139,7 @@ impl State {
                 self.replica.replica_state =
                     ReplicaState { promised, partial: true, ..ReplicaState::default() };
             }
+            WalRecord::SetAside(aside) => self.aside = Some(Box::new(aside)),
             WalRecord::Note(_) => unreachable!("the ledger has taken it"),
             WalRecord::Erase => {
                 self.retain(dead, |_| false);
@@ -172,14 +177,22 @@ impl State {
             *entry = entry_without(entry, bulk);
         }
         let (is_written_off, is_forgotten) = (self.stand_in.is_some(), self.is_forgotten);
-        InodeRow { inode, replica, bulk: self.bulk.clone(), is_written_off, is_forgotten }
+        InodeRow {
+            inode,
+            replica,
+            bulk: self.bulk.clone(),
+            is_written_off,
+            is_forgotten,
+            aside: self.aside(),
+        }
     }
 
     /// Returns `None` for a row that [`to_row`](Self::to_row) cannot have made.
     pub(crate) fn from_row(row: InodeRow) -> Option<Self> {
-        let InodeRow { inode, replica, bulk, is_written_off, is_forgotten } = row;
+        let InodeRow { inode, replica, bulk, is_written_off, is_forgotten, aside } = row;
         let stand_in = is_written_off.then(|| stand_in(inode, &replica));
-        Some(Self { replica, bulk, exists: true, stand_in, is_forgotten }).filter(Self::is_consistent)
+        Some(Self { replica, bulk, exists: true, stand_in, is_forgotten, aside: aside.map(Box::new) })
+            .filter(Self::is_consistent)
     }
 
     /// Whether what [`derive_replica_state`](Self::derive_replica_state) derives agrees with the log entries.
@@ -204,6 +217,10 @@ impl State {
         self.is_forgotten
     }
 
+    pub(crate) fn aside(&self) -> Option<Aside> {
+        self.aside.as_deref().copied()
+    }
+
     pub(crate) fn exists(&self) -> bool {
         self.exists
     }
@@ -222,6 +239,7 @@ impl State {
         (replica_state.last != Version::ZERO || replica_state.partial)
             && metadata.life != Life::Gone
             && quarantined.is_none()
+            && self.aside.is_none()
     }
 
     /// What the inode adds to its bucket's digest. The index keeps the digests, so this is part of the disk format.
@@ -247,7 +265,8 @@ impl State {
     pub(crate) fn is_unsettled(&self) -> bool {
         let Replica { replica_state, metadata, prepared, .. } = &self.replica;
         let undecided = !prepared.is_empty() || replica_state.promised > replica_state.last.epoch;
-        let is_set_apart = self.replica.is_tombstone() || self.replica.quarantined.is_some();
+        let is_set_apart =
+            self.replica.is_tombstone() || self.replica.quarantined.is_some() || self.aside.is_some();
         self.exists && !is_set_apart && (undecided || replica_state.partial || !metadata.is_settled)
     }
 
@@ -259,6 +278,7 @@ impl State {
             unsettled: self.is_unsettled(),
             bulk: self.has_bulk(),
             quarantined: self.replica.quarantined.is_some(),
+            aside: self.aside.is_some(),
         }
     }
 

@@ -1,6 +1,6 @@
 //! The store as its server sees it. It owns the parts, and orders the calls to them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -37,8 +37,8 @@ use crate::view::View;
 use crate::wal::Wal;
 use crate::wal_batch::WalFiles;
 use crate::{
-    Counts, Format, Identity, Options, Patch, Position, Read, Replica, TombstoneBatch, WalRecord, read,
-    run_ends, segments,
+    Aside, Counts, Format, Identity, Options, Patch, Position, Read, Replica, TombstoneBatch, WalRecord,
+    read, run_ends, segments,
 };
 
 /// A page of extents takes at most this many spans from each memtable, and from the index.
@@ -285,6 +285,11 @@ impl Store {
     /// Whether this server's copy of an inode is [forgotten](WalRecord::Forget).
     pub fn is_forgotten(&mut self, inode: InodeId) -> Result<bool> {
         Ok(self.replicas.get(inode)?.is_forgotten())
+    }
+
+    /// The copies that are kept aside, by the ids under which they can be read.
+    pub fn asides(&self) -> &BTreeMap<InodeId, Aside> {
+        self.replicas.asides()
     }
 
     /// Has a job bring an inode's replica into memory, unless it is there. Any other call about an inode that is not in

@@ -2,7 +2,7 @@
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use sixfold_protocol::query::{Answer, Health, Query};
+use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::timing::{FREED_WITHIN, ROOM_POLL};
 use sixfold_protocol::{DATA_FRAGMENTS, FILE_BYTES_MAX, InodeId, LogError, STRIPE, SetId, WRITE_QUORUM};
 
@@ -40,10 +40,10 @@ impl Client {
             while with_room < WRITE_QUORUM
                 && let Some(answer) = answers.next().await
             {
-                if let Ok(Answer::Health(Health { space, .. })) = answer {
-                    with_room += usize::from(space.free_bytes >= share);
-                    lacking += usize::from(space.free_bytes < share);
-                    too_small += usize::from(space.total_bytes < share);
+                if let Ok(Answer::Health(health)) = answer {
+                    with_room += usize::from(health.space.free_bytes >= share);
+                    lacking += usize::from(health.space.free_bytes < share);
+                    too_small += usize::from(health.space.total_bytes < share);
                 }
             }
             // If servers are only missing, the allocation itself waits for them, or says so.

@@ -153,7 +153,7 @@ forms! {
     struct Plan for salvage::Plan { 0 roles: [Role; 6], 1 boots: [BootId; 6], 2 timeline: u64 }
     enum Role for salvage::Role { 0 Complete, 1 Incomplete, 2 Rejected }
     enum Answer for query::Answer {
-        0 Health(0 health: Health), 1 Greeting(0 greeting: Box<Greeting>), 2 AntiEntropy(0 pass: u64),
+        0 Health(0 health: Box<Health>), 1 Greeting(0 greeting: Box<Greeting>), 2 AntiEntropy(0 pass: u64),
         3 Buckets(0 buckets: Vec<u16>), 4 Inventory(0 page: InventoryPage),
         5 Inspected(0 inspected: Vec<Inspected>), 6 Copied(0 version: Version, 1 data: Data),
         7 RecoveryEntry(0 entry: Shared<LogEntry>), 8 Activity(0 activity: Box<Activity>),
@@ -176,6 +176,7 @@ forms! {
         9 inodes: u64, 10 files: u64, 11 sessions: u64, 12 space: Space, 13 salvage: Option<Step>,
         14 repairable: u64, 15 short_of_grants: u64, 16 ruined: u64, 17 beyond_repair: Vec<InodeId>, 18 forgotten: u64,
         19 sync_seconds: u64, 24 admission: Admission, 25 awaited_set: Option<SetId>,
+        #[default] 30 set_aside: Vec<InodeId>,
     }
 
     struct VolumeId(u64) for id::VolumeId;

@@ -19,6 +19,7 @@ use sixfold_protocol::timing::rest_after;
 use sixfold_protocol::{InodeId, SET_SIZE, ServerId, Version};
 
 use super::backlog::REPAIRS_MAX;
+use super::disputes::review_asides;
 use super::repair::{Found, has_no_trace, may_be_committed};
 use super::{Healer, Result, RetryReason};
 use crate::peering::{Peering, WITNESSES_MIN};
@@ -87,6 +88,7 @@ impl Healer {
 
     fn end_pass(&self, occasion: Occasion, result: &Result<Vec<ServerId>>) {
         let local = &mut self.local();
+        local.unless_failed(review_asides);
         local.backlog().end_pass(result.is_ok());
         if matches!(result, Err(RetryReason::TooFewSources)) {
             local.backlog().forget_passes();
@@ -247,9 +249,7 @@ impl Healer {
         if target.is_some() && !self.local().is_unconfirmed(inode) && reached()? {
             return Ok(());
         }
-        while !self.local().backlog().claim(inode) {
-            self.peers.sleep(ANTI_ENTROPY_POLL).await;
-        }
+        self.claim(inode).await;
         let found = self.repair(inode).await;
         self.local().backlog().unclaim(inode);
         (found? == Found::Deleted || reached()?).then_some(()).ok_or(RetryReason::Unsettled)

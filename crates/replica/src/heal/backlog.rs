@@ -74,6 +74,8 @@ pub(crate) struct Backlog {
     is_naming: bool,
     /// The copies that the last anti-entropy pass left alone, although the peers show that they should not be here.
     disputed: Vec<InodeId>,
+    /// The inodes that have been repaired, and whose [disputes](super::disputes) are open.
+    set_aside: Vec<InodeId>,
     ruins: Ruins,
     /// When a copy was last put in quarantine, or else when the server started.
     quarantined_at: Instant,
@@ -302,6 +304,24 @@ impl Backlog {
 
     pub(crate) fn count_disputed(&self) -> u64 {
         self.disputed.len() as u64
+    }
+
+    /// The aside of a dispute that has closed begins its time of quarantine.
+    pub(super) fn note_set_aside(&mut self, open: Vec<InodeId>, now: Instant) {
+        if open != self.set_aside {
+            (self.set_aside, self.quarantined_at) = (open, now);
+        }
+    }
+
+    pub(crate) fn set_aside(&self) -> &[InodeId] {
+        &self.set_aside
+    }
+
+    /// Whether an inode is being repaired, or is known to need that.
+    pub(super) fn has_work_on(&self, inode: InodeId) -> bool {
+        self.repairing.contains(&inode)
+            || self.behind.contains_key(&inode)
+            || self.damaged.contains_key(&inode)
     }
 
     pub(super) fn ruins(&mut self) -> &mut Ruins {

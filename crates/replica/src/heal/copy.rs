@@ -128,7 +128,7 @@ impl<'a> Copier<'a> {
                 local.stats().repaired_fragments += fragment_range.fragments.count() as u64;
                 local.log(inode, WalRecord::Patch(Patch { fragment_range, ..Patch::default() }))
             })?;
-            self.pace().await?;
+            self.healer.pace(self.inode).await?;
         }
         is_whole.then_some(()).ok_or(RetryReason::Unrepairable)
     }
@@ -259,6 +259,7 @@ impl<'a> Copier<'a> {
             extents: versions.into_iter().map(|(stripes, version)| Extent { stripes, version }).collect(),
             fragments: code::encode(&whole, self.inode.fragment_index(self.healer.id.slot())),
         };
+        self.healer.fill_from_asides(self.inode, &mut patch.fragment_range).await?;
         Ok(patch)
     }
 
@@ -307,7 +308,7 @@ impl<'a> Copier<'a> {
         match (has_data, patch.holes.is_empty()) {
             (false, true) => return Ok(()),
             (false, false) => self.healer.wait_until_all_is_synced(&[self.inode]).await?,
-            (true, _) => self.pace().await?,
+            (true, _) => self.healer.pace(self.inode).await?,
         }
         self.healer.with_local(|local| {
             let items: usize = patch
@@ -319,12 +320,6 @@ impl<'a> Copier<'a> {
                 (items + patch.fragment_range.fragments.count() * FRAGMENT) as u64;
             local.log(self.inode, WalRecord::Patch(patch))
         })
-    }
-
-    /// Waits for the step before to be synced, so that repair never runs ahead of the disk.
-    async fn pace(&self) -> Result<()> {
-        self.healer.wait_until_all_is_synced(&[self.inode]).await?;
-        self.healer.check_room()
     }
 }
 
@@ -364,7 +359,7 @@ fn add_versions(versions: &mut RangeMap<u64, u64>, stripes: &mut Range<u64>, (ex
 }
 
 /// The stripes to which a fragment range gives a version and no fragment.
-fn lost_stripes(fragment_range: &FragmentRange) -> RangeSet<u64> {
+pub(super) fn lost_stripes(fragment_range: &FragmentRange) -> RangeSet<u64> {
     let mut lost: RangeSet<u64> =
         fragment_range.extents.iter().map(|extent| extent.stripes.clone()).collect();
     fragment_range.fragments.spans().for_each(|span| lost.remove(span));
@@ -384,7 +379,7 @@ fn fragments_of(
 }
 
 /// Ranges of at most [`STEP`] stripes that cover `wanted`. Near neighbours share one.
-fn steps(wanted: &RangeSet<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
+pub(super) fn steps(wanted: &RangeSet<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
     let mut rest = wanted.clone();
     std::iter::from_fn(move || {
         let start = rest.first()?.start;

@@ -2,13 +2,14 @@
 //!
 //! `anti_entropy` finds the inodes on which this server is behind, and `repair` copies what it has missed, if need be
 //! by a leader's `relay`. `unsettled` finds what dead clients began, `tombstones` erases what is left of deleted inodes, and `quarantine` keeps aside what
-//! the peers have forgotten. `ruins` says when to give up on an inode. All are async tasks, which reach their own server
+//! the peers have forgotten. `disputes` keeps a commit that they lack, and `ruins` says when to give up on an inode. All are async tasks, which reach their own server
 //! through [`Local`] and the other five through [`Peers`].
 
 mod admission;
 mod anti_entropy;
 mod backlog;
 mod copy;
+mod disputes;
 mod ledger;
 mod progress;
 mod quarantine;
@@ -41,6 +42,8 @@ use crate::sync_point::SyncPoint;
 
 /// How often the healer checks whether what it has logged is synced.
 const SYNC_POLL: Duration = Duration::from_millis(1);
+/// How often a task checks whether another has finished with an inode.
+const CLAIM_POLL: Duration = Duration::from_millis(100);
 /// The pause between two lines of the list of files that cannot be rebuilt. The log takes any line this often.
 const NAME_LOSSES_EVERY: Duration = Duration::from_secs(1);
 
@@ -220,6 +223,19 @@ impl Healer {
     async fn wait_until_all_is_synced(&self, inodes: &[InodeId]) -> Result<()> {
         let point = self.with_local(|local| Ok(SyncPoint::of(local.store(), inodes)))?;
         self.wait_until_synced(point).await
+    }
+
+    /// Waits for the step before to be synced, so that copying never runs ahead of the disk.
+    async fn pace(&self, inode: InodeId) -> Result<()> {
+        self.wait_until_all_is_synced(&[inode]).await?;
+        self.check_room()
+    }
+
+    /// Waits until no other task repairs an inode, and keeps them from it until it is unclaimed.
+    async fn claim(&self, inode: InodeId) {
+        while !self.local().backlog().claim(inode) {
+            self.peers.sleep(CLAIM_POLL).await;
+        }
     }
 
     fn others(&self) -> Vec<ServerId> {

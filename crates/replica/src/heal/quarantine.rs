@@ -76,7 +76,7 @@ pub(super) fn restore(local: &mut Local, inode: InodeId) -> crate::Result<()> {
     Ok(())
 }
 
-fn may_erase_quarantined(local: &mut Local) -> bool {
+pub(super) fn may_erase_quarantined(local: &mut Local) -> bool {
     let now = local.now();
     let kept = local.backlog().quarantine_age(now);
     let is_over = kept >= local.store().options().quarantine && local.peering().are_all_peers_intact();

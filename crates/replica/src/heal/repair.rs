@@ -17,7 +17,7 @@ use sixfold_protocol::{
     DATA_FRAGMENTS, FORGETFUL_MAX, InodeId, READ_QUORUM, SET_SIZE, ServerId, Version, WRITE_QUORUM, code,
     unless_planted,
 };
-use sixfold_store::{Replica, WalRecord};
+use sixfold_store::{Aside, Replica, WalRecord};
 
 use super::copy::{Copier, learn_buffered};
 use super::quarantine::{quarantine, restore};
@@ -106,6 +106,10 @@ impl Healer {
     }
 
     pub(super) async fn repair(&self, inode: InodeId) -> Result<Found> {
+        // A hostile writer can use the id of an aside on the other servers.
+        if self.local().store().asides().contains_key(&inode) {
+            return Ok(Found::Deleted);
+        }
         for _ in 0..TRIES_MAX {
             match self.repair_once(inode).await {
                 Err(RetryReason::Moved) => {}
@@ -144,7 +148,7 @@ impl Healer {
             Ok((local.copy(inode)?.replica_state, heard_of, local.peering().is_at(Step::Run)))
         })?;
         let evidence = if is_salvage {
-            self.inspect_for_salvage(inode).await?
+            Evidence { views: self.inspect_for_salvage(inode).await?, is_forgotten: false, is_salvage }
         } else {
             let views = self.inspect(&[inode], four_agree).await.concat();
             Evidence { is_forgotten: is_forgotten(&views), views, is_salvage: false }
@@ -161,7 +165,7 @@ impl Healer {
 
     /// Every copy counts, for the newest may be on a store that has lost others. No lack of a copy counts, because the
     /// salvage has written off the deleted inodes by now.
-    async fn inspect_for_salvage(&self, inode: InodeId) -> Result<Evidence> {
+    pub(super) async fn inspect_for_salvage(&self, inode: InodeId) -> Result<Vec<View>> {
         let answers = self.ask_each(&self.others(), Query::Inspect(vec![inode])).await;
         let view = |(peer, answer)| match answer {
             Answer::Inspected(mut copies) => Some((peer, copies.pop()?)),
@@ -171,7 +175,7 @@ impl Healer {
         if views.len() < SET_SIZE - 1 {
             return Err(RetryReason::TooFewSources);
         }
-        Ok(Evidence { views, is_forgotten: false, is_salvage: true })
+        Ok(views)
     }
 
     /// Brings the copy, which stood at `ours` before the peers were asked, to what they show.
@@ -204,12 +208,18 @@ impl Healer {
             self.with_local(|local| restore(local, inode))?;
         }
         // A version that is committed here, and that three intact peers lack, was written together with other data
-        // folders than theirs, or is a faulty writer's lie. It may be the only copy left, so it stays until the lie is proven.
-        if !is_salvage
-            && !may_be_committed(ours.committed, views.iter().map(|(_, view)| &view.replica_state))
-            && !self.with_local(|local| discard_if_false(local, inode, ours.committed, views))?
+        // folders than theirs, or is a faulty writer's lie. It may be the only copy left, so it is kept unless the lie is proven.
+        if !is_salvage && !may_be_committed(ours.committed, views.iter().map(|(_, view)| &view.replica_state))
         {
-            return Err(RetryReason::Disputed);
+            // A repair needs four sources. Until it has them, the copy may be one of too few that have the version before.
+            if !four_agree(views) || self.local().peering().salvage().is_some() {
+                return Err(RetryReason::Disputed);
+            }
+            if !self.with_local(|local| discard_if_false(local, inode, ours.committed, views))? {
+                let ends = whole(views).map(|(_, view)| view.replica_state.last);
+                let replaced_by = ends.filter(|end| *end < ours.committed).fold(target, Version::max);
+                self.set_aside(Aside { inode, replaced_by }, ours).await?;
+            }
         }
         if !self.with_local(|local| is_behind(local, inode, target))? {
             return Ok(Found::InSync);
@@ -328,8 +338,7 @@ fn discard_if_false(
     let has_alibi =
         |(peer, view): &&View| view.voter.is_some_and(|boot| local.peering().has_alibi(*peer, boot, commit));
     let steady = views.iter().filter(has_alibi).map(|(_, view)| &view.replica_state);
-    // A repair needs four sources. Until it has them, the copy may be one of too few that have the version before.
-    let is_false = !may_be_committed(committed, steady) && four_agree(views);
+    let is_false = !may_be_committed(committed, steady);
     if is_false {
         tracing::warn!(%inode, ?committed, "a writer has told this server of a commit that never was; repairing the copy");
         local.drop_buffer(inode);

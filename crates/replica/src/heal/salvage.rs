@@ -34,11 +34,14 @@ impl Healer {
         }
     }
 
-    /// The task that ends quarantines does the work of this step.
+    /// The task that ends quarantines does most of this step.
     async fn end_preparing(&self, plan: Plan) -> Result<()> {
         let held = self.local().store().stats().held;
         if held.quarantined > held.forgotten {
             return Ok(());
+        }
+        if plan.roles[self.id.slot()] != Role::Rejected {
+            self.put_asides_back().await?;
         }
         self.end_step(Step::Prepare, Step::Prepared, plan).await
     }

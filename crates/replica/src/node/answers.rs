@@ -30,7 +30,7 @@ impl ServerState {
             Query::Copy(inode, oldest, want) => {
                 return self.shard.reads.copy(&mut context!(self), link, serial, inode, oldest, want);
             }
-            Query::Health => Answer::Health(self.health()),
+            Query::Health => Answer::Health(Box::new(self.health())),
             Query::Activity => {
                 let health = self.health();
                 operator::activity(&context!(self), health, &self.shard.locks, self.levels)

@@ -9,6 +9,7 @@ use std::ops::Range;
 use futures::channel::oneshot::Receiver;
 use parking_lot::{Mutex, MutexGuard};
 use sixfold_protocol::admission::Testimony;
+use sixfold_protocol::entry::FragmentRange;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::inventory;
 use sixfold_protocol::item::{Key, Page};
@@ -87,6 +88,17 @@ impl<'a> Local<'a> {
     ) -> Result<Option<Deferred<Extents>>> {
         let committed = self.copy(inode)?.replica_state.committed;
         self.0.store.extents(inode, committed, stripes)
+    }
+
+    /// The fragments of `stripes`, at a version that the copy holds.
+    pub(crate) fn fragments(
+        &mut self,
+        inode: InodeId,
+        at: Version,
+        stripes: Range<u64>,
+    ) -> Result<Option<Deferred<FragmentRange>>> {
+        let read = self.0.store.fragments(inode, at, stripes)?;
+        Ok(read.map(|read| Deferred::new(read.needs_disk(), || read.load())))
     }
 
     pub(crate) fn inventory(&mut self, rows: InventoryRows) -> Result<inventory::Page> {

@@ -42,6 +42,8 @@ pub(crate) enum Kind {
     LockKeys = 13,
     /// A run of the server: [where it ended](super::RunRow).
     Run = 14,
+    /// The id under which a copy is kept [aside](crate::Aside): that id.
+    Aside = 30,
     /// A client and a lane: its [receipt](super::OpId).
     Receipt = 20,
     /// Another set: its [marks](super::MarksRow).

@@ -28,7 +28,7 @@ use crate::span::{Place, Span};
 use crate::state::{InodeRow, State};
 use crate::superblock::{Notes, NumberedSuperblock};
 use crate::wal_batch::Start;
-use crate::{Counts, FORMAT, Identity, Patch, Replica, WalRecord, extent_store, format};
+use crate::{Aside, Counts, FORMAT, Identity, Patch, Replica, WalRecord, extent_store, format};
 
 const INODE: InodeId = InodeId(0x1234_5678);
 
@@ -100,6 +100,10 @@ fn marks() -> Marks {
     Marks { timeline: 1, words: [Some(Word { rebuilds: 4, synced }); 6], hearsay: [Some(synced); 6] }
 }
 
+fn aside() -> Aside {
+    Aside { inode: InodeId(9), replaced_by: version(2) }
+}
+
 fn span() -> Span {
     Span { stripes: 10..50, version: 8, place: Place::ExtentStore { address: 4096, tail: 100 } }
 }
@@ -122,6 +126,7 @@ fn list_wal_records(listing: &mut Listing) {
         ("restore", WalRecord::Restore),
         ("discard", WalRecord::Discard),
         ("erase", WalRecord::Erase),
+        ("set aside", WalRecord::SetAside(aside())),
         (
             "note",
             WalRecord::Note(LedgerPage { receipts: vec![RECEIPT], marks: [(SetId(1), marks())].into() }),
@@ -155,6 +160,7 @@ fn inode_row() -> InodeRow {
         bulk: vec![vec![span()], Vec::new()],
         is_written_off: true,
         is_forgotten: false,
+        aside: None,
     }
 }
 
@@ -185,6 +191,7 @@ fn list_rows(listing: &mut Listing) {
     };
     listing.value::<format::Mark>("mark", &mark);
     listing.value::<format::InodeRow>("inode", &inode_row());
+    listing.value::<format::InodeRow>("aside", &InodeRow { aside: Some(aside()), ..inode_row() });
     listing.value::<format::SegmentRow>(
         "segment",
         &SegmentRow { number: 1, live_bytes: 2, length: 3, drive: Some(DriveId(4)) },
@@ -195,8 +202,8 @@ fn list_rows(listing: &mut Listing) {
     listing.value::<format::MarksRow>("marks", &(SetId(1), marks()));
     listing.value::<format::Span>("span", &span());
     listing.value::<format::Span>("lost span", &Span { place: Place::Lost, ..span() });
-    let by_inode =
-        [Kind::Unsettled, Kind::Bulk, Kind::Quarantined, Kind::LockKeys].map(|kind| row::of(kind, INODE));
+    let by_inode = [Kind::Unsettled, Kind::Bulk, Kind::Quarantined, Kind::LockKeys, Kind::Aside]
+        .map(|kind| row::of(kind, INODE));
     let others = [
         row::mark(),
         row::digest(1),

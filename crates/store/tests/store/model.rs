@@ -108,7 +108,7 @@ impl Model {
             WalRecord::Quarantine => {
                 (self.quarantined, self.partial) = (Some(self.replica().replica_state), true)
             }
-            WalRecord::WriteOff | WalRecord::Forget => {
+            WalRecord::WriteOff | WalRecord::Forget | WalRecord::SetAside(_) => {
                 unreachable!("the model is of what a store shows, and this hides the copy")
             }
             WalRecord::Restore => self.partial = self.quarantined.take().unwrap().partial,

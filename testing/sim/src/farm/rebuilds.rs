@@ -188,10 +188,7 @@ fn an_old_disk_catches_up_although_it_disputes_a_ruined_inode() {
     farm.world.start(5);
     farm.pass(60 * SECOND);
     let health = farm.world.server(5).health();
-    assert!(
-        health.loss.is_none() && !health.is_in_sync() && health.beyond_repair == [ruined()],
-        "{health:?}"
-    );
+    assert!(health.loss.is_none() && health.is_in_sync() && health.set_aside == [ruined()], "{health:?}");
 }
 
 /// In the first case server 5 disputes the inode, because three peers have restarted with it and may have
@@ -215,11 +212,15 @@ fn a_salvage_mends_or_removes_an_inode_whose_commit_too_few_servers_have() {
         }
         farm.pass(90 * SECOND);
         let health = farm.world.server(5).health();
-        assert!(health.beyond_repair == [ruined()] && health.may_need_salvage(), "{health:?}");
+        let named = if is_replaced { &health.beyond_repair } else { &health.set_aside };
+        assert!(*named == [ruined()] && health.may_need_salvage(), "{health:?}");
         farm.salvage();
         farm.pass(60 * SECOND);
         for health in (0..SET_SIZE).map(|server| farm.world.server(server).health()) {
-            assert!(health.is_in_sync() && health.beyond_repair.is_empty(), "{health:?}");
+            assert!(
+                health.is_in_sync() && health.beyond_repair.is_empty() && health.disputed == 0,
+                "{health:?}"
+            );
         }
         let writer = farm.mounts(1)[0];
         let appended = farm.call(writer, async |client| Ok(client.append(ruined(), LINE).await)).0;
@@ -269,7 +270,6 @@ fn a_false_commit_is_repaired_although_three_peers_restart_before_it_is_noticed(
 }
 
 #[test]
-#[ignore = "known issue: disputed-commit"]
 fn a_false_commit_is_repaired_although_its_server_restarts_with_three_peers() {
     let mut farm = Farm::new(0);
     farm.plant(2, 5..SET_SIZE);
@@ -278,6 +278,13 @@ fn a_false_commit_is_repaired_although_its_server_restarts_with_three_peers() {
     farm.restart(2..SET_SIZE);
     farm.pass(20 * SECOND);
     farm.await_health().unwrap();
+    farm.world.stop(0, Stop::Crash);
+    let writer = farm.mounts(1)[0];
+    assert_eq!(farm.call(writer, async |client| client.append(ruined(), LINE).await).0, 0);
+    farm.world.start(0);
+    farm.pass(50 * SECOND);
+    let [peer, health] = [4, 5].map(|server| farm.world.server(server).health());
+    assert!(health.disputed == 0 && health.inodes == peer.inodes, "the copy is still aside: {health:?}");
 }
 
 /// Eight mounts append to a file each, until the power fails and takes two disks. Returns each file's acknowledged size.

@@ -128,10 +128,8 @@ fn five_old_disks_serve_nobody_even_after_the_only_server_that_knew_better_has_g
     assert!(read.is_err(), "a new mount has read older bytes: {read:?}");
 }
 
-/// Server 4 sees just what it sees in the known issue `disputed-commit`, but here the commit is true. With three of the right
-/// disks back, its fragment is the fourth.
-#[test]
-fn a_true_commit_is_kept_by_the_one_server_that_has_not_lost_it() {
+/// Server 4 sees just what it would after a faulty writer's lie, but here the commit is true.
+fn with_a_true_commit_on_one_server() -> Writer {
     let cuts = both_ways((0..SET_SIZE).flat_map(|one| (0..one).map(move |other| (one, other))));
     let split = |farm: &mut Farm| {
         farm.world.network.block(&cuts);
@@ -142,11 +140,56 @@ fn a_true_commit_is_kept_by_the_one_server_that_has_not_lost_it() {
     writer.farm.world.network.unblock(&cuts);
     writer.swap(0..4, 0..SET_SIZE);
     writer.farm.pass(30 * SECOND);
+    writer
+}
+
+#[test]
+fn a_true_commit_is_kept_by_the_one_server_that_has_not_lost_it() {
+    let writer = with_a_true_commit_on_one_server();
     let health = writer.farm.world.server(4).health();
     assert!(
         health.disputed + health.ruined == 1,
         "the last copy of an acknowledged write is gone: {health:?}"
     );
+}
+
+#[test]
+fn a_commit_that_is_kept_aside_supplies_the_fourth_fragment_when_three_right_disks_are_back() {
+    let mut writer = with_a_true_commit_on_one_server();
+    writer.restart(&[4]);
+    writer.farm.pass(60 * SECOND);
+    let health = writer.farm.world.server(4).health();
+    assert!(health.is_in_sync() && health.set_aside == [writer.file], "{health:?}");
+    writer.swap(0..3, 0..3);
+    writer.farm.salvage_with(|greetings| Plan::keeping(&[0, 1, 2], greetings));
+    writer.mount = writer.farm.mount();
+    assert_eq!(writer.read(), Ok(NEW));
+}
+
+/// An attribute needs no second copy. The later ones bring the news that the first is committed.
+#[test]
+fn a_salvage_puts_back_the_attributes_that_only_a_copy_which_is_kept_aside_has() {
+    const NAMES: [&str; 3] = ["user.a", "user.b", "user.c"];
+    let mut farm = Farm::new(0);
+    let (file, mount) = (farm.make_file(), farm.world.add_node(None, Locking::Eager));
+    farm.call(mount, async move |client| client.write(file, 0, NEW).await);
+    farm.pass(3 * SECOND);
+    let old = farm.folders();
+    for name in NAMES {
+        farm.call(mount, async move |client| client.set_xattr(file, name.into(), NEW, None).await);
+    }
+    (0..farm.world.nodes()).for_each(|node| farm.world.stop(node, Stop::Crash));
+    let mut writer = Writer { farm, mount, file, old };
+    writer.swap(0..5, 0..SET_SIZE);
+    let Writer { mut farm, .. } = writer;
+    assert_eq!(farm.world.server(5).health().set_aside, [file]);
+
+    farm.salvage_with(Plan::for_right_folders);
+    farm.await_health().unwrap();
+    let reader = farm.mount();
+    assert_eq!(farm.call(reader, async move |client| client.xattr(file, NAMES[0].into()).await).0, NEW);
+    assert_eq!(farm.call(reader, async move |client| client.read(file, 0, NEW.len()).await).0, NEW);
+    assert_eq!(farm.world.server(5).health().disputed, 0);
 }
 
 /// Server 4 keeps running, and greets its peers until they go back, at any moment around the greetings that
@@ -174,7 +217,7 @@ fn peers_that_have_lost_a_true_commit_have_no_alibi() {
         farm.world.start(5);
         farm.pass(40 * SECOND);
         match farm.world.server(4).health() {
-            health if health.repaired_inodes == repaired => Ok(()),
+            health if health.repaired_inodes == repaired || health.set_aside == [file] => Ok(()),
             health => Err(format!("the last copy of an acknowledged write is gone: {health:?}")),
         }
     });

@@ -17,6 +17,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [credentials](decisions/credentials.md) | Credentials, and a description that spreads by itself | current |
 | [credits](decisions/credits.md) | Credits for reads and for forwarded calls, and a connection for bulk | current |
 | [dead-relays](decisions/dead-relays.md) | A dead client's write that lands late | current |
+| [disputed-commits](decisions/disputed-commits.md) | Keeping a disputed commit aside | current |
 | [diverged-stores](decisions/diverged-stores.md) | When a diverged store may catch up | current |
 | [encryption](decisions/encryption.md) | Encryption: rustls for the records, and handshakes on other threads | current |
 | [file-locks](decisions/file-locks.md) | File locks that are lost | superseded |

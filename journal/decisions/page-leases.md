@@ -108,7 +108,8 @@ file, with no request. `no_mount_can_save_a_read_into_a_page_that_an_mmap_drops`
 throughout. A `write` to the page and a truncation do the same, and a recall has no other way to take a page back.
 Files that are not direct lose the bytes at those last two, and have their appends cut at the edges of pages.
 The only refusal is of all shared mappings. The mount saves the reads whose buffers `/proc` shows.
-An `open`, a `stat` and a file lock no longer drop a page.
+An `open`, a `stat` and a file lock no longer drop a page. An unlock does only where the mount [cannot open the file](../bugs/mount/saving-drops-pinned-pages.md):
+no notification in `fs/fuse/notify.c` writes a page back and keeps it.
 
 **Zeroes in the page that a truncation cuts.** `sendfile` puts references to cached pages into a pipe, and copies from those
 afterwards. `truncate_pagecache` zeroes the rest of the last page in place. So a call that overlaps a truncation can send zeroes

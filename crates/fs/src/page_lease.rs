@@ -1,6 +1,7 @@
 //! The holder's side of a file's exclusive [page lease](crate::ops::PageHolder).
 
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::select;
@@ -9,7 +10,7 @@ use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::timing::RECONNECT_AFTER;
 use sixfold_protocol::{InodeId, Instant, unless_planted};
 
-use crate::ops::{AwaitPageRecall, EndPageLease, Operation, TakePageLease};
+use crate::ops::{AwaitPageRecall, EndPageLease, Operation, RevokeFileLocks, TakePageLease};
 use crate::{Client, Error, Result};
 
 /// A mount begins to drop its pages this long before their exclusive lease can lapse.
@@ -22,17 +23,27 @@ pub struct PageLease {
     inode: InodeId,
     token: AdvisoryLockId,
     issued: Instant,
+    seal: Option<u64>,
+    is_lost: AtomicBool,
 }
 
 impl Client {
     /// Takes the exclusive page lease on a file that is [open](Self::open), once any other holder has given it back.
-    pub async fn take_page_lease(&self, inode: InodeId) -> Result<PageLease> {
+    /// The byte at the offset `seal` is zeroed if the lease ends without being [given back](PageLease::give_back).
+    pub async fn take_page_lease(&self, inode: InodeId, seal: Option<u64>) -> Result<PageLease> {
         if !self.with_held_locks(|held| held.has_room()) {
             return Err(Error::TooManyFileLocks);
         }
         let token = AdvisoryLockId { client: self.id(), serial: self.with_held_locks(HeldLocks::issue) };
-        let lease = PageLease { client: self.unfenced(), inode, token, issued: self.now() };
-        lease.client.apply(inode, TakePageLease(token)).await?;
+        let lease = PageLease {
+            client: self.unfenced(),
+            inode,
+            token,
+            issued: self.now(),
+            seal,
+            is_lost: false.into(),
+        };
+        lease.client.apply(inode, TakePageLease { token, seal }).await?;
         Ok(lease)
     }
 }
@@ -42,7 +53,19 @@ impl PageLease {
     pub async fn apply<O: Operation>(&self, op: O) -> Result<O::Output> {
         let mut request = self.client.request(op);
         unless_planted!(request.lock_tokens.push(self.token), "pages-write-back-unfenced");
-        self.client.send(self.inode, request).await?.try_into()
+        let answer = self.client.send(self.inode, request).await;
+        self.is_lost.fetch_or(matches!(answer, Err(Error::FileLockLost(_))), Ordering::Relaxed);
+        answer?.try_into()
+    }
+
+    /// Whether an operation has failed so.
+    pub fn is_lost(&self) -> bool {
+        self.is_lost.load(Ordering::Relaxed)
+    }
+
+    /// The offset of the seal that it was taken with.
+    pub fn seal(&self) -> Option<u64> {
+        self.seal
     }
 
     /// Whether pages that are cached now could still be dropped before the lease can lapse.
@@ -70,9 +93,22 @@ impl PageLease {
         select(pin!(asked), pin!(doubted)).await;
     }
 
-    /// Ends the lease. If that cannot be committed, it is left to lapse.
+    /// Ends the lease, once all its stores are saved.
     pub async fn give_back(&self) {
-        if self.client.apply(self.inode, EndPageLease(self.token)).await.is_ok() {
+        self.end(EndPageLease(self.token)).await;
+    }
+
+    /// Ends a lease whose stores may be lost.
+    pub async fn abandon(&self) {
+        match self.seal {
+            Some(_) => self.end(RevokeFileLocks([self.token].into())).await,
+            None => self.give_back().await,
+        }
+    }
+
+    /// If this cannot be committed, the lease is left to lapse.
+    async fn end(&self, op: impl Operation) {
+        if self.client.apply(self.inode, op).await.is_ok() {
             self.client.with_held_locks(|held| held.retire(self.token.serial));
         }
     }

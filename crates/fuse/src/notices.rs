@@ -143,6 +143,14 @@ impl Mount {
         self.await_copy(node, HEED_MAX, |copy| copy.size.least >= copy.goal()).await;
     }
 
+    /// Pages under an exclusive lease have kept the size from going ahead, if the mount is out of touch.
+    pub(crate) fn note_pages_gone(self: &Arc<Self>, inode: InodeId, node: INodeNo) {
+        if self.with_copy(node, |copy| copy.opens.all > 0) == Some(true) && !self.is_sure(inode) {
+            let this = self.clone();
+            self.client.spawn(async move { this.check_touch(inode, node).await });
+        }
+    }
+
     /// Gives a page-in the true size while the mount is out of touch. Returns whether it must read again.
     async fn come_back_for_a_moment(self: &Arc<Self>, node: INodeNo) -> bool {
         if self.with_copy(node, |copy| copy.is_out_of_touch) != Some(true) {

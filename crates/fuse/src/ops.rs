@@ -34,5 +34,5 @@ pub(crate) struct Position {
 
 /// Whether a file of this name could be a database's shared memory.
 pub(crate) fn is_database_name(name: &[u8]) -> bool {
-    shared_memory::commit_file(name).is_some()
+    shared_memory::commit_file(name).is_some() || name.ends_with(shared_memory::SQLITE_ENDING)
 }

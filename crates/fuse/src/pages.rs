@@ -27,7 +27,7 @@ use sixfold_protocol::hash::{HashMap, HashSet};
 use sixfold_protocol::{InodeId, Instant, SetId, WallTime};
 use tokio::sync::{Notify, RwLock};
 
-pub(crate) use self::lease::Hold;
+pub(crate) use self::lease::{Hold, Seal};
 use self::sweep::Helpers;
 use crate::failure::Result;
 use crate::mount::Mount;
@@ -79,6 +79,8 @@ struct State {
 
     shared: Option<Reference>,
     exclusive: Option<Arc<PageLease>>,
+    /// What each exclusive lease must name.
+    seal: Option<Seal>,
     is_recalled: bool,
     /// How long the next exclusive lease is kept in any case.
     turn: Duration,
@@ -92,8 +94,8 @@ struct State {
 
     /// This machine's changes that have yet to commit.
     changes: u32,
-    /// The last call after which the kernel edits pages, by its epoch, until it has surely returned.
-    edit: Option<(u64, Option<Hold>)>,
+    /// The last call after which the kernel edits pages, until it has surely returned.
+    edit: Option<changes::Edit>,
 
     /// The pages that have been written back and not yet sent, by their offsets.
     unsaved: BTreeMap<u64, Bytes>,

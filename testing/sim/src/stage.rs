@@ -93,6 +93,11 @@ impl Stage {
         servers.for_each(|server| self.0.start(server));
     }
 
+    /// Stops a client with all its tasks, or lets it go on.
+    pub fn pause(&mut self, Host(node): Host, is_paused: bool) {
+        if is_paused { self.0.pause(node) } else { self.0.resume(node) }
+    }
+
     /// Cuts a client off from every server, or ends that.
     pub fn cut_off(&mut self, Host(node): Host, is_cut_off: bool) {
         let links = Vec::from_iter((0..self.0.servers()).flat_map(|server| [(node, server), (server, node)]));

@@ -219,6 +219,7 @@ fn no_encoding_of_a_page_lease_or_a_lapsed_lock_changes_without_a_new_level() {
             is_recalled: true,
             has_lapsed: false,
             hides_tear: false,
+            seal: None,
         }),
         lapsed_locks: Some(7),
         ..InodeState::default()

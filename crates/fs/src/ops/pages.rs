@@ -3,6 +3,9 @@
 //! A shared lease is a flag on the mount's reference, and needs nothing here. The exclusive lease is a file lock on
 //! a byte that no program can name. So it outlasts any leader, lapses when its holder falls silent, and has a token
 //! that fences a late write-back. While it stands, no other client reads or changes the contents.
+//!
+//! A lease may name a **seal**: a byte by which the file's programs tell that its contents are whole. Unless the
+//! holder gives the lease back with every store saved, that byte is zeroed before another client uses the file.
 
 use std::ops::Range;
 
@@ -37,17 +40,21 @@ pub struct PageHolder {
     pub has_lapsed: bool,
     /// The holder has committed what may be only a part of a write.
     pub hides_tear: bool,
+    /// The offset of the seal.
+    pub seal: Option<u64>,
 }
 
 impl PageHolder {
-    /// The holder among a file's `records`, which had the holder `before`.
+    /// The holder among a file's `records`, which had the holder `before`. One with a seal outlasts its record, which
+    /// may have been revoked or cleared away, until that seal has been broken.
     pub(super) fn among(records: &[LockRecord], before: Option<Self>) -> Option<Self> {
-        let record = records.iter().find(|record| record.locks[0].is_page_lease())?;
-        let token = record.locks[0].id();
-        let has_lapsed = record.lapsed_at.is_some();
+        let Some(record) = records.iter().find(|record| record.locks[0].is_page_lease()) else {
+            return before.filter(|it| it.seal.is_some()).map(|it| Self { has_lapsed: true, ..it });
+        };
+        let (token, has_lapsed) = (record.locks[0].id(), record.lapsed_at.is_some());
         Some(match before {
             Some(before) if before.token == token => Self { has_lapsed, ..before },
-            _ => Self { token, is_recalled: false, has_lapsed, hides_tear: false },
+            _ => Self { token, is_recalled: false, has_lapsed, hides_tear: false, seal: None },
         })
     }
 }
@@ -149,9 +156,12 @@ fn has_write_ended(inode: &mut Object<InodeState>) -> bool {
     now - since > OUTAGE_GRACE + FAILED_ATTEMPTS_MAX
 }
 
-/// Takes the exclusive lease, under this token.
+/// Takes the exclusive lease, under this token and with the seal at this offset.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct TakePageLease(pub AdvisoryLockId);
+pub struct TakePageLease {
+    pub token: AdvisoryLockId,
+    pub seal: Option<u64>,
+}
 
 impl Operation for TakePageLease {
     type Output = ();
@@ -159,20 +169,25 @@ impl Operation for TakePageLease {
         Properties { concerns: Flags::PAGES, is_worth_a_lock: false, ..Properties::WRITE };
 
     fn validate(&self, sender: Sender) -> Checked {
-        validate::own_lock(sender, &self.0)
+        let Self { token, seal: _ } = self;
+        validate::own_lock(sender, token)
     }
 
     fn apply(&self, inode: &mut View) -> Step<()> {
         inode.file()?;
-        let AdvisoryLockId { client, serial } = self.0;
+        let AdvisoryLockId { client, serial } = self.token;
         let owner = FileLockOwner { client, token: LEASED_BYTES.start, flock: false };
         let mut table = Table::load(inode)?;
         table.lock(serial, FileLock { owner, bytes: LEASED_BYTES, exclusive: true, pid: 0, serial });
-        table.store(inode)
+        table.store(inode)?;
+        if let Some(holder) = &mut inode.state_mut().page_holder {
+            holder.seal = self.seal;
+        }
+        Ok(())
     }
 }
 
-/// Ends the lease with this token, if it stands.
+/// Ends the lease with this token, if it stands, and leaves its seal whole.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct EndPageLease(pub AdvisoryLockId);
 
@@ -193,7 +208,11 @@ impl Operation for EndPageLease {
     fn apply(&self, inode: &mut View) -> Step<()> {
         let mut table = Table::load(inode)?;
         table.remove(self.0);
-        table.store(inode)
+        table.store(inode)?;
+        if inode.state().page_holder.is_some_and(|holder| holder.token == self.0) {
+            inode.state_mut().page_holder = None;
+        }
+        Ok(())
     }
 }
 
@@ -219,21 +238,30 @@ impl Operation for AwaitPageRecall {
     }
 }
 
-/// Ends a lease that has lapsed. For any other it stores the recall, so that whichever client leads next knows of it.
+/// Ends a lease that has lapsed, and breaks its seal. For any other it stores the recall, so that whichever client
+/// leads next knows of it.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct ContestPageLease;
 
 impl Operation for ContestPageLease {
     type Output = ();
-    const PROPERTIES: Properties = Properties { waits_for_room: true, ..Properties::IDEMPOTENT_WRITE };
+    const PROPERTIES: Properties =
+        Properties { concerns: Flags::PAGES, waits_for_room: true, ..Properties::IDEMPOTENT_WRITE };
     no_limits!();
 
     fn apply(&self, inode: &mut View) -> Step<()> {
         let Some(holder) = inode.state().page_holder else { return Ok(()) };
         if unless_planted!(holder.has_lapsed, "pages-end-a-live-lease", true) {
+            let size = inode.state().attrs().map_or(0, |attrs| attrs.size);
+            let whole_seal = match holder.seal {
+                Some(at) if at < size && inode.read(at..at + 1)?[..] != [0] => Some(at),
+                _ => None,
+            };
             EndPageLease(holder.token).apply(inode)?;
-            // A faulty leader may have stored a holder that has no record.
-            inode.state_mut().page_holder = None;
+            // This takes no new room, so a full set allows it too.
+            if let Some(at) = whole_seal {
+                inode.overwrite(at, Bytes::from_static(&[0]));
+            }
         } else {
             inode.state_mut().page_holder = Some(PageHolder { is_recalled: true, ..holder });
         }
@@ -263,7 +291,15 @@ impl Operation for ReadPages {
     }
 
     fn apply(&self, inode: &mut View) -> Step<Bytes> {
-        let data = self.read.apply(inode)?;
+        let mut data = self.read.apply(inode)?;
+        // A reader that has passed a lapsed lease could not break its seal, and must not trust that either.
+        let passed =
+            inode.state().page_holder.filter(|it| it.has_lapsed && it.token.client != inode.caller());
+        if let Some(at) = passed.and_then(|it| it.seal?.checked_sub(self.read.0.start))
+            && at < data.len() as u64
+        {
+            data = [&data[..at as usize], &[0], &data[at as usize + 1..]].concat().into();
+        }
         let own = Lull { client: Some(inode.caller()), began: inode.now(), after_seq: inode.seq() };
         inode.with_notes(|state| match &mut state.lull {
             Some(lull) if !self.asks_for_lull && lull.client == own.client => lull.client = None,

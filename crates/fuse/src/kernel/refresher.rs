@@ -1,5 +1,5 @@
-//! Makes the kernel take an inode's present permissions, size or link count, or follow a directory to its new parent,
-//! by using the mount as a program would.
+//! Makes the kernel take an inode's present permissions, size or link count, follow a directory to its new parent, or
+//! write a file's pages back, by using the mount as a program would.
 //!
 //! `statx` can ask for fresh attributes, and can also show the kernel's copy without asking. If the copy is still
 //! old, a `chown` that changes nothing follows: the kernel keeps writers out during a `chown`, and always takes
@@ -8,6 +8,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::path::PathBuf;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, LazyLock};
 use std::{fs, io, thread};
 
@@ -29,6 +30,7 @@ use sixfold_protocol::timing::THREAD_POLL;
 use sixfold_transport::Pool;
 
 use super::KernelCopy;
+use super::terms::ALLOWS_STORES;
 use super::waiters::give_up_descriptors;
 use crate::mount_point::{Device, MountPoint};
 use crate::quirks::searches;
@@ -75,6 +77,8 @@ pub(crate) enum Goal {
     Size,
     /// Nothing new. The refresh only looks at the kernel's copy, and waits for no page.
     Look,
+    /// No store that the mount has yet to be sent. This keeps the pages, and takes no lock on the inode.
+    WriteBack,
     /// The node of the directory at this relative path. A program gets two tries at the locks for that, and the refresher
     /// goes on trying for as long as it is waited for.
     Child(Name),
@@ -190,8 +194,9 @@ impl Shared {
             let (mode, uid, gid) = (seen.stx_mode & 0o7777, seen.stx_uid, seen.stx_gid);
             Ok::<_, io::Error>((Permissions { inode: job.inode, mode, uid, gid }, seen))
         };
+        let only_looks = matches!(job.goal, Goal::Look | Goal::WriteBack);
         let (present, seen) =
-            look(if job.goal == Goal::Look { AtFlags::STATX_DONT_SYNC } else { AtFlags::STATX_FORCE_SYNC })?;
+            look(if only_looks { AtFlags::STATX_DONT_SYNC } else { AtFlags::STATX_FORCE_SYNC })?;
         let force = || chownat(&file, "", None, None, AtFlags::EMPTY_PATH);
         match &job.goal {
             Goal::Permissions if look(AtFlags::STATX_DONT_SYNC)?.0 == present => {}
@@ -206,6 +211,7 @@ impl Shared {
                 }
             }
             Goal::Look => {}
+            Goal::WriteBack => write_back(&file)?,
             Goal::Child(path) => loop {
                 let stat = |child| statx(child, "", AtFlags::EMPTY_PATH, StatxFlags::BASIC_STATS);
                 match walk(&file, path).and_then(stat) {
@@ -239,6 +245,26 @@ fn walk(from: &OwnedFd, path: &[u8]) -> rustix::io::Result<OwnedFd> {
         }
         opened => opened,
     }
+}
+
+/// Returns once the mount has read the write-back of each page that has stores.
+fn write_back(path: &OwnedFd) -> io::Result<()> {
+    // An older kernel allows no store, and its `close` may take the inode's lock.
+    if !ALLOWS_STORES.load(Ordering::Relaxed) {
+        return Ok(());
+    }
+    let (link, flags) =
+        (format!("/proc/thread-self/fd/{}", path.as_raw_fd()), OFlags::NONBLOCK | OFlags::CLOEXEC);
+    let file = openat(CWD, link, OFlags::RDONLY | flags, Mode::empty())?;
+    let how =
+        libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: the call takes no pointer.
+    if unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, how) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    // Before Linux 6.16 the requests are only queued by now. The mount reads this question after them, and refuses it.
+    _ = rustix::fs::fgetxattr(&file, "security.sixfold", &mut [0_u8; 0]);
+    Ok(())
 }
 
 /// Opens one of the kernel's nodes as a path, whatever names it has.

@@ -1,6 +1,7 @@
 //! What the kernel may cache, and what it is asked to do differently from its defaults.
 
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fs, io};
 
 use fuser::{FopenFlags, InitFlags, KernelConfig};
@@ -36,6 +37,9 @@ pub(crate) static REQUEST_PAGES: LazyLock<u64> = LazyLock::new(|| {
     // A simulated kernel must not depend on the real one.
     limit.trim().parse().ok().filter(|_| !cfg!(test)).unwrap_or(256).min(pages_wanted())
 });
+
+/// Whether the kernel has agreed to shared mappings.
+pub(super) static ALLOWS_STORES: AtomicBool = AtomicBool::new(false);
 
 /// A call's buffers can take this many pages more than its bytes need.
 const SPARE_PAGES: u64 = 2 * libc::UIO_MAXIOV as u64;
@@ -89,6 +93,7 @@ pub(crate) fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
         tracing::info!("on this kernel, {lack}");
     }
     let flags = NEEDED | (WANTED & config.capabilities());
+    ALLOWS_STORES.store(flags.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP), Ordering::Relaxed);
     config.add_capabilities(flags).map_err(|lack| too_old(format!("{lack:?}")))
 }
 

@@ -96,6 +96,15 @@ impl Mount {
         {
             return false;
         }
+        // An exclusive lease can be taken before the mount has caught up with the notices that it has missed.
+        let knows_end =
+            || self.with_copy(node, |copy| data.is_empty() || copy.attrs.size >= end) != Some(false);
+        if !knows_end() {
+            self.read_again(inode, node).await;
+            if !knows_end() {
+                return false;
+            }
+        }
         let fitting = self.with_copy(node, |copy| {
             copy.page_ins += 1;
             copy.size.overtake_writer();

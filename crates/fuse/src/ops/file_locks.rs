@@ -179,11 +179,9 @@ impl FileLocks {
         let bytes = request.bytes.clone();
         self.mount.check_lock(inode, &bytes).await?;
         if kind == LockType::Unlock {
-            // SQLite never syncs the mapped index of its log, and other machines would go on with an old one if
-            // this one died. A failure kills the node, and is reported below.
-            if !owner.flock {
-                _ = self.mount.save_stores(request.node).await;
-            }
+            // The next holder must find the stores even if this machine dies. A failure kills the node, and is
+            // reported below.
+            _ = self.mount.save_stores(request.node).await;
             return match self.free(inode, owner, bytes).await {
                 Ok(Unlocked::AfterLoss) => Err(Errno::EIO.into()),
                 Ok(_) if !self.client.holds_file_lock(inode, owner) => {
@@ -219,6 +217,9 @@ impl FileLocks {
         self.mount.catch_up_size(inode, node).await?;
         self.mount.handles.note_caught_up(handle);
         self.mount.await_current_pages().await;
+        if kind == LockType::Write && shared_memory::is_sqlite_writer(&self.mount, node, &lock.bytes) {
+            self.mount.seal_pages(node, shared_memory::SQLITE_SEAL).await?;
+        }
         let is_refused = kind == LockType::Read
             && shared_memory::is_lmdb_table(&self.mount, inode, node, &lock.bytes).await?
             && !self.claim_table(inode, handle).await?;

@@ -15,6 +15,8 @@ use crate::notices::claim_of;
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of a program that is to be run.
 pub(crate) const OPEN_TO_RUN: i32 = 0x20;
+/// No open file that is on record has this.
+const NO_HANDLE: FileHandle = FileHandle(0);
 
 impl Mount {
     /// Opens a file or a directory.
@@ -40,6 +42,10 @@ impl Mount {
             self.tree.open_directory(node, caller.thread)?;
             let following = self.follow_open(inode, node, flags);
             return Ok((self.handles.open(inode, caller.thread, following), FopenFlags::empty()));
+        }
+        // The refresher only writes pages back, and a flush might wait for the call that is waiting for it.
+        if self.kernel.is_own_thread(caller.thread) {
+            return Ok((NO_HANDLE, kernel::OPEN_FLAGS | FopenFlags::FOPEN_NOFLUSH));
         }
         // This keeps the file while the checks take their time. After `ESTALE`, the kernel looks the name up again.
         let _open = self.client.open_found(inode, self.tree.age_of_lookup(caller.thread, node)).await?;

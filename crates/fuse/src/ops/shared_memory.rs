@@ -1,7 +1,10 @@
-//! Recognises LMDB, whose processes share mutexes in a mapped file.
+//! Recognises the two databases that count on all users of a mapped file being on one machine.
 //!
-//! A kernel wakes only its own sleepers on a mutex, so only one machine at a time can use such a file. Each of LMDB's
-//! processes takes a certain lock before it uses the memory, and keeps it until it is done.
+//! LMDB has mutexes there. A kernel wakes only its own sleepers on a mutex, so only one machine at a time can use such
+//! a file. Each of LMDB's processes takes a certain lock before it uses the memory, and keeps it until it is done.
+//!
+//! SQLite has the index of its log there. It takes that memory to last for as long as any user does, so it reports
+//! a commit with the index unsaved. The index therefore gets a [`Seal`].
 
 use std::ops::Range;
 
@@ -12,6 +15,12 @@ use sixfold_protocol::InodeId;
 
 use crate::failure::Result;
 use crate::mount::Mount;
+use crate::pages::Seal;
+
+/// How the name of SQLite's index ends.
+pub(super) const SQLITE_ENDING: &[u8] = b"-shm";
+/// The header's `isInit`, without which SQLite rebuilds the index from the log, and the writer's lock.
+pub(super) const SQLITE_SEAL: Seal = Seal { at: 12, lock_at: 120 };
 
 /// The users of LMDB's table of readers and mutexes share a lock on these bytes. The table starts with this number.
 const LMDB_BYTES: Range<u64> = 0..1;
@@ -22,6 +31,12 @@ const COMMIT_FILES: [(&str, &str); 2] = [("lock.mdb", "data.mdb"), ("-lock", "")
 /// Whether this is the lock for which each user of such a table first tries. Whoever gets it fills the table in afresh.
 pub(super) fn may_start_lmdb_table(lock: &FileLock) -> bool {
     lock.exclusive && lock.bytes == LMDB_BYTES
+}
+
+/// Whether an exclusive lock on these bytes begins a commit of SQLite's.
+pub(super) fn is_sqlite_writer(mount: &Mount, node: INodeNo, bytes: &Range<u64>) -> bool {
+    *bytes == (SQLITE_SEAL.lock_at..SQLITE_SEAL.lock_at + 1)
+        && mount.tree.database_name(node).is_some_and(|place| place.name.ends_with(SQLITE_ENDING))
 }
 
 /// This can be told only once the shared lock is held, since the first user fills the table in under an exclusive one.

@@ -4,18 +4,31 @@
 //! Such an **edit** would undo a change that had come in between, so the file stays leased until the call has returned.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::{Errno, INodeNo};
+use futures::future::{Either, select};
 use sixfold_fs::Error;
 use tokio::sync::OwnedRwLockReadGuard;
 
-use super::lease::Holder;
+use super::lease::{Hold, Holder};
 use super::sweep::END;
 use super::{Pages, State};
 use crate::failure::Result;
 use crate::kernel::page_bytes;
 use crate::mount::Mount;
+
+/// An edit that has not returned after this long is taken to be waiting for a locked page.
+const EDIT_RETURNS_WITHIN: Duration = Duration::from_millis(200);
+
+pub(super) struct Edit {
+    epoch: u64,
+    hold: Option<Hold>,
+    /// The bytes that it zeroes inside the file.
+    hole: Range<u64>,
+}
 
 /// No page is served while this lives. It must be dropped as soon as its change has committed or failed.
 pub(crate) struct Change {
@@ -39,7 +52,7 @@ impl Pages {
     /// Notes that the edits up to the one in this epoch have returned.
     fn end_edit(&self, epoch: u64) {
         if self.look(|state| state.edit.is_some()) {
-            drop(self.update(|state| state.edit.take_if(|(began, _)| *began <= epoch)));
+            drop(self.update(|state| state.edit.take_if(|edit| edit.epoch <= epoch)));
         }
     }
 }
@@ -76,7 +89,7 @@ impl Mount {
     ) -> Result<Change> {
         let pages = self.pages_or_new(node)?;
         if may_shrink && size > 0 || pages.look(|state| state.is_used) {
-            self.begin_edit(&pages, |state| state.readers > 0).await?;
+            self.begin_edit(&pages, 0..0, |state| state.readers > 0).await?;
         }
         let change = pages.begin_change().await;
         pages.update(|state| {
@@ -96,7 +109,8 @@ impl Mount {
     ) -> Result<Change> {
         let pages = self.pages_or_new(node)?;
         if zero && cuts_a_page(bytes) || pages.look(|state| state.is_used) {
-            self.begin_edit(&pages, |state| state.readers > 0).await?;
+            let hole = if zero { bytes.clone() } else { 0..0 };
+            self.begin_edit(&pages, hole, |state| state.readers > 0).await?;
         }
         self.begin_write(node, Some(bytes.start), bytes.end - bytes.start).await
     }
@@ -108,12 +122,17 @@ impl Mount {
         if cuts_a_page(&bytes) && pages.look(|state| state.mappers > 0) {
             return Err(Errno::EOPNOTSUPP.into());
         } else if cuts_a_page(&bytes) {
-            self.begin_edit(&pages, |_| false).await?;
+            self.begin_edit(&pages, 0..0, |_| false).await?;
         }
         self.begin_write(node, Some(bytes.start), bytes.end - bytes.start).await
     }
 
-    async fn begin_edit(self: &Arc<Self>, pages: &Arc<Pages>, needs_lease: fn(&State) -> bool) -> Result<()> {
+    async fn begin_edit(
+        self: &Arc<Self>,
+        pages: &Arc<Pages>,
+        hole: Range<u64>,
+        needs_lease: fn(&State) -> bool,
+    ) -> Result<()> {
         // This call has the kernel's lock on the node, so the last one has returned.
         pages.end_edit(u64::MAX);
         let mut hold = None;
@@ -126,7 +145,7 @@ impl Mount {
         let is_leased = hold.is_some();
         let (epoch, _replaced) = pages.update(|state| {
             state.epoch += 1;
-            (state.epoch, state.edit.replace((state.epoch, hold)))
+            (state.epoch, state.edit.replace(Edit { epoch: state.epoch, hold, hole }))
         });
         if is_leased {
             let (this, pages) = (self.clone(), pages.clone());
@@ -138,10 +157,27 @@ impl Mount {
     /// An edit takes no lease if no open file could have the page, so the next `open` waits for it.
     pub(super) async fn await_unleased_edit(self: &Arc<Self>, pages: &Pages) {
         if let Some((epoch, false)) =
-            pages.look(|state| state.edit.as_ref().map(|(epoch, hold)| (*epoch, hold.is_some())))
+            pages.look(|state| state.edit.as_ref().map(|edit| (edit.epoch, edit.hold.is_some())))
         {
             self.await_edit(pages, epoch).await;
         }
+    }
+
+    /// Must come before `data` is served at `offset`. If a hole has lost its lease, another machine may have written
+    /// into it, and the kernel must not zero those bytes. Only a failure unlocks a page without filling it.
+    pub(super) async fn keep_clear_of_hole(&self, pages: &Pages, offset: u64, data: &[u8]) -> Result<()> {
+        let would_zero = |Edit { hold, hole, .. }: &Edit| {
+            hold.as_ref().is_some_and(|hold| hold.lease.is_lost())
+                && (offset..).zip(data).any(|(at, byte)| *byte != 0 && hole.contains(&at))
+        };
+        let is_clear = |state: &State| !state.edit.as_ref().is_some_and(would_zero);
+        if !pages.look(is_clear)
+            && let Either::Right(_) =
+                select(pin!(pages.until(is_clear)), pin!(self.client.sleep(EDIT_RETURNS_WITHIN))).await
+        {
+            return Err(Errno::EINTR.into());
+        }
+        Ok(())
     }
 
     async fn await_edit(self: &Arc<Self>, pages: &Pages, epoch: u64) {

@@ -22,7 +22,22 @@ const TURN_MAX: Duration = Duration::from_millis(20);
 /// How often a lease that its set has refused is asked for again.
 const ASKS_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
-/// While this lives, the lease is not given back.
+/// For shared memory that its programs never sync, and that they rebuild when they find a certain byte zero.
+#[derive(Clone, Copy)]
+pub(crate) struct Seal {
+    /// The offset of that byte.
+    pub(crate) at: u64,
+    /// The stores that matter are made under a file lock on this byte.
+    pub(crate) lock_at: u64,
+}
+
+impl State {
+    fn lease_lacks_seal(&self) -> bool {
+        self.exclusive.as_ref().is_some_and(|lease| lease.seal() != self.seal.map(|seal| seal.at))
+    }
+}
+
+/// While this lives, the lease is not given back. If that is lost, the same goes for the node's next lease.
 pub(crate) struct Hold {
     pages: Arc<Pages>,
     pub(super) lease: Arc<PageLease>,
@@ -73,6 +88,25 @@ impl Mount {
         Ok(self.hold_or_take(&self.pages_or_new(node)?, Holder::Call).await?)
     }
 
+    /// Has any loss of a node's stores break the seal. This must come before a program is told that it has the lock.
+    pub(crate) async fn seal_pages(self: &Arc<Self>, node: INodeNo, seal: Seal) -> Result<()> {
+        let pages = self.pages_or_new(node)?;
+        pages.update(|state| state.seal = Some(seal));
+        drop(pages.taking.lock().await);
+        pages.until(|state| !state.lease_lacks_seal()).await;
+        if pages.look(|state| state.is_refused) {
+            self.hold_or_take(&pages, Holder::PageIn).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether a shared lease, which has no seal, may stand in for the exclusive one.
+    pub(super) fn may_do_without_lease(&self, pages: &Pages) -> bool {
+        pages
+            .look(|state| state.seal)
+            .is_none_or(|it| !self.client.holds_file_lock_at(pages.inode, it.lock_at))
+    }
+
     /// Whether a call holds the lease, so that no page-in has to wait for another machine.
     pub(crate) fn is_lease_held(&self, node: INodeNo) -> bool {
         self.pages(node).is_some_and(|pages| pages.look(|state| state.holding_calls > 0))
@@ -117,7 +151,8 @@ impl Mount {
     }
 
     async fn take_lease(self: &Arc<Self>, pages: &Arc<Pages>) -> sixfold_fs::Result<()> {
-        let lease = Arc::new(self.client.take_page_lease(pages.inode).await?);
+        let seal = pages.look(|state| state.seal.map(|seal| seal.at));
+        let lease = Arc::new(self.client.take_page_lease(pages.inode, seal).await?);
         // Pages pass from a shared lease to this one only if no notice can have been missed.
         if pages.look(|state| state.shared.as_ref().is_some_and(|shared| !shared.is_sure())) {
             self.recall_shared_pages(pages.node).await;
@@ -125,7 +160,7 @@ impl Mount {
         // Stores that were made meanwhile count only if nothing else has changed the file.
         if pages.look(|state| state.is_refused) {
             let ctime = self.client.stat(pages.inode).await?.ctime;
-            if pages.update(|state| state.unleased_since.take()).is_some_and(|since| since != ctime) {
+            if pages.update(|state| state.unleased_since.take()) != Some(ctime) {
                 self.recall_shared_pages(pages.node).await;
                 if pages.look(|state| state.saved < state.arrived) {
                     self.lose_stores(pages, &Error::FileLockLost(pages.inode));
@@ -143,7 +178,7 @@ impl Mount {
     async fn keep_lease(self: Arc<Self>, pages: Arc<Pages>, lease: Arc<PageLease>) {
         let is_idle = |state: &State| state.holds == 0 && (state.mappers == 0 || !state.is_used);
         select(
-            pin!(pages.until(|state| is_idle(state) || state.death.is_some())),
+            pin!(pages.until(|state| is_idle(state) || state.death.is_some() || state.lease_lacks_seal())),
             pin!(join(lease.recalled(), self.client.sleep(pages.look(|state| state.turn)))),
         )
         .await;
@@ -153,19 +188,25 @@ impl Mount {
         }
         loop {
             self.sweep_all(&pages).await;
-            pages.until(|state| state.holds == 0 || !state.served.is_empty()).await;
+            self.note_pages_gone(pages.inode, pages.node);
+            // A call that holds a lost lease may be waiting for a page-in, which needs the next lease.
+            pages.until(|state| state.holds == 0 || lease.is_lost() || !state.served.is_empty()).await;
             if pages.look(|state| state.served.is_empty() && state.tail.is_none()) {
                 break;
             }
         }
         pages.until(|state| state.saved == state.arrived).await;
         pages.update(|state| {
-            assert!(state.holds == 0, "a hold has outlasted its lease");
+            assert!(state.holds == 0 || lease.is_lost(), "a hold has outlasted its lease");
             (state.exclusive, state.is_recalled) = (None, false);
         });
         // A page-in may ask for the next lease meanwhile. That request waits at the leader, behind those of others.
         let began = self.client.now();
-        lease.give_back().await;
+        if pages.check_alive().is_ok() {
+            lease.give_back().await
+        } else {
+            lease.abandon().await
+        }
         let turn = TURN_MAX.min((self.client.now() - began) * COMMITS_PER_TURN);
         pages.update(|state| state.turn = turn);
         let node = pages.node;

@@ -125,6 +125,7 @@ impl Mount {
             tries += 1;
             self.end_outage(inode);
             self.meter.note(|usage| usage.read_bytes += data.len() as u64);
+            self.keep_clear_of_hole(pages, asked.start, &data).await?;
             pages.until(|state| state.sweeps == 0).await;
             let is_current = |state: &State| {
                 let is_covered = matches!(lease, Lease::Exclusive(_))
@@ -192,8 +193,11 @@ impl Mount {
             (Some(ahead), _) => ahead.data,
             (None, Lease::Shared(_)) => self.client.apply(pages.inode, read).await?,
             (None, Lease::Exclusive(hold)) => match hold.lease.apply(read).await {
-                // The keeper of the lease is about to hear of its loss too, and the next try takes another.
-                Err(Error::FileLockLost(inode)) => return Err(LogError::Stalled(inode).into()),
+                Err(Error::FileLockLost(inode)) => {
+                    // This also wakes the keeper of the lease, and the next try takes another.
+                    pages.update(|state| state.epoch += 1);
+                    return Err(LogError::Stalled(inode).into());
+                }
                 data => data?,
             },
         };
@@ -209,7 +213,9 @@ impl Mount {
         use LogError::{Full, LostData, ReadOnly};
         if pages.look(State::needs_exclusive) {
             match self.hold_or_take(pages, Holder::PageIn).await {
-                Err(Error::TooManyFileLocks | Error::Log(ReadOnly { .. } | LostData { .. } | Full(_))) => {
+                Err(Error::TooManyFileLocks | Error::Log(ReadOnly { .. } | LostData { .. } | Full(_)))
+                    if self.may_do_without_lease(pages) =>
+                {
                     self.note_refusal(pages)
                 }
                 hold => return hold.map(Lease::Exclusive),

@@ -5,20 +5,22 @@
 //! could tell the difference waits for that.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use fuser::INodeNo;
-use futures::future::join_all;
+use futures::future::{Either, join_all, select};
 use futures::{TryStreamExt, stream};
 use sixfold_fs::ops::WriteBack;
 use sixfold_fs::{Error, LogError};
+use sixfold_protocol::timing::WAIT_MAX;
 use sixfold_protocol::{IO_BYTES_MAX, InodeId};
 
 use super::Pages;
 use crate::failure::{Failure, Result};
-use crate::kernel::page_bytes;
+use crate::kernel::{Goal, page_bytes};
 use crate::mount::Mount;
 use crate::ops::Position;
 
@@ -62,10 +64,17 @@ impl Mount {
         pages.check_alive()
     }
 
-    /// Commits every store that has been made into a node's pages.
+    /// Commits every store that has been made into a node's pages. Those stay if they can, since direct I/O may have
+    /// pinned them, and its bytes would be lost with them.
     pub(crate) async fn save_stores(&self, node: INodeNo) -> Result<()> {
         if let Some(pages) = self.pages(node).filter(|pages| pages.look(|state| state.mappers > 0)) {
-            self.sweep_all(&pages).await;
+            let swept = pin!(pages.until(|state| state.served.is_empty()));
+            let written = Box::pin(self.refresh_within(WAIT_MAX, pages.inode, node, Goal::WriteBack));
+            if let Either::Right((None | Some(None), _)) = select(swept, written).await {
+                self.sweep_all(&pages).await;
+            }
+            let arrived = pages.look(|state| state.arrived);
+            pages.until(|state| state.saved >= arrived).await;
         }
         self.await_stores(node).await
     }
@@ -86,7 +95,7 @@ impl Mount {
             self.kill_node(pages.node);
             self.sweep_all(&pages).await;
             if let Some(lease) = lease {
-                lease.give_back().await;
+                lease.abandon().await;
             }
         };
         join_all(Vec::from_iter(mapped.into_iter().filter_map(|node| self.pages(node)).map(give_up))).await;

@@ -233,6 +233,40 @@ impl SimKernel {
         Ok(old)
     }
 
+    /// Writes the stores back and keeps their pages, which it zeroes beyond the size (`iomap_writeback_handle_eof`).
+    pub(super) async fn msync(&self) -> Result<()> {
+        for (start, slot) in self.pages_of(0..self.size()) {
+            let mut slot = slot.lock().await;
+            if let Some(Page { bytes, is_dirty: is_dirty @ true }) = slot.as_mut() {
+                let _unfrozen = self.writing_back.read().await;
+                let length = bytes.len().min(self.size().saturating_sub(start) as usize);
+                bytes[length..].fill(0);
+                *is_dirty = false;
+                self.mount().write_back(self.at(start), Bytes::copy_from_slice(&bytes[..length])).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Punches a hole inside the first page (`fuse_file_fallocate`).
+    pub(super) async fn punch(&self, Range { start, end }: Range<u64>) -> Result<()> {
+        let (_locked, from) = (self.inode_lock.lock().await, self.at(start));
+        self.msync().await?;
+        self.mount().note_lock_holder(from.node);
+        let mode = fuser::FallocateFlags::FALLOC_FL_PUNCH_HOLE | fuser::FallocateFlags::FALLOC_FL_KEEP_SIZE;
+        self.mount().allocate(from, end - start, mode, PROGRAM).await?;
+        self.wake_as(PROGRAM.thread).await;
+        if let Some(page) = self.pages[0].lock().await.as_mut() {
+            page.bytes[start as usize..end as usize].fill(0);
+        }
+        Ok(())
+    }
+
+    /// Each `mmap` empties the cache, and sends no request.
+    pub(super) async fn map(&self) {
+        self.invalidate(0..u64::MAX).await;
+    }
+
     /// A test that fails shows these lines.
     fn trace(&self, event: std::fmt::Arguments) {
         eprintln!("{:?} kernel {} has size {}: {event}", self.client.now(), self.index, self.size());
@@ -353,6 +387,7 @@ impl SimKernel {
         match goal {
             Goal::Permissions if self.getattr(REFRESHER, false).await?.perm == self.mode() => {}
             Goal::Permissions | Goal::Links => self.setattr(REFRESHER, SetAttrs::default()).await?,
+            Goal::WriteBack => self.msync().await?,
             Goal::Size => while self.getattr(REFRESHER, false).await?.size != self.size() {},
             _ => {}
         }

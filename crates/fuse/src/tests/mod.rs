@@ -1,6 +1,7 @@
 //! Whole mounts between [simulated kernels](kernel) and simulated servers. A seed replays any failure.
 
 mod kernel;
+mod lost_leases;
 mod tears;
 
 use std::sync::Arc;
@@ -43,11 +44,19 @@ struct Studio {
 
 impl Studio {
     fn new(seed: u64, size: u64, flags: &[i32]) -> Self {
+        Self::after(0, seed, size, flags)
+    }
+
+    /// So many `others` are made before the file, with their numbers for names.
+    fn after(others: usize, seed: u64, size: u64, flags: &[i32]) -> Self {
         eprintln!("seed {seed}");
         let mut stage = Stage::new(seed);
         let (maker, client) = stage.add_host();
         let made = stage.start(maker, async move {
             let new = new_inode(Kind::File, 0o666, Owner { uid: 1, gid: 1, supplementary_gid: None });
+            for other in 0..others {
+                client.create(InodeId::ROOT, other.to_string().into(), new.clone()).await?;
+            }
             let (file, _) = client.create(InodeId::ROOT, NAME, new).await?;
             client.set_attrs(file, resize(size)).await.map(|_| file)
         });

@@ -40,7 +40,7 @@ fn a_seek_has_the_holder_of_the_pages_write_back() {
         let (file, [holder, seeker]) = (farm.make_file(), farm.mounts(2).try_into().unwrap());
         farm.call(holder, async move |client| client.write(file, FAR, LINE).await);
         assert_eq!(seek(&mut farm, seeker, file, 0, true), FAR);
-        let lease = farm.call(holder, async move |client| client.take_page_lease(file).await).0;
+        let lease = farm.call(holder, async move |client| client.take_page_lease(file, None).await).0;
         farm.start(holder, async move |_| {
             lease.recalled().await;
             lease.apply(WriteBack { offset: FAR / 2, data: LINE }).await.unwrap();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use sixfold_fs::ops::{Read, WriteBack};
+use sixfold_fs::ops::{Read, ReadPages, WriteBack};
 use sixfold_fs::{Client, Error, Locking, PageLease, Result};
 use sixfold_protocol::{InodeId, SET_SIZE};
 
@@ -12,7 +12,7 @@ use crate::world::{NodeId, Stop};
 
 fn take(farm: &mut Farm, node: NodeId, file: InodeId) -> PageLease {
     farm.call(node, async move |client| client.write(file, 0, "old".into()).await);
-    farm.call(node, async move |client| client.take_page_lease(file).await).0
+    farm.call(node, async move |client| client.take_page_lease(file, None).await).0
 }
 
 async fn save(lease: &PageLease, data: impl Into<Bytes>) -> Result<()> {
@@ -95,6 +95,30 @@ fn a_silent_holder_loses_its_lease_only_to_a_client_that_needs_the_file() {
 }
 
 #[test]
+fn a_seal_is_broken_unless_its_lease_is_given_back() {
+    on_cases(12, |seed| {
+        let mut farm = Farm::new(seed);
+        let (file, [holder, other]) = (farm.make_file(), farm.mounts(2).try_into().unwrap());
+        farm.call(holder, async move |client| client.write(file, 0, "old".into()).await);
+        let lease = farm.call(holder, async move |client| client.take_page_lease(file, Some(1)).await).0;
+        match seed % 3 {
+            0 => farm.answer(holder, async move |_| lease.give_back().await),
+            1 => farm.answer(holder, async move |_| lease.abandon().await),
+            _ => farm.world.pause(holder),
+        }
+        if seed % 2 == 0 {
+            farm.world.stop(home_of(file), Stop::Crash);
+        }
+        for reader in [farm.world.add_read_only_node(), other] {
+            let read = ReadPages { read: Read(0..100), asks_for_lull: false };
+            let (seen, _) = farm.call(reader, async move |client| client.apply(file, read).await);
+            assert_eq!(seen, if seed % 3 == 0 { "old" } else { "o\0d" });
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn a_set_that_can_only_be_read_gives_what_is_committed() {
     let mut farm = Farm::new(0);
     let (file, [holder, reader]) = (farm.make_file(), farm.mounts(2).try_into().unwrap());
@@ -109,7 +133,7 @@ fn a_set_that_can_only_be_read_gives_what_is_committed() {
 #[test]
 fn machines_that_keep_taking_the_lease_take_turns_and_lose_no_update() {
     async fn add_one(client: Client, file: InodeId) -> Result<()> {
-        let lease = client.take_page_lease(file).await?;
+        let lease = client.take_page_lease(file, None).await?;
         save(&lease, vec![lease.apply(Read(0..1)).await?[0] + 1]).await?;
         client.sleep(MILLISECOND).await;
         // As on a mount, the request for the next lease follows at once.

@@ -185,7 +185,7 @@ fn a_reader_can_take_no_lock_that_a_writer_could_not_oust() {
             let free = FreeFileLock { token: own.id(), bytes, serial };
             assert_eq!(client.apply(file, free).await, Err(Error::NotPermitted));
         }
-        assert_eq!(client.take_page_lease(file).await.err(), Some(Error::NotPermitted));
+        assert_eq!(client.take_page_lease(file, None).await.err(), Some(Error::NotPermitted));
     });
 }
 

@@ -3,13 +3,13 @@
 use std::fs::{self, File, Permissions};
 use std::io::{IoSliceMut, Read, Seek, SeekFrom};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use memmap2::{MmapMut, MmapOptions};
-use rustix::fs::{FallocateFlags, copy_file_range, fallocate};
+use rustix::fs::{FallocateFlags, copy_file_range, fallocate, fcntl_lock};
 use rustix::process::Signal;
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
@@ -232,6 +232,38 @@ fn a_read_into_a_mapping_through_io_uring_counts_while_its_file_is_opened_and_lo
             |file| file.metadata().and_then(|_| file.lock()).and_then(|()| file.unlock()).unwrap(),
             |source, buffer| Interface::Ring.read(source, buffer, 100).unwrap(),
         );
+    }
+}
+
+/// The read is from a paused mount, and so waits with its buffer pinned. Each call must also save an earlier store.
+#[test]
+fn a_call_that_saves_stores_spares_a_read_into_their_page() {
+    use rustix::fs::FlockOperation::{LockExclusive, Unlock};
+    let (cluster, here, there) = shared_file(b"");
+    fs::write(cluster.path(1, "source"), "new").unwrap();
+    let source = File::open(cluster.path(1, "source")).unwrap();
+    let unlock: fn(&File) = |file| _ = [LockExclusive, Unlock].map(|it| fcntl_lock(file, it).unwrap());
+    let unflock: fn(&File) = |file| file.lock().and_then(|()| file.unlock()).unwrap();
+    for save in [unlock, unflock, |file| file.set_modified(UNIX_EPOCH).unwrap()] {
+        here.set_len(0).and_then(|()| here.set_len(4)).unwrap();
+        let (mut page, reader) = (map(&here), rustix::thread::gettid().as_raw_nonzero());
+        page[3] = b'!';
+        cluster.pause(Node::Client(1));
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                let call = || fs::read_to_string(format!("/proc/self/task/{reader}/syscall")).unwrap();
+                eventually("the read waits", || call().starts_with(&format!("{} ", libc::SYS_pread64)));
+                save(&here);
+                let is_saved = here.metadata().unwrap().blocks() > 0;
+                cluster.signal(Node::Client(1), Signal::CONT);
+                assert!(is_saved, "the file is still a hole");
+            });
+            source.read_exact_at(&mut page[..3], 0).unwrap();
+        });
+        page.flush().unwrap();
+        let mut saved = [0; 4];
+        there.read_exact_at(&mut saved, 0).unwrap();
+        assert_eq!(&saved, b"new!", "bytes that were read into a mapping are lost");
     }
 }
 

@@ -92,8 +92,13 @@ impl Sqlite {
     }
 
     pub(super) fn open_in(dir: &Path) -> Self {
+        Self::open_with(dir, None)
+    }
+
+    fn open_with(dir: &Path, library: Option<&Path>) -> Self {
         let mut shell = Command::new("bash");
         shell.args(["-c", "exec sqlite3 db 2>&1"]).current_dir(dir);
+        shell.envs(library.map(|library| ("LD_PRELOAD", library)));
         let mut child = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let output = BufReader::new(child.stdout.take().unwrap());
         Self(child, output)
@@ -147,6 +152,58 @@ fn sqlite_in_wal_mode_keeps_the_commits_of_a_machine_that_dies_while_another_is_
     cluster.signal(Node::Client(0), Signal::KILL);
     there.run("pragma busy_timeout = 60000;");
     assert_eq!(there.run(ADD_TAKE), "4");
+}
+
+/// Sends `SIGNAL` to the process `MOUNT` as SQLite ends a commit, by unlocking byte 120 of its log's index.
+const FAULT_AT_COMMIT: &str = "
+    #define _GNU_SOURCE
+    #include <fcntl.h>
+    #include <signal.h>
+    #include <stdarg.h>
+    #include <sys/syscall.h>
+    #include <unistd.h>
+    int fcntl64(int file, int command, ...) {
+        va_list rest;
+        va_start(rest, command);
+        struct flock *lock = va_arg(rest, struct flock *);
+        if (command == F_SETLK && lock->l_type == F_UNLCK && lock->l_start == 120) kill(MOUNT, SIGNAL);
+        return syscall(SYS_fcntl, file, command, lock);
+    }";
+
+/// Gives a connection whose next commit will meet that fault, and an idle one on another machine.
+fn before_a_faulty_commit(cluster: &Cluster, signal: &str) -> (Sqlite, Sqlite) {
+    let mount = cluster.pid(Node::Client(0)).unwrap().as_raw_nonzero();
+    fs::write(cluster.dir.join("fault.c"), FAULT_AT_COMMIT).unwrap();
+    shell(&cluster.dir, &format!("cc -shared -fPIC -DMOUNT={mount} -DSIGNAL={signal} fault.c -o fault.so"));
+    let mut there = Sqlite::open(cluster, 1);
+    there.run("pragma journal_mode = wal; create table takes (number);");
+    (Sqlite::open_with(&cluster.path(0, ""), Some(&cluster.dir.join("fault.so"))), there)
+}
+
+const REPORTED_TAKE: &str = "insert into takes values (1); select 'committed';";
+
+#[test]
+fn sqlite_in_wal_mode_keeps_the_commit_during_which_its_mount_dies() {
+    let cluster = Cluster::up("--sets 1");
+    let (mut here, mut there) = before_a_faulty_commit(&cluster, "SIGKILL");
+    assert_eq!(here.run(REPORTED_TAKE), "committed");
+    there.run("pragma busy_timeout = 60000;");
+    assert_eq!(there.run(ADD_TAKE), "2", "a commit is lost");
+}
+
+#[test]
+fn sqlite_in_wal_mode_keeps_the_commit_during_which_its_mount_is_paused() {
+    let cluster = Cluster::up("--sets 1");
+    let (mut here, mut there) = before_a_faulty_commit(&cluster, "SIGSTOP");
+    let state = format!("/proc/{}/stat", cluster.pid(Node::Client(0)).unwrap().as_raw_nonzero());
+    there.run("pragma busy_timeout = 60000;");
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert_eq!(here.run(REPORTED_TAKE), "committed"));
+        eventually("the mount stops", || fs::read_to_string(&state).unwrap().contains(") T "));
+        let count = there.run(ADD_TAKE);
+        cluster.signal(Node::Client(0), Signal::CONT);
+        assert_eq!(count, "2", "a commit is lost");
+    });
 }
 
 #[test]

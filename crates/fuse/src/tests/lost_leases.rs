@@ -1,0 +1,124 @@
+//! A mount is paused for so long that another machine ends its exclusive page lease.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use sixfold_protocol::InodeId;
+use sixfold_protocol::reference::Flags;
+
+use super::{Machine, SEEDS, Studio, resize, succeed, write_at};
+use crate::failure::Result;
+
+/// Has the first machine repeat an `edit` beside page-ins, and pauses it at any moment while the second writes a 7
+/// at `offset`. All calls must soon go on, and the first machine's page must be the file's.
+fn pause_during<F>(offset: u64, edit: impl Fn(Machine) -> F + Copy + Send + 'static)
+where
+    F: Future<Output = Result<()>> + Send + 'static,
+{
+    for seed in 0..5 * SEEDS {
+        let mut studio = Studio::new(seed, 1000, &[libc::O_RDWR, libc::O_WRONLY]);
+        let (paused, is_over) = (studio.machines[0].clone(), Arc::new(AtomicBool::new(false)));
+        let threads = [true, false].map(|is_editor| {
+            let (machine, is_over) = (paused.clone(), is_over.clone());
+            studio.stage.start(paused.host, async move {
+                let kernel = &machine.kernel;
+                while !is_over.load(Ordering::Relaxed) {
+                    if is_editor {
+                        edit(machine.clone()).await?;
+                    } else {
+                        kernel.map().await;
+                        // A fault reads its page a second time before it gives up (`filemap_fault`).
+                        if kernel.touch(0, |byte| byte).await.is_err() {
+                            kernel.touch(0, |byte| byte).await?;
+                        }
+                    }
+                    kernel.wake().await;
+                }
+                Ok(())
+            })
+        });
+        studio.stage.pass(Duration::from_micros(20_000 + paused.kernel.below(50_000)));
+        studio.stage.pause(paused.host, true);
+        is_over.store(true, Ordering::Relaxed);
+        studio.on(1, async move |machine| write_at(&machine, offset, 7).await);
+        studio.stage.pause(paused.host, false);
+        let resumed_at = studio.stage.now();
+        for thread in threads {
+            succeed(studio.stage.finish(thread));
+        }
+        assert!(studio.stage.now() - resumed_at < Duration::from_secs(3), "a call has hung");
+
+        studio.stage.pass(Duration::from_secs(1));
+        let mut contents = studio.contents().to_vec();
+        studio.on(0, async |it| it.kernel.touch(0, |_| 1).await.and(it.kernel.msync().await));
+        contents[0] = 1;
+        assert!(studio.contents() == contents, "a write-back has undone a write");
+    }
+}
+
+#[test]
+fn a_truncation_outlives_its_lease() {
+    pause_during(2000, async |it: Machine| it.kernel.set_attrs(resize(100 + it.kernel.below(1000))).await);
+}
+
+#[test]
+fn a_hole_outlives_its_lease_and_spares_a_later_write() {
+    pause_during(150, async |it: Machine| it.kernel.punch(100..200).await);
+}
+
+/// The mount has other files to catch up with first.
+#[test]
+fn stores_after_a_pause_spare_the_appends_that_their_mount_has_missed() {
+    const OTHERS: usize = 1500;
+    for seed in 0..3 {
+        let mut studio = Studio::after(OTHERS, seed, 100, &[libc::O_RDWR, libc::O_WRONLY | libc::O_APPEND]);
+        let paused = studio.machines[0].host;
+        let others = studio.on(1, async |Machine { mount, .. }| {
+            let mut others = Vec::new();
+            for other in 0..OTHERS {
+                let entry = mount.client.entry(InodeId::ROOT, &other.to_string().into()).await?;
+                others.push(entry.unwrap().inode);
+            }
+            Ok(others)
+        });
+        let client = studio.machines[0].mount.client.clone();
+        let _references = Vec::from_iter(others.iter().map(|&other| client.refer(other, Flags::SIZE)));
+        studio.stage.pass(Duration::from_secs(1));
+        studio.on(0, async |it| it.kernel.touch(0, |byte| byte).await);
+        studio.stage.pause(paused, true);
+        // The first ones' notices wait in the mount's sockets, and the later ones have none.
+        for _ in 0..10 {
+            studio.stage.pass(Duration::from_millis(200));
+            studio.on(1, async |it| it.kernel.write(it.handle, None, vec![7; 10].into()).await);
+        }
+        studio.on(1, async move |Machine { mount, .. }| {
+            Ok(try_join_all(others.iter().map(|&other| mount.client.set_attrs(other, resize(1)))).await?)
+        });
+        studio.stage.pause(paused, false);
+        studio.on(0, async |Machine { kernel, .. }| {
+            while kernel.has_pages() {
+                kernel.wake().await;
+            }
+            for _ in 0..50 {
+                kernel.touch(0, |count| count + 1).await?;
+                kernel.msync().await?;
+            }
+            Ok(())
+        });
+        assert_eq!(studio.contents()[100..], [7; 100], "an append has been zeroed");
+    }
+}
+
+#[test]
+fn a_kernel_that_is_cut_off_with_the_exclusive_lease_ends_no_read_early() {
+    for seed in 0..SEEDS {
+        let mut studio = Studio::new(seed, 100, &[libc::O_WRONLY, libc::O_RDWR]);
+        let Machine { host, kernel, .. } = studio.machines[1].clone();
+        studio.on(1, async |it| it.kernel.touch(0, |byte| byte).await);
+        studio.stage.cut_off(host, true);
+        studio.on(0, async |machine| write_at(&machine, 199, 1).await);
+        assert!(!kernel.has_pages() && kernel.size() >= 200, "a read would end early");
+    }
+}

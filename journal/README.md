@@ -63,6 +63,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [replica](decisions/replica.md) | The replica, apart from the server | current |
 | [runtime](decisions/runtime.md) | The runtime: one mutex, and whoever holds it sends | current |
 | [salvage](decisions/salvage.md) | A salvage that asks | current |
+| [sealed-memory](decisions/sealed-memory.md) | A lost page lease breaks the seal of SQLite's index | current |
 | [second-claimants](decisions/second-claimants.md) | A server is the process that its peers reach | current |
 | [seeing](decisions/seeing.md) | Seeing from the mounts, evicting by lease, and checking a moving tree | current |
 | [setting-aside](decisions/setting-aside.md) | When a store is set aside | current |

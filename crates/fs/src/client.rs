@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sixfold_log::{Admission, Config, Leader};
+use sixfold_log::{Admission, Config, HardWait, Leader};
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::message::Mode;
 use sixfold_protocol::timing::OUTAGE_GRACE;
@@ -208,7 +208,7 @@ impl Client {
                     waited += pause;
                 }
                 // A set that has just started hears the others within moments, if they are up.
-                Err(Error::Log(LogError::Unadmitted(_))) if waited < OUTAGE_GRACE => {
+                Err(Error::Log(LogError::Unadmitted(_))) if waited < OUTAGE_GRACE || HardWait::goes_on() => {
                     self.sleep(ROOM_POLL.end).await;
                     waited += ROOM_POLL.end;
                 }

@@ -6,10 +6,10 @@
 //! Under an overload a call may lose race after race for minutes, and must not fail for that. So the deadline begins anew
 //! whenever a try has shown that things are moving.
 
-use sixfold_protocol::timing::{BACK_OFF, WAIT_MAX, rest_after};
-use sixfold_protocol::{InodeId, Instant};
+use sixfold_protocol::timing::{BACK_OFF, GIVE_UP_AFTER, WAIT_MAX, rest_after};
+use sixfold_protocol::{InodeId, Instant, LogError, SetId};
 
-use crate::{Client, Error, Result};
+use crate::{Client, Error, HardWait, Result};
 
 /// So many retries are always made, and at once. Time alone would fail a call whose machine was paused, or whose servers are
 /// overloaded.
@@ -36,8 +36,14 @@ impl Retries {
     /// Waits until the call on `inode` may be tried again, or fails. The try before must have changed nothing.
     pub(crate) async fn next(&mut self, client: &Client, inode: InodeId) -> Result<()> {
         let now = client.now();
+        // What is in the way may be waiting for servers, in any set.
+        if HardWait::goes_on() && (0..client.sets() as u16).any(|set| !client.is_writable(SetId(set))) {
+            self.first = None;
+        }
         let failing_for = now - *self.first.get_or_insert(now);
-        if self.count < FREE_RETRIES {
+        if failing_for >= GIVE_UP_AFTER && HardWait::is_over() {
+            return Err(LogError::Interrupted { inode, down: client.down(inode.set()) }.into());
+        } else if self.count < FREE_RETRIES {
             self.count += 1;
         } else if failing_for < WAIT_MAX {
             client.sleep(rest_after(failing_for).max(BACK_OFF.start)).await;

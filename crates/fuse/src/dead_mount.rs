@@ -33,6 +33,11 @@ pub fn clear_dead_mount(at: &Path) -> Result<(), MountError> {
     Ok(())
 }
 
+/// Whether [`replace`] would work. It does not in a `chroot`, for one.
+pub(crate) fn may_replace() -> bool {
+    thread::spawn(leave_mount_namespace).join().is_ok_and(|left| left.is_ok())
+}
+
 /// Runs `mount`, which needs the directory `at` bare, in a mount namespace of its own. Then puts the new mount in the
 /// dead one's place. Only root can do this.
 pub(crate) fn replace<T: Send>(at: &Path, mount: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {

@@ -1,7 +1,7 @@
 //! The state of one mount. Each subject's file adds its own methods to [`Mount`].
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
@@ -10,6 +10,7 @@ use sixfold_fs::Client;
 
 use crate::fd_keeper::LastWill;
 use crate::handles::Handles;
+use crate::hard::HardRequests;
 use crate::kernel::Kernel;
 use crate::meter::Meter;
 use crate::nodes::Nodes;
@@ -32,6 +33,8 @@ pub(crate) struct Mount {
     pub(crate) will: LastWill,
     /// When every file lock was last seen to stand.
     pub(crate) locks_stood_at: Mutex<Option<Instant>>,
+    /// Present if calls wait through any outage.
+    pub(crate) hard: OnceLock<Arc<HardRequests>>,
 
     // Names, and calls that come in pieces.
     pub(crate) tree: Arc<KernelTree>,
@@ -73,6 +76,7 @@ impl Mount {
             meter,
             will,
             locks_stood_at: Mutex::default(),
+            hard: OnceLock::new(),
         })
     }
 

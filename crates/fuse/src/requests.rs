@@ -45,9 +45,10 @@ impl Filesystem for Requests {
         kernel::negotiate(config)
     }
 
-    /// Only a wait for a file lock can be interrupted. Everything else ends in bounded time.
+    /// Only a wait for a file lock can be interrupted. Everything else ends in bounded time, unless the mount is hard.
     fn interrupt(&self, _: &Request, request: RequestId) -> Result<(), Errno> {
         self.locks.interrupt(request);
+        self.mount.hard.get().inspect(|hard| hard.note_signal(request));
         Ok(())
     }
 

@@ -126,6 +126,8 @@ pub const HANGS_AFTER: Duration = secs(5);
 pub const RECONNECT_AFTER: Duration = millis(200);
 /// Each call waits this long for a set that is short of servers, which rides out a restart.
 pub const OUTAGE_GRACE: Duration = secs(5);
+/// A call that would wait through any outage waits only this long once its program has been interrupted.
+pub const GIVE_UP_AFTER: Duration = millis(500);
 /// Higher latencies stretch no timeout further, so that a recalled holder releases before the servers revoke its
 /// grants.
 pub const LATENCY_MAX: Duration = millis(1500);

@@ -10,7 +10,7 @@ use crate::{advice, trust};
 
 const USUAL_PORT: u16 = 7400;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[group(skip)]
 pub(crate) struct Args {
     /// The volume file.

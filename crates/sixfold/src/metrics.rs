@@ -42,7 +42,7 @@ const TEXT_FORMAT: &str = "text/plain; version=0.0.4; charset=utf-8";
 /// Histograms count times in microseconds, and Prometheus in seconds.
 const MICROS: f64 = 1e6;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[group(skip)]
 pub(crate) struct Args {
     /// Serve metrics for Prometheus here, to anybody who asks. They name no file. An empty value serves none.

@@ -7,10 +7,11 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use sd_notify::NotifyState;
-use sixfold_cluster::{AccessError, Connection, OpenError, Options};
+use sixfold_cluster::{Access, AccessError, Connection, OpenError, Options};
 use sixfold_fs::Locking;
+use sixfold_fuse::Cover;
 use sixfold_protocol::access::Role;
 
 use crate::metrics::{self, Page};
@@ -23,11 +24,14 @@ const TIDY_WITHIN: Duration = Duration::from_millis(100);
 const SAVE_WITHIN: Duration = Duration::from_secs(10);
 /// The pause between two tries to reach the servers before mounting.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+const USUAL_WAIT_SECONDS: u32 = 60;
+/// Servers that are up answer well within this time. After it the mount point is covered.
+const COVER_AFTER: Duration = Duration::from_millis(500);
 pub(crate) const PATIENCE_VARIABLE: &str = "SIXFOLD_WAIT_FOR_SERVERS";
 /// The names under which systemd stores the [files that the fd keeper holds](sixfold_fuse::Mounted::kept_files).
 const PARKED: [&str; 2] = ["fuse-device", "fuse-abort"];
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub(crate) struct Args {
     #[command(flatten)]
     access: crate::access::Args,
@@ -77,9 +81,14 @@ pub(crate) struct Args {
     // running. See journal/decisions/stopped-clocks.md.
     #[arg(long)]
     trust_clock: bool,
-    /// For how long to keep trying before mounting, if too few servers answer.
-    #[arg(long, value_name = "SECONDS", env = PATIENCE_VARIABLE, default_value_t = 60)]
-    wait_for_servers: u32,
+    /// Have calls wait for as long as too few servers answer, instead of failing after 5 s. A signal ends the wait.
+    // Gains jobs that outlive any outage. Off because a studio wants changes refused below five servers, and a person is
+    // better served by an error than by a window that hangs. Turn it on for render nodes. See journal/decisions/hard-mounts.md.
+    #[arg(long)]
+    hard: bool,
+    /// For how long to keep trying before mounting, if too few servers answer [default: 60, or for ever with --hard].
+    #[arg(long, value_name = "SECONDS", env = PATIENCE_VARIABLE)]
+    wait_for_servers: Option<u32>,
     /// Its priority, as for `nice`, if it has the right. Programs wait for it, so it should run ahead of them.
     #[arg(long, value_name = "N", default_value_t = MOUNT_NICENESS, allow_negative_numbers = true)]
     #[arg(value_parser = clap::value_parser!(i32).range(-20..20))]
@@ -100,22 +109,23 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     trust::check_mount_point(&args.at)?;
     ask_for_priority(args.nice);
     end_parked_connection();
-    let until = Instant::now() + Duration::from_secs(args.wait_for_servers.into());
-    let (access, at) = (keep_trying(until, || args.access.load(Role::Client))?, args.at.display());
-    let metrics = args.metrics.listen()?;
-    let cache_bytes = args.cache.map(|mebibytes| (mebibytes as usize) << 20);
-    let doubts_clock = !args.trust_clock && is_virtual_machine();
-    let connection = Connection::start(
-        &access,
-        Options { doubts_clock, locking: args.locking, cache_bytes, name: at.to_string() },
-    )?;
-    keep_trying(until, || Ok(connection.reach_volume()?))?;
-
+    let ((report, reached), (end, ended)) = (mpsc::channel(), mpsc::channel());
+    let (stopped, signalled) = (report.clone(), end.clone());
+    on_termination(move || {
+        _ = stopped.send(Err(anyhow!("stopped while waiting for the servers")));
+        _ = signalled.send(None);
+    })?;
+    let (metrics, at, own_args) = (args.metrics.listen()?, args.at.display(), args.clone());
+    thread::Builder::new().name("connect".into()).spawn(move || drop(report.send(connect(&own_args))))?;
+    let (cover, (access, connection)) = match reached.recv_timeout(COVER_AFTER) {
+        Ok(outcome) => (None, outcome?),
+        Err(_) => {
+            let warn = |error: &_| tracing::warn!(%error, "cannot keep programs out of {at} until the servers answer");
+            (Cover::lay(&args.at).inspect_err(warn).ok().flatten(), reached.recv()??)
+        }
+    };
     connection.client().on_idle(allocator::return_free_pages);
 
-    let (end, ended) = mpsc::channel();
-    let signalled = end.clone();
-    on_termination(move || drop(signalled.send(None)))?;
     let read_only = args.read_only || access.principal().role == Role::ReadOnly;
     let options = sixfold_fuse::Options {
         allow_other: args.allow_other,
@@ -124,12 +134,14 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         set_id: args.allow_suid,
         devices: args.allow_dev,
         kill_on_lost_lock: args.kill_on_lost_lock,
+        hard: args.hard,
     };
     // `fuser` frees a buffer of 16 MiB after its handshake, and then asks for another, zeroed. If the allocator still had
     // the first, it would write those zeroes itself, and all 16 MiB would stay resident.
     let mounted =
         allocator::without_keeping_free_pages(|| sixfold_fuse::mount(connection.clone(), &args.at, options));
     let mounted = mounted.inspect_err(|_| connection.close())?;
+    drop(cover);
     let (meter, client) = (mounted.meter(), connection.client().clone());
     metrics.serve(move || Some(Page::of_mount(&meter.totals(), &client.stats())));
     for (name, file) in PARKED.into_iter().zip(mounted.kept_files()) {
@@ -154,6 +166,18 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     // failed while it was still on its way to a home, and take effect afterwards.
     connection.leave();
     outcome.with_context(|| format!("the mount at {at} did not end cleanly"))
+}
+
+fn connect(args: &Args) -> Result<(Access, Connection)> {
+    let seconds = args.wait_for_servers.unwrap_or(if args.hard { u32::MAX } else { USUAL_WAIT_SECONDS });
+    let until = Instant::now() + Duration::from_secs(seconds.into());
+    let access = keep_trying(until, || args.access.load(Role::Client))?;
+    let cache_bytes = args.cache.map(|mebibytes| (mebibytes as usize) << 20);
+    let (doubts_clock, name) = (!args.trust_clock && is_virtual_machine(), args.at.display().to_string());
+    let connection =
+        Connection::start(&access, Options { doubts_clock, locking: args.locking, cache_bytes, name })?;
+    keep_trying(until, || Ok(connection.reach_volume()?))?;
+    Ok((access, connection))
 }
 
 /// After a power cut, a client may start long before its servers.

@@ -241,6 +241,8 @@ impl Client {
                 return Err(Error::FileLockLost(inode));
             } else if Permit::is_in_time(now, until) {
                 return Ok(());
+            } else if !self.is_writable(set) && self.waits_for(set) {
+                waited = Duration::ZERO;
             } else if waited >= WAIT_MAX || waited >= OUTAGE_GRACE && self.is_out_of_reach(set) {
                 return Err(LogError::Unreachable { set, down: self.down(set) }.into());
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use fuser::INodeNo;
 use futures::channel::oneshot;
 use futures::future::{join, select};
-use sixfold_fs::{Error, PageLease};
+use sixfold_fs::{Error, HardWait, PageLease};
 
 use super::{Pages, State};
 use crate::failure::Result;
@@ -131,6 +131,7 @@ impl Mount {
         pages: &Arc<Pages>,
         holder: Holder,
     ) -> sixfold_fs::Result<Hold> {
+        let inode = pages.inode;
         loop {
             if let Some(hold) = self.hold(pages, holder).await {
                 return Ok(hold);
@@ -143,8 +144,13 @@ impl Mount {
                     _ = report.send(this.take_lease(&pages).await.map(|()| pages.hold(holder)));
                     drop(taking);
                 });
-                if let Some(hold) = taken.await.unwrap_or(Ok(None))? {
-                    return Ok(hold);
+                match taken.await.unwrap_or(Ok(None)) {
+                    Ok(Some(hold)) => return Ok(hold),
+                    Ok(None) => {}
+                    Err(error) if holder == Holder::Call && HardWait::goes_on() => {
+                        self.wait_out(inode, error).await?
+                    }
+                    Err(error) => return Err(error),
                 }
             }
         }

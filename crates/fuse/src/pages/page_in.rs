@@ -9,7 +9,7 @@ use bytes::Bytes;
 use fuser::Errno;
 use futures::future::{pending, select};
 use sixfold_fs::ops::{Read, ReadPages};
-use sixfold_fs::{Error, LogError, Reference};
+use sixfold_fs::{Error, HardWait, LogError, Reference};
 use sixfold_protocol::IO_BYTES_MAX;
 use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::OUTAGE_GRACE;
@@ -69,6 +69,7 @@ impl State {
 
 impl Mount {
     pub(crate) async fn page_in(self: Arc<Self>, from: Position, length: u32) -> Result<Bytes> {
+        HardWait::leave_retries_to_task();
         let pages = self.pages_or_new(from.node)?;
         let asked = from.offset
             ..from.offset + u64::from(length).clamp(1, IO_BYTES_MAX as u64).next_multiple_of(page_bytes());

@@ -14,7 +14,7 @@ use fuser::INodeNo;
 use futures::future::{Either, join_all, select};
 use futures::{TryStreamExt, stream};
 use sixfold_fs::ops::WriteBack;
-use sixfold_fs::{Error, LogError};
+use sixfold_fs::{Error, HardWait, LogError};
 use sixfold_protocol::timing::WAIT_MAX;
 use sixfold_protocol::{IO_BYTES_MAX, InodeId};
 
@@ -174,7 +174,7 @@ impl Mount {
             outages.insert(inode.set(), (began, now));
             began
         };
-        if now - began >= RETRY_FOR {
+        if now - began >= RETRY_FOR && self.hard.get().is_none() || HardWait::is_over() {
             return Err(error);
         }
         self.client.sleep(RETRY_AFTER).await;

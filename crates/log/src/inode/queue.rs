@@ -3,14 +3,17 @@
 //! Waiting behind other work is no reason to fail. Every queue is fair, and a program that waits makes no more calls,
 //! so an overload only slows programs down. A call fails if its set is short of servers or disks, or if its inode meets
 //! one **failed attempt** after another: a log entry, recovery or fetch that got its turn and came to nothing.
-//! Attempts do not count while the server that they lack is catching up.
+//! Attempts do not count while the server that they lack is catching up. Under a [`HardWait`](crate::HardWait), no time counts
+//! in which any server is missing.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
 use sixfold_protocol::message::{Forwarded, InodeReply, Mode, Reply};
-use sixfold_protocol::timing::{BACK_OFF, FAILED_ATTEMPTS_MAX, FAILURE_STREAK_GAP, START_WITHIN, rest_after};
+use sixfold_protocol::timing::{
+    BACK_OFF, FAILED_ATTEMPTS_MAX, FAILURE_STREAK_GAP, START_WITHIN, WAIT_MAX, rest_after,
+};
 use sixfold_protocol::{ClientId, InodeId, Instant, LogError, ServerId, WRITE_QUORUM};
 
 use super::Results;
@@ -31,6 +34,8 @@ pub(super) struct Queue<S: StateMachine> {
     moved_at: Instant,
     /// When a server that the writes need last said that its repair is getting on.
     catching_up_at: Instant,
+    /// When the calls last found that their set misses a server.
+    missed_server_at: Instant,
     /// From the first to the last of the latest run of failed attempts.
     failures: Option<Range<Instant>>,
     pub(super) undecided: Option<Box<Undecided>>,
@@ -46,7 +51,7 @@ pub(crate) struct Undecided {
 
 impl<S: StateMachine> Queue<S> {
     pub(super) fn new(inode: InodeId) -> Self {
-        let (calls, throttled, paused_until, moved_at, catching_up_at) = Default::default();
+        let (calls, throttled, paused_until, moved_at, catching_up_at, missed_server_at) = Default::default();
         Self {
             inode,
             calls,
@@ -54,6 +59,7 @@ impl<S: StateMachine> Queue<S> {
             paused_until,
             moved_at,
             catching_up_at,
+            missed_server_at,
             failures: None,
             undecided: None,
         }
@@ -70,6 +76,9 @@ impl<S: StateMachine> Queue<S> {
         let set = self.inode.set();
         if self.has_throttled() && cx.sessions.working(set) < WRITE_QUORUM {
             self.note_failed_attempt(cx.now);
+        }
+        while let Some(index) = self.throttled.iter().position(|call| call.gives_up(cx.now)) {
+            self.calls.extend(self.throttled.remove(index));
         }
         while let Some(mut call) = self.throttled.pop_front() {
             call.renew_wait(cx.now);
@@ -216,8 +225,13 @@ impl<S: StateMachine> Queue<S> {
         self.note_failed_attempt(cx.now);
     }
 
-    /// Ends the rest after an undecided recovery if other servers answer now.
+    /// Notes any missing server, and ends the rest after an undecided recovery if other servers answer now.
     pub(super) fn follow_servers(&mut self, cx: &Context) {
+        if self.iter().chain(&self.throttled).any(|call| call.hard_wait.is_some())
+            && cx.sessions.misses_server(self.inode.set())
+        {
+            self.missed_server_at = cx.now;
+        }
         self.undecided.take_if(|run| run.down != cx.sessions.down(self.inode.set()));
     }
 
@@ -227,9 +241,14 @@ impl<S: StateMachine> Queue<S> {
 
     /// When a call must end, as things stand.
     pub(super) fn deadline(&self, call: &Call<S>, now: Instant) -> Instant {
-        let since = call.arrived_at.max(self.catching_up_at);
+        let since = self.waits_since(call).max(self.catching_up_at);
+        let own = call.deadline.max(call.hard_wait.as_ref().map_or(Instant(0), |_| since + WAIT_MAX));
         let failing = self.recent_failures(now).map(|run| run.start.max(since) + FAILED_ATTEMPTS_MAX);
-        failing.map_or(call.deadline, |deadline| deadline.min(call.deadline))
+        failing.map_or(own, |deadline| deadline.min(own))
+    }
+
+    fn waits_since(&self, call: &Call<S>) -> Instant {
+        if call.hard_wait.is_some() { call.arrived_at.max(self.missed_server_at) } else { call.arrived_at }
     }
 
     /// Hands back the remote callers' calls whose time is up, or for which this home reaches too few sound servers or is too slow.
@@ -336,6 +355,7 @@ impl<S: StateMachine> Queue<S> {
             let disks_hang = cx.has_quorum(inode, call.mode()) && lacks_servers(&call);
             let error = match self.outage(cx, &call) {
                 _ if call.in_doubt => LogError::Unknown { inode, down },
+                _ if call.gives_up(cx.now) => LogError::Interrupted { inode, down },
                 Some(error) => error,
                 None if disks_hang || cx.now >= call.deadline || call.is_withdrawn() => {
                     LogError::Stalled(inode)
@@ -347,12 +367,15 @@ impl<S: StateMachine> Queue<S> {
     }
 
     fn must_fail(&self, cx: &Context, call: &Call<S>) -> bool {
-        (cx.now >= self.deadline(call, cx.now) || self.outage(cx, call).is_some() || call.is_withdrawn())
+        (call.gives_up(cx.now)
+            || cx.now >= self.deadline(call, cx.now)
+            || self.outage(cx, call).is_some()
+            || call.is_withdrawn())
             && cx.now >= call.forwarded_until
     }
 
     fn outage(&self, cx: &Context, call: &Call<S>) -> Option<LogError> {
-        cx.sessions.outage(self.inode.set(), call.mode(), call.arrived_at, cx.now)
+        cx.sessions.outage(self.inode.set(), call.mode(), self.waits_since(call), cx.now)
     }
 
     /// What keeps the calls from even being tried, if anything does.

@@ -73,6 +73,11 @@ impl Sessions {
         })
     }
 
+    /// Whether any server of a set is away or has a hung disk, and this client would use that server if it came back.
+    pub(crate) fn misses_server(&self, set: SetId) -> bool {
+        self.working(set) < SET_SIZE && !self[set.server(0)].is_rolled_back
+    }
+
     pub(crate) fn is_mending(&self, set: SetId) -> bool {
         self.answering(set).any(|session| session.admission == Admission::Mending)
     }

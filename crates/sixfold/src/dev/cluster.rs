@@ -6,6 +6,7 @@
 //! locking                   the mode in which it is mounted
 //! new                       exists until the servers of a new volume have all been formatted
 //! read-only                 exists if the mounts are to refuse every change
+//! hard                      exists if they are to wait through any outage
 //! metrics                   the first address for metrics, if they are wanted
 //! server/I/{pid,log,data}   server I
 //! client/I/{pid,log}        the process that mounts mnt/I
@@ -63,6 +64,11 @@ pub(crate) struct Shape {
     // one. Turn it on only to measure, with no real data. See journal/decisions/encryption.md.
     #[arg(long)]
     pub(crate) insecure: bool,
+    /// Give `--hard` to the mounts that start from now on, until a `dev up` without it finds the cluster down.
+    // Gains mounts that outlive any outage. Off, and to be turned on, as for `sixfold mount`. See
+    // journal/decisions/hard-mounts.md.
+    #[arg(long)]
+    pub(crate) hard: bool,
     /// Serve metrics from nodes that start from now on: the servers' from this port up, and then the mounts'.
     #[arg(long, value_name = "PORT")]
     pub(crate) metrics_port: Option<u16>,
@@ -111,6 +117,10 @@ impl Cluster {
 
     fn new_file(&self) -> PathBuf {
         self.dir.join("new")
+    }
+
+    fn hard_file(&self) -> PathBuf {
+        self.dir.join("hard")
     }
 
     fn read_only_file(&self) -> PathBuf {
@@ -225,6 +235,7 @@ impl Cluster {
         node::start_all(clients, |index, command| {
             command.args(["mount", "--locking", &locking, "--volume"]).arg(self.volume_file());
             command.args(self.metrics_flag(first_place + index));
+            command.args(self.hard_file().exists().then_some("--hard"));
             if self.read_only_file().exists() {
                 command.arg("--read-only");
             }
@@ -256,6 +267,11 @@ impl Cluster {
         if locking != self.locking() {
             replace_file(&self.dir.join("locking"), &locking.to_string(), 0o644)
                 .context("cannot save the locking mode")?;
+        }
+        if shape.hard {
+            replace_file(&self.hard_file(), "", 0o644).context("cannot note that the mounts are hard")?;
+        } else if !is_running && self.hard_file().exists() {
+            fs::remove_file(self.hard_file()).context("cannot note that the mounts are not hard")?;
         }
         if let Some(port) = shape.metrics_port {
             let first = SocketAddr::new(first_address(Some(&self.volume()?)).ip(), port);

@@ -280,6 +280,34 @@ fn a_mount_that_starts_before_its_servers_waits_for_them() {
     }
 }
 
+#[test]
+fn nothing_is_written_to_the_bare_folder_while_a_mount_waits_for_its_servers() {
+    let cluster = Cluster::up("--sets 1 --mounts 0");
+    cluster.kill((0..6).map(Node::Server));
+    let at = cluster.dir.join("early");
+    let begin_waiting = || {
+        let mount =
+            mount_command(&cluster, &at).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        eventually("the folder is covered", || fs::read_dir(&at).is_err());
+        assert_eq!(fs::write(at.join("frame"), "lost").unwrap_err().raw_os_error(), Some(libc::ENOTCONN));
+        mount
+    };
+    let mut stopped = begin_waiting();
+    kill_process(Pid::from_child(&stopped), Signal::TERM).unwrap();
+    assert_eq!(stopped.wait().unwrap().code(), Some(1));
+    assert_eq!(fs::read_dir(&at).unwrap().count(), 0);
+
+    let mut mount = begin_waiting();
+    cluster.dev("start --servers").succeeded();
+    BufReader::new(mount.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
+    let written = fs::write(at.join("frame"), "saved");
+    stop_mount(&mut mount);
+    written.unwrap();
+    // Before Linux 6.5 the cover stays beneath the mount.
+    sixfold_fuse::clear_dead_mount(&at).unwrap();
+    assert_eq!(fs::read_dir(&at).unwrap().count(), 0);
+}
+
 /// A time namespace gives the mount a clock that its servers do not share.
 #[test]
 fn a_virtual_machine_asks_for_the_time_at_each_call_unless_its_clock_can_be_trusted() {

@@ -5,6 +5,7 @@
 mod catching_up;
 mod contended_names;
 mod failover;
+mod hard_waits;
 mod holes;
 mod hostile_writers;
 mod inode_numbers;

@@ -6,6 +6,7 @@
 mod clients;
 mod folders;
 mod full;
+mod hard_mounts;
 mod healing;
 mod history;
 mod load;

@@ -1,0 +1,96 @@
+//! Lets a task wait for its servers for as long as they are away, where any other task's calls fail.
+//!
+//! The calls simply stay in their queues, with the ids that they have. So the reply cache keeps each from running twice.
+//!
+//! Whoever the task works for may lose interest. After an **interruption** that caller may begin the same work again, so the
+//! task gives up only if none of its writes has run, or may have. After a **kill** it gives up in any case.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+
+thread_local!(static CURRENT: RefCell<Option<HardWait>> = const { RefCell::new(None) });
+
+/// The wait of one task. Clones share it.
+#[derive(Clone, Default)]
+pub struct HardWait(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    is_interrupted: bool,
+    is_killed: bool,
+    ignores_interruptions: bool,
+    retries_by_itself: bool,
+    has_given_up: bool,
+}
+
+impl HardWait {
+    /// Makes this the wait of `task`, but not of the tasks that it spawns.
+    pub fn around<F: Future + Unpin>(self, mut task: F) -> impl Future<Output = F::Output> + Unpin {
+        poll_fn(move |cx| {
+            let outer = CURRENT.replace(Some(self.clone()));
+            let polled = task.poll_unpin(cx);
+            CURRENT.set(outer);
+            polled
+        })
+    }
+
+    /// Has the task give up, unless it may have changed something.
+    pub fn interrupt(&self) {
+        self.0.lock().is_interrupted = true;
+    }
+
+    /// Has the task give up. What it has begun is whole or absent.
+    pub fn kill(&self) {
+        self.0.lock().is_killed = true;
+    }
+
+    /// Whether the task has been told to stop waiting at any point.
+    pub fn has_given_up(&self) -> bool {
+        self.0.lock().has_given_up
+    }
+
+    /// Whether the task that is running has a hard wait, and is to go on with it.
+    pub fn goes_on() -> bool {
+        Self::current().is_some_and(|wait| !wait.gives_up())
+    }
+
+    /// Whether it has one, and must give it up.
+    pub fn is_over() -> bool {
+        Self::current().is_some_and(|wait| wait.gives_up())
+    }
+
+    /// From now on, only a kill ends the wait of the task that is running.
+    pub fn ignore_interruptions() {
+        Self::current().inspect(|wait| wait.note_change());
+    }
+
+    /// The same, for a task that needs to see its calls fail. It tries them again unless its wait [is over](Self::is_over).
+    pub fn leave_retries_to_task() {
+        Self::ignore_interruptions();
+        Self::current().inspect(|wait| wait.0.lock().retries_by_itself = true);
+    }
+
+    /// The wait for a call that is made now.
+    pub(crate) fn for_call() -> Option<Self> {
+        Self::current().filter(|wait| !wait.0.lock().retries_by_itself)
+    }
+
+    pub(crate) fn note_change(&self) {
+        self.0.lock().ignores_interruptions = true;
+    }
+
+    pub(crate) fn gives_up(&self) -> bool {
+        let state = &mut *self.0.lock();
+        let gives_up = state.is_killed || state.is_interrupted && !state.ignores_interruptions;
+        state.has_given_up |= gives_up;
+        gives_up
+    }
+
+    fn current() -> Option<Self> {
+        CURRENT.with_borrow(Clone::clone)
+    }
+}

@@ -23,6 +23,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [file-locks](decisions/file-locks.md) | File locks that are lost | superseded |
 | [formats](decisions/formats.md) | Formats that can change, and an index used through its public interface | current |
 | [handoff](decisions/handoff.md) | Handing the lock on, and what goes in a record | current |
+| [hard-mounts](decisions/hard-mounts.md) | Hard mounts | current |
 | [hiding-tears](decisions/hiding-tears.md) | Hiding a write that comes in pieces | current |
 | [holding-names](decisions/holding-names.md) | Holding a name | current |
 | [holes](decisions/holes.md) | Finding holes | current |

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sixfold_log::{Admission, Config, HardWait, Leader};
+use sixfold_protocol::audit::Debts;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::message::Mode;
 use sixfold_protocol::timing::OUTAGE_GRACE;
@@ -51,6 +52,7 @@ pub struct Client {
     is_admitted: bool,
     /// The sets on whose answers the calls rest.
     rests_on: Vec<SetId>,
+    debts: Debts,
     far_votes: Option<Arc<FarVotes>>,
     shared: Arc<Shared>,
 }
@@ -78,6 +80,7 @@ impl Client {
             may_tear: false,
             is_admitted: false,
             rests_on,
+            debts: Debts::new(),
             far_votes: None,
             shared,
         }
@@ -92,6 +95,7 @@ impl Client {
             may_tear: self.may_tear,
             is_admitted: self.is_admitted,
             rests_on: self.rests_on.clone(),
+            debts: self.debts.clone(),
             far_votes: self.far_votes.clone(),
             shared: self.shared.clone(),
         }
@@ -116,6 +120,11 @@ impl Client {
     /// reach. If one of these then goes back without that other, it finds out.
     pub(crate) fn resting_on(&self, sets: impl IntoIterator<Item = SetId>) -> Self {
         Self { rests_on: sets.into_iter().collect(), ..self.clone() }
+    }
+
+    /// The same client, whose changes also leave these [debts](sixfold_protocol::audit) in the other sets.
+    pub(crate) fn owed(self, debts: Debts) -> Self {
+        Self { debts, ..self }
     }
 
     /// The same client, whose calls start only while these votes are known not to have been lost.
@@ -232,6 +241,7 @@ impl Client {
         for &set in self.rests_on.iter().filter(|set| **set != inode.set()) {
             request.dependencies.insert(set, self.positions(set));
         }
+        request.debts.extend(self.debts.iter().filter(|(set, _)| *set != inode.set()));
         request.validate(inode, Sender::new(self.role(), self.id()))?;
         let properties = request.op.properties();
         let _admissions = match properties.needs_admission() && !self.is_admitted {

@@ -5,7 +5,8 @@
 //!
 //! 1. A [sweep](sweep) reads every inode's state and every directory, and notes in a [sieve](sieve) which
 //!    inodes may disagree with their entries. It takes no file's lock.
-//! 2. Each [entry](entries) of those inodes is compared with its pointer.
+//! 2. Each [entry](entries) of those inodes is compared with its pointer. If a directory has had two names, the
+//!    [orphans](orphans) beneath it are given one.
 //! 3. Each of their [pointers](pointers) is compared with its entry.
 //! 4. Each directory's parents are followed upwards, to find [loops](loops).
 //!
@@ -16,6 +17,7 @@
 mod entries;
 mod inventory;
 mod loops;
+mod orphans;
 mod pointers;
 mod report;
 mod sieve;
@@ -50,11 +52,20 @@ pub async fn check(client: &Client, listener: Listener<'_>) -> Result<Report> {
 /// It fails if a set cannot be read or written, and must then be called again. What it cannot mend for any
 /// other reason, such as a ruined inode, is in the report.
 pub async fn mend(client: &Client, gone_back: &[SetId]) -> Result<Report> {
+    mend_logging(client, Goal::Mend { gone_back, is_whole: true }).await
+}
+
+/// Like [`mend`], but only for the names whose directories and inodes are on different sets.
+pub async fn mend_across_sets(client: &Client, gone_back: &[SetId]) -> Result<Report> {
+    mend_logging(client, Goal::Mend { gone_back, is_whole: false }).await
+}
+
+async fn mend_logging(client: &Client, goal: Goal<'_>) -> Result<Report> {
     let log = |event: Event| match event {
         Event::Mended { .. } => tracing::info!("{event}"),
         Event::Progress { .. } => tracing::debug!("{event}"),
     };
-    let report = mend_telling(client, gone_back, &log).await?;
+    let report = mend_up_to_twice(client, goal, &log).await?;
     for Problem { kind, inode, detail } in &report.problems {
         tracing::warn!(%kind, "inode {inode} {detail}");
     }
@@ -63,12 +74,16 @@ pub async fn mend(client: &Client, gone_back: &[SetId]) -> Result<Report> {
 
 /// Like [`mend`], but tells `listener` of each step.
 pub async fn mend_telling(client: &Client, gone_back: &[SetId], listener: Listener<'_>) -> Result<Report> {
-    let first = Walk::run(client, Goal::Mend { gone_back }, listener).await?;
+    mend_up_to_twice(client, Goal::Mend { gone_back, is_whole: true }, listener).await
+}
+
+async fn mend_up_to_twice(client: &Client, goal: Goal<'_>, listener: Listener<'_>) -> Result<Report> {
+    let first = Walk::run(client, goal, listener).await?;
     if first.problems.is_empty() {
         return Ok(first);
     }
     // An inode whose servers were still catching up may have passed for ruined.
-    let second = Walk::run(client, Goal::Mend { gone_back }, listener).await?;
+    let second = Walk::run(client, goal, listener).await?;
     Ok(Report { mended: first.mended + second.mended, ..second })
 }
 
@@ -92,7 +107,7 @@ pub async fn fill_in(client: &Client) -> Result<Report> {
 enum Goal<'a> {
     Check,
     FillIn,
-    Mend { gone_back: &'a [SetId] },
+    Mend { gone_back: &'a [SetId], is_whole: bool },
 }
 
 /// One run of the passes.
@@ -103,12 +118,13 @@ struct Walk<'a> {
     sieve: Mutex<Sieve>,
     report: Mutex<Report>,
     inherited: Mutex<entries::Inherited>,
+    twice_named: Mutex<orphans::TwiceNamed>,
 }
 
 impl<'a> Walk<'a> {
     async fn run(client: &'a Client, goal: Goal<'a>, listener: Listener<'a>) -> Result<Report> {
-        let (sieve, report, inherited) = Default::default();
-        let walk = Self { client, goal, listener, sieve, report, inherited };
+        let (sieve, report, inherited, twice_named) = Default::default();
+        let walk = Self { client, goal, listener, sieve, report, inherited, twice_named };
         walk.sweep().await?;
         let has_suspects = walk.sieve.lock().has_suspects();
         if has_suspects {
@@ -121,6 +137,11 @@ impl<'a> Walk<'a> {
             walk.find_loops().await?;
         }
         Ok(walk.report.into_inner())
+    }
+
+    /// Whether the walk leaves it to one set that a directory and an inode agree.
+    fn leaves_to_set(&self, dir: InodeId, inode: InodeId) -> bool {
+        matches!(self.goal, Goal::Mend { is_whole: false, .. }) && dir.set() == inode.set()
     }
 
     fn is_suspect(&self, inode: InodeId) -> bool {

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use sixfold_protocol::admission::Dependencies;
+use sixfold_protocol::audit::Debts;
 use sixfold_protocol::entry::Batch;
 use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::level::Level;
@@ -314,11 +315,16 @@ impl<'a, S: StateMachine> Object<'a, S> {
         self.batch().receipts.push(write);
     }
 
-    /// Has the stores keep marks of the other sets on which the running operation rests, if it has changed anything.
-    pub fn depend_on(&mut self, dependencies: &Dependencies) {
+    /// Has the stores keep marks and debts of the other sets on which the running operation rests, if it has changed anything.
+    pub fn depend_on(&mut self, dependencies: &Dependencies, debts: &Debts) {
         if self.changed {
             self.batch().depend_on(dependencies);
+            self.batch().debts.extend(debts);
         }
+    }
+
+    pub(crate) fn count_debts(&self) -> usize {
+        self.batch.as_ref().map_or(0, |batch| batch.debts.len())
     }
 
     /// Fails while the object's set cannot tell whether it has gone back in time.

@@ -141,6 +141,8 @@ fn consult<S: StateMachine>(
     };
     if unless_planted!(!(caller.is_clean && call.is_own()), "consult-no-cached-replies", false) {
         if let Some((_, answer)) = replies.answers.iter().find(|(counter, _)| *counter == call.id.counter) {
+            // Another client's recovery may have committed the write, and could not pass its receipt on.
+            object.add_receipt(call.id);
             return Err(Tried::Repeated(S::decode_answer(answer).unwrap_or_else(|_| Err(unknown()))));
         }
         if call.id.counter < replies.confirmed {

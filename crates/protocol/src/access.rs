@@ -50,9 +50,14 @@ impl Query {
     pub fn role(&self) -> Role {
         match self {
             Self::Health | Self::Report(_) => Role::ReadOnly,
-            Self::Greet(_) | Self::Testimony | Self::Ledger(_) | Self::Probe(_) | Self::Surrender(_) => {
-                Role::Server(ServerId(0))
-            }
+            Self::Greet(_)
+            | Self::Testimony
+            | Self::Ledger(_)
+            | Self::Debts(_)
+            | Self::Arrears(_)
+            | Self::Stints { .. }
+            | Self::Probe(_)
+            | Self::Surrender(_) => Role::Server(ServerId(0)),
             Self::AntiEntropy
             | Self::Superblock
             | Self::Holdings(_)

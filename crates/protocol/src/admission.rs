@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::audit::Accounts;
 use crate::generation::Synced;
 use crate::{SET_SIZE, SetId};
 
@@ -135,4 +136,6 @@ pub struct Testimony {
     pub admission: Admission,
     /// Its position. That counts only if its store is intact and its admission is decided.
     pub word: Word,
+    /// Where the audits stand.
+    pub accounts: Accounts,
 }

@@ -9,6 +9,9 @@ use serde::Deserialize;
 use crate::generation::Loss;
 use crate::{BootId, SET_SIZE, ServerId};
 
+/// The most stints in a message that goes back beyond the chronicle.
+pub const PAGE_STINTS_MAX: usize = 32;
+
 /// One store's time from a start of its server, or from the discovery of a loss, until the next of either.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub struct Stint {

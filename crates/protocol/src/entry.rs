@@ -15,6 +15,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 
 use crate::admission::{Dependencies, raise};
+use crate::audit::Debts;
 use crate::item::Key;
 use crate::metadata::Metadata;
 use crate::runs::{Fragments, Runs, Stripes};
@@ -35,6 +36,8 @@ pub struct Change<const UNIT: usize> {
     pub receipts: Vec<OpId>,
     /// What those writes rest on in other sets, for the stores to keep as [marks](crate::admission).
     pub dependencies: Dependencies,
+    /// The receipts that their clients have had from those sets.
+    pub debts: Debts,
 }
 
 impl<const UNIT: usize> Change<UNIT> {
@@ -49,6 +52,7 @@ impl<const UNIT: usize> Change<UNIT> {
         self.metadata = later.metadata;
         self.items.extend(later.items);
         self.receipts.extend(later.receipts);
+        self.debts.extend(later.debts);
         self.depend_on(&later.dependencies);
         later.holes.into_iter().for_each(|hole| self.punch(hole));
         later.runs.iter().for_each(|(first, bytes)| self.runs.insert(first, bytes.clone()));
@@ -70,6 +74,7 @@ impl<const UNIT: usize> Change<UNIT> {
             runs,
             receipts: self.receipts.clone(),
             dependencies: self.dependencies.clone(),
+            debts: self.debts.clone(),
         }
     }
 }
@@ -129,7 +134,7 @@ impl LogEntry {
 
     /// Roughly the memory that it takes, which is more than its encoding does.
     pub fn weight(&self) -> usize {
-        let Change { metadata, items, holes, runs, receipts, dependencies } = &self.change;
+        let Change { metadata, items, holes, runs, receipts, dependencies, debts } = &self.change;
         let redundancy = match &self.redundancy {
             Redundancy::None => 0,
             Redundancy::Neighbour(fragments) | Redundancy::First(fragments) => fragments.count() * FRAGMENT,
@@ -138,7 +143,7 @@ impl LogEntry {
         let item =
             |(key, value): (&Key, &Option<Bytes>)| 128 + key.0.len() + value.as_ref().map_or(0, Bytes::len);
         let changes = items.iter().map(item).sum::<usize>() + holes.len() * 256 + runs.count() * FRAGMENT;
-        let for_ledger = size_of_val(&receipts[..]) + dependencies.len() * 256;
+        let for_ledger = size_of_val(&receipts[..]) + (dependencies.len() + debts.len()) * 256;
         size_of::<Self>() + metadata.weight() + changes + redundancy + for_ledger
     }
 }

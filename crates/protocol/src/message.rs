@@ -12,6 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::admission::Admission;
+use crate::chronicle::Stint;
 use crate::entry::{Extent, FragmentRange, LogEntry, ReplicaState};
 use crate::generation::{Lineage, Synced};
 use crate::item::{Key, Page};
@@ -58,8 +59,13 @@ pub enum Request {
     BulkFetch(BulkFetch),
     /// Asks the server to tell a peer, which this client cannot reach, that the client has given up its lease there.
     Surrender(ServerId, Surrender),
-    /// Asks where an earlier run of this server ended. The answer is [`Reply::EndOfRun`], if the store still goes on from there.
-    EndOfRun(BootId),
+    /// Asks for stints that the chronicle no longer has. The answer is [`Reply::Stints`].
+    Stints {
+        /// Whose they are.
+        slot: u16,
+        /// The number of the latest that is wanted.
+        back_from: u32,
+    },
     /// The client counts on no vouch that it has been sent, so no notice need wait for it.
     EndVouch,
 }
@@ -395,8 +401,8 @@ pub enum Reply {
     /// The peer that this server finds much slower than the rest, if any. Sent when that changes, and to a new session if
     /// there is one.
     Lagging(Option<ServerId>),
-    /// The answer to [`Request::EndOfRun`].
-    EndOfRun(Synced),
+    /// The answer to [`Request::Stints`]: the slot, and its stints from that one backwards.
+    Stints(u16, Vec<Stint>),
     /// The server has the [`Request::References`] with this number.
     Referenced(u64),
 }

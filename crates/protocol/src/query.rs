@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::activity::{Activity, Claim, Usage};
 use crate::admission::{Admission, Testimony};
+use crate::audit::{Arrears, DebtsOf};
+use crate::chronicle::Stint;
 use crate::entry::{LogEntry, ReplicaState};
 use crate::generation::{Greeting, Loss};
 use crate::inventory::{Page, Scope};
@@ -16,7 +18,7 @@ use crate::message::{Data, Participation, Space, Surrender, Want};
 use crate::metadata::{AdvisoryLockId, Metadata};
 use crate::salvage::{Plan, Step};
 use crate::timing::{HANGS_AFTER, OPEN_REPORTED_WITHIN};
-use crate::{BootId, ClientId, GroupId, InodeId, ServerId, SetId, Version};
+use crate::{BootId, ClientId, GroupId, InodeId, OpId, ServerId, SetId, Version};
 
 /// A set's inodes fall into this many buckets, so that two servers can find where they differ.
 pub const BUCKETS: usize = GroupId::PER_SET as usize * BUCKETS_PER_GROUP as usize;
@@ -70,6 +72,17 @@ pub enum Query {
     Testimony,
     /// Asks for a page of the server's ledger, from this lane on.
     Ledger(Lane),
+    /// Asks for a page of one set's debts.
+    Debts(DebtsOf),
+    /// Asks a peer which of these debts of its own set it lacks.
+    Arrears(Vec<OpId>),
+    /// Asks for stints that the chronicle no longer has.
+    Stints {
+        /// Whose they are.
+        slot: u16,
+        /// The number of the latest that is wanted.
+        back_from: u32,
+    },
     /// Starts to compare everything with the other servers. Gives the number of that anti-entropy pass.
     AntiEntropy,
     /// Asks for the buckets in which the server's digests differ from these.
@@ -113,6 +126,12 @@ pub enum Answer {
     Testimony(Box<Testimony>),
     /// To [`Query::Ledger`].
     Ledger(LedgerPage),
+    /// To [`Query::Debts`], in the order of their lanes.
+    Debts(Vec<OpId>),
+    /// To [`Query::Arrears`].
+    Arrears(Arrears),
+    /// To [`Query::Stints`], the latest first.
+    Stints(Vec<Stint>),
     /// To [`Query::AntiEntropy`].
     AntiEntropy(u64),
     /// To [`Query::Compare`]: the buckets that differ.

@@ -9,6 +9,7 @@
 //! Every request must have passed a [`Validator`](sixfold_protocol::validate::Validator) before it gets here.
 
 mod acceptor;
+mod audit;
 mod context;
 mod heal;
 mod invariants;
@@ -115,6 +116,8 @@ pub struct Stats {
     pub quarantines: u64,
     /// Steps that garbage collection took on behalf of clients that had gone.
     pub gc_tasks: u64,
+    /// Mends of the whole tree that this server has begun.
+    pub mends: u64,
     /// Inspections of unsettled inodes and of tombstones.
     pub gc_inspections: u64,
     /// How long requests for a lock waited for their grants.

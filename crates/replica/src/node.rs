@@ -41,6 +41,7 @@ use sixfold_protocol::{Clock, InodeId, Instant, ServerId, Ticket};
 use sixfold_store::{Store, StoreError};
 
 pub(crate) use self::local::Local;
+use crate::audit::Audit;
 use crate::context::Outbox;
 use crate::jobs::{Done, Job};
 use crate::laggards::Findings;
@@ -69,6 +70,7 @@ pub(crate) struct ServerState {
     /// What clients were last told.
     lineage: Lineage,
     admission: Admission,
+    audit: Audit,
     told: Told,
     sessions: Sessions,
     stage: Stage,
@@ -103,6 +105,7 @@ impl ServerState {
             disk_tested_until: now,
             lineage: peering.lineage(&store),
             admission: Admission::Admitted,
+            audit: Audit::default(),
             told: Told::default(),
             peering,
             store,
@@ -184,10 +187,9 @@ impl ServerState {
             Request::Inode(inode, request) => self.handle_inode_request(link, inode, request)?,
             Request::RenewReadLeases(_) => self.reject(link, NO_HOME.into()),
             Request::Surrender(peer, surrender) => self.surrenders.add(peer, surrender),
-            Request::EndOfRun(boot) => {
-                if let Some(end) = self.store.end_of_run(boot)?.filter(|_| self.peering.loss().is_none()) {
-                    self.outbox.reply(link, Reply::EndOfRun(end));
-                }
+            Request::Stints { slot, back_from } => {
+                self.outbox
+                    .reply(link, Reply::Stints(slot, self.peering.stints(&self.store, slot, back_from)));
             }
             Request::Query(serial, query) => self.handle_query(link, serial, query)?,
         }

@@ -60,6 +60,7 @@ forms! {
     struct Change for entry::Change<FRAGMENT> {
         0 metadata: Metadata, 1 items: Map<Key, Option<Blob>>, 2 holes: Vec<Range<u64>>, 3 runs: Runs<FRAGMENT>,
         4 receipts: Sparse<Vec<OpId>>, 5 dependencies: Sparse<Map<SetId, [Option<Synced>; 6]>>,
+        6 debts: Sparse<Set<(SetId, OpId)>>,
     }
     enum Redundancy for entry::Redundancy {
         0 None, 1 Neighbour(0 runs: Runs<FRAGMENT>), 2 Whole(0 runs: Runs<STRIPE>), 3 First(0 runs: Runs<FRAGMENT>),
@@ -121,7 +122,10 @@ forms! {
     struct Timelines for admission::Timelines { 0 begun: u64, 1 mended: u64 }
     struct Word for admission::Word { 0 rebuilds: u64, 1 synced: Synced }
     pub(crate) struct Marks for admission::Marks { 0 timeline: u64, 1 words: [Option<Word>; 6], 2 hearsay: [Option<Synced>; 6] }
-    struct LedgerPage for ledger::LedgerPage { 0 receipts: Vec<OpId>, 1 marks: Map<SetId, Marks> }
+    struct LedgerPage for ledger::LedgerPage {
+        0 receipts: Vec<OpId>, 1 marks: Map<SetId, Marks>, 2 debts: Sparse<Set<(SetId, OpId)>>,
+        3 stints: Sparse<Vec<(u16, Stint)>>,
+    }
 
     pub(crate) struct NumberedSuperblock for superblock::NumberedSuperblock {
         0 number: u64, 1 superblock: Superblock, 2 notes: Option<Notes>,
@@ -140,7 +144,7 @@ forms! {
     struct Plan for salvage::Plan { 0 roles: [Role; 6], 1 boots: [BootId; 6], 2 timeline: u64 }
     enum Role for salvage::Role { 0 Complete, 1 Incomplete, 2 Rejected }
     struct Chronicle for chronicle::Chronicle { 0 stints: [Vec<Stint>; 6] }
-    struct Stint for chronicle::Stint {
+    pub(crate) struct Stint for chronicle::Stint {
         0 number: u32, 1 boot: BootId, 2 resumed_at: u64, 3 loss: Option<Loss>, 4 has_voted: bool,
         5 caught_up: Option<[u32; 6]>, 6 started_at: u64,
     }
@@ -156,6 +160,9 @@ pub(crate) type LockKeys = Set<Key>;
 
 /// The row of another set's marks.
 pub(crate) type MarksRow = (SetId, Marks);
+
+/// The row of a slot's stint.
+pub(crate) type StintRow = (u16, Stint);
 
 /// A span in a row or a WAL record. It is never a hole or in memory, and has no place if its fragments are lost.
 pub(crate) enum Span {}

@@ -10,8 +10,10 @@
 //! The [`Store`] has no threads or clocks, and hands out each write as a [`Job`]. So the same code runs on a
 //! [`FolderDisk`] in production and on a [`Disk`] in memory in the simulator.
 
+mod annals;
 mod capacity;
 mod checkpoint;
+mod debts;
 mod disk;
 mod error;
 mod extent_store;
@@ -45,6 +47,8 @@ mod view;
 mod wal;
 mod wal_batch;
 
+pub use annals::Annals;
+pub use debts::DebtBook;
 pub use disk::{BLOCK, Batch, Cache, Disk, FileName, FolderDisk, Index, Scan};
 pub use error::StoreError;
 pub use format::FORMAT;

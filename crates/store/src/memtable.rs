@@ -243,7 +243,7 @@ impl Delta {
         bulk: Vec<Span>,
         dead: &mut Dead,
     ) -> Metadata {
-        let Change { metadata, items, holes, runs, receipts: _, dependencies: _ } = change;
+        let Change { metadata, items, holes, runs, receipts: _, dependencies: _, debts: _ } = change;
         let spans =
             runs.into_iter().map(|(first, run)| Span::in_memory(first, version.stripe_version(), run));
         self.write(items, holes, spans.chain(bulk), dead);

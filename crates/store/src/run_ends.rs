@@ -1,6 +1,4 @@
-//! Where each run of the server has ended, for clients that have missed more restarts than the set's chronicle holds.
-//!
-//! Nothing shorter would do, since any one of these numbers may be what shows that the store has gone back.
+//! Where each run of the server has ended. Another set's mark may name any of them.
 
 use sixfold_format::Form;
 use sixfold_protocol::BootId;

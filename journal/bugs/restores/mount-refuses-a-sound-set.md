@@ -27,3 +27,11 @@ At first we had the mount refuse only on evidence that the losses came together.
 
 **The tests** are `a_writer_goes_on_whatever_it_has_missed_of_losses_that_came_in_turn` and `a_writer_reads_from_four_servers_after_two_disks_have_gone_back_in_turn`. The later three have
 `a_mount_that_has_slept_through_many_restarts_goes_on`, `an_idle_mount_goes_on_after_hundreds_of_restarts_while_one_server_is_down` and `a_writer_goes_on_through_storms_of_restarts_within_the_fault_budget`.
+
+**Later: the chronicle without a bound.** Each store now files the stints of all six slots in its index, once twelve more have followed them, and copies its peers' after each start.
+A mount that the chronicle no longer reaches asks any server for the earlier ones, and judges them as if it had been awake. That ended `overslept-mount`, and
+the question about the end of a run. The mount keeps each stint under its successor's key, so the stints of a past that a restore has left cannot be joined to the present one.
+
+Filing a stint only as the chronicle drops it would have been simpler. But a power cut just after a start could then leave a gap in all six stores.
+The cost is a row for each start of any server of the set, which is also kept in memory.
+`a_mount_that_has_slept_through_many_restarts_and_then_six_new_disks_reads_from_four` is the new test, and the one that undid the obvious remedy still passes.

@@ -10,6 +10,7 @@
 //! - [`forward`]: a write operation that is sent to several homes happens at most once.
 //! - [`names`]: calls on names are atomic, keep the tree a tree, and end.
 //! - [`admission`]: a set that has gone back to a backup is mended before it changes a name.
+//! - [`audit`]: one that has gone back while it ran is mended before any file is deleted.
 //! - [`pages`]: a mapped file is one memory on all machines, whatever their kernels do meanwhile.
 //! - [`notices`]: a kernel has each change of an open file before anybody is shown that change, or else asks.
 //!
@@ -17,6 +18,7 @@
 //! every flaw, which shows both that the rule is needed and that the model can fail.
 
 pub mod admission;
+pub mod audit;
 pub mod entries;
 pub mod forward;
 pub mod leases;

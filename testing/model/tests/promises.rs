@@ -3,6 +3,7 @@
 use std::fmt::Debug;
 
 use sixfold_model::admission::{self, Admission};
+use sixfold_model::audit::{self, Audit};
 use sixfold_model::entries::{self, LogEntries};
 use sixfold_model::forward::{self, Forward};
 use sixfold_model::leases::{self, Leases};
@@ -255,4 +256,22 @@ fn every_rule_of_admission_is_needed() {
         breaks(Admission { flaw: Some(flaw), ..RESTORES }, admission::ADMITTED_SETS_AGREE);
     }
     breaks(Admission { flaw: Some(RunningSetHeedsHearsay), ..RESTORES }, admission::NO_NEEDLESS_MEND);
+}
+
+const REVERTS: Audit = Audit { audits: 5, flaw: None };
+
+#[test]
+fn a_revert_at_any_moment_costs_no_moved_file() {
+    holds(REVERTS);
+}
+
+#[test]
+fn every_rule_of_audits_is_needed() {
+    use audit::Flaw::*;
+    for flaw in [CountsWrites, ShowsDebtsOnce, TrustsMissingRecord] {
+        breaks(Audit { flaw: Some(flaw), ..REVERTS }, audit::LOSS_IS_FOUND);
+    }
+    for flaw in [HeedsEarlierAudit, MendsNoOrphan] {
+        breaks(Audit { flaw: Some(flaw), ..REVERTS }, audit::MOVED_FILE_STAYS);
+    }
 }

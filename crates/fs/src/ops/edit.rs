@@ -483,6 +483,10 @@ impl Rules for Repoint {
     }
 
     fn check(&self, inode: &mut View) -> Step<()> {
+        // No orphan is deleted while a set may have gone back, so that a mend can give it its name again.
+        if self.adds_link && self.from.is_none() && inode.attrs()?.links == 0 {
+            return Ok(());
+        }
         linked(inode)?;
         // An uncounted name puts its file at risk, so it may use all of the reserve.
         if self.from.is_none() && !self.adds_link {
@@ -502,7 +506,8 @@ impl Rules for Repoint {
         }
         pointers::add(inode, &self.to);
         update(inode, |attrs| {
-            attrs.links = attrs.links.saturating_add(self.adds_link.into());
+            let gains_dot = attrs.links == 0 && attrs.kind == Kind::Directory;
+            attrs.links = attrs.links.saturating_add(u32::from(self.adds_link) + u32::from(gains_dot));
             attrs.parent = self.to.dir;
         });
     }

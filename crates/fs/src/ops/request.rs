@@ -7,7 +7,9 @@ use serde::Deserialize;
 use sixfold_log::{CommittedView, Object, Outline, Properties, Reads, StateMachine, Stop};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::admission::Dependencies;
+use sixfold_protocol::audit::Debts;
 use sixfold_protocol::item::Key;
+use sixfold_protocol::ledger::LANES;
 use sixfold_protocol::metadata::{AdvisoryLockId, Metadata};
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::timing::INTENT_PATIENCE;
@@ -23,7 +25,7 @@ use super::{
 use crate::identity::Identity;
 use crate::inode::{InodeState, Intent, Kind};
 use crate::item::{DirEntry, Family, entry_key};
-use crate::validate::{self, NAMED_MAX};
+use crate::validate::{self, NAMED_MAX, PARTS_MAX};
 use crate::{Conflict, Error, Result, forms};
 
 const SET_ID_BITS: u16 = 0o6000;
@@ -48,6 +50,8 @@ pub struct Request {
     pub may_tear: bool,
     /// What a change rests on in other sets.
     pub dependencies: Dependencies,
+    /// The client's receipts from those sets.
+    pub debts: Debts,
     /// It is a change that a [fenced](crate::Client::fenced) client must not make once it has lost a lock on any other file.
     #[serde(skip)]
     pub(crate) is_guarded: bool,
@@ -67,6 +71,7 @@ sixfold_format::forms! {
         0 op: OpForm, 1 identity: forms::Identity, 2 lock_tokens: Vec<wire::forms::AdvisoryLockId>,
         3 verdicts: Vec<(wire::forms::OpId, bool)>, 4 may_pause: bool,
         5 dependencies: sixfold_format::Sparse<sixfold_format::Map<wire::forms::SetId, [Option<wire::forms::Synced>; 6]>>,
+        6 debts: sixfold_format::Sparse<sixfold_format::Set<(wire::forms::SetId, wire::forms::OpId)>>,
         20 may_tear: sixfold_format::Sparse<bool>;
         without is_guarded, earlier, extra_waits, met_pages_at
     }
@@ -85,6 +90,7 @@ impl Request {
             may_pause,
             may_tear: false,
             dependencies,
+            debts: Debts::new(),
             is_guarded: false,
             earlier: None,
             extra_waits: 0,
@@ -111,6 +117,7 @@ impl Request {
             may_pause: _,
             may_tear: _,
             dependencies,
+            debts,
             is_guarded: _,
             earlier: _,
             extra_waits: _,
@@ -126,7 +133,9 @@ impl Request {
         count("the number of supposed transactions", verdicts.len(), NAMED_MAX)?;
         count("the number of owners of file locks", lock_tokens.len(), NAMED_MAX)?;
         lock_tokens.iter().try_for_each(|token| validate::own_lock(sender, token))?;
-        sets(dependencies.keys())?;
+        sets(dependencies.keys().chain(debts.iter().map(|(set, _)| set)))?;
+        count("the number of debts", debts.len(), PARTS_MAX * usize::from(LANES))?;
+        debts.iter().try_for_each(|(_, debt)| sender.is("a receipt", debt.client))?;
         validate::identity(identity)?;
         op.validate(sender)
     }
@@ -262,7 +271,7 @@ impl StateMachine for InodeState {
     fn apply(request: &mut Request, object: &mut Object<Self>) -> Step<Output> {
         let step =
             if request.verdicts.is_empty() { request.run(object) } else { request.run_supposing(object) };
-        object.depend_on(&request.dependencies);
+        object.depend_on(&request.dependencies, &request.debts);
         match step {
             Err(Stop::Failed(Error::Conflict(Conflict::Blocked(intent))))
                 if request.is_worth_waiting(object, &intent) =>

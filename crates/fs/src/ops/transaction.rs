@@ -651,6 +651,26 @@ impl Operation for Outcome {
     }
 }
 
+/// Gives whether a directory that has no record of a transaction may once have had one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct MayHaveForgotten(pub HasVoted);
+
+impl Operation for MayHaveForgotten {
+    type Output = bool;
+    const PROPERTIES: Properties = Properties::READ;
+    no_limits!(0);
+
+    fn apply(&self, inode: &mut View) -> Step<bool> {
+        let HasVoted { tx, slot, decider, asker: _ } = self.0;
+        if inode.state().attrs().is_none() || decider.seen < inode.low_water_mark() {
+            return Ok(true);
+        }
+        let key = vote_slot_key(tx.client, slot);
+        let in_slot = inode.item(&key)?.map(|value| decode_slot(inode, &key, &value)).transpose()?;
+        Ok(in_slot.is_some_and(|record| record.tx.counter > tx.counter))
+    }
+}
+
 /// Moves the records of the `chosen` clients from their vote slots to the state, where garbage collection concludes
 /// them.
 pub(super) fn clear_vote_slots(inode: &mut View, chosen: impl Fn(ClientId) -> bool) -> Step<()> {

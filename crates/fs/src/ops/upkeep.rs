@@ -7,7 +7,7 @@ use sixfold_log::{ExpiredReplies, Properties};
 use sixfold_protocol::read_lease::Part;
 
 use super::transaction::clear_vote_slots;
-use super::{Operation, Step, View};
+use super::{Edit, Operation, Step, View};
 use crate::Error;
 use crate::inode::{Attrs, Life, Numbering};
 use crate::numbers::Circumstances;
@@ -124,7 +124,10 @@ impl Operation for CollectOrphan {
         let is_abandoned = match inode.state().life {
             // A log entry for a blank inode would start the log of a forgotten one again.
             Life::Unborn => !inode.is_blank(),
-            Life::Alive(attrs) => self.was_born && attrs.links == 0,
+            Life::Alive(attrs) => {
+                let is_being_named = inode.state().edits().any(|edit| matches!(edit, Edit::Repoint(_)));
+                self.was_born && attrs.links == 0 && !is_being_named
+            }
             Life::Gone => false,
         };
         if is_abandoned {

@@ -4,12 +4,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{join_all, ready, try_join, try_join_all};
+use sixfold_protocol::audit::Debts;
+use sixfold_protocol::ledger::LANES;
 use sixfold_protocol::timing::{INTENT_PATIENCE, RECONNECT_AFTER, WAIT_MAX};
 use sixfold_protocol::{InodeId, OpId, unless_planted};
 
-use crate::inode::{Intent, TxRecord};
+use crate::inode::{Decider, Intent, TxRecord};
 use crate::ops::{
-    Decide, Forget, HasIntent, HasVoted, Op, Operation, Output, Request, Resolve, ResolveNow, Stat,
+    Decide, Forget, HasIntent, HasVoted, MayHaveForgotten, Op, Operation, Output, Request, Resolve,
+    ResolveNow, Stat,
 };
 use crate::retries::Retries;
 use crate::{Client, Conflict, Error, Result};
@@ -52,16 +55,38 @@ pub async fn resolve_abandoned_if(
         return Ok(());
     }
     let committed = verdict(client, inode, intent, Decide).await.map_err(Error::nothing_changed)?;
+    let mut client = client.resting_on(intent.deciders.iter().map(|decider| decider.inode.set()));
+    if !committed {
+        let debts = call_for_mend(&client, inode, intent).await.map_err(Error::nothing_changed)?;
+        client = client.owed(debts);
+    }
     if !is_still_needed.await {
         return Ok(());
     }
-    let client = client.resting_on(intent.deciders.iter().map(|decider| decider.inode.set()));
     client.count(|stats| stats.transactions_aborted += u64::from(!committed));
     client
         .apply_once(inode, ResolveNow(Resolve { tx: intent.tx, committed }))
         .await
         .map(drop)
         .map_err(Error::nothing_changed)
+}
+
+/// The sole decider of an intent on `inode`, if that is on another set.
+pub(super) fn far_decider(intent: &Intent, inode: InodeId) -> Option<Decider> {
+    intent.deciders.first().copied().filter(|it| intent.deciders.len() == 1 && it.inode.set() != inode.set())
+}
+
+/// A decider drops its record once every intent is resolved. So an intent that has outlasted its record's place may be
+/// of a committed move, whose resolve its set has lost. No receipt shows that. To drop such an intent therefore leaves
+/// a debt that nobody can pay, which has the tree mended.
+async fn call_for_mend(client: &Client, inode: InodeId, intent: &Intent) -> Result<Debts> {
+    let Some(decider) = far_decider(intent, inode) else { return Ok(Debts::new()) };
+    let question = HasVoted { tx: intent.tx, slot: intent.slot, decider, asker: inode };
+    if !client.apply_once(decider.inode, MayHaveForgotten(question)).await? {
+        return Ok(Debts::new());
+    }
+    let unused = client.new_id();
+    Ok([(decider.inode.set(), OpId { counter: unused.counter + u64::from(LANES - 1), ..unused })].into())
 }
 
 /// Whether an intent is still there after the time that its deciders' sets need. Whoever has waited for it so far has gone
@@ -111,8 +136,12 @@ pub(super) async fn carry_out_now(client: &Client, tx: OpId, inodes: &[InodeId])
 }
 
 /// Resolves the intents of this client's own attempt, which an outage has left on `inodes`, as soon as their sets are back.
-/// Otherwise whoever met them next would wait for them.
-pub(super) async fn resolve_after_outage(client: &Client, intent: &Intent, inodes: &BTreeSet<InodeId>) {
+/// Otherwise whoever met them next would wait for them. Returns whether it has.
+pub(super) async fn resolve_after_outage(
+    client: &Client,
+    intent: &Intent,
+    inodes: &BTreeSet<InodeId>,
+) -> bool {
     let involved = || intent.deciders.iter().map(|decider| decider.inode).chain(inodes.iter().copied());
     let began = client.now();
     // After a longer outage, garbage collection sees to them.
@@ -122,10 +151,11 @@ pub(super) async fn resolve_after_outage(client: &Client, intent: &Intent, inode
             let resolved =
                 join_all(inodes.iter().map(|inode| resolve_abandoned(client, *inode, intent))).await;
             if resolved.iter().all(Result::is_ok) {
-                return;
+                return true;
             }
         }
     }
+    false
 }
 
 /// Deals with an intent that has held `request` up for too long. If there is no output, send the request again.

@@ -7,7 +7,7 @@ use futures::future::{join, join_all, pending, select, try_join_all};
 use sixfold_protocol::timing::{INTENT_PATIENCE, RECALL_AHEAD_AFTER};
 use sixfold_protocol::{InodeId, Instant, OpId, TermId, is_planted, unless_planted};
 
-use super::abandoned::{carry_out_now, resolve, resolve_after_outage};
+use super::abandoned::{carry_out_now, far_decider, resolve, resolve_after_outage};
 use super::{FarVotes, Lessons, Transaction, ancestry};
 use crate::inode::{Decider, Intent, Role};
 use crate::item::DirEntry;
@@ -225,7 +225,10 @@ impl<'a> Attempt<'a> {
     fn marking(&self) -> Client {
         let earlier =
             self.client.coordinator().far_records.lock().get(&(self.directory(), self.slot)).cloned();
-        self.client.resting_on(self.parts.keys().map(|inode| inode.set()).chain(earlier.unwrap_or_default()))
+        let sets = BTreeSet::from_iter(self.parts.keys().map(|inode| inode.set()));
+        let receipts = |&set| self.client.receipts_after(set, self.tx).into_iter().map(move |it| (set, it));
+        let debts = sets.iter().filter(|_| sets.len() > 1).flat_map(receipts).collect();
+        self.client.resting_on(sets.into_iter().chain(earlier.unwrap_or_default())).owed(debts)
     }
 
     /// The client with which to ask a decider.
@@ -483,11 +486,13 @@ impl<'a> Attempt<'a> {
                 }
                 None => false,
             };
-            if is_resolved || committed == Some(false) {
+            // A later record in the slot would make a far voter suspect that its set has lost a resolve.
+            let is_far = laid.iter().any(|inode| far_decider(&intent, *inode).is_some());
+            if is_resolved || committed == Some(false) && !is_far {
                 client.coordinator().vote_slots.lock().remove(&intent.slot);
             }
-            if !is_resolved {
-                Box::pin(resolve_after_outage(&client, &intent, &laid)).await;
+            if !is_resolved && Box::pin(resolve_after_outage(&client, &intent, &laid)).await && is_far {
+                client.coordinator().vote_slots.lock().remove(&intent.slot);
             }
         });
     }

@@ -68,6 +68,12 @@ enum Verdict {
     },
 }
 
+impl Verdict {
+    fn shows_second_name(&self) -> bool {
+        matches!(self, Self::Stale(_) | Self::Ahead(_) | Self::Uncounted { .. })
+    }
+}
+
 impl Walk<'_> {
     pub(super) async fn judge_entries(&self) -> Result<()> {
         loop {
@@ -77,8 +83,10 @@ impl Walk<'_> {
                 let tasks = Vec::from_iter(directories.map(|dir| self.judge_directory(dir)));
                 self.together(tasks).await?;
             }
+            let has_put_off = self.rescue_orphans().await?;
             let mut inherited = self.inherited.lock();
-            if !inherited.has_strays || std::mem::replace(&mut inherited.takes_strays, true) {
+            let has_strays = inherited.has_strays && !std::mem::replace(&mut inherited.takes_strays, true);
+            if !has_strays && !has_put_off {
                 return Ok(());
             }
         }
@@ -95,7 +103,9 @@ impl Walk<'_> {
                     return self.pass_over(dir, "cannot be listed", Err(error));
                 }
             };
-            let suspects = page.iter().filter(|it| self.is_suspect(it.entry.inode));
+            let suspects = page
+                .iter()
+                .filter(|it| self.is_suspect(it.entry.inode) && !self.leaves_to_set(dir, it.entry.inode));
             let tasks = suspects.map(|it| self.see_to_entry(it.entry, Pointer::to(dir, &it.name, it.entry)));
             let tasks = Vec::from_iter(tasks);
             self.together(tasks).await?;
@@ -110,6 +120,7 @@ impl Walk<'_> {
                 let verdict = self.verdict(entry, &own).await?;
                 if matches!(verdict, Verdict::Sound)
                     || self.entry_of(entry.inode, &own).await?.is_none()
+                    || verdict.shows_second_name() && self.puts_off(entry.inode)
                     || self.act_on(verdict, entry, &own).await?
                 {
                     return Ok(());
@@ -138,8 +149,13 @@ impl Walk<'_> {
                 Err(Error::Gone(_)) => return Ok(Verdict::Dangling),
                 page => page?,
             };
-        if attrs.links == 0 || attrs.kind != entry.kind || !own.stamp.suits(attrs.generation) {
+        if attrs.kind != entry.kind || !own.stamp.suits(attrs.generation) {
             return Ok(Verdict::Dangling);
+        }
+        // The inode may have missed a move, and have taken its old name for its last.
+        if attrs.links == 0 {
+            let is_mend = matches!(self.goal, Goal::Mend { .. });
+            return Ok(if is_mend { Verdict::Uncounted { links: 0 } } else { Verdict::Dangling });
         }
         let listed = pointers.into_iter().find(|it| inode.is_directory() || it.stamp.id == own.stamp.id);
         let Some(listed) = listed else {

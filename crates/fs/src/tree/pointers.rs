@@ -41,7 +41,7 @@ impl Walk<'_> {
         let (mut from, mut missing, mut number) = (0, 0, 1);
         let last = loop {
             let page = self.client.apply(inode, ListPointers(from)).await?;
-            for pointer in &page.pointers {
+            for pointer in page.pointers.iter().filter(|it| !self.leaves_to_set(it.dir, inode)) {
                 let mut retries = Retries::default();
                 while self.lacks_entry(inode, pointer).await? {
                     let Some(to) = self.place_for(inode, pointer, &mut number).await? else {
@@ -59,6 +59,9 @@ impl Walk<'_> {
                 None => break page,
             }
         };
+        if matches!(self.goal, Goal::Mend { is_whole: false, .. }) {
+            return Ok(());
+        }
         let names = if inode.is_directory() { 1 } else { last.attrs.links };
         let mut unlisted = self.inherited.lock().missing(inode, last.unlisted);
         number = number.max(names.saturating_sub(unlisted).saturating_add(1));
@@ -98,7 +101,7 @@ impl Walk<'_> {
 
     /// Where to make the entry that a pointer lacks, if anywhere.
     async fn place_for(&self, inode: InodeId, pointer: &Pointer, number: &mut u32) -> Result<Option<Place>> {
-        let (Goal::Mend { gone_back }, dir) = (self.goal, pointer.dir) else { return Ok(None) };
+        let (Goal::Mend { gone_back, .. }, dir) = (self.goal, pointer.dir) else { return Ok(None) };
         // If the inode may have gone back, somebody may have removed the name, and it must not reappear.
         let was_lost = gone_back.contains(&dir.set()) && !gone_back.contains(&inode.set());
         if was_lost && self.is_free(dir, &pointer.name).await? {

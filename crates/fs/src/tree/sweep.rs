@@ -33,7 +33,7 @@ impl Walk<'_> {
     /// of inode numbers here, since its next pass drops the names that remember lost numbers.
     pub(super) async fn sweep(&self) -> Result<()> {
         let lost = LostNumbers::default();
-        let gone_back = if let Goal::Mend { gone_back } = self.goal { gone_back } else { &[] };
+        let gone_back = if let Goal::Mend { gone_back, .. } = self.goal { gone_back } else { &[] };
         for &set in gone_back {
             self.raise_numbers(set, &lost).await?;
         }

@@ -18,6 +18,8 @@ use crate::{Object, StateMachine};
 
 /// A batch takes no more calls once it has this many bytes, which bounds a log entry.
 pub(super) const BATCH_BYTES: usize = 2 << 20;
+/// Nor once it has this many debts. One call can bring thousands.
+const BATCH_DEBTS: usize = 4096;
 
 /// Which calls a batch may take.
 pub(super) struct Limits {
@@ -75,7 +77,9 @@ pub(super) fn run<S: StateMachine>(
                     true
                 )
             || object.is_deleted();
-        let has_room = results.len() + deferrable.len() < limits.calls && bytes < BATCH_BYTES;
+        let has_room = results.len() + deferrable.len() < limits.calls
+            && bytes < BATCH_BYTES
+            && object.count_debts() < BATCH_DEBTS;
         if !(is_allowed && has_room && call.serial < limits.cutoff && call.is_permitted(object.now())) {
             return Some(call);
         }
@@ -87,6 +91,7 @@ pub(super) fn run<S: StateMachine>(
         let tried = run_once(&mut object, &mut call, remote.unwrap_or(own));
         let list = if call.is_write() { &mut wants } else { &mut wants_of_reads };
         list.extend(object.drain_wants());
+        let is_repeat = matches!(tried, Tried::Repeated(_));
         let answer = match tried {
             Tried::Waiting => {
                 has_blocked.set(has_blocked.get() || call.blocked_by.is_some());
@@ -108,7 +113,10 @@ pub(super) fn run<S: StateMachine>(
             Tried::BelowLowWaterMark => Err(LogError::Unknown { inode, down: Vec::new() }.into()),
         };
         let changed = object.take_changed();
-        if changed && let Some((before, after)) = before.zip(object.state().outline()) {
+        if changed
+            && !is_repeat
+            && let Some((before, after)) = before.zip(object.state().outline())
+        {
             let concerns = before.concerns(after) | call.properties.concerns;
             unnoticed = unnoticed.and(Change { concerns, author: Some(call.id.client) });
         }

@@ -118,6 +118,11 @@ impl Recovery {
     fn propose(&mut self, cx: &mut Context, inode: InodeId, grants: &Grants, verdict: Verdict) -> Progress {
         let Verdict { base, prev, tip, mut batch, adopted, drops } = verdict;
         batch.metadata.is_recovered = batch.metadata.life == Life::Alive;
+        // Servers take a receipt only from its client or from a home.
+        if cx.config.host.is_none() {
+            batch.receipts.retain(|receipt| receipt.client == cx.config.id);
+            batch.debts.retain(|(_, debt)| debt.client == cx.config.id);
+        }
         cx.stats.recoveries += 1;
         cx.stats.recovery_entries_adopted += u64::from(adopted);
         cx.stats.tails_kept += u64::from(tip != base);

@@ -85,7 +85,7 @@ impl Sessions {
         match reply {
             Reply::Receiving => session.receiving_at = Some(now),
             Reply::Lineage(lineage) => self.handle_lineage(server, &lineage, now),
-            Reply::EndOfRun(end) => self.handle_end_of_run(server, end, now),
+            Reply::Stints(slot, stints) => self.handle_stints(server, slot.into(), &stints, now),
             Reply::Inode(_, InodeReply::Leased(ref lease)) => {
                 self.handle_renewal(server, lease.renewal, now);
                 return Some(reply);

@@ -6,12 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sixfold_protocol::ledger::is_covered;
-use sixfold_protocol::{FORGETFUL_MAX, Instant, OpId, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
+use sixfold_protocol::ledger::{LACKING_MAX, is_covered};
+use sixfold_protocol::{Instant, OpId, SET_SIZE, ServerId, SetId};
 
 use super::Sessions;
-
-const LACKING_MAX: usize = SET_SIZE - WRITE_QUORUM + FORGETFUL_MAX;
 
 /// What a client knows of its receipts in one set.
 #[derive(Default)]
@@ -54,6 +52,14 @@ impl Sessions {
         if self.config.host.is_none() {
             self.rollbacks[usize::from(set.0)].receipts.acknowledged.insert(write.lane().1, write);
         }
+    }
+
+    /// The last write in each lane that a set has acknowledged.
+    pub(crate) fn receipts(&self, set: SetId) -> impl Iterator<Item = OpId> {
+        self.rollbacks
+            .get(usize::from(set.0))
+            .into_iter()
+            .flat_map(|it| it.receipts.acknowledged.values().copied())
     }
 
     /// Doubts a server that has just shown that it lacks a write. It may be the first of a reverted set to

@@ -5,13 +5,13 @@
 //! once, the client stops using the set. It accuses nobody, so a hostile client gains no say.
 //!
 //! Losses that came in turn are within the fault budget, though the client may hear of them all at once. The set's
-//! [`Chronicle`] must prove that they did. If it no longer reaches back far enough, each store is asked where its run ended.
+//! [`Chronicle`] must prove that they did. If it no longer reaches back far enough, the servers are asked for the rest.
 //! Whatever neither can prove counts against the set.
 //!
 //! A virtual machine that is reverted with its memory does not restart, so the chronicle has nothing on it unless its peers
 //! notice. But it has forgotten what it told this client.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use sixfold_protocol::chronicle::{Chronicle, Stint};
@@ -52,8 +52,8 @@ struct Store {
     accepted: Vec<(u32, BootId)>,
     /// The runs that the store's own chronicle is known to have had on disk.
     stored: Vec<BootId>,
-    /// Where an earlier run ended, by the word of the server's run that is named first.
-    told_end: Option<(BootId, Synced)>,
+    /// Stints that the chronicle has dropped, each under the key of the one that followed it.
+    earlier: BTreeMap<(u32, BootId), Stint>,
     /// The number of its latest stint, by its own server's last word.
     stint: u32,
     /// The slot of another server that has been found reverted since this one last told its count.
@@ -122,20 +122,31 @@ impl Sessions {
             rollbacks.receipts.note_shown(server.slot(), lineage.receipts.as_deref());
             rollbacks.stores[server.slot()].note_lineage(lineage);
             rollbacks.handle_chronicle(server.slot(), chronicle);
-            if let Some(boot) = rollbacks.run_to_ask_about(server.slot(), chronicle) {
-                self.act(Action::Send(server, Request::EndOfRun(boot)));
-            }
+            (0..SET_SIZE).for_each(|slot| self.ask_for_stints(server, slot));
             self.doubt_if_lacking(server, now);
             self.review_rollbacks(server.set(), now);
         }
     }
 
-    pub(super) fn handle_end_of_run(&mut self, server: ServerId, end: Synced, now: Instant) {
-        let (slot, teller) = (server.slot(), self[server].boot);
+    /// Asks a server for what its chronicle has dropped of a slot, if the client refuses the set for want of that.
+    fn ask_for_stints(&mut self, server: ServerId, slot: usize) {
+        let rollbacks = &self.rollbacks[usize::from(server.set().0)];
+        if let Some(chronicle) = rollbacks.shown[server.slot()].as_ref()
+            && rollbacks.lacking.contains(&slot)
+            && let (_, Some(back_from)) = rollbacks.stores[slot].reach_back(&chronicle.stints[slot])
+        {
+            self.act(Action::Send(server, Request::Stints { slot: slot as u16, back_from }));
+        }
+    }
+
+    pub(super) fn handle_stints(&mut self, server: ServerId, slot: usize, stints: &[Stint], now: Instant) {
         let rollbacks = &mut self.rollbacks[usize::from(server.set().0)];
-        rollbacks.stores[slot].told_end = teller.map(|teller| (teller, end));
-        if let Some(chronicle) = rollbacks.shown[slot].clone() {
-            rollbacks.handle_chronicle(slot, &chronicle);
+        if let Some(store) = rollbacks.stores.get_mut(slot).filter(|_| stints.len() > 1)
+            && let Some(chronicle) = rollbacks.shown[server.slot()].clone()
+        {
+            store.earlier.extend(stints.windows(2).map(|pair| (pair[0].key(), pair[1])));
+            rollbacks.handle_chronicle(server.slot(), &chronicle);
+            self.ask_for_stints(server, slot);
             self.review_rollbacks(server.set(), now);
         }
     }
@@ -211,13 +222,6 @@ impl Rollbacks {
         }
     }
 
-    /// The run whose end only the store in this slot can still tell, if the client refuses the set for want of that.
-    fn run_to_ask_about(&self, slot: usize, chronicle: &Chronicle) -> Option<BootId> {
-        let (store, stints) = (&self.stores[slot], &chronicle.stints[slot]);
-        let (_, boot) = store.missing_from(stints, store.first_new(stints))?;
-        self.lacking.contains(&slot).then_some(boot)
-    }
-
     fn judge(&mut self) {
         let shown = self.shown.iter().flatten().filter(|_| self.is_watching);
         self.lacking = shown.flat_map(|chronicle| overdrawn(&self.lacks(chronicle))).collect();
@@ -279,7 +283,6 @@ impl Store {
     }
 
     fn note_lineage(&mut self, lineage: &Lineage) {
-        self.told_end.take_if(|(teller, _)| *teller != lineage.boot);
         if lineage.is_stored {
             remember(&mut self.stored, lineage.boot);
         }
@@ -308,14 +311,27 @@ impl Store {
         let is_successor = |next: &Stint| {
             next.number == first.0 && next.started_at >= batches && !self.stored.contains(boot)
         };
-        let is_whole = self.told_end.is_some_and(|(_, end)| end.boot == *boot && end.batches >= batches);
         let goes_on = stints[..first_new].last().is_some_and(|last| last.number >= first.0)
-            || stints.get(first_new).is_some_and(is_successor)
-            || is_whole && stints.first().is_some_and(|oldest| oldest.number > first.0);
+            || stints.get(first_new).is_some_and(is_successor);
         (!goes_on).then_some(first)
     }
 
+    /// Puts earlier stints before these, back to the last run that the client has seen at work. If it knows too few, it
+    /// also gives the number of the earliest.
+    fn reach_back(&self, stints: &[Stint]) -> (Vec<Stint>, Option<u32>) {
+        let wanted = self.missing_from(stints, self.first_new(stints)).map_or(u32::MAX, |(number, _)| number);
+        let mut all = VecDeque::from(stints.to_vec());
+        while let Some(first) = all.front().copied().filter(|first| first.number > wanted) {
+            let Some(before) = self.earlier.get(&first.key()) else {
+                return (all.into(), Some(first.number));
+            };
+            all.push_front(*before);
+        }
+        (all.into(), None)
+    }
+
     fn lacks(&self, slot: usize, stints: &[Stint]) -> Vec<Lack> {
+        let stints = &self.reach_back(stints).0;
         let first_new = self.first_new(stints);
         let missing = self.missing_from(stints, first_new);
         let (mut lacks, mut open, mut batches) = (Vec::new(), None::<Lack>, 0);

@@ -35,7 +35,11 @@ pub(super) fn is_within_bounds(entry: &LogEntry) -> bool {
         true => (1..=STEP_MAX.saturating_add(epochs)).contains(&entries),
         false => (entries, epochs) == (1, 0),
     };
-    let parts = change.items.len() + change.holes.len() + change.receipts.len() + change.runs.iter().count();
+    let parts = change.items.len()
+        + change.holes.len()
+        + change.receipts.len()
+        + change.debts.len()
+        + change.runs.iter().count();
     // Weighing is far quicker than measuring, and only an entry that weighs hundreds of kilobytes can be near either limit.
     let fits = entry.weight() <= METADATA_BYTES_MAX / 2
         || wire::size(&change.metadata) <= METADATA_BYTES_MAX && wire::size(entry) <= ENTRY_BYTES_MAX;
@@ -53,8 +57,8 @@ pub(super) fn is_within_bounds(entry: &LogEntry) -> bool {
 pub(super) fn entry<P: Payloads>(
     LogEntry { version, prev, members: _, change, redundancy }: &LogEntry,
 ) -> Result<bool, Invalid> {
-    let Change { metadata: new, items, holes, runs: fragments, receipts: _, dependencies } = change;
-    sets(dependencies.keys())?;
+    let Change { metadata: new, items, holes, runs: fragments, receipts: _, dependencies, debts } = change;
+    sets(dependencies.keys().chain(debts.iter().map(|(set, _)| set)))?;
     ensure(
         prev.seq < version.seq && prev.epoch <= version.epoch,
         "a log entry does not follow the one before it",

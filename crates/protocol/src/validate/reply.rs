@@ -9,6 +9,8 @@ use super::request::{buckets, chronicle, greeting, lease, notice, of_entries, pa
 use super::{Checked, Payloads, TEXT_BYTES_MAX, count, ensure, in_set, sets};
 use crate::SetId;
 use crate::activity::{Activity, Claim, ClientActivity};
+use crate::audit::Arrears;
+use crate::chronicle::{PAGE_STINTS_MAX, Stint};
 use crate::inventory;
 use crate::item::Page;
 use crate::message::{Data, Forwarded, Grant, InodeReply, Needed, Promise, Reply, Space};
@@ -31,7 +33,6 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
         | Reply::Referenced(_)
         | Reply::Participation(_)
         | Reply::Admission(_)
-        | Reply::EndOfRun(_)
         | Reply::Space(Space {
             total_bytes: _,
             free_bytes: _,
@@ -54,11 +55,17 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
             count("the number of receipts", given.receipts.as_ref().map_or(0, Vec::len), LANES.into())?;
             given.chronicle.as_deref().map_or(Ok(()), chronicle)
         }
+        Reply::Stints(_, given) => stints(given),
         Reply::Renewal(given) => lease(given),
         Reply::Lagging(peer) => ensure(peer.is_none_or(|peer| peer.set() == set), "a peer is of another set"),
         Reply::Inode(inode, about) => in_set(set, *inode).and_then(|()| inode_reply::<P>(set, about)),
         Reply::Answer(_, given) => answer::<P>(set, given),
     }
+}
+
+fn stints(stints: &[Stint]) -> Checked {
+    count("the number of stints", stints.len(), PAGE_STINTS_MAX)?;
+    ensure(stints.is_sorted_by(|a, b| a.number.checked_sub(1) == Some(b.number)), "stints have a gap")
 }
 
 fn text(text: &str) -> Checked {
@@ -162,7 +169,12 @@ fn answer<P: Payloads>(set: SetId, answer: &Answer) -> Checked {
             "a peer's lag is impossible",
         ),
         Answer::Testimony(_) => Ok(()),
-        Answer::Ledger(LedgerPage { receipts, marks }) => {
+        Answer::Debts(debts) => count("the number of debts", debts.len(), PAGE_RECEIPTS_MAX),
+        Answer::Arrears(Arrears { lacked, forgiven, is_mending: _ }) => {
+            count("the number of debts", lacked.len() + forgiven.len(), PAGE_RECEIPTS_MAX)
+        }
+        Answer::Stints(given) => stints(given),
+        Answer::Ledger(LedgerPage { receipts, marks, debts: _, stints: _ }) => {
             count("the number of receipts", receipts.len(), PAGE_RECEIPTS_MAX)?;
             sets(marks.keys())
         }

@@ -10,6 +10,7 @@ use crate::activity::{FileLockWait, FileUsage, LostLock, Usage};
 use crate::chronicle::Chronicle;
 use crate::generation::{Greeting, History, Superblock};
 use crate::inventory::{SCOPE_BUCKETS_MAX, Scope};
+use crate::ledger::PAGE_RECEIPTS_MAX;
 use crate::message::{
     BulkFetch, Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Request, Want,
 };
@@ -52,9 +53,10 @@ impl Validator {
         let checked = match request {
             Request::Hello(hello) => self.hello(hello),
             Request::Ping(asked) => lease(asked),
-            Request::Goodbye | Request::EndVouch | Request::RenewReadLeases(_) | Request::EndOfRun(_) => {
-                Ok(())
-            }
+            Request::Goodbye
+            | Request::EndVouch
+            | Request::RenewReadLeases(_)
+            | Request::Stints { slot: _, back_from: _ } => Ok(()),
             Request::References { serial: _, references } => {
                 count("the number of references in a message", references.len(), REFERENCES_MAX).and_then(
                     |()| {
@@ -130,6 +132,16 @@ fn inode_request<P: Payloads>(
         InodeRequest::RequestPromise { grant: _, epoch: _ } => sender.needs(Role::Client)?,
         InodeRequest::Append { entry: share, committed: _ } => {
             sender.needs(Role::Client)?;
+            // A receipt in another's name would hide a loss from that client. Only a home runs others' writes.
+            if !matches!(sender.role, Role::Server(_)) {
+                let debts = share.change.debts.iter().map(|(_, debt)| debt);
+                share
+                    .change
+                    .receipts
+                    .iter()
+                    .chain(debts)
+                    .try_for_each(|it| sender.is("a receipt", it.client))?;
+            }
             if !(is_within_bounds(share) && entry::<P>(share)?) {
                 return Ok(Verdict::Ignore);
             }
@@ -253,8 +265,11 @@ fn query(set: SetId, query: &Query) -> Checked {
         | Query::Superblock
         | Query::Testimony
         | Query::Ledger(_)
+        | Query::Debts(_)
+        | Query::Stints { slot: _, back_from: _ }
         | Query::Surrender(_)
         | Query::Salvage(..) => Ok(()),
+        Query::Arrears(debts) => count("the number of debts", debts.len(), PAGE_RECEIPTS_MAX),
         Query::Greet(said) => greeting(said),
         Query::Compare(digests) => {
             ensure(digests.len() == BUCKETS, "a comparison lacks a digest for each bucket")

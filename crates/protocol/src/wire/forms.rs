@@ -10,8 +10,9 @@ use std::time::Duration;
 use sixfold_format::{Blob, Flaw, Form, Map, Set, Shared, Sink, Sparse, TokenReader, Wide, forms};
 
 use crate::{
-    FRAGMENT, STRIPE, activity, admission, chronicle, entry, error, generation, histogram, id, inventory,
-    item, ledger, level, message, metadata, query, read_lease, reference, relay, runs, salvage, time,
+    FRAGMENT, STRIPE, activity, admission, audit, chronicle, entry, error, generation, histogram, id,
+    inventory, item, ledger, level, message, metadata, query, read_lease, reference, relay, runs, salvage,
+    time,
 };
 
 crate::encoded! {
@@ -30,7 +31,8 @@ forms! {
         14 References { 0 serial: Option<u64>, 1 references: Vec<(InodeId, Flags)> }, 15 EndVouch,
         4 Inode(0 inode: InodeId, 1 request: InodeRequest), 5 Query(0 serial: u64, 1 query: Query),
         6 HeldAdvisoryLocks(0 held_advisory_locks: HeldAdvisoryLocks), 7 RenewReadLeases(0 from: Instant),
-        8 BulkFetch(0 fetch: BulkFetch), 9 Surrender(0 server: ServerId, 1 surrender: Surrender), 10 EndOfRun(0 boot: BootId),
+        8 BulkFetch(0 fetch: BulkFetch), 9 Surrender(0 server: ServerId, 1 surrender: Surrender),
+        30 Stints { 0 slot: u16, 1 back_from: u32 },
     }
     struct BulkFetch for message::BulkFetch {
         0 client: ClientId, 1 inode: InodeId, 2 serial: u64, 3 at: Version, 4 stripes: Range<u64>,
@@ -110,7 +112,7 @@ forms! {
         4 Space(0 space: Space), 5 Participation(0 participation: Participation),
         6 Inode(0 inode: InodeId, 1 reply: InodeReply), 7 Answer(0 serial: u64, 1 answer: Answer),
         8 Renewal(0 lease: Lease), 9 Receiving, 10 Lineage(0 lineage: Box<Lineage>), 11 Lagging(0 peer: Option<ServerId>),
-        12 EndOfRun(0 end: Synced), 16 Referenced(0 serial: u64), 20 Admission(0 admission: Admission),
+        30 Stints(0 slot: u16, 1 stints: Vec<Stint>), 16 Referenced(0 serial: u64), 20 Admission(0 admission: Admission),
     }
     enum Participation for message::Participation { 0 Voting, 1 Starting, 2 LostData }
     struct Space for message::Space {
@@ -144,7 +146,8 @@ forms! {
         4 Compare(0 digests: Vec<u64>), 5 Inventory(0 scope: Scope), 6 Inspect(0 inodes: Vec<InodeId>),
         7 Copy(0 inode: InodeId, 1 version: Version, 2 want: Want), 8 RecoveryEntry(0 inode: InodeId),
         9 Report(0 usage: Box<Usage>), 10 Activity, 11 Claims(0 inode: InodeId), 12 Evict(0 client: ClientId),
-        20 Testimony, 21 Ledger(0 from: (ClientId, u16)),
+        20 Testimony, 21 Ledger(0 from: (ClientId, u16)), 22 Debts(0 page: DebtsOf), 23 Arrears(0 debts: Vec<OpId>),
+        24 Stints { 0 slot: u16, 1 back_from: u32 },
         13 Superblock, 14 Holdings(0 scope: Scope), 15 Probe(0 padding: Blob), 16 Surrender(0 surrender: Surrender),
     }
     struct Scope for inventory::Scope { 0 buckets: Vec<u16>, 1 from: Option<InodeId> }
@@ -158,7 +161,8 @@ forms! {
         5 Inspected(0 inspected: Vec<Inspected>), 6 Copied(0 version: Version, 1 data: Data),
         7 RecoveryEntry(0 entry: Shared<LogEntry>), 8 Activity(0 activity: Box<Activity>),
         9 Claims(0 claims: Vec<Claim>), 10 Done, 11 Unable,
-        20 Testimony(0 testimony: Box<Testimony>), 21 Ledger(0 page: LedgerPage),
+        20 Testimony(0 testimony: Box<Testimony>), 21 Ledger(0 page: LedgerPage), 22 Debts(0 debts: Vec<OpId>),
+        23 Arrears(0 arrears: Arrears), 24 Stints(0 stints: Vec<Stint>),
         12 Probed {
             0 boot: BootId, 1 disk_time: Duration, 2 sync_age: Duration, 3 padding: Blob,
             4 slowest: Option<(ServerId, Duration)>,
@@ -204,6 +208,7 @@ forms! {
     struct Change for entry::Change<FRAGMENT> {
         0 metadata: Metadata, 1 items: Map<Key, Option<Blob>>, 2 holes: Vec<Range<u64>>, 3 runs: Runs<FRAGMENT>,
         4 receipts: Sparse<Vec<OpId>>, 5 dependencies: Sparse<Map<SetId, [Option<Synced>; 6]>>,
+        6 debts: Sparse<Set<(SetId, OpId)>>,
     }
     struct LogEntry for entry::LogEntry {
         0 version: Version, 1 prev: Version, 2 members: [Option<GrantId>; 6], 3 change: Change,
@@ -243,11 +248,15 @@ forms! {
     struct Timelines for admission::Timelines { 0 begun: u64, 1 mended: u64 }
     struct Word for admission::Word { 0 rebuilds: u64, 1 synced: Synced }
     struct Marks for admission::Marks { 0 timeline: u64, 1 words: [Option<Word>; 6], 2 hearsay: [Option<Synced>; 6] }
-    struct LedgerPage for ledger::LedgerPage { 0 receipts: Vec<OpId>, 1 marks: Map<SetId, Marks> }
+    struct LedgerPage for ledger::LedgerPage { 0 receipts: Vec<OpId>, 1 marks: Map<SetId, Marks>; without debts, stints }
+    struct Bookmark for audit::Bookmark { 0 connection: (BootId, u64), 1 count: u64 }
+    struct Accounts for audit::Accounts { 0 latest: Bookmark, 1 now: Instant, 2 audited_through: Instant }
+    struct DebtsOf for audit::DebtsOf { 0 set: SetId, 1 since: Option<Bookmark>, 2 from: (ClientId, u16) }
+    struct Arrears for audit::Arrears { 0 lacked: Set<OpId>, 1 forgiven: Set<OpId>, 2 is_mending: bool }
     enum Standing for admission::Standing { 0 Unchecked, 1 Clear, 2 Short(0 timeline: u64), 3 Admitted, 4 Mends }
     enum Admission for admission::Admission { 0 Admitted, 1 Unsure, 2 Suspect, 3 Mending }
     struct Testimony for admission::Testimony {
-        0 marks: Marks, 1 is_intact: bool, 2 timeline: u64, 3 admission: Admission, 4 word: Word,
+        0 marks: Marks, 1 is_intact: bool, 2 timeline: u64, 3 admission: Admission, 4 word: Word, 5 accounts: Accounts,
     }
 
     struct Activity for activity::Activity {

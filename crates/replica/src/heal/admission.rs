@@ -33,10 +33,14 @@ impl Healer {
     async fn watch(self, witness: ServerId) {
         loop {
             self.local().note_asked(witness);
-            if let Some(Answer::Testimony(said)) = self.peers.ask(witness, Query::Testimony).await
-                && self.with_local(|local| local.handle_testimony(witness, &said)).is_err()
-            {
-                return;
+            let asked_at = self.now();
+            if let Some(Answer::Testimony(said)) = self.peers.ask(witness, Query::Testimony).await {
+                if self.with_local(|local| local.handle_testimony(witness, &said)).is_err() {
+                    return;
+                }
+                if said.is_intact && self.local().audit().handle_accounts(witness, asked_at, said.accounts) {
+                    self.spawn(self.clone().audit(witness, asked_at, said.accounts.latest));
+                }
             }
             let is_admitted = self.local().peering().admission() == Admission::Admitted;
             let rounds = self.peers.sets().div_ceil(SETS_EACH_SECOND) as u32;
@@ -47,28 +51,44 @@ impl Healer {
     pub(super) async fn mend_when_due(self) {
         loop {
             self.peers.sleep(POLL).await;
-            if !self.local().peering().may_mend() {
+            if !self.local().peering().may_mend() && self.local().audit().lost.is_empty() {
                 continue;
             }
             self.peers.sleep(self.id.slot() as u32 * TURN).await;
-            if self.local().peering().may_mend() && !self.mend_set().await {
+            if self.is_mend_due().await && !self.mend_set().await {
                 // A peer may reach what this server cannot.
                 self.peers.sleep(SET_SIZE as u32 * TURN).await;
             }
         }
     }
 
+    /// A writer can make a debt up, so a set that only lacks one is mended while it goes on serving.
+    async fn is_mend_due(&self) -> bool {
+        let is_admitted = || self.local().peering().admission() == Admission::Admitted;
+        is_admitted() && self.has_unmended_losses().await && is_admitted()
+            || self.local().peering().may_mend()
+    }
+
     /// Returns whether the mend has finished.
     async fn mend_set(&self) -> bool {
         let timelines = self.local().peering().timelines();
         let gone_back = self.local().begin_mend();
-        tracing::warn!(?gone_back, "mending the names; this set serves no mount until that is done");
+        let lost = Vec::from_iter(self.local().audit().lost.clone());
+        match timelines.is_mend_due() {
+            true => {
+                tracing::warn!(?gone_back, "mending the names; this set serves no mount until that is done")
+            }
+            false => tracing::error!(
+                write = ?lost.first(),
+                "mending the names, because this set lacks a write on which another set rests"
+            ),
+        }
         let overtaken = pin!(async {
             while self.local().peering().timelines() == timelines {
                 self.peers.sleep(POLL).await;
             }
         });
-        let is_mended = match select(self.peers.mend(gone_back), overtaken).await {
+        let is_mended = match select(self.peers.mend(gone_back, timelines.is_mend_due()), overtaken).await {
             Either::Left((Ok(()), _)) => true,
             Either::Left((Err(error), _)) => {
                 tracing::warn!(error, "the mend was cut short, and will begin again");
@@ -77,6 +97,6 @@ impl Healer {
             Either::Right(_) => false,
         };
         self.local().end_mend(Some(timelines.begun).filter(|_| is_mended));
-        is_mended
+        is_mended && self.forgive(lost).is_ok()
     }
 }

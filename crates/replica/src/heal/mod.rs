@@ -7,6 +7,7 @@
 
 mod admission;
 mod anti_entropy;
+mod audit;
 mod backlog;
 mod copy;
 mod disputes;
@@ -80,7 +81,8 @@ pub trait Peers: Send + Sync {
     fn sets(&self) -> usize;
 
     /// Makes all sets agree again after these have gone back in time. An error says why that was cut short.
-    fn mend(&self, gone_back: Vec<SetId>) -> BoxFuture<'_, std::result::Result<(), String>>;
+    /// Unless the mend `is_whole`, each set is taken to agree with itself.
+    fn mend(&self, gone_back: Vec<SetId>, is_whole: bool) -> BoxFuture<'_, std::result::Result<(), String>>;
 }
 
 /// Why a piece of healing has to be tried again later.

@@ -9,6 +9,9 @@
 //! become unsettled. If it only waits for a program to close it, as an open file with a lock or without a name does, it
 //! leaves the queue until an open reference on it ends. Tombstones have [a queue of their own](super::tombstones).
 //!
+//! An inode may have lost its last name only because a set that has gone back showed an old one. So it also leaves the
+//! queue until every set has been [audited](sixfold_protocol::audit) since, and a mend can still give it a name.
+//!
 //! Work on an inode can wait for ever, as when its intent names a decider that a faulty writer has ruined, and any number
 //! of inodes can name that decider. So no fixed number of workers would be enough. Instead each inode gets a short turn,
 //! and work that outlasts its turn goes on in the background.
@@ -114,6 +117,9 @@ struct Queue {
     order: BTreeSet<(Instant, InodeId)>,
     /// The next page of the inodes that were unsettled before this server started.
     unread: Option<Page>,
+    /// The orphans that wait only for the audits, and since when each has been as it is.
+    unaudited: BTreeMap<InodeId, Instant>,
+    audited_through: Instant,
 }
 
 type Page = oneshot::Receiver<Result<Vec<InodeId>>>;
@@ -143,6 +149,7 @@ impl Queue {
             let Some(inode) = local.poll_closed() else { break };
             unless_planted!(self.watch(local, inode, waited_since)?, "forget-an-open-file-for-good");
         }
+        self.release_audited(local, waited_since)?;
         self.hasten_for_lapsed_clients(local, waited_since);
         let is_due = |(since, _): &&(Instant, InodeId)| *since + grace_period <= now;
         let inodes: Vec<InodeId> =
@@ -152,6 +159,20 @@ impl Queue {
             .into_iter()
             .filter_map(|inode| self.inspect_again(local, inode, &present).transpose())
             .collect()
+    }
+
+    fn release_audited(&mut self, local: &mut Local, waited_since: Instant) -> Result<()> {
+        let through = local.removals_stand_through();
+        if through != self.audited_through {
+            let due =
+                Vec::from_iter(self.unaudited.extract_if(.., |_, since| *since < through).take(DUE_MAX));
+            if due.len() < DUE_MAX {
+                self.audited_through = through;
+            }
+            due.into_iter()
+                .try_for_each(|(inode, since)| self.watch(local, inode, since.min(waited_since)))?;
+        }
+        Ok(())
     }
 
     /// Ends the wait of the inodes on which a client that has just become absent holds advisory locks. An inode that keeps
@@ -173,6 +194,7 @@ impl Queue {
 
     /// Gives an unsettled inode its first inspection, unless it has had one.
     fn watch(&mut self, local: &mut Local, inode: InodeId, since: Instant) -> Result<()> {
+        self.unaudited.remove(&inode);
         if !self.inspections.contains_key(&inode) && local.is_unsettled(inode)? {
             local.stats().gc_inspections += 1;
             let inspection = local.inspect(inode)?;
@@ -193,12 +215,15 @@ impl Queue {
         let Watch { inspection: then, first_seen_at, .. } =
             self.remove(inode).expect("an inode in the order has had an inspection");
         local.stats().gc_inspections += 1;
-        let now = local.inspect(inode)?;
+        let mut now = local.inspect(inode)?;
+        let is_unaudited =
+            self.collector.will_free_space(inode, &now) && first_seen_at >= local.removals_stand_through();
+        now.referenced |= is_unaudited;
         let is_abandoned = now.replica_state.partial || self.collector.is_abandoned(inode, &then, &now);
         let (is_unchanged, since) = (then.replica_state == now.replica_state, local.now());
         let (watched_for, has_live_writer) = (since - first_seen_at, local.has_live_writer(inode)?);
         // Writers on a full set must go on waiting for an orphan that is only held up by a client's silence.
-        if !now.has_all_opens_of(watched_for) && self.collector.will_free_space(inode, &now) {
+        if is_unaudited || !now.has_all_opens_of(watched_for) && self.collector.will_free_space(inode, &now) {
             local.expect_room();
         }
         let abandoned = is_abandoned.then(|| Abandoned {
@@ -209,7 +234,9 @@ impl Queue {
             has_live_writer,
             present: present.clone(),
         });
-        if is_abandoned || !is_unchanged || !local.await_close(inode, &now.locks) {
+        if is_unaudited && is_unchanged && !is_abandoned && now.locks.is_empty() {
+            self.unaudited.insert(inode, first_seen_at);
+        } else if is_abandoned || is_unaudited || !is_unchanged || !local.await_close(inode, &now.locks) {
             let first_seen_at = if is_unchanged { first_seen_at } else { since };
             self.insert(local, inode, Watch { since, inspection: now, first_seen_at });
         }
@@ -233,13 +260,14 @@ impl Queue {
 
 impl Healer {
     pub(super) async fn watch_unsettled(self, collector: Arc<dyn Collector>) {
-        let (inspections, order) = Default::default();
+        let (inspections, order, unaudited) = Default::default();
         let unread = unless_planted!(
             Some(read_page(&mut self.local(), InodeId(0))),
             "forget-what-was-unsettled-before-a-restart",
             None
         );
-        let mut queue = Queue { collector, inspections, order, unread };
+        let mut queue =
+            Queue { collector, inspections, order, unread, unaudited, audited_through: Instant(0) };
         loop {
             self.peers.sleep(GC_ROUND).await;
             let grace_period = self.peers.grace_period();

@@ -1,10 +1,13 @@
 //! Routes each query to the part that can answer it.
 
+use sixfold_protocol::admission::Admission;
+use sixfold_protocol::audit::{Accounts, Arrears, Bookmark, DebtsOf};
 use sixfold_protocol::inventory::Scope;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Reply, Surrender};
 use sixfold_protocol::query::{Answer, Query, probe_padding};
-use sixfold_protocol::{InodeId, ServerId};
+use sixfold_protocol::{InodeId, Instant, ServerId, SetId};
+use sixfold_store::Deferred;
 
 use super::ServerState;
 use crate::jobs::Lister;
@@ -49,24 +52,62 @@ impl ServerState {
             Query::Testimony => {
                 // The asker relies on a new timeline being kept, which is logged under the counter's id.
                 shown = SyncPoint::of(&self.store, &[InodeId::counter(self.peering.id().set())]);
-                let testify = |host: ServerId| Box::new(self.peering.testify(host.set(), &self.store));
+                let testify = |host: ServerId| {
+                    Box::new(self.peering.testify(host.set(), &self.store, self.accounts(link, host.set())))
+                };
                 self.sessions.host(link).map(testify).map_or(Answer::Unable, Answer::Testimony)
             }
             Query::Ledger(from) => {
-                if self.shard.jobs.add_answer(
+                return self.answer_once_read(
                     link,
                     serial,
                     self.store.ledger().page(from).map(Answer::Ledger),
-                ) {
-                    return Ok(());
-                }
-                Answer::Unable
+                );
+            }
+            Query::Debts(DebtsOf { set, since, from }) => {
+                let since = since.filter(|it| it.connection == (self.peering.boot(), link.0));
+                let read = self.store.ledger().debts().page(set, since.map(|it| it.count), from);
+                return self.answer_once_read(link, serial, read.map(Answer::Debts));
+            }
+            Query::Arrears(debts) if self.peering.is_own_store_intact() => {
+                let (read, is_mending) = (
+                    self.store.ledger().arrears(self.peering.id().set(), debts),
+                    self.peering.is_mending_here(),
+                );
+                let read = read.map(move |arrears| Answer::Arrears(Arrears { is_mending, ..arrears }));
+                return self.answer_once_read(link, serial, read);
+            }
+            Query::Arrears(_) => Answer::Unable,
+            Query::Stints { slot, back_from } => {
+                Answer::Stints(self.peering.stints(&self.store, slot, back_from))
             }
             Query::Evict(client) => self.handle_evict(client),
             Query::Probe(_) => self.handle_probe(link),
             Query::Surrender(surrender) => self.handle_surrender(link, surrender),
         };
         self.shard.reads.answer(&mut context!(self), link, serial, answer, shown);
+        Ok(())
+    }
+
+    fn accounts(&self, link: LinkId, asker: SetId) -> Accounts {
+        let count = self.store.ledger().debts().latest(asker);
+        let is_admitted = self.peering.admission() == Admission::Admitted;
+        Accounts {
+            latest: Bookmark { connection: (self.peering.boot(), link.0), count },
+            now: self.now,
+            audited_through: if is_admitted { self.audit.paid_through().min(self.now) } else { Instant(0) },
+        }
+    }
+
+    fn answer_once_read(&mut self, link: LinkId, serial: u64, read: Deferred<Answer>) -> Result<()> {
+        let answer = if !read.needs_disk() {
+            read.load()?
+        } else if self.shard.jobs.add_answer(link, serial, read) {
+            return Ok(());
+        } else {
+            Answer::Unable
+        };
+        self.shard.reads.answer(&mut context!(self), link, serial, answer, SyncPoint::default());
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use futures::channel::oneshot::Receiver;
 use parking_lot::{Mutex, MutexGuard};
-use sixfold_protocol::admission::Testimony;
+use sixfold_protocol::admission::{Admission, Testimony};
 use sixfold_protocol::entry::FragmentRange;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::inventory;
@@ -25,6 +25,7 @@ use sixfold_store::{Deferred, Extents, InventoryRows, Replica, Store, TombstoneB
 
 use super::ServerState;
 use crate::acceptor::Buffer;
+use crate::audit::Audit;
 use crate::heal::Backlog;
 use crate::laggards::Findings;
 use crate::peering::Peering;
@@ -260,7 +261,22 @@ impl<'a> Local<'a> {
 
     /// Returns the other sets that the server did not know of.
     pub(crate) fn note_sets(&mut self, sets: usize) -> Vec<SetId> {
-        self.0.peering.note_sets(sets)
+        let new = self.0.peering.note_sets(sets);
+        new.iter().for_each(|set| self.0.audit.add_set(*set));
+        new
+    }
+
+    pub(crate) fn audit(&mut self) -> &mut Audit {
+        &mut self.0.audit
+    }
+
+    /// No name that was removed before this time was one that a set had back through a loss that is yet to be mended.
+    pub(crate) fn removals_stand_through(&self) -> Instant {
+        match self.0.audit.all_paid_through() {
+            alone @ Instant(u64::MAX) => alone,
+            time if self.peering().admission() == Admission::Admitted => time,
+            _ => Instant(0),
+        }
     }
 
     pub(crate) fn note_asked(&mut self, witness: ServerId) {
@@ -276,6 +292,7 @@ impl<'a> Local<'a> {
     }
 
     pub(crate) fn begin_mend(&mut self) -> Vec<SetId> {
+        self.0.stats.mends += 1;
         self.0.peering.begin_mend()
     }
 

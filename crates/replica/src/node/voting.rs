@@ -46,11 +46,23 @@ impl ServerState {
         let lineage = self.peering.lineage(&self.store);
         if lineage != self.lineage {
             self.lineage = lineage;
+            self.file_old_stints();
             for link in self.sessions.open_links() {
                 if self.sessions.host(link).is_none() {
                     self.send_lineage(link, None);
                 }
             }
+        }
+    }
+
+    fn file_old_stints(&mut self) {
+        let stints = self.store.ledger().annals().unfiled(self.peering.chronicle());
+        if !stints.is_empty()
+            && self.peering.loss().is_none()
+            && self.store.has_room()
+            && let Err(error) = self.add_to_ledger(LedgerPage { stints, ..LedgerPage::default() })
+        {
+            self.failure = Some(error);
         }
     }
 

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sixfold_protocol::admission::{Admission, Marks, Standing, Testimony, Timelines, Word};
+use sixfold_protocol::audit::Accounts;
 use sixfold_protocol::generation::{Greeting, Synced};
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{FORGETFUL_MAX, Instant, SET_SIZE, ServerId, SetId, WRITE_QUORUM, is_planted};
@@ -112,15 +113,24 @@ impl Peering {
         self.other_sets().find(is_awaited)
     }
 
+    pub(crate) fn is_own_store_intact(&self) -> bool {
+        self.is_vouched_for && self.loss().is_none()
+    }
+
+    pub(crate) fn is_mending_here(&self) -> bool {
+        self.inquiry.is_mending_here
+    }
+
     /// What a server of another set is told.
-    pub(crate) fn testify(&self, asker: SetId, store: &Store) -> Testimony {
+    pub(crate) fn testify(&self, asker: SetId, store: &Store, accounts: Accounts) -> Testimony {
         let synced = Synced { boot: self.boot, batches: store.synced_batches() };
         Testimony {
             marks: store.ledger().marks(asker),
-            is_intact: self.is_vouched_for && self.loss().is_none(),
+            is_intact: self.is_own_store_intact(),
             timeline: store.superblock().timelines.begun,
             admission: self.admission(),
             word: Word { rebuilds: self.synced.rebuilds(), synced },
+            accounts,
         }
     }
 
@@ -237,7 +247,7 @@ impl Peering {
         let is_new = self.stored_stint.is_none() && self.superblock.history.latest().is_none();
         match self.other_sets().filter_map(second_accuser).max() {
             // Until its peers have vouched for it, the store may be old on its own, which repair sees to.
-            Some(timeline) if self.is_vouched_for && self.loss().is_none() => Standing::Short(timeline),
+            Some(timeline) if self.is_own_store_intact() => Standing::Short(timeline),
             _ if self.timelines().is_mend_due() && self.inquiry.is_mending_here => Standing::Mends,
             _ if self.timelines().is_mend_due() => Standing::Unchecked,
             _ if self.inquiry.is_admitted => Standing::Admitted,

@@ -44,6 +44,18 @@ impl Peering {
         }
     }
 
+    pub(crate) fn chronicle(&self) -> &Chronicle {
+        &self.superblock.chronicle
+    }
+
+    /// A page of a slot's stints. A store that has lost data may have those of a past that the set has left.
+    pub(crate) fn stints(&self, store: &Store, slot: u16, back_from: u32) -> Vec<Stint> {
+        match self.loss() {
+            None => store.ledger().annals().page(self.chronicle(), slot, back_from),
+            Some(_) => Vec::new(),
+        }
+    }
+
     /// A server's word on its own stints counts. Another's counts only while it cannot speak for itself. News is passed on
     /// at once, so that two servers which cannot reach each other still hear of each other's stints.
     pub(super) fn add_to_chronicle(&mut self, peer: ServerId, greeting: &Greeting) {

@@ -1,6 +1,7 @@
 //! Volumes that earlier programs wrote still open. `tests/volumes` has one for each version of the disk format.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpListener;
@@ -34,7 +35,7 @@ const TREES: [&str; 2] = ["checkpointed", "logged"];
 const FAR: u64 = 1 << 33;
 const MTIME: Duration = Duration::new(1_700_000_000, 123_456_789);
 
-fn archive(format: u32) -> PathBuf {
+fn archive(format: impl Display) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/volumes/{format}.tar.xz"))
 }
 
@@ -82,7 +83,7 @@ fn check_tree(top: &Path) {
 }
 
 /// Unpacks a stored volume at the cluster's address, and issues credentials for it, since no key is stored.
-fn unpack(format: u32) -> Cluster {
+fn unpack(format: impl Display) -> Cluster {
     let cluster = Cluster::planned();
     Ran::new(Command::new("tar").arg("-xoJf").arg(archive(format)).arg("-C").arg(&cluster.dir)).succeeded();
     let volume = Volume::load(&cluster.volume_file()).unwrap();
@@ -158,6 +159,25 @@ fn a_stored_volume_of_each_format_is_served_in_full_and_takes_new_writes() {
         cluster.crash_and_remount(0);
         TREES.iter().for_each(|tree| check_tree(&cluster.path(0, tree)));
     }
+}
+
+/// Release 0.1.0 made this volume. It moved `file` and `dir` from `old` on set 1 to `new` on set 0, and linked `linked`
+/// there. Set 1 then got its folders from before that, and no server has run since.
+#[test]
+fn sets_of_format_9_from_different_times_are_mended_before_they_serve() {
+    let cluster = unpack("9-restored");
+    cluster.dev(&format!("up --host {} --base-port {BASE_PORT} --mounts 1", cluster.host)).succeeded();
+    let [old, new] = ["old", "new"].map(|dir| cluster.path(0, dir));
+    eventually("the sets serve", || fs::remove_file(old.join("linked")).is_ok());
+    // Old names have no stamps, so either of a directory's may be kept.
+    let kept = Vec::from_iter([&old, &new].into_iter().filter(|parent| parent.join("dir").exists()));
+    assert_eq!(kept.len(), 1, "{kept:?}");
+    fs::remove_file(old.join("file")).unwrap();
+    for file in [new.join("linked"), new.join("file"), kept[0].join("dir/file")] {
+        assert_eq!((file.metadata().unwrap().nlink(), fs::read(&file).unwrap()), (1, "text".into()));
+    }
+    cluster.tool("heal --wait 60").succeeded();
+    cluster.tool("fsck").succeeded();
 }
 
 #[test]
@@ -312,7 +332,7 @@ fn add_rare_rows(store: &mut Store) {
     for (inode, record) in [
         (gone, WalRecord::Whole(version, Metadata { life: Life::Gone, ..Metadata::default() })),
         (quarantined, WalRecord::Quarantine),
-        (InodeId::VOLUME, WalRecord::Note(LedgerPage { receipts: Vec::new(), marks })),
+        (InodeId::VOLUME, WalRecord::Note(LedgerPage { marks, ..LedgerPage::default() })),
         (prepared, WalRecord::Accept(Arc::new(entry))),
     ] {
         store.log(inode, record).unwrap();

@@ -48,6 +48,10 @@ pub(crate) enum Kind {
     Receipt = 20,
     /// Another set: its [marks](super::MarksRow).
     Marks = 21,
+    /// A set, a client and a lane: that set's latest [debt](crate::debts).
+    Debt = 22,
+    /// A slot and a number: that [stint](super::StintRow).
+    Stint = 23,
 }
 
 /// A longer span is stored as several. So a search for the spans of some stripes knows at which key to stop, and does
@@ -100,6 +104,14 @@ pub(crate) fn receipt((client, lane): Lane) -> Vec<u8> {
 
 pub(crate) fn marks(set: SetId) -> Vec<u8> {
     key(Kind::Marks, &set.0.to_be_bytes())
+}
+
+pub(crate) fn debt(set: SetId, (client, lane): Lane) -> Vec<u8> {
+    key(Kind::Debt, &[&set.0.to_be_bytes()[..], &client.0.to_be_bytes(), &lane.to_be_bytes()].concat())
+}
+
+pub(crate) fn stint(slot: u16, number: u32) -> Vec<u8> {
+    key(Kind::Stint, &[&slot.to_be_bytes()[..], &number.to_be_bytes()].concat())
 }
 
 pub(crate) fn dead(block: u64) -> Vec<u8> {

@@ -87,6 +87,7 @@ fn entry(redundancy: Redundancy) -> Arc<LogEntry> {
         runs: runs(),
         receipts: vec![RECEIPT],
         dependencies: [(SetId(1), marks().hearsay)].into(),
+        debts: [(SetId(2), RECEIPT)].into(),
     };
     let members =
         std::array::from_fn(|slot| (slot > 0).then_some(GrantId { boot: BootId(9), serial: slot as u64 }));
@@ -94,6 +95,16 @@ fn entry(redundancy: Redundancy) -> Arc<LogEntry> {
 }
 
 const RECEIPT: OpId = OpId { client: ClientId(1), counter: 1026 };
+
+const STINT: Stint = Stint {
+    number: 7,
+    boot: BootId(8),
+    resumed_at: 9,
+    started_at: 10,
+    loss: None,
+    has_voted: true,
+    caught_up: None,
+};
 
 fn marks() -> Marks {
     let synced = Synced { boot: BootId(2), batches: 3 };
@@ -129,7 +140,12 @@ fn list_wal_records(listing: &mut Listing) {
         ("set aside", WalRecord::SetAside(aside())),
         (
             "note",
-            WalRecord::Note(LedgerPage { receipts: vec![RECEIPT], marks: [(SetId(1), marks())].into() }),
+            WalRecord::Note(LedgerPage {
+                receipts: vec![RECEIPT],
+                marks: [(SetId(1), marks())].into(),
+                debts: [(SetId(2), RECEIPT)].into(),
+                stints: vec![(1, STINT)],
+            }),
         ),
     ] {
         listing.value::<format::LoggedRecord>(
@@ -200,6 +216,7 @@ fn list_rows(listing: &mut Listing) {
     listing.value::<format::RunRow>("run", &crate::run_ends::RunRow { rebuilds: 1, ended_at: 2 });
     listing.value::<format::OpId>("receipt", &RECEIPT);
     listing.value::<format::MarksRow>("marks", &(SetId(1), marks()));
+    listing.value::<format::StintRow>("stint", &(1, STINT));
     listing.value::<format::Span>("span", &span());
     listing.value::<format::Span>("lost span", &Span { place: Place::Lost, ..span() });
     let by_inode = [Kind::Unsettled, Kind::Bulk, Kind::Quarantined, Kind::LockKeys, Kind::Aside]
@@ -215,6 +232,8 @@ fn list_rows(listing: &mut Listing) {
         row::run(BootId(6)),
         row::receipt(RECEIPT.lane()),
         row::marks(SetId(1)),
+        row::debt(SetId(2), RECEIPT.lane()),
+        row::stint(1, 7),
     ];
     for key in
         by_inode.into_iter().chain(others).chain([row::item(INODE, &Key("key".into())), row::span(INODE, 4)])
@@ -235,18 +254,7 @@ fn list_superblocks_and_checksums(listing: &mut Listing) {
         let matched_runs = peers.each_ref().map(|history| Some(history.latest()?.boot));
         let mut chronicle = Chronicle::default();
         let caught_up = last_pass.is_some().then_some([1, 2, 3, 4, 5, 6]);
-        chronicle.note(
-            1,
-            Stint {
-                number: 7,
-                boot: BootId(8),
-                resumed_at: 9,
-                started_at: 10,
-                loss: Some(loss),
-                has_voted: true,
-                caught_up,
-            },
-        );
+        chronicle.note(1, Stint { loss: Some(loss), caught_up, ..STINT });
         listing.value::<format::Superblock>(
             "superblock",
             &Superblock {

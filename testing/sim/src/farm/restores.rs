@@ -22,13 +22,13 @@ use crate::world::{NodeId, Stop, TrueTime};
 type Folders = Vec<Snapshot>;
 type Place = (InodeId, Bytes);
 
-fn servers_of(set: usize) -> std::ops::Range<NodeId> {
+pub(super) fn servers_of(set: usize) -> std::ops::Range<NodeId> {
     set * SET_SIZE..(set + 1) * SET_SIZE
 }
 
 impl Farm {
     /// Makes a directory on each set.
-    fn make_dirs(&mut self) -> Vec<InodeId> {
+    pub(super) fn make_dirs(&mut self) -> Vec<InodeId> {
         let sets = self.world.servers() / SET_SIZE;
         self.make(async move |client| {
             let mut dirs = BTreeMap::new();
@@ -43,20 +43,20 @@ impl Farm {
         })
     }
 
-    fn copy_folders(&mut self, set: usize) -> Folders {
+    pub(super) fn copy_folders(&mut self, set: usize) -> Folders {
         servers_of(set).map(|server| self.world.drive(server).disk.snapshot()).collect()
     }
 
-    fn cut_power(&mut self, set: usize) {
+    pub(super) fn cut_power(&mut self, set: usize) {
         servers_of(set).for_each(|server| self.world.stop(server, Stop::PowerCut));
     }
 
-    fn start_set(&mut self, set: usize) {
+    pub(super) fn start_set(&mut self, set: usize) {
         servers_of(set).for_each(|server| self.world.start(server));
     }
 
     /// Starts a set on other folders, and returns those that it had.
-    fn start_on(&mut self, set: usize, folders: &Folders) -> Folders {
+    pub(super) fn start_on(&mut self, set: usize, folders: &Folders) -> Folders {
         self.cut_power(set);
         let before = self.copy_folders(set);
         for (server, folder) in servers_of(set).zip(folders) {
@@ -71,7 +71,7 @@ impl Farm {
     }
 
     /// Waits until a set is admitted and in sync, and says whether it was seen to need a mend.
-    fn await_admission(&mut self, set: usize) -> std::result::Result<bool, String> {
+    pub(super) fn await_admission(&mut self, set: usize) -> std::result::Result<bool, String> {
         let mut has_mended = false;
         for _ in 0..3000 {
             self.pass(20 * MILLISECOND);
@@ -86,7 +86,7 @@ impl Farm {
 }
 
 /// Every name in the volume, by the inode that it leads to.
-async fn names(client: Client) -> Result<BTreeMap<InodeId, Vec<Place>>> {
+pub(super) async fn names(client: Client) -> Result<BTreeMap<InodeId, Vec<Place>>> {
     let (mut names, mut dirs) = (BTreeMap::<_, Vec<Place>>::new(), vec![ROOT]);
     while let Some(dir) = dirs.pop() {
         for line in client.list(dir, 0).await? {
@@ -101,7 +101,7 @@ async fn names(client: Client) -> Result<BTreeMap<InodeId, Vec<Place>>> {
 }
 
 /// Moves an inode from one directory to another, under names that count up. Reports each move that is acknowledged.
-async fn wander(
+pub(super) async fn wander(
     client: Client,
     mut at: Place,
     dirs: Vec<InodeId>,

@@ -1,10 +1,12 @@
 //! Servers are virtual machines, and go back to snapshots with their memory. They do not restart, and their clocks go back too.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use sixfold_fs::{Error, Locking, LogError, Result};
-use sixfold_protocol::{InodeId, SET_SIZE};
+use sixfold_protocol::message::{InodeRequest, Request};
+use sixfold_protocol::{InodeId, OpId, SET_SIZE};
 
 use super::{Farm, LINE, MILLISECOND, SECOND, on_cases};
 use crate::Verdict;
@@ -116,26 +118,49 @@ fn a_client_that_has_slept_since_its_one_write_notices_reverted_servers() {
 }
 
 /// Other writers make up for the lost batches, and each restart empties what the server has told its clients.
+fn revert_and_restart(writer: &mut Writer) {
+    writer.revert(0..SET_SIZE);
+    let farm = &mut writer.farm;
+    let (file, other) = (farm.make_named("busy"), farm.mount());
+    let busy = farm.keep_appending(other, MILLISECOND, file);
+    farm.pass(3 * SECOND);
+    drop(busy);
+    for server in 0..SET_SIZE {
+        farm.world.stop(server, Stop::Crash);
+        farm.world.start(server);
+        farm.pass(8 * SECOND);
+    }
+}
+
 #[test]
 fn a_client_notices_reverted_servers_that_have_been_written_to_and_restarted_in_turn() {
     on_cases(4, |case| {
         let mut writer = writer_of(case);
-        let revert_and_restart = |writer: &mut Writer| {
-            writer.revert(0..SET_SIZE);
-            let farm = &mut writer.farm;
-            let (file, other) = (farm.make_named("busy"), farm.mount());
-            let busy = farm.keep_appending(other, MILLISECOND, file);
-            farm.pass(3 * SECOND);
-            drop(busy);
-            for server in 0..SET_SIZE {
-                farm.world.stop(server, Stop::Crash);
-                farm.world.start(server);
-                farm.pass(8 * SECOND);
-            }
-        };
         writer.sleep_through(revert_and_restart, SECOND);
         writer.check_refuses()
     });
+}
+
+#[test]
+fn a_writer_hides_no_revert_by_forging_the_receipts_of_another() {
+    let mut writer = writer_of(0);
+    let forged = OpId { client: writer.farm.client(writer.mount).id(), counter: 1 << 60 };
+    let revert_and_forge = |writer: &mut Writer| {
+        revert_and_restart(writer);
+        let (farm, file) = (&mut writer.farm, writer.file);
+        let liar = farm.world.add_node(None, Locking::Eager);
+        farm.world.forger = Some(liar);
+        farm.world.tamper(liar, move |request| {
+            if let Request::Inode(_, InodeRequest::Append { entry, .. }) = request {
+                Arc::make_mut(entry).change.receipts.push(forged);
+            }
+        });
+        farm.start(liar, async move |client| client.append(file, LINE).await);
+        farm.pass(SECOND);
+        farm.world.stop(liar, Stop::Crash);
+    };
+    writer.sleep_through(revert_and_forge, SECOND);
+    writer.check_refuses().unwrap();
 }
 
 /// The write is on its way to whichever server answers first, and must not raise the receipts of the others.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use sixfold_disk::Snapshot;
 use sixfold_fs::{Client, Error, Locking, LogError, Result};
-use sixfold_protocol::chronicle::Chronicle;
+use sixfold_protocol::chronicle::{Chronicle, PAGE_STINTS_MAX};
 use sixfold_protocol::salvage::Plan;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
@@ -302,7 +302,7 @@ fn a_writer_that_slept_refuses_however_many_restarts_and_new_disks_have_followed
     });
 }
 
-/// The four stores that are left have lost nothing, and show the mount just what they show in the known issue `overslept-mount`.
+/// The four stores that are left have lost nothing, so only the old stints of the other two slots show the loss.
 #[test]
 fn a_writer_that_slept_refuses_although_the_two_disks_that_lost_its_write_have_been_replaced() {
     let mut writer = Writer::new(Locking::Home, |farm| farm.world.stop(5, Stop::PowerCut), Duration::ZERO);
@@ -495,9 +495,26 @@ fn a_mount_that_has_slept_through_many_restarts_goes_on() {
 }
 
 #[test]
-#[ignore = "known issue: overslept-mount"]
 fn a_mount_that_has_slept_through_many_restarts_and_two_new_disks_goes_on() {
     sleep_through_many_restarts(2);
+}
+
+/// The old stints have reached every store only through rebuilds, and take more than one message.
+#[test]
+fn a_mount_that_has_slept_through_many_restarts_and_then_six_new_disks_reads_from_four() {
+    let mut writer = Writer::new(Locking::Home, |_| (), SECOND);
+    writer.farm.world.pause(writer.mount);
+    for _ in 0..Chronicle::STINTS_MAX + PAGE_STINTS_MAX {
+        writer.farm.restart(0..SET_SIZE);
+        writer.farm.pass(3 * SECOND);
+    }
+    for server in 0..SET_SIZE {
+        writer.old[server] = Snapshot::default();
+        writer.swap(server..server + 1, [server]);
+    }
+    (0..2).for_each(|server| writer.farm.world.stop(server, Stop::PowerCut));
+    writer.farm.world.resume(writer.mount);
+    assert_eq!(writer.read(), Ok(NEW));
 }
 
 /// An operator restores a backup, mounts the volume, and then finds a later backup of the same run.

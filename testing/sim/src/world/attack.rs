@@ -64,7 +64,7 @@ impl World {
                 }
                 return true;
             }
-            Verdict::Refuse(invalid) if from == ATTACKER => {
+            Verdict::Refuse(invalid) if from == ATTACKER || self.forger == Some(from) => {
                 self.tally.add("attack.refused", 1);
                 self.network.perform(server, Action::Reply(link, Reply::Rejected(invalid.to_string())));
                 self.network.perform(server, Action::Close(link));

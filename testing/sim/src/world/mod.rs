@@ -77,6 +77,8 @@ pub(crate) struct World {
     /// By set, the server that has lost synced data, and how.
     forgetful: Vec<Option<(NodeId, Damage)>>,
     attacker: Option<Attacker>,
+    /// A mount whose requests a test makes invalid.
+    pub(crate) forger: Option<NodeId>,
     /// During an upgrade, the last stage that the administrator has signed.
     signed: Option<Stage>,
     /// What a planted bug keeps each node from sending for a while.
@@ -109,6 +111,7 @@ impl World {
             nodes: Vec::new(),
             forgetful: vec![None; plan.sets],
             attacker: None,
+            forger: None,
             signed: None,
             held_back: Vec::new(),
             trap: None,

@@ -1,0 +1,325 @@
+//! The first set loses its half of a move, and no position shows that. The mount that has moved is gone.
+
+use std::sync::mpsc::{Receiver, channel};
+
+use sixfold_disk::Snapshot;
+use sixfold_fs::inode::Kind;
+use sixfold_fs::ops::{self, Op};
+use sixfold_fs::{Client, Error, Locking, Rename, Result, tree};
+use sixfold_protocol::message::{InodeRequest, Request};
+use sixfold_protocol::{InodeId, OpId, SET_SIZE, SetId};
+
+use super::restores::{names, servers_of, wander};
+use crate::Verdict;
+use crate::dice::Dice;
+use crate::harness::{Farm, LINE, MILLISECOND, SECOND, both_ways, create, on_cases};
+use crate::world::{Frozen, NodeId, Stop, TrueTime};
+
+/// An inode of the first set, which is about to move from a directory there to one on the second.
+struct Scene {
+    farm: Farm,
+    old: InodeId,
+    new: InodeId,
+    moved: InodeId,
+    /// That inode, or one on the last set that is beneath it.
+    file: InodeId,
+    mover: NodeId,
+}
+
+impl Scene {
+    fn new(time: TrueTime, seed: u64, kind: Kind) -> Self {
+        let mut farm = Farm::on(time, seed, if kind == Kind::File { 2 } else { 3 });
+        let [old, new, ..] = farm.make_dirs()[..] else { unreachable!("there are two sets") };
+        let (moved, file) = farm.make(async move |client| {
+            let (moved, file) = if kind == Kind::File {
+                create(&client, old, "it", kind).await.map(|file| (file, file))?
+            } else {
+                let moved = directory_on(&client, SetId(0), old).await?;
+                let inner = directory_on(&client, SetId(2), moved).await?;
+                (moved, create(&client, inner, "it", Kind::File).await?)
+            };
+            create(&client, new, "other", Kind::File).await?;
+            client.append(file, LINE).await.map(|_| (moved, file))
+        });
+        Self { mover: farm.mount(), farm, old, new, moved, file }
+    }
+
+    /// Also gives a snapshot of the first set, from after `prepare`. It is a second world that has taken the same course.
+    fn with_snapshot<T>(seed: u64, kind: Kind, prepare: fn(&mut Self) -> T) -> (Self, Frozen, T) {
+        let mut twin = Self::new(TrueTime::default(), seed, kind);
+        prepare(&mut twin);
+        let (frozen, time) = twin.farm.world.freeze();
+        let mut scene = Self::new(time, seed, kind);
+        let prepared = prepare(&mut scene);
+        (scene, frozen, prepared)
+    }
+
+    /// The snapshot is from just before the move, and the mover dies just after it.
+    fn moved(seed: u64, kind: Kind) -> (Self, Frozen) {
+        let (mut scene, frozen, ()) = Self::with_snapshot(seed, kind, |_| ());
+        let renamed = scene.begin_move();
+        assert_eq!(scene.farm.wait(renamed, SECOND), Some(Ok(())));
+        scene.farm.world.stop(scene.mover, Stop::PowerCut);
+        (scene, frozen)
+    }
+
+    fn begin_move(&mut self) -> Receiver<Result<()>> {
+        let Self { old, new, mover, .. } = *self;
+        self.farm.start(mover, async move |it| {
+            it.rename(old, "it".into(), new, "it".into(), Rename::Replace).await
+        })
+    }
+
+    /// Runs the move until it asks this inode for its vote.
+    fn move_up_to(&mut self, voter: InodeId) -> Receiver<Result<()>> {
+        let (votes, sent) = channel();
+        self.farm.world.tamper(self.mover, move |request| {
+            if let Request::Inode(inode, InodeRequest::Forward(forward)) = request
+                && ops::Request::decode(&forward.op).is_ok_and(|it| matches!(it.op, Op::Vote(_)))
+            {
+                _ = votes.send(*inode);
+            }
+        });
+        let (renamed, end) = (self.begin_move(), self.farm.world.now() + SECOND);
+        while !sent.try_iter().any(|inode| inode == voter) {
+            assert!(self.farm.world.step(end), "inode {voter} is not asked");
+        }
+        renamed
+    }
+
+    fn revert(&mut self, mut frozen: Frozen) {
+        servers_of(0).for_each(|server| self.farm.world.revert(server, &mut frozen));
+    }
+
+    /// Keeps the first two sets from asking each other, and returns the links that it has cut.
+    fn part_sets(&mut self) -> Vec<(NodeId, NodeId)> {
+        let cuts = both_ways(servers_of(0).flat_map(|one| servers_of(1).map(move |other| (one, other))));
+        self.farm.world.network.block(&cuts);
+        cuts
+    }
+
+    /// Has the first set write far more than it has lost.
+    fn make_up_for_the_loss(&mut self) {
+        let (writer, old) = (self.farm.mount(), self.old);
+        self.farm.call(writer, async move |client| {
+            let file = create(&client, old, "busy", Kind::File).await?;
+            for _ in 0..200 {
+                client.append(file, LINE).await?;
+            }
+            Ok(())
+        });
+    }
+
+    /// Like `rm -r`.
+    fn remove_old_name(&mut self) {
+        let (mount, old) = (self.farm.mount(), self.old);
+        self.farm.call(mount, async move |client| {
+            let mut dirs = vec![old];
+            while let (inner, _) = client.lookup(dirs[0], "it".into()).await?
+                && inner.is_directory()
+            {
+                dirs.insert(0, inner);
+            }
+            client.unlink(dirs[0], "it".into()).await?;
+            for &dir in &dirs[1..] {
+                client.rmdir(dir, "it".into()).await?;
+            }
+            Ok(())
+        });
+    }
+
+    fn count_mends(&self) -> u64 {
+        (0..self.farm.world.servers())
+            .map(|server| self.farm.world.server(server).stats().replica.mends)
+            .sum()
+    }
+
+    fn check_is_mended(&mut self) -> Verdict {
+        self.farm.pass(30 * SECOND);
+        let (admin, file) = (self.farm.admin(), self.file);
+        let mut found = self.farm.attempt(admin, names)?;
+        let is_named = found.contains_key(&file);
+        match found.remove(&self.moved) {
+            Some(found) if found == [(self.new, "it".into())] => {}
+            found => return Err(format!("the inode has the names {found:?}")),
+        }
+        let kept = self.farm.attempt(admin, async move |client| {
+            let problems = tree::check(&client, &|_| {}).await?.problems;
+            Ok((is_named, client.stat(file).await?.links, client.read(file, 0, 1000).await?, problems))
+        })?;
+        if kept == (true, 1, LINE, Vec::new()) { Ok(()) } else { Err(format!("what is left is {kept:?}")) }
+    }
+}
+
+async fn directory_on(client: &Client, set: SetId, parent: InodeId) -> Result<InodeId> {
+    loop {
+        let dir = create(client, parent, "it", Kind::Directory).await?;
+        if dir.set() == set {
+            return Ok(dir);
+        }
+        client.rmdir(parent, "it".into()).await?;
+    }
+}
+
+#[test]
+fn a_set_that_is_reverted_to_a_moment_before_a_move_is_mended() {
+    on_cases(6, |seed| {
+        let (mut scene, frozen) = Scene::moved(seed, Kind::File);
+        scene.revert(frozen);
+        if seed % 2 == 0 {
+            scene.remove_old_name();
+        }
+        scene.check_is_mended()
+    });
+}
+
+#[test]
+fn a_file_outlasts_the_removal_of_its_old_name_just_before_a_revert_is_noticed() {
+    on_cases(4, |seed| {
+        let (mut scene, frozen) = Scene::moved(seed, Kind::File);
+        scene.farm.pass(5 * SECOND);
+        let cuts = scene.part_sets();
+        scene.revert(frozen);
+        scene.remove_old_name();
+        scene.farm.world.network.unblock(&cuts);
+        scene.check_is_mended()
+    });
+}
+
+#[test]
+fn a_file_outlasts_its_old_name_while_the_other_set_is_down_and_whatever_restarts() {
+    on_cases(4, |seed| {
+        let (mut scene, frozen) = Scene::moved(seed, Kind::File);
+        scene.farm.pass(5 * SECOND);
+        scene.farm.cut_power(1);
+        scene.revert(frozen);
+        scene.make_up_for_the_loss();
+        scene.remove_old_name();
+        scene.farm.pass(30 * SECOND);
+        if seed % 2 == 0 {
+            scene.farm.cut_power(0);
+        }
+        (0..2).for_each(|set| scene.farm.start_set(set));
+        scene.check_is_mended()
+    });
+}
+
+/// The file's own set has lost nothing, and hears both others all along.
+#[test]
+fn a_file_on_a_third_set_outlasts_the_removal_of_an_old_name_of_its_directory() {
+    on_cases(4, |seed| {
+        let (mut scene, frozen) = Scene::moved(seed, Kind::Directory);
+        let cuts = scene.part_sets();
+        scene.revert(frozen);
+        scene.make_up_for_the_loss();
+        scene.remove_old_name();
+        scene.farm.pass(15 * SECOND);
+        scene.farm.world.network.unblock(&cuts);
+        scene.check_is_mended()
+    });
+}
+
+/// The snapshot has every receipt. The next rename replaces the record by which its intents could be resolved.
+#[test]
+fn a_set_that_is_reverted_to_the_middle_of_a_move_is_mended() {
+    on_cases(4, |seed| {
+        let (mut scene, frozen, renamed) = Scene::with_snapshot(seed, Kind::File, |it| it.move_up_to(it.new));
+        assert_eq!(scene.farm.wait(renamed, SECOND), Some(Ok(())));
+        let Scene { new, mover, .. } = scene;
+        scene.farm.call(mover, async move |it| {
+            it.rename(new, "other".into(), new, "next".into(), Rename::Replace).await
+        });
+        scene.farm.world.stop(mover, Stop::PowerCut);
+        scene.revert(frozen);
+        if seed % 2 == 0 {
+            scene.remove_old_name();
+        }
+        scene.check_is_mended()
+    });
+}
+
+#[test]
+fn a_set_that_is_restored_and_admitted_between_two_votes_is_mended() {
+    on_cases(4, |seed| {
+        let mut scene = Scene::new(TrueTime::default(), seed, Kind::File);
+        let backup = scene.farm.copy_folders(0);
+        let _renamed = scene.move_up_to(scene.old);
+        let cuts = both_ways(servers_of(1).map(|server| (scene.mover, server)));
+        scene.farm.world.network.block(&cuts);
+        scene.farm.pass(20 * MILLISECOND);
+        scene.farm.start_on(0, &backup);
+        assert_eq!(scene.farm.await_admission(0), Ok(false));
+        scene.farm.world.network.unblock(&cuts);
+        scene.check_is_mended()
+    });
+}
+
+#[test]
+fn debts_outlast_the_replacement_of_every_disk_that_had_them() {
+    let (mut scene, frozen) = Scene::moved(0, Kind::File);
+    let cuts = scene.part_sets();
+    scene.revert(frozen);
+    scene.make_up_for_the_loss();
+    scene.remove_old_name();
+    for server in servers_of(1) {
+        scene.farm.world.stop(server, Stop::PowerCut);
+        scene.farm.world.drive(server).disk.restore(&Snapshot::default());
+        scene.farm.world.start(server);
+        scene.farm.await_admission(1).unwrap();
+    }
+    scene.farm.world.network.unblock(&cuts);
+    scene.check_is_mended().unwrap();
+    // Nor does a restart bring back a debt that has been made good.
+    (0..2).for_each(|set| scene.farm.cut_power(set));
+    (0..2).for_each(|set| scene.farm.start_set(set));
+    scene.check_is_mended().unwrap();
+    assert_eq!(scene.count_mends(), 0);
+}
+
+#[test]
+fn servers_that_miss_moves_owe_nothing() {
+    on_cases(8, |seed| {
+        let mut scene = Scene::new(TrueTime::default(), seed, Kind::File);
+        let (old, new, farm) = (scene.old, scene.new, &mut scene.farm);
+        let (mount, rng) =
+            (farm.world.add_node(None, [Locking::Home, Locking::Eager][seed as usize % 2]), farm.rng.fork());
+        let (moves, made) = channel();
+        farm.start(mount, move |client| wander(client, (old, "it".into()), vec![old, new], rng, moves));
+        for _ in 0..6 {
+            let (server, away) = (farm.rng.usize(..2 * SET_SIZE), farm.rng.millis(1..4000));
+            let cuts = both_ways((0..=mount).filter(|other| *other != server).map(|other| (server, other)));
+            farm.world.network.block(&cuts);
+            farm.pass(away);
+            farm.world.network.unblock(&cuts);
+            farm.pass(3 * SECOND);
+        }
+        assert!(made.try_iter().count() > 30, "seed {seed}");
+        if scene.count_mends() == 0 { Ok(()) } else { Err("a sound set has been mended".into()) }
+    });
+}
+
+#[test]
+fn false_debts_stop_no_call_and_keep_no_file() {
+    let Scene { mut farm, old, new, file, mover, .. } = Scene::new(TrueTime::default(), 0, Kind::File);
+    let liar = farm.world.add_node(None, Locking::Eager);
+    let mut debt = OpId { client: farm.client(liar).id(), counter: 1 << 40 };
+    farm.world.tamper(liar, move |request| {
+        if let Request::Inode(_, InodeRequest::Append { entry, .. }) = request {
+            debt.counter += 1;
+            std::sync::Arc::make_mut(entry).change.debts.insert((SetId(0), debt));
+        }
+    });
+    let (other, _) = farm.call(liar, async move |client| client.lookup(new, "other".into()).await).0;
+    let _lies = farm.keep_appending(liar, 100 * MILLISECOND, other);
+    let work = farm.repeat(mover, 50 * MILLISECOND, move |client| async move {
+        create(&client, old, "brief", Kind::Directory).await?;
+        client.rename(old, "brief".into(), new, "brief".into(), Rename::Replace).await?;
+        client.rmdir(new, "brief".into()).await
+    });
+    farm.pass(5 * SECOND);
+    farm.call(mover, async move |client| client.unlink(old, "it".into()).await);
+    farm.pass(15 * SECOND);
+    assert_eq!(farm.answer(mover, async move |client| client.stat(file).await), Err(Error::Gone(file)));
+    assert!(work.times().max().is_some_and(|slowest| slowest < SECOND));
+    assert!(farm.world.server(0).stats().replica.mends > 0);
+}

@@ -8,6 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::Deserialize;
 use sixfold_protocol::metadata::{self, AdvisoryLockId, Metadata};
+use sixfold_protocol::reference::Flags;
 use sixfold_protocol::wire::{self, Malformed};
 use sixfold_protocol::{ClientId, InodeId, Instant, OpId, STRIPE, WallTime};
 
@@ -35,6 +36,8 @@ pub struct InodeState {
     pub lapsed_locks: Option<u32>,
     /// Who has the exclusive page lease, which is among those records.
     pub page_holder: Option<PageHolder>,
+    /// Who has last extended the file, unless another client has changed its contents since.
+    pub extender: Option<Extender>,
     /// Only a set's counter of inode numbers has this.
     pub numbering: Option<Box<Numbering>>,
     /// Sums up the items that list the inode's names.
@@ -164,6 +167,21 @@ impl InodeState {
     /// The edits of all the intents.
     pub(crate) fn edits(&self) -> impl Iterator<Item = &Edit> {
         self.intents.iter().flat_map(|intent| &intent.edits)
+    }
+}
+
+/// A client whose kernel may have yet to take the size that its own calls have given a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Extender {
+    /// The client.
+    pub client: ClientId,
+    /// Those calls have taken the size to a new [bound](Flags::BOUND).
+    pub has_passed_bound: bool,
+}
+
+impl Extender {
+    pub(crate) fn concerns(self) -> Flags {
+        if self.has_passed_bound { Flags::SIZE | Flags::BOUND } else { Flags::SIZE }
     }
 }
 

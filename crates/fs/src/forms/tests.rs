@@ -80,6 +80,7 @@ fn states() -> Vec<u8> {
         .map(|kind| Life::Alive(attrs(kind)));
     let state = |life| InodeState {
         page_holder: None,
+        extender: None,
         lull: None,
         tear_met: None,
         life,
@@ -228,6 +229,13 @@ fn no_encoding_of_a_page_lease_or_a_lapsed_lock_changes_without_a_new_level() {
     let answer = encode_answer(&Err(Error::Conflict(Conflict::PageLease))).to_vec();
     let digest = xxh3_64(&[wire::encode(&state), wire::encode(&record), answer].concat());
     assert_eq!(format!("{digest:016x}"), "522c672c35680e19", "add a level before changing this digest");
+}
+
+#[test]
+fn the_encoding_of_an_extender_does_not_change_without_a_new_level() {
+    let extender = Some(crate::inode::Extender { client: LOCK.owner.client, has_passed_bound: true });
+    let digest = xxh3_64(&wire::encode(&InodeState { extender, ..InodeState::default() }));
+    assert_eq!(format!("{digest:016x}"), "990f44e6244bbd56", "add a level before changing this digest");
 }
 
 #[test]

@@ -254,7 +254,7 @@ fn only_a_change_that_another_client_follows_sends_a_notice() {
 }
 
 #[test]
-fn an_overwrite_concerns_only_the_holders_of_pages() {
+fn an_overwrite_concerns_only_the_holders_of_pages_unless_it_is_the_first_after_anothers_extension() {
     let mut farm = Farm::new(0);
     let (file, [node, mapper, writer]) = (farm.make_file(), farm.mounts(3).try_into().unwrap());
     let _follower = Follower::prompt(&mut farm, node, file);
@@ -263,7 +263,10 @@ fn an_overwrite_concerns_only_the_holders_of_pages() {
         farm.call(writer, async move |client| client.write(file, 0, "x".into()).await);
         notices(farm, &[writer]) > before
     };
+    append(&mut farm, writer, file, 1);
+    assert!(!overwrite_notifies(&mut farm));
     append(&mut farm, node, file, 1);
+    assert!(overwrite_notifies(&mut farm), "the appender's own kernel may lack its append");
     assert!(!overwrite_notifies(&mut farm));
     let _mapper = Follower::new(&mut farm, mapper, file, Flags::PAGES);
     assert!(overwrite_notifies(&mut farm));
@@ -278,6 +281,17 @@ fn a_holder_of_the_bound_hears_of_few_appends_and_never_has_too_small_a_bound() 
         assert!(append(&mut farm, writer, file, 1000).0 <= bound(follower.size()));
     }
     assert_eq!(notices(&mut farm, &[writer]), 3);
+}
+
+#[test]
+fn a_holder_of_the_bound_hears_of_the_one_that_it_has_passed_itself_with_anothers_next_append() {
+    let mut farm = Farm::new(0);
+    let (file, [node, writer]) = (farm.make_file(), farm.mounts(2).try_into().unwrap());
+    let follower = Follower::new(&mut farm, node, file, Flags::BOUND);
+    for _ in 0..100 {
+        append(&mut farm, node, file, 2000);
+        assert!(append(&mut farm, writer, file, 1).0 <= bound(follower.size()));
+    }
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::hard::HardRequests;
 use crate::kernel::Kernel;
 use crate::meter::Meter;
 use crate::nodes::Nodes;
-use crate::ops::LongWrites;
+use crate::ops::{LongWrites, SplicedCopies};
 use crate::pages::PageCache;
 use crate::quirks::{KernelTree, ProcReaders, Rings};
 
@@ -40,6 +40,7 @@ pub(crate) struct Mount {
     pub(crate) tree: Arc<KernelTree>,
     pub(crate) moves_being_announced: AtomicUsize,
     pub(crate) long_writes: LongWrites,
+    pub(crate) spliced_copies: SplicedCopies,
     pub(crate) rings: Rings,
 
     // The page cache.
@@ -66,6 +67,7 @@ impl Mount {
             tree,
             moves_being_announced: AtomicUsize::new(0),
             long_writes: LongWrites::default(),
+            spliced_copies: SplicedCopies::default(),
             rings: Rings::default(),
 
             client,

@@ -10,6 +10,7 @@ mod read;
 mod seek;
 mod set_attrs;
 mod shared_memory;
+mod spliced_copies;
 mod tears;
 mod write;
 mod xattrs;
@@ -21,6 +22,7 @@ pub(crate) use file_locks::{FileLocks, SetLock, WHOLE_FILE};
 pub(crate) use names::{Place, new_inode};
 pub(crate) use open::OPEN_TO_RUN;
 pub(crate) use pieces::{LongWrites, Piece};
+pub(crate) use spliced_copies::SplicedCopies;
 pub(crate) use tears::Traffic;
 pub(crate) use xattrs::XattrReply;
 

@@ -236,13 +236,13 @@ impl Filesystem for Requests {
     }
 
     fn copy_file_range(
-        &self, request: &Request, from: INodeNo, _: FileHandle, from_offset: u64, to: INodeNo, _: FileHandle,
+        &self, request: &Request, from: INodeNo, _: FileHandle, from_offset: u64, to: INodeNo, handle: FileHandle,
         offset: u64, length: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
     ) {
         let from = Position { inode: self.mount.nodes.inode(from), node: from, offset: from_offset };
         self.mount.note_lock_holder(to);
         self.on_inode("copy", request, to, reply, |inode| {
-            self.mount.clone().copy(from, Position { inode, node: to, offset }, length, Requester::of(request))
+            self.mount.clone().copy(from, Position { inode, node: to, offset }, handle, length, Requester::of(request))
         });
     }
 
@@ -299,6 +299,7 @@ impl Filesystem for Requests {
         reply: ReplyEmpty,
     ) {
         self.mount.long_writes.forget(handle);
+        self.mount.spliced_copies.forget(handle);
         self.on_inode("close", request, ino, reply, |inode| self.locks.clone().release(inode, handle));
     }
 

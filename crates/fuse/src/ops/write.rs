@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use fuser::{Errno, FallocateFlags};
+use fuser::{Errno, FallocateFlags, FileHandle};
 use sixfold_fs::ops::Allocate;
 use sixfold_fs::{Client, Error, Write};
 use sixfold_protocol::{IO_BYTES_MAX, InodeId, STRIPE};
 
 use super::Position;
 use super::pieces::{Piece, Series, Turn};
+use super::spliced_copies::SplicedCopy;
 use crate::caller::Requester;
 use crate::failure::Result;
 use crate::mount::Mount;
@@ -21,7 +22,7 @@ impl Mount {
     /// Not `async` itself, so that pieces are on record in the order in which they came.
     pub(crate) fn write(
         self: Arc<Self>,
-        piece: Piece,
+        mut piece: Piece,
         caller: Requester,
     ) -> impl Future<Output = Result<u32>> {
         let series = self.traffic(piece.to.node).arrive(|burst| self.long_writes.arrive(&piece, burst));
@@ -31,7 +32,13 @@ impl Mount {
             if let Some(outcome) = turn.outcome {
                 return Ok(outcome?);
             }
-            let written = self.write_in_turn(&piece, &series, turn, caller).await;
+            let written = match self.check_spliced(&mut piece).await {
+                Ok(()) if !piece.data.is_empty() => self.write_in_turn(&piece, &series, turn, caller).await,
+                ended => {
+                    self.long_writes.end(&piece, &series, true);
+                    return ended.map(|()| 0);
+                }
+            };
             turn.note_result(&piece, &written);
             if turn.call.is_none() {
                 self.long_writes.end(&piece, &series, turn.outcome.is_some());
@@ -117,21 +124,28 @@ impl Mount {
         self: Arc<Self>,
         from: Position,
         to: Position,
-        length: u64,
+        handle: FileHandle,
+        asked: u64,
         caller: Requester,
     ) -> Result<u32> {
         let _locked = self.count_locked_call(to.node);
         self.end_burst(to.node);
         // The caller goes on with another copy, so this one must not stop inside a stripe for lack of room.
         let room = IO_BYTES_MAX as u64;
-        let length = if length > room { room - to.offset % STRIPE as u64 } else { length };
+        let length = if asked > room { room - to.offset % STRIPE as u64 } else { asked };
         let data = self.fetch(from, length as u32).await?;
         let length = data.len() as u32;
         if length == 0 {
             return Ok(0);
         }
         let end = to.offset.saturating_add(length.into());
-        let change = self.begin_copy(to.node, to.offset..end).await?;
+        let change = self.begin_copy(to.node, to.offset..end).await.inspect_err(|failure| {
+            if failure.errno() == Errno::EOPNOTSUPP {
+                let copy =
+                    SplicedCopy { from, to: to.offset..to.offset.saturating_add(asked), data: data.clone() };
+                self.spliced_copies.expect((handle, caller.thread), copy);
+            }
+        })?;
         let write = Write { offset: Some(to.offset), data, drop_set_id: true };
         let began = Instant::now();
         let committed = self.commit_write(Landing::AtOffset, to.inode, write, false, caller).await;

@@ -1,0 +1,72 @@
+//! Checks the bytes of a copy that the mount has [left to the kernel](Mount::begin_copy).
+//!
+//! The kernel puts the source's cached pages into a pipe, and sends plain writes from those. A truncation in between
+//! zeroes the rest of its last page in place. So the mount compares each such write with what it has read itself.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use fuser::{Errno, FileHandle};
+use parking_lot::Mutex;
+use sixfold_protocol::hash::HashMap;
+
+use super::{Piece, Position};
+use crate::failure::Result;
+use crate::mount::Mount;
+
+/// By the target's handle and the caller's thread.
+#[derive(Default)]
+pub(crate) struct SplicedCopies(Mutex<HashMap<(FileHandle, u32), SplicedCopy>>);
+
+/// What is left of a copy. The kernel may have ended it early, and says nothing of that.
+pub(super) struct SplicedCopy {
+    pub(super) from: Position,
+    pub(super) to: Range<u64>,
+    /// The first of those bytes, as the source has had them during the call.
+    pub(super) data: Bytes,
+}
+
+impl SplicedCopies {
+    pub(super) fn expect(&self, caller: (FileHandle, u32), copy: SplicedCopy) {
+        if !copy.to.is_empty() {
+            self.0.lock().insert(caller, copy);
+        }
+    }
+
+    /// Forgets the copies into a handle that has been closed.
+    pub(crate) fn forget(&self, handle: FileHandle) {
+        self.0.lock().retain(|(into, _), _| *into != handle);
+    }
+}
+
+impl Mount {
+    /// Gives a piece of such a copy the source's bytes, if it has other zeroes. Those bytes may be fewer, or none.
+    pub(super) async fn check_spliced(&self, piece: &mut Piece) -> Result<()> {
+        let caller = (piece.handle, piece.thread);
+        let copy = self.spliced_copies.0.lock().remove(&caller);
+        let Some(SplicedCopy { from, to, mut data }) =
+            copy.filter(|copy| copy.to.start == piece.to.offset && piece.end() <= copy.to.end)
+        else {
+            return Ok(());
+        };
+        if data.len() < piece.data.len() {
+            data = Box::pin(self.fetch(from, (to.end - to.start).try_into().unwrap_or(u32::MAX))).await?;
+        }
+        let own = data.split_to(piece.data.len().min(data.len()));
+        if piece.data.iter().enumerate().any(|(at, byte)| *byte == 0 && own.get(at) != Some(byte)) {
+            if !Box::pin(self.is_copying_from_here(piece)).await.ok_or(Errno::EINTR)? {
+                return Ok(());
+            }
+            piece.data = own;
+        }
+        let from = Position { offset: from.offset + piece.data.len() as u64, ..from };
+        self.spliced_copies.expect(caller, SplicedCopy { from, to: piece.end()..to.end, data });
+        Ok(())
+    }
+
+    /// Each copy within this mount asks the mount first, so it is then the one on record. Gives nothing if `/proc` hides it.
+    async fn is_copying_from_here(&self, &Piece { to, thread, .. }: &Piece) -> Option<bool> {
+        let (call, device) = (self.call_behind(to.node, thread).await?, self.kernel.device());
+        self.read_memory(move || call.copies_from(thread, device)).await
+    }
+}

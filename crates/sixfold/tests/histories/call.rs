@@ -165,6 +165,12 @@ pub(crate) enum Call {
 }
 
 impl Call {
+    /// Whether it changes a file's bytes through a descriptor.
+    pub(crate) fn writes(&self) -> bool {
+        use Call::*;
+        matches!(self, Pwrite(..) | Append(_) | Truncate(..) | Store(..) | CopyRange(..))
+    }
+
     /// The slots of the descriptors that the call uses.
     pub(crate) fn slots(&self) -> Vec<Slot> {
         use Call::*;

@@ -249,6 +249,19 @@ fn every_append_shows_once() {
     appended.next_gives(HERE, Call::Sendfile(FD), bytes(b"++"), bytes(b"+"));
 }
 
+/// Only the last call shows in which order the first two have landed.
+#[test]
+fn a_long_queue_of_writers_does_not_wear_the_search_out() {
+    let first = History::new().then(HERE, Call::Pwrite(FD, 0, b'a'), Done);
+    let mut queued =
+        first.during(1, THERE, Call::Pwrite(FD, 0, b'b'), Done).then(HERE, Call::Append(FD), Done);
+    for (count, byte) in (1..).zip(b'A'..=b'X') {
+        queued = queued.during(count, NEIGHBOUR, Call::Pwrite(FD, 2, byte), Done);
+    }
+    queued.next_gives(HERE, Call::Sendfile(FD), bytes(b"a+C"), bytes(b"a+Z"));
+    queued.next_gives(HERE, Call::Sendfile(FD), bytes(b"b+C"), bytes(b"b+?"));
+}
+
 #[test]
 fn a_sendfile_or_a_copy_may_be_interrupted_only_by_a_truncation_elsewhere_and_a_change_here() {
     for call in [Call::Sendfile(FD), Call::CopyRange(FD, 0)] {
@@ -292,14 +305,14 @@ fn a_store_changes_its_own_byte_and_nothing_else() {
 }
 
 #[test]
-fn a_copy_takes_a_zero_only_beside_a_truncation_that_cuts_its_page() {
+fn a_copy_takes_no_zero_from_a_truncation_that_cuts_its_page() {
     let copied = |size, text| {
         let start = History::new().then(HERE, Call::Pwrite(FD, 2, b'a'), Done);
         let cut = start.then(NEIGHBOUR, Call::Truncate(FD, size), Done);
         cut.during(1, HERE, Call::CopyRange(FD, 0), Done).then(THERE, Call::Pread(FD), bytes(text))
     };
     copied(2, b"a\0").is_accepted();
-    copied(2, b"\0\0").is_accepted();
+    copied(2, b"\0\0").is_rejected();
     copied(3, b"\0\0a").is_rejected();
     copied(0, b"\0").is_rejected();
 }

@@ -3,6 +3,9 @@
 //! This is Wing and Gong's search with Lowe's two improvements: it remembers the states that it has tried, and it
 //! puts off every change until some call is about to return. Steps that change nothing cause no branching. Each
 //! running call instead carries the set of all the points that it could have reached by such steps.
+//!
+//! Writers that queue for one file overlap for long, and each subset of them would be a state. So a write that another
+//! could have hidden is only marked as free to return, and no state is tried that can do no more than an earlier one.
 
 use std::collections::{HashMap, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -26,21 +29,55 @@ pub(crate) struct Unexplained {
 /// Checks the returns up to `until`, starting from `empty`.
 pub(crate) fn check(empty: &Tree, history: &[&Record], until: Time) -> Result<(), Unexplained> {
     let search = Search::new(history, until);
-    let mut stack = vec![State { event: 0, tree: empty.clone(), running: Vec::new() }];
-    let (mut tried, mut furthest) = (HashSet::new(), (0, empty.clone()));
-    while let Some(mut state) = stack.pop().filter(|_| tried.len() < STATES_MAX) {
-        let Some(returning) = search.run_to_choice(&mut state) else { return Ok(()) };
-        if state.event > furthest.0 {
-            furthest = (state.event, state.tree.clone());
+    let (mut next, mut stack) =
+        (vec![State { event: 0, tree: empty.clone(), running: Vec::new() }], Vec::new());
+    let (mut found, mut states, mut furthest) =
+        (HashMap::<u64, Vec<Prospects>>::new(), 0, (0, empty.clone()));
+    while states < STATES_MAX {
+        for mut state in next.into_iter().rev() {
+            let Some(returning) = search.run_to_choice(&mut state) else { return Ok(()) };
+            if state.event > furthest.0 {
+                furthest = (state.event, state.tree.clone());
+            }
+            let (own, alike) =
+                (Prospects::of(&state), found.entry(hash((state.event, &state.tree))).or_default());
+            if !alike.iter().any(|other| search.is_as_good(other, &own)) {
+                alike.retain(|other| !search.is_as_good(&own, other));
+                alike.push(own);
+                stack.push((state, returning));
+            }
         }
-        let mut hasher = DefaultHasher::new();
-        state.hash(&mut hasher);
-        if tried.insert(hasher.finish()) {
-            stack.extend(search.choices(&state, returning).into_iter().rev());
+        let Some((state, returning)) = stack.pop() else { break };
+        (next, states) = (search.choices(&state, returning), states + 1);
+    }
+    let call = search.events[furthest.0].call;
+    Err(Unexplained { call, tree: furthest.1, gave_up: states >= STATES_MAX, states })
+}
+
+fn hash(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+/// What the running calls of a state must still do, and what they can.
+struct Prospects {
+    /// The calls that may not return yet.
+    unfinished: Vec<usize>,
+    /// Each call with the hash of each of its points.
+    points: Vec<(usize, u64)>,
+}
+
+impl Prospects {
+    fn of(State { running, .. }: &State) -> Self {
+        Self {
+            unfinished: running.iter().filter(|it| !it.may_return).map(|it| it.call).collect(),
+            points: running
+                .iter()
+                .flat_map(|it| it.points.iter().map(|point| (it.call, hash(point))))
+                .collect(),
         }
     }
-    let (call, states) = (search.events[furthest.0].call, tried.len());
-    Err(Unexplained { call, tree: furthest.1, gave_up: states >= STATES_MAX, states })
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,7 +87,7 @@ struct Event {
     call: usize,
 }
 
-#[derive(Clone, Hash)]
+#[derive(Clone)]
 struct State {
     /// The index of the next event.
     event: usize,
@@ -59,7 +96,7 @@ struct State {
 }
 
 /// A call that has started, and that the search has not finished with.
-#[derive(Clone, Hash)]
+#[derive(Clone)]
 struct Running {
     call: usize,
     /// Every point that it could have reached, sorted.
@@ -107,6 +144,7 @@ impl<'a> Search<'a> {
                 races_with_links: matches!(record.outcome, Outcome::Attributes(_))
                     && linking.iter().any(|other| overlaps(other)),
                 open_if_stale: model::open_if_stale(record, history),
+                shown_later: model::shown_later(record, history),
                 racing_stores: model::racing_stores(record, history),
                 is_rightly_interrupted: model::is_rightly_interrupted(record, history),
                 races_with_stale: stale.iter().any(|other| overlaps(other)),
@@ -164,9 +202,37 @@ impl<'a> Search<'a> {
                 _ => {}
             }
         }
-        if running.may_return && entry.record.is_look() && !entry.may_hold_unaware() {
+        if running.may_return && self.only_looks(running.call) {
             running.points.clear();
+        } else if let Call::Sendfile(_) = entry.record.call {
+            // Its last point has seen all that the others have.
+            running.points.drain(..running.points.len() - 1);
         }
+    }
+
+    fn only_looks(&self, call: usize) -> bool {
+        self.entries[call].record.is_look() && !self.entries[call].may_hold_unaware()
+    }
+
+    /// Whether every order that goes on from `other` can go on from `one`, which has the same event and tree.
+    fn is_as_good(&self, one: &Prospects, other: &Prospects) -> bool {
+        let has_looked = |call| self.only_looks(call) && !one.unfinished.contains(&call);
+        one.unfinished.iter().all(|call| other.unfinished.contains(call))
+            && other.points.iter().all(|point| one.points.contains(point) || has_looked(point.0))
+    }
+
+    /// Whether a call could have ended with a write just before this `step` of another, which leaves the same tree.
+    fn may_be_hidden(&self, running: &Running, step: (usize, Progress), [before, after]: [&Tree; 2]) -> bool {
+        let is_hidden = |mut point: Progress| {
+            let mut tree = before.clone();
+            matches!(model::step(&mut tree, &mut point, &self.entries[running.call]), Err(Stop::Returned))
+                && matches!(
+                    model::step(&mut tree, &mut { step.1 }, &self.entries[step.0]),
+                    Err(Stop::Returned)
+                )
+                && tree == *after
+        };
+        self.entries[running.call].record.call.writes() && running.points.iter().copied().any(is_hidden)
     }
 
     /// The places of the running calls whose changes may have to come before this return, the most urgent first.
@@ -202,7 +268,8 @@ impl<'a> Search<'a> {
         // Appends to one file are all alike, so the one that returns first may as well land first.
         let mut files = HashSet::new();
         places.retain(|&place| {
-            !matches!(record(place).call, Append(_)) || files.insert(record(place).used[0].number)
+            !matches!(record(place).call, Append(_))
+                || files.insert((record(place).used[0].number, state.running[place].may_return))
         });
         places
     }
@@ -217,13 +284,18 @@ impl<'a> Search<'a> {
         for place in self.worth_trying(state, returning) {
             let call = state.running[place].call;
             for mut point in state.running[place].points.iter().copied() {
-                let mut tree = state.tree.clone();
+                let (mut tree, step) = (state.tree.clone(), (call, point));
                 let points = match model::step(&mut tree, &mut point, &self.entries[call]) {
                     Ok(()) if tree != state.tree => vec![point],
                     Err(Stop::Returned) if tree != state.tree => Vec::new(),
                     _ => continue,
                 };
                 let mut running = state.running.clone();
+                for other in
+                    running.iter_mut().filter(|it| !it.may_return && it.call != call && points.is_empty())
+                {
+                    other.may_return = self.may_be_hidden(other, step, [&state.tree, &tree]);
+                }
                 running[place] = Running { call, may_return: false, points };
                 running.iter_mut().for_each(|running| self.spread(&tree, running));
                 running.retain(Running::is_open);

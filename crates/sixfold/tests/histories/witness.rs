@@ -46,14 +46,12 @@ pub(crate) fn judge(empty: &Tree, history: &[Record]) -> Result<(), String> {
 fn bears_on(record: &Record, culprit: &Record) -> bool {
     use Call::*;
     let is_locking = |call: &Call| matches!(call, Lock(..) | LockWait(..) | GetLock(..) | AwaitUnlocked(_));
-    let is_writing =
-        |call: &Call| matches!(call, Pwrite(..) | Append(_) | Truncate(..) | Store(..) | CopyRange(..));
-    let depends_on_locks = is_locking(&culprit.call) || is_writing(&culprit.call);
+    let depends_on_locks = is_locking(&culprit.call) || culprit.call.writes();
     match &record.call {
         _ if record.is_look() => true,
         FallBehind | LoseLeases | LoseLocks | CutOff => true,
         call if is_locking(call) || matches!(call, Close(_) | Fork | Reap) => depends_on_locks,
-        call if is_writing(call) => {
+        call if call.writes() => {
             matches!(
                 culprit.call,
                 Stat(_) | Lstat(_) | Pread(_) | PreadByte(..) | Sendfile(_) | Store(..) | CopyRange(..)

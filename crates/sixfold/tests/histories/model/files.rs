@@ -107,6 +107,12 @@ impl Step<'_> {
         Ok(())
     }
 
+    /// All bytes that no call will show count as one, which nobody writes. The search then has fewer trees to tell apart.
+    pub(super) fn if_shown(&self, byte: u8) -> u8 {
+        let shown = &self.entry.shown_later;
+        if shown.contains(&byte) || shown.contains(&b'?') { byte } else { b'?' }
+    }
+
     /// Writes one byte at an offset, or else at the end.
     pub(super) fn write(&mut self, offset: Option<u8>, byte: u8) -> Flow {
         let file = self.held()?;
@@ -134,22 +140,16 @@ impl Step<'_> {
         self.answer(matches!(self.record.outcome, Outcome::Done | Outcome::Byte(None)))
     }
 
-    /// A copy takes a page and then writes from it. A truncation in between zeroes the rest of that page, as on ext4.
+    /// A copy reads, and then writes.
     pub(super) fn copy(&mut self, offset: u8) -> Flow {
-        if self.progress.stage == 2 {
+        if self.progress.stage == 1 {
             return self.write(Some(offset), self.progress.copied);
         }
         let contents = self.held()?.contents;
-        if self.progress.stage == 1 {
-            if (1..=COPIED.into()).contains(&contents.size) {
-                self.progress.copied = 0;
-            }
-            return self.next_stage();
-        }
         if contents.size <= COPIED.into() {
             return self.answer(self.record.outcome == Outcome::Byte(None));
         }
-        self.progress.copied = contents.head[usize::from(COPIED)];
+        self.progress.copied = self.if_shown(contents.head[usize::from(COPIED)]);
         self.next_stage()
     }
 

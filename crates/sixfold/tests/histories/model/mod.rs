@@ -18,8 +18,8 @@ use libc::{EINTR, EIO, ESTALE};
 use self::locks::Lock;
 use self::walk::Walk;
 use crate::call::{
-    Attributes, Call, Contents, Kind, LockMode, MILLISECOND, NAMES, Name, Opening, Outcome, Record, Time,
-    User,
+    Attributes, COPIED, Call, Contents, Kind, LockMode, MILLISECOND, NAMES, Name, Opening, Outcome, Record,
+    Time, User,
 };
 use crate::plan::MOUNTS;
 
@@ -188,6 +188,8 @@ pub(crate) struct Entry<'a> {
     pub(crate) races_with_links: bool,
     /// What `open_if_stale` gives.
     pub(crate) open_if_stale: Vec<u64>,
+    /// What `shown_later` gives.
+    pub(crate) shown_later: Vec<u8>,
     /// What `racing_stores` gives.
     pub(crate) racing_stores: Vec<(u8, u8)>,
     /// What `is_rightly_interrupted` gives.
@@ -258,6 +260,22 @@ pub(crate) fn open_if_stale(record: &Record, history: &[&Record]) -> Vec<u64> {
         }
     }
     open
+}
+
+/// For a write at an offset, the bytes that any call shows afterwards there, or where a copy may have put them.
+pub(crate) fn shown_later(record: &Record, history: &[&Record]) -> Vec<u8> {
+    let (Call::Pwrite(_, offset, _) | Call::Store(_, offset, _) | Call::CopyRange(_, offset)) = record.call
+    else {
+        return Vec::new();
+    };
+    let places = usize::from(if offset == COPIED { 0 } else { offset })..=offset.into();
+    let later = history.iter().filter(|other| other.end >= record.start);
+    let shown = later.flat_map(|other| match &other.outcome {
+        Outcome::Contents(seen) => &seen.head[places.clone()],
+        Outcome::Byte(byte) => byte.as_slice(),
+        _ => &[],
+    });
+    shown.copied().collect()
 }
 
 /// For a `sendfile`, the offset and byte of each store into the same file that ran on its mount at the same time.
@@ -360,9 +378,9 @@ impl Step<'_> {
             Chown(_, uid) => self.chown(*uid),
             Chgrp(_, gid) => self.chgrp(*gid),
             Truncate(_, size) => self.truncate(self.held()?, *size).and_then(|()| self.succeed()),
-            Pwrite(_, offset, byte) => self.write(Some(*offset), *byte),
+            Pwrite(_, offset, byte) => self.write(Some(*offset), self.if_shown(*byte)),
             Append(_) => self.write(None, crate::call::APPENDED),
-            Store(_, offset, byte) => self.store(*offset, *byte),
+            Store(_, offset, byte) => self.store(*offset, self.if_shown(*byte)),
             CopyRange(..) | Sendfile(_) if self.entry.is_rightly_interrupted => Err(Stop::Returned),
             CopyRange(_, offset) => self.copy(*offset),
             Pread(_) => self.answer(self.record.outcome == Outcome::Contents(self.held()?.contents)),

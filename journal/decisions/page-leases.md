@@ -90,6 +90,7 @@ confirms the notice, and raises the size one round trip later. The simulated ker
 
 `put-off-cut` is the price of the same cycle. A cut would wait for a locked page, that page for the leader, and the leader
 for the notice. So beside a waiting page-in the notice is confirmed first, and the size is lowered one round trip later.
+Since then, [no call sees that](appends-wait.md).
 
 A sweep of 3 GiB took 1.7 s, so the servers gave its mount up, and a load showed an old byte after a write had returned.
 Dropping the written pages first would have saved only the first write. So a holder of many pages says so, and gets 10 s while

@@ -32,7 +32,8 @@ touch it cannot be both too large, so that reads ask, and the last true size, wh
 open both ways on one machine keeps its size. Otherwise each slow pong would put an appender's position 4 GiB out, and
 kill it with `SIGXFSZ` under a limit on file sizes.
 
-That is a trade, and no proof: the mount could refuse such an append instead. So it is the known issue `cut-off-appender`.
+That is a trade, and no proof: the mount could refuse such an append instead. So it was the known issue `cut-off-appender`.
+Since then, the size is raised and [the append waits](appends-wait.md).
 
 ## What else sees a raised size
 

@@ -62,8 +62,13 @@ pub(crate) trait Kernel: Send + Sync {
     /// Returns once the mount has read every request that the kernel has queued by now.
     fn drain(&self) -> BoxFuture<'_, ()>;
 
-    /// Whether a request comes from a [refresh](Self::refresh). It must then never wait for another.
-    fn is_own_thread(&self, thread: u32) -> bool;
+    /// The goal of the [refresh](Self::refresh) that a thread is making, if it is making one.
+    fn goal_of(&self, thread: u32) -> Option<Goal>;
+
+    /// Whether a request comes from a refresh. It must then never wait for another that needs its locks.
+    fn is_own_thread(&self, thread: u32) -> bool {
+        self.goal_of(thread).is_some()
+    }
 
     /// A thread's own line of `stat` in `/proc`, unless the thread has gone.
     fn thread_stat(&self, thread: u32) -> BoxFuture<'_, Option<Vec<u8>>>;

@@ -7,6 +7,7 @@
 mod copy;
 mod cuts;
 mod ends;
+mod gate;
 mod intentions;
 mod locked_calls;
 mod opens;
@@ -47,9 +48,7 @@ impl Mount {
             if let News::Changed { concerns, value: Some(attrs), .. } = &notice.news {
                 // This keeps the notices in order, among themselves and with the answers to calls.
                 for &node in &nodes {
-                    self.with_copy(node, |copy| {
-                        copy.learn_from_notice(attrs, concerns.contains(Flags::ATTRIBUTES))
-                    });
+                    self.with_copy(node, |copy| copy.learn_from_notice(attrs, *concerns));
                 }
             }
             self.client.spawn(self.clone().heed(notice, nodes));
@@ -99,11 +98,8 @@ impl Mount {
         let give_size = async {
             let is_heeded = |copy: &NodeCopy| {
                 let (size, goal) = (&copy.size, copy.goal());
-                // A size that is too large only makes the kernel ask, and a change here will soon replace it.
-                // A cut or a caller may be waiting for a locked page, and that for this notice.
-                let awaits_page =
-                    copy.would_cut_locked_page() || copy.has_barrier && !copy.locked_pages.is_empty();
-                let is_put_off = size.is_being_set || size.failures > 0 || awaits_page;
+                // A size that is too large only makes the kernel ask.
+                let is_put_off = size.failures > 0 || copy.is_held_up() && copy.lookalike().is_none();
                 copy.opens.all == 0
                     || size.least >= goal && is_put_off
                     || size.is(goal) && !copy.has_old_ends()
@@ -151,7 +147,7 @@ impl Mount {
         }
     }
 
-    /// Gives a page-in the true size while the mount is out of touch. Returns whether it must read again.
+    /// Gives a page-in or an append the true size while the mount is out of touch. Returns whether that has failed.
     async fn come_back_for_a_moment(self: &Arc<Self>, node: INodeNo) -> bool {
         if self.with_copy(node, |copy| copy.is_out_of_touch) != Some(true) {
             return false;

@@ -99,8 +99,8 @@ impl Kernel for Linux {
         self.notify(move |_| rustix::fs::lgetxattr(path, "security.sixfold", &mut [0_u8; 0]))
     }
 
-    fn is_own_thread(&self, thread: u32) -> bool {
-        self.refresher.has_thread(thread)
+    fn goal_of(&self, thread: u32) -> Option<Goal> {
+        self.refresher.goal_of(thread)
     }
 
     fn thread_stat(&self, thread: u32) -> BoxFuture<'_, Option<Vec<u8>>> {

@@ -25,7 +25,7 @@ use sixfold_cluster::Connection;
 use sixfold_fs::identity::Permissions;
 use sixfold_fs::item::Name;
 use sixfold_protocol::InodeId;
-use sixfold_protocol::hash::HashSet;
+use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::THREAD_POLL;
 use sixfold_transport::Pool;
 
@@ -36,6 +36,7 @@ use crate::mount_point::{Device, MountPoint};
 use crate::quirks::searches;
 
 const THREADS_MAX: usize = 64;
+const LOCK_HOLDERS_MAX: usize = 256;
 /// Each try fails only if yet another reply or write overtakes the try.
 const SIZE_TRIES_MAX: usize = 100;
 
@@ -79,6 +80,8 @@ pub(crate) enum Goal {
     Look,
     /// No store that the mount has yet to be sent. This keeps the pages, and takes no lock on the inode.
     WriteBack,
+    /// Nothing new. The refresh has the inode's lock until the mount answers its `chown`.
+    Lock,
     /// The node of the directory at this relative path. A program gets two tries at the locks for that, and the refresher
     /// goes on trying for as long as it is waited for.
     Child(Name),
@@ -86,6 +89,8 @@ pub(crate) enum Goal {
 
 pub(super) struct Refresher {
     pool: Mutex<Pool<Job>>,
+    /// These wait for the others.
+    lock_holders: Mutex<Pool<Job>>,
     shared: Arc<Shared>,
 }
 
@@ -94,7 +99,7 @@ struct Shared {
     /// The mount's device number. Something else may have been mounted in its place since.
     device: Device,
     /// The threads that are using the mount now.
-    threads: Mutex<HashSet<u32>>,
+    threads: Mutex<HashMap<u32, Goal>>,
 }
 
 struct Job {
@@ -110,7 +115,7 @@ impl Refresher {
         let shared =
             Arc::new(Shared { mount_point: path.clone(), device: *device, threads: Mutex::default() });
         let own = shared.clone();
-        let pool = Pool::new("refresher", THREADS_MAX, move |job: Job| {
+        let work = move |job: Job| {
             if job.done.is_canceled() {
                 return;
             }
@@ -123,8 +128,13 @@ impl Refresher {
             }
             // A task that is woken from outside the client would not be run.
             connection.spawn(async move { _ = job.done.send(taken) });
-        });
-        Self { pool: Mutex::new(pool), shared }
+        };
+        let pool = |name, threads_max| Mutex::new(Pool::new(name, threads_max, work.clone()));
+        Self {
+            pool: pool("refresher", THREADS_MAX),
+            lock_holders: pool("gatekeeper", LOCK_HOLDERS_MAX),
+            shared,
+        }
     }
 
     pub(super) async fn refresh(
@@ -135,12 +145,13 @@ impl Refresher {
         goal: Goal,
     ) -> Result<KernelCopy, Miss> {
         let (done, finished) = oneshot::channel();
-        self.pool.lock().submit(Job { inode, node, route, goal, done });
+        let pool = if goal == Goal::Lock { &self.lock_holders } else { &self.pool };
+        pool.lock().submit(Job { inode, node, route, goal, done });
         finished.await.unwrap_or(Err(Miss::Failed))
     }
 
-    pub(super) fn has_thread(&self, thread: u32) -> bool {
-        self.shared.threads.lock().contains(&thread)
+    pub(super) fn goal_of(&self, thread: u32) -> Option<Goal> {
+        self.shared.threads.lock().get(&thread).cloned()
     }
 }
 
@@ -150,7 +161,7 @@ impl Shared {
     fn run_apart(&self, job: &Job) -> Result<KernelCopy, Miss> {
         give_up_descriptors(None).map_err(|_| Miss::Failed)?;
         let thread = rustix::thread::gettid().as_raw_nonzero().get() as u32;
-        self.threads.lock().insert(thread);
+        self.threads.lock().insert(thread, job.goal.clone());
         let file =
             self.reach(job).filter(|file| self.is_of(file, job.inode, job.node)).ok_or(Miss::Unreached);
         let taken = file.and_then(|file| Self::run(job, file).map_err(|_| Miss::Failed));
@@ -194,7 +205,7 @@ impl Shared {
             let (mode, uid, gid) = (seen.stx_mode & 0o7777, seen.stx_uid, seen.stx_gid);
             Ok::<_, io::Error>((Permissions { inode: job.inode, mode, uid, gid }, seen))
         };
-        let only_looks = matches!(job.goal, Goal::Look | Goal::WriteBack);
+        let only_looks = matches!(job.goal, Goal::Look | Goal::Lock | Goal::WriteBack);
         let (present, seen) =
             look(if only_looks { AtFlags::STATX_DONT_SYNC } else { AtFlags::STATX_FORCE_SYNC })?;
         let force = || chownat(&file, "", None, None, AtFlags::EMPTY_PATH);
@@ -212,6 +223,7 @@ impl Shared {
             }
             Goal::Look => {}
             Goal::WriteBack => write_back(&file)?,
+            Goal::Lock => _ = force(),
             Goal::Child(path) => loop {
                 let stat = |child| statx(child, "", AtFlags::EMPTY_PATH, StatxFlags::BASIC_STATS);
                 match walk(&file, path).and_then(stat) {

@@ -1,5 +1,6 @@
 //! The newest attributes that the mount knows for a node, and what the kernel's copy should be.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -8,9 +9,10 @@ use futures::channel::oneshot;
 use sixfold_fs::Reference;
 use sixfold_fs::identity::Permissions;
 use sixfold_fs::inode::{Attrs, Kind};
-use sixfold_protocol::reference::bound;
+use sixfold_protocol::reference::{Flags, bound};
 use sixfold_protocol::{FILE_BYTES_MAX, InodeId, WallTime};
 
+use super::gate::Gate;
 use super::permissions::ToldPermissions;
 use super::size::Size;
 use crate::fd_keeper::LastWill;
@@ -44,10 +46,11 @@ pub(crate) struct NodeCopy {
     pub(super) locked_calls: u32,
     /// A page has been served that a cut is about to zero.
     pub(super) has_cut_page: bool,
-    /// How many page-ins are waiting for the size.
+    /// How many page-ins are waiting for the size, and how many of them hold the exclusive lease.
     pub(super) page_ins: u32,
-    /// Where the pages of each unanswered page-in end. They are locked, and may be waiting for a notice.
-    pub(super) locked_pages: Vec<u64>,
+    pub(super) exclusive_page_ins: u32,
+    /// The pages of each unanswered page-in. They are locked, and may be waiting for a notice.
+    pub(super) locked_pages: Vec<Range<u64>>,
     pub(super) page_ins_answered: u64,
     /// The offset and bytes of the page that a cut is about to zero in part, and the reference that keeps them true.
     pub(super) cut_page: Option<(u64, Bytes, Reference)>,
@@ -72,8 +75,9 @@ pub(crate) struct NodeCopy {
     pub(super) running: Option<u32>,
     /// An append has come, perhaps through a file that was not opened for that.
     pub(super) has_appended: bool,
-    /// When the kernel's size may last have been [`AHEAD`].
-    pub(super) was_ahead_at: Option<Instant>,
+    /// When the kernel's size may last have been [`AHEAD`], and what it was then.
+    pub(super) was_ahead: Option<(Instant, u64)>,
+    pub(super) gate: Gate,
 }
 
 /// How many open files a node has, and how many of them read, write at an offset, append or run.
@@ -103,6 +107,7 @@ impl NodeCopy {
             locked_calls: 0,
             has_cut_page: false,
             page_ins: 0,
+            exclusive_page_ins: 0,
             cut_page: None,
             page_ins_answered: 0,
             locked_pages: Vec::new(),
@@ -118,7 +123,8 @@ impl NodeCopy {
             seeks: 0,
             running: None,
             has_appended: false,
-            was_ahead_at: None,
+            was_ahead: None,
+            gate: Gate::Open,
         }
     }
 
@@ -140,25 +146,26 @@ impl NodeCopy {
         self.opens.readers > 0 && !self.needs_every_size()
     }
 
-    /// An append takes its position from the size, so a node with an appender keeps that.
-    pub(super) fn may_go_ahead(&self) -> bool {
-        self.opens.readers > 0 && self.opens.appenders == 0 && !self.has_appended
+    /// Whether a read could end at a size that nobody vouches for.
+    pub(super) fn must_go_ahead(&self) -> bool {
+        self.is_out_of_touch && self.opens.readers > 0
     }
 
     pub(super) fn is_far_ahead(&self, size: u64) -> bool {
         size > self.attrs.size + AHEAD / 2
     }
 
-    pub(super) fn note_if_ahead(&mut self) {
-        if self.is_far_ahead(self.size.most) {
-            self.was_ahead_at = Some(Instant::now());
+    /// A large truncation leaves the size far ahead too, for a moment. That counts only after such a raise.
+    pub(super) fn note_if_ahead(&mut self, is_raised: bool) {
+        if self.is_far_ahead(self.size.most) && (is_raised || self.was_ahead.is_some()) {
+            self.was_ahead = Some((Instant::now(), self.size.most));
         }
     }
 
     /// The size that the kernel should have.
     pub(super) fn goal(&self) -> u64 {
         let size = self.attrs.size;
-        if self.is_out_of_touch && self.may_go_ahead() && !self.size.has_seeker() {
+        if self.must_go_ahead() && !self.size.has_seeker() {
             self.size_ahead()
         } else if self.goes_by_bound() {
             // Each append here takes the size a little further ahead, and to take it back would cost a refresh.
@@ -209,13 +216,16 @@ impl NodeCopy {
     }
 
     /// Nobody is shown anything newer until a notice has been heeded.
-    pub(super) fn learn_from_notice(&mut self, attrs: &Attrs, may_be_cut: bool) {
+    pub(super) fn learn_from_notice(&mut self, attrs: &Attrs, concerns: Flags) {
         let now = Instant::now();
         self.set_size(attrs.size, now);
         (self.attrs, self.noticed_at) = (*attrs, Some(now));
         (self.heeding, self.recalls) = (self.heeding + 1, self.recalls + 1);
-        if may_be_cut {
+        if concerns.contains(Flags::ATTRIBUTES) {
             self.cut_at = Some(now);
+        }
+        if concerns.contains(Flags::SIZE) {
+            self.size.doubt_writers(self.goal());
         }
     }
 

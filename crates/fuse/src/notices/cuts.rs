@@ -3,40 +3,53 @@
 //! A cut waits for each locked page, a raise for the cut, the leader for the raise, and a page-in for the leader.
 //! So no cut begins beside a page-in that has yet to get its bytes. If one comes to hold up a cut all the same,
 //! it is answered without the leader.
+//!
+//! A notice whose cut is put off is confirmed with a **lookalike**: a size that is too large by a multiple of 4 GiB.
+//! `FIONREAD` shows no difference, reads ask the mount, and appends wait at the [gate](super::gate).
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::INodeNo;
+use sixfold_protocol::FILE_BYTES_MAX;
 use sixfold_protocol::reference::Flags;
 
 use super::NodeCopy;
+use super::copy::AHEAD;
 use super::resize::{FIT_MAX, RESIZE_MAX};
+use super::size::Step;
 use crate::kernel::page_bytes;
 use crate::mount::Mount;
 
 /// Counts a page-in that has its bytes and waits for the size. One that holds up a cut is dropped in that wait.
-struct Fitting<'a>(&'a Mount, INodeNo);
+struct Fitting<'a> {
+    mount: &'a Mount,
+    node: INodeNo,
+    is_shared: bool,
+}
 
 impl Drop for Fitting<'_> {
     fn drop(&mut self) {
-        self.0.with_copy(self.1, |copy| copy.page_ins -= 1);
+        self.mount.with_copy(self.node, |copy| {
+            copy.page_ins -= 1;
+            copy.exclusive_page_ins -= u32::from(!self.is_shared);
+        });
     }
 }
 
 impl Mount {
-    /// Runs a page-in whose pages stop at `end`.
+    /// Runs a page-in for these pages.
     pub(crate) async fn with_locked_pages<T>(
         self: &Arc<Self>,
         node: INodeNo,
-        end: u64,
+        pages: &Range<u64>,
         page_in: impl Future<Output = T>,
     ) -> T {
-        self.change_copy(node, |copy| copy.locked_pages.push(end));
+        self.change_copy(node, |copy| copy.locked_pages.push(pages.clone()));
         let answer = page_in.await;
         self.change_copy(node, |copy| {
-            copy.locked_pages.extract_if(.., |other| *other == end).next();
+            copy.locked_pages.extract_if(.., |other| other == pages).next();
             copy.page_ins_answered += 1;
             copy.size.unblock_writer();
         });
@@ -90,7 +103,7 @@ impl Mount {
     ) -> bool {
         let (inode, end) = (self.nodes.inode(node), pages.start + data.len() as u64);
         let is_short = end < pages.end;
-        if self.leave_race(node).await
+        if self.follow_every_size(node).await
             || self.come_back_for_a_moment(node).await
             || !self.check_program(node).await.unwrap_or(false)
         {
@@ -107,13 +120,14 @@ impl Mount {
         }
         let fitting = self.with_copy(node, |copy| {
             copy.page_ins += 1;
+            copy.exclusive_page_ins += u32::from(!is_shared);
             copy.size.overtake_writer();
             if is_shared && is_short && !data.is_empty() && (copy.size.most > end || copy.size.cuts > 0) {
                 let start = end - end % page_bytes();
                 let last = data.slice((start - pages.start) as usize..);
                 copy.cut_page = Some((start, last, self.client.refer(inode, Flags::PAGES)));
             }
-            Fitting(self, node)
+            Fitting { mount: self, node, is_shared }
         });
         let is_outdated = |copy: &NodeCopy| is_short && copy.attrs.size > end;
         let fits = |copy @ NodeCopy { size, attrs, .. }: &NodeCopy| {
@@ -122,7 +136,8 @@ impl Mount {
                     || copy.most_beside(pages) <= end && !size.awaits_setter()
                     || size.has_given_up())
         };
-        self.await_copy(node, FIT_MAX, |copy| fits(copy) || is_outdated(copy)).await;
+        let is_recalled = |copy: &NodeCopy| is_short && copy.size.most > end && copy.lacks_cut_page(end);
+        self.await_copy(node, FIT_MAX, |copy| fits(copy) || is_outdated(copy) || is_recalled(copy)).await;
         drop(fitting);
         let finish = |copy: &mut NodeCopy| {
             copy.cut_page.take_if(|_| copy.size.cuts == 0);
@@ -146,23 +161,45 @@ impl Mount {
 
 impl NodeCopy {
     pub(super) fn would_cut_locked_page(&self) -> bool {
-        self.locked_pages.iter().any(|end| *end > self.goal())
+        self.locked_pages.iter().any(|pages| pages.end > self.goal())
+    }
+
+    /// Whether a smaller size may have to wait for a call or a page, and that for the leader.
+    pub(super) fn is_held_up(&self) -> bool {
+        self.size.is_being_set
+            || self.would_cut_locked_page()
+            || self.has_barrier && !self.locked_pages.is_empty()
+    }
+
+    /// The next lookalike of the file's size, if the kernel's may be too large and none.
+    pub(super) fn lookalike(&self) -> Option<u64> {
+        let excess = self.size.most.saturating_sub(self.attrs.size);
+        let size = self.attrs.size.saturating_add(excess.next_multiple_of(AHEAD));
+        let is_followed = self.needs_every_size() && !self.must_go_ahead() && self.size.creators.is_empty();
+        (is_followed && excess > 0 && self.size.least < size && size <= FILE_BYTES_MAX).then_some(size)
+    }
+
+    /// That size, if a notice needs it because the true one cannot be given now.
+    pub(super) fn disguise(&self) -> Option<u64> {
+        let can_lower = self.size.is_lowering() || self.step_towards(self.goal()) == Some(Step::Lower);
+        self.lookalike()
+            .filter(|_| self.heeding > 0 && self.size.failures == 0 && self.is_held_up() && !can_lower)
     }
 
     /// Whether a cut to `size` meets a page-in that needs bytes which the mount does not have.
     pub(super) fn lacks_cut_page(&self, size: u64) -> bool {
         let end = size.next_multiple_of(page_bytes());
         size < end
-            && self.locked_pages.contains(&end)
-            && self.page_ins == 0
+            && self.locked_pages.iter().any(|pages| pages.contains(&size))
+            && self.exclusive_page_ins == 0
             && self.bytes_at(end - page_bytes()).is_none()
     }
 
     /// The largest size that the kernel can have while it has these locked pages. A blocked writer has yet to reach
     /// the last locked page, and so drops that before it sets its size.
     fn most_beside(&self, pages: &Range<u64>) -> u64 {
-        let is_last =
-            pages.end - pages.start <= page_bytes() && self.locked_pages.iter().all(|end| *end <= pages.end);
+        let is_last = pages.end - pages.start <= page_bytes()
+            && self.locked_pages.iter().all(|other| other.end <= pages.end);
         self.size.most.max(self.size.blocked_writer.filter(|_| !is_last).unwrap_or(0))
     }
 

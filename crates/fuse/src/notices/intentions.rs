@@ -78,8 +78,8 @@ impl Mount {
         Errno::EINTR.into()
     }
 
-    /// Refuses an append that would leave its file's position far beyond the end, because the mount has been out
-    /// of touch and knew of no appender. The size then stays true until the file's last close.
+    /// Refuses an append that would leave its file's position far beyond the end. No [gate](super::gate) has kept it
+    /// back, because the mount knew of no appender, or has been out of touch for long.
     pub(crate) async fn check_append(
         self: &Arc<Self>,
         inode: InodeId,
@@ -88,9 +88,14 @@ impl Mount {
     ) -> Result<()> {
         let is_misplaced = self.with_copy(node, |copy| {
             copy.has_appended |= copy.opens.writers > 0;
-            copy.opens.writers > 0 && copy.was_ahead_at.is_some() && copy.is_far_ahead(offset)
+            copy.was_ahead.is_some() && copy.is_far_ahead(offset)
         });
-        if is_misplaced == Some(true) { Err(self.correct_end(inode, node).await) } else { Ok(()) }
+        if is_misplaced != Some(true) {
+            return Ok(());
+        }
+        self.read_for_references(inode, node).await?;
+        self.come_back_for_a_moment(node).await;
+        Err(self.correct_end(inode, node).await)
     }
 
     /// Refuses a file lock that the kernel may have counted from a size that was ahead. When the call is
@@ -101,8 +106,8 @@ impl Mount {
         }
         for node in self.nodes.of(inode) {
             let is_in_doubt = self.change_copy(node, |copy| {
-                copy.was_ahead_at.is_some_and(|at| at.elapsed() < LOCK_DELAY_MAX)
-                    && bytes.start < copy.attrs.size + 2 * AHEAD
+                copy.was_ahead
+                    .is_some_and(|(at, size)| at.elapsed() < LOCK_DELAY_MAX && bytes.start < size + AHEAD)
             });
             if is_in_doubt == Some(true) {
                 self.catch_up_size(inode, node).await?;

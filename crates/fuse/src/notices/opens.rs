@@ -163,8 +163,15 @@ impl Mount {
         });
     }
 
-    /// Gives the kernel a file's every size again, and returns whether it was not getting them.
-    pub(crate) async fn leave_race(self: &Arc<Self>, node: INodeNo) -> bool {
+    /// Gives the kernel a file's every size again.
+    pub(crate) async fn leave_race(self: &Arc<Self>, node: INodeNo) {
+        if self.follow_every_size(node).await {
+            self.await_goal(node).await;
+        }
+    }
+
+    /// The same without the wait, for a page-in whose own pages put the cut off. Returns whether the node was racing.
+    pub(super) async fn follow_every_size(self: &Arc<Self>, node: INodeNo) -> bool {
         let Some(Some(was_racing)) =
             self.with_copy(node, |copy| copy.race.map(|_| copy.opens.all > 0 && !copy.needs_every_size()))
         else {
@@ -178,6 +185,6 @@ impl Mount {
             _ = self.catch_up_size(inode, node).await;
         }
         self.change_needs(node, |copy| copy.race = None);
-        was_racing && self.await_goal(node).await
+        was_racing
     }
 }

@@ -109,7 +109,9 @@ impl Mount {
         let _locked = is_for_seek.then(|| self.begin_locked_call(node));
         self.ensure_move(thread, node, None).await?;
         if self.kernel.is_own_thread(thread)
-            && (!inode.is_directory() || self.with_copy(node, |copy| copy.heeding > 0) == Some(true))
+            && (!inode.is_directory()
+                || self.is_gatekeeper(thread)
+                || self.with_copy(node, |copy| copy.heeding > 0) == Some(true))
         {
             return self.refresh_reply(node, inode);
         }
@@ -230,6 +232,11 @@ impl Mount {
         thread: u32,
         change: impl Future<Output = Result<Attrs>>,
     ) -> Result<FileAttr> {
+        if self.is_gatekeeper(thread) {
+            let _locked = self.begin_locked_call(node);
+            self.await_gate(node).await;
+            return Err(Errno::EINTR.into());
+        }
         let noticed = self.with_copy(node, |copy| {
             copy.size.is_being_set = true;
             (copy.heeding > 0).then_some(copy.attrs)
@@ -269,8 +276,11 @@ impl Mount {
             let Attrs { mode, uid, gid, .. } = copy.attrs;
             let size = if copy.size.is_cutting() && copy.size.least < copy.goal() {
                 copy.size.least
-            } else if !is_leased && (!copy.locked_pages.is_empty() || is_refresh && copy.opens.readers > 0) {
-                // After a new size the caller would wait for every locked page.
+            } else if !is_leased
+                && copy.goal() > 0
+                && (!copy.locked_pages.is_empty() || is_refresh && copy.opens.readers > 0)
+            {
+                // After a new size the caller would wait for every locked page. Those of an empty file need no leader.
                 copy.size.most.max(copy.goal())
             } else {
                 copy.goal()

@@ -13,6 +13,7 @@ use sixfold_fs::inode::Kind;
 use sixfold_protocol::InodeId;
 
 use super::NodeCopy;
+use super::gate::Gate;
 use super::size::Step;
 use crate::kernel::Goal;
 use crate::mount::Mount;
@@ -48,13 +49,16 @@ impl Mount {
         node: INodeNo,
         work: impl FnOnce(&mut NodeCopy) -> T,
     ) -> Option<T> {
-        let (result, next, waiters) = self.with_copy(node, |copy| {
-            copy.note_if_ahead();
+        let (result, closes_gate, next, waiters) = self.with_copy(node, |copy| {
+            copy.note_if_ahead(false);
             let result = work(copy);
             copy.update_will(node, &self.will);
-            (result, copy.begin_step(), std::mem::take(&mut copy.waiters))
+            (result, copy.move_gate(), copy.begin_step(), std::mem::take(&mut copy.waiters))
         })?;
         drop(waiters);
+        if closes_gate {
+            self.client.spawn(self.clone().keep_gate(node));
+        }
         match next {
             Some((Step::Raise(size), true, _)) => {
                 self.kernel.void_replies(node);
@@ -162,6 +166,8 @@ impl Mount {
 
     /// Waits until the inode's lock has been free. No call can be using an earlier size after that.
     async fn pass_caller(self: Arc<Self>, node: INodeNo, callers: u64) {
+        // Another step may be taken meanwhile.
+        self.change_copy(node, |_| ());
         let began = Instant::now();
         select(self.kernel.barrier(node), pin!(self.watch_caller(node))).await;
         self.with_copy(node, |copy| {
@@ -171,12 +177,13 @@ impl Mount {
         self.note_unlocked(node, Some(callers));
     }
 
-    /// A barrier may be behind a call that waits for a locked page, while that page waits for the size. Only
+    /// A barrier may be behind a call that waits for the size, or for a page or a notice that does. Only
     /// `/proc` can then show that the last caller has woken. This never returns.
     async fn watch_caller(self: &Arc<Self>, node: INodeNo) {
         let (mut pause, mut watched, mut waking) = (LOOK_AFTER, None, Waking::default());
         let last = |copy: &mut NodeCopy| {
-            Some((copy.size.callers, copy.size.answered?)).filter(|_| !copy.locked_pages.is_empty())
+            Some((copy.size.callers, copy.size.answered?))
+                .filter(|_| !copy.locked_pages.is_empty() || copy.locked_calls > 0)
         };
         loop {
             self.client.sleep(pause).await;
@@ -240,8 +247,9 @@ impl Mount {
         if !is_known {
             // The read may wait for a notice of a smaller size, which a noted writer would hold up.
             self.read_again(inode, node).await;
-            clear_the_way().await;
         }
+        self.await_gate(node).await;
+        clear_the_way().await;
         self.with_copy(node, |copy| {
             copy.size.note_writer(kernel_end);
             if extender == Extender::Mount {
@@ -258,7 +266,9 @@ impl Mount {
                 copy.excess = Some(copy.shown());
             }
         });
-        self.await_copy(node, FIT_MAX, |copy| copy.size.least >= copy.goal() && !copy.size.is_moving()).await;
+        let is_ready =
+            |it: &NodeCopy| it.size.least >= it.goal() && !it.size.is_moving() && it.gate != Gate::Closing;
+        self.await_copy(node, FIT_MAX, is_ready).await;
         self.with_copy(node, |copy| copy.size.answered = Some(thread));
     }
 
@@ -275,13 +285,20 @@ impl NodeCopy {
         if self.attrs.kind != Kind::File {
             return None;
         }
-        let is_held_back = self.is_out_of_touch && self.may_go_ahead() && self.size.has_seeker();
-        let step = self.size.next_step(self.goal(), self.opens.all > 0, self.page_ins > 0);
-        let step = step.or((is_held_back || self.has_old_ends()).then_some(Step::AwaitCaller));
-        step.filter(|step| match step {
+        let disguise = self.disguise();
+        // A caller of `lseek` uses the size at some time after its answer.
+        let is_held_back =
+            self.size.has_seeker() && (self.must_go_ahead() || disguise.is_some() && self.locked_calls == 0);
+        let needs_barrier = (is_held_back || self.has_old_ends()) && !self.has_barrier;
+        self.step_towards(disguise.filter(|_| !is_held_back).unwrap_or(self.goal()))
+            .or(needs_barrier.then_some(Step::AwaitCaller))
+    }
+
+    pub(super) fn step_towards(&self, goal: u64) -> Option<Step> {
+        self.size.next_step(goal, self.opens.all > 0, self.page_ins > 0).filter(|step| match *step {
             Step::AwaitCaller => !self.has_barrier,
-            Step::Raise(_) => self.recalls == 0,
-            Step::Lower => self.page_ins > 0 || !self.would_cut_locked_page(),
+            Step::Raise(size) => self.recalls == 0 && (!self.is_far_ahead(size) || self.keeps_appends_out()),
+            Step::Lower => self.page_ins > 0 && !self.lacks_cut_page(goal) || !self.would_cut_locked_page(),
             Step::Look => true,
         })
     }
@@ -299,6 +316,7 @@ impl NodeCopy {
             Step::AwaitCaller => self.has_barrier = true,
             _ => self.size.begin(step),
         }
+        self.note_if_ahead(matches!(step, Step::Raise(_)) && excess.is_none());
         if step == Step::Lower {
             self.size.cuts += 1;
             self.size.note_told(self.goal());

@@ -112,6 +112,11 @@ impl Size {
         matches!(self.caller, Some(Caller::Writer { from, to }) if from < to && self.least <= to)
     }
 
+    /// How far a writer that may not have woken takes the size.
+    pub(super) fn writers_end(&self) -> Option<u64> {
+        if let Some(Caller::Writer { to, .. }) = self.caller { Some(to) } else { None }
+    }
+
     pub(super) fn has_seeker(&self) -> bool {
         self.caller == Some(Caller::Seeker)
     }
@@ -236,6 +241,14 @@ impl Size {
                 self.least = self.least.min(*from);
             }
             *from = *to;
+        }
+    }
+
+    /// The same for every writer that was to take the size to its `goal`. One whose call has come in several pieces
+    /// does that only after the last.
+    pub(super) fn doubt_writers(&mut self, goal: u64) {
+        if self.is(goal) && !self.is_cutting() {
+            self.least = goal.saturating_sub(1);
         }
     }
 

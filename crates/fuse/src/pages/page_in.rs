@@ -79,7 +79,7 @@ impl Mount {
         });
         let (served, hurried) = (pin!(self.serve(&pages, &asked)), pin!(self.serve_for_cut(&pages, &asked)));
         let mut data =
-            self.with_locked_pages(from.node, asked.end, select(served, hurried)).await.factor_first().0?;
+            self.with_locked_pages(from.node, &asked, select(served, hurried)).await.factor_first().0?;
         data.truncate(length as usize);
         Ok(data)
     }

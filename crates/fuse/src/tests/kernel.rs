@@ -34,6 +34,7 @@ pub(super) const PAGES: usize = 4;
 const PROGRAM: Requester = Requester { uid: 1, gid: 1, thread: 1 << 23 };
 const REFRESHER: Requester = Requester { thread: PROGRAM.thread + 1, ..PROGRAM };
 const RAISER: u32 = PROGRAM.thread + 3;
+const GATEKEEPER: Requester = Requester { thread: PROGRAM.thread + 9, ..PROGRAM };
 
 pub(super) struct SimKernel {
     this: Weak<Self>,
@@ -141,8 +142,8 @@ impl SimKernel {
         self.getattr(PROGRAM, true).await.map(|_| self.size())
     }
 
-    /// Without an `offset`, this appends.
-    pub(super) async fn write(&self, handle: FileHandle, offset: Option<u64>, data: Bytes) -> Result<()> {
+    /// Without an `offset`, this appends. Returns the file's position.
+    pub(super) async fn write(&self, handle: FileHandle, offset: Option<u64>, data: Bytes) -> Result<u64> {
         self.write_pieces(handle, offset, vec![data], Duration::ZERO).await
     }
 
@@ -153,7 +154,7 @@ impl SimKernel {
         offset: Option<u64>,
         pieces: Vec<Bytes>,
         rest: Duration,
-    ) -> Result<()> {
+    ) -> Result<u64> {
         let _locked = self.inode_lock.lock().await;
         let mut to = self.at(offset.unwrap_or_else(|| self.size()));
         let (thread, has_o_append) = (PROGRAM.thread, offset.is_none());
@@ -171,7 +172,7 @@ impl SimKernel {
         }
         self.wake_as(thread).await;
         self.raise_unread(to.node, to.offset);
-        Ok(())
+        Ok(to.offset)
     }
 
     /// An asynchronous call, which lets go of the lock once its requests are sent. Gives the wait for their answers.
@@ -269,7 +270,9 @@ impl SimKernel {
 
     /// A test that fails shows these lines.
     fn trace(&self, event: std::fmt::Arguments) {
-        eprintln!("{:?} kernel {} has size {}: {event}", self.client.now(), self.index, self.size());
+        let line =
+            format!("{:?} kernel {} has size {}: {event}\n", self.client.now(), self.index, self.size());
+        super::TRACE.with_borrow_mut(|trace| trace.push_str(&line));
     }
 
     /// Most threads get a processor at once.
@@ -389,6 +392,7 @@ impl SimKernel {
             Goal::Permissions | Goal::Links => self.setattr(REFRESHER, SetAttrs::default()).await?,
             Goal::WriteBack => self.msync().await?,
             Goal::Size => while self.getattr(REFRESHER, false).await?.size != self.size() {},
+            Goal::Lock => _ = self.setattr(GATEKEEPER, SetAttrs::default()).await,
             _ => {}
         }
         Ok(())
@@ -477,8 +481,10 @@ impl Kernel for SimKernel {
         self.wake().boxed()
     }
 
-    fn is_own_thread(&self, thread: u32) -> bool {
-        thread == REFRESHER.thread
+    fn goal_of(&self, thread: u32) -> Option<Goal> {
+        (thread == GATEKEEPER.thread)
+            .then_some(Goal::Lock)
+            .or((thread == REFRESHER.thread).then_some(Goal::Size))
     }
 
     fn thread_stat(&self, thread: u32) -> BoxFuture<'_, Option<Vec<u8>>> {

@@ -2,10 +2,13 @@
 
 mod kernel;
 mod lost_leases;
+mod sizes;
 mod tears;
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,7 +27,32 @@ use crate::mount::Mount;
 use crate::ops::new_inode;
 
 const SEEDS: u64 = 40;
+const THREADS: usize = 4;
 const ROUNDS: u8 = 40;
+
+thread_local! {
+    /// What the kernels of this thread's studio have done.
+    static TRACE: RefCell<String> = RefCell::default();
+}
+
+/// Shows the seed and the trace of a test that fails.
+struct Witness(u64);
+
+impl Drop for Witness {
+    fn drop(&mut self) {
+        let trace = TRACE.take();
+        if thread::panicking() {
+            eprintln!("{trace}seed {} has failed", self.0);
+        }
+    }
+}
+
+fn on_seeds(test: impl Fn(u64) + Sync) {
+    let next = AtomicU64::new(0);
+    let seeds =
+        || std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed)).take_while(|seed| *seed < SEEDS);
+    thread::scope(|scope| (0..THREADS).for_each(|_| _ = scope.spawn(|| seeds().for_each(&test))));
+}
 
 #[derive(Clone)]
 struct Machine {
@@ -40,6 +68,7 @@ struct Studio {
     stage: Stage,
     file: InodeId,
     machines: Vec<Machine>,
+    _witness: Witness,
 }
 
 impl Studio {
@@ -49,7 +78,7 @@ impl Studio {
 
     /// So many `others` are made before the file, with their numbers for names.
     fn after(others: usize, seed: u64, size: u64, flags: &[i32]) -> Self {
-        eprintln!("seed {seed}");
+        let _witness = Witness(seed);
         let mut stage = Stage::new(seed);
         let (maker, client) = stage.add_host();
         let made = stage.start(maker, async move {
@@ -72,7 +101,7 @@ impl Studio {
             Machine { index, host, kernel, mount, handle: succeed(stage.finish(opened)) }
         };
         let machines = flags.iter().enumerate().map(start).collect();
-        Self { stage, file, machines }
+        Self { stage, file, machines, _witness }
     }
 
     #[track_caller]
@@ -119,7 +148,7 @@ async fn write_at(Machine { kernel, handle, .. }: &Machine, offset: u64, byte: u
     loop {
         match kernel.write(*handle, Some(offset), vec![byte].into()).await {
             Err(failure) if failure.errno() == Errno::EINTR => {}
-            written => return written,
+            written => return written.map(drop),
         }
     }
 }
@@ -153,23 +182,23 @@ fn count_through_mappings(seed: u64, prepare: fn(&SimKernel)) -> Duration {
 
 #[test]
 fn no_store_and_no_write_is_lost_beside_truncations() {
-    for seed in 0..SEEDS {
+    on_seeds(|seed| {
         count_through_mappings(seed, |_| {});
-    }
+    });
 }
 
 #[test]
 fn no_fault_starves_beside_truncations_by_threads_that_proc_hides() {
-    for seed in 0..SEEDS {
+    on_seeds(|seed| {
         count_through_mappings(seed, SimKernel::hide_threads);
-    }
+    });
 }
 
 /// In each round the file is cut, and a byte is written beyond the cut a moment later.
 #[test]
 #[ignore = "known issue: raise-behind-cut"]
 fn a_mapping_has_a_write_that_has_raced_with_a_truncation() {
-    for seed in 0..SEEDS {
+    on_seeds(|seed| {
         let mut studio = Studio::new(seed, 3001, &[libc::O_WRONLY, libc::O_WRONLY, libc::O_RDWR]);
         let mapper = studio.machines[2].kernel.clone();
         for _ in 0..ROUNDS {
@@ -192,7 +221,7 @@ fn a_mapping_has_a_write_that_has_raced_with_a_truncation() {
                 }
             });
         }
-    }
+    });
 }
 
 #[test]
@@ -202,7 +231,7 @@ fn a_seed_replays_its_run() {
 
 #[test]
 fn every_kernel_has_a_change_by_the_time_that_it_returns() {
-    for seed in 0..SEEDS {
+    on_seeds(|seed| {
         let mut studio = Studio::new(seed, 100, &[libc::O_WRONLY, libc::O_RDONLY, libc::O_RDWR]);
         let others = [1, 2].map(|index| studio.machines[index].kernel.clone());
         let written = Arc::new(AtomicU64::new(0));
@@ -236,12 +265,12 @@ fn every_kernel_has_a_change_by_the_time_that_it_returns() {
         studio.stage.pass(Duration::from_millis(100));
         let size = studio.contents().len() as u64;
         assert_eq!(others.map(|other| other.size()), [size; 2]);
-    }
+    });
 }
 
 #[test]
 fn racing_appends_are_all_kept_and_a_seek_finds_those_that_have_returned() {
-    for seed in 0..SEEDS {
+    on_seeds(|seed| {
         let mut studio =
             Studio::new(seed, 0, &[libc::O_WRONLY, libc::O_RDWR, libc::O_RDWR].map(|it| it | libc::O_APPEND));
         let returned = Arc::new(AtomicU64::new(0));
@@ -264,12 +293,12 @@ fn racing_appends_are_all_kept_and_a_seek_finds_those_that_have_returned() {
             }
         });
         assert_eq!(studio.contents(), vec![1; 3 * usize::from(ROUNDS)]);
-    }
+    });
 }
 
 #[test]
 fn a_kernel_that_is_cut_off_has_no_page_and_ends_no_read_early() {
-    for seed in 0..SEEDS {
+    on_seeds(|seed| {
         let mut studio = Studio::new(seed, 100, &[libc::O_WRONLY, libc::O_RDONLY]);
         let Machine { host, kernel, .. } = studio.machines[1].clone();
         studio.on(1, async |machine| machine.kernel.touch(0, |byte| byte).await);
@@ -280,7 +309,7 @@ fn a_kernel_that_is_cut_off_has_no_page_and_ends_no_read_early() {
         studio.stage.cut_off(host, false);
         studio.stage.pass(Duration::from_secs(10));
         assert_eq!(kernel.size(), 200);
-    }
+    });
 }
 
 #[test]

@@ -116,7 +116,6 @@ fn a_silent_machines_program_gets_no_new_page_whatever_its_mtime_says() {
 }
 
 #[test]
-#[ignore = "known issue: cut-off-appender"]
 fn a_mount_that_is_cut_off_reports_no_end_of_a_file_that_it_also_has_open_to_append() {
     let cluster = Cluster::up("--sets 1");
     let [file, witness] = followed_files(&cluster);
@@ -131,6 +130,30 @@ fn a_mount_that_is_cut_off_reports_no_end_of_a_file_that_it_also_has_open_to_app
         cluster.signal(Node::Server(server), Signal::CONT);
     }
     assert_ne!(sent, Ok(0), "the kernel went by a size that nobody vouches for");
+}
+
+/// The mount refuses such an append if its own thread gets no processor in time, but that is not so in every gap.
+#[test]
+fn an_append_to_a_file_that_is_being_read_waits_for_the_end_of_a_short_gap() {
+    let cluster = Cluster::up("--sets 1");
+    let log = File::options().read(true).append(true).create(true).open(cluster.path(0, "log")).unwrap();
+    let has_waited = [1, 2, 3].map(|size| {
+        (0..6).for_each(|server| cluster.pause(Node::Server(server)));
+        eventually("the kernel has been made to ask", || kernel_size(&log) > size);
+        let appended = std::thread::scope(|scope| {
+            let append = scope.spawn(|| rustix::io::write(&log, b"+"));
+            sleep(Duration::from_millis(200));
+            (0..6).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+            append.join().unwrap()
+        });
+        if appended == Err(Errno::INTR) {
+            (&log).write_all(b"+").unwrap();
+        }
+        assert_eq!((&log).stream_position().unwrap(), size);
+        appended.is_ok()
+    });
+    println!("{has_waited:?}");
+    assert!(has_waited.contains(&true), "every append was refused");
 }
 
 #[test]

@@ -103,7 +103,6 @@ fn a_syncfs_on_roots_mount_waits_until_stores_are_saved() {
 }
 
 #[test]
-#[ignore = "known issue: copied-zeroes"]
 fn a_copy_beside_truncations_stores_no_zero_that_its_source_never_had() {
     let (cluster, source, _) = shared_file(b"aaa");
     let target = File::create_new(cluster.path(0, "copy")).unwrap();
@@ -273,7 +272,6 @@ fn racing_truncations_inside_a_mapped_page_lose_no_store_or_write() {
 }
 
 #[test]
-#[ignore = "known issue: put-off-cut"]
 fn an_append_beside_page_ins_has_its_position_after_a_truncation_elsewhere() {
     let cluster = Cluster::up("--sets 1 --mounts 2");
     let there = open(&cluster, 1);

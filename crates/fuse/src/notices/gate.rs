@@ -1,0 +1,90 @@
+//! Keeps appends waiting while the kernel's size is not the file's.
+//!
+//! An append takes its position from that size, as soon as it has the inode's lock. So the mount takes the lock
+//! itself: a refresher calls `chown`, and gets no answer until the size is true again. A write that has the lock
+//! already is kept waiting in its place. An append that gets by all the same is [refused](Mount::check_append).
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::INodeNo;
+use futures::future::{join3, pending, select};
+use sixfold_protocol::timing::{OUTAGE_GRACE, VOUCH_MARGIN};
+
+use super::NodeCopy;
+use crate::kernel::{Goal, Route};
+use crate::mount::Mount;
+
+/// How long a raise waits for the lock, whose holder may be waiting for a page.
+const SHUTS_WITHIN: Duration = Duration::from_millis(10);
+const _: () = assert!(SHUTS_WITHIN.as_millis() * 4 < VOUCH_MARGIN.as_millis());
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Gate {
+    Open,
+    Closing,
+    Shut,
+    /// It has been opened, and stays so until the size has been true. In a long outage, calls must get their errors.
+    Spent,
+}
+
+impl Mount {
+    pub(super) async fn keep_gate(self: Arc<Self>, node: INodeNo) {
+        let route = Route::Number(self.with_copy(node, |copy| copy.generation()).unwrap_or(0));
+        let lock = self.kernel.refresh(self.nodes.inode(node), node, route, Goal::Lock);
+        let shut = async {
+            self.client.sleep(SHUTS_WITHIN).await;
+            self.change_copy(node, |copy| copy.gate = Gate::Shut);
+        };
+        let over =
+            self.await_copy(node, OUTAGE_GRACE, |copy| copy.suits_appends() || copy.size.has_given_up());
+        select(pin!(over), pin!(join3(lock, shut, pending::<()>()))).await;
+        self.change_copy(node, |copy| copy.gate = Gate::Spent);
+    }
+
+    /// For a call that has the inode's lock, and has yet to be noted as a caller that moves the size.
+    pub(super) async fn await_gate(self: &Arc<Self>, node: INodeNo) {
+        self.await_copy(node, OUTAGE_GRACE, |copy| matches!(copy.gate, Gate::Open | Gate::Spent)).await;
+    }
+
+    /// Whether a request comes from the refresher that shuts a gate. On its way it must wait for no server.
+    pub(crate) fn is_gatekeeper(&self, thread: u32) -> bool {
+        self.kernel.goal_of(thread) == Some(Goal::Lock)
+    }
+}
+
+impl NodeCopy {
+    /// Returns whether the gate begins to close, and so must be [kept](Mount::keep_gate).
+    pub(super) fn move_gate(&mut self) -> bool {
+        if self.gate == Gate::Spent && self.suits_appends() {
+            self.gate = Gate::Open;
+        }
+        let closes = self.gate == Gate::Open && self.has_appenders() && !self.suits_appends() && {
+            // An append that has raced with a truncation takes the size back up to its own old end.
+            let is_overshot = self.race.is_none() && self.size.writers_end() > Some(self.goal());
+            is_overshot || self.is_far_ahead(self.goal()) || self.disguise().is_some()
+        };
+        if closes {
+            self.gate = Gate::Closing;
+        }
+        closes
+    }
+
+    /// Whether the size may be raised far ahead now.
+    pub(super) fn keeps_appends_out(&self) -> bool {
+        match self.gate {
+            Gate::Open => !self.has_appenders(),
+            Gate::Closing => self.locked_calls > 0,
+            Gate::Shut | Gate::Spent => true,
+        }
+    }
+
+    fn has_appenders(&self) -> bool {
+        self.opens.appenders > 0 || self.has_appended
+    }
+
+    fn suits_appends(&self) -> bool {
+        self.size.most <= self.goal() && !self.is_far_ahead(self.goal()) || !self.has_appenders()
+    }
+}

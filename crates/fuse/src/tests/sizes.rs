@@ -1,0 +1,152 @@
+//! What the kernel answers from its own size: the end of a read, `FIONREAD`, and the position after an append.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use super::{Machine, ROUNDS, Studio, on_seeds, resize, succeed, write_at};
+use crate::failure::Result;
+
+const APPENDS: i32 = libc::O_RDWR | libc::O_APPEND;
+
+async fn append(Machine { kernel, handle, .. }: Machine) -> Result<u64> {
+    kernel.write(handle, None, vec![1].into()).await
+}
+
+#[test]
+fn an_appender_that_is_cut_off_ends_no_read_early_and_waits_for_its_position() {
+    on_seeds(|seed| {
+        let mut studio = Studio::new(seed, 100, &[libc::O_WRONLY, APPENDS]);
+        let appender = studio.machines[1].clone();
+        studio.stage.pass(Duration::from_millis(appender.kernel.below(3000)));
+        studio.stage.cut_off(appender.host, true);
+        studio.on(0, async |machine| write_at(&machine, 199, 1).await);
+        assert!(appender.kernel.size() >= 200, "a read would end early");
+        let appended = studio.stage.start(appender.host, append(appender.clone()));
+        studio.stage.pass(Duration::from_millis(appender.kernel.below(1000)));
+        studio.stage.cut_off(appender.host, false);
+        assert_eq!(succeed(studio.stage.finish(appended)), 201);
+    });
+}
+
+#[test]
+fn an_appender_that_stays_cut_off_gets_the_outages_error() {
+    let mut studio = Studio::new(0, 100, &[APPENDS]);
+    let appender = studio.machines[0].clone();
+    studio.stage.cut_off(appender.host, true);
+    studio.stage.pass(Duration::from_secs(1));
+    let (began, appended) = (studio.stage.now(), studio.stage.start(appender.host, append(appender.clone())));
+    assert_eq!(studio.stage.finish(appended).map_err(|failure| failure.errno()), Err(fuser::Errno::EIO));
+    assert!(studio.stage.now() - began < Duration::from_secs(20) && appender.kernel.size() > 100);
+    studio.stage.cut_off(appender.host, false);
+    studio.stage.pass(Duration::from_secs(10));
+    assert_eq!(studio.on(0, append), 101);
+}
+
+/// The fault is on the page that is cut, or on one beyond it.
+#[test]
+fn a_truncation_beside_a_fault_leaves_no_old_count_and_no_old_position() {
+    on_seeds(|seed| {
+        let mut studio = Studio::new(seed, 0, &[libc::O_WRONLY, APPENDS]);
+        let appender = studio.machines[1].clone();
+        for round in 0..ROUNDS {
+            studio.on(0, async |machine| write_at(&machine, 9999, 1).await);
+            let Machine { kernel, mount, .. } = appender.clone();
+            let fault = studio.stage.start(appender.host, async move {
+                mount.client.sleep(Duration::from_micros(kernel.below(3000))).await;
+                kernel.touch(u64::from(round % 2) * 9000, |byte| byte).await
+            });
+            studio.on(0, async |machine| machine.kernel.set_attrs(resize(100)).await);
+            assert_eq!(appender.kernel.size() as u32, 100, "FIONREAD would be wrong");
+            assert_eq!(studio.on(1, append), 101);
+            succeed(studio.stage.finish(fault));
+        }
+    });
+}
+
+/// So many `threads` keep appending on one machine, while another truncates the file.
+fn append_beside_a_truncation(threads: usize) {
+    on_seeds(|seed| {
+        let mut studio = Studio::new(seed, 1000, &[libc::O_WRONLY, libc::O_WRONLY | libc::O_APPEND]);
+        let is_cut = Arc::new(AtomicBool::new(false));
+        let appenders = Vec::from_iter((0..threads).map(|_| {
+            let (machine, is_cut) = (studio.machines[1].clone(), is_cut.clone());
+            studio.stage.start(machine.host, async move {
+                for _ in 0..ROUNDS {
+                    let is_after = is_cut.load(Ordering::Relaxed);
+                    assert!(
+                        append(machine.clone()).await? < 1000 || !is_after,
+                        "the append began at an old size"
+                    );
+                }
+                Ok(())
+            })
+        }));
+        studio.on(0, async |machine| machine.kernel.set_attrs(resize(10)).await);
+        is_cut.store(true, Ordering::Relaxed);
+        appenders.into_iter().for_each(|appender| succeed(studio.stage.finish(appender)));
+    });
+}
+
+#[test]
+fn a_busy_appender_finds_its_position_again_after_a_truncation_elsewhere() {
+    append_beside_a_truncation(1);
+}
+
+#[test]
+#[ignore = "known issue: queued-appends"]
+fn so_do_appenders_that_queue_for_the_inodes_lock() {
+    append_beside_a_truncation(2);
+}
+
+#[test]
+fn a_kernel_has_its_own_extension_once_a_write_elsewhere_up_to_that_end_has_returned() {
+    on_seeds(|seed| {
+        let mut studio = Studio::new(seed, 0, &[libc::O_RDWR, libc::O_WRONLY]);
+        let extender = studio.machines[0].clone();
+        for end in (1..=u64::from(ROUNDS)).map(|round| 10 * round) {
+            let own = extender.clone();
+            let extended = studio.stage.start(own.host, async move { write_at(&own, end - 1, 1).await });
+            studio.stage.pass(Duration::from_micros(extender.kernel.below(2000)));
+            studio.on(1, async move |machine| write_at(&machine, end - 1, 2).await);
+            assert_eq!(extender.kernel.size(), end, "a read would end early");
+            succeed(studio.stage.finish(extended));
+        }
+    });
+}
+
+/// The first write is answered after the second has taken the inode's lock, so no barrier can show that it is over.
+#[test]
+fn a_truncation_is_not_held_up_by_two_writes_that_overlap_elsewhere() {
+    on_seeds(|seed| {
+        let mut studio = Studio::new(seed, 100, &[libc::O_WRONLY; 2]);
+        let (writer, began) = (studio.machines[1].clone(), studio.stage.now());
+        let writes = studio.stage.start(writer.host, async move {
+            let second = async {
+                writer.mount.client.sleep(Duration::from_micros(writer.kernel.below(2000))).await;
+                write_at(&writer, 50, 1).await
+            };
+            let first = writer.kernel.submit(writer.handle, 20, vec![vec![1].into()]).await;
+            futures::future::join(first, second).await.1
+        });
+        studio.stage.pass(Duration::from_micros(studio.machines[0].kernel.below(1000)));
+        studio.on(0, async |machine| machine.kernel.set_attrs(resize(10)).await);
+        succeed(studio.stage.finish(writes));
+        assert!(
+            studio.stage.now() - began < Duration::from_millis(300),
+            "a notice has waited for its time limit"
+        );
+    });
+}
+
+#[test]
+fn a_fault_by_a_racing_appender_takes_no_second() {
+    let mut studio = Studio::new(0, 0, &[APPENDS; 3]);
+    for _ in 0..ROUNDS {
+        studio.everywhere(1, async |machine, _| append(machine).await.map(drop));
+    }
+    assert!(studio.machines[0].kernel.size() > 3 * u64::from(ROUNDS), "the appends have not raced");
+    let began = studio.stage.now();
+    assert_eq!(studio.on(0, async |machine| machine.kernel.touch(0, |byte| byte).await), 1);
+    assert!(studio.stage.now() - began < Duration::from_secs(1));
+}

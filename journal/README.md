@@ -13,6 +13,7 @@ Language models wrote the code and the entries, and made every check that they r
 |---|---|---|
 | [admission](decisions/admission.md) | A set that has gone back is down until it is mended | current |
 | [alibis](decisions/alibis.md) | Proving a commit false after its witnesses have restarted | current |
+| [appends-wait](decisions/appends-wait.md) | Appends wait while the kernel's size is false | current |
 | [audits](decisions/audits.md) | A move leaves its receipts with the other set | current |
 | [bulk-data](decisions/bulk-data.md) | Bulk data: where the time goes | current |
 | [credentials](decisions/credentials.md) | Credentials, and a description that spreads by itself | current |

@@ -192,7 +192,7 @@ pub struct Inspected {
     pub missed: Option<Vec<ClientId>>,
     /// The advisory locks whose clients have told the server that they no longer hold them.
     pub given_up: Vec<AdvisoryLockId>,
-    /// The server has no room for a log entry, or cannot reach a peer. A recovery may fail for that alone.
+    /// The server is short of room, or cannot reach a peer. A recovery may fail for that alone.
     pub is_impaired: bool,
 }
 

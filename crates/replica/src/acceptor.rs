@@ -190,7 +190,9 @@ impl Acceptor {
         };
         let record = if let Some(version) = newest_held {
             WalRecord::Committed(version)
-        } else if let Some(entry) = has_room.then(learnable).flatten() {
+        } else if let Some(entry) = has_room.then(learnable).flatten()
+            && cx.store.has_room_to_follow(entry.change.runs.count())
+        {
             cx.stats.entries_learned += 1;
             WalRecord::Learn(entry)
         } else {

@@ -242,7 +242,10 @@ impl ServerState {
                 self.sessions.references.note_unnoticed(inode, version, change)
             }
             InodeRequest::Heeded(id) => self.shard.notices.handle_heeded(&mut context!(self), link, id),
-            InodeRequest::CatchUp => self.catch_up(link, inode),
+            InodeRequest::CatchUp => {
+                self.catch_up(link, inode);
+                self.shard.backlog.note_needed(inode);
+            }
             InodeRequest::OfferRelay(offer) => {
                 if self.shard.locks.writer(inode, Some(offer.grant)) == Some(link) {
                     self.shard.relays.add_offer(inode, link, offer, self.now);

@@ -91,7 +91,9 @@ pub(crate) fn inspect(cx: &mut Context, inode: InodeId) -> Result<Inspected> {
         missed: cx.sessions.may_miss_clients(cx.now).then_some(unheard),
         given_up: locks.iter().copied().filter(|&lock| cx.sessions.has_given_up(lock)).collect(),
         locks,
-        is_impaired: !(cx.store.has_room() && cx.peering.are_all_peers_in_reach()),
+        is_impaired: !(cx.store.has_room()
+            && cx.store.space().spare_bytes > 0
+            && cx.peering.are_all_peers_in_reach()),
     })
 }
 

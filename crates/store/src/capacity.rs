@@ -10,8 +10,8 @@ const RESERVED_FILES: u64 = 32;
 /// The disk's room when it was last measured, less what the store has written since.
 ///
 /// The reserve is kept from new data, so that recoveries and deletions still work on a full disk. Names and file locks
-/// may use its first quarter, so that old directories can take new files once a set has been added. The last quarter, the
-/// floor, is kept from everything: a checkpoint must write before it can free anything.
+/// may use its first quarter, so that old directories can take new files once a set has been added. A server that only
+/// follows its set stops at a half. The last quarter, the floor, is kept from everything: a checkpoint must write before it can free anything.
 #[derive(Clone, Copy)]
 pub(crate) struct Capacity {
     space: Space,
@@ -56,6 +56,13 @@ impl Capacity {
     /// The room for names and file locks.
     pub(crate) fn spare_bytes(self) -> u64 {
         self.space.free_bytes.saturating_sub(self.reserve_bytes() / 4 * 3 + self.purge_bytes)
+    }
+
+    /// Whether a server that no quorum needs may log a change with so many bytes of fragments. It may go somewhat further
+    /// than clients do, or a disk like its peers' could never be rebuilt in a full set.
+    pub(crate) fn may_follow(self, fragment_bytes: u64) -> bool {
+        let kept_bytes = self.reserve_bytes() / 8 * if fragment_bytes > 0 { 5 } else { 4 };
+        self.spare_bytes() > 0 || self.less(fragment_bytes).space.free_bytes > kept_bytes + self.purge_bytes
     }
 
     /// How long the WAL may grow before a checkpoint. Its files keep their length, so on a small disk they could otherwise

@@ -365,6 +365,14 @@ impl Store {
         self.damaged = damaged.take(Notes::DAMAGED_MAX + 1).collect();
     }
 
+    /// Whether these stripes would be reported after a power cut.
+    pub fn remembers_damage(&self, inode: InodeId, stripes: &Range<u64>) -> bool {
+        let covers = |(other, run): &(InodeId, Range<u64>)| {
+            *other == inode && run.start <= stripes.start && stripes.end <= run.end
+        };
+        self.superblock.notes().is_some_and(|notes| notes.is_unverified || notes.damaged.iter().any(covers))
+    }
+
     /// Makes the store [unverified](Self::is_unverified), also across restarts, because something has happened to its folder.
     pub fn distrust_fragments(&mut self) {
         self.verifier.begin();
@@ -493,6 +501,11 @@ impl Store {
         self.unclaimed().is_above_floor()
             && self.wal.bytes() < self.options.wal_bytes_max()
             && self.extent_store.unwritten_bytes() < self.options.unwritten_bytes_max()
+    }
+
+    /// Whether enough of the reserve would be left for deletions, after a change with so many fragments that no quorum needs.
+    pub fn has_room_to_follow(&self, fragments: usize) -> bool {
+        self.unclaimed().may_follow((fragments * FRAGMENT) as u64)
     }
 
     /// The highest level of anything that the store has ever held. That level has begun, whatever a volume file says.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
-use sixfold_fs::ops::Allocate;
+use sixfold_fs::ops::{Allocate, SetAttrs};
 use sixfold_fs::{Client, Error, Locking, LogError, Rename, Result};
 use sixfold_protocol::{InodeId, SET_SIZE, SetId};
 
@@ -278,7 +278,6 @@ fn an_unlock_waits_for_disks_that_take_nothing() {
 }
 
 #[test]
-#[ignore = "known issue: spent-reserve"]
 fn deleting_works_with_a_server_down_after_writes_have_overrun_the_smallest_disk() {
     let mut farm = Farm::slower(0);
     let mount = farm.idle_mount();
@@ -292,6 +291,67 @@ fn deleting_works_with_a_server_down_after_writes_have_overrun_the_smallest_disk
     farm.pass(2 * SECOND);
     let unlinked = farm.answer(mount, async |client| client.unlink(ROOT, "old".into()).await);
     assert_eq!(unlinked, Ok(()), "nothing can be deleted");
+}
+
+const PIECE: usize = 64 << 10;
+
+/// A set whose server 1 has room for only a part of the file `large`.
+fn with_overrun_disk(case: u64) -> (Farm, NodeId, InodeId) {
+    let mut farm = Farm::slower(case);
+    let mount = farm.world.add_node(None, [Locking::Home, Locking::Eager, Locking::PerOp][case as usize % 3]);
+    let large = farm.create(mount, ROOT, "large", new(Kind::File));
+    farm.world.drive(1).leave_only(4 << 20);
+    for piece in 0..400 {
+        farm.call(mount, async move |client| client.append(large, vec![piece as u8; PIECE].into()).await);
+    }
+    farm.pass(10 * SECOND);
+    (farm, mount, large)
+}
+
+#[test]
+fn the_file_that_has_overrun_a_disk_can_be_deleted_or_cut_with_another_server_down() {
+    on_cases(12, |case| {
+        let (mut farm, mount, large) = with_overrun_disk(case);
+        farm.world.stop(2 + case as usize % 4, Stop::Crash);
+        farm.pass(2 * SECOND);
+        let cut = SetAttrs { size: Some(0), ..SetAttrs::default() };
+        farm.attempt(mount, async move |client| match case < 6 {
+            true => client.unlink(ROOT, "large".into()).await,
+            false => client.set_attrs(large, cut).await.map(drop),
+        })?;
+        farm.pass(10 * SECOND);
+        let next = farm.create(mount, ROOT, "next", new(Kind::File));
+        farm.attempt(mount, async move |client| client.append(next, vec![7; PIECE].into()).await).map(drop)
+    });
+}
+
+#[test]
+fn a_server_that_has_voted_without_a_files_fragments_is_not_in_sync_until_it_has_them() {
+    on_cases(3, |case| {
+        let (mut farm, mount, large) = with_overrun_disk(case);
+        farm.world.drive(1).options.scrub_bytes_per_second = 0;
+        farm.world.stop(0, Stop::Crash);
+        farm.pass(2 * SECOND);
+        farm.attempt(mount, async |client| {
+            client.rename(ROOT, "large".into(), ROOT, "other".into(), Rename::Replace).await
+        })?;
+        farm.world.stop(1, Stop::PowerCut);
+        [0, 1].into_iter().for_each(|server| farm.world.start(server));
+        farm.pass(30 * SECOND);
+        let health = farm.world.server(1).health();
+        assert!(health.repairable == 1 && !health.is_in_sync() && !health.space.exhausted, "{health:?}");
+
+        farm.world.drive(1).fix();
+        farm.pass(20 * SECOND);
+        assert!(farm.world.server(1).health().is_in_sync());
+        [4, 5].into_iter().for_each(|server| farm.world.stop(server, Stop::Crash));
+        let reader = farm.mount();
+        for piece in 0..400 {
+            let read = async move |client: Client| client.read(large, (piece * PIECE) as u64, PIECE).await;
+            assert!(farm.attempt(reader, read)? == vec![piece as u8; PIECE], "piece {piece}");
+        }
+        Ok(())
+    });
 }
 
 #[test]

@@ -182,7 +182,10 @@ impl Grants {
                 cx.sessions.send_about(self.inode, slot, InodeRequest::Committed(committed));
             }
             // A partial copy may be up to date, and only wait to be told to check that.
-            if committed < self.start || is_partial {
+            if committed < self.start
+                || is_partial
+                || cx.sessions.needs_reserve_of(self.inode.set().server(slot))
+            {
                 cx.sessions.send_about(self.inode, slot, InodeRequest::CatchUp);
             }
             if offers_relay {

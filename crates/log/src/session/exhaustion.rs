@@ -7,7 +7,7 @@ use sixfold_protocol::message::Space;
 use sixfold_protocol::timing::OUTAGE_GRACE;
 use sixfold_protocol::{Instant, LogError, ServerId, SetId, WRITE_QUORUM};
 
-use super::{Session, Sessions};
+use super::{Growth, Session, Sessions};
 
 impl Session {
     fn is_exhausted(&self) -> bool {
@@ -31,12 +31,22 @@ impl Sessions {
         spaces().min_by_key(|space| space.free_bytes).filter(|_| spaces().count() >= WRITE_QUORUM)
     }
 
-    /// Whether a server would take no log entry, while the other five of its set would. It is then no member, so that a
-    /// leader brings the last of those in sync at once, instead of first waiting for an entry that cannot commit.
+    /// Whether a server would take no log entry, or only into the room that it keeps for deletions, while the other five of
+    /// its set are better off. It is then no member. So it keeps that room, and a leader brings the last of the five in sync
+    /// at once, instead of first waiting for an entry that cannot commit.
     pub(crate) fn is_left_out(&self, server: ServerId) -> bool {
-        let takes_entries = |session: &Session| !(session.is_exhausted() || session.disk_hangs);
-        !takes_entries(&self[server])
-            && self.answering(server.set()).filter(|it| takes_entries(it)).count() >= WRITE_QUORUM
+        let standing = |session: &Session| {
+            let takes_entries = !(session.is_exhausted() || session.disk_hangs);
+            takes_entries.then(|| session.has_room(Growth::Slight))
+        };
+        let own = standing(&self[server]);
+        own != Some(true)
+            && self.answering(server.set()).filter(|it| standing(it) > own).count() >= WRITE_QUORUM
+    }
+
+    /// Whether the set cannot do without a server that is too full to catch up unless it is told to.
+    pub(crate) fn needs_reserve_of(&self, server: ServerId) -> bool {
+        !self[server].has_room(Growth::Slight) && !self.is_left_out(server)
     }
 
     pub(super) fn review_exhaustion(&mut self, set: SetId, now: Instant) {

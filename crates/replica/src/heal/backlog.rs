@@ -55,6 +55,8 @@ pub(crate) struct Backlog {
     wanted_max: usize,
     /// Those of the wanted inodes that a client is using.
     urgent: BTreeSet<InodeId>,
+    /// Those for which a leader lacks a quorum without this server.
+    needed: BTreeSet<InodeId>,
     repairing: BTreeSet<InodeId>,
     progress: Progress,
     /// Inodes whose repair has failed, and is not due again unless a client needs it.
@@ -112,13 +114,24 @@ impl Backlog {
         }
     }
 
+    /// Notes that a quorum needs the repair of an inode that is due or under way, which may therefore use the store's reserve.
+    pub(crate) fn note_needed(&mut self, inode: InodeId) {
+        if self.urgent.contains(&inode) || self.repairing.contains(&inode) {
+            self.needed.insert(inode);
+        }
+    }
+
+    pub(super) fn is_needed(&self, inode: InodeId) -> bool {
+        self.needed.contains(&inode)
+    }
+
     pub(crate) fn count_wanted(&self) -> usize {
         self.wanted.places.len()
     }
 
     pub(crate) fn note_damage(&mut self, inode: InodeId, stripes: Range<u64>) {
         if !stripes.is_empty() {
-            tracing::warn!(%inode, ?stripes, "fragments have failed their checksums, and will be rebuilt");
+            tracing::warn!(%inode, ?stripes, "fragments are missing or have failed their checksums, and will be rebuilt");
             self.damaged.entry(inode).or_default().insert(stripes);
             self.want(inode, false);
         }
@@ -211,6 +224,7 @@ impl Backlog {
     /// An inode that is still not whole waits for another try.
     pub(super) fn unclaim(&mut self, inode: InodeId) {
         self.repairing.remove(&inode);
+        self.needed.remove(&inode);
         self.progress.end_repair(inode, self.behind.contains_key(&inode));
         self.want_if_unfinished(inode);
     }

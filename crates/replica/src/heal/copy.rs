@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use futures::future::join_all;
 use rangemap::{RangeMap, RangeSet};
@@ -23,6 +24,8 @@ use crate::node::Local;
 
 /// Stripes rebuilt in one step, which is short enough not to hold the server's clients up.
 const STEP: u64 = 128;
+/// How often a repair checks whether the store has saved its list of damage.
+const SUPERBLOCK_POLL: Duration = Duration::from_millis(20);
 
 /// Copies one inode's differences from the `sources`, which have its `target` version or a later one.
 pub(super) struct Copier<'a> {
@@ -34,6 +37,10 @@ pub(super) struct Copier<'a> {
     horizon: Version,
     /// In a salvage, a source that does not answer is not waited for.
     is_salvage: bool,
+    /// Whether the target is known to be committed, and so on five servers without this one.
+    is_committed: bool,
+    /// The stripes that have got a version and no fragment.
+    lost: RangeSet<u64>,
     /// The leader through which the sources are read, if they are not asked directly.
     relay: Option<LinkId>,
     steps: u64,
@@ -49,11 +56,26 @@ impl<'a> Copier<'a> {
         // Listings come from the first source, which should not be the same for every inode.
         let first = inode.scatter() as usize % sources.len();
         sources.rotate_left(first);
-        Self { healer, inode, target, sources, horizon: target, is_salvage: false, relay: None, steps: 0 }
+        Self {
+            healer,
+            inode,
+            target,
+            sources,
+            horizon: target,
+            is_salvage: false,
+            is_committed: false,
+            lost: RangeSet::new(),
+            relay: None,
+            steps: 0,
+        }
     }
 
     pub(super) fn salvaging(self, is_salvage: bool) -> Self {
         Self { is_salvage, ..self }
+    }
+
+    pub(super) fn committed(self, is_committed: bool) -> Self {
+        Self { is_committed, ..self }
     }
 
     pub(super) fn through(self, leader: LinkId) -> Self {
@@ -65,7 +87,7 @@ impl<'a> Copier<'a> {
     pub(super) async fn all_that_differs(mut self) -> Result<(Version, Version)> {
         // A disk that was too full to take a truncation has room for nothing else until it has made the holes.
         let mut from = 0;
-        while from < u64::MAX && self.healer.check_room().is_err() {
+        while from < u64::MAX && !self.has_room_to_follow(STEP as usize) {
             from = self.copy_holes(from).await?.1;
         }
         let mut keys = Key::all();
@@ -77,7 +99,20 @@ impl<'a> Copier<'a> {
         while from < u64::MAX {
             from = self.copy_stripes(from).await?;
         }
+        // Otherwise a restart could leave a whole copy whose lack of fragments only the scrub would find.
+        while !self.lost.iter().all(|lost| self.healer.local().store().remembers_damage(self.inode, lost)) {
+            self.healer.peers.sleep(SUPERBLOCK_POLL).await;
+        }
         Ok((self.target, self.horizon))
+    }
+
+    fn has_room_to_follow(&self, fragments: usize) -> bool {
+        self.healer.local().store().has_room_to_follow(fragments)
+    }
+
+    /// Whether the set waits for this repair, which may therefore use the reserve.
+    fn is_needed(&self) -> bool {
+        self.is_salvage || self.healer.local().backlog().is_needed(self.inode)
     }
 
     /// Learns the entries that have been committed since the target, and makes the last of them the target. Otherwise all
@@ -86,7 +121,8 @@ impl<'a> Copier<'a> {
     fn follow_writers(&mut self) -> Result<()> {
         self.healer.with_local(|local| {
             let newest = local.buffer(self.inode).and_then(|buffer| buffer.committed().next_back());
-            if let Some(newest) = newest.filter(|newest| *newest > self.target && local.store().has_room())
+            let has_room = local.store().has_room() && local.store().has_room_to_follow(STEP as usize);
+            if let Some(newest) = newest.filter(|newest| *newest > self.target && has_room)
                 && learn_buffered(
                     local,
                     self.inode,
@@ -112,6 +148,9 @@ impl<'a> Copier<'a> {
         let wanted = ours.iter().map(|(stripes, _)| stripes.clone()).collect();
         let mut is_whole = true;
         for step in steps(&wanted) {
+            if !self.has_room_to_follow(step.clone().count()) {
+                return Err(RetryReason::Full);
+            }
             let mut fragment_range = self.rebuild(step.clone(), &wanted).await?.fragment_range;
             is_whole &= lost_stripes(&fragment_range).is_empty();
             self.healer.with_local(|local| {
@@ -156,40 +195,56 @@ impl<'a> Copier<'a> {
             }
             rest.start = ours.end;
         }
-        self.apply(Patch { items: changes, ..Patch::default() }).await?;
+        self.apply(Patch { items: changes, ..Patch::default() }, self.is_needed()).await?;
         Ok(end)
     }
 
     /// Copies what differs among the first extents from `from` on, and returns where those ended.
     async fn copy_stripes(&mut self, from: u64) -> Result<u64> {
-        let (wanted, end) = self.copy_holes(from).await?;
+        let (mut differing, end) = self.copy_holes(from).await?;
+        let is_thin = !self.is_salvage && self.is_needed() && !self.has_room_to_follow(STEP as usize);
+        if is_thin {
+            self.leave_out(&mut differing).await?;
+        }
+        let wanted = differing.into_iter().map(|(stripes, _)| stripes).collect();
         for step in steps(&wanted) {
             self.follow_writers()?;
             let patch = self.rebuild(step, &wanted).await?;
-            let lost = lost_stripes(&patch.fragment_range);
-            self.apply(patch).await?;
-            lost.into_iter().for_each(|lost| self.healer.local().backlog().note_damage(self.inode, lost));
+            self.apply(patch, is_thin || self.is_salvage).await?;
         }
         Ok(end)
     }
 
-    /// Makes the holes that the first extents from `from` on call for. Returns the stripes among those that differ, and
-    /// where the extents ended.
-    async fn copy_holes(&mut self, from: u64) -> Result<(RangeSet<u64>, u64)> {
+    /// Gives stripes their versions and no fragments, as if those were damaged, so that a full server can vote on the
+    /// deletion of a file that it has no room for. Five others have synced them. That may not be so of an uncommitted
+    /// target's own stripes, which stay `differing`.
+    async fn leave_out(&mut self, differing: &mut RangeMap<u64, u64>) -> Result<()> {
+        let is_on_five =
+            |(_, version): &(_, u64)| self.is_committed || *version != self.target.stripe_version();
+        let (left_out, rest): (RangeMap<u64, u64>, _) =
+            std::mem::take(differing).into_iter().partition(is_on_five);
+        *differing = rest;
+        let fragment_range = FragmentRange { extents: extents(left_out), ..FragmentRange::default() };
+        self.apply(Patch { fragment_range, ..Patch::default() }, true).await
+    }
+
+    /// Makes the holes that the first extents from `from` on call for. Returns the sources' versions of the stripes among
+    /// those that differ, and where the extents ended.
+    async fn copy_holes(&mut self, from: u64) -> Result<(RangeMap<u64, u64>, u64)> {
         let Data::Extents(theirs, end) = self.ask_one(Want::Extents(from)).await? else {
             return Err(RetryReason::TooFewSources);
         };
         let mut surplus = self.own_versions(from..end).await?;
-        let mut wanted = RangeSet::new();
+        let mut wanted = RangeMap::new();
         for Extent { stripes, version } in theirs.into_iter().filter(|extent| !extent.stripes.is_empty()) {
-            wanted.insert(stripes.clone());
+            wanted.insert(stripes.clone(), version);
             for (same, _) in surplus.overlapping(stripes.clone()).filter(|(_, ours)| **ours == version) {
                 wanted.remove(clip(same, &stripes));
             }
             surplus.remove(stripes);
         }
         let holes = surplus.into_iter().map(|(stripes, _)| stripes).collect();
-        self.apply(Patch { holes, ..Patch::default() }).await?;
+        self.apply(Patch { holes, ..Patch::default() }, true).await?;
         Ok((wanted, end))
     }
 
@@ -256,7 +311,7 @@ impl<'a> Copier<'a> {
         }
         whole.insert(run_start, run.into());
         patch.fragment_range = FragmentRange {
-            extents: versions.into_iter().map(|(stripes, version)| Extent { stripes, version }).collect(),
+            extents: extents(versions),
             fragments: code::encode(&whole, self.inode.fragment_index(self.healer.id.slot())),
         };
         self.healer.fill_from_asides(self.inode, &mut patch.fragment_range).await?;
@@ -292,9 +347,12 @@ impl<'a> Copier<'a> {
     }
 
     /// Ends a step, and waits until the next may begin.
-    async fn apply(&mut self, patch: Patch) -> Result<()> {
+    async fn apply(&mut self, patch: Patch, may_use_reserve: bool) -> Result<()> {
         let has_data = !(patch.items.is_empty() && patch.fragment_range.extents.is_empty());
-        self.log(patch, has_data).await?;
+        let lost = lost_stripes(&patch.fragment_range);
+        self.log(patch, has_data, may_use_reserve).await?;
+        lost.iter().for_each(|lost| self.healer.local().backlog().note_damage(self.inode, lost.clone()));
+        self.lost.extend(lost);
         self.steps += 1;
         let now = self.healer.now();
         self.healer.local().backlog().progress().note_step(self.inode, self.steps, has_data, now);
@@ -304,11 +362,14 @@ impl<'a> Copier<'a> {
         Ok(())
     }
 
-    async fn log(&self, patch: Patch, has_data: bool) -> Result<()> {
+    async fn log(&self, patch: Patch, has_data: bool, may_use_reserve: bool) -> Result<()> {
         match (has_data, patch.holes.is_empty()) {
             (false, true) => return Ok(()),
             (false, false) => self.healer.wait_until_all_is_synced(&[self.inode]).await?,
             (true, _) => self.healer.pace(self.inode).await?,
+        }
+        if has_data && !may_use_reserve && !self.has_room_to_follow(patch.fragment_range.fragments.count()) {
+            return Err(RetryReason::Full);
         }
         self.healer.with_local(|local| {
             let items: usize = patch
@@ -356,6 +417,10 @@ fn add_versions(versions: &mut RangeMap<u64, u64>, stripes: &mut Range<u64>, (ex
     let clipped = extents.into_iter().map(|extent| (clip(&extent.stripes, stripes), extent.version));
     versions.extend(clipped.filter(|(stripes, _)| !stripes.is_empty()));
     stripes.start = end;
+}
+
+fn extents(versions: RangeMap<u64, u64>) -> Vec<Extent> {
+    versions.into_iter().map(|(stripes, version)| Extent { stripes, version }).collect()
 }
 
 /// The stripes to which a fragment range gives a version and no fragment.

@@ -98,8 +98,11 @@ impl Healer {
         if !self.with_local(|local| begin_repair(local, inode, target))? {
             return Ok(Found::InSync);
         }
-        let (reached, horizon) =
-            Copier::new(self, inode, target, sources).through(link).all_that_differs().await?;
+        let (reached, horizon) = Copier::new(self, inode, target, sources)
+            .through(link)
+            .committed(is_committed)
+            .all_that_differs()
+            .await?;
         self.with_local(|local| finish_repair(local, inode, (target, metadata), reached, horizon))?
             .then_some(Found::InSync)
             .ok_or(RetryReason::Moved)

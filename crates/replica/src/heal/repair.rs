@@ -241,8 +241,11 @@ impl Healer {
         if !self.with_local(|local| begin_repair(local, inode, target))? {
             return Ok(Found::InSync);
         }
-        let (reached, horizon) =
-            Copier::new(self, inode, target, sources).salvaging(*is_salvage).all_that_differs().await?;
+        let (reached, horizon) = Copier::new(self, inode, target, sources)
+            .salvaging(*is_salvage)
+            .committed(committed)
+            .all_that_differs()
+            .await?;
         self.with_local(|local| finish_repair(local, inode, (target, metadata), reached, horizon))?
             .then_some(Found::InSync)
             .ok_or(RetryReason::Moved)

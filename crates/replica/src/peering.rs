@@ -267,6 +267,10 @@ impl Peering {
         self.peers[peer.slot()].is_intact()
     }
 
+    pub(crate) fn has_lost_data(&self, peer: ServerId) -> bool {
+        self.peers[peer.slot()].admits_loss()
+    }
+
     /// Whether a peer was intact and voted when it last greeted, so that a repair can copy any inode from it.
     pub(crate) fn is_source(&self, peer: ServerId) -> bool {
         self.is_intact(peer) && self.peers[peer.slot()].greeting.as_ref().is_some_and(|it| it.votes)
@@ -285,6 +289,13 @@ impl Peering {
 
     pub(crate) fn are_all_peers_in_reach(&self) -> bool {
         self.peers.iter().filter(|peer| peer.is_reachable).count() == SET_SIZE - 1
+    }
+
+    /// Whether all six servers are there, and two of them have been formatted in place of disks that were lost.
+    pub(crate) fn has_two_new_disks(&self) -> bool {
+        let of_peers = self.peers.iter().map(|peer| peer.greeting.as_ref()?.superblock.loss);
+        let new = of_peers.chain([self.loss()]).filter(|loss| *loss == Some(Loss::Empty)).count();
+        new == SET_SIZE - READ_QUORUM && self.losses() == new && self.are_all_peers_in_reach()
     }
 
     /// Whether a full disk may be rid of what is kept aside. With one server down, the set cannot write without this one.

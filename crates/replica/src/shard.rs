@@ -134,6 +134,7 @@ impl Shard {
         self.reads.tick();
         self.relays.tick(cx.now);
         self.review_damage(cx);
+        self.backlog.note_new_disks(cx.peering.has_two_new_disks(), cx.now);
         self.acceptor.report_stalls(cx, &self.locks, &mut self.stalls)?;
         self.acceptor.trim_buffers(cx, &self.locks, &mut self.backlog);
         self.locks.tick(cx, &mut self.stalls, |inode| self.acceptor.is_synced(inode));

@@ -12,6 +12,8 @@ the fault budget, and going on would mean giving up a write that the right folde
 With all six up before the cut, 12 of 400 sets still wait, each for a commit that a slow server had not yet synced. In 100 runs of either kind, the salvage made the set writable, and each file had all its acknowledged bytes, or gave `EIO` and was named by its server. That happens to stripes which one of the four
 other servers had missed. The test is `a_salvage_after_two_disks_are_lost_under_load_ends_the_wait_and_hides_no_loss`.
 
+Such a set now [goes on by itself](../../decisions/two-lost-disks.md).
+
 **A salvage can leave orphans.** With fewer than two complete stores, nothing shows that an inode on the old ones has been deleted. It comes back without a name, takes room, and `fsck` lists it. No name leads to it. It looks just like a file
 whose directory is on the lost disks, and may be the last copy of that, so the servers must not remove it unasked. `fsck --repair` [now gives it a name](salvaged-orphans.md).
 

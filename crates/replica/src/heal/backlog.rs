@@ -23,6 +23,8 @@ pub(super) const REPAIRS_MAX: usize = 8;
 const BEGUN_MAX: usize = 512;
 /// The search for bad fragments pauses while this many inodes wait for theirs to be rebuilt.
 const DAMAGED_AHEAD_MAX: u64 = 4096;
+/// How long a set with two new disks waits for the old ones, if it cannot be rebuilt in full without them.
+const LOST_DISKS_AWAITED_FOR: Duration = Duration::from_secs(30);
 /// So many inode numbers fit into a line of the log.
 const NAMED_IN_A_LINE: usize = 180;
 
@@ -79,6 +81,7 @@ pub(crate) struct Backlog {
     /// The inodes that have been repaired, and whose [disputes](super::disputes) are open.
     set_aside: Vec<InodeId>,
     ruins: Ruins,
+    two_new_disks_since: Option<Instant>,
     /// When a copy was last put in quarantine, or else when the server started.
     quarantined_at: Instant,
     /// How many buckets the running anti-entropy pass has left, if it has had to repair anything.
@@ -336,6 +339,15 @@ impl Backlog {
         self.repairing.contains(&inode)
             || self.behind.contains_key(&inode)
             || self.damaged.contains_key(&inode)
+    }
+
+    pub(crate) fn note_new_disks(&mut self, has_two: bool, now: Instant) {
+        self.two_new_disks_since = has_two.then(|| self.two_new_disks_since.unwrap_or(now));
+    }
+
+    /// Whether repairs should go on without the fragments that two lost disks have taken with them.
+    pub(super) fn has_given_up_two_disks(&self, now: Instant) -> bool {
+        self.two_new_disks_since.is_some_and(|since| now - since >= LOST_DISKS_AWAITED_FOR)
     }
 
     pub(super) fn ruins(&mut self) -> &mut Ruins {

@@ -82,6 +82,28 @@ impl<'a> Copier<'a> {
         Self { relay: Some(leader), ..self }
     }
 
+    /// Commits the prepared entries of which the target still has a stripe. A repair would drop them, and in a folder that
+    /// has come back they may have the fourth fragments.
+    pub(super) async fn commit_what_the_sources_show(mut self) -> Result<()> {
+        let Self { healer, inode, .. } = self;
+        let prepared = healer.with_local(|local| Ok(local.copy(inode)?.prepared.clone()))?;
+        for entry in prepared.iter().rev() {
+            let mut written: RangeSet<u64> = entry.change.runs.spans().collect();
+            while let Some(from) =
+                written.first().map(|stripes| stripes.start).filter(|_| entry.version < self.target)
+            {
+                let Data::Extents(theirs, end) = self.ask_one(Want::Extents(from)).await? else {
+                    return Err(RetryReason::TooFewSources);
+                };
+                if theirs.iter().any(|extent| extent.version == entry.version.stripe_version()) {
+                    return healer.with_local(|local| local.note_committed(inode, entry.version));
+                }
+                written.remove(from..end.max(from + 1));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the target, which may have moved on, and the horizon. The copy then equals the target in all that no log
     /// entry between the two has touched.
     pub(super) async fn all_that_differs(mut self) -> Result<(Version, Version)> {
@@ -278,9 +300,35 @@ impl<'a> Copier<'a> {
     ///
     /// The patch has only the stripes that are `wanted`. The others are good here, even if the sources cannot decode them.
     async fn rebuild(&mut self, stripes: Range<u64>, wanted: &RangeSet<u64>) -> Result<Patch> {
+        match self.rebuild_from_sources(stripes.clone(), wanted).await {
+            // The sources may be just the first four that answered.
+            Err(RetryReason::TooFewSources) if self.sources.len() < SET_SIZE - 1 && self.relay.is_none() => {
+                let rest =
+                    Vec::from_iter(self.healer.others().into_iter().filter(|it| !self.sources.contains(it)));
+                self.sources.extend(rest);
+                self.rebuild_from_sources(stripes, wanted).await
+            }
+            rebuilt => rebuilt,
+        }
+    }
+
+    /// A store that has lost data is not waited for, since it may be waiting for this one. If it has a fourth fragment, the
+    /// stripe is rebuilt later.
+    fn has_heard_all(&self, fragment_ranges: &[Option<FragmentRange>; SET_SIZE]) -> bool {
+        let has_answered = |peer: ServerId| fragment_ranges[self.inode.fragment_index(peer.slot())].is_some();
+        let local = self.healer.local();
+        self.is_salvage
+            || self
+                .healer
+                .others()
+                .into_iter()
+                .all(|it| has_answered(it) || local.peering().has_lost_data(it))
+    }
+
+    async fn rebuild_from_sources(&mut self, stripes: Range<u64>, wanted: &RangeSet<u64>) -> Result<Patch> {
         let fragment_ranges = self.gather(stripes.clone()).await;
         let (mut whole, mut patch, mut versions) = (Stripes::default(), Patch::default(), RangeMap::new());
-        let has_heard_all = self.is_salvage || fragment_ranges.iter().flatten().count() == SET_SIZE - 1;
+        let has_heard_all = self.has_heard_all(&fragment_ranges);
         let mut run = Vec::new();
         let mut run_start = stripes.start;
         for stripe in stripes.clone() {

@@ -231,21 +231,25 @@ impl Healer {
         if !committed && self.learn_recovery_entry(inode, target, &sources).await? {
             return Ok(Found::InSync);
         }
-        if sources.len() < DATA_FRAGMENTS && !is_salvage {
+        // Two new disks need a fourth source. So the server that had missed a commit takes it from the three that are left,
+        // with its stripes as damaged. Those three keep their fragments, and one right folder would still be the fourth.
+        let has_loss = self.local().peering().loss().is_some();
+        let is_fourth = committed && !has_loss && self.local().backlog().has_given_up_two_disks(now);
+        if sources.len() + usize::from(is_fourth) < DATA_FRAGMENTS && !is_salvage {
             return Err(RetryReason::TooFewSources);
         }
         // Log entries that the peers have only prepared do not end a quarantine, so they must not overwrite the copy.
         if target == Version::ZERO && self.with_local(|local| Ok(local.copy(inode)?.quarantined.is_some()))? {
             return Err(RetryReason::TooFewSources);
         }
+        if has_loss {
+            Copier::new(self, inode, target, sources.clone()).commit_what_the_sources_show().await?;
+        }
         if !self.with_local(|local| begin_repair(local, inode, target))? {
             return Ok(Found::InSync);
         }
-        let (reached, horizon) = Copier::new(self, inode, target, sources)
-            .salvaging(*is_salvage)
-            .committed(committed)
-            .all_that_differs()
-            .await?;
+        let copier = Copier::new(self, inode, target, sources).salvaging(*is_salvage).committed(committed);
+        let (reached, horizon) = copier.all_that_differs().await?;
         self.with_local(|local| finish_repair(local, inode, (target, metadata), reached, horizon))?
             .then_some(Found::InSync)
             .ok_or(RetryReason::Moved)

@@ -12,9 +12,9 @@ use sixfold_fs::{Client, Error, Locking};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::message::Participation;
-use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::query::{Answer, Health, Query};
 use sixfold_protocol::salvage::Plan;
-use sixfold_protocol::{InodeId, SET_SIZE, SetId, WallTime};
+use sixfold_protocol::{InodeId, SET_SIZE, STRIPE, SetId, WallTime};
 
 use super::{Farm, LINE, MILLISECOND, SECOND, both_ways, create, on_cases, outcome};
 use crate::Verdict;
@@ -107,9 +107,13 @@ impl Farm {
 
     /// Waits as `sixfold heal` does, for up to a minute.
     pub(super) fn await_health(&mut self) -> Verdict {
+        self.await_all(Health::is_in_sync)
+    }
+
+    fn await_all(&mut self, is_healed: impl Fn(&Health) -> bool) -> Verdict {
         let limit = self.world.now() + 60 * SECOND;
         while let Some(health) =
-            (0..SET_SIZE).map(|it| self.world.server(it).health()).find(|it| !it.is_in_sync())
+            (0..SET_SIZE).map(|it| self.world.server(it).health()).find(|it| !is_healed(it))
         {
             if self.world.now() > limit {
                 return Err(format!("the set has not healed: {health:?}"));
@@ -287,8 +291,8 @@ fn a_false_commit_is_repaired_although_its_server_restarts_with_three_peers() {
     assert!(health.disputed == 0 && health.inodes == peer.inodes, "the copy is still aside: {health:?}");
 }
 
-/// Eight mounts append to a file each, until the power fails and takes two disks. Returns each file's acknowledged size.
-fn lose_two_disks_under_load(farm: &mut Farm, down: Option<NodeId>) -> Vec<(InodeId, usize)> {
+/// Eight mounts append to a file each, until the power fails. Returns each file's acknowledged size.
+fn lose_power_under_load(farm: &mut Farm, down: Option<NodeId>) -> Vec<(InodeId, usize)> {
     let files = ["a", "b", "c", "d", "e", "f", "g", "h"].map(|name| farm.make_named(name));
     down.into_iter().for_each(|server| farm.world.stop(server, Stop::PowerCut));
     let programs = files.map(|file| {
@@ -300,9 +304,26 @@ fn lose_two_disks_under_load(farm: &mut Farm, down: Option<NodeId>) -> Vec<(Inod
     let sizes =
         programs.iter().map(|(file, program)| (*file, program.times().count() * LINE.len())).collect();
     (0..farm.world.nodes()).for_each(|node| farm.world.stop(node, Stop::PowerCut));
+    sizes
+}
+
+fn start_with_two_new_disks(farm: &mut Farm) {
     farm.replace_disks(0..2);
     (2..SET_SIZE).for_each(|server| farm.world.start(server));
+}
+
+fn lose_two_disks_under_load(farm: &mut Farm, down: Option<NodeId>) -> Vec<(InodeId, usize)> {
+    let sizes = lose_power_under_load(farm, down);
+    start_with_two_new_disks(farm);
     sizes
+}
+
+fn has_all_that_is_left(health: &Health) -> bool {
+    Health { behind: health.behind - health.unrepairable, ..health.clone() }.is_in_sync()
+}
+
+fn has_lines(bytes: &[u8], size: usize) -> bool {
+    bytes.len() >= size && bytes.chunks(LINE.len()).all(|line| line == LINE)
 }
 
 /// Whether a file has a committed version of which the four stores that are left have too few fragments.
@@ -320,13 +341,50 @@ fn is_short_of_fragments(farm: &mut Farm, file: InodeId) -> bool {
     copies.iter().any(|one| copies.iter().any(|other| one.last < other.committed))
 }
 
-/// A third server had been down, so the last writes are left on three stores.
+/// A third server had been down, so the last writes are left on three stores. Their files stay damaged, and no
+/// server is in sync, until the lost folders turn up.
 #[test]
-#[ignore = "known issue: two-lost-disks"]
 fn two_disks_that_are_lost_with_writes_that_a_third_has_missed_are_rebuilt_with_no_salvage() {
-    let mut farm = Farm::new(0);
-    lose_two_disks_under_load(&mut farm, Some(5));
-    farm.await_health().unwrap();
+    // A small file is read whole or not at all.
+    const SOUND: usize = 128 << 10;
+    on_cases(6, |seed| {
+        let mut farm = Farm::new(seed);
+        let (mixed, writer) = (farm.make_named("mixed"), farm.mount());
+        farm.call(writer, async move |client| client.write(mixed, 0, vec![1; STRIPE + SOUND].into()).await);
+        farm.pass(SECOND);
+        farm.world.stop(5, Stop::PowerCut);
+        farm.call(writer, async move |client| client.write(mixed, 0, vec![2; STRIPE].into()).await);
+        let dir =
+            farm.call(writer, async |client| create(&client, InodeId::ROOT, "dir", Kind::Directory).await).0;
+        let sizes = lose_power_under_load(&mut farm, Some(5));
+        let lost = [0, 1].map(|server| farm.world.drive(server).disk.snapshot());
+        start_with_two_new_disks(&mut farm);
+        farm.await_all(has_all_that_is_left)?;
+
+        let mount = farm.mount();
+        let read = |farm: &mut Farm, file, offset: usize| {
+            farm.attempt(mount, async move |client| client.read(file, offset as u64, 1 << 20).await)
+        };
+        farm.attempt(mount, async move |client| create(&client, dir, "new", Kind::File).await)?;
+        assert_eq!(read(&mut farm, mixed, STRIPE)?, vec![1; SOUND]);
+        for file in sizes.iter().map(|(file, _)| *file).chain([mixed]) {
+            assert!(read(&mut farm, file, 0).is_err(), "three fragments were enough");
+            assert!(farm.world.server(0).health().beyond_repair.contains(&file));
+            let chmod = SetAttrs { mode: Some(0o600), ..SetAttrs::default() };
+            farm.attempt(mount, async move |client| client.set_attrs(file, chmod).await)?;
+        }
+
+        for (server, folder) in lost.iter().enumerate().take(1 + seed as usize % 2) {
+            farm.world.stop(server, Stop::PowerCut);
+            farm.world.drive(server).disk.restore(folder);
+            farm.world.start(server);
+        }
+        farm.await_health()?;
+        assert_eq!(read(&mut farm, mixed, 0)?, [vec![2; STRIPE], vec![1; SOUND]].concat());
+        sizes.into_iter().try_for_each(|(file, size)| {
+            has_lines(&read(&mut farm, file, 0)?, size).then_some(()).ok_or(format!("{file} has lost bytes"))
+        })
+    });
 }
 
 #[test]
@@ -347,7 +405,7 @@ fn two_disks_that_are_lost_under_load_are_rebuilt_with_no_salvage() {
         let mount = farm.mount();
         sizes.into_iter().try_for_each(|(file, size)| {
             let bytes = farm.attempt(mount, async move |client| client.read(file, 0, 1 << 20).await)?;
-            let is_whole = bytes.len() >= size && bytes.chunks(LINE.len()).all(|line| line == LINE);
+            let is_whole = has_lines(&bytes, size);
             if is_whole { Ok(()) } else { Err(format!("{file} has lost some of its {size} bytes")) }
         })
     });
@@ -364,7 +422,7 @@ fn a_salvage_after_two_disks_are_lost_under_load_ends_the_wait_and_hides_no_loss
         farm.attempt(mount, async |client| create(&client, InodeId::ROOT, "new", Kind::File).await)?;
         sizes.into_iter().try_for_each(|(file, size)| {
             let is_told = match farm.attempt(mount, async move |client| client.read(file, 0, 1 << 20).await) {
-                Ok(bytes) => bytes.len() >= size && bytes.chunks(LINE.len()).all(|line| line == LINE),
+                Ok(bytes) => has_lines(&bytes, size),
                 Err(_) => farm.world.server(0).health().beyond_repair.contains(&file),
             };
             if is_told { Ok(()) } else { Err(format!("{file} has lost some of its {size} bytes in silence")) }
@@ -460,6 +518,22 @@ fn files_beyond_repair_are_still_known_after_a_restart_and_until_they_are_delete
         farm.pass(30 * SECOND);
         assert!(farm.world.server(0).health().is_in_sync());
     }
+}
+
+#[test]
+fn disks_are_rebuilt_beside_a_file_that_has_lost_a_stripe() {
+    on_cases(4, |seed| {
+        let mut farm = Farm::new(seed);
+        let file = farm.make_file();
+        farm.make(async move |client| client.write(file, 0, LINE).await);
+        farm.replace_disks(0..3);
+        farm.pass(5 * SECOND);
+        farm.salvage();
+        farm.replace_disks(0..1 + seed as usize % 2);
+        farm.await_all(has_all_that_is_left)?;
+        assert_eq!(farm.world.server(0).health().beyond_repair, [file]);
+        Ok(())
+    });
 }
 
 /// With two peers down, a sound file is on too few of the others too.

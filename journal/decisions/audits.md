@@ -46,7 +46,7 @@ such revert by them. The trouble was only that the mount might be gone. So the d
 
 - **The mend runs while the set serves.** A writer can make up a debt, and must not be able to stop a set. It gains a walk of the tree.
 - **That mend leaves names within one set alone.** At first it did all that a mend does. In 3 of 1,000 seeds a hostile writer's false debt
-  then brought that writer's junk into `/lost+found`.
+  then brought that writer's junk into `/lost+found`. One more seed did so later, by a pointer to a set that does not exist. Those are left alone too.
 - **Every set waits for every other's audit.** `rm -r` of an old name removes files on sets that have lost nothing.
   We first meant a server to tell the age of its last audit. But a reverted clock makes an old audit look new. So the asker notes the
   other's clock, and waits for an audit that began later by that same clock.

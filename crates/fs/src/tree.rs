@@ -139,9 +139,10 @@ impl<'a> Walk<'a> {
         Ok(walk.report.into_inner())
     }
 
-    /// Whether the walk leaves it to one set that a directory and an inode agree.
-    fn leaves_to_set(&self, dir: InodeId, inode: InodeId) -> bool {
-        matches!(self.goal, Goal::Mend { is_whole: false, .. }) && dir.set() == inode.set()
+    /// Whether the walk is only for names that join two of the volume's sets, and this is none.
+    fn skips_name(&self, dir: InodeId, inode: InodeId) -> bool {
+        matches!(self.goal, Goal::Mend { is_whole: false, .. })
+            && (dir.set() == inode.set() || !self.has_set(dir.set()))
     }
 
     fn is_suspect(&self, inode: InodeId) -> bool {

@@ -105,7 +105,7 @@ impl Walk<'_> {
             };
             let suspects = page
                 .iter()
-                .filter(|it| self.is_suspect(it.entry.inode) && !self.leaves_to_set(dir, it.entry.inode));
+                .filter(|it| self.is_suspect(it.entry.inode) && !self.skips_name(dir, it.entry.inode));
             let tasks = suspects.map(|it| self.see_to_entry(it.entry, Pointer::to(dir, &it.name, it.entry)));
             let tasks = Vec::from_iter(tasks);
             self.together(tasks).await?;

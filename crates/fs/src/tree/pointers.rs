@@ -41,7 +41,7 @@ impl Walk<'_> {
         let (mut from, mut missing, mut number) = (0, 0, 1);
         let last = loop {
             let page = self.client.apply(inode, ListPointers(from)).await?;
-            for pointer in page.pointers.iter().filter(|it| !self.leaves_to_set(it.dir, inode)) {
+            for pointer in page.pointers.iter().filter(|it| !self.skips_name(it.dir, inode)) {
                 let mut retries = Retries::default();
                 while self.lacks_entry(inode, pointer).await? {
                     let Some(to) = self.place_for(inode, pointer, &mut number).await? else {

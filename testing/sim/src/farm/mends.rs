@@ -161,6 +161,21 @@ async fn plant(client: &Client, inode: InodeId, edit: Edit) -> Result<()> {
     client.apply(inode, Vote { decides: Some(Vec::new()), ..Vote::new(intent) }).await.map(drop)
 }
 
+/// Any writer can call for such a mend. And the set may be one that the mending server has yet to hear of.
+#[test]
+fn a_mend_across_sets_leaves_a_name_on_an_unknown_set_alone() {
+    let (mut farm, file) = (Farm::of_sets(0, 2), InodeId::new(77, SetId(0), false));
+    let admin = farm.admin();
+    farm.call(admin, async move |client| {
+        let (attrs, dir) = (Attrs::new(Kind::File, 0o644, client.wall()), InodeId::new(78, SetId(7), true));
+        let pointer = Some(Pointer::to(dir, &"far".into(), DirEntry::new(file, Kind::File)));
+        plant(&client, file, Birth { attrs, target: Bytes::new(), pointer }.into()).await?;
+        assert_eq!(tree::mend_across_sets(&client, &[SetId(1)]).await?.mended, 0);
+        assert_eq!(tree::mend(&client, &[SetId(1)]).await?.mended, 1);
+        Ok(())
+    });
+}
+
 #[test]
 fn old_names_can_be_renamed_and_removed_while_their_pointers_are_filled_in() {
     const NAMES: [&str; 4] = ["kept", "removed", "renamed", "renamed and removed"];

@@ -46,6 +46,7 @@ use crate::{Conflict, Error, InodeState, Result, Stats};
 pub struct Client {
     leader: Leader<InodeState>,
     identity: Identity,
+    umask: u16,
     is_fenced: bool,
     may_tear: bool,
     /// The calls are steps of a larger one, which has been admitted as a whole.
@@ -76,6 +77,7 @@ impl Client {
         Self {
             leader: Leader::new(config, clock),
             identity,
+            umask: 0,
             is_fenced: false,
             may_tear: false,
             is_admitted: false,
@@ -91,6 +93,7 @@ impl Client {
         Self {
             leader: self.leader.clone(),
             identity,
+            umask: self.umask,
             is_fenced: self.is_fenced,
             may_tear: self.may_tear,
             is_admitted: self.is_admitted,
@@ -99,6 +102,11 @@ impl Client {
             far_votes: self.far_votes.clone(),
             shared: self.shared.clone(),
         }
+    }
+
+    /// The same client, whose new inodes lack these permission bits unless their directory has a default list.
+    pub fn with_umask(self, umask: u16) -> Self {
+        Self { umask, ..self }
     }
 
     /// A clone whose changes to any file fail while the client has a file lock that is lost.

@@ -77,7 +77,7 @@ pub enum Conflict {
     Outranked { inode: InodeId, tx: OpId },
     /// This directory is sticky, so the caller must be shown to own what loses a name in it. Or it no longer is.
     Sticky(InodeId),
-    /// The directory no longer hands down the group that the new inode was given.
+    /// The directory no longer hands down the group or the access list that the new inode was given.
     GroupChanged,
     /// Transactions that the present permissions have let through are still under way, or a directory has no room for a hold.
     Busy,

@@ -12,6 +12,7 @@ use sixfold_protocol::reference::Flags;
 use sixfold_protocol::wire::{self, Malformed};
 use sixfold_protocol::{ClientId, InodeId, Instant, OpId, STRIPE, WallTime};
 
+use crate::access_list::Lists;
 pub use crate::numbers::{Count, Numbering};
 use crate::ops::{DecodedLocks, Edit, Lull, PageHolder, Queued};
 use crate::pointer::PackedSum;
@@ -42,7 +43,9 @@ pub struct InodeState {
     pub numbering: Option<Box<Numbering>>,
     /// Sums up the items that list the inode's names.
     pub pointers: PackedSum,
-    /// The `seq` after which this leader last changed the mode, owner or group. It is not stored.
+    /// Its access lists.
+    pub lists: Lists,
+    /// The `seq` after which this leader last changed the mode, owner, group or lists. It is not stored.
     #[serde(skip)]
     pub permissions_changed_after: Option<u64>,
     /// The last lull that this leader has granted. It is not stored.

@@ -9,14 +9,16 @@
 
 use std::ops::{BitOr, Range};
 
+use crate::access_list::{Grants, Lists};
 use crate::identity::{Capability, Identity, Permissions, Privileges};
 use crate::inode::{Attrs, Kind};
-use crate::ops::{SetAttrs, SetTime};
+use crate::ops::{Heritage, SetAttrs, SetTime};
 use crate::{Error, Result};
 
 const SET_UID: u16 = 0o4000;
 const SET_GID: u16 = 0o2000;
 const STICKY: u16 = 0o1000;
+const MASK: u16 = 0o070;
 const GROUP_EXECUTE: u16 = 0o010;
 const ANY_EXECUTE: u16 = 0o111;
 
@@ -50,15 +52,19 @@ impl BitOr for Rights {
 pub(crate) struct Check<'a> {
     pub(crate) caller: &'a Identity,
     pub(crate) file: Permissions,
+    pub(crate) lists: &'a Lists,
 }
 
 impl Check<'_> {
-    /// Whether the mode gives the caller these rights, or a capability overrides it.
+    /// Whether the mode or the access list gives the caller these rights, or a capability overrides it.
     pub(crate) fn access(self, rights: Rights) -> Result<()> {
         let Permissions { inode, mode, gid, .. } = self.file;
         let (as_member, as_stranger) = (rights.are_in(mode >> 3), rights.are_in(mode));
         let by_mode = if self.is_owner() {
             Some(rights.are_in(mode >> 6))
+        } else if let Some(grants) = self.lists.grants.as_deref().filter(|_| mode & MASK != 0) {
+            // Linux reads no list whose mask is empty, and so counts those whom it names among the others.
+            self.is_granted(grants, rights)
         } else if as_member == as_stranger {
             Some(as_stranger)
         } else {
@@ -74,6 +80,23 @@ impl Check<'_> {
             if can_override { self.has(Capability::DacOverride) } else { Some(false) },
         );
         self.demand(either(by_mode, by_capability), Error::Denied)
+    }
+
+    /// What a list says of a caller who is not the owner. Of the caller's groups, one must have all the rights by itself.
+    fn is_granted(self, grants: &Grants, rights: Rights) -> Option<bool> {
+        let Permissions { mode, gid, .. } = self.file;
+        let suffice = |bits: u16| rights.are_in(bits & mode >> 3);
+        if let Some((_, bits)) = grants.users.iter().find(|(uid, _)| *uid == self.caller.uid) {
+            return Some(suffice(*bits));
+        }
+        let is_in_any = |that_suffices: bool| {
+            let groups = grants.groups.iter().copied().chain([(gid, grants.own_group)]);
+            let chosen = groups.filter(|(_, bits)| suffice(*bits) == that_suffices);
+            chosen.map(|(gid, _)| self.is_in_group(gid)).fold(Some(false), either)
+        };
+        let as_stranger =
+            if rights.are_in(mode) { is_in_any(false).map(|is_in| !is_in) } else { Some(false) };
+        either(is_in_any(true), as_stranger)
     }
 
     /// Whether the caller owns the inode, or may act as if it did.
@@ -144,6 +167,24 @@ impl Check<'_> {
             }
         }
         Ok(child)
+    }
+
+    /// The mode and lists of a new inode in this directory. A default list takes the place of the umask.
+    pub(crate) fn inherit_lists(self, child: &Attrs, umask: u16) -> (u16, Lists) {
+        match &self.lists.default {
+            _ if child.kind == Kind::Symlink => (child.mode, Lists::default()),
+            None => (child.mode & !(umask & 0o777), Lists::default()),
+            Some(list) => {
+                let default = (child.kind == Kind::Directory).then(|| list.clone());
+                let lists = Lists { grants: list.grants.clone(), default, has_lost_grants: false };
+                (child.mode & (list.mode | !0o777), lists)
+            }
+        }
+    }
+
+    /// All that a new inode takes from this directory.
+    pub(crate) fn heritage(self) -> Heritage {
+        Heritage { group: inherited_group(self.file), list: self.lists.default.clone() }
     }
 
     /// Whether the caller may read or write the extended attribute called `name`.
@@ -250,7 +291,7 @@ impl Check<'_> {
 }
 
 /// The group that a set-group-id directory gives to every new inode in it.
-pub(crate) fn inherited_group(directory: Permissions) -> Option<u32> {
+fn inherited_group(directory: Permissions) -> Option<u32> {
     (directory.mode & SET_GID != 0).then_some(directory.gid)
 }
 

@@ -28,7 +28,7 @@ use self::holds::Holds;
 use self::outage::LastRefusal;
 pub(crate) use self::pause::Pause;
 use crate::item::{DirEntry, Name};
-use crate::ops::{AwaitResolved, Edit, InheritedGroup, SetName};
+use crate::ops::{AwaitResolved, Edit, Heritage, SetName};
 use crate::retries::Retries;
 use crate::{Client, Conflict, Error, Result};
 
@@ -62,8 +62,8 @@ pub(crate) struct Transaction {
     pub(crate) source: Option<(InodeId, SetName)>,
     /// For a create or a link, the edit of the inode that gets the name.
     pub(crate) arrival: Option<Edit>,
-    /// For a create, the group that the directory handed down.
-    pub(crate) inherited_group: Option<InheritedGroup>,
+    /// For a create, what the directory has handed down.
+    pub(crate) heritage: Option<Heritage>,
     /// Whether any file will do as the victim, so that the transaction can queue for its name.
     pub(crate) takes_any_victim: bool,
     /// The entry that goes is known to be stale, so what it leads to has no part.
@@ -78,7 +78,7 @@ impl Transaction {
             target,
             source: None,
             arrival: None,
-            inherited_group: None,
+            heritage: None,
             takes_any_victim: false,
             spares_victim: false,
         }

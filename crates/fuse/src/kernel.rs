@@ -37,7 +37,7 @@ pub(crate) trait Kernel: Send + Sync {
     /// The same for a file that nobody has open for reading, and that so has no page to wait for.
     fn raise_unread(&self, node: INodeNo, size: u64);
 
-    /// Makes the kernel discard the attributes in its reply to any request that it has sent by now.
+    /// Makes the kernel discard the attributes or the access list in its reply to any request that it has sent by now.
     fn void_replies(&self, node: INodeNo);
 
     /// Drops each page that has any of these bytes, after writing it back if it has stores.

@@ -1,5 +1,6 @@
 //! The file system's operations, by subject. Each turns a request into calls on the client, as the request's caller.
 
+mod access_lists;
 mod directories;
 mod file_locks;
 mod lock_shares;

@@ -74,31 +74,31 @@ impl Filesystem for Requests {
     }
 
     fn create(
-        &self, request: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _umask: Mode, flags: OpenFlags,
+        &self, request: &Request, dir: INodeNo, name: &OsStr, mode: Mode, umask: Mode, flags: OpenFlags,
         drop_set_id: bool, owner: Owner, _: &[SecurityContext], reply: ReplyCreate,
     ) {
         let new = new_inode(Kind::File, mode.bits(), owner);
         self.on_name("create", request, (dir, name), reply, |at| {
-            self.mount.clone().create(at, new, flags, drop_set_id, Requester::of(request))
+            self.mount.clone().create(at, new, umask.bits(), flags, drop_set_id, Requester::of(request))
         });
     }
 
     fn mknod(
-        &self, request: &Request, dir: INodeNo, name: &OsStr, kind: FileType, mode: Mode, _umask: Mode,
+        &self, request: &Request, dir: INodeNo, name: &OsStr, kind: FileType, mode: Mode, umask: Mode,
         device: u32, owner: Owner, _: &[SecurityContext], reply: ReplyEntry,
     ) {
         let new = NewInode { device, ..new_inode(attrs::kind(kind), mode.bits(), owner) };
         let caller = Requester::of(request);
-        self.on_name("mknod", request, (dir, name), reply, |at| self.mount.clone().make(at, new, caller));
+        self.on_name("mknod", request, (dir, name), reply, |at| self.mount.clone().make(at, new, umask.bits(), caller));
     }
 
     fn mkdir(
-        &self, request: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _umask: Mode, owner: Owner,
+        &self, request: &Request, dir: INodeNo, name: &OsStr, mode: Mode, umask: Mode, owner: Owner,
         _: &[SecurityContext], reply: ReplyEntry,
     ) {
         let new = new_inode(Kind::Directory, mode.bits(), owner);
         let caller = Requester::of(request);
-        self.on_name("mkdir", request, (dir, name), reply, |at| self.mount.clone().make(at, new, caller));
+        self.on_name("mkdir", request, (dir, name), reply, |at| self.mount.clone().make(at, new, umask.bits(), caller));
     }
 
     fn symlink(
@@ -107,7 +107,7 @@ impl Filesystem for Requests {
     ) {
         let new = NewInode { target: bytes(target.as_os_str()), ..new_inode(Kind::Symlink, 0o777, owner) };
         let caller = Requester::of(request);
-        self.on_name("symlink", request, (dir, name), reply, |at| self.mount.clone().make(at, new, caller));
+        self.on_name("symlink", request, (dir, name), reply, |at| self.mount.clone().make(at, new, 0, caller));
     }
 
     fn link(&self, request: &Request, ino: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -163,7 +163,7 @@ impl Filesystem for Requests {
 
     fn getxattr(&self, request: &Request, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
         self.on_inode("getxattr", request, ino, reply, |inode| {
-            self.mount.clone().xattr(Requester::of(request), inode, bytes(name), room)
+            self.mount.clone().xattr(Requester::of(request), inode, ino, bytes(name), room)
         });
     }
 

@@ -486,7 +486,7 @@ mod tests {
             call.is_voted_for(|voter| &votes[usize::from(voter == inode)])
         };
         let attrs = Attrs { uid: 7, ..Attrs::new(Kind::File, 0, WallTime(0)) };
-        let birth = || Birth { attrs, target: Bytes::new(), pointer: None }.into();
+        let birth = || Birth { attrs, target: Bytes::new(), pointer: None, lists: Default::default() }.into();
         assert!(is_voted_for(Call::Create(at, 7, Kind::File), None, file, birth()));
         assert!(!is_voted_for(Call::Create(at, 8, Kind::File), None, file, birth()));
         assert!(is_voted_for(Call::Unlink(at), file, None, Unlink::default().into()));

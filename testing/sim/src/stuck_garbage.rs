@@ -179,6 +179,7 @@ fn a_dead_clients_lock_is_freed_on_a_file_whose_intents_wait_for_a_ruined_inode(
 fn inodes_with_huge_metadata_do_not_hide_those_that_are_inspected_after_them() {
     let mut pair = Pair::new(0);
     let birth = Birth {
+        lists: Default::default(),
         attrs: Attrs::new(Kind::Symlink, 0, WallTime(0)),
         target: vec![1; 4000].into(),
         pointer: None,

@@ -4,6 +4,7 @@ use sixfold_protocol::{ClientId, InodeId, LogError, OpId, SetId, WallTime, wire}
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::encode_answer;
+use crate::access_list::{AccessList, Grants, Lists};
 use crate::identity::Permissions;
 use crate::inode::{
     Attrs, Count, Decider, FileLock, FileLockOwner, InodeState, Intent, Kind, Life, LockRecord, Numbering,
@@ -52,7 +53,8 @@ fn attrs(kind: Kind) -> Attrs {
 fn intents() -> Vec<Intent> {
     let edits = [
         SetName { name: "name".into(), from: None, to: Some(ENTRY) }.into(),
-        Birth { attrs: attrs(Kind::File), target: "target".into(), pointer: None }.into(),
+        Birth { attrs: attrs(Kind::File), target: "target".into(), pointer: None, lists: Lists::default() }
+            .into(),
         Link::default().into(),
         Unlink::default().into(),
         Move(INODE).into(),
@@ -91,6 +93,7 @@ fn states() -> Vec<u8> {
         lapsed_locks: None,
         numbering: None,
         pointers: Default::default(),
+        lists: Lists::default(),
         permissions_changed_after: Some(3),
         decoded_locks: Default::default(),
         intents_seen_at: Default::default(),
@@ -166,6 +169,16 @@ fn no_stored_encoding_changes_without_a_new_version_of_the_format() {
 }
 
 #[test]
+fn no_encoding_of_an_access_list_changes_without_a_new_level() {
+    let grants = Some(Grants { own_group: 1, users: vec![(2, 3)], groups: vec![(4, 5)] }.into());
+    let default = Some(AccessList { mode: 6, grants: grants.clone() });
+    let lists = Lists { grants, default, has_lost_grants: true };
+    let stored = wire::encode(&InodeState { lists, ..InodeState::default() });
+    let grants = b"\x83\x01\x81\x82\x02\x03\x81\x82\x04\x05";
+    assert!(stored.ends_with(&[&b"\x83"[..], grants, b"\x82\x06", grants, b"\xf5"].concat()), "{stored:x?}");
+}
+
+#[test]
 fn no_counters_encoding_changes_without_a_new_version_of_the_format() {
     let boots = std::array::from_fn(|slot| (slot > 0).then_some(sixfold_protocol::BootId(slot as u32)));
     let numbering = Numbering {
@@ -192,8 +205,13 @@ fn no_pointers_encoding_changes_without_a_new_version_of_the_format() {
     let pointer = || Some(to.clone());
     let edits = vec![
         SetName { name: "name".into(), from: None, to: Some(DirEntry { stamp, ..ENTRY }) }.into(),
-        Birth { attrs: Attrs { generation: 11, ..attrs(Kind::File) }, target: "".into(), pointer: pointer() }
-            .into(),
+        Birth {
+            attrs: Attrs { generation: 11, ..attrs(Kind::File) },
+            target: "".into(),
+            pointer: pointer(),
+            lists: Lists::default(),
+        }
+        .into(),
         Link { pointer: pointer() }.into(),
         Unlink { stamp: Some(stamp) }.into(),
         Touch { pointer: pointer() }.into(),

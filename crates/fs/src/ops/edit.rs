@@ -14,6 +14,7 @@ use sixfold_protocol::{FILE_BYTES_MAX, InodeId, unless_planted, wire};
 use super::directory::search;
 use super::view::refuse;
 use super::{Step, View, pointers};
+use crate::access_list::Lists;
 use crate::inode::{Attrs, Kind, Life};
 use crate::item::{DirEntry, Family, Name, TARGET_BYTES_MAX, entry_key};
 use crate::permission::Rights;
@@ -208,11 +209,13 @@ pub struct Birth {
     /// Where the inode points, if it is a symlink.
     pub target: Bytes,
     pub pointer: Option<Pointer>,
+    pub lists: Lists,
 }
 
 impl Rules for Birth {
     fn validate(&self) -> Checked {
-        let Self { attrs, target, pointer } = self;
+        let Self { attrs, target, pointer, lists } = self;
+        validate::lists(lists)?;
         pointer.iter().try_for_each(validate::pointer)?;
         count("the length of a symlink's target", target.len(), TARGET_BYTES_MAX)?;
         validate::attrs(attrs)
@@ -239,6 +242,7 @@ impl Rules for Birth {
 
     fn make(&self, inode: &mut View) {
         inode.state_mut().life = Life::Alive(self.attrs);
+        inode.state_mut().lists = self.lists.clone();
         if self.attrs.kind == Kind::Symlink {
             inode.store_item(Family::Target.key(&[]), Some(self.target.clone()));
         }

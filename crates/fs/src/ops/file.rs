@@ -276,7 +276,13 @@ impl Operation for SetAttrs {
     fn apply(&self, inode: &mut View) -> Step<Attrs> {
         // The check comes first, so that a stranger cannot pause a directory.
         let mode = inode.permission()?.set_attrs(self)?;
+        self.carry_out(inode, mode)
+    }
+}
 
+impl SetAttrs {
+    /// Makes the change, whose check has given the new `mode`.
+    pub(super) fn carry_out(&self, inode: &mut View, mode: u16) -> Step<Attrs> {
         self.wait_for_changes_of_names(inode)?;
         // The answer shows the link count, and a move may rest on the mode or the owner.
         inode.wait_for_own_names()?;

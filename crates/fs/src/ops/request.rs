@@ -228,7 +228,7 @@ impl StateMachine for InodeState {
         self.attrs().is_some_and(|attrs| attrs.links == 0)
     }
 
-    /// The stable part is the type, mode, owner and group of a live inode.
+    /// The stable part is the type, mode, owner, group and access lists of a live inode.
     ///
     /// An intent takes effect when its transaction commits, which happens on another inode. A file's set-id bits are
     /// dropped by writes, which do not recall the stable part.

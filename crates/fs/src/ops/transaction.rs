@@ -13,9 +13,9 @@ use super::directory::{has_entries, search};
 use super::edit::{Edit, Queued, SetName};
 use super::view::{refuse, wait_for};
 use super::{Operation, Step, View, pointers};
+use crate::access_list::AccessList;
 use crate::inode::{Attrs, Decider, InodeState, Intent, Kind, Life, Role, TxRecord};
 use crate::item::{DirEntry, Family, Name, entry_key, vote_slot_key};
-use crate::permission::inherited_group;
 use crate::validate::{self, NAMED_MAX, PARTS_MAX};
 use crate::{Conflict, Error};
 
@@ -49,14 +49,17 @@ pub struct Conditions {
     /// Whatever loses a name in this directory votes on its owner. That must be so exactly if the directory demands it.
     pub owners_vote: bool,
     /// The directory must hand this down to a new inode.
-    pub inherited_group: Option<InheritedGroup>,
+    pub heritage: Option<Heritage>,
     /// The vote may run only in this lock term (rule 3).
     pub term: Option<TermId>,
 }
 
-/// The group that a directory hands down to a new inode, if any.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-pub struct InheritedGroup(pub Option<u32>);
+/// What a directory hands down to a new inode.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Heritage {
+    pub group: Option<u32>,
+    pub list: Option<AccessList>,
+}
 
 /// How a vote treats the queue for the name of its last edit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -99,7 +102,7 @@ impl Operation for Vote {
 
     fn validate(&self, sender: Sender) -> Checked {
         let Self { intent, waits_below: _, decides, conditions, turn } = self;
-        let Conditions { is_owner: _, owners_vote: _, inherited_group: _, term: _ } = conditions;
+        let Conditions { is_owner: _, owners_vote: _, heritage: _, term: _ } = conditions;
         sender.is("a transaction", intent.tx.client)?;
         ensure(*turn == Turn::Pass || self.target().is_some(), "a vote takes turns for no name")?;
         count("the number of inodes in a transaction", decides.as_ref().map_or(0, Vec::len), PARTS_MAX)?;
@@ -209,7 +212,7 @@ impl Vote {
         edits.iter().rev().try_for_each(|edit| edit.rules().check(inode))?;
         // A transaction that has the wrong idea of a name must hear that first, for it may need no change at all.
         edits.iter().try_for_each(|edit| edit.rules().check_permission(inode))?;
-        let Conditions { is_owner, owners_vote, inherited_group: group, term: _ } = self.conditions;
+        let Conditions { is_owner, owners_vote, ref heritage, term: _ } = self.conditions;
         let takes_name =
             |edit: &Edit| matches!(edit, Edit::SetName(it) if it.from.is_some() && it.from != it.to);
         if edits.iter().any(takes_name) && owners_vote != inode.permission()?.is_restricted_by_sticky_bit() {
@@ -218,8 +221,8 @@ impl Vote {
         if is_owner {
             unless_planted!(inode.permission()?.ownership()?, "sticky-bit-without-the-owner");
         }
-        if let Some(group) = group
-            && group.0 != inherited_group(inode.permission()?.file)
+        if let Some(heritage) = heritage
+            && *heritage != inode.permission()?.heritage()
         {
             return refuse(Conflict::GroupChanged);
         }

@@ -89,7 +89,11 @@ impl<'a, 'b> View<'a, 'b> {
 
     /// The caller and this inode's permissions, ready to be checked.
     pub(super) fn permission(&self) -> Step<Check<'_>> {
-        Ok(Check { caller: self.identity, file: Permissions::of(self.id(), &self.attrs()?) })
+        Ok(Check {
+            caller: self.identity,
+            file: Permissions::of(self.id(), &self.attrs()?),
+            lists: &self.state().lists,
+        })
     }
 
     /// An item's value, if it has one. No operation stores more than `bytes_max` there, but a faulty leader can.

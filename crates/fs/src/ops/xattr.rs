@@ -6,7 +6,8 @@ use serde::Deserialize;
 use sixfold_log::{Growth, Properties, Reads};
 use sixfold_protocol::validate::{Checked, Sender, count};
 
-use super::{Operation, Step, View};
+use super::{Operation, StatAccess, Step, View};
+use crate::access_list::ListKind;
 use crate::item::{Family, Name, XATTR_BYTES_MAX};
 use crate::{Error, Rights, validate};
 
@@ -35,7 +36,7 @@ impl Operation for GetXattr {
     }
 }
 
-/// Gives the names of the extended attributes.
+/// Gives the names of the extended attributes, with those of the access lists.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct ListXattrs;
 
@@ -49,9 +50,14 @@ impl Operation for ListXattrs {
     }
 
     fn apply(&self, inode: &mut View) -> Step<Vec<Name>> {
-        inode.attrs()?;
-        Ok(inode.items(Family::Xattr.keys(), usize::MAX)?.iter().map(|(key, _)| key.name()).collect())
+        let access = StatAccess.apply(inode)?;
+        let lists = ListKind::ALL.into_iter().filter(|kind| access.list(*kind).is_some());
+        Ok(lists.map(|kind| kind.xattr_name().into()).chain(stored_names(inode)?).collect())
     }
+}
+
+fn stored_names(inode: &mut View) -> Step<Vec<Name>> {
+    Ok(inode.items(Family::Xattr.keys(), usize::MAX)?.iter().map(|(key, _)| key.name()).collect())
 }
 
 /// Sets an extended attribute, or removes it if there is no value.
@@ -80,7 +86,7 @@ impl Operation for SetXattr {
     fn apply(&self, inode: &mut View) -> Step<()> {
         let attrs = inode.attrs()?;
         inode.permission()?.xattr(&self.name, Rights::WRITE)?;
-        let names = ListXattrs.apply(inode)?;
+        let names = stored_names(inode)?;
         let found = names.contains(&self.name);
         if self.exists == Some(!found) {
             return Err(if found { Error::Exists } else { Error::NoXattr }.into());

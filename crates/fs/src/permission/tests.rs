@@ -7,6 +7,7 @@ use super::*;
 const OWNER: u32 = 10;
 const GROUP: u32 = 20;
 const OTHER: u32 = 99;
+static NO_LISTS: Lists = Lists { grants: None, default: None, has_lost_grants: false };
 
 fn file(mode: u16) -> Permissions {
     Permissions { inode: InodeId::new(7, SetId(0), false), mode, uid: OWNER, gid: GROUP }
@@ -73,7 +74,7 @@ fn only_the_callers_class_counts_unless_a_capability_overrides_it() {
     for (caller, file, rights, is_allowed) in cases {
         let expected = if is_allowed { Ok(()) } else { Err(Error::Denied) };
         assert_eq!(
-            Check { caller: &caller, file }.access(rights),
+            Check { caller: &caller, file, lists: &NO_LISTS }.access(rights),
             expected,
             "{caller:?} {file:?} {rights:?}"
         );
@@ -113,7 +114,7 @@ fn attributes_change_only_as_linux_allows() {
         (member(), 0o6664, truncate, Ok(0o2664)),
     ];
     for (caller, mode, set, expected) in cases {
-        let check = Check { caller: &caller, file: file(mode) };
+        let check = Check { caller: &caller, file: file(mode), lists: &NO_LISTS };
         assert_eq!(check.set_attrs(&set), expected, "{caller:?} {mode:o} {set:?}");
     }
 }
@@ -130,7 +131,7 @@ fn a_write_drops_the_set_id_bits_that_the_writer_could_abuse() {
     ];
     for (caller, mode, expected) in cases {
         assert_eq!(
-            Check { caller: &caller, file: file(mode) }.mode_after_write(),
+            Check { caller: &caller, file: file(mode), lists: &NO_LISTS }.mode_after_write(),
             Ok(expected),
             "{caller:?}"
         );
@@ -140,7 +141,7 @@ fn a_write_drops_the_set_id_bits_that_the_writer_could_abuse() {
 #[test]
 fn a_set_group_id_directory_hands_down_its_group() {
     let inherit = |caller: Identity, parent, kind, mode| {
-        let check = Check { caller: &caller, file: directory(parent) };
+        let check = Check { caller: &caller, file: directory(parent), lists: &NO_LISTS };
         check.inherit(Attrs::new(kind, mode, WallTime(0))).map(|attrs| (attrs.mode, attrs.gid))
     };
     assert_eq!(inherit(stranger(), 0o777, Kind::Directory, 0o755), Ok((0o755, 0)));
@@ -152,7 +153,7 @@ fn a_set_group_id_directory_hands_down_its_group() {
 #[test]
 fn extended_attributes_follow_their_namespace() {
     let xattr = |caller: Identity, file, name: &str, rights| {
-        Check { caller: &caller, file }.xattr(name.as_bytes(), rights)
+        Check { caller: &caller, file, lists: &NO_LISTS }.xattr(name.as_bytes(), rights)
     };
     assert_eq!(xattr(stranger(), file(0o644), "user.a", R::READ), Ok(()));
     assert_eq!(xattr(stranger(), file(0o644), "user.a", R::WRITE), Err(Error::Denied));
@@ -168,20 +169,36 @@ fn a_verdict_without_the_privileges_holds_for_every_caller() {
     for (caller, mode) in callers.iter().flat_map(|caller| (0..0o1000).map(move |mode| (caller, mode))) {
         let unread = Identity { privileges: Privileges::Unread, ..caller.clone() };
         for rights in (1..8).map(Rights) {
-            let [early, truth] =
-                [&unread, caller].map(|caller| Check { caller, file: file(mode) }.access(rights));
+            let [early, truth] = [&unread, caller]
+                .map(|caller| Check { caller, file: file(mode), lists: &NO_LISTS }.access(rights));
             assert!(early == truth || early == Err(Error::Undetermined(file(mode))), "{caller:?} {mode:o}");
         }
     }
     let unread = Identity { privileges: Privileges::Unread, ..stranger() };
-    assert_eq!(Check { caller: &unread, file: file(0o644) }.access(R::READ), Ok(()));
+    assert_eq!(Check { caller: &unread, file: file(0o644), lists: &NO_LISTS }.access(R::READ), Ok(()));
 }
 
 #[test]
 fn a_kernels_word_counts_only_for_the_permissions_that_it_checked() {
     let caller = vouched(OTHER, file(0o660));
-    let check = |file| Check { caller: &caller, file };
+    let check = |file| Check { caller: &caller, file, lists: &NO_LISTS };
     assert_eq!(check(file(0o660)).access(R::WRITE), Ok(()));
     assert_eq!(check(file(0o640)).access(R::READ), Err(Error::Undetermined(file(0o640))));
     assert_eq!(check(file(0o660)).ownership(), Err(Error::NotPermitted));
+}
+
+#[test]
+fn a_list_gives_no_verdict_that_a_callers_unread_groups_could_change() {
+    const NAMED: u32 = 21;
+    let unread = Identity { privileges: Privileges::Unread, ..stranger() };
+    for bits in 0..1 << 12 {
+        let grants = Grants { own_group: bits >> 9, users: Vec::new(), groups: vec![(NAMED, bits >> 6 & 7)] };
+        let lists = &Lists { grants: Some(grants.into()), ..Lists::default() };
+        let passes = |caller: &Identity| {
+            Check { caller, file: file(bits & 0o77), lists }.access(R::READ | R::WRITE).is_ok()
+        };
+        let all_pass =
+            [&[][..], &[GROUP], &[NAMED], &[GROUP, NAMED]].iter().all(|it| passes(&user(OTHER, it, 0)));
+        assert_eq!(passes(&unread), all_pass, "{bits:o}");
+    }
 }

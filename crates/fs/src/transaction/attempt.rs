@@ -407,7 +407,7 @@ impl<'a> Attempt<'a> {
             conditions: Conditions {
                 is_owner: self.must_be_owned(inode),
                 owners_vote: self.lessons.sticky.contains(&inode),
-                inherited_group: self.transaction.inherited_group.filter(|_| is_directory),
+                heritage: self.transaction.heritage.clone().filter(|_| is_directory),
                 term: self.term.filter(|_| is_new),
             },
             turn: if is_directory { self.turn } else { Turn::Pass },

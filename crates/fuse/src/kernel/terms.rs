@@ -19,6 +19,8 @@ pub(crate) const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO
 const NEEDED: InitFlags = InitFlags::FUSE_EXPLICIT_INVAL_DATA
     .union(InitFlags::FUSE_POSIX_LOCKS)
     .union(InitFlags::FUSE_FLOCK_LOCKS)
+    .union(InitFlags::FUSE_POSIX_ACL)
+    .union(InitFlags::FUSE_DONT_MASK)
     .union(InitFlags::FUSE_MAX_PAGES);
 
 /// Each of these saves requests or waiting, but for the last, which allows a shared `mmap`. `O_TRUNC` is left

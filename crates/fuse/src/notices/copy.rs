@@ -21,7 +21,7 @@ use crate::fd_keeper::LastWill;
 /// so shows no difference.
 pub(super) const AHEAD: u64 = 1 << 32;
 /// For how long after its answer a caller of `stat` is taken to be waiting for a processor.
-const CALLER_DELAY_MAX: Duration = Duration::from_secs(60);
+pub(super) const CALLER_DELAY_MAX: Duration = Duration::from_secs(60);
 
 pub(crate) struct NodeCopy {
     pub(super) attrs: Attrs,

@@ -15,6 +15,7 @@ use sixfold_fs::inode::Attrs;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::PERMISSION_REFRESH_MAX;
 
+use super::copy::CALLER_DELAY_MAX;
 use super::resize::RESIZE_MAX;
 use crate::kernel::Goal;
 use crate::mount::Mount;
@@ -29,6 +30,8 @@ pub(super) struct ToldPermissions {
     told: Permissions,
     /// How often `told` has changed.
     changes: u64,
+    /// When the kernel was last seen to take other permissions than it had.
+    replaced_at: Option<Instant>,
     /// The last that the kernel is known to have taken.
     taken: Permissions,
     /// It still has those.
@@ -40,7 +43,7 @@ pub(super) struct ToldPermissions {
 impl ToldPermissions {
     /// For a node that is new to the kernel.
     pub(super) fn new(told: Permissions) -> Self {
-        Self { told, changes: 0, taken: told, is_sure: true, is_refusing: false }
+        Self { told, changes: 0, replaced_at: None, taken: told, is_sure: true, is_refusing: false }
     }
 
     /// If the kernel may have other permissions, gives the count of changes so far.
@@ -52,7 +55,9 @@ impl ToldPermissions {
     }
 
     pub(super) fn note_taken(&mut self, taken: Permissions) {
-        self.note_told(taken);
+        if self.note_told(taken).is_some() {
+            self.replaced_at = Some(Instant::now());
+        }
         (self.taken, self.is_sure) = (taken, true);
     }
 }
@@ -114,6 +119,16 @@ impl Mount {
         }
         self.give_permissions(inode, node).await;
         self.with_copy(node, |copy| copy.permissions.is_refusing = false);
+    }
+
+    /// Whether a check that is under way may have found other permissions than the `present` ones in the kernel's copy.
+    pub(crate) fn may_check_by_other(&self, node: INodeNo, present: Permissions) -> bool {
+        let is_settled = |it: &ToldPermissions| {
+            it.is_sure
+                && it.taken == present
+                && it.replaced_at.is_none_or(|at| at.elapsed() > CALLER_DELAY_MAX)
+        };
+        self.with_copy(node, |copy| is_settled(&copy.permissions)) != Some(true)
     }
 
     /// The oldest group by which the kernel may have judged the request that has just come.

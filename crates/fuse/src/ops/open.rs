@@ -66,9 +66,9 @@ impl Mount {
         flags: OpenFlags,
         caller: Requester,
     ) -> sixfold_fs::Result<Attrs> {
-        let attrs = self.client.permissions(inode).await?;
-        self.act(caller, async |client| client.check_access(inode, &attrs, rights_to_open(flags))).await?;
-        Ok(attrs)
+        let access = self.client.access(inode).await?;
+        self.act(caller, async |client| client.check_access(inode, &access, rights_to_open(flags))).await?;
+        Ok(access.attrs)
     }
 
     pub(super) async fn open_created(

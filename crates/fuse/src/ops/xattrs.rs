@@ -1,12 +1,13 @@
-//! Extended attributes, in the `user` and `trusted` namespaces.
+//! Extended attributes, in the `user` and `trusted` namespaces, and the two that are [access lists](super::access_lists).
 //!
-//! The other namespaces carry access lists, labels and capabilities. Storing those without enforcing them would
+//! The other namespaces carry labels and capabilities. Storing those without enforcing them would
 //! mislead. Refusing them here also spares the cluster the questions that `ls` and the kernel keep asking.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::{Errno, INodeNo, XattrFlags};
+use sixfold_fs::access_list::ListKind;
 use sixfold_fs::item::Name;
 use sixfold_protocol::InodeId;
 
@@ -28,9 +29,13 @@ impl Mount {
         self: Arc<Self>,
         caller: Requester,
         inode: InodeId,
+        node: INodeNo,
         name: Name,
         room: u32,
     ) -> Result<XattrReply> {
+        if let Some(kind) = list_named(&name) {
+            return measure(self.access_list(inode, node, kind, caller.thread).await?, room);
+        }
         let name = supported(name)?;
         measure(self.act(caller, async |client| client.xattr(inode, name.clone()).await).await?, room)
     }
@@ -43,8 +48,9 @@ impl Mount {
         room: u32,
     ) -> Result<XattrReply> {
         let names = self.client.xattrs(inode).await?;
-        let shown =
-            names.iter().filter(|name| name.starts_with(USER) || is_root && name.starts_with(TRUSTED));
+        let shown = names.iter().filter(|name| {
+            name.starts_with(USER) || list_named(name).is_some() || is_root && name.starts_with(TRUSTED)
+        });
         measure(shown.flat_map(|name| name.iter().copied().chain([0])).collect(), room)
     }
 
@@ -58,6 +64,9 @@ impl Mount {
         flags: XattrFlags,
     ) -> Result<()> {
         let _locked = self.begin_locked_call(node);
+        if let Some(kind) = list_named(&name) {
+            return self.set_access_list(caller, inode, kind, Some(&value)).await;
+        }
         let exists = match flags {
             XattrFlags::XATTR_CREATE => Some(false),
             XattrFlags::XATTR_REPLACE => Some(true),
@@ -78,9 +87,16 @@ impl Mount {
         name: Name,
     ) -> Result<()> {
         let _locked = self.begin_locked_call(node);
+        if let Some(kind) = list_named(&name) {
+            return self.set_access_list(caller, inode, kind, None).await;
+        }
         let name = supported(name)?;
         Ok(self.act(caller, async |client| client.remove_xattr(inode, name.clone()).await).await?)
     }
+}
+
+fn list_named(name: &[u8]) -> Option<ListKind> {
+    ListKind::ALL.into_iter().find(|kind| kind.xattr_name() == name)
 }
 
 fn supported(name: Name) -> Result<Name> {

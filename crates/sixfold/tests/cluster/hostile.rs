@@ -217,7 +217,12 @@ fn a_mount_outlives_inodes_whose_attributes_are_absurd() {
             let inode = InodeId::new((1 << 40) + number as u64, SetId(0), is_directory);
             let plain = Attrs::new(kinds[number / 4], 0o7777, WallTime(time));
             let attrs = Attrs { links, size, uid: links, device: u32::MAX, parent: inode, ..plain };
-            edit_alone(&client, inode, Birth { attrs, target: "\0".into(), pointer: None }.into()).await?;
+            edit_alone(
+                &client,
+                inode,
+                Birth { attrs, target: "\0".into(), pointer: None, lists: Default::default() }.into(),
+            )
+            .await?;
             add_name(&client, number.to_string(), inode, kinds[usize::from(is_directory)]).await?;
         }
         Ok(())

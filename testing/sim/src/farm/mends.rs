@@ -169,7 +169,12 @@ fn a_mend_across_sets_leaves_a_name_on_an_unknown_set_alone() {
     farm.call(admin, async move |client| {
         let (attrs, dir) = (Attrs::new(Kind::File, 0o644, client.wall()), InodeId::new(78, SetId(7), true));
         let pointer = Some(Pointer::to(dir, &"far".into(), DirEntry::new(file, Kind::File)));
-        plant(&client, file, Birth { attrs, target: Bytes::new(), pointer }.into()).await?;
+        plant(
+            &client,
+            file,
+            Birth { attrs, target: Bytes::new(), pointer, lists: Default::default() }.into(),
+        )
+        .await?;
         assert_eq!(tree::mend_across_sets(&client, &[SetId(1)]).await?.mended, 0);
         assert_eq!(tree::mend(&client, &[SetId(1)]).await?.mended, 1);
         Ok(())
@@ -183,7 +188,12 @@ fn old_names_can_be_renamed_and_removed_while_their_pointers_are_filled_in() {
         let (mut farm, top, file) = (Farm::new(seed), InodeId::ROOT, InodeId::new(77, SetId(0), false));
         farm.make(async move |client| {
             let attrs = Attrs { links: NAMES.len() as u32, ..Attrs::new(Kind::File, 0o644, client.wall()) };
-            plant(&client, file, Birth { attrs, target: Bytes::new(), pointer: None }.into()).await?;
+            plant(
+                &client,
+                file,
+                Birth { attrs, target: Bytes::new(), pointer: None, lists: Default::default() }.into(),
+            )
+            .await?;
             for name in NAMES {
                 let to = Some(DirEntry::new(file, Kind::File));
                 plant(&client, top, SetName { name: name.into(), from: None, to }.into()).await?;
@@ -219,7 +229,12 @@ fn filling_in_leaves_an_old_directory_only_its_name_in_its_parent() {
     let parent = farm.make(async move |client| {
         let parent = create(&client, InodeId::ROOT, "parent", Kind::Directory).await?;
         let attrs = Attrs { parent, ..Attrs::new(Kind::Directory, 0o755, client.wall()) };
-        plant(&client, moved, Birth { attrs, target: Bytes::new(), pointer: None }.into()).await?;
+        plant(
+            &client,
+            moved,
+            Birth { attrs, target: Bytes::new(), pointer: None, lists: Default::default() }.into(),
+        )
+        .await?;
         for dir in [InodeId::ROOT, parent] {
             let to = Some(DirEntry::new(moved, Kind::Directory));
             plant(&client, dir, SetName { name: "moved".into(), from: None, to }.into()).await?;

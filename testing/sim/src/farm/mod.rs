@@ -2,6 +2,7 @@
 //!
 //! Each test prints its figures, which `journal/experiments/lease-timing.md` records.
 
+mod access_lists;
 mod audits;
 mod catching_up;
 mod contended_names;

@@ -82,7 +82,12 @@ fn a_new_inode_that_has_said_no_is_never_born() {
 
 fn ask_and_then_give_birth(under_own_lock: bool) {
     let (mut world, new) = (world(), InodeId::new(1 << 40, SetId(0), false));
-    let birth = Birth { attrs: Attrs::new(Kind::File, 0, WallTime(0)), target: Bytes::new(), pointer: None };
+    let birth = Birth {
+        attrs: Attrs::new(Kind::File, 0, WallTime(0)),
+        target: Bytes::new(),
+        pointer: None,
+        lists: Default::default(),
+    };
     let intent = intent(&world.clients[1], &[(ROOT, Role::Directory), (new, Role::NewInode)], birth);
     if under_own_lock {
         world.clients[1].advise_lock(new);

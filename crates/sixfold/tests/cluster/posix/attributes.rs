@@ -45,7 +45,8 @@ fn extended_attributes_are_shared_and_those_that_would_not_be_enforced_are_refus
     assert_eq!((listxattr(&theirs, &mut room), &room[..10]), (Ok(10), &b"user.take\0"[..]));
     removexattr(&theirs, "user.take").unwrap();
     assert_eq!(getxattr(&ours, "user.take", &mut room), Err(Errno::NODATA));
-    assert_eq!(getxattr(&ours, "system.posix_acl_access", &mut room), Err(Errno::OPNOTSUPP));
+    assert_eq!(getxattr(&ours, "system.nfs4_acl", &mut room), Err(Errno::OPNOTSUPP));
+    assert_eq!(getxattr(&ours, "system.posix_acl_access", &mut room), Err(Errno::NODATA));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! What `docs/guarantees.md` tells programs to expect.
 
+mod access_lists;
 mod attributes;
 mod callers;
 mod contents;

@@ -1,0 +1,87 @@
+//! POSIX access lists, as they are stored. The `permission` module has the rules that use them.
+//!
+//! They are part of an inode's state, and so of every lease on its permissions. The entries for the owner, the mask and
+//! others are not stored twice: they are the mode. So a `chmod` need not know of lists.
+
+use std::sync::Arc;
+
+use serde::Deserialize;
+
+use crate::inode::Attrs;
+
+/// The most users and groups that one list names. With its four other entries, it then fills the 4 KiB that FUSE reads.
+pub const NAMED_MAX: usize = 507;
+
+/// The two lists that an inode can have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub enum ListKind {
+    /// Says who may use the inode itself.
+    Access,
+    /// What a directory hands down to new inodes.
+    Default,
+}
+
+impl ListKind {
+    /// Both of them.
+    pub const ALL: [Self; 2] = [Self::Access, Self::Default];
+
+    /// The extended attribute as which programs see the list.
+    pub fn xattr_name(self) -> &'static [u8] {
+        match self {
+            Self::Access => b"system.posix_acl_access",
+            Self::Default => b"system.posix_acl_default",
+        }
+    }
+}
+
+/// A whole list.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct AccessList {
+    /// Nine permission bits. If there are `grants`, the middle three are their mask.
+    pub mode: u16,
+    /// The entries for which a mode has no room.
+    pub grants: Option<Arc<Grants>>,
+}
+
+/// The entries that a mask limits. Each has three permission bits.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+pub struct Grants {
+    /// For the inode's group.
+    pub own_group: u16,
+    /// For users, by their ids.
+    pub users: Vec<(u32, u16)>,
+    /// For groups, by their ids.
+    pub groups: Vec<(u32, u16)>,
+}
+
+/// What one inode stores.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+pub struct Lists {
+    /// With the inode's mode, these make its access list.
+    pub grants: Option<Arc<Grants>>,
+    /// A directory's default list.
+    pub default: Option<AccessList>,
+    /// Grants have been removed, so an earlier mode may have had a mask in place of the group's bits.
+    pub has_lost_grants: bool,
+}
+
+/// An inode's permissions and its lists, as of one moment.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Access {
+    /// Only the type, mode, owner and group are sure to be current.
+    pub attrs: Attrs,
+    /// The lists.
+    pub lists: Lists,
+}
+
+impl Access {
+    /// One list as programs see it. An access list that says no more than the mode counts as none.
+    pub fn list(&self, kind: ListKind) -> Option<AccessList> {
+        match kind {
+            ListKind::Access => {
+                Some(AccessList { mode: self.attrs.mode & 0o777, grants: Some(self.lists.grants.clone()?) })
+            }
+            ListKind::Default => self.lists.default.clone(),
+        }
+    }
+}

@@ -16,7 +16,7 @@ use std::sync::LazyLock;
 
 use fuser::Request;
 use rustix::process::Pid;
-use sixfold_fs::identity::{Capability, Identity, KnownPrivileges, Namespace, Privileges};
+use sixfold_fs::identity::{Capability, KnownPrivileges, Namespace, Privileges};
 use sixfold_fs::{Client, Error, Result};
 
 use crate::mount::Mount;
@@ -47,13 +47,12 @@ impl Requester {
         }
     }
 
-    /// The caller's identity in full, as far as we can learn it ourselves.
-    pub(crate) fn identity_without_kernel(self) -> Identity {
-        let privileges = match self.privileges_at_hand() {
+    /// The caller's privileges in full, as far as we can learn them ourselves.
+    pub(crate) fn privileges_without_kernel(self) -> Privileges {
+        match self.privileges_at_hand() {
             Privileges::Unread => self.read_privileges(),
             privileges => privileges,
-        };
-        Identity { uid: self.uid, gid: self.gid, privileges }
+        }
     }
 
     pub(crate) fn is_in(self, group: u32) -> bool {
@@ -116,7 +115,7 @@ impl Mount {
     where
         F: Future<Output = Result<T>>,
     {
-        self.act_with(caller, caller.identity_without_kernel().privileges, work).await
+        self.act_with(caller, caller.privileges_without_kernel(), work).await
     }
 
     async fn act_with<T, F>(
@@ -130,8 +129,7 @@ impl Mount {
     {
         let mut refusal = None;
         loop {
-            let identity = Identity { uid: caller.uid, gid: caller.gid, privileges: privileges.clone() };
-            let result = work(self.client.acting_as(identity)).await;
+            let result = work(self.client_for(caller, privileges.clone())).await;
             match (&result, &mut privileges) {
                 (Err(Error::Undetermined(_)), Privileges::Unread) => privileges = caller.read_privileges(),
                 (Err(Error::Undetermined(met)), Privileges::Vouched(passed))

@@ -14,6 +14,7 @@ use crate::notices::Following;
 use crate::ops::Place;
 use crate::paths::Paths;
 use crate::quirks::ShortReads;
+use crate::top::Top;
 
 pub(crate) struct Handles {
     client: Client,
@@ -46,8 +47,11 @@ pub(crate) struct Opening {
 }
 
 impl Handles {
-    pub(crate) fn new(client: Client) -> Self {
-        Self { client, table: Mutex::new(Table { open: HashMap::default(), opened: 0, paths: Paths::new() }) }
+    pub(crate) fn new(client: Client, top: Top) -> Self {
+        Self {
+            client,
+            table: Mutex::new(Table { open: HashMap::default(), opened: 0, paths: Paths::new(top) }),
+        }
     }
 
     pub(crate) fn open(&self, inode: InodeId, thread: u32, following: Following) -> FileHandle {

@@ -17,6 +17,7 @@ use crate::nodes::Nodes;
 use crate::ops::{LongWrites, SplicedCopies};
 use crate::pages::PageCache;
 use crate::quirks::{KernelTree, ProcReaders, Rings};
+use crate::top::Top;
 
 /// A thousand mounts that share a credential then stay within a server's limit on references.
 const UNUSED_DIRECTORIES_MAX: usize = 8192;
@@ -31,6 +32,7 @@ pub(crate) struct Mount {
     pub(crate) handles: Arc<Handles>,
     pub(crate) meter: Meter,
     pub(crate) will: LastWill,
+    pub(crate) squashes_root: bool,
     /// When every file lock was last seen to stand.
     pub(crate) locks_stood_at: Mutex<Option<Instant>>,
     /// Present if calls wait through any outage.
@@ -52,11 +54,18 @@ pub(crate) struct Mount {
 }
 
 impl Mount {
-    pub(crate) fn new(client: Client, kernel: Arc<dyn Kernel>, meter: Meter, will: LastWill) -> Arc<Self> {
+    pub(crate) fn new(
+        client: Client,
+        kernel: Arc<dyn Kernel>,
+        meter: Meter,
+        will: LastWill,
+        top: Top,
+        squashes_root: bool,
+    ) -> Arc<Self> {
         let client = client.fenced();
         let proc = ProcReaders::new(client.clone(), kernel.clone());
-        let nodes = Arc::new(Nodes::new());
-        let handles = Arc::new(Handles::new(client.clone()));
+        let nodes = Arc::new(Nodes::new(top.inode));
+        let handles = Arc::new(Handles::new(client.clone(), top));
         let tree = Arc::new(KernelTree::new(client.clone(), nodes.clone(), proc.clone(), kernel.clone()));
 
         Arc::new(Self {
@@ -77,6 +86,7 @@ impl Mount {
             handles,
             meter,
             will,
+            squashes_root,
             locks_stood_at: Mutex::default(),
             hard: OnceLock::new(),
         })

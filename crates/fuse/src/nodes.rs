@@ -23,7 +23,11 @@ use crate::pages::Pages;
 const ALIAS_MIN: u64 = InodeId::END.0;
 
 /// The owner of every record. Its lock is never held across an `await`, or taken twice.
-pub(crate) struct Nodes(Mutex<NodeTable>);
+pub(crate) struct Nodes {
+    /// The inode of the kernel's root, whose node always has the number 1.
+    pub(crate) top: InodeId,
+    table: Mutex<NodeTable>,
+}
 
 #[derive(Default)]
 pub(crate) struct NodeTable {
@@ -74,20 +78,24 @@ impl NodeRecord {
 
 impl Nodes {
     /// The kernel has the root from the start.
-    pub(crate) fn new() -> Self {
-        let root =
-            NodeRecord { lookups: u64::MAX, ..NodeRecord::new(InodeId::ROOT, INodeNo::ROOT, Naming::Root) };
+    pub(crate) fn new(top: InodeId) -> Self {
+        let root = NodeRecord { lookups: u64::MAX, ..NodeRecord::new(top, INodeNo::ROOT, Naming::Root) };
         let mut table = NodeTable::default();
-        table.by_inode.insert(InodeId::ROOT, vec![root]);
-        Self(Mutex::new(table))
+        table.by_inode.insert(top, vec![root]);
+        table.aliases.insert(INodeNo::ROOT, top);
+        Self { top, table: Mutex::new(table) }
     }
 
     pub(crate) fn lock(&self) -> MutexGuard<'_, NodeTable> {
-        self.0.lock()
+        self.table.lock()
     }
 
     pub(crate) fn inode(&self, node: INodeNo) -> InodeId {
-        if node.0 < ALIAS_MIN { InodeId(node.0) } else { self.lock().inode(node) }
+        match node {
+            INodeNo::ROOT => self.top,
+            INodeNo(..ALIAS_MIN) => InodeId(node.0),
+            _ => self.lock().inode(node),
+        }
     }
 
     /// Gives nothing if the kernel does not have the node.

@@ -4,16 +4,21 @@ use std::sync::Arc;
 
 use sixfold_protocol::InodeId;
 
+use crate::top::Top;
+
 /// Each inode has one slot, and pushes out whichever was there.
 const SLOTS: usize = 4096;
 /// A longer path starts again from its directory's number.
 const PATH_BYTES_MAX: usize = 512;
 
-pub(crate) struct Paths(Vec<Option<(InodeId, Arc<str>)>>);
+pub(crate) struct Paths {
+    top: Top,
+    slots: Vec<Option<(InodeId, Arc<str>)>>,
+}
 
 impl Paths {
-    pub(crate) fn new() -> Self {
-        Self(vec![None; SLOTS])
+    pub(crate) fn new(top: Top) -> Self {
+        Self { top, slots: vec![None; SLOTS] }
     }
 
     /// Notes that `name` in `dir` leads to `inode`.
@@ -22,18 +27,18 @@ impl Paths {
         let is_known = |(known, path): &(InodeId, Arc<str>)| {
             *known == inode && above.as_ref().is_some_and(|above| is_joined(path, above, name))
         };
-        if self.0[slot(inode)].as_ref().is_some_and(is_known) {
+        if self.slots[slot(inode)].as_ref().is_some_and(is_known) {
             return;
         }
         let path = join(&above.unwrap_or_else(|| unknown(dir)), name);
-        self.0[slot(inode)] = Some((inode, path.into()));
+        self.slots[slot(inode)] = Some((inode, path.into()));
     }
 
     /// The path from the top of the volume, as far as it is known.
     pub(crate) fn of(&self, inode: InodeId) -> Arc<str> {
-        match &self.0[slot(inode)] {
+        match &self.slots[slot(inode)] {
             Some((known, path)) if *known == inode => path.clone(),
-            _ if inode == InodeId::ROOT => "/".into(),
+            _ if inode == self.top.inode => self.top.path.clone(),
             _ => unknown(inode),
         }
     }
@@ -63,7 +68,7 @@ mod tests {
 
     #[test]
     fn a_path_goes_up_as_far_as_is_known() {
-        let mut paths = Paths::new();
+        let mut paths = Paths::new(Top::default());
         paths.remember(InodeId::ROOT, b"shots", InodeId(3));
         paths.remember(InodeId(3), b"a.exr", InodeId(4));
         paths.remember(InodeId(5), b"b.exr", InodeId(6));

@@ -78,6 +78,7 @@ impl Filesystem for Requests {
         drop_set_id: bool, owner: Owner, _: &[SecurityContext], reply: ReplyCreate,
     ) {
         let new = new_inode(Kind::File, mode.bits(), owner);
+        let drop_set_id = drop_set_id || self.mount.squashes_root;
         self.on_name("create", request, (dir, name), reply, |at| {
             self.mount.clone().create(at, new, umask.bits(), flags, drop_set_id, Requester::of(request))
         });
@@ -151,6 +152,7 @@ impl Filesystem for Requests {
         &self, request: &Request, ino: INodeNo, changes: SetAttr, handle: Option<FileHandle>,
         drop_set_id: bool, reply: ReplyAttr,
     ) {
+        let drop_set_id = drop_set_id || self.mount.squashes_root && changes.size.is_some();
         let changes = attrs::set_attrs(changes, drop_set_id, handle.is_some());
         self.on_inode("setattr", request, ino, reply, |inode| {
             self.mount.clone().set_attrs(inode, ino, changes, handle, Requester::of(request))
@@ -169,7 +171,7 @@ impl Filesystem for Requests {
 
     fn listxattr(&self, request: &Request, ino: INodeNo, room: u32, reply: ReplyXattr) {
         self.on_inode("listxattr", request, ino, reply, |inode| {
-            self.mount.clone().list_xattrs(inode, request.uid() == Some(0), room)
+            self.mount.clone().list_xattrs(inode, request.uid() == Some(0) && !self.mount.squashes_root, room)
         });
     }
 
@@ -222,7 +224,7 @@ impl Filesystem for Requests {
         &self, request: &Request, ino: INodeNo, handle: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
         flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
-        let drop_set_id = how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
+        let drop_set_id = how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) || self.mount.squashes_root;
         let (data, to) = (Bytes::copy_from_slice(data), |inode| Position { inode, node: ino, offset });
         if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
             return self.on_inode("write-back", request, ino, reply, |inode| self.mount.clone().write_back(to(inode), data));

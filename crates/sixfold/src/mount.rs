@@ -47,6 +47,14 @@ pub(crate) struct Args {
     // See journal/decisions/mount-options.md.
     #[arg(long)]
     read_only: bool,
+    /// Mount only this folder of the volume.
+    #[arg(long, value_name = "PATH", default_value = "/")]
+    subfolder: PathBuf,
+    /// Have root act as the user and group 65534, and honour nobody's capabilities.
+    // Gains safety from root's mistakes on this machine, and no speed. Off because restores and `rsync -a` need root's
+    // rights. Turn it on for workstations and render nodes. See journal/decisions/confined-mounts.md.
+    #[arg(long)]
+    root_squash: bool,
     /// Let no program be run from the mount.
     // Gains safety from programs that other machines store, and no speed that was measured. Off because studios run
     // their tools from the volume. Turn it on where it holds only data. See journal/decisions/mount-options.md.
@@ -128,6 +136,8 @@ pub(crate) fn run(args: &Args) -> Result<()> {
 
     let read_only = args.read_only || access.principal().role == Role::ReadOnly;
     let options = sixfold_fuse::Options {
+        subfolder: args.subfolder.clone(),
+        squashes_root: args.root_squash,
         allow_other: args.allow_other,
         read_only,
         no_exec: args.noexec,

@@ -32,7 +32,12 @@ pub(crate) struct Linux {
 }
 
 impl Linux {
-    pub(crate) fn new(mount_point: &MountPoint, channel: OwnedFd, connection: &Connection) -> Self {
+    pub(crate) fn new(
+        mount_point: &MountPoint,
+        top: InodeId,
+        channel: OwnedFd,
+        connection: &Connection,
+    ) -> Self {
         let channel = notifications::open_again(&channel).unwrap_or(channel);
         let readers = |name| Waiters::new(name, PROC_READERS_MAX, None, connection.clone());
         Self {
@@ -40,7 +45,7 @@ impl Linux {
             device: mount_point.device,
             notifiers: Waiters::new("notifier", NOTIFIERS_MAX, Some(channel.as_raw_fd()), connection.clone()),
             channel,
-            refresher: Refresher::new(mount_point, connection.clone()),
+            refresher: Refresher::new(mount_point, top, connection.clone()),
             proc_readers: ["proc-reader", "memory-reader", "searcher"].map(readers),
         }
     }

@@ -55,7 +55,7 @@ pub(crate) static BY_NUMBER_NAME: LazyLock<String> =
 pub(crate) enum Route {
     /// By its handle, which has this generation, or else through the hidden directory.
     Number(u32),
-    /// By a directory's present path from the top of the volume.
+    /// By a directory's present path from the top of the mount.
     Path(Name),
     /// Through any program's descriptor.
     Descriptor,
@@ -96,6 +96,7 @@ pub(super) struct Refresher {
 
 struct Shared {
     mount_point: PathBuf,
+    top: InodeId,
     /// The mount's device number. Something else may have been mounted in its place since.
     device: Device,
     /// The threads that are using the mount now.
@@ -111,9 +112,13 @@ struct Job {
 }
 
 impl Refresher {
-    pub(super) fn new(MountPoint { path, device, .. }: &MountPoint, connection: Connection) -> Self {
+    pub(super) fn new(
+        MountPoint { path, device, .. }: &MountPoint,
+        top: InodeId,
+        connection: Connection,
+    ) -> Self {
         let shared =
-            Arc::new(Shared { mount_point: path.clone(), device: *device, threads: Mutex::default() });
+            Arc::new(Shared { mount_point: path.clone(), top, device: *device, threads: Mutex::default() });
         let own = shared.clone();
         let work = move |job: Job| {
             if job.done.is_canceled() {
@@ -175,14 +180,14 @@ impl Shared {
         let top = || {
             let top_at = |path: &PathBuf| {
                 let top = openat(CWD, path, flags, Mode::empty()).ok();
-                top.filter(|top| self.is_of(top, InodeId::ROOT, INodeNo::ROOT))
+                top.filter(|top| self.is_of(top, self.top, INodeNo::ROOT))
             };
             top_at(&self.mount_point).or_else(|| searches::tops(self.device).iter().find_map(top_at))
         };
         let open = |path: &[u8]| walk(&top()?, path).ok();
         let by_handle = |generation| OPENS_HANDLES.then(|| open_node(&top()?, node, generation).ok())?;
         match route {
-            Route::Number(_) if inode == InodeId::ROOT => top(),
+            Route::Number(_) if node == INodeNo::ROOT => top(),
             Route::Number(generation) if inode.is_directory() => by_handle(*generation),
             Route::Number(generation) => {
                 by_handle(*generation).or_else(|| open(format!("{}/{}", *BY_NUMBER_NAME, node.0).as_bytes()))

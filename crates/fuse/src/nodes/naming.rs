@@ -161,7 +161,10 @@ impl NodeTable {
     }
 
     fn choose(&self, Found { place, inode, began, false_ancestor, may_move, .. }: &Found) -> Option<INodeNo> {
-        let is_usable = |node: &&NodeRecord| !node.is_retired && *false_ancestor != Some(node.number);
+        // A mounted subfolder can be moved into a directory that has left it. The kernel takes its root from no lookup.
+        let is_usable = |node: &&NodeRecord| {
+            !node.is_retired && node.number != INodeNo::ROOT && *false_ancestor != Some(node.number)
+        };
         let mut usable = self.of(*inode).iter().filter(is_usable);
         // The kernel refuses to move a node beneath itself, with `ELOOP`.
         let can_move =

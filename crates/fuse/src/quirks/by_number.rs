@@ -30,7 +30,7 @@ impl Mount {
         let (finish, finished) = mpsc::channel::<()>();
         connection.spawn(async move {
             let goal = Goal::Child(BY_NUMBER_NAME.as_bytes().into());
-            self.refresh_within(PERMISSION_REFRESH_MAX, InodeId::ROOT, INodeNo::ROOT, goal).await;
+            self.refresh_within(PERMISSION_REFRESH_MAX, self.nodes.top, INodeNo::ROOT, goal).await;
             drop(finish);
         });
         _ = finished.recv();

@@ -166,18 +166,27 @@ impl Mount {
         has_a_way
     }
 
-    /// Returns false if the refresher is barred from the path.
+    /// Returns false if the refresher is barred from the path, or that lies outside the mount.
     async fn walk_to(&self, dir: InodeId, limit: Duration) -> bool {
-        let Some(path) = self.path_of(dir).await else { return true };
+        let Some(path) = self.find_path(dir).await else { return true };
+        let Some(path) = path else { return false };
         let waits = 1 + path.split(|byte| *byte == b'/').count() / LEVELS_PER_WAIT;
-        self.refresh_within(limit * waits as u32, InodeId::ROOT, INodeNo::ROOT, Goal::Child(path)).await
+        self.refresh_within(limit * waits as u32, self.nodes.top, INodeNo::ROOT, Goal::Child(path)).await
             != Some(None)
     }
 
-    /// A directory's present path from the top of the volume, if each step up is answered in time.
-    pub(crate) async fn path_of(&self, mut dir: InodeId) -> Option<Name> {
+    /// A directory's present path from the top of the mount, if each step up is answered in time.
+    pub(crate) async fn path_of(&self, dir: InodeId) -> Option<Name> {
+        self.find_path(dir).await.flatten()
+    }
+
+    /// The same, but gives `Some(None)` for a directory that has been moved out of the mounted subfolder.
+    async fn find_path(&self, mut dir: InodeId) -> Option<Option<Name>> {
         let (mut names, mut seen) = (vec![Name::from_static(b".")], HashSet::default());
-        while dir != InodeId::ROOT {
+        while dir != self.nodes.top {
+            if dir == InodeId::ROOT {
+                return Some(None);
+            }
             // Moves during the walk can lead it in a circle.
             seen.insert(dir).then_some(())?;
             let (parent, name) = self.in_time(self.place_of(dir)).await?;
@@ -185,7 +194,7 @@ impl Mount {
             dir = parent;
         }
         names.reverse();
-        Some(names.join(&b'/').into())
+        Some(Some(names.join(&b'/').into()))
     }
 
     async fn place_of(&self, dir: InodeId) -> Result<(InodeId, Name)> {

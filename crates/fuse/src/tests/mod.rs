@@ -93,7 +93,14 @@ impl Studio {
         let start = |(index, &flags): (usize, &i32)| {
             let (host, client) = stage.add_host();
             let kernel = SimKernel::new(index, client.clone(), seed << 8 | index as u64);
-            let mount = Mount::new(client, kernel.clone(), Meter::default(), LastWill::default());
+            let mount = Mount::new(
+                client,
+                kernel.clone(),
+                Meter::default(),
+                LastWill::default(),
+                Default::default(),
+                false,
+            );
             kernel.mount.set(Arc::downgrade(&mount)).unwrap();
             mount.start();
             let own = kernel.clone();

@@ -3,6 +3,7 @@
 mod access_lists;
 mod attributes;
 mod callers;
+mod confined_mounts;
 mod contents;
 mod directories;
 mod exerciser;

@@ -1,0 +1,61 @@
+//! Mounts that squash root, and mounts of one folder.
+
+use std::fs;
+
+use super::extra_mount::ExtraMount;
+use super::{may_switch_user, shell};
+use crate::support::{Cluster, sixfold};
+
+const FAILS: &str = r#"fails() { if "$@" 2>/dev/null; then echo "$* has worked" >&2; exit 1; fi; }"#;
+
+#[test]
+fn a_squashed_root_can_do_only_what_nobody_can() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let mount = ExtraMount::start(&cluster, &["--root-squash"]);
+    let set_up = "mkdir -m 1777 tmp; mkdir -m 770 closed; touch closed/file tmp/{secret,program,theirs}
+        chmod 660 tmp/secret; chmod 4777 tmp/program; chown 5 tmp/theirs; setfattr -n trusted.mark tmp/theirs";
+    shell(&cluster.path(0, ""), set_up);
+    let tries = "fails touch new; fails ls closed; fails stat closed/file; cd tmp; fails cat secret
+        fails chmod 777 theirs; fails chown 6 theirs; fails rm theirs; fails mv theirs moved; fails touch theirs
+        fails truncate -s 1 theirs; fails setfacl -m u:0:rw theirs; fails setfattr -n user.mark theirs
+        fails setpriv --reuid 5 --regid 0 --groups 0 cat secret
+        fails setpriv --reuid 5 --inh-caps +dac_override --ambient-caps +dac_override cat secret
+        fails mknod disk b 8 0; touch mine; mkdir dir; fails chown 0 mine; fails setfattr -n trusted.mark mine
+        echo >> program; setpriv --reuid 5 chmod 600 theirs; getfattr -m - theirs; stat -c '%a %u %g' program theirs
+        stat -c '%u %g' mine dir";
+    let seen = shell(&mount.path, &format!("{FAILS}; {tries}"));
+    assert_eq!(seen, "777 0 0\n600 5 0\n65534 65534\n65534 65534\n");
+}
+
+#[test]
+fn a_mount_of_a_folder_stays_with_it_and_shows_nothing_outside() {
+    let cluster = Cluster::up("--sets 2 --mounts 1");
+    shell(&cluster.path(0, ""), "mkdir -p shows/one/{a/shot/deep,b} shows/two; echo old > shows/one/file");
+    let mount = ExtraMount::start(&cluster, &["--subfolder", "/shows/one/"]);
+    let steps = r#"
+        ls; test $(stat -c %i .) = $(stat -c %i $whole/shows/one)
+        exec 3<file; echo new >> $whole/shows/one/file; cat <&3
+        chmod 750 $whole/shows/one; stat -c %a .
+        mv $whole/shows/one $whole/moved; touch made; test -f $whole/moved/made
+        top=$PWD; cd a/shot; mv $whole/moved/a/shot $whole/moved/b; test .. -ef $top/b
+        cd deep; mv $whole/moved/b/shot $whole/shows/two; fails ls ../..
+        mv $whole/moved $whole/shows/two/shot/deep; ls moved/made; cd $top; ls made
+        rm -r $whole/shows; fails touch late"#;
+    let seen = shell(&mount.path, &format!("{FAILS}; whole={:?}; {steps}", cluster.path(0, "")));
+    assert_eq!(seen, "a\nb\nfile\nold\nnew\n750\nmoved/made\nmade\n");
+}
+
+#[test]
+fn only_a_folder_that_is_named_outright_can_be_mounted() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    shell(&cluster.path(0, ""), "mkdir dir; touch file; ln -s dir link");
+    let at = cluster.dir.join("at");
+    fs::create_dir(&at).unwrap();
+    for folder in ["missing", "file", "file/below", "link", "dir/.."] {
+        sixfold(&format!("mount --subfolder {folder} --volume {{}} {{}}"), &[&cluster.volume_file(), &at])
+            .failed_with(&[folder, "no symlink"]);
+    }
+}

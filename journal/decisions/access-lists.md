@@ -42,9 +42,10 @@ Two things about that request needed a cure:
 - **The mode and the list are read at two moments.** With a list the kernel ignores the mode. But if the list goes in between, it takes
   the old mask for the group's rights, and `access` or a FIFO lets in a group that neither state lets in. So for a minute after such a change,
   a check is given the new mode as a list of three entries. A program's own `getxattr` looks the same, and must get `ENODATA`,
-  so the mount tells them apart by `/proc`.
+  so the mount tells them apart by `/proc`. A hidden caller gets the list, which says nothing false. Without this cure, 150 removals
+  let three busy checkers in 115 times.
 
-That second cure does not reach a hidden caller. And where the kernel's verdict stands in for a caller's hidden groups, the leader
+One gap is left. Where the kernel's verdict stands in for a caller's hidden groups, the leader
 compares only the mode, owner and group with what the kernel has seen. So such a call can pass by the list that stood when it began.
 
 ## Figures

@@ -41,5 +41,5 @@ A debug build, six servers and two mounts on four cores of a busy machine.
 | Making the 200 GiB image, copying it from the second mount and checking the copy | 0.26 s |
 | `SEEK_DATA` on the second mount, in a file of 1,000 runs, at first and 1.5 s later | 25 and 17 µs |
 
-`posix/holes.rs` compares seeks on two mounts with a model, and makes them beside unsaved stores. The simulator's `farm/holes.rs`
+`posix/holes.rs` compares seeks on two mounts with a model, and makes them beside unsaved stores. Without the span of pages, it finds no data there. The simulator's `farm/holes.rs`
 has more extents than one fetch brings.

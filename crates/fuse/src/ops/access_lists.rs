@@ -60,7 +60,7 @@ impl Mount {
         let may_have_mask = kind == ListKind::Access
             && access.lists.has_lost_grants
             && self.may_check_by_other(node, Permissions::of(inode, &access.attrs))
-            && Syscall::of(thread, &self.client).await.is_some_and(|call| !call.reads_xattr());
+            && Syscall::of(thread, &self.client).await.is_none_or(|call| !call.reads_xattr());
         // The voiding that follows must not spoil a refresh of the permissions.
         self.give_permissions(inode, node).await;
         let plain = AccessList { mode: access.attrs.mode & 0o777, grants: None };

@@ -11,11 +11,13 @@ Language models wrote the code and the entries, and made every check that they r
 
 | Entry | Decision | Status |
 |---|---|---|
+| [access-lists](decisions/access-lists.md) | POSIX access lists | current |
 | [admission](decisions/admission.md) | A set that has gone back is down until it is mended | current |
 | [alibis](decisions/alibis.md) | Proving a commit false after its witnesses have restarted | current |
 | [appends-wait](decisions/appends-wait.md) | Appends wait while the kernel's size is false | current |
 | [audits](decisions/audits.md) | A move leaves its receipts with the other set | current |
 | [bulk-data](decisions/bulk-data.md) | Bulk data: where the time goes | current |
+| [confined-mounts](decisions/confined-mounts.md) | Mounting a subfolder, and squashing root | current |
 | [credentials](decisions/credentials.md) | Credentials, and a description that spreads by itself | current |
 | [credits](decisions/credits.md) | Credits for reads and for forwarded calls, and a connection for bulk | current |
 | [dead-relays](decisions/dead-relays.md) | A dead client's write that lands late | current |

@@ -27,6 +27,8 @@ Beside an old or a damaged folder the set still waits, because a better folder i
   damaged in 2 of 6 cases. A store that has lost data now first commits any entry whose version a source still shows on a stripe. Salvages gain the same.
 - **No disk could be rebuilt beside a file with a lost stripe,** not even within the fault budget. A repair begins as soon as four peers agree, but gave a stripe up only after hearing five. So it never did.
   One case of six showed this, and an unrelated change of timing hid it again. The counts gave it away: one file's bytes were missing from those repaired. A repair now asks the other peers before it gives up, and does not wait for one that has lost data.
+- **Servers that lack the same stripe kept each other busy for ever.** Each try at a repair read the stripe on the others, which reported it as damaged again and began their own. An idle server read one lost stripe
+  60 to 108 times in 20 s, and forty such files made a test last 75 s. Damage that is already known now starts nothing, each pass still tries once, and that test takes 3.5 s.
 
 ## What is left
 

@@ -132,8 +132,10 @@ impl Backlog {
         self.wanted.places.len()
     }
 
+    /// Known damage starts no repair. A peer's repair reads it, so servers that lack the same stripe would keep each other busy.
     pub(crate) fn note_damage(&mut self, inode: InodeId, stripes: Range<u64>) {
-        if !stripes.is_empty() {
+        let is_new = |known: &RangeSet<u64>| known.gaps(&stripes).next().is_some();
+        if !stripes.is_empty() && self.damaged.get(&inode).is_none_or(is_new) {
             tracing::warn!(%inode, ?stripes, "fragments are missing or have failed their checksums, and will be rebuilt");
             self.damaged.entry(inode).or_default().insert(stripes);
             self.want(inode, false);

@@ -532,7 +532,11 @@ fn disks_are_rebuilt_beside_a_file_that_has_lost_a_stripe() {
         farm.replace_disks(0..1 + seed as usize % 2);
         farm.await_all(has_all_that_is_left)?;
         assert_eq!(farm.world.server(0).health().beyond_repair, [file]);
-        Ok(())
+        let reads = |farm: &Farm| farm.world.server(0).stats().replica.store.damaged_fragments;
+        let before = reads(&farm);
+        farm.pass(20 * SECOND);
+        let tries = reads(&farm) - before;
+        if tries < 50 { Ok(()) } else { Err(format!("an idle set has read the lost stripe {tries} times")) }
     });
 }
 

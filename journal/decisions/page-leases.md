@@ -94,7 +94,7 @@ Since then, [no call sees that](appends-wait.md).
 
 A sweep of 3 GiB took 1.7 s, so the servers gave its mount up, and a load showed an old byte after a write had returned.
 Dropping the written pages first would have saved only the first write. So a holder of many pages says so, and gets 10 s while
-it pings. A read-only credential does not, because it must not be able to stop writers. That is `long-sweep`.
+it pings. A read-only credential does not, because it must not be able to stop writers. That was `long-sweep`, until such a mount got [a limit](sweep-time.md).
 
 ## The kernel's limits
 
@@ -127,3 +127,7 @@ the mount is paused. It sends `FUSE_SYNCFS` only if it has offered `FUSE_HAS_SYN
 The mount asks for that, and then commits every store. Linux 7.3 does not offer it, so that path has not been run.
 A `fuseblk` mount also gets the request, but needs a block device of its own, which a user or a container does not have.
 Root can use a loop device, so for root's mounts this is no limit, but the known issue `early-syncfs`.
+
+We looked at that again and left it. `fuse_sync_fs` returns at once unless `sync_fs` is set, and the mount's write-backs are not waited for, so no
+answer of the mount's can hold the call. To be a `fuseblk` mount, each would need a loop device, and would change its type for every tool that
+looks for it. The kernel's patch for `FUSE_HAS_SYNCFS` sets that field for a privileged mount, which ends the issue with no change here.

@@ -32,6 +32,9 @@ or whose copies differ, and `walIndexRecover` follows. The log has every reporte
 The mount seals a node when a program takes an exclusive lock on exactly byte 120 of a file whose name ends in `-shm`.
 A lease that it has by then is given back and taken again, once.
 
+An unlock no longer saves sealed memory, since a crash breaks the seal whatever has been saved. In three runs of 100 commits on a loaded machine,
+one took 11 to 15 ms while each unlock dropped the pages, and 17 to 22 ms while it [wrote them back](../bugs/mount/saving-drops-pinned-pages.md). It now takes 9 to 11 ms.
+
 ## Every way in which stores are lost
 
 Our first plan zeroed the byte only where a rival ends a lapsed lease. Listing the other ways found four more.
@@ -48,4 +51,4 @@ A machine that dies while it only reads breaks the seal too, if it has written b
 ## Tests
 
 `sqlite_in_wal_mode_keeps_the_commit_during_which_its_mount_dies`, its twin for a pause, and
-`a_seal_is_broken_unless_its_lease_is_given_back`. The refusal of a stand-in has no test.
+`a_seal_is_broken_unless_its_lease_is_given_back`. `no_writer_of_sealed_memory_stores_without_the_exclusive_lease` covers the stand-in.

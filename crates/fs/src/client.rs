@@ -193,6 +193,7 @@ impl Client {
     /// way. That wait is here and not in the inode's queue, so that it holds no lock and outlasts a forwarded request.
     pub(crate) async fn send(&self, inode: InodeId, request: Request) -> Result<Output> {
         let (mut waited, mut retries, mut last_blocker) = (Duration::ZERO, Retries::default(), None);
+        let mut saved_at = None;
         loop {
             match self.send_once(inode, request.clone()).await {
                 Err(Error::Conflict(Conflict::Blocked(intent))) => {
@@ -210,6 +211,11 @@ impl Client {
                     if !self.is_read_only() && self.is_writable(inode.set()) {
                         // The next try finds out what has come of this.
                         _ = Box::pin(self.apply_once(inode, ContestPageLease)).await;
+                    }
+                    // A holder may have more stores to save than fit into one call's patience.
+                    let ctime = Box::pin(self.apply_once(inode, Stat)).await.map(|attrs| attrs.ctime);
+                    if ctime.is_ok_and(|ctime| saved_at.replace(ctime) != Some(ctime)) {
+                        retries.note_progress();
                     }
                     retries.next(self, inode).await?;
                 }

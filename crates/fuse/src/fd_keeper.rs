@@ -12,18 +12,20 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::iter;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use rustix::fs::{FileType, MemfdFlags, fstat, memfd_create};
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
-use sixfold_protocol::timing::FORWARD_OVER_AFTER;
+use sixfold_protocol::timing::{FORWARD_OVER_AFTER, SWEEP_TIME_MAX};
 
 use crate::kernel::notifications;
 use crate::mount_point::{CONTROL, Device, control_file};
@@ -31,6 +33,7 @@ use crate::slots::{Slots, read_rows};
 
 /// A program that mounts must call [`keep_device`] when it is run under this name.
 pub const FD_KEEPER: &str = "fd-keeper";
+const NEXT_THREAD_AFTER: Duration = Duration::from_micros(100);
 
 /// The wait begins when this is dropped, or when the mount dies.
 pub(crate) struct FdKeeper {
@@ -137,18 +140,21 @@ pub fn keep_device() {
     let (device, nodes) = (io::stdout().as_raw_fd(), read_rows::<4>(io::stdin()).unwrap_or_default());
     // A drop of pages may wait for the dead mount, and only an abort ends that wait.
     let can_abort = fstat(io::stderr()).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file());
-    _ = thread::Builder::new().spawn(move || {
-        for [node, size, has_pages, _] in nodes {
-            let raise = move || notifications::raise(device, INodeNo(node), size);
-            if has_pages == 0 {
-                _ = raise();
-            } else if can_abort {
-                // A larger size would show the zeroes that fill the last page.
-                let drop_pages = move || notifications::drop_pages(device, INodeNo(node), 0..u64::MAX);
-                _ = thread::Builder::new().spawn(move || drop_pages().and_then(|_| raise()));
-            }
+    let nodes = Arc::new(Mutex::new(nodes));
+    let take_back = move |[node, size, has_pages, _]: [u64; 4]| {
+        let drop_pages = || notifications::drop_pages(device, INodeNo(node), 0..u64::MAX);
+        // A larger size would show the zeroes that fill the last page.
+        if has_pages == 0 || can_abort && drop_pages().is_ok() {
+            _ = notifications::raise(device, INodeNo(node), size);
         }
-    });
+    };
+    // Any thread may be stuck for good, so more are started for as long as nodes are left.
+    let began = Instant::now();
+    while !nodes.lock().is_empty() && began.elapsed() < SWEEP_TIME_MAX {
+        let nodes = nodes.clone();
+        _ = thread::Builder::new().spawn(move || iter::from_fn(|| nodes.lock().pop()).for_each(take_back));
+        thread::sleep(NEXT_THREAD_AFTER);
+    }
     fail_calls_in_time(io::stderr());
 }
 

@@ -9,6 +9,7 @@
 mod buffers;
 mod changes;
 mod lease;
+mod loans;
 mod page_in;
 mod sweep;
 mod write_back;
@@ -21,13 +22,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use fuser::{Errno, INodeNo, OpenAccMode, OpenFlags};
 use parking_lot::Mutex;
-use rangemap::RangeSet;
 use sixfold_fs::{PageLease, Reference};
 use sixfold_protocol::hash::{HashMap, HashSet};
 use sixfold_protocol::{InodeId, Instant, SetId, WallTime};
 use tokio::sync::{Notify, RwLock};
 
 pub(crate) use self::lease::{Hold, Seal};
+use self::loans::{Loan, Loans, Runs};
 use self::sweep::Helpers;
 use crate::failure::Result;
 use crate::mount::Mount;
@@ -42,6 +43,7 @@ pub(crate) struct PageCache {
     /// The nodes whose pages may be out of date, while those are being dropped.
     outdated: Mutex<HashSet<INodeNo>>,
     helpers: Helpers,
+    loans: Arc<Mutex<Loans>>,
 }
 
 /// The pages of one node.
@@ -49,6 +51,7 @@ pub(crate) struct Pages {
     inode: InodeId,
     node: INodeNo,
     state: Mutex<State>,
+    loan: Mutex<Loan>,
     changed: Notify,
     /// This machine's changes share this. A page-in that they keep overtaking takes it alone.
     turn: Arc<RwLock<()>>,
@@ -68,7 +71,7 @@ struct State {
     death: Option<Errno>,
 
     /// The pages that the kernel may have, apart from those that it is waiting for.
-    served: RangeSet<u64>,
+    served: Runs,
     served_at: Instant,
     /// Where the file ended in a page that was served. The kernel has filled that page up with zeroes.
     tail: Option<u64>,
@@ -111,7 +114,13 @@ impl Pages {
     }
 
     fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
-        let result = change(&mut self.state.lock());
+        let mut state = self.state.lock();
+        let result = change(&mut state);
+        // An exclusive lease leaves time of its own for its pages.
+        let (has_size, bytes) =
+            (state.readers > 0, if state.exclusive.is_none() { state.served.bytes } else { 0 });
+        drop(state);
+        self.loan.lock().set(has_size, bytes);
         self.changed.notify_waiters();
         result
     }
@@ -170,7 +179,8 @@ impl Mount {
         let pages = self.nodes.with(node, |record| {
             let new = || {
                 let (state, changed, turn, taking) = Default::default();
-                Arc::new(Pages { inode: record.inode, node, state, changed, turn, taking })
+                let loan = Loan::new(self, node).into();
+                Arc::new(Pages { inode: record.inode, node, state, loan, changed, turn, taking })
             };
             record.pages.get_or_insert_with(new).clone()
         });

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::channel::oneshot;
+use sixfold_protocol::message::Request;
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::reference::{Flags, Notice};
 use sixfold_protocol::timing::{COVER_USED_FOR, UNUSED_FLAGS_MAX};
@@ -31,8 +32,6 @@ use crate::session::Sessions;
 
 /// After an outage every reference needs a read, and a mount may have one to each of a million directories.
 const REVIEWS_MAX: usize = 64;
-/// For these the user has a copy that must not be used while it is out of touch.
-const GUARDED: Flags = Flags::SIZE.union(Flags::BOUND).union(Flags::PAGES);
 
 #[derive(Default)]
 pub(crate) struct References {
@@ -52,6 +51,7 @@ pub(crate) struct References {
     under_review: BTreeMap<u64, InodeId>,
     /// The news of being out of touch that the user has yet to heed.
     unheeded_doubts: BTreeSet<u64>,
+    sweep_time: Duration,
     serial: u64,
 }
 
@@ -195,7 +195,16 @@ impl References {
         self.vouches.send(sessions, server, is_followed.then_some(self.serial), &references);
     }
 
+    pub(crate) fn set_sweep_time(&mut self, sessions: &mut Sessions, time: Duration) {
+        if std::mem::replace(&mut self.sweep_time, time) != time {
+            sessions.servers().for_each(|server| sessions.send(server, Request::SweepTime(time)));
+        }
+    }
+
     pub(crate) fn handle_welcome(&mut self, sessions: &mut Sessions, server: ServerId, now: Instant) {
+        if !self.sweep_time.is_zero() {
+            sessions.send(server, Request::SweepTime(self.sweep_time));
+        }
         self.vouches.handle_welcome(sessions, server);
         self.tell_again(sessions, server, self.of_set(server.set()), now);
     }
@@ -357,7 +366,7 @@ impl References {
         let is_in_touch = reference.is_in_touch(vouching, now);
         let was_in_touch = std::mem::replace(&mut reference.was_in_touch, is_in_touch);
         let may_be_trusted = was_in_touch || reference.touch == Touch::In;
-        if may_be_trusted && !is_in_touch && reference.wanted().intersects(GUARDED) {
+        if may_be_trusted && !is_in_touch && reference.wanted().intersects(Flags::COPIES) {
             reference.touch = Touch::Out;
             self.unheeded_doubts.extend(self.notices.deliver(inode, News::OutOfTouch));
         }

@@ -68,6 +68,9 @@ pub enum Request {
     },
     /// The client counts on no vouch that it has been sent, so no notice need wait for it.
     EndVouch,
+    /// The client needs this much longer to give up its copies of sizes and pages, once a notice has come or its
+    /// vouch is over.
+    SweepTime(Duration),
 }
 
 impl Request {

@@ -52,6 +52,8 @@ bitflags::bitflags! {
 impl Flags {
     /// Those that a log entry can concern.
     pub const OF_ENTRIES: Self = Self((1 << AUDIENCES) - 1);
+    /// Those for which a holder has a copy that must not be used while it is out of touch.
+    pub const COPIES: Self = Self::SIZE.union(Self::BOUND).union(Self::PAGES);
     /// Those for which a holder follows the inode, and which it loses by not confirming a notice.
     pub const FOLLOWS: Self = Self::OF_ENTRIES.union(Self::PLACE);
 }

@@ -102,6 +102,8 @@ pub const OPEN_REPORTED_WITHIN: Duration = outlasting(OPEN_WITHIN.saturating_add
 pub const VOUCH_MIN: Duration = millis(850);
 /// A client stops counting on a vouch this much earlier, which leaves it time to make its kernel ask.
 pub const VOUCH_MARGIN: Duration = millis(50);
+/// The most that a holder of many copies may ask for beyond that.
+pub const SWEEP_TIME_MAX: Duration = secs(5);
 /// How long a holder that goes on pinging has to confirm a notice, at least.
 pub const NOTICE_PATIENCE: Duration = millis(600);
 /// How long a reference may rest on a lock or a read lease. Halfway through, the servers are told of it.
@@ -374,6 +376,8 @@ const _: () = {
         ms(HOSTED_LEASE.least) + ms(HEDGE_AFTER.least) + 2 * ms(LEADER_TICK) + ms(HELD_UP) + ms(REPLICA_TICK)
             < 1000
     );
+    // A dead holder's session, and so its references, outlast its sweep.
+    assert!(ms(outlasting(VOUCH_MIN)) + ms(SWEEP_TIME_MAX) < ms(OPEN_REF_LEASE));
     // A client that pings as usual stays in touch, and finds out in time if it has gone deaf.
     assert!(ms(PING_GAP_MAX) + ms(HELD_UP) + ms(VOUCH_MARGIN) < ms(VOUCH_MIN));
     // The same for a transaction, whose recalls at several homes must be over before anybody aborts it.

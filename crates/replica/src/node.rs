@@ -171,6 +171,7 @@ impl ServerState {
             _ if !self.sessions.is_open(link) => self.reject(link, NOT_OPEN.into()),
             Request::Goodbye => self.forget(link),
             Request::References { serial, references } => self.handle_references(link, serial, references),
+            Request::SweepTime(time) => self.sessions.set_sweep_time(link, time),
             Request::EndVouch => self.sessions.end_vouch(link),
             Request::HeldAdvisoryLocks(held) => {
                 let added = held.serials.len().saturating_sub(self.sessions.count_advisory_locks(link));

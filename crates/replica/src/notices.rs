@@ -2,7 +2,8 @@
 //!
 //! The guarantee is that a holder is waited for while any pong that it got before the notice vouches for it.
 //! After that its reference is dropped, and pongs stop vouching until it speaks of its references again. So a
-//! frozen machine holds up one write, however many files it has open.
+//! frozen machine holds up one write, however many files it has open. One with many copies is also given the time
+//! that it has asked for, to take those back from its kernel.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -122,7 +123,7 @@ impl Notices {
     }
 
     fn late_holders(&self, cx: &Context, pending: &Pending) -> impl Iterator<Item = LinkId> {
-        let is_late = move |&(&link, &until): &_| cx.now >= self.deadline(cx, link, pending.sent_at, until);
+        let is_late = move |&(&link, &until): &_| cx.now >= self.deadline(cx, link, pending, until);
         pending.awaited.iter().filter(is_late).map(|(link, _)| *link)
     }
 
@@ -161,10 +162,13 @@ impl Notices {
     }
 
     /// A holder in good standing gets a moment even without a vouch, and longer if it goes on pinging.
-    fn deadline(&self, cx: &Context, link: LinkId, sent_at: Instant, vouched_until: Instant) -> Instant {
-        let vouch = cx.sessions.vouch(link);
+    fn deadline(&self, cx: &Context, link: LinkId, pending: &Pending, vouched_until: Instant) -> Instant {
+        let (vouch, sent_at) = (cx.sessions.vouch(link), pending.sent_at);
+        let copied = cx.sessions.references.flags(link, pending.inode) & Flags::COPIES;
+        let sweep_time =
+            if pending.change.concerns.intersects(copied) { vouch.sweep_time } else { Duration::ZERO };
         let deadline = unless_planted!(
-            vouch.until.min(vouched_until.max(sent_at + NOTICE_PATIENCE)),
+            vouch.until.min(vouched_until.max(sent_at + NOTICE_PATIENCE)) + sweep_time,
             "notice-give-up-while-vouching",
             sent_at
         );

@@ -122,6 +122,8 @@ pub(crate) struct Vouch {
     pub(crate) until: Instant,
     /// Pongs do not vouch, because the client has let a notice run out, or has said that it hears nothing.
     pub(crate) has_lapsed: bool,
+    /// How much longer the client needs to give up its copies.
+    pub(crate) sweep_time: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -464,7 +466,16 @@ impl Sessions {
 
     /// The client has shown that it counts on none of this session's vouches.
     pub(crate) fn end_vouch(&mut self, link: LinkId) {
-        self.by_link.entry(link).and_modify(|it| it.vouch = Vouch { until: Instant(0), has_lapsed: true });
+        self.by_link
+            .entry(link)
+            .and_modify(|it| it.vouch = Vouch { until: Instant(0), has_lapsed: true, ..it.vouch });
+    }
+
+    /// A read-only client gets no more time, because it must not be able to stop writers.
+    pub(crate) fn set_sweep_time(&mut self, link: LinkId, time: Duration) {
+        if let Some(session) = self.by_link.get_mut(&link).filter(|session| !session.hello.read_only) {
+            session.vouch.sweep_time = time;
+        }
     }
 
     /// Stops telling a session of an inode, and vouching for it. Returns whether it was in good standing.

@@ -46,6 +46,12 @@ impl Stage {
         (Host(node), self.0.client(node).expect("the client has just started"))
     }
 
+    /// The same with a read-only credential.
+    pub fn add_read_only_host(&mut self) -> (Host, Client) {
+        let node = self.0.add_read_only_node();
+        (Host(node), self.0.client(node).expect("the client has just started"))
+    }
+
     /// The time since the world began.
     pub fn now(&self) -> Duration {
         self.0.now()

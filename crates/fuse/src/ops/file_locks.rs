@@ -180,8 +180,10 @@ impl FileLocks {
         self.mount.check_lock(inode, &bytes).await?;
         if kind == LockType::Unlock {
             // The next holder must find the stores even if this machine dies. A failure kills the node, and is
-            // reported below.
-            _ = self.mount.save_stores(request.node).await;
+            // reported below. Sealed memory would be rebuilt in any case.
+            if !self.mount.is_sealed(request.node) {
+                _ = self.mount.save_stores(request.node).await;
+            }
             return match self.free(inode, owner, bytes).await {
                 Ok(Unlocked::AfterLoss) => Err(Errno::EIO.into()),
                 Ok(_) if !self.client.holds_file_lock(inode, owner) => {

@@ -100,6 +100,11 @@ impl Mount {
         Ok(())
     }
 
+    pub(crate) fn is_sealed(&self, node: INodeNo) -> bool {
+        let has_seal = |state: &State| state.exclusive.as_ref().is_some_and(|lease| lease.seal().is_some());
+        self.pages(node).is_some_and(|pages| pages.look(has_seal))
+    }
+
     /// Whether a shared lease, which has no seal, may stand in for the exclusive one.
     pub(super) fn may_do_without_lease(&self, pages: &Pages) -> bool {
         pages

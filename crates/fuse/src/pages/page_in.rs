@@ -113,6 +113,7 @@ impl Mount {
         {
             return Err(lost.into());
         }
+        self.make_room_for_pages().await;
         loop {
             pages.check_alive()?;
             let (lease, epoch, data) = match self.read_leased(pages, asked.clone(), tries).await {

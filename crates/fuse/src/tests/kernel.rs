@@ -33,6 +33,7 @@ pub(super) const PAGES: usize = 4;
 /// No real thread has so high a number, so `/proc` shows only their states.
 const PROGRAM: Requester = Requester { uid: 1, gid: 1, thread: 1 << 23 };
 const REFRESHER: Requester = Requester { thread: PROGRAM.thread + 1, ..PROGRAM };
+const RAISE_TAKES: Duration = Duration::from_micros(70);
 const RAISER: u32 = PROGRAM.thread + 3;
 const GATEKEEPER: Requester = Requester { thread: PROGRAM.thread + 9, ..PROGRAM };
 
@@ -61,6 +62,8 @@ struct Copy {
     /// The threads that have been woken, and have yet to set a size.
     runnable: Vec<u32>,
     hides_threads: bool,
+    /// Raises share one processor.
+    raises_done_at: sixfold_protocol::Instant,
 }
 
 struct Page {
@@ -407,6 +410,14 @@ impl Kernel for SimKernel {
     fn raise(&self, node: INodeNo, size: u64, raiser: Arc<AtomicU32>) -> BoxFuture<'_, ()> {
         async move {
             raiser.store(RAISER, Ordering::Relaxed);
+            let done_at = {
+                let done_at = &mut self.copy.lock().raises_done_at;
+                *done_at = self.client.now().max(*done_at) + RAISE_TAKES;
+                *done_at
+            };
+            if done_at - self.client.now() > RAISE_TAKES {
+                self.client.sleep(done_at - self.client.now()).await;
+            }
             self.wake_as(RAISER).await;
             self.trace(format_args!("is raised to {size}"));
             self.raise_unread(node, size);

@@ -4,12 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use fuser::INodeNo;
 use futures::future::try_join_all;
+use sixfold_fs::inode::{FileLock, FileLockOwner};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::reference::Flags;
 
 use super::{Machine, SEEDS, Studio, resize, succeed, write_at};
 use crate::failure::Result;
+use crate::pages::Seal;
 
 /// Has the first machine repeat an `edit` beside page-ins, and pauses it at any moment while the second writes a 7
 /// at `offset`. All calls must soon go on, and the first machine's page must be the file's.
@@ -120,5 +123,29 @@ fn a_kernel_that_is_cut_off_with_the_exclusive_lease_ends_no_read_early() {
         studio.stage.cut_off(host, true);
         studio.on(0, async |machine| write_at(&machine, 199, 1).await);
         assert!(!kernel.has_pages() && kernel.size() >= 200, "a read would end early");
+    }
+}
+
+/// The set can only be read, from before the writer's lock or from after it.
+#[test]
+fn no_writer_of_sealed_memory_stores_without_the_exclusive_lease() {
+    const SEAL: Seal = Seal { at: 0, lock_at: 0 };
+    for has_lock in [false, true] {
+        let mut studio = Studio::new(0, 100, &[libc::O_RDWR]);
+        let (file, node) = (studio.file, INodeNo(studio.file.0));
+        if has_lock {
+            studio.on(0, async move |Machine { mount, .. }| {
+                let owner = FileLockOwner { client: mount.client.id(), token: 1, flock: false };
+                let lock = FileLock { owner, bytes: 0..1, exclusive: true, pid: 0, serial: 0 };
+                mount.client.try_file_lock(file, lock).await?;
+                mount.seal_pages(node, SEAL).await
+            });
+        }
+        studio.stage.stop_servers(0..2);
+        studio.on(0, async move |Machine { mount, kernel, .. }| {
+            assert_eq!(kernel.touch(0, |byte| byte).await.is_err(), has_lock);
+            assert!(has_lock || mount.seal_pages(node, SEAL).await.is_err());
+            Ok(())
+        });
     }
 }

@@ -2,6 +2,7 @@
 
 mod kernel;
 mod lost_leases;
+mod many_files;
 mod sizes;
 mod tears;
 
@@ -28,6 +29,8 @@ use crate::ops::new_inode;
 
 const SEEDS: u64 = 40;
 const THREADS: usize = 4;
+/// The flags of a machine that has a read-only credential. To an `open` they are `O_RDONLY`.
+const READ_ONLY_CREDENTIAL: i32 = 1 << 30;
 const ROUNDS: u8 = 40;
 
 thread_local! {
@@ -91,7 +94,8 @@ impl Studio {
         });
         let file = stage.finish(made).unwrap();
         let start = |(index, &flags): (usize, &i32)| {
-            let (host, client) = stage.add_host();
+            let (host, client) =
+                if flags == READ_ONLY_CREDENTIAL { stage.add_read_only_host() } else { stage.add_host() };
             let kernel = SimKernel::new(index, client.clone(), seed << 8 | index as u64);
             let mount = Mount::new(
                 client,

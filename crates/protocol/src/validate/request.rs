@@ -18,7 +18,7 @@ use crate::query::{BUCKETS, INSPECT_MAX, Query, bucket_of};
 use crate::read_lease::Part;
 use crate::reference::{Change, Flags, Notice};
 use crate::relay::{Offer, Question, Subject};
-use crate::timing::LEASE_MAX;
+use crate::timing::{LEASE_MAX, SWEEP_TIME_MAX};
 use crate::{ClientId, InodeId, SetId};
 
 /// What to do with a request.
@@ -53,6 +53,7 @@ impl Validator {
         let checked = match request {
             Request::Hello(hello) => self.hello(hello),
             Request::Ping(asked) => lease(asked),
+            Request::SweepTime(time) => ensure(*time <= SWEEP_TIME_MAX, "a sweep would take too long"),
             Request::Goodbye
             | Request::EndVouch
             | Request::RenewReadLeases(_)

@@ -33,8 +33,11 @@ impl ServerState {
         // may still trust the read leases that it gave under those grants, so its grants stay until their lease ends.
         for earlier in self.sessions.links_of(hello.client) {
             self.close(earlier);
-            self.sessions.end_vouch(earlier);
-            self.sessions.references.keep_only_of_all(earlier, Flags::KEEPS);
+            // A client with many copies may still be giving them up.
+            if self.sessions.vouch(earlier).sweep_time.is_zero() {
+                self.sessions.end_vouch(earlier);
+                self.sessions.references.keep_only_of_all(earlier, Flags::KEEPS);
+            }
             if unless_planted!(hello.host.is_none(), "lease-08-free-a-homes-grants-at-its-new-session", true)
             {
                 self.shard.locks.release_all(earlier, &mut self.outbox);

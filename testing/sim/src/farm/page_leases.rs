@@ -71,6 +71,22 @@ fn a_holder_that_is_slow_keeps_its_lease_across_the_death_of_the_home() {
 }
 
 #[test]
+fn a_read_outwaits_a_holder_that_goes_on_saving() {
+    let mut farm = Farm::new(0);
+    let (file, [holder, reader]) = (farm.make_file(), farm.mounts(2).try_into().unwrap());
+    let lease = take(&mut farm, holder, file);
+    farm.start(holder, async move |client| {
+        for count in 100..120 {
+            client.sleep(10 * SECOND).await;
+            save(&lease, count.to_string()).await.unwrap();
+        }
+        lease.give_back().await;
+    });
+    let read = farm.start(reader, async move |client| client.read(file, 0, 100).await);
+    assert_eq!(farm.wait(read, 210 * SECOND).unwrap(), Ok("119".into()));
+}
+
+#[test]
 fn a_silent_holder_loses_its_lease_only_to_a_client_that_needs_the_file() {
     on_cases(30, |seed| {
         let mut farm = Farm::new(seed);

@@ -131,7 +131,6 @@ impl World {
         self.add_node_with(host, locking, false)
     }
 
-    #[cfg(test)]
     pub(crate) fn add_read_only_node(&mut self) -> NodeId {
         self.add_node_with(None, Locking::Home, true)
     }

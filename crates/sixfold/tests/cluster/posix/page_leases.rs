@@ -136,6 +136,25 @@ fn a_recall_saves_many_pages_about_as_fast_as_an_msync() {
     assert!(recalled < 3 * synced + Duration::from_secs(1));
 }
 
+/// A write waits for such a mount for under a second, in which it could not drop several.
+#[test]
+fn a_read_only_credential_caches_at_most_a_gibibyte_of_pages() {
+    const BYTES: usize = 1100 << 20;
+    let cluster = Cluster::up("--sets 1");
+    open(&cluster, 1).write_all_at(b"x", BYTES as u64 - 1).unwrap();
+    fs::copy(cluster.credential("read-only"), cluster.credential("client")).unwrap();
+    cluster.crash_and_remount(0);
+    // SAFETY: the file does not change.
+    let view = unsafe { Mmap::map(&File::open(cluster.path(0, "file")).unwrap()) }.unwrap();
+    let page = rustix::param::page_size();
+    assert_eq!(view.chunks(page).map(|bytes| bytes[page - 1]).max(), Some(b'x'));
+    let mut states = vec![0; BYTES / page];
+    // SAFETY: there is a byte for each page of the mapping.
+    assert_eq!(unsafe { libc::mincore(view.as_ptr().cast_mut().cast(), BYTES, states.as_mut_ptr()) }, 0);
+    let cached = states.iter().filter(|state| **state & 1 == 1).count() * page;
+    assert!(cached <= 1025 << 20, "{cached} bytes are cached");
+}
+
 #[test]
 fn a_long_pause_costs_no_store_while_nobody_else_needs_the_file() {
     let (cluster, here, _) = shared_file(b"old");

@@ -14,7 +14,8 @@ size changed no size, and so told nobody. It could return first. A racing append
 | **Store the last extender in the file's state** | Built |
 
 **Fix.** The first change of the contents by another client counts as a new size, and so is announced to the extender too.
-A mount that hears of a size which it takes its kernel to have raises it all the same.
+A mount that hears of a size which it takes its kernel to have raises it all the same. At first it doubted a directory's size too,
+which nothing can raise, and a `chown` then waited 10 s in 5 of 5,196 random histories.
 
 **Cost.** One notice for that one change, if the file is open elsewhere. Racing appenders that can read hear twice of each 64 KiB.
 A lone writer, and appenders with followers, send nothing more.

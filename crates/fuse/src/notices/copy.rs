@@ -224,7 +224,7 @@ impl NodeCopy {
         if concerns.contains(Flags::ATTRIBUTES) {
             self.cut_at = Some(now);
         }
-        if concerns.contains(Flags::SIZE) {
+        if concerns.contains(Flags::SIZE) && attrs.kind == Kind::File {
             self.size.doubt_writers(self.goal());
         }
     }
@@ -270,5 +270,22 @@ impl NodeCopy {
             self.cut_at = Some(Instant::now());
         }
         (self.attrs.size, self.as_of, self.size.failures) = (size, self.as_of.max(as_of), 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A new leader's notice concerns every flag, and nothing can raise a directory's size.
+    #[test]
+    fn a_repeated_notice_puts_only_a_files_size_in_doubt() {
+        let is_doubted = [Kind::File, Kind::Directory].map(|kind| {
+            let attrs = Attrs { size: 4096, ..Attrs::new(kind, 0o755, WallTime(0)) };
+            let mut copy = NodeCopy::new(InodeId::ROOT, attrs, Instant::now());
+            copy.learn_from_notice(&attrs, Flags::OF_ENTRIES);
+            !copy.size.is(attrs.size)
+        });
+        assert_eq!(is_doubted, [true, false]);
     }
 }

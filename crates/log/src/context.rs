@@ -2,7 +2,7 @@
 
 use sixfold_protocol::message::Mode;
 use sixfold_protocol::timing::Timeout;
-use sixfold_protocol::{InodeId, Instant, WallTime};
+use sixfold_protocol::{InodeId, Instant, ServerId, WallTime};
 
 use crate::follow_ups::FollowUps;
 use crate::ids::Ids;
@@ -43,6 +43,20 @@ impl Context<'_> {
 
     pub(crate) fn lags(&self, inode: InodeId, slot: usize) -> bool {
         self.sessions.lags(inode.set().server(slot))
+    }
+
+    /// Whether a server is unlikely to give an answer soon that has to wait for a sync.
+    pub(crate) fn is_slow(&self, inode: InodeId, slot: usize) -> bool {
+        self.lags(inode, slot) || self.sessions.is_stuck(inode.set().server(slot))
+    }
+
+    /// Whether the other five of a server's set might take a write: from this client, or from a home that reaches them all.
+    pub(crate) fn may_do_without(&self, server: ServerId) -> bool {
+        let mut others =
+            server.set().servers().filter(|&other| other != server).map(|other| &self.sessions[other]);
+        others.all(
+            |other| if other.is_answering() { !other.is_exhausted() } else { self.config.host.is_none() },
+        )
     }
 
     pub(crate) fn has_quorum(&self, inode: InodeId, mode: Mode) -> bool {

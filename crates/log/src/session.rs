@@ -116,6 +116,9 @@ pub(crate) struct Session {
     /// Its admission keeps this client out.
     keeps_us_out: bool,
     disk_hangs: bool,
+    /// For how long its oldest sync had been under way, and the longest that one had lately taken, as the last pong showed.
+    sync_age: Duration,
+    disk_time: Duration,
     /// What a sync at this server takes with its round trip, as the last pong showed.
     delay: Duration,
     /// The peer that the server finds much slower than the rest.

@@ -22,7 +22,6 @@ The mounts reached five sound servers. No data was lost.
 
 **Cost.** No message changes its form. With one server down and another full, mounts forward all their writes. With one down and another the laggard, a third that a write waits for is repaired through the leader.
 
-**What stays** is the known issue `hung-fifth`. A leader that has the hung server's grant, and no sixth server in sync, waits 3 s for its entry before it tries another way. That happens once for each inode.
-We did not shorten that wait. For its first 5 s a hung disk looks like a slow one, and a leader with no other fifth server must not abandon the entries that a slow disk would have taken.
+**What stayed.** A leader that had the hung server's grant, and no sixth server in sync, waited 3 s for its entry. That [has been fixed since](../log/hung-fifth.md).
 
 **Tests.** `farm::unsound_fifth` in the simulator.

@@ -10,6 +10,6 @@
 
 **Cost.** None in a healthy set. Such a server learns of entries only once they are committed.
 
-**What stays** is in `hung-fifth`. A disk looks merely slow for the first 5 s of a hang. And a relayed repair begins only after 0.3 s, and takes several lock terms if mounts compete for the file: we saw waits of up to 1.6 s.
+**What stayed**, until [a later fix](hung-fifth.md). A disk looked merely slow for the first 5 s of a hang. And a relayed repair began only after 0.3 s, and took several lock terms if mounts competed for the file: we saw waits of up to 1.6 s.
 
 **Tests.** Those of `farm::unsound_fifth` that end in `reaches_no_peer`. Two more, which end in `reaches_no_peer_stalls_nothing`, are expected to fail.

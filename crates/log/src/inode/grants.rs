@@ -9,7 +9,9 @@ use sixfold_protocol::message::{InodeReply, InodeRequest, Lock, Mode, Waiter};
 use sixfold_protocol::reference::{Audiences, Change};
 use sixfold_protocol::relay::Offer;
 use sixfold_protocol::timing::Timeout;
-use sixfold_protocol::{GrantId, InodeId, Instant, SET_SIZE, TermId, Ticket, Version, WRITE_QUORUM};
+use sixfold_protocol::{
+    DATA_FRAGMENTS, GrantId, InodeId, Instant, SET_SIZE, TermId, Ticket, Version, WRITE_QUORUM,
+};
 
 use super::notice::Reports;
 use crate::context::Context;
@@ -189,11 +191,20 @@ impl Grants {
                 cx.sessions.send_about(self.inode, slot, InodeRequest::CatchUp);
             }
             if offers_relay {
-                let offer = Offer { grant, sources: self.members(cx).map(|it| it.is_some()) };
+                let offer = Offer { grant, sources: self.sources(cx) };
                 cx.sessions.send_about(self.inode, slot, InodeRequest::OfferRelay(offer));
             }
         }
         prompted
+    }
+
+    /// The members to repair from. A relay hears each of them out, so a stuck one is named only if it is needed.
+    fn sources(&self, cx: &Context) -> [bool; SET_SIZE] {
+        let members = self.members(cx);
+        let quick = std::array::from_fn(|slot| {
+            members[slot].filter(|_| !cx.sessions.is_stuck(self.inode.set().server(slot)))
+        });
+        if count(&quick) >= DATA_FRAGMENTS { quick } else { members }.map(|it| it.is_some())
     }
 
     fn get(&self, slot: usize) -> Option<&Held> {

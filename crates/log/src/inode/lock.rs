@@ -280,7 +280,11 @@ impl Lock {
         committed: Version,
         offers_relay: bool,
     ) -> bool {
-        let is_short = self.writing().is_some_and(|grants| count(&grants.members(cx)) < WRITE_QUORUM);
+        let is_short = self.writing().is_some_and(|grants| {
+            let members = self.inode.set().servers().zip(grants.members(cx));
+            members.filter(|(server, grant)| grant.is_some() && !cx.sessions.is_stuck(*server)).count()
+                < WRITE_QUORUM
+        });
         is_short
             && self.term.as_mut().is_some_and(|term| term.grants.prompt_laggards(cx, committed, offers_relay))
     }
@@ -303,14 +307,14 @@ impl Lock {
         (count(&members) >= WRITE_QUORUM).then_some(Quorum { term: grants.term(), members })
     }
 
-    /// Whether the next log entry would have five members that neither lag nor are full. Until a term serves, any sound
+    /// Whether the next log entry would have five members of which none is unsound. Until a term serves, any sound
     /// server is expected to be one.
     pub(super) fn has_five_sound_members(&self, cx: &Context) -> bool {
         let members = self.writing().map(|grants| grants.members(cx));
         let is_sound = |server| cx.sessions[server].is_answering() && !cx.sessions.is_limping(server);
         let is_member = |&slot: &usize| match members {
             Some(members) => {
-                members[slot].is_some() && !cx.sessions.lags_or_is_full(self.inode.set().server(slot))
+                members[slot].is_some() && !cx.sessions.is_unsound(self.inode.set().server(slot))
             }
             None => is_sound(self.inode.set().server(slot)),
         };
@@ -475,7 +479,7 @@ impl Asking {
                 cx.session(inode, slot).is_answering() && grants.held().all(|(other, _)| other != slot);
             let server = inode.set().server(slot);
             let is_coming = !cx.sessions[server].is_answering() && cx.sessions.is_expected(server, cx.now);
-            is_due && !cx.lags(inode, slot) || is_coming
+            is_due && !cx.is_slow(inode, slot) || is_coming
         };
         let may_wait = (0..SET_SIZE).any(is_awaited) && !cx.is_overdue(GRANTS_GRACE, inode, since);
         (!may_wait).then_some(Progress::Disagreed(grants.mode()))

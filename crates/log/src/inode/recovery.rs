@@ -89,7 +89,7 @@ impl Recovery {
             self.members[slot].is_some() && promises[slot].is_none() && !self.has_refused[slot]
         };
         let expects_more = !is_stalled && grants.answering(cx).any(is_awaited);
-        let expects_soon = grants.answering(cx).any(|grant| is_awaited(grant) && !cx.lags(inode, grant.0));
+        let expects_soon = grants.answering(cx).any(|grant| is_awaited(grant) && !cx.is_slow(inode, grant.0));
         if expects_more && expects_soon && cx.now - self.sent_at < PROMISES_GRACE {
             return Progress::Waiting;
         }

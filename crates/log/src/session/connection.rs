@@ -107,6 +107,7 @@ impl Sessions {
                     session.lease_until = session.lease_until.max(session.arrived_through + lease.lasts);
                 }
                 (session.ticket_clock, session.disk_hangs) = (Some((ticket, now)), sync_age >= HANGS_AFTER);
+                (session.sync_age, session.disk_time) = (sync_age, disk_time);
                 session.delay = (now - lease.from).saturating_add(disk_time.max(sync_age));
                 if session.their_time(now) < Some(clock) {
                     session.clocks = Some((clock, now));

@@ -10,7 +10,7 @@ use sixfold_protocol::{Instant, LogError, ServerId, SetId, WRITE_QUORUM};
 use super::{Growth, Session, Sessions};
 
 impl Session {
-    fn is_exhausted(&self) -> bool {
+    pub(crate) fn is_exhausted(&self) -> bool {
         self.space.is_some_and(|space| space.exhausted)
     }
 }

@@ -14,6 +14,8 @@ use super::{QUORUMS, Session, Sessions, State};
 const FIRST_PONG_WITHIN: Timeout = Timeout::new(100, 3);
 /// A writer does not wait for the grant of a server that is slower than this, by the latency of the other five.
 const LIMPS_FROM: Timeout = Timeout::new(5, 2);
+/// A sync is stuck once it has taken this long, by the longest that any other in its set has lately taken.
+const STUCK_FROM: Timeout = Timeout::new(150, 2);
 
 /// What an operation needs room for.
 #[derive(Clone, Copy)]
@@ -120,12 +122,12 @@ impl Sessions {
     /// Whether just five of a set's servers answer, and one of those is full, is the laggard or has a hung disk. Every write
     /// of this client's then depends on that one, whereas a leader that reaches the sixth can do without it.
     pub(crate) fn needs_unsound_server(&self, set: SetId) -> bool {
-        self.needs_any(set, |server| self.lags_or_is_full(server) || self[server].disk_hangs)
+        self.needs_any(set, |server| self.is_unsound(server) || self[server].disk_hangs)
     }
 
     /// The same, except for a laggard that may be only slow.
     pub(crate) fn needs_full_or_hung_server(&self, set: SetId) -> bool {
-        self.needs_any(set, |server| !self[server].has_room(Growth::Data) || self[server].disk_hangs)
+        self.needs_any(set, |server| self.is_stuck_or_full(server) || self[server].disk_hangs)
     }
 
     fn needs_any(&self, set: SetId, is_unsound: impl Fn(ServerId) -> bool) -> bool {
@@ -151,8 +153,28 @@ impl Sessions {
         self.laggard(server.set()).is_some_and(|(laggard, _)| laggard == server)
     }
 
-    pub(crate) fn lags_or_is_full(&self, server: ServerId) -> bool {
-        self.lags(server) || !self[server].has_room(Growth::Data)
+    /// Whether a server's disk may have begun to hang. One that is always slow does not count.
+    pub(crate) fn is_stuck(&self, server: ServerId) -> bool {
+        let age = self[server].sync_age;
+        let usual = |other: ServerId| {
+            let Session { disk_time, sync_age, .. } = self[other];
+            if other == server { disk_time } else { disk_time.max(sync_age) }
+        };
+        age >= STUCK_FROM.least()
+            && server
+                .set()
+                .servers()
+                .filter(|&it| self[it].is_answering())
+                .all(|it| age >= STUCK_FROM.under(usual(it)))
+    }
+
+    /// Whether a log entry is unlikely to get a server's acknowledgement soon.
+    pub(crate) fn is_unsound(&self, server: ServerId) -> bool {
+        self.lags(server) || self.is_stuck_or_full(server)
+    }
+
+    pub(crate) fn is_stuck_or_full(&self, server: ServerId) -> bool {
+        self.is_stuck(server) || !self[server].has_room(Growth::Data)
     }
 
     /// Whether a server's home should get no calls, although it may be answering.
@@ -164,7 +186,7 @@ impl Sessions {
     pub(crate) fn is_limping(&self, server: ServerId) -> bool {
         let others = server.set().servers().filter(|&other| other != server);
         let slowest = others.map(|other| self[other].delay).max().unwrap_or_default();
-        self.lags_or_is_full(server) || self[server].delay > LIMPS_FROM.under(slowest)
+        self.is_unsound(server) || self[server].delay > LIMPS_FROM.under(slowest)
     }
 
     /// How long a timeout lasts for work that may need a set's disks, by the worst latency `since` the work began.

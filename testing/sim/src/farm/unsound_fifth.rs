@@ -87,11 +87,6 @@ fn a_home_that_misses_a_server_passes_writes_on_while_a_disk_is_overfull() {
 }
 
 #[test]
-fn a_home_that_misses_a_server_passes_writes_on_while_a_disk_hangs() {
-    changes_go_on(Misses::Home, Disk::Hung, TWO_STALLS);
-}
-
-#[test]
 fn a_mount_that_misses_a_server_forwards_writes_while_a_disk_is_full() {
     changes_go_on(Misses::Mount, Disk::Full, SECOND);
 }
@@ -102,18 +97,11 @@ fn a_mount_that_misses_a_server_forwards_writes_while_a_disk_is_overfull() {
 }
 
 #[test]
-fn a_mount_that_misses_a_server_forwards_writes_while_a_disk_hangs() {
-    changes_go_on(Misses::Mount, Disk::Hung, TWO_STALLS);
-}
-
-#[test]
-#[ignore = "known issue: hung-fifth"]
 fn a_disk_that_hangs_while_a_home_misses_a_server_stalls_nothing() {
     changes_go_on(Misses::Home, Disk::Hung, SECOND);
 }
 
 #[test]
-#[ignore = "known issue: hung-fifth"]
 fn a_disk_that_hangs_while_a_mount_misses_a_server_stalls_nothing() {
     changes_go_on(Misses::Mount, Disk::Hung, SECOND);
 }
@@ -215,13 +203,11 @@ fn shared_files_stall_nobody_beside_a_server_that_reaches_no_peer(disk: Disk, ca
 }
 
 #[test]
-#[ignore = "known issue: hung-fifth"]
 fn a_disk_that_hangs_while_a_server_reaches_no_peer_stalls_nothing() {
     shared_files_stall_nobody_beside_a_server_that_reaches_no_peer(Disk::Hung, 4);
 }
 
 #[test]
-#[ignore = "known issue: hung-fifth"]
 fn a_disk_that_fills_while_a_server_reaches_no_peer_stalls_nothing() {
     shared_files_stall_nobody_beside_a_server_that_reaches_no_peer(Disk::Overfull, 24);
 }

@@ -4,6 +4,8 @@
 //! has an allowance of its own, so that a flood of one line does not hide the others.
 
 use std::collections::HashMap;
+use std::io::Write;
+use std::mem::ManuallyDrop;
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 use std::{env, fmt, io};
@@ -33,6 +35,12 @@ pub(crate) fn start(level: LevelFilter) {
     // A log on a full disk must not take the node down with it.
     let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
     tracing_subscriber::registry().with(lines.event_format(Limited::default())).with(filter).init();
+}
+
+/// Writes the last line of a process that is about to end. Any other thread that logs from now on waits for that end.
+pub(crate) fn end_with(line: fmt::Arguments) {
+    let mut stderr = ManuallyDrop::new(io::stderr().lock());
+    let _ = writeln!(stderr, "{line}");
 }
 
 /// The usual format, within each statement's allowance. An operator who asks for debugging lines gets them all.

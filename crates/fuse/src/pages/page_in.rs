@@ -215,6 +215,8 @@ impl Mount {
         use LogError::{Full, LostData, ReadOnly};
         if pages.look(State::needs_exclusive) {
             match self.hold_or_take(pages, Holder::PageIn).await {
+                // Of two machines that store without the lease, one loses its stores. A hard mount would rather wait.
+                Err(outage @ Error::Log(ReadOnly { .. })) if self.hard.get().is_some() => return Err(outage),
                 Err(Error::TooManyFileLocks | Error::Log(ReadOnly { .. } | LostData { .. } | Full(_)))
                     if self.may_do_without_lease(pages) =>
                 {

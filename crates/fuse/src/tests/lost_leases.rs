@@ -1,4 +1,4 @@
-//! A mount is paused for so long that another machine ends its exclusive page lease.
+//! A mount loses its exclusive page lease, or cannot take one.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -148,4 +148,36 @@ fn no_writer_of_sealed_memory_stores_without_the_exclusive_lease() {
             Ok(())
         });
     }
+}
+
+/// Two machines each store a byte and sync it, in a set that can only be read for 20 s.
+fn store_in_an_outage(is_hard: bool) {
+    let mut studio = Studio::new(0, 2, &[libc::O_RDWR; 2]);
+    let node = INodeNo(studio.file.0);
+    studio.stage.stop_servers(0..2);
+    let stores = Vec::from_iter(studio.machines.clone().into_iter().map(|it| {
+        studio.stage.start(it.host, async move {
+            if is_hard {
+                it.mount.make_hard();
+            }
+            it.kernel.touch(it.index as u64, |_| 1).await?;
+            it.kernel.msync().await?;
+            it.mount.await_stores(node).await
+        })
+    }));
+    studio.stage.pass(Duration::from_secs(20));
+    studio.stage.start_servers(0..2);
+    assert!(stores.into_iter().all(|store| studio.stage.finish(store).is_ok()), "a store is lost");
+    assert_eq!(studio.contents()[..], [1, 1]);
+}
+
+#[test]
+fn two_hard_mounts_keep_their_stores_in_a_set_that_can_only_be_read() {
+    store_in_an_outage(true);
+}
+
+#[test]
+#[ignore = "known issue: rival-stores"]
+fn two_soft_mounts_keep_their_stores_in_a_set_that_can_only_be_read() {
+    store_in_an_outage(false);
 }

@@ -16,9 +16,10 @@ is only the furthest that it reached.
 | Bytes that no later call shows count as one value | The worst of all 2,292 takes 86,000 states |
 | Jumping to another branch after each 1,000 states | Worse: 256,000. Not kept |
 
-**Is it as strict?** We gave one read in each of 501 histories another's answer. The old search and the first change agreed on all of
-them, and rejected 154.
+**Is it as strict?** We gave one read in each of 1,921 histories another's answer, leaving out those that took long. The old search
+and the new agreed on all of them, and rejected 644.
 
 One of the recorded histories was truly wrong, with an `ESTALE` after 10 s. [That is fixed too](../../decisions/appends-wait.md#what-we-got-wrong).
 
-**Test.** `a_long_queue_of_writers_does_not_wear_the_search_out`.
+**Tests.** `a_long_queue_of_writers_does_not_wear_the_search_out`. Before the marked test went back into the suite, it passed 28 runs
+of 28 at a load average of 150. So did 5,196 more histories, most from other seeds.

@@ -24,7 +24,9 @@ Beside an old or a damaged folder the set still waits, because a better folder i
 ## What the test found
 
 - **A right folder destroyed its own fourth fragment.** It had the last acknowledged entry only as prepared, the set had recovered past it, and a repair begins by dropping prepared entries. A file stayed
-  damaged in 2 of 6 cases. A store that has lost data now first commits any entry whose version a source still shows on a stripe. Salvages gain the same.
+  damaged in 2 of 6 cases. A repair now first commits any entry whose version a source still shows on a stripe. Salvages gain the same.
+  At first only a store that had lost data did so, since we took an intact one's fragments to be on four others too. A model's independent test had the third server miss only a `chmod`, and lost 7 of 8 files
+  of which four servers had every fragment. Now every repair does it.
 - **No disk could be rebuilt beside a file with a lost stripe,** not even within the fault budget. A repair begins as soon as four peers agree, but gave a stripe up only after hearing five. So it never did.
   One case of six showed this, and an unrelated change of timing hid it again. The counts gave it away: one file's bytes were missing from those repaired. A repair now asks the other peers before it gives up, and does not wait for one that has lost data.
 - **Servers that lack the same stripe kept each other busy for ever.** Each try at a repair read the stripe on the others, which reported it as damaged again and began their own. An idle server read one lost stripe

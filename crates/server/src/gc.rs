@@ -11,6 +11,7 @@ mod allowance;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
@@ -25,6 +26,9 @@ use sixfold_protocol::{ClientId, InodeId, Instant, OpId, ServerId, WRITE_QUORUM,
 use sixfold_replica::{Abandoned, Collector, View};
 
 use self::allowance::Allowance;
+
+/// How long a recovery is put off for servers that would make it needless, and have only just started.
+const STARTING_AWAITED_FOR: Duration = Duration::from_secs(10);
 
 pub(crate) struct GarbageCollector {
     id: ServerId,
@@ -134,8 +138,10 @@ impl GarbageCollector {
         let peers = || views.iter().map(|(_, view)| view);
         // Over a slow link, the larger shares of an entry arrive long after the smaller ones.
         let may_be_arriving = *has_live_writer && *watched_for < SLOW_ENTRY_MAX;
+        let may_need_none = *watched_for < STARTING_AWAITED_FOR && awaits_starting_holders(now, views);
         if has_stuck_tail(then, now)
             && !may_be_arriving
+            && !may_need_none
             && let Some(recovery) = self.begin(
                 inode,
                 Step::Recover,
@@ -222,6 +228,16 @@ fn has_stuck_tail(then: &Inspected, now: &Inspected) -> bool {
 fn needs_recovery(now: &Inspected, views: &[View]) -> bool {
     let holds_tail = |copy: &Inspected| is_in_sync(&copy.replica_state, now.replica_state.last);
     !holds_tail(now) || 1 + views.iter().filter(|(_, view)| holds_tail(view)).count() < WRITE_QUORUM
+}
+
+/// Whether a stuck tail is on five servers, and only seems to need a recovery because some of those do not vote yet.
+fn awaits_starting_holders(now: &Inspected, views: &[View]) -> bool {
+    let holders = || {
+        views.iter().map(|(_, view)| view).filter(|view| view.replica_state.last == now.replica_state.last)
+    };
+    1 + holders().count() >= WRITE_QUORUM
+        && holders().any(|view| view.voter.is_none())
+        && needs_recovery(now, views)
 }
 
 /// Between two inspections an inode can be born, opened and unlinked, and its open reference may still be on its way.

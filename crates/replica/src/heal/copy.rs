@@ -82,12 +82,12 @@ impl<'a> Copier<'a> {
         Self { relay: Some(leader), ..self }
     }
 
-    /// Commits the prepared entries of which the target still has a stripe. A repair would drop them, and in a folder that
-    /// has come back they may have the fourth fragments.
+    /// Commits the prepared entries of which the target still has a stripe. A repair would drop them, and after
+    /// a loss of other disks they may have the fourth fragments.
     pub(super) async fn commit_what_the_sources_show(mut self) -> Result<()> {
         let Self { healer, inode, .. } = self;
-        let prepared = healer.with_local(|local| Ok(local.copy(inode)?.prepared.clone()))?;
-        for entry in prepared.iter().rev() {
+        let copy = healer.with_local(|local| Ok(local.copy(inode)?.clone()))?;
+        for entry in copy.superseded.iter().chain(&copy.prepared).rev() {
             let mut written: RangeSet<u64> = entry.change.runs.spans().collect();
             while let Some(from) =
                 written.first().map(|stripes| stripes.start).filter(|_| entry.version < self.target)

@@ -242,9 +242,7 @@ impl Healer {
         if target == Version::ZERO && self.with_local(|local| Ok(local.copy(inode)?.quarantined.is_some()))? {
             return Err(RetryReason::TooFewSources);
         }
-        if has_loss {
-            Copier::new(self, inode, target, sources.clone()).commit_what_the_sources_show().await?;
-        }
+        Copier::new(self, inode, target, sources.clone()).commit_what_the_sources_show().await?;
         if !self.with_local(|local| begin_repair(local, inode, target))? {
             return Ok(Found::InSync);
         }

@@ -387,6 +387,43 @@ fn two_disks_that_are_lost_with_writes_that_a_third_has_missed_are_rebuilt_with_
     });
 }
 
+/// Server 5 has synced a write, and stops before it hears of the commit. All that it then misses is a change of mode.
+#[test]
+fn a_server_that_catches_up_beside_two_new_disks_keeps_the_fragments_that_it_had_only_prepared() {
+    let mut farm = Farm::new(0);
+    let (file, writer) = (farm.make_file(), farm.world.add_node(None, Locking::Eager));
+    farm.call(writer, async move |client| client.write(file, 0, LINE).await);
+    farm.pass(5 * MILLISECOND);
+    farm.world.stop(5, Stop::Crash);
+    let chmod = SetAttrs { mode: Some(0o600), ..SetAttrs::default() };
+    farm.call(writer, async move |client| client.set_attrs(file, chmod).await);
+    farm.pass(2 * SECOND);
+    start_with_two_new_disks(&mut farm);
+    farm.await_health().unwrap();
+    let reader = farm.mount();
+    assert_eq!(farm.call(reader, async move |client| client.read(file, 0, LINE.len()).await).0, LINE);
+}
+
+/// A recovery would give the stripes a new version, of which no backup from the time of the crash has a fragment.
+#[test]
+fn a_write_that_all_servers_have_prepared_is_not_recovered_because_two_start_a_little_late() {
+    on_cases(8, |case| {
+        let mut farm = Farm::new(case);
+        let (file, writer) = (farm.make_file(), farm.world.add_node(None, Locking::Eager));
+        farm.call(writer, async move |client| client.write(file, 0, LINE).await);
+        farm.pass(5 * MILLISECOND);
+        (0..farm.world.nodes()).for_each(|node| farm.world.stop(node, Stop::Crash));
+        (0..4).for_each(|server| farm.world.start(server));
+        farm.pass(case as u32 * 400 * MILLISECOND);
+        (4..SET_SIZE).for_each(|server| farm.world.start(server));
+        farm.pass(15 * SECOND);
+        match (farm.of_homes().recoveries, farm.world.server(0).stats().replica.store.held.unsettled_bytes) {
+            (0, 0) => Ok(()),
+            (recoveries, left) => Err(format!("{recoveries} recoveries have left {left} bytes unsettled")),
+        }
+    });
+}
+
 #[test]
 fn two_disks_that_are_lost_under_load_are_rebuilt_with_no_salvage() {
     let waiting = AtomicU64::new(0);

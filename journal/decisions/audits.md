@@ -50,6 +50,7 @@ such revert by them. The trouble was only that the mount might be gone. So the d
 - **Every set waits for every other's audit.** `rm -r` of an old name removes files on sets that have lost nothing.
   We first meant a server to tell the age of its last audit. But a reverted clock makes an old audit look new. So the asker notes the
   other's clock, and waits for an audit that began later by that same clock.
+- **A removal tells the file its directory.** The mend first went by where a file was made or last moved to, and so missed one whose last name was a hard link.
 - **Resolves have no receipts,** and their record goes when the mover's slot is used again. To give them receipts would have made mounts
   refuse a set after a resolve on a deleted inode, which writes nothing. So whoever drops an intent first asks whether its decider may have
   dropped a record. If so, the drop leaves a debt that nobody can pay.
@@ -67,5 +68,4 @@ The model, `audit.rs`, has no clock. Each of its five flaws breaks a promise.
 ## What is left
 
 - Until the mend, both names show, and a write through the old one changes the file.
-- A file that was removed beneath such a directory is found by the directory that it was made in or last moved to. A last name that was a hard link from elsewhere does not lead there.
 - If a mount dies in mid-move, the servers finish the move with no receipts. A revert of its deciding vote is then found by positions alone. If they miss it, the file is kept, but has no name until `fsck --repair`.

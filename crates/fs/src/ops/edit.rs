@@ -300,6 +300,8 @@ impl Rules for Link {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct Unlink {
     pub stamp: Option<Stamp>,
+    /// The name's directory. If the name is a file's last, the file notes this for a mend.
+    pub dir: Option<InodeId>,
 }
 
 impl Rules for Unlink {
@@ -350,7 +352,10 @@ impl Rules for Unlink {
             }
         }
         update(inode, |attrs| {
-            attrs.links = if attrs.kind == Kind::Directory { 0 } else { attrs.links.saturating_sub(1) }
+            attrs.links = if attrs.kind == Kind::Directory { 0 } else { attrs.links.saturating_sub(1) };
+            if attrs.links == 0 && attrs.kind != Kind::Directory {
+                attrs.parent = self.dir.unwrap_or(attrs.parent);
+            }
         });
     }
 }

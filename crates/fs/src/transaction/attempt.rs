@@ -154,7 +154,7 @@ impl<'a> Attempt<'a> {
             };
             let stamp = Pointer::to(*dir, name, entry).stamp;
             match made().find(|(moved, pointer)| *moved == inode && pointer.stamp == stamp.next()) {
-                None => edits.push((inode, Unlink { stamp: Some(stamp) }.into())),
+                None => edits.push((inode, Unlink { stamp: Some(stamp), dir: Some(*dir) }.into())),
                 Some((_, pointer)) => {
                     if self.has_a_say(inode) {
                         edits.push((inode, Move(pointer.dir).into()));

@@ -415,7 +415,7 @@ fn every_planted_fault_is_reported_and_nothing_else() {
     vandal.intend_to_link(intended, nowhere);
     let stamp = vandal.entry(InodeId::ROOT, "leaked").map(|entry| entry.stamp);
     vandal.point(InodeId::ROOT, "leaked", Some(leaked), None);
-    vandal.vote(leaked, Unlink { stamp }.into(), leaked, Some(vec![nowhere]));
+    vandal.vote(leaked, Unlink { stamp, dir: None }.into(), leaked, Some(vec![nowhere]));
 
     let report = report(&cluster, "--wait 15");
     let problems = report["problems"].as_array().unwrap().iter();

@@ -219,6 +219,29 @@ fn a_file_on_a_third_set_outlasts_the_removal_of_an_old_name_of_its_directory() 
     });
 }
 
+#[test]
+fn a_file_that_was_linked_into_a_directory_outlasts_the_removal_of_an_old_name_of_that() {
+    let (mut scene, frozen, ()) = Scene::with_snapshot(0, Kind::Directory, |scene| {
+        let Scene { new, moved, .. } = *scene;
+        scene.file = scene.farm.make(async move |client| {
+            let (inner, _) = client.lookup(moved, "it".into()).await?;
+            let file = create(&client, new, "draft", Kind::File).await?;
+            client.append(file, LINE).await?;
+            client.unlink(inner, "it".into()).await?;
+            client.link(file, inner, "it".into()).await?;
+            client.unlink(new, "draft".into()).await.map(|()| file)
+        });
+    });
+    let renamed = scene.begin_move();
+    assert_eq!(scene.farm.wait(renamed, SECOND), Some(Ok(())));
+    scene.farm.world.stop(scene.mover, Stop::PowerCut);
+    let cuts = scene.part_sets();
+    scene.revert(frozen);
+    scene.remove_old_name();
+    scene.farm.world.network.unblock(&cuts);
+    scene.check_is_mended().unwrap();
+}
+
 /// The snapshot has every receipt. The next rename replaces the record by which its intents could be resolved.
 #[test]
 fn a_set_that_is_reverted_to_the_middle_of_a_move_is_mended() {

@@ -39,6 +39,11 @@ and `FIONREAD` has only 32 bits. So both cases are now one state, with one set o
 - A write that shares the inode's lock, or has none, can be answered after the next has taken it. No barrier then shows that it is over.
   A notice waited 0.5 s for that, and in 1 of 2,292 random histories a write waited 10 s and got `ESTALE`. The mount now looks at the thread.
 - A racing appender's first fault waited 10 s for the true size, which its own locked page put off. It no longer waits there.
+- At first an append that got past a lookalike was refused too. An independent check saw 11 such `EINTR`s in 110 s with no fault.
+  Those appends overlap the truncation, so a file that was opened to append now gets `queued-appends` instead.
+- `utimensat` and `setxattr` ask for attributes while they have the inode's lock. That answer waited for a raise, and the raise for a barrier
+  behind the same lock, until 10 s were over. After 50 ms the mount now looks at the call. A hidden caller can still wait so.
+  No test guards this. A mix of such calls on three mounts stalled once in 45 s before, and never in 180 s after.
 
 ## What it costs
 

@@ -19,6 +19,7 @@ use sixfold_protocol::{InodeId, WallTime};
 use super::copy::AHEAD;
 use crate::failure::{Failure, Result};
 use crate::mount::Mount;
+use crate::ops::Position;
 use crate::quirks::Syscall;
 
 /// How long after the kernel has read its size a request for a file lock is taken to arrive.
@@ -80,15 +81,17 @@ impl Mount {
 
     /// Refuses an append that would leave its file's position far beyond the end. No [gate](super::gate) has kept it
     /// back, because the mount knew of no appender, or has been out of touch for long.
+    ///
+    /// A truncation must not make a logger lose a line. So beside one, a file that was opened to append is not refused.
     pub(crate) async fn check_append(
         self: &Arc<Self>,
-        inode: InodeId,
-        node: INodeNo,
-        offset: u64,
+        Position { inode, node, offset }: Position,
+        has_o_append: bool,
     ) -> Result<()> {
         let is_misplaced = self.with_copy(node, |copy| {
             copy.has_appended |= copy.opens.writers > 0;
-            copy.was_ahead.is_some() && copy.is_far_ahead(offset)
+            let is_spared = has_o_append && copy.opens.appenders > 0 && copy.was_disguised;
+            copy.was_ahead.is_some() && copy.is_far_ahead(offset) && !is_spared
         });
         if is_misplaced != Some(true) {
             return Ok(());

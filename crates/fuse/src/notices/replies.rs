@@ -17,7 +17,7 @@ use sixfold_fs::{Error, Found};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::reference::Flags;
 
-use super::resize::RESIZE_MAX;
+use super::resize::{FIT_MAX, RESIZE_MAX};
 use super::size::Caller;
 use super::{CUT_WAIT_MAX, NodeCopy};
 use crate::attrs::file_attr;
@@ -170,23 +170,28 @@ impl Mount {
             self.give_permissions(inode, node).await;
         }
         if attrs.kind == Kind::File {
-            self.give_size_for_stat(node, attrs.size, is_for_seek).await;
+            self.give_size_for_stat(node, attrs.size, thread, is_for_seek).await;
         }
         Ok(self.discardable_reply(node, inode, &attrs, began))
     }
 
     /// While another thread extends the file, Linux 7.3 shows `stat` the smaller of the reply and its own size.
-    async fn give_size_for_stat(self: &Arc<Self>, node: INodeNo, size: u64, is_for_seek: bool) {
+    async fn give_size_for_stat(self: &Arc<Self>, node: INodeNo, size: u64, thread: u32, is_for_seek: bool) {
         self.with_copy(node, |copy| {
             copy.note_shown(size);
             if is_for_seek {
                 copy.size.note_caller(Caller::Seeker);
             }
         });
+        let has_size = |copy: &NodeCopy| copy.size.least >= size.min(copy.goal());
         if is_for_seek {
             self.await_goal(node).await;
-        } else {
-            self.await_copy(node, RESIZE_MAX, |copy| copy.size.least >= size.min(copy.goal())).await;
+        } else if !self.await_copy(node, FIT_MAX, has_size).await {
+            // The raise may be waiting for a barrier, and that for this very call.
+            let has_lock =
+                self.call_behind(node, thread).await.is_some_and(|call| call.is_checked_under_lock());
+            let _locked = has_lock.then(|| self.begin_locked_call(node));
+            self.await_copy(node, RESIZE_MAX, has_size).await;
         }
     }
 

@@ -58,7 +58,7 @@ impl Mount {
         let mut call = self.call_of(piece, series, turn.call.take()).await;
         turn.is_append = call.landing != Landing::AtOffset;
         if call.landing == Landing::AtEnd && call.committed == to.offset {
-            self.check_append(to.inode, to.node, to.offset).await?;
+            self.check_append(to, piece.has_o_append).await?;
         }
         while let Some(mut data) = self.next_part(&mut call, piece, series).await {
             let is_torn = match self.hide_tear((piece, series), &call, &mut data, turn).await {
@@ -83,7 +83,7 @@ impl Mount {
                 // The call ends short, and counts exactly the bytes that are committed.
                 Err(_) if call.committed > to.offset => break,
                 Err(Error::NotAtEnd) => {
-                    self.check_append(to.inode, to.node, to.offset).await?;
+                    self.check_append(to, piece.has_o_append).await?;
                     return Err(self.correct_end(to.inode, to.node).await);
                 }
                 Err(error) => return Err(error.into()),

@@ -150,3 +150,22 @@ fn a_fault_by_a_racing_appender_takes_no_second() {
     assert_eq!(studio.on(0, async |machine| machine.kernel.touch(0, |byte| byte).await), 1);
     assert!(studio.stage.now() - began < Duration::from_secs(1));
 }
+
+#[test]
+fn no_append_is_refused_beside_truncations_and_faults() {
+    on_seeds(|seed| {
+        let mut studio = Studio::new(seed, 1000, &[libc::O_WRONLY, APPENDS]);
+        studio.everywhere(3, async |machine, thread| {
+            for _ in 0..ROUNDS / 4 {
+                match (machine.index, thread) {
+                    (0, 0) => machine.kernel.set_attrs(resize(1 + machine.kernel.below(1000))).await?,
+                    (0, _) => {}
+                    (_, 0) => _ = machine.kernel.touch(0, |byte| byte).await?,
+                    _ => _ = append(machine.clone()).await?,
+                }
+                machine.mount.client.sleep(Duration::from_micros(machine.kernel.below(20_000))).await;
+            }
+            Ok(())
+        });
+    });
+}

@@ -300,6 +300,8 @@ pub struct Intent {
     pub time: WallTime,
     /// Where a directory's mtime moves, if not to `time`, because what has changed since is none of its names.
     pub mtime: Option<WallTime>,
+    /// How much longer than usual its client asks to be waited for, because its earlier attempts were too slow.
+    pub patience_ms: u16,
 }
 
 impl Intent {

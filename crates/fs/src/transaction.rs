@@ -13,10 +13,12 @@ mod outage;
 mod pause;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
+use sixfold_protocol::timing::{EXTRA_PATIENCE_MAX, INTENT_PATIENCE};
 use sixfold_protocol::{InodeId, OpId, SetId, unless_planted};
 
 pub(crate) use self::abandoned::get_past;
@@ -106,6 +108,11 @@ struct Lessons {
     sticky: BTreeSet<InodeId>,
     /// The abort watermarks that it has met. By the next attempt, the leader may have forgotten the inode.
     abort_watermarks: BTreeMap<InodeId, u64>,
+    ancestors: ancestry::Known,
+    /// An attempt has taken so long that it was aborted.
+    has_been_slow: bool,
+    /// See [`Intent::patience_ms`](crate::inode::Intent::patience_ms).
+    patience: Duration,
 }
 
 /// Makes the change that `plan` gives, whose target is in `dir`, and returns it. `plan` is told what the `names` lead to, and is asked again
@@ -148,6 +155,7 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
     let (mut must_rehearse, mut may_queue) = (false, false);
     loop {
         let (mut is_planned, is_rehearsal) = (false, std::mem::take(&mut must_rehearse));
+        let began = client.now();
         let attempt = async {
             let transaction = plan(entries.clone()).await?;
             (is_planned, places, may_queue) = (true, transaction.places(), transaction.takes_any_victim);
@@ -168,6 +176,9 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
             }
             Err(error) => return Err(error),
         };
+        if matches!(conflict, Conflict::Aborted | Conflict::BelowAbortWatermark { .. }) {
+            lessons.note_abort_after(client.now() - began);
+        }
         retries.next(client, dir).await?;
         let was_outdated =
             conflict == Conflict::Outdated && matches!(refusal, None | Some(Error::StaleName(_)));
@@ -202,6 +213,13 @@ fn rank_of_new_call(client: &Client) -> u64 {
 }
 
 impl Lessons {
+    /// One slow attempt may be bad luck. After a second, the call would never commit within the usual time.
+    fn note_abort_after(&mut self, time: Duration) {
+        if time >= INTENT_PATIENCE.least() && std::mem::replace(&mut self.has_been_slow, true) {
+            self.patience = time.clamp(self.patience, EXTRA_PATIENCE_MAX);
+        }
+    }
+
     /// The attempt's own intents are on their way out by now, so it may wait for anything. The call's holds stay, but only
     /// lower ranks wait for those.
     async fn learn(&mut self, client: &Client, conflict: Conflict) -> Result<()> {

@@ -289,6 +289,8 @@ pub const UNLOCK_WITHIN: Timeout = Timeout::new(2000, 4);
 pub const LOCK_SERIAL_USED_FOR: Duration = secs(4);
 /// How long an intent may hold an operation up before its transaction is taken for dead.
 pub const INTENT_PATIENCE: Timeout = Timeout::new(1000, 10);
+/// The most that an intent can ask for beyond that, which is also how much longer it holds others up if its client dies.
+pub const EXTRA_PATIENCE_MAX: Duration = secs(3);
 /// A transaction whose intent has taken this long may be waiting for a lost reader. It has the leases on its later inodes
 /// recalled meanwhile.
 pub const RECALL_AHEAD_AFTER: Timeout = Timeout::new(100, 3);

@@ -447,7 +447,16 @@ mod tests {
         let vote = |deciders, decides| {
             let deciders = vec![Decider { inode: root, role: Role::Directory, seen: 0 }; deciders];
             let edits = vec![SetName { name: "a".into(), from: None, to: None }.into()];
-            let intent = Intent { tx, slot: 0, rank: 0, deciders, edits, time: WallTime(0), mtime: None };
+            let intent = Intent {
+                tx,
+                slot: 0,
+                rank: 0,
+                deciders,
+                edits,
+                time: WallTime(0),
+                mtime: None,
+                patience_ms: 0,
+            };
             Op::from(Vote { decides, ..Vote::new(intent) })
         };
         let unlink = |letter| Call::Unlink(Place { dir: Handle::ROOT, letter });

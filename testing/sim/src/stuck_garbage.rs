@@ -108,6 +108,7 @@ fn intents(count: u64, decider: InodeId, edit: &Edit) -> Vec<Intent> {
         edits: vec![edit.clone()],
         time: WallTime(0),
         mtime: None,
+        patience_ms: 0,
     };
     (0..count).map(intent).collect()
 }

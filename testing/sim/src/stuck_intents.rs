@@ -34,6 +34,7 @@ fn leave_intent(farm: &mut Farm, mount: NodeId, name: impl Into<Bytes>, decider:
             edits,
             time: client.wall(),
             mtime: None,
+            patience_ms: 0,
         };
         client.apply(ROOT, Vote::new(intent.clone())).await.map(|_| intent)
     });
@@ -271,6 +272,7 @@ fn a_move_that_two_directories_decide_is_finished_after_its_client_has_died() {
                 edits: Vec::new(),
                 time: client.wall(),
                 mtime: None,
+                patience_ms: 0,
             };
             for (inode, from, to) in [(ROOT, file, None), (dir, None, file)].into_iter().take(voters) {
                 let edits = vec![SetName { name: "file".into(), from, to }.into()];
@@ -456,7 +458,19 @@ fn a_stat_of_a_file_whose_decider_is_ruined_fails() {
         let (tx, time, edits) = (client.new_id(), client.wall(), vec![Touch::default().into()]);
         let deciders = vec![Decider { inode: ruined, role: Role::Directory, seen: 0 }];
         client
-            .apply(file, Vote::new(Intent { tx, slot: 0, rank: 0, deciders, edits, time, mtime: None }))
+            .apply(
+                file,
+                Vote::new(Intent {
+                    tx,
+                    slot: 0,
+                    rank: 0,
+                    deciders,
+                    edits,
+                    time,
+                    mtime: None,
+                    patience_ms: 0,
+                }),
+            )
             .await?;
         client.stat(file).await
     });

@@ -72,6 +72,7 @@ fn intents() -> Vec<Intent> {
         edits: vec![edit],
         time: WallTime(7),
         mtime: None,
+        patience_ms: 0,
     };
     edits.map(intent).into()
 }

@@ -71,6 +71,7 @@ mod tests {
                 edits: vec![edit],
                 time: WallTime(0),
                 mtime: None,
+                patience_ms: 0,
             }
         };
         let life = Life::Alive(Attrs { links, ..Attrs::new(Kind::File, 0, WallTime(0)) });

@@ -329,6 +329,7 @@ mod tests {
             edits: vec![Link::default().into()],
             time: WallTime(2),
             mtime: None,
+            patience_ms: 0,
         }];
         let life = Life::Alive(Attrs::new(Kind::File, 0o644, WallTime(1)));
         let state = InodeState { life, intents, ..InodeState::default() };

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{join_all, ready, try_join, try_join_all};
 use sixfold_protocol::audit::Debts;
 use sixfold_protocol::ledger::LANES;
-use sixfold_protocol::timing::{INTENT_PATIENCE, RECONNECT_AFTER, WAIT_MAX};
+use sixfold_protocol::timing::{EXTRA_PATIENCE_MAX, INTENT_PATIENCE, RECONNECT_AFTER, WAIT_MAX};
 use sixfold_protocol::{InodeId, OpId, unless_planted};
 
 use crate::inode::{Decider, Intent, TxRecord};
@@ -51,7 +51,7 @@ pub async fn resolve_abandoned_if(
         }
         return Ok(());
     }
-    if !outlasts_slow_deciders(client, inode, intent).await.map_err(Error::nothing_changed)? {
+    if !outlasts_slow_parties(client, inode, intent).await.map_err(Error::nothing_changed)? {
         return Ok(());
     }
     let committed = verdict(client, inode, intent, Decide).await.map_err(Error::nothing_changed)?;
@@ -89,13 +89,16 @@ async fn call_for_mend(client: &Client, inode: InodeId, intent: &Intent) -> Resu
     Ok([(decider.inode.set(), OpId { counter: unused.counter + u64::from(LANES - 1), ..unused })].into())
 }
 
-/// Whether an intent is still there after the time that its deciders' sets need. Whoever has waited for it so far has gone
+/// Whether an intent is still there after the time that its client and its deciders' sets need. Whoever has waited for it so far has gone
 /// by the latency of the inode's own set, and may know no other.
-async fn outlasts_slow_deciders(client: &Client, inode: InodeId, intent: &Intent) -> Result<bool> {
+async fn outlasts_slow_parties(client: &Client, inode: InodeId, intent: &Intent) -> Result<bool> {
     let sets = || intent.deciders.iter().map(|decider| decider.inode.set()).filter(|set| *set != inode.set());
     join_all(sets().map(|set| client.measure(set))).await;
     let (began, waited) = (client.now(), client.allow(INTENT_PATIENCE, inode.set()));
-    while sets().any(|set| client.now() - began + waited < client.allow(INTENT_PATIENCE, set)) {
+    let asked = EXTRA_PATIENCE_MAX.min(Duration::from_millis(intent.patience_ms.into()));
+    while client.now() - began < asked
+        || sets().any(|set| client.now() - began + waited < client.allow(INTENT_PATIENCE, set))
+    {
         client.sleep(SLOW_DECIDER_POLL).await;
         if !client.apply_once(inode, HasIntent(intent.tx)).await? {
             return Ok(false);

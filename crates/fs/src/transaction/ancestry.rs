@@ -4,22 +4,39 @@
 //! any moves that would make a loop between them, the last to get that vote therefore meets all the others on its
 //! way up. If they are done, it finds its own directory there and fails. If one is still under way, the two ranks say
 //! whether it waits or gives way, as they do for a vote.
+//!
+//! That holds in whatever order the ancestors are read, so long as each is read after the vote. So a walk asks all those
+//! that its call has met before at once, and takes one round trip at any depth.
 
+use std::collections::BTreeMap;
+
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use parking_lot::Mutex;
 use sixfold_protocol::InodeId;
 
 use crate::ops::Parent;
 use crate::retries::Retries;
 use crate::{Client, Conflict, Error, LogError, Result};
 
-/// The deepest that a new parent may lie, which is twice as deep as a path can reach. The walk must end before garbage
-/// collection takes the move for abandoned. If a first walk is too slow, the cache holds all of it for the second.
+/// The deepest that a new parent may lie, which is twice as deep as a path can reach.
 const DEPTH_MAX: usize = 4096;
 
+/// By new parent, the directories through which a call's last walk from there came to the top.
+#[derive(Default)]
+pub(super) struct Known(Mutex<BTreeMap<InodeId, Vec<InodeId>>>);
+
 /// Checks a move that has its directory's vote.
-pub(super) async fn check(client: &Client, moved: InodeId, parent: InodeId, rank: u64) -> Result<()> {
+pub(super) async fn check(
+    client: &Client,
+    moved: InodeId,
+    parent: InodeId,
+    rank: u64,
+    known: &Known,
+) -> Result<()> {
     let (mut seen, mut retries) = (None, Retries::default());
     // Each step was true at another moment, so a refusal needs the same path twice.
-    while let Some(path) = path_to_loop(client, moved, parent, rank).await? {
+    while let Some(path) = path_to_loop(client, moved, parent, rank, known).await? {
         if seen.replace(path.clone()) == Some(path) {
             return Err(Error::Invalid);
         }
@@ -32,10 +49,14 @@ pub(super) async fn check(client: &Client, moved: InodeId, parent: InodeId, rank
 async fn path_to_loop(
     client: &Client,
     moved: InodeId,
-    mut ancestor: InodeId,
+    start: InodeId,
     rank: u64,
+    known: &Known,
 ) -> Result<Option<Vec<InodeId>>> {
-    let mut path = Vec::new();
+    let read = |dir| client.apply(dir, Parent { waits_below: rank });
+    let guesses = known.0.lock().get(&start).cloned().unwrap_or_default();
+    let mut ahead = FuturesOrdered::from_iter(guesses.clone().into_iter().map(read));
+    let (mut ancestor, mut path) = (start, Vec::new());
     while ancestor != InodeId::ROOT {
         // Only a damaged tree has a loop that stays, and it must not be followed for ever.
         if ancestor == moved || path.contains(&ancestor) {
@@ -44,7 +65,13 @@ async fn path_to_loop(
         if path.len() == DEPTH_MAX {
             return Err(Error::NameTooLong);
         }
-        let parent = client.apply(ancestor, Parent { waits_below: rank }).await;
+        if guesses.get(path.len()) != Some(&ancestor) {
+            ahead = FuturesOrdered::new();
+        }
+        let parent = match ahead.next().await {
+            Some(parent) => parent,
+            None => read(ancestor).await,
+        };
         if let (Err(Error::NotFound | Error::Gone(_) | Error::NotDirectory), Some(&child)) =
             (&parent, path.last())
         {
@@ -52,6 +79,7 @@ async fn path_to_loop(
         }
         path.push(std::mem::replace(&mut ancestor, parent?));
     }
+    known.0.lock().insert(start, path);
     Ok(None)
 }
 

@@ -211,7 +211,7 @@ impl<'a> Attempt<'a> {
         for (&moved, edits) in self.parts.iter().filter(|(inode, _)| inode.is_directory()) {
             for edit in edits {
                 if let Edit::Move(Move(parent)) = edit {
-                    ancestry::check(self.client, moved, *parent, self.rank).await?;
+                    ancestry::check(self.client, moved, *parent, self.rank, &self.lessons.ancestors).await?;
                 }
             }
         }
@@ -507,6 +507,7 @@ impl<'a> Attempt<'a> {
             edits,
             time: self.client.wall(),
             mtime: None,
+            patience_ms: self.lessons.patience.as_millis() as u16,
         }
     }
 }

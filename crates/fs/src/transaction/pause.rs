@@ -33,6 +33,7 @@ impl Pause {
             edits: vec![PauseNames.into()],
             time,
             mtime: None,
+            patience_ms: 0,
         };
         client.apply(self.dir, Vote::new(intent)).await.map(drop).map_err(Error::nothing_changed)
     }

@@ -53,6 +53,7 @@ impl Vandal {
             edits: vec![edit],
             time: WallTime(0),
             mtime: None,
+            patience_ms: 0,
         };
         let (client, vote) = (self.0.client().clone(), Vote { decides, ..Vote::new(intent) });
         assert_eq!(self.0.block_on(async move { client.apply(inode, vote).await }), Ok(Ballot::Voted));

@@ -196,6 +196,7 @@ async fn edit_alone(client: &Client, inode: InodeId, edit: Edit) -> sixfold_fs::
         edits: vec![edit],
         time: WallTime(0),
         mtime: None,
+        patience_ms: 0,
     };
     client.apply(inode, Vote { decides: Some(Vec::new()), ..Vote::new(intent) }).await.map(drop)
 }

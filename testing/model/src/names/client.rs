@@ -272,7 +272,7 @@ impl Names {
         match next.filter(|_| source != target) {
             Some((part, at)) => {
                 state.clients[client].stage =
-                    Stage::Walking(Walk { part, at, path: Set::default(), last_path: None })
+                    Stage::Walking(Walk { part, at, path: Set::default(), last_path: None, ahead: None })
             }
             None => self.ask_next(state, client),
         }
@@ -282,7 +282,12 @@ impl Names {
     fn walk(&self, state: &State, client: usize, walk: Walk, next: &mut Next<State>) {
         let (Walk { at, path, .. }, moved) = (walk, *state.part((client, walk.part.into())));
         let is_inside = at == moved.inode || path.has(at as u8);
-        let parent = if at == Id::Root || is_inside { Ok(at) } else { self.read_parent(state, client, walk) };
+        self.read_ahead(state, client, walk, next);
+        let parent = match walk.ahead {
+            _ if at == Id::Root || is_inside => Ok(at),
+            Some((guess, parent)) if guess == at => Ok(parent),
+            _ => self.read_parent(state, client, walk),
+        };
         if matches!(parent, Err(Stop::Waits)) {
             return self.walk_with_four(client, walk, next);
         }
@@ -300,12 +305,31 @@ impl Names {
                 }
                 Ok(_) if is_inside => {
                     let at = new_parent(&moved).expect("the walk is for a move");
-                    state.clients[client].stage =
-                        Stage::Walking(Walk { at, path: Set::default(), last_path: Some(path), ..walk });
+                    state.clients[client].stage = Stage::Walking(Walk {
+                        at,
+                        path: Set::default(),
+                        last_path: Some(path),
+                        ahead: None,
+                        ..walk
+                    });
                 }
                 Ok(parent) => state.clients[client].stage = step_up(walk, parent),
             },
         );
+    }
+
+    /// A walk asks the ancestors that it knows all at once, so any directory may be the first to answer.
+    fn read_ahead(&self, state: &State, client: usize, walk: Walk, next: &mut Next<State>) {
+        if walk.ahead.is_some() || walk.path.count() > 0 || walk.at == Id::Root {
+            return;
+        }
+        for at in [Id::P, Id::Q, Id::R, Id::S].into_iter().filter(|at| *at != walk.at) {
+            if let Ok(parent) = self.read_parent(state, client, Walk { at, ..walk }) {
+                self.step(next, format_args!("client {client} reads {at:?} ahead"), |state| {
+                    state.clients[client].stage = Stage::Walking(Walk { ahead: Some((at, parent)), ..walk })
+                });
+            }
+        }
     }
 
     /// The walk has met an intent that it cannot resolve. The call fails, and has changed nothing.

@@ -193,6 +193,8 @@ pub(super) struct Walk {
     pub(super) path: Set,
     /// The path by which the walk before this one came to the moved directory.
     pub(super) last_path: Option<Set>,
+    /// A directory that has been read before the walk has come to it, and its parent then.
+    pub(super) ahead: Option<(Id, Id)>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]

@@ -269,6 +269,7 @@ mod tests {
             deciders: vec![],
             time: WallTime(0),
             mtime: None,
+            patience_ms: 0,
             edits: vec![],
         };
         let intend = |metadata: &mut InodeState| metadata.intents.push(intent.clone());

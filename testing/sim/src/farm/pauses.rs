@@ -377,22 +377,20 @@ fn no_call_fails_when_its_machine_is_paused_across_a_quick_restart() {
     });
 }
 
-/// The walk up from the new parent outlasts the patience of a mount that waits for the move.
-#[test]
-#[ignore = "known issue: far-directory-move"]
-fn a_far_mount_moves_a_directory_into_a_busy_tree() {
+/// The walk up from the new parent, by a mount that is so many `millis` away, outlasts the patience of one that waits for the move.
+fn move_from_afar<const DEPTH: usize>(millis: u32) {
     let mut farm = Farm::new(1);
     let (source, ancestors) = farm.make(async |client| {
         let source = create(&client, InodeId::ROOT, "source", Kind::Directory).await?;
         create(&client, source, "job", Kind::Directory).await?;
-        let mut ancestors = [InodeId::ROOT; 5];
+        let mut ancestors = [InodeId::ROOT; DEPTH];
         for depth in 1..ancestors.len() {
             ancestors[depth] = create(&client, ancestors[depth - 1], "deeper", Kind::Directory).await?;
         }
         Ok((source, ancestors))
     });
     let [far, near] = farm.mounts(2)[..] else { unreachable!() };
-    make_far(&mut farm, far, 300);
+    make_far(&mut farm, far, millis);
     let _changers = ancestors.map(|dir| {
         farm.repeat(near, SECOND / 4, move |client| async move {
             create(&client, dir, "scratch", Kind::File).await?;
@@ -402,8 +400,19 @@ fn a_far_mount_moves_a_directory_into_a_busy_tree() {
     let _watcher =
         farm.repeat(near, SECOND / 4, move |client| async move { client.entry(source, &"job".into()).await });
     let moved = farm.begin(far, async move |client| {
-        client.rename(source, "job".into(), ancestors[4], "job".into(), Rename::Replace).await
+        client.rename(source, "job".into(), ancestors[DEPTH - 1], "job".into(), Rename::Replace).await
     });
     farm.pass(60 * SECOND);
     assert!(matches!(moved.0.try_recv(), Ok(Ok(_))), "the directory has not moved");
+}
+
+#[test]
+fn a_far_mount_moves_a_directory_into_a_busy_tree() {
+    move_from_afar::<5>(300);
+}
+
+#[test]
+fn a_far_mount_moves_a_directory_however_deep_the_tree_and_however_slow_its_votes() {
+    move_from_afar::<20>(150);
+    move_from_afar::<5>(600);
 }

@@ -101,6 +101,7 @@ mod tests {
             edits: vec![Unlink::default().into()],
             time: WallTime(0),
             mtime: None,
+            patience_ms: 0,
         };
         (0..tries).for_each(|serial| votes.note_try(InodeId::ROOT, &intent, Some(serial)));
         votes.note_answer(0, &answer);

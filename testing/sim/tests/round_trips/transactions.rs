@@ -71,6 +71,7 @@ fn intent(client: &Client, deciders: &[(InodeId, Role)], edit: impl Into<Edit>) 
         edits: vec![edit.into()],
         time: WallTime(0),
         mtime: None,
+        patience_ms: 0,
     }
 }
 

@@ -263,10 +263,14 @@ impl Client {
             false => Vec::new(),
         };
         request.is_guarded = self.is_fenced && request.is_guarded && self.file_locks().may_be_relied_on();
-        if request.is_guarded || self.far_votes.is_some() {
-            return Box::pin(self.call_guarded(inode, request)).await;
+        let answer = match request.is_guarded || self.far_votes.is_some() {
+            true => Box::pin(self.call_guarded(inode, request)).await,
+            false => self.leader.call(inode, request).await,
+        };
+        match answer {
+            Err(Error::Conflict(Conflict::Forgotten(write))) => Box::pin(self.find_reply(inode, write)).await,
+            answer => answer,
         }
-        self.leader.call(inode, request).await
     }
 
     /// A number that looks random. It comes from the client's id, which is drawn when the client starts.

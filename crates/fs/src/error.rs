@@ -87,6 +87,8 @@ pub enum Conflict {
     FileLock(Box<FileLock>),
     /// Another client's page lease has lapsed, or is slow to come back.
     PageLease,
+    /// This write may have run, but the inode no longer has its reply.
+    Forgotten(OpId),
 }
 
 impl From<LogError> for Error {

@@ -63,6 +63,8 @@ pub enum Family {
     VoteSlot,
     /// The inode's own [names](crate::pointer), by their ids.
     Pointer,
+    /// On a set's counter, the replies that other inodes have dropped.
+    KeptReply,
 }
 
 impl Family {

@@ -25,6 +25,8 @@ pub(crate) struct Context<'a> {
     pub(crate) ids: &'a mut Ids,
     pub(crate) stats: &'a mut Stats,
     pub(crate) slow_log: &'a mut SlowLog,
+    /// The inodes whose reply caches are to be pruned, each of what was written before a `seq`.
+    pub(crate) prunes_due: &'a mut Vec<(InodeId, u64)>,
 }
 
 impl Context<'_> {

@@ -50,7 +50,7 @@ pub use held_locks::HeldLocks;
 pub use notices::News;
 pub use object::{CommittedView, Object, ragged_ends, with_detached_object};
 pub use permit::Permit;
-pub use reply_cache::{ExpiredReplies, forge_replies};
+pub use reply_cache::{ExpiredReplies, forge_replies, has_replied_since};
 pub use session::Growth;
 pub use state_machine::{Answer, COPY_BYTES, Data, Outline, Properties, Reads, StateMachine, Stop};
 pub use stats::Stats;

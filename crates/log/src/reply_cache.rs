@@ -8,17 +8,19 @@
 //! low-water mark has not passed the named entry, a write with no cached answer has therefore never run.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use sixfold_format::{Blob, forms};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::validate::ITEM_BYTES_MAX;
-use sixfold_protocol::{ClientId, LogError, unless_planted, wire};
+use sixfold_protocol::{ClientId, LogError, OpId, unless_planted, wire};
 
 use crate::call::{Call, Caller};
 use crate::{Answer, Object, StateMachine, Stop};
 
+/// The cached replies of this many clients are never pruned. That is more than a large farm has mounts.
+pub(crate) const CACHED_REPLIES_KEPT: usize = 1024;
 /// A client that confirms nothing loses its oldest answers. No mount has so many writes to one object under way.
 const ANSWERS_MAX: usize = 16_384;
 /// The most that an answer's counter and length take in an item, and also the rest of the item.
@@ -127,7 +129,11 @@ fn consult<S: StateMachine>(
                 "fail-an-intent-on-a-deleted-inode",
                 call.properties.creates
             );
-        return Err(Tried::Done(Err(if is_void { LogError::Gone(inode).into() } else { unknown() })));
+        return Err(Tried::Done(Err(if is_void {
+            LogError::Gone(inode).into()
+        } else {
+            S::forgotten(call.id)
+        })));
     }
     // A remote caller's word is old. It still holds if no log entry has been written since the one that the caller saw.
     let may_skip_fetch = caller.is_clean && (call.is_own() || call.seen == Some(object.seq()));
@@ -169,10 +175,22 @@ fn remember<S: StateMachine>(
     object.store_item(key_of(call.id.client), Some(wire::encode(&replies).into()));
 }
 
+fn all_replies<S: StateMachine>(object: &mut Object<S>) -> Result<Vec<(Replies, Key)>, Stop<S::Error>> {
+    let items = object.items(Key::family(Key::REPLY_CACHE), usize::MAX)?;
+    items.into_iter().map(|(key, value)| Ok((object.decode(&key, &value)?, key))).collect()
+}
+
+/// Whether a reply has been cached by the log entry with this `seq`, or by a later one.
+pub fn has_replied_since<S: StateMachine>(object: &mut Object<S>, seq: u64) -> Result<bool, Stop<S::Error>> {
+    // A faulty leader may have stored any number.
+    let since = seq..=object.seq().saturating_add(1);
+    Ok(all_replies(object)?.iter().any(|(replies, _)| since.contains(&replies.written)))
+}
+
 /// The items of the reply cache that may be pruned. Finding them and dropping them are two steps, so that the state
 /// machine can first drop whatever else it keeps for the same clients.
 pub struct ExpiredReplies {
-    expired: Vec<(u64, Key)>,
+    expired: Vec<(Replies, Key)>,
     kept: BTreeSet<Key>,
 }
 
@@ -183,15 +201,28 @@ impl ExpiredReplies {
         before: u64,
         keep: usize,
     ) -> Result<Self, Stop<S::Error>> {
-        let mut kept = Vec::new();
-        for (key, value) in object.items(Key::family(Key::REPLY_CACHE), usize::MAX)? {
-            kept.push((object.decode::<Replies>(&key, &value)?.written, key));
-        }
-        kept.sort_by_key(|(written, _)| Reverse(*written));
+        let mut kept = all_replies(object)?;
+        kept.sort_by_key(|(replies, _)| Reverse(replies.written));
         // The low-water mark must stay at a committed entry, or no client could name one that is high enough.
-        let is_old = |(written, _): &mut (u64, Key)| *written < before && *written <= object.committed();
+        let is_old = |(Replies { written, .. }, _): &mut (Replies, Key)| {
+            *written < before && *written <= object.committed()
+        };
         let expired = kept.extract_if(keep.min(kept.len()).., is_old).collect();
         Ok(Self { expired, kept: kept.into_iter().map(|(_, key)| key).collect() })
+    }
+
+    /// The `seq` after that of the last log entry that wrote one of the items.
+    pub fn end(&self) -> u64 {
+        self.expired.first().map_or(0, |(newest, _)| newest.written.saturating_add(1))
+    }
+
+    /// The encoded answers in the items, by their writes.
+    pub fn answers(self) -> BTreeMap<OpId, Bytes> {
+        let of_client = |(replies, key): (Replies, Key)| {
+            let client = ClientId(u64::from_be_bytes(key.name()[..].try_into().ok()?));
+            Some(replies.answers.into_iter().map(move |(counter, answer)| (OpId { client, counter }, answer)))
+        };
+        self.expired.into_iter().filter_map(of_client).flatten().collect()
     }
 
     /// Whether a client will still have an item after the pruning.
@@ -201,7 +232,7 @@ impl ExpiredReplies {
 
     /// Drops the items, and raises the low-water mark past them.
     pub fn prune<S: StateMachine>(self, object: &mut Object<S>) {
-        for (written, key) in self.expired {
+        for (Replies { written, .. }, key) in self.expired {
             unless_planted!(object.raise_low_water_mark(written), "raise-no-low-water-mark-when-pruning");
             object.store_item(key, None);
         }

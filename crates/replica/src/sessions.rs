@@ -21,8 +21,8 @@ use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Answer;
 use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::{
-    ACTIVITY_REPORT_EVERY, LEASE_MAX, MISSED_AFTER, OPEN_REF_LEASE, PING_GAP_MAX, SERVER_PAUSE_MIN,
-    SILENCE_MAX, SLOW_HOLDER_MAX, outlasting,
+    ACTIVITY_REPORT_EVERY, CLIENT_PAUSE_MIN, FAILED_ATTEMPTS_MAX, LEASE_MAX, MISSED_AFTER, OPEN_REF_LEASE,
+    PING_GAP_MAX, SERVER_PAUSE_MIN, SILENCE_MAX, SLOW_HOLDER_MAX, outlasting,
 };
 use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId, WRITE_QUORUM, unless_planted};
 
@@ -101,6 +101,8 @@ struct Session {
     pinged_at: Instant,
     /// The same by the client's clock.
     ping_stamp: Option<Instant>,
+    /// Since when its pings have come without a gap.
+    pings_since: Instant,
     /// When the client sent the latest ping at which it was not in a slow search for a file to open.
     reported_through: Instant,
     /// By then every lease that the session has been given is over.
@@ -142,6 +144,9 @@ impl Session {
 
     /// A ping that arrives later after the last one than it was sent has been queued, and is news only as of its sending.
     fn note_ping(&mut self, stamp: Instant, now: Instant) {
+        if now - self.pinged_at >= CLIENT_PAUSE_MIN {
+            self.pings_since = now;
+        }
         let gap = self.ping_stamp.replace(stamp).map(|last| outlasting(stamp - last));
         self.pinged_at = gap.map_or(now, |gap| self.pinged_at + gap.min(now - self.pinged_at));
     }
@@ -220,6 +225,7 @@ impl Sessions {
             was_present: true,
             pinged_at: now,
             ping_stamp: None,
+            pings_since: now,
             reported_through: now,
             expires_at,
             vouch,
@@ -323,6 +329,14 @@ impl Sessions {
     /// The clients that have not been silent for so long that they count as gone.
     pub(crate) fn present_clients(&self, now: Instant) -> BTreeSet<ClientId> {
         self.by_link.values().filter(|it| it.is_present(now)).map(|it| it.hello.client).collect()
+    }
+
+    /// The clients that have been in touch for so long that they have had the answers to any calls from before a silence.
+    pub(crate) fn steady_clients(&self, now: Instant) -> BTreeSet<ClientId> {
+        let is_steady = |it: &&Session| {
+            now - it.pinged_at < CLIENT_PAUSE_MIN && now - it.pings_since > FAILED_ATTEMPTS_MAX
+        };
+        self.by_link.values().filter(is_steady).map(|it| it.hello.client).collect()
     }
 
     /// Ends a session. Its lease and its open references run out by themselves.

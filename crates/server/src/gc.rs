@@ -17,7 +17,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use sixfold_fs::Client;
 use sixfold_fs::inode::{InodeState, Life};
-use sixfold_fs::ops::{CollectOrphan, Hold, LapseFileLocks};
+use sixfold_fs::ops::{Hold, LapseFileLocks};
 use sixfold_fs::transaction::{conclude, resolve_abandoned_if};
 use sixfold_log::recovery::is_in_sync;
 use sixfold_protocol::query::{Answer, Inspected, Query};
@@ -53,10 +53,12 @@ impl GarbageCollector {
 
     /// Has this server's home delete an orphan. The inode's own home is the first to try, and usually holds the lock
     /// already. Taking the lock from it would cost twice as many messages as the deletion.
-    async fn collect_orphan(&self, inode: InodeId, was_born: bool) -> sixfold_fs::Result<()> {
-        let home = self.home.clone();
+    async fn collect_orphan(&self, abandoned: &Abandoned, was_born: bool) -> sixfold_fs::Result<()> {
+        let (home, inode, steady) = (self.home.clone(), abandoned.inode, abandoned.steady.clone());
+        let has_just_changed = abandoned.then.replica_state.last != abandoned.now.replica_state.last;
+        let may_be_waiting = move |client| has_just_changed || !steady.contains(&client);
         let (task, result) =
-            async move { home.apply(inode, CollectOrphan { was_born }).await }.remote_handle();
+            async move { home.collect_orphan(inode, was_born, may_be_waiting).await }.remote_handle();
         self.home.spawn(task);
         result.await
     }
@@ -131,7 +133,7 @@ impl GarbageCollector {
     }
 
     async fn collect(&self, abandoned: &Abandoned, views: &[View]) -> u64 {
-        let Abandoned { inode, then, now, watched_for, has_live_writer, present } = abandoned;
+        let Abandoned { inode, then, now, watched_for, has_live_writer, present, steady: _ } = abandoned;
         let (client, inode) = (&self.client, *inode);
         let (before, after) = (state(inode, then), state(inode, now));
         let (mut done, mut steps) = (0, Vec::new());
@@ -159,7 +161,7 @@ impl GarbageCollector {
         let is_closed = |it: &Inspected| !it.referenced && it.has_all_opens_of(*watched_for);
         if stays_nameless(&before, &after) && is_closed(now) && peers().all(is_closed) {
             let was_born = after.life != Life::Unborn;
-            steps.extend(self.begin(inode, Step::CollectOrphan, self.collect_orphan(inode, was_born)));
+            steps.extend(self.begin(inode, Step::CollectOrphan, self.collect_orphan(abandoned, was_born)));
         }
         // Silence needs witnesses. A client's own word that it has given a lock up needs none.
         let absent = now.locks.iter().filter(|lock| abandoned.is_silent(lock.client, views)).copied();

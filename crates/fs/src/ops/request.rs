@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::Deserialize;
-use sixfold_log::{CommittedView, Object, Outline, Properties, Reads, StateMachine, Stop};
+use sixfold_log::{CommittedView, Leader, Object, Outline, Properties, Reads, StateMachine, Stop};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::admission::Dependencies;
 use sixfold_protocol::audit::Debts;
@@ -19,9 +19,7 @@ use sixfold_protocol::{InodeId, Instant, OpId, WallTime, unless_planted, wire};
 use super::earlier::Earlier;
 use super::file_lock::check_tokens;
 use super::pages::{note_tear, wait_for_pages};
-use super::{
-    Edit, Op, OpForm, Operation, Output, Prune, Resolve, Stat, StatPermissions, StatToRead, Step, View,
-};
+use super::{Edit, Op, OpForm, Operation, Output, Resolve, Stat, StatPermissions, StatToRead, Step, View};
 use crate::identity::Identity;
 use crate::inode::{InodeState, Intent, Kind};
 use crate::item::{DirEntry, Family, entry_key};
@@ -126,7 +124,8 @@ impl Request {
         if op.properties().is_write && !(op.is_open_to_readers() && dependencies.is_empty()) {
             sender.needs(Role::Client)?;
         }
-        if inode.is_counter() && !matches!(op, Op::ReserveNumbers(_)) {
+        if inode.is_counter() && !matches!(op, Op::ReserveNumbers(_) | Op::KeepReplies(_) | Op::FindReply(_))
+        {
             sender.needs(Role::Admin)?;
         }
         ensure(verdicts.is_empty() || self.may_pass_intents(), "a change rests on supposed verdicts")?;
@@ -292,8 +291,12 @@ impl StateMachine for InodeState {
         request.earlier = None;
     }
 
-    fn prune(before: u64, keep: usize) -> Request {
-        Request::new(Prune { before, keep }, Identity::default())
+    fn prune(leader: &Leader<Self>, id: InodeId, before: u64, keep: usize) {
+        leader.spawn(crate::kept_replies::prune(leader.clone(), id, before, keep));
+    }
+
+    fn forgotten(write: OpId) -> Error {
+        Error::Conflict(Conflict::Forgotten(write))
     }
 
     fn encode_op(request: &Request) -> Bytes {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::Deserialize;
-use sixfold_log::{ExpiredReplies, Properties};
+use sixfold_log::{ExpiredReplies, Properties, has_replied_since};
 use sixfold_protocol::read_lease::Part;
 
 use super::transaction::clear_vote_slots;
@@ -109,12 +109,14 @@ impl Operation for Hold {
 pub struct CollectOrphan {
     /// Whether the inode had been born when it was found abandoned. If it was born since, somebody may have it open.
     pub was_born: bool,
+    /// The inode stays if it has cached a reply in the log entry with this `seq`, or since. Nobody has kept that one.
+    pub kept_before: Option<u64>,
 }
 
 impl Operation for CollectOrphan {
     type Output = ();
     const PROPERTIES: Properties = Properties::IDEMPOTENT_WRITE;
-    no_limits!(was_born);
+    no_limits!(was_born, kept_before);
 
     fn changes(&self) -> Vec<Part> {
         vec![Part::Stable]
@@ -130,7 +132,7 @@ impl Operation for CollectOrphan {
             }
             Life::Gone => false,
         };
-        if is_abandoned {
+        if is_abandoned && !self.kept_before.map_or(Ok(false), |seq| has_replied_since(inode, seq))? {
             // A file's records are those of a victim, which needs none once it has no link.
             if inode.id().is_directory() {
                 clear_vote_slots(inode, |_| true)?;

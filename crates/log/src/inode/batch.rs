@@ -6,7 +6,7 @@ use sixfold_protocol::entry::Batch;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::message::{Forwarded, Want};
 use sixfold_protocol::reference::Change;
-use sixfold_protocol::{InodeId, LogError, TermId, Version, unless_planted};
+use sixfold_protocol::{InodeId, TermId, Version, unless_planted};
 
 use super::Results;
 use super::queue::Queue;
@@ -110,7 +110,7 @@ pub(super) fn run<S: StateMachine>(
                 too_old.push(call);
                 return None;
             }
-            Tried::BelowLowWaterMark => Err(LogError::Unknown { inode, down: Vec::new() }.into()),
+            Tried::BelowLowWaterMark => Err(S::forgotten(call.id)),
         };
         let changed = object.take_changed();
         if changed

@@ -76,6 +76,8 @@ pub struct Abandoned {
     pub has_live_writer: bool,
     /// The clients that this server has heard from lately enough to keep their open files.
     pub present: Arc<BTreeSet<ClientId>>,
+    /// Those of them that have long been in touch, and so wait for no answer that is a grace period old.
+    pub steady: Arc<BTreeSet<ClientId>>,
 }
 
 impl Abandoned {
@@ -155,9 +157,10 @@ impl Queue {
         let inodes: Vec<InodeId> =
             self.order.iter().take_while(is_due).take(DUE_MAX).map(|it| it.1).collect();
         let present = Arc::new(if inodes.is_empty() { BTreeSet::new() } else { local.present_clients() });
+        let steady = Arc::new(if inodes.is_empty() { BTreeSet::new() } else { local.steady_clients() });
         inodes
             .into_iter()
-            .filter_map(|inode| self.inspect_again(local, inode, &present).transpose())
+            .filter_map(|inode| self.inspect_again(local, inode, [&present, &steady]).transpose())
             .collect()
     }
 
@@ -210,7 +213,7 @@ impl Queue {
         &mut self,
         local: &mut Local,
         inode: InodeId,
-        present: &Arc<BTreeSet<ClientId>>,
+        [present, steady]: [&Arc<BTreeSet<ClientId>>; 2],
     ) -> Result<Option<Abandoned>> {
         let Watch { inspection: then, first_seen_at, .. } =
             self.remove(inode).expect("an inode in the order has had an inspection");
@@ -233,6 +236,7 @@ impl Queue {
             watched_for,
             has_live_writer,
             present: present.clone(),
+            steady: steady.clone(),
         });
         if is_unaudited && is_unchanged && !is_abandoned && now.locks.is_empty() {
             self.unaudited.insert(inode, first_seen_at);

@@ -353,6 +353,10 @@ impl<'a> Local<'a> {
         self.0.sessions.present_clients(self.0.now)
     }
 
+    pub(crate) fn steady_clients(&self) -> BTreeSet<ClientId> {
+        self.0.sessions.steady_clients(self.0.now)
+    }
+
     pub(crate) fn take_lapsed(&mut self) -> BTreeSet<ClientId> {
         self.0.sessions.take_lapsed()
     }

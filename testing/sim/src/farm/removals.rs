@@ -1,12 +1,12 @@
 //! A change whose answer is held up, while another machine removes the file and its directory.
 //!
-//! The record of the change is deleted with its inode. So garbage collection must wait for as long as the call does.
+//! The record of the change is deleted with its inode. So garbage collection must wait for the call, or keep its answer.
 
 use std::time::Duration;
 
-use sixfold_fs::Rename;
 use sixfold_fs::inode::Kind;
 use sixfold_fs::ops::SetAttrs;
+use sixfold_fs::{Client, Error, Rename};
 use sixfold_protocol::timing::OPEN_REF_LEASE;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
@@ -90,11 +90,47 @@ fn a_change_does_not_fail_when_its_inode_is_removed_before_its_answer_comes() {
 }
 
 #[test]
-#[ignore = "known issue: deleted-answer"]
 fn a_change_does_not_fail_when_its_inode_is_removed_during_a_long_pause() {
     on_cases(4, |case| {
         change_during(Hiccup::PausedDuringRestartOf(1), [9, 60][case as usize / 2] * SECOND, case % 2 == 0)
     });
+}
+
+/// Appends to several files are under way when their mount is paused, and every server restarts after their deletion.
+#[test]
+fn each_of_a_paused_mounts_appends_gets_its_own_answer_long_after_its_file_has_gone() {
+    let mut farm = Farm::new(0);
+    let [writer, remover] = farm.mounts(2)[..] else { unreachable!() };
+    let files = Vec::from_iter((0..4_u64).map(|size| {
+        let make = async move |client: Client| {
+            let file = create(&client, InodeId::ROOT, size.to_string(), Kind::File).await?;
+            client.set_attrs(file, SetAttrs { size: Some(size), ..SetAttrs::default() }).await.map(|_| file)
+        };
+        let file = farm.call(remover, make).0;
+        farm.call(writer, async move |client| client.set_attrs(file, SetAttrs::default()).await);
+        file
+    }));
+    let answers = Vec::from_iter((0..SET_SIZE).map(|server| (server, writer)));
+    farm.world.network.block(&answers);
+    let appends = Vec::from_iter((0..).zip(files.clone()).map(|(size, file)| {
+        farm.begin(writer, async move |client| client.append(file, LINE).await.map(|at| assert_eq!(at, size)))
+    }));
+    farm.pass(PROMPT);
+    farm.world.pause(writer);
+    for (size, file) in files.clone().into_iter().enumerate() {
+        let grown = farm.call(remover, async move |client| client.stat(file).await).0.size;
+        assert_eq!(grown as usize, size + LINE.len(), "the append has not been made");
+        farm.call(remover, async move |client| client.unlink(InodeId::ROOT, size.to_string().into()).await);
+    }
+    farm.pass(60 * SECOND);
+    for file in files {
+        let look = async move |client: Client| Ok(client.stat(file).await);
+        assert_eq!(farm.call(remover, look).0, Err(Error::Gone(file)));
+    }
+    farm.restart(0..SET_SIZE);
+    farm.world.network.unblock(&answers);
+    farm.world.resume(writer);
+    appends.into_iter().try_for_each(|append| outcome(&mut farm, append)).unwrap();
 }
 
 /// A mount sleeps on the lost answer to an append, while so many `others` write. Gives the outcome of its retry.
@@ -135,7 +171,6 @@ fn a_retried_append_happens_once_whether_or_not_its_cached_reply_has_been_pruned
 }
 
 #[test]
-#[ignore = "known issue: deleted-answer"]
 fn a_retried_append_succeeds_however_many_mounts_have_written_since() {
     retry_after_writes_of(1100).unwrap();
 }

@@ -151,7 +151,9 @@ fn the_lock_of_a_deleted_file_is_given_up_at_once() {
     world.call(0, async |client, _| client.unlink(InodeId::ROOT, NAME).await).0.unwrap();
     world.pass(LEASE_MAX);
     let rounds = world
-        .call(0, async |client, file| client.apply(file, CollectOrphan { was_born: true }).await.unwrap())
+        .call(0, async |client, file| {
+            client.apply(file, CollectOrphan { was_born: true, kept_before: None }).await.unwrap()
+        })
         .1;
     assert!(rounds.concat().contains(&"release"), "{rounds:?}");
 }
@@ -162,7 +164,7 @@ fn orphan_collection_meant_for_an_unborn_file_spares_an_unlinked_one() {
     let collect_orphan_late = async |client: Client, file| {
         client.unlink(InodeId::ROOT, NAME).await?;
         assert_eq!(client.stat(file).await?.links, 0);
-        client.apply(file, CollectOrphan { was_born: false }).await?;
+        client.apply(file, CollectOrphan { was_born: false, kept_before: None }).await?;
         client.stat(file).await
     };
     world.call(0, collect_orphan_late).0.unwrap();
@@ -408,7 +410,7 @@ fn a_deleted_directory_remembers_its_vote_for_as_long_as_the_other_has_its_inten
         client.rmdir(InodeId::ROOT, "to".into()).await.unwrap();
         // Until it is forgotten, the removal's own commit would keep the directory.
         client.sleep(LEASE_MAX).await;
-        client.apply(to, CollectOrphan { was_born: true }).await.unwrap();
+        client.apply(to, CollectOrphan { was_born: true, kept_before: None }).await.unwrap();
         client.entry(from, &NAME).await
     };
     assert_eq!(world.call(1, delete).0, Ok(None));

@@ -58,7 +58,12 @@ fn has_name(world: &mut Lockstep) -> bool {
 /// Does what garbage collection would.
 fn delete_file(world: &mut Lockstep) {
     assert_eq!(links(world), 0);
-    world.call(0, async |client, file| client.apply(file, CollectOrphan { was_born: true }).await).0.unwrap();
+    world
+        .call(0, async |client, file| {
+            client.apply(file, CollectOrphan { was_born: true, kept_before: None }).await
+        })
+        .0
+        .unwrap();
 }
 
 fn intent(client: &Client, deciders: &[(InodeId, Role)], edit: impl Into<Edit>) -> Intent {

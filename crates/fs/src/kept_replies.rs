@@ -1,0 +1,78 @@
+//! Lets a write's answer outlive its place in an inode's reply cache.
+//!
+//! A client may be paused for any time between a write and its retry. Meanwhile the inode can be deleted, or its reply
+//! cache pruned. So whoever does either first copies the replies to the set's counter, which is never deleted. A retry
+//! whose inode has forgotten it asks there.
+//!
+//! Only the difference between the true answer and an unknown outcome rests on this. So a set that has no room for the
+//! copies, or whose counter is damaged, deletes and prunes all the same.
+
+use sixfold_log::Leader;
+use sixfold_protocol::validate::Sender;
+use sixfold_protocol::{ClientId, InodeId, LogError, OpId};
+
+use crate::identity::Identity;
+use crate::ops::{
+    CollectOrphan, FindReply, KeepReplies, ListReplies, Operation, Output, Prune, ReplyPage, Request,
+};
+use crate::{Client, Conflict, Error, InodeState, Result, forms, validate};
+
+impl Client {
+    /// Deletes an inode that has no names, and keeps its replies to the clients that `may_be_waiting`.
+    pub async fn collect_orphan(
+        &self,
+        inode: InodeId,
+        was_born: bool,
+        may_be_waiting: impl Fn(ClientId) -> bool,
+    ) -> Result<()> {
+        let all = ListReplies { before: u64::MAX, keep: 0, from: None };
+        let kept_before = keep_replies(self, inode, all, may_be_waiting).await.ok();
+        self.apply(inode, CollectOrphan { was_born, kept_before }).await
+    }
+
+    /// The outcome of a write that its inode has [forgotten](Conflict::Forgotten).
+    pub(crate) async fn find_reply(&self, inode: InodeId, write: OpId) -> Result<Output> {
+        let kept = match write.client == self.id() {
+            true => call(self, InodeId::counter(inode.set()), FindReply(write)).await.ok(),
+            false => None,
+        };
+        let is_sound = |answer: &Result<Output>| {
+            validate::answer(answer).is_ok()
+                && !matches!(answer, Err(Error::Conflict(Conflict::Forgotten(_))))
+        };
+        let answer = kept.and_then(|bytes| forms::decode_answer(&bytes).ok()).filter(is_sound);
+        answer.unwrap_or_else(|| Err(LogError::Unknown { inode, down: Vec::new() }.into()))
+    }
+}
+
+/// Runs a [`Prune`], and keeps the replies that it drops.
+pub(crate) async fn prune(leader: Leader<InodeState>, inode: InodeId, before: u64, keep: usize) {
+    let kept_before = keep_replies(&leader, inode, ListReplies { before, keep, from: None }, |_| true).await;
+    _ = call(&leader, inode, Prune { before: kept_before.unwrap_or(before), keep }).await;
+}
+
+/// Returns the `seq` before which every reply has been dealt with.
+async fn keep_replies(
+    leader: &Leader<InodeState>,
+    inode: InodeId,
+    mut list: ListReplies,
+    is_wanted: impl Fn(ClientId) -> bool,
+) -> Result<u64> {
+    loop {
+        let ReplyPage { before, mut replies, next } = call(leader, inode, list.clone()).await?;
+        replies.retain(|reply| is_wanted(reply.write.client));
+        if !replies.is_empty() {
+            call(leader, InodeId::counter(inode.set()), KeepReplies(replies)).await?;
+        }
+        if next <= list.from {
+            return Ok(before);
+        }
+        list = ListReplies { before, keep: 0, from: next };
+    }
+}
+
+async fn call<O: Operation>(leader: &Leader<InodeState>, inode: InodeId, op: O) -> Result<O::Output> {
+    let request = Request::new(op, Identity::default());
+    request.validate(inode, Sender::new(leader.role(), leader.id()))?;
+    leader.call(inode, request).await?.try_into()
+}

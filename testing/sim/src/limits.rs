@@ -5,7 +5,8 @@ use std::future::pending;
 use std::ops::Range;
 
 use bytes::Bytes;
-use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
+use sixfold_fs::inode::{Decider, FileLock, FileLockOwner, Kind, Role};
+use sixfold_fs::ops::{Decide, HasVoted};
 use sixfold_fs::{Client, Error, Rename, Unlocked};
 use sixfold_protocol::SET_SIZE;
 
@@ -28,9 +29,9 @@ fn a_move_into_a_deep_tree_ends_and_is_refused_beyond_the_limit() {
     }
 }
 
-/// The network is so slow, and the cache so small, that garbage collection aborts every attempt during its walk.
+/// The network is so slow, and the cache so small, that garbage collection aborts an attempt that walks up step by step.
 #[test]
-fn a_call_whose_every_attempt_is_aborted_ends_at_its_deadline() {
+fn a_move_into_a_deep_tree_commits_over_a_slow_network() {
     let mut farm =
         Farm::slower_with(0, |plan| Plan { network_micros: 20_000, cache_bytes: 16 << 10, ..plan });
     let mount = farm.idle_mount();
@@ -39,7 +40,26 @@ fn a_call_whose_every_attempt_is_aborted_ends_at_its_deadline() {
     let rename = farm.start(mount, async move |client| {
         client.rename(ROOT, "moved".into(), deepest, "moved".into(), Rename::Replace).await
     });
-    assert_eq!(farm.wait(rename, 1000 * SECOND), Some(Err(Error::TooManyRetries(deepest))));
+    assert_eq!(farm.wait(rename, 1000 * SECOND), Some(Ok(())));
+}
+
+/// Another client keeps raising the decider's abort watermark.
+#[test]
+fn a_call_whose_every_attempt_is_aborted_ends_at_its_deadline() {
+    let mut farm = Farm::slower_with(0, |plan| Plan { network_micros: 20_000, ..plan });
+    let [mount, rival] = [(); 2].map(|()| farm.idle_mount());
+    let target = farm.create(mount, ROOT, "target", new(Kind::Directory));
+    farm.create(mount, ROOT, "moved", new(Kind::Directory));
+    let _aborts = farm.start(rival, async move |client| {
+        let decider = Decider { inode: target, role: Role::Directory, seen: u64::MAX };
+        let question = HasVoted { tx: client.new_id(), slot: 0, decider, asker: ROOT };
+        while client.apply(target, Decide(question)).await.is_ok() {}
+    });
+    farm.pass(SECOND);
+    let rename = farm.start(mount, async move |client| {
+        client.rename(ROOT, "moved".into(), target, "moved".into(), Rename::Replace).await
+    });
+    assert_eq!(farm.wait(rename, 1000 * SECOND), Some(Err(Error::TooManyRetries(target))));
 }
 
 fn lock_of(client: &Client, token: u64, bytes: Range<u64>) -> FileLock {

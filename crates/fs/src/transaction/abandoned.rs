@@ -89,8 +89,8 @@ async fn call_for_mend(client: &Client, inode: InodeId, intent: &Intent) -> Resu
     Ok([(decider.inode.set(), OpId { counter: unused.counter + u64::from(LANES - 1), ..unused })].into())
 }
 
-/// Whether an intent is still there after the time that its client and its deciders' sets need. Whoever has waited for it so far has gone
-/// by the latency of the inode's own set, and may know no other.
+/// Whether an intent is still there after the time that its client and its deciders' sets need. Whoever has waited for it
+/// so far has gone by the latency of the inode's own set, and may know no other.
 async fn outlasts_slow_parties(client: &Client, inode: InodeId, intent: &Intent) -> Result<bool> {
     let sets = || intent.deciders.iter().map(|decider| decider.inode.set()).filter(|set| *set != inode.set());
     join_all(sets().map(|set| client.measure(set))).await;

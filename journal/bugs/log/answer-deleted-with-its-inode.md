@@ -21,4 +21,4 @@ We also had the retry take a deleted inode to mean that the change never ran. A 
 **A relative.** The reply cache keeps the 1,024 latest writers of an inode, and whoever has written in the last 8,192 log entries. A retry whose reply has been pruned gives the same `EIO`, for the same reason.
 We suspected that it could run twice. It does not, because of the [low-water mark](../../../docs/design/log.md#exactly-once): `a_retried_append_happens_once_whether_or_not_its_cached_reply_has_been_pruned` has 1,100 mounts write meanwhile, and appends twice only with the mark taken out.
 
-**The test.** `a_change_does_not_fail_when_its_inode_is_removed_before_its_answer_comes` cuts a mount off from one, two or six servers, makes it deaf to them, or pauses it while they restart. Its neighbour pauses for 9 and 60 s in place of 4.5 s, and shows the `EIO` after the longer: that is the known issue `deleted-answer`.
+**The test.** `a_change_does_not_fail_when_its_inode_is_removed_before_its_answer_comes` cuts a mount off from one, two or six servers, makes it deaf to them, or pauses it while they restart. Its neighbour pauses for 9 and 60 s in place of 4.5 s, and showed the `EIO` after the longer, until [replies outlived their inodes](../../decisions/kept-replies.md).

@@ -41,6 +41,10 @@ impl Mount {
                 Ok(()) | Err(Error::Gone(_)) => {}
                 Err(error) => return Err(error.into()),
             }
+            // A faulty writer has given a file this id. A cached write to it would lock the page that a raise needs.
+            if flags.acc_mode() != fuser::OpenAccMode::O_RDONLY {
+                return Err(Error::IsDirectory.into());
+            }
             self.tree.open_directory(node, caller.thread)?;
             let following = self.follow_open(inode, node, flags);
             return Ok((self.handles.open(inode, caller.thread, following), FopenFlags::empty()));

@@ -37,6 +37,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [index-library](decisions/index-library.md) | The index stays on its library, at a pinned release | current |
 | [inode-numbers](decisions/inode-numbers.md) | Inode numbers without a clock | current |
 | [keeping-the-device](decisions/keeping-the-device.md) | Keeping the device when a mount is killed | current |
+| [kept-replies](decisions/kept-replies.md) | Replies that outlive their inodes | current |
 | [kernel-modes](decisions/kernel-modes.md) | Which of the kernel's modes to take | current |
 | [leader](decisions/leader.md) | The leader of a log, in parts | current |
 | [levels](decisions/levels.md) | Levels: upgrades without a stop | current |

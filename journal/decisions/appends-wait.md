@@ -41,6 +41,10 @@ and `FIONREAD` has only 32 bits. So both cases are now one state, with one set o
 - A racing appender's first fault waited 10 s for the true size, which its own locked page put off. It no longer waits there.
 - At first an append that got past a lookalike was refused too. An independent check saw 11 such `EINTR`s in 110 s with no fault.
   Those appends overlap the truncation, so a file that was opened to append now gets `queued-appends` instead.
+- An append that began in a long outage and outlived it still got `EINTR`, also on a hard mount. The full check found that, in
+  `three_servers_give_an_error_and_never_a_hang_or_a_false_absence`. We had written the refusal into the manual, and taught the random histories
+  to repeat the call. Both were wrong: an `O_APPEND` write had been promised never to need repeating. `EIO` for every such append was
+  no cure either, since a stall of one second must fail no call.
 - `utimensat` and `setxattr` ask for attributes while they have the inode's lock. That answer waited for a raise, and the raise for a barrier
   behind the same lock, until 10 s were over. After 50 ms the mount now looks at the call. A hidden caller can still wait so.
   No test guards this. A mix of such calls on three mounts stalled once in 45 s before, and never in 180 s after.
@@ -48,7 +52,8 @@ and `FIONREAD` has only 32 bits. So both cases are now one state, with one set o
 ## What it costs
 
 - Nothing while the size is true. A gate takes two threads, and delays its raise by up to 10 ms.
-- An append that gets past gives `EINTR`: after an outage of over 5 s, beyond 256 gates at once, or if the gate's thread is late.
+- An append gets past after a gap of over 5 s, beyond 256 gates at once, or if the gate's thread is late. If it began in an outage that
+  fails calls, it gets `EIO` like the others. Otherwise it lands, and leaves a wrong position: that is `append-in-a-gap`.
   Under a limit on file sizes, the kernel sends it `SIGXFSZ` instead.
 - In an outage, the first calls that need the lock of such a file fail up to 5 s later.
 

@@ -156,6 +156,11 @@ impl Client {
         Ok((Self { is_admitted: self.is_admitted || !inodes.is_empty(), ..self.clone() }, admissions))
     }
 
+    /// Whether this client reaches enough servers of a set to write there.
+    pub fn is_writable(&self, set: SetId) -> bool {
+        self.leader.is_writable(set)
+    }
+
     /// What the client has done so far.
     pub fn stats(&self) -> Stats {
         Stats { log: self.leader.stats(), ..self.shared.stats.lock().clone() }

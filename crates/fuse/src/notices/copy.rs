@@ -77,8 +77,6 @@ pub(crate) struct NodeCopy {
     pub(super) has_appended: bool,
     /// When the kernel's size may last have been [`AHEAD`], and what it was then.
     pub(super) was_ahead: Option<(Instant, u64)>,
-    /// The last such raise was for a cut that is put off, and not for a gap.
-    pub(super) was_disguised: bool,
     pub(super) gate: Gate,
 }
 
@@ -126,7 +124,6 @@ impl NodeCopy {
             running: None,
             has_appended: false,
             was_ahead: None,
-            was_disguised: false,
             gate: Gate::Open,
         }
     }
@@ -162,7 +159,6 @@ impl NodeCopy {
     pub(super) fn note_if_ahead(&mut self, is_raised: bool) {
         if self.is_far_ahead(self.size.most) && (is_raised || self.was_ahead.is_some()) {
             self.was_ahead = Some((Instant::now(), self.size.most));
-            self.was_disguised = if is_raised { !self.must_go_ahead() } else { self.was_disguised };
         }
     }
 

@@ -17,6 +17,7 @@ use sixfold_fs::inode::Attrs;
 use sixfold_protocol::{InodeId, WallTime};
 
 use super::copy::AHEAD;
+use super::gate::Gate;
 use crate::failure::{Failure, Result};
 use crate::mount::Mount;
 use crate::ops::Position;
@@ -82,23 +83,28 @@ impl Mount {
     /// Refuses an append that would leave its file's position far beyond the end. No [gate](super::gate) has kept it
     /// back, because the mount knew of no appender, or has been out of touch for long.
     ///
-    /// A truncation must not make a logger lose a line. So beside one, a file that was opened to append is not refused.
+    /// `stdio` drops its buffer at `EINTR`. So a file that was opened to append is refused only in an outage that fails
+    /// other calls too, and with the outage's error.
     pub(crate) async fn check_append(
         self: &Arc<Self>,
         Position { inode, node, offset }: Position,
         has_o_append: bool,
     ) -> Result<()> {
-        let is_misplaced = self.with_copy(node, |copy| {
+        let misplaced = self.with_copy(node, |copy| {
             copy.has_appended |= copy.opens.writers > 0;
-            let is_spared = has_o_append && copy.opens.appenders > 0 && copy.was_disguised;
-            copy.was_ahead.is_some() && copy.is_far_ahead(offset) && !is_spared
+            let is_logger = has_o_append && copy.opens.appenders > 0;
+            let is_long_gap = copy.must_go_ahead() && copy.gate == Gate::Spent;
+            (copy.was_ahead.is_some() && copy.is_far_ahead(offset)).then_some((is_logger, is_long_gap))
         });
-        if is_misplaced != Some(true) {
+        let Some((is_logger, is_long_gap)) = misplaced.flatten() else { return Ok(()) };
+        let may_fail = is_long_gap && self.hard.get().is_none() && !self.client.is_writable(inode.set());
+        if is_logger && !may_fail {
             return Ok(());
         }
         self.read_for_references(inode, node).await?;
         self.come_back_for_a_moment(node).await;
-        Err(self.correct_end(inode, node).await)
+        let refusal = self.correct_end(inode, node).await;
+        Err(if is_logger { Errno::EIO.into() } else { refusal })
     }
 
     /// Refuses a file lock that the kernel may have counted from a size that was ahead. When the call is

@@ -43,6 +43,41 @@ fn an_appender_that_stays_cut_off_gets_the_outages_error() {
     assert_eq!(studio.on(0, append), 101);
 }
 
+/// Makes an append a second before the end of a long outage, and another after it. Returns what the first one got.
+fn append_as_an_outage_ends(is_hard: bool) -> std::result::Result<u64, fuser::Errno> {
+    let mut studio = Studio::new(0, 100, &[APPENDS]);
+    let appender = studio.machines[0].clone();
+    if is_hard {
+        appender.mount.make_hard();
+    }
+    studio.stage.stop_servers(0..3);
+    studio.stage.pass(Duration::from_secs(30));
+    let appended = studio.stage.start(appender.host, append(appender.clone()));
+    studio.stage.pass(Duration::from_secs(1));
+    studio.stage.start_servers(0..3);
+    let first = studio.stage.finish(appended).map_err(|failure| failure.errno());
+    studio.stage.pass(Duration::from_secs(10));
+    assert_eq!(studio.on(0, append), 101 + u64::from(first.is_ok()));
+    first
+}
+
+#[test]
+fn an_append_that_began_in_an_outage_gets_its_position_or_the_outages_error() {
+    let first = append_as_an_outage_ends(false);
+    assert!([Ok(101), Err(fuser::Errno::EIO)].contains(&first), "{first:?}");
+}
+
+#[test]
+fn on_a_hard_mount_such_an_append_succeeds() {
+    append_as_an_outage_ends(true).unwrap();
+}
+
+#[test]
+#[ignore = "known issue: append-in-a-gap"]
+fn on_a_hard_mount_such_an_append_gets_its_position() {
+    assert_eq!(append_as_an_outage_ends(true), Ok(101), "the position is wrong");
+}
+
 /// The fault is on the page that is cut, or on one beyond it.
 #[test]
 fn a_truncation_beside_a_fault_leaves_no_old_count_and_no_old_position() {

@@ -3,8 +3,6 @@
 //! Most of it is the state machine's, and is opaque to the log and to its replicas. The other fields say the little
 //! that a replica must know. They are derived from the opaque state, and a server checks that they match it.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -108,11 +106,6 @@ impl AdvisoryLockId {
     /// The key of the item that records these locks. Its value is the state machine's.
     pub fn key(self) -> Key {
         Key::new(Key::ADVISORY_LOCKS, [self.client.0, self.serial].map(u64::to_be_bytes).as_flattened())
-    }
-
-    /// The keys of all of one client's locks.
-    pub fn keys_of(client: ClientId) -> Range<Key> {
-        Self { client, serial: 0 }.key()..Self { client, serial: u64::MAX }.key().next()
     }
 
     /// The locks that a key names, if it names any.

@@ -59,6 +59,12 @@ and `FIONREAD` has only 32 bits. So both cases are now one state, with one set o
 
 ## What is left
 
+**`refused-append`.** We first wrote the refusals above into the guarantees, and let three tests repeat the call. A model's independent
+reading called that a weaker promise: before the gate, a file that was opened with `O_APPEND` was never refused.
+One that gets the flag from `fcntl` is still refused beside a lookalike. It may have had no gate, so to spare it would leave a
+position 4 GiB out after a truncation that had long returned. The random histories append in that way. They now accept a refusal only after
+a truncation elsewhere, or a sign that the mount has fallen behind.
+
 **`queued-appends`.** An append that overlaps a truncation takes the kernel's size back up when its thread wakes. The next append
 starts from there and does the same, so a busy appender never found the true size again. Now the first append closes the gate.
 But those that were queued for the lock are ahead of the gate's thread, and a running thread can take the lock before a waiting one.

@@ -109,13 +109,14 @@ file, with no request. `no_mount_can_save_a_read_into_a_page_that_an_mmap_drops`
 throughout. A `write` to the page and a truncation do the same, and a recall has no other way to take a page back.
 Files that are not direct lose the bytes at those last two, and have their appends cut at the edges of pages.
 The only refusal is of all shared mappings. The mount saves the reads whose buffers `/proc` shows.
-An `open`, a `stat` and a file lock no longer drop a page. An unlock does only where the mount [cannot open the file](../bugs/mount/saving-drops-pinned-pages.md):
-no notification in `fs/fuse/notify.c` writes a page back and keeps it.
+An `open`, a `stat` and a file lock no longer drop a page. An unlock does where the mount [fails to flush the file](../bugs/mount/saving-drops-pinned-pages.md).
+We took that for a limit too, but `FUSE_NOTIFY_RETRIEVE` reads a page and keeps it. So it is the known issue `unlock-drops-pinned-pages`.
 
 **Zeroes in the page that a truncation cuts.** `sendfile` puts references to cached pages into a pipe, and copies from those
 afterwards. `truncate_pagecache` zeroes the rest of the last page in place. So a call that overlaps a truncation can send zeroes
 from the new end to the end of that page, on ext4 too. The second load above saw that in 25 of 3.1 million calls, and no other zero.
 So can a `copy_file_range` that the kernel makes itself. On ext4, 7,147 of 290,529 such copies of one byte gave a zero.
+That does not show that no mount could avoid it, so the copy is the known issue `zeroes-in-a-copy`.
 
 **Zeroes after an append.** `filemap_splice_read` takes the old last page, and then reads the size. A thread that found the page
 cached has sent no request, so the mount cannot wait for it. If it loses its processor between the two steps for over 1 ms, it

@@ -1,6 +1,6 @@
 # Saving stores dropped pages that a read had pinned
 
-This was the known issue `unlock-drops-pinned-pages`.
+This was most of the known issue `unlock-drops-pinned-pages`.
 
 **How it showed.** A read into a shared mapping waited, with its buffer pinned, while another thread unlocked the mapped file.
 The read succeeded, and the file had zeroes where its bytes should have been.
@@ -18,6 +18,7 @@ A `flock`'s unlock, which had stopped saving stores because of this bug, saves t
 | `FUSE_NOTIFY_RETRIEVE` | It does not say which pages have stores, and leaves them dirty |
 
 **What is left.** A mount without root cannot open a file that its own user may not read. It then drops the pages, as before.
+So does any mount whose refresh fails or takes too long.
 `inotify` shows the mount's own `open`.
 
 **Test.** `a_call_that_saves_stores_spares_a_read_into_their_page`.

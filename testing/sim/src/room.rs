@@ -369,3 +369,29 @@ fn an_allocation_is_granted_only_if_its_set_has_the_room() {
         assert_eq!(farm.answer(mount, async move |client| client.stat(file).await).unwrap().size, size);
     }
 }
+
+#[test]
+#[ignore = "known issue: spent-reserve"]
+fn deleting_works_with_a_server_down_after_another_program_has_filled_a_disk() {
+    let (mut farm, mount, _, [_, other]) = with_overfull_disk(0);
+    farm.world.stop(other, Stop::Crash);
+    farm.pass(2 * SECOND);
+    let unlinked = farm.answer(mount, async |client| client.unlink(ROOT, "kept".into()).await);
+    assert_eq!(unlinked, Ok(()), "nothing can be deleted");
+}
+
+#[test]
+#[ignore = "known issue: unfreed-space"]
+fn deleting_makes_room_while_another_set_is_down() {
+    let (mut farm, mount, _) = with_full_set(2);
+    leave_room(&mut farm, 0, 1 << 40);
+    let next = farm.create(mount, ROOT, "next", new(Kind::File));
+    assert_eq!(next.set(), SetId(0));
+    leave_room(&mut farm, 0, 4 << 20);
+    let append = async move |client: Client| client.append(next, vec![7; PIECE].into()).await.map(drop);
+    assert_eq!((0..1000).find_map(|_| farm.answer(mount, append).err()), Some(FULL));
+    (SET_SIZE..2 * SET_SIZE).for_each(|server| farm.world.stop(server, Stop::Crash));
+    farm.answer(mount, async |client| client.unlink(ROOT, "large".into()).await).unwrap();
+    farm.pass(60 * SECOND);
+    assert_eq!(farm.answer(mount, append), Ok(()), "the deletion has made no room");
+}

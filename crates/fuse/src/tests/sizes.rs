@@ -186,10 +186,10 @@ fn a_fault_by_a_racing_appender_takes_no_second() {
     assert!(studio.stage.now() - began < Duration::from_secs(1));
 }
 
-#[test]
-fn no_append_is_refused_beside_truncations_and_faults() {
+/// The appender's file has been opened with these `flags`.
+fn append_beside_truncations_and_faults(flags: i32) {
     on_seeds(|seed| {
-        let mut studio = Studio::new(seed, 1000, &[libc::O_WRONLY, APPENDS]);
+        let mut studio = Studio::new(seed, 1000, &[libc::O_WRONLY, flags]);
         studio.everywhere(3, async |machine, thread| {
             for _ in 0..ROUNDS / 4 {
                 match (machine.index, thread) {
@@ -203,4 +203,28 @@ fn no_append_is_refused_beside_truncations_and_faults() {
             Ok(())
         });
     });
+}
+
+#[test]
+fn no_append_is_refused_beside_truncations_and_faults() {
+    append_beside_truncations_and_faults(APPENDS);
+}
+
+#[test]
+#[ignore = "known issue: refused-append"]
+fn nor_is_one_whose_file_got_o_append_from_fcntl() {
+    append_beside_truncations_and_faults(libc::O_RDWR);
+}
+
+#[test]
+#[ignore = "known issue: refused-append"]
+fn an_append_near_the_end_of_a_long_outage_is_not_refused() {
+    let mut studio = Studio::new(0, 100, &[APPENDS]);
+    let appender = studio.machines[0].clone();
+    studio.stage.cut_off(appender.host, true);
+    studio.stage.pass(Duration::from_secs(7));
+    let appended = studio.stage.start(appender.host, append(appender.clone()));
+    studio.stage.pass(Duration::from_millis(100));
+    studio.stage.cut_off(appender.host, false);
+    assert_eq!(succeed(studio.stage.finish(appended)), 101);
 }

@@ -110,3 +110,17 @@ fn a_set_that_is_read_only_shows_a_first_piece_only_once_its_write_has_ended_the
     assert_eq!(read_in_an_outage(SECOND).0.len(), RECORD, "a stripe is torn");
     assert_eq!(read_in_an_outage(40 * SECOND), (vec![1; PIECE].into(), true));
 }
+
+#[test]
+#[ignore = "known issue: dead-hidden-writer"]
+fn a_writer_that_falls_silent_between_pieces_holds_its_file_no_longer_than_a_lock() {
+    let mut studio = Studio::new(0, 0, &[libc::O_WRONLY, libc::O_RDONLY]);
+    let Machine { kernel, handle, host, .. } = studio.machines[0].clone();
+    studio.stage.start(host, async move { kernel.write_pieces(handle, None, record(1), SECOND).await });
+    studio.stage.pass(SECOND / 2);
+    studio.stage.cut_off(host, true);
+    let began = studio.stage.now();
+    studio.on(1, async |machine| machine.kernel.read(machine.handle).await);
+    let took = studio.stage.now() - began;
+    assert!(took < 3 * SECOND, "the read took {took:?}");
+}

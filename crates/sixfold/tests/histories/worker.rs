@@ -428,8 +428,7 @@ impl Worker {
         let written = match offset {
             _ if is_asynchronous => self.submit_write(file, offset, bytes)?,
             Some(offset) => rustix::io::pwrite(file, bytes, offset)?,
-            // An append is refused if the mount could not keep it from starting at a size that was ahead.
-            None => retry_on_intr(|| rustix::io::write(file, bytes))?,
+            None => rustix::io::write(file, bytes)?,
         };
         Ok(if written == bytes.len() {
             Outcome::Done

@@ -346,3 +346,15 @@ fn false_debts_stop_no_call_and_keep_no_file() {
     assert!(work.times().max().is_some_and(|slowest| slowest < SECOND));
     assert!(farm.world.server(0).stats().replica.mends > 0);
 }
+
+#[test]
+#[ignore = "known issue: unnoticed-restore"]
+fn a_set_that_is_reverted_shows_no_old_name_before_its_mend() {
+    let (mut scene, frozen) = Scene::moved(0, Kind::File);
+    scene.revert(frozen);
+    let mount = scene.farm.mount();
+    let is_found = [scene.old, scene.new].map(|dir| {
+        scene.farm.attempt(mount, async move |client| client.lookup(dir, "it".into()).await).is_ok()
+    });
+    assert_ne!(is_found, [true; 2], "the file has both its names");
+}

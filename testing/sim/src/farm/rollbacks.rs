@@ -154,6 +154,14 @@ fn a_true_commit_is_kept_by_the_one_server_that_has_not_lost_it() {
 }
 
 #[test]
+#[ignore = "known issue: write-kept-aside"]
+fn nobody_reads_past_a_true_commit_that_one_server_still_has() {
+    let mut writer = with_a_true_commit_on_one_server();
+    writer.mount = writer.farm.mount();
+    assert!(!writer.read().is_ok_and(|bytes| bytes != NEW), "a new mount has read older bytes");
+}
+
+#[test]
 fn a_commit_that_is_kept_aside_supplies_the_fourth_fragment_when_three_right_disks_are_back() {
     let mut writer = with_a_true_commit_on_one_server();
     writer.restart(&[4]);
@@ -208,7 +216,7 @@ fn peers_that_have_lost_a_true_commit_have_no_alibi() {
         farm.call(mount, async move |client| client.write(file, 0, NEW).await);
         farm.pass(Duration::from_millis(1 + case * 5));
         farm.world.stop(mount, Stop::Crash);
-        let repaired = farm.world.server(4).health().repaired_inodes;
+        let (repaired, right) = (farm.world.server(4).health().repaired_inodes, farm.folders());
         for (server, folder) in old.iter().enumerate().take(4) {
             farm.world.stop(server, Stop::PowerCut);
             farm.world.drive(server).disk.restore(folder);
@@ -216,10 +224,16 @@ fn peers_that_have_lost_a_true_commit_have_no_alibi() {
         }
         farm.world.start(5);
         farm.pass(40 * SECOND);
-        match farm.world.server(4).health() {
-            health if health.repaired_inodes == repaired || health.set_aside == [file] => Ok(()),
-            health => Err(format!("the last copy of an acknowledged write is gone: {health:?}")),
+        let health = farm.world.server(4).health();
+        if health.repaired_inodes != repaired && health.set_aside != [file] {
+            return Err(format!("the last copy of an acknowledged write is gone: {health:?}"));
         }
+        // Three right folders are one fragment short, and only server 4 can have that.
+        let mut writer = Writer { farm, mount, file, old: right };
+        writer.swap(0..3, 0..3);
+        writer.farm.salvage_with(|greetings| Plan::keeping(&[0, 1, 2], greetings));
+        writer.mount = writer.farm.mount();
+        writer.check_reads_new()
     });
 }
 

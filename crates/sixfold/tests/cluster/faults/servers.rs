@@ -40,15 +40,21 @@ fn a_server_that_is_told_to_stop_hands_its_locks_back() {
         let claims = connection.block_on(async move { client.ask(peer, Query::Claims(top)).await });
         if let Ok(Answer::Claims(claims)) = claims { Some(claims.is_empty()) } else { None }
     };
-    eventually("the home takes the lock", || peers.map(is_free).contains(&Some(false)));
+    let mut granters = Vec::new();
+    eventually("the home takes the lock", || {
+        granters = Vec::from_iter(peers.into_iter().filter(|&peer| is_free(peer) == Some(false)));
+        !granters.is_empty()
+    });
     cluster.signal(Node::Server(home), Signal::TERM);
     eventually("the server ends", || cluster.pid(Node::Server(home)).is_none());
-    let mut found = None;
-    eventually("the next home answers", || {
-        found = is_free(peers[0]);
-        found.is_some()
-    });
-    assert_eq!(found, Some(true));
+    for peer in granters.into_iter().chain([peers[0]]) {
+        let mut found = None;
+        eventually("the peer answers", || {
+            found = is_free(peer);
+            found.is_some()
+        });
+        assert_eq!(found, Some(true), "server {peer} still has the grant");
+    }
 }
 
 /// The test stands in for a process that has been killed, and is slow to end.

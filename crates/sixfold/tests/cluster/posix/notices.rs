@@ -132,12 +132,11 @@ fn a_mount_that_is_cut_off_reports_no_end_of_a_file_that_it_also_has_open_to_app
     assert_ne!(sent, Ok(0), "the kernel went by a size that nobody vouches for");
 }
 
-/// The mount refuses such an append if its own thread gets no processor in time, but that is not so in every gap.
-#[test]
-fn an_append_to_a_file_that_is_being_read_waits_for_the_end_of_a_short_gap() {
+/// Appends to a file that is being read, in each of three gaps. Gives which appends have waited, and not been refused.
+fn append_in_short_gaps() -> [bool; 3] {
     let cluster = Cluster::up("--sets 1");
     let log = File::options().read(true).append(true).create(true).open(cluster.path(0, "log")).unwrap();
-    let has_waited = [1, 2, 3].map(|size| {
+    [1, 2, 3].map(|size| {
         (0..6).for_each(|server| cluster.pause(Node::Server(server)));
         eventually("the kernel has been made to ask", || kernel_size(&log) > size);
         let appended = std::thread::scope(|scope| {
@@ -151,9 +150,18 @@ fn an_append_to_a_file_that_is_being_read_waits_for_the_end_of_a_short_gap() {
         }
         assert_eq!((&log).stream_position().unwrap(), size);
         appended.is_ok()
-    });
-    println!("{has_waited:?}");
-    assert!(has_waited.contains(&true), "every append was refused");
+    })
+}
+
+#[test]
+fn the_mount_needs_no_server_to_keep_an_append_waiting() {
+    assert!(append_in_short_gaps().contains(&true), "every append was refused");
+}
+
+#[test]
+#[ignore = "known issue: refused-append"]
+fn an_append_to_a_file_that_is_being_read_waits_for_the_end_of_a_short_gap() {
+    assert_eq!(append_in_short_gaps(), [true; 3], "an append was refused");
 }
 
 #[test]

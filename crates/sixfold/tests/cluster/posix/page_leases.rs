@@ -305,7 +305,7 @@ fn an_append_beside_page_ins_has_its_position_after_a_truncation_elsewhere() {
             }
             there.write_all_at(&[1; 10_000], 0).unwrap();
             there.set_len(100).unwrap();
-            appender.write_all(b"+").unwrap();
+            assert_eq!(appender.write(b"+").unwrap(), 1);
             assert_eq!(appender.stream_position().unwrap(), 101, "the append began at an old size");
         }
     });

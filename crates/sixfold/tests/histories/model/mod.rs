@@ -216,18 +216,22 @@ impl Entry<'_> {
 /// A change waits a little longer than this for a mount that has its file open.
 pub(crate) const BEHIND_AFTER: Time = 500 * MILLISECOND;
 
+/// Whether `other` shows that the mount of `record` may have fallen behind.
+fn shows_lag(other: &Record, record: &Record) -> bool {
+    match other.call {
+        Call::FallBehind => other.caller.mount == record.caller.mount,
+        Call::LockWait(..) | Call::AwaitUnlocked(_) => false,
+        _ => other.end - other.start >= BEHIND_AFTER,
+    }
+}
+
 /// The earliest time at which a call can take a step. That is its start, with one exception.
 ///
 /// The kernel refuses `fchmod` and `fchown` by its own copy of the owner and group, and then sends FUSE no request.
 /// So if a mount may have fallen behind, their `EPERM` may rest on any moment since it last fetched that inode's attributes.
 pub(crate) fn earliest_step(record: &Record, history: &[&Record]) -> Time {
     let is_on_descriptor = |record: &Record| matches!(&record.call, Call::Chmod(path, _) | Call::Chown(path, _) | Call::Chgrp(path, _) if path.names.is_empty());
-    let shows_lag = |other: &&Record| match other.call {
-        Call::FallBehind => other.caller.mount == record.caller.mount,
-        Call::LockWait(..) | Call::AwaitUnlocked(_) => false,
-        _ => other.end - other.start >= BEHIND_AFTER,
-    };
-    let may_be_behind = || history.iter().filter(|other| other.start < record.start).any(shows_lag);
+    let may_be_behind = || history.iter().any(|other| other.start < record.start && shows_lag(other, record));
     if !is_on_descriptor(record) || record.outcome != Outcome::Failed(libc::EPERM) || !may_be_behind() {
         return record.start;
     }
@@ -296,8 +300,11 @@ pub(crate) fn racing_stores(record: &Record, history: &[&Record]) -> Vec<(u8, u8
 
 /// Whether a `sendfile` or a copy got `EINTR` because its mount could not give the kernel a smaller size. For that, another
 /// mount must have truncated the file, and this one must be writing or setting attributes, or have tried for half a second.
+///
+/// An append, whose `O_APPEND` comes from `fcntl` here, may meet the known issue `refused-append`. That takes such a
+/// truncation, or a mount that has fallen behind.
 pub(crate) fn is_rightly_interrupted(record: &Record, history: &[&Record]) -> bool {
-    if !matches!(record.call, Call::Sendfile(_) | Call::CopyRange(..))
+    if !matches!(record.call, Call::Sendfile(_) | Call::CopyRange(..) | Call::Append(_))
         || record.outcome != Outcome::Failed(EINTR)
     {
         return false;
@@ -318,6 +325,10 @@ pub(crate) fn is_rightly_interrupted(record: &Record, history: &[&Record]) -> bo
         .iter()
         .filter(|other| other.start <= record.end)
         .partition(|other| other.caller.mount == record.caller.mount);
+    if matches!(record.call, Call::Append(_)) {
+        return here.iter().chain(&elsewhere).any(|other| shows_lag(other, record))
+            || elsewhere.into_iter().any(truncates);
+    }
     let is_held_up = here.into_iter().any(|other| record.start <= other.end && holds_up(other));
     elsewhere.into_iter().any(truncates) && (is_held_up || record.end - record.start >= BEHIND_AFTER)
 }
@@ -379,9 +390,11 @@ impl Step<'_> {
             Chgrp(_, gid) => self.chgrp(*gid),
             Truncate(_, size) => self.truncate(self.held()?, *size).and_then(|()| self.succeed()),
             Pwrite(_, offset, byte) => self.write(Some(*offset), self.if_shown(*byte)),
+            Append(_) | CopyRange(..) | Sendfile(_) if self.entry.is_rightly_interrupted => {
+                Err(Stop::Returned)
+            }
             Append(_) => self.write(None, crate::call::APPENDED),
             Store(_, offset, byte) => self.store(*offset, self.if_shown(*byte)),
-            CopyRange(..) | Sendfile(_) if self.entry.is_rightly_interrupted => Err(Stop::Returned),
             CopyRange(_, offset) => self.copy(*offset),
             Pread(_) => self.answer(self.record.outcome == Outcome::Contents(self.held()?.contents)),
             PreadByte(_, offset) => self.read_byte(*offset),

@@ -19,6 +19,8 @@ use crate::mount::Mount;
 /// How long a raise waits for the lock, whose holder may be waiting for a page.
 const SHUTS_WITHIN: Duration = Duration::from_millis(10);
 const _: () = assert!(SHUTS_WITHIN.as_millis() * 4 < VOUCH_MARGIN.as_millis());
+/// A raise to a lookalike waits this many times as long. Only a notice waits for it, and the gate's thread may be late.
+const LOOKALIKE_WAITS_MAX: u32 = 20;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Gate {
@@ -34,7 +36,13 @@ impl Mount {
         let route = Route::Number(self.with_copy(node, |copy| copy.generation()).unwrap_or(0));
         let lock = self.kernel.refresh(self.nodes.inode(node), node, route, Goal::Lock);
         let shut = async {
-            self.client.sleep(SHUTS_WITHIN).await;
+            let may_wait = |copy: &mut NodeCopy| copy.disguise().is_some() && !copy.keeps_appends_out();
+            for _ in 0..LOOKALIKE_WAITS_MAX {
+                self.client.sleep(SHUTS_WITHIN).await;
+                if self.with_copy(node, may_wait) != Some(true) {
+                    break;
+                }
+            }
             self.change_copy(node, |copy| copy.gate = Gate::Shut);
         };
         let over =

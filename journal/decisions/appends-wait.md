@@ -41,6 +41,10 @@ and `FIONREAD` has only 32 bits. So both cases are now one state, with one set o
 - A racing appender's first fault waited 10 s for the true size, which its own locked page put off. It no longer waits there.
 - At first an append that got past a lookalike was refused too. An independent check saw 11 such `EINTR`s in 110 s with no fault.
   Those appends overlap the truncation, so a file that was opened to append now gets `queued-appends` instead.
+- Not all of them overlap it. The gate counted as shut after 10 ms, even if its thread was late, so the truncation returned and the next
+  append began 4 GiB out. With six copies and eight spinning processes on four cores,
+  `an_append_beside_page_ins_has_its_position_after_a_truncation_elsewhere` failed in 4 of 18 runs. A lookalike now waits up to 0.2 s for
+  the lock, and it failed in none of 54. It cannot wait for ever, since the lock's holder may need a page that waits for this notice.
 - An append that began in a long outage and outlived it still got `EINTR`, also on a hard mount. The full check found that, in
   `three_servers_give_an_error_and_never_a_hang_or_a_false_absence`. We had written the refusal into the manual, and taught the random histories
   to repeat the call. Both were wrong: an `O_APPEND` write had been promised never to need repeating. `EIO` for every such append was
@@ -51,7 +55,7 @@ and `FIONREAD` has only 32 bits. So both cases are now one state, with one set o
 
 ## What it costs
 
-- Nothing while the size is true. A gate takes two threads, and delays its raise by up to 10 ms.
+- Nothing while the size is true. A gate takes two threads, and delays its raise by up to 10 ms, or 0.2 s for a lookalike.
 - An append gets past after a gap of over 5 s, beyond 256 gates at once, or if the gate's thread is late. If it began in an outage that
   fails calls, it gets `EIO` like the others. Otherwise it lands, and leaves a wrong position: that is `append-in-a-gap`.
   Under a limit on file sizes, the kernel sends it `SIGXFSZ` instead.
@@ -59,9 +63,7 @@ and `FIONREAD` has only 32 bits. So both cases are now one state, with one set o
 
 ## What is left
 
-**`refused-append`.** We first wrote the refusals above into the guarantees, and let three tests repeat the call. A model's independent
-reading called that a weaker promise: before the gate, a file that was opened with `O_APPEND` was never refused.
-One that gets the flag from `fcntl` is still refused beside a lookalike. It may have had no gate, so to spare it would leave a
+**`refused-append`.** A file that gets `O_APPEND` from `fcntl` is still refused, in a gap or beside a lookalike. It may have had no gate, so to spare it would leave a
 position 4 GiB out after a truncation that had long returned. The random histories append in that way. They now accept a refusal only after
 a truncation elsewhere, or a sign that the mount has fallen behind.
 

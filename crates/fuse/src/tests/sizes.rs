@@ -215,16 +215,3 @@ fn no_append_is_refused_beside_truncations_and_faults() {
 fn nor_is_one_whose_file_got_o_append_from_fcntl() {
     append_beside_truncations_and_faults(libc::O_RDWR);
 }
-
-#[test]
-#[ignore = "known issue: refused-append"]
-fn an_append_near_the_end_of_a_long_outage_is_not_refused() {
-    let mut studio = Studio::new(0, 100, &[APPENDS]);
-    let appender = studio.machines[0].clone();
-    studio.stage.cut_off(appender.host, true);
-    studio.stage.pass(Duration::from_secs(7));
-    let appended = studio.stage.start(appender.host, append(appender.clone()));
-    studio.stage.pass(Duration::from_millis(100));
-    studio.stage.cut_off(appender.host, false);
-    assert_eq!(succeed(studio.stage.finish(appended)), 101);
-}

@@ -132,11 +132,11 @@ fn a_mount_that_is_cut_off_reports_no_end_of_a_file_that_it_also_has_open_to_app
     assert_ne!(sent, Ok(0), "the kernel went by a size that nobody vouches for");
 }
 
-/// Appends to a file that is being read, in each of three gaps. Gives which appends have waited, and not been refused.
-fn append_in_short_gaps() -> [bool; 3] {
+#[test]
+fn an_append_to_a_file_that_is_being_read_waits_for_the_end_of_a_short_gap() {
     let cluster = Cluster::up("--sets 1");
     let log = File::options().read(true).append(true).create(true).open(cluster.path(0, "log")).unwrap();
-    [1, 2, 3].map(|size| {
+    for size in 1..=3 {
         (0..6).for_each(|server| cluster.pause(Node::Server(server)));
         eventually("the kernel has been made to ask", || kernel_size(&log) > size);
         let appended = std::thread::scope(|scope| {
@@ -145,23 +145,9 @@ fn append_in_short_gaps() -> [bool; 3] {
             (0..6).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
             append.join().unwrap()
         });
-        if appended == Err(Errno::INTR) {
-            (&log).write_all(b"+").unwrap();
-        }
+        assert_eq!(appended, Ok(1));
         assert_eq!((&log).stream_position().unwrap(), size);
-        appended.is_ok()
-    })
-}
-
-#[test]
-fn the_mount_needs_no_server_to_keep_an_append_waiting() {
-    assert!(append_in_short_gaps().contains(&true), "every append was refused");
-}
-
-#[test]
-#[ignore = "known issue: refused-append"]
-fn an_append_to_a_file_that_is_being_read_waits_for_the_end_of_a_short_gap() {
-    assert_eq!(append_in_short_gaps(), [true; 3], "an append was refused");
+    }
 }
 
 #[test]

@@ -121,7 +121,9 @@ impl Request {
             extra_waits: _,
             met_pages_at: _,
         } = self;
-        if op.properties().is_write && !(op.is_open_to_readers() && dependencies.is_empty()) {
+        if op.properties().is_write
+            && !(op.is_open_to_readers() && dependencies.is_empty() && debts.is_empty())
+        {
             sender.needs(Role::Client)?;
         }
         if inode.is_counter() && !matches!(op, Op::ReserveNumbers(_) | Op::KeepReplies(_) | Op::FindReply(_))

@@ -69,7 +69,7 @@ impl ServerState {
     pub(super) fn send_lineage(&mut self, link: LinkId, told_max: Option<u64>) {
         let mut lineage = Lineage { told_max, ..self.lineage.clone() };
         // A client calls all six servers before its first write, so it expects no receipt in a first session.
-        let may_expect = |hello: &&Hello| hello.serial > 1 && hello.host.is_none() && !hello.read_only;
+        let may_expect = |hello: &&Hello| hello.serial > 1 && hello.host.is_none();
         if let (Some(receipts), Some(hello)) =
             (&mut lineage.receipts, self.sessions.hello(link).filter(may_expect))
         {

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use futures::future::pending;
 use sixfold_fs::inode::{FILE_LOCKS_MAX, FileLock, FileLockOwner, Kind};
-use sixfold_fs::ops::{FreeFileLock, Queueing, TakeFileLock};
+use sixfold_fs::ops::{self, FreeFileLock, Queueing, TakeFileLock};
 use sixfold_fs::{Client, Error, Locking, Result, Unlocked};
+use sixfold_protocol::message::{InodeRequest, Request};
 use sixfold_protocol::metadata::AdvisoryLockId;
-use sixfold_protocol::{InodeId, SET_SIZE};
+use sixfold_protocol::{InodeId, SET_SIZE, SetId};
 
 use super::{Farm, MILLISECOND, PROMPT, SECOND, create, home_of, on_cases, slowest};
 use crate::world::{NodeId, Stop};
@@ -29,7 +30,7 @@ async fn unlock(client: &Client, file: InodeId, token: u64) -> Result<Unlocked> 
     client.free_file_lock(file, flock(client, token, false).owner, WHOLE).await
 }
 
-fn reader_with_lock(farm: &mut Farm, file: InodeId) -> NodeId {
+pub(super) fn reader_with_lock(farm: &mut Farm, file: InodeId) -> NodeId {
     let reader = farm.world.add_read_only_node();
     let take = async move |client: Client| client.try_file_lock(file, flock(&client, 1, false)).await;
     assert_eq!(farm.call(reader, take).0, None);
@@ -161,6 +162,51 @@ fn a_reader_locks_and_unlocks_while_each_server_in_turn_is_paused() {
         farm.world.resume(server);
     }
     assert!(slowest([&program]) < 4 * SECOND);
+}
+
+#[test]
+fn a_reader_that_has_held_a_lock_goes_on_after_every_server_has_restarted_or_been_rebuilt() {
+    on_cases(3, |case| {
+        let (at_once, is_rebuilt) = [(1, false), (SET_SIZE, false), (1, true)][case as usize];
+        let mut farm = Farm::new(case);
+        let file = farm.make_file();
+        let reader = reader_with_lock(&mut farm, file);
+        farm.call(reader, async move |client| unlock(&client, file, 1).await);
+        for servers in Vec::from_iter(0..SET_SIZE).chunks(at_once) {
+            servers.iter().for_each(|&server| farm.world.stop(server, Stop::Crash));
+            for &server in servers {
+                if is_rebuilt {
+                    farm.world.drive(server).disk.restore(&Default::default());
+                }
+                farm.world.start(server);
+            }
+            farm.pass(10 * SECOND);
+        }
+        farm.attempt(reader, async move |client| {
+            assert_eq!(client.try_file_lock(file, flock(&client, 2, false)).await?, None);
+            client.read(file, 0, 1).await.map(drop)
+        })
+    });
+}
+
+#[test]
+fn a_readers_lock_is_refused_if_it_brings_a_debt() {
+    for has_debt in [false, true] {
+        let mut farm = Farm::on(Default::default(), 0, 2);
+        let (file, writer, liar) = (farm.make_file(), farm.mount(), farm.world.add_read_only_node());
+        farm.world.forger = Some(liar);
+        farm.world.tamper(liar, move |request| {
+            if let Request::Inode(_, InodeRequest::Forward(forward)) = request
+                && let Ok(mut op) = ops::Request::decode(&forward.op)
+            {
+                op.debts.extend(has_debt.then_some((SetId(1 - file.set().0), forward.id)));
+                forward.op = op.encode();
+            }
+        });
+        farm.start(liar, async move |client| client.try_file_lock(file, flock(&client, 1, false)).await);
+        farm.pass(SECOND);
+        assert_eq!(farm.try_lock(writer, file), has_debt);
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ use sixfold_fs::{Error, Locking, LogError, Result};
 use sixfold_protocol::message::{InodeRequest, Request};
 use sixfold_protocol::{InodeId, OpId, SET_SIZE};
 
+use super::readers_locks::reader_with_lock;
 use super::{Farm, LINE, MILLISECOND, SECOND, on_cases};
 use crate::Verdict;
 use crate::world::{Frozen, NodeId, Stop, TrueTime};
@@ -139,6 +140,14 @@ fn a_client_notices_reverted_servers_that_have_been_written_to_and_restarted_in_
         writer.sleep_through(revert_and_restart, SECOND);
         writer.check_refuses()
     });
+}
+
+#[test]
+fn a_read_only_client_notices_reverted_servers_that_have_lost_its_file_lock() {
+    let mut writer = writer_of(0);
+    writer.mount = reader_with_lock(&mut writer.farm, writer.file);
+    writer.sleep_through(revert_and_restart, SECOND);
+    writer.check_refuses().unwrap();
 }
 
 #[test]

@@ -153,6 +153,7 @@ impl World {
         // The clients that come after the workload's also look into the servers.
         let works = self.nodes() < self.servers() + self.workers();
         let role = host.map_or(if works { Role::Client } else { Role::Admin }, Role::Server);
+        let role = if read_only { Role::ReadOnly } else { role };
         self.nodes.push(Node::new(config, role, clock, Drive::new(self.rng.fork(), disk_micros, lies)));
         if let (Scenario::Attack(_), Some(node)) = (&self.plan.scenario, self.nodes.last_mut()) {
             node.limits = sixfold_server::Limits::tiny();

@@ -215,3 +215,9 @@ fn no_append_is_refused_beside_truncations_and_faults() {
 fn nor_is_one_whose_file_got_o_append_from_fcntl() {
     append_beside_truncations_and_faults(libc::O_RDWR);
 }
+
+#[test]
+#[ignore = "known issue: refused-append"]
+fn an_append_near_the_end_of_a_long_outage_is_not_refused() {
+    assert_eq!(append_as_an_outage_ends(false), Ok(101), "the append has failed");
+}

@@ -75,7 +75,9 @@ impl Client {
     pub fn new(config: Config, clock: Arc<dyn Clock>) -> Self {
         let (identity, rests_on, shared) = Default::default();
         Self {
-            leader: Leader::new(config, clock),
+            leader: Leader::new(config, clock, |leader, inode, before, keep| {
+                leader.spawn(crate::kept_replies::prune(leader.clone(), inode, before, keep));
+            }),
             identity,
             umask: 0,
             is_fenced: false,

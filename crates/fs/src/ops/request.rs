@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::Deserialize;
-use sixfold_log::{CommittedView, Leader, Object, Outline, Properties, Reads, StateMachine, Stop};
+use sixfold_log::{CommittedView, Object, Outline, Properties, Reads, StateMachine, Stop};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::admission::Dependencies;
 use sixfold_protocol::audit::Debts;
@@ -291,10 +291,6 @@ impl StateMachine for InodeState {
     /// An intent that the read saw resolved may be back.
     fn forget_uncommitted(request: &mut Request) {
         request.earlier = None;
-    }
-
-    fn prune(leader: &Leader<Self>, id: InodeId, before: u64, keep: usize) {
-        leader.spawn(crate::kept_replies::prune(leader.clone(), id, before, keep));
     }
 
     fn forgotten(write: OpId) -> Error {

@@ -22,3 +22,8 @@ Nothing here bears on safety. An abandoned entry is settled by the next lock ter
 A disk that is always slow is not stuck, since its own past syncs count.
 
 **Tests.** The four `farm::unsound_fifth::*_stalls_nothing`, which allow 1 s. Before, 38 of their 76 cases failed. They now also pass with 60 cases each. We have not staged this with real processes.
+
+**A case that this missed.** Once other changes had moved the seeds, case 9 of `a_disk_that_hangs_while_a_mount_misses_a_server_stalls_nothing` got `EIO` after 20 s.
+A mount that fills a directory asks for its next file's lock in advance, with a `Hold`, which cannot be forwarded. The trace showed a create that was tried again at once,
+and so came to an inode whose hold was still waiting for the hung disk. The mount led that birth itself, and never turned to the home.
+It now asks for no lock in advance while it depends on a full or hung disk. A hold that was sent just before the disk hung could still do the same, so `hung-fifth` stays listed for that.

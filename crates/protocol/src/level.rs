@@ -1,7 +1,7 @@
 //! Levels, by which releases that differ serve one volume.
 //!
-//! A volume has one **level**, which says what may be sent and stored. A release speaks its own level and
-//! the one before. It accepts all that it understands, since nodes hear of a new level at different times.
+//! A volume has one **level**, which says what may be sent and stored. A release speaks every level up
+//! to its own. It accepts all that it understands, since nodes hear of a new level at different times.
 //! But it sends and stores only what the volume's level allows, so the release before it can be put back.
 //!
 //! To agree on each connection would not be enough. A leader skips the fields of an inode that it does not
@@ -29,8 +29,10 @@ impl Level {
     pub const FIRST: Self = Self(1);
     /// Leaders [tag](crate::metadata::Tag) the inodes that they change.
     pub const TAGS: Self = Self(2);
+    /// The messages and records that release 0.2.0 does not know.
+    pub const THIRD: Self = Self(3);
     /// This release's own level.
-    pub const NEWEST: Self = Self::TAGS;
+    pub const NEWEST: Self = Self::THIRD;
 }
 
 impl Default for Level {
@@ -55,9 +57,9 @@ pub struct Levels {
 }
 
 impl Levels {
-    /// What the release speaks whose own level is `newest`.
+    /// What the release speaks whose own level is `newest`. It keeps all earlier ones, or old backups would not open.
     pub fn up_to(newest: Level) -> Self {
-        Self { oldest: Level(newest.0.saturating_sub(1)).max(Level::FIRST), newest }
+        Self { oldest: Level::FIRST, newest }
     }
 }
 
@@ -118,11 +120,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_release_serves_its_own_level_and_the_one_before_until_the_floor_passes_it() {
+    fn a_release_serves_every_level_up_to_its_own_until_the_floor_passes_it() {
         let admitted = |level, floor| {
             let stage = Stage { level: Level(level), floor: Level(floor) };
-            Vec::from_iter((1..9).filter(|&own| stage.admits(Levels::up_to(Level(own))).is_ok()))
+            Vec::from_iter((1..6).filter(|&own| stage.admits(Levels::up_to(Level(own))).is_ok()))
         };
-        assert_eq!([admitted(3, 3), admitted(3, 4), admitted(4, 4)], [vec![3, 4], vec![4], vec![4, 5]]);
+        assert_eq!([admitted(1, 1), admitted(1, 3)], [vec![1, 2, 3, 4, 5], vec![3, 4, 5]]);
+        assert_eq!([admitted(3, 3), admitted(3, 4), admitted(4, 4)], [vec![3, 4, 5], vec![4, 5], vec![4, 5]]);
     }
 }

@@ -19,7 +19,7 @@ fn hello() -> Request {
         host: None,
         name: "a".into(),
         read_only: true,
-        levels: Levels::up_to(Level(6)),
+        levels: Levels { oldest: Level(5), newest: Level(6) },
     })
 }
 

@@ -1,4 +1,4 @@
-//! From one level to the next. The old release is this program, told to speak only the first level.
+//! From one level to the next. The old release is this program, told to speak only the level before its own.
 
 use std::fs;
 use std::process::Command;

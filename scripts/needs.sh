@@ -45,7 +45,7 @@ need_test_programs() {
   # An ordinary user's path lacks mkfs and ip.
   PATH=$PATH:/usr/sbin:/sbin
   # Each is a program, with its Debian package if that has another name.
-  for pair in dpkg-deb:dpkg fio fusermount3:fuse3 git ip:iproute2 make mkfs.ext4:e2fsprogs mkfs.xfs:xfsprogs mount \
+  for pair in dpkg-deb:dpkg eu-stack:elfutils fio fusermount3:fuse3 git ip:iproute2 make mkfs.ext4:e2fsprogs mkfs.xfs:xfsprogs mount \
     prometheus ps:procps python3 rpmbuild:rpm rsync script:bsdutils setfacl:acl setfattr:attr sqlite3 strace strip:binutils tmux \
     unshare:util-linux useradd:passwd xz:xz-utils; do
     has "${pair%:*}" || missing+=("${pair#*:}")

@@ -14,6 +14,7 @@ mod errors;
 mod faults;
 mod formats;
 mod fsck;
+mod guard;
 mod hostile;
 mod hostile_readers;
 mod interruptions;

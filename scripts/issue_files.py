@@ -6,13 +6,13 @@ from pathlib import Path
 
 from project import PROJECT
 
-# The kinds of bug, worst first, with their headings in docs/known-issues.md.
+# The kinds of bug, worst first, with their names in the manual.
 KINDS = {
-    "lost-data": "Saved data can be lost",
+    "lost-data": "Lost data",
     "wrong-answer": "Wrong answers",
-    "error": "Security, errors and hangs",
+    "hole-or-hang": "Security holes and hangs",
+    "error": "False errors",
     "wait": "Long waits",
-    "untested": "Seen once or found by reading, and not yet shown by a test",
 }
 
 
@@ -30,6 +30,7 @@ class Issue:
     name: str
     tests: list[Test]
     kind: str
+    summary: str
     what: str
     avoid: str = ""
 
@@ -43,8 +44,6 @@ def read_issue(path: Path) -> Issue:
         raise SystemExit(f"{path}: {error}") from None
     if issue.kind not in KINDS:
         raise SystemExit(f"{path}: the kind must be one of {', '.join(KINDS)}")
-    if (issue.kind == "untested") == bool(tests):
-        raise SystemExit(f'{path}: an issue has tests unless its kind is "untested"')
     return issue
 
 

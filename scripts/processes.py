@@ -74,7 +74,9 @@ def print_logs(pids: list[int]) -> None:
             logs[Path(os.readlink(f"/proc/{pid}/fd/2"))] = pid
     for log, pid in sorted(logs.items()):
         if os.path.isfile(log):
-            print(f"\nThe end of {log}, from process {pid}:", *read(log).splitlines()[-LOG_LINES:], sep="\n", flush=True)
+            print(
+                f"\nThe end of {log}, from process {pid}:", *read(log).splitlines()[-LOG_LINES:], sep="\n", flush=True
+            )
 
 
 def main(guard: int, test: int) -> None:

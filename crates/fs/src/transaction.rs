@@ -23,6 +23,7 @@ use sixfold_protocol::{InodeId, OpId, SetId, unless_planted};
 
 pub(crate) use self::abandoned::get_past;
 pub use self::abandoned::{conclude, resolve_abandoned_if};
+pub use self::ancestry::DEPTH_MAX;
 use self::attempt::Attempt;
 pub(crate) use self::far_votes::FarVotes;
 use self::hints::Hints;

@@ -12,6 +12,7 @@
 
 use std::fs;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::LazyLock;
 
 use fuser::Request;
@@ -26,6 +27,8 @@ use crate::quirks::IS_PROC_OURS;
 const NO_ID: u32 = u32::MAX;
 /// A rename has at most two directories and two files, and each may change once while it is tried.
 const VOUCHED_MAX: usize = 8;
+/// Linux gives it a fixed number (`PROC_USER_INIT_INO`).
+const FIRST_USER_NAMESPACE: &str = "user:[4026531837]";
 
 static OWN_UID_MAP: LazyLock<Option<String>> =
     LazyLock::new(|| fs::read_to_string("/proc/self/uid_map").ok());
@@ -60,16 +63,29 @@ impl Requester {
             || matches!(self.read_privileges(), Privileges::Known(known) if known.groups.contains(&group))
     }
 
-    /// What can be learnt without `/proc`. Nearly all of root's checks depend on its capabilities.
-    fn privileges_at_hand(self) -> Privileges {
-        if self.uid != 0 {
-            return Privileges::Unread;
-        }
+    /// Whether the thread has `CAP_SYS_ADMIN` over the whole machine, and not only in a user namespace.
+    pub(crate) fn is_administrator(self) -> bool {
+        let is_in_first_namespace = || match fs::read_link(format!("/proc/{}/ns/user", self.thread)) {
+            Ok(link) => link == Path::new(FIRST_USER_NAMESPACE),
+            Err(_) => matches!(self.read_privileges(), Privileges::Known(known) if known.namespace.is_none()),
+        };
+        self.capabilities() & Capability::SysAdmin.bit() != 0
+            && if *IS_PROC_OURS { is_in_first_namespace() } else { self.uid == 0 }
+    }
+
+    /// Those that the thread has in its own user namespace.
+    fn capabilities(self) -> u64 {
         let sets =
             Pid::from_raw(self.thread as i32).and_then(|it| rustix::thread::capabilities(Some(it)).ok());
-        match sets {
-            Some(sets) if sets.effective.bits() & Capability::ALL == Capability::ALL => Privileges::All,
-            _ => Privileges::Unread,
+        sets.map_or(0, |sets| sets.effective.bits() & Capability::ALL)
+    }
+
+    /// What can be learnt without `/proc`. Nearly all of root's checks depend on its capabilities.
+    fn privileges_at_hand(self) -> Privileges {
+        if self.uid == 0 && self.capabilities() == Capability::ALL {
+            Privileges::All
+        } else {
+            Privileges::Unread
         }
     }
 

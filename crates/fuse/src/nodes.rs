@@ -13,8 +13,8 @@ use sixfold_fs::pointer::Stamp;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::{InodeId, WallTime};
 
-pub(crate) use self::naming::Found;
 use self::naming::Naming;
+pub(crate) use self::naming::{Found, LEVELS_MAX};
 use crate::notices::NodeCopy;
 use crate::ops::Traffic;
 use crate::pages::Pages;

@@ -171,7 +171,7 @@ impl Filesystem for Requests {
 
     fn listxattr(&self, request: &Request, ino: INodeNo, room: u32, reply: ReplyXattr) {
         self.on_inode("listxattr", request, ino, reply, |inode| {
-            self.mount.clone().list_xattrs(inode, request.uid() == Some(0) && !self.mount.squashes_root, room)
+            self.mount.clone().list_xattrs(Requester::of(request), inode, room)
         });
     }
 

@@ -20,7 +20,7 @@ use crate::retries::Retries;
 use crate::{Client, Conflict, Error, LogError, Result};
 
 /// The deepest that a new parent may lie, which is twice as deep as a path can reach.
-const DEPTH_MAX: usize = 4096;
+pub const DEPTH_MAX: usize = 4096;
 
 /// By new parent, the directories through which a call's last walk from there came to the top.
 #[derive(Default)]

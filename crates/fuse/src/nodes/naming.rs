@@ -19,12 +19,16 @@ use std::sync::LazyLock;
 use std::time::Instant;
 
 use fuser::INodeNo;
+use sixfold_fs::item::Name;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::KeyedHasher;
 
 use super::{NodeRecord, NodeTable};
 use crate::ops::{Place, is_database_name};
 use crate::quirks::LinkCount;
+
+/// How far the mount ever walks up a tree, whose depth is up to its users. No directory can be moved to deeper than this.
+pub(crate) const LEVELS_MAX: usize = sixfold_fs::DEPTH_MAX + 1;
 
 /// The part of a record that says where the kernel has the node.
 pub(super) enum Naming {
@@ -48,6 +52,8 @@ pub(super) struct Directory {
     moving_to: Option<Box<Place>>,
     /// The refresher has failed to move the node away from `place`.
     is_stranded: bool,
+    /// A call has been refused so that the node could be moved away from `place`, and that has not helped.
+    was_refused_in_vain: bool,
     /// When this machine last renamed the directory. A lookup that began earlier is no news of its place.
     renamed_at: Option<Instant>,
     opens: u32,
@@ -125,6 +131,7 @@ impl NodeTable {
         self.unlist(number);
         let Some(dir) = self.directory_mut(number) else { return };
         (dir.place, dir.moving_to, dir.is_stranded) = (place.clone(), None, false);
+        dir.was_refused_in_vain = false;
         self.directories.insert(hash_of(place), number);
     }
 
@@ -160,6 +167,16 @@ impl NodeTable {
         self.directory_mut(number).into_iter().for_each(|dir| dir.is_stranded |= dir.place == *from);
     }
 
+    /// Whether the kernel might follow a directory's move, if a call were refused and so let go of its locks.
+    pub(crate) fn may_refusal_help(&self, number: INodeNo) -> bool {
+        self.place_to_follow_from(number).is_some()
+            && self.get(number).and_then(NodeRecord::directory).is_some_and(|dir| !dir.was_refused_in_vain)
+    }
+
+    pub(crate) fn note_refused(&mut self, number: INodeNo, from: &Place) {
+        self.directory_mut(number).into_iter().for_each(|dir| dir.was_refused_in_vain |= dir.place == *from);
+    }
+
     fn choose(&self, Found { place, inode, began, false_ancestor, may_move, .. }: &Found) -> Option<INodeNo> {
         // A mounted subfolder can be moved into a directory that has left it. The kernel takes its root from no lookup.
         let is_usable = |node: &&NodeRecord| {
@@ -167,8 +184,10 @@ impl NodeTable {
         };
         let mut usable = self.of(*inode).iter().filter(is_usable);
         // The kernel refuses to move a node beneath itself, with `ELOOP`.
-        let can_move =
-            |node: &NodeRecord| *may_move && self.path_up(place.node).all(|(above, _)| above != node.number);
+        let can_move = |node: &NodeRecord| {
+            let mut path = self.path_up(place.node).zip(1..);
+            *may_move && path.all(|((above, _), level)| above != node.number && level < LEVELS_MAX)
+        };
         let fits = |node: &NodeRecord| {
             node.directory().is_none_or(|dir| dir.was_renamed_since(*began) || !dir.needs_move(place))
         };
@@ -252,21 +271,25 @@ impl NodeTable {
         self.directory_mut(number).into_iter().for_each(|dir| dir.opens = dir.opens.saturating_sub(1));
     }
 
-    /// A directory's node and those above it, each with its name, as the kernel has them.
+    /// A directory's node and those above it, each with its name, as the kernel has them. It ends after [`LEVELS_MAX`].
     pub(crate) fn path_up(&self, from: INodeNo) -> impl Iterator<Item = (INodeNo, &Place)> {
         let step = |node| Some((node, &self.get(node)?.directory()?.place));
-        // The limit ends a loop, which a move that was never confirmed can leave here.
-        std::iter::successors(step(from), move |(_, below)| step(below.node)).take(self.by_inode.len())
+        // A move that was never confirmed can leave a loop here.
+        let limit = self.by_inode.len().min(LEVELS_MAX);
+        std::iter::successors(step(from), move |(_, below)| step(below.node)).take(limit)
     }
 
-    /// A name's path from the top of the volume as the kernel has it, unless a move has left that in doubt.
-    pub(crate) fn path_to(&self, place: &Place) -> Option<Vec<u8>> {
-        let (mut path, mut top) = ([b"/", &place.name[..]].concat(), place.node);
+    /// The names from the top of the mount down to this one, as the kernel has them. Gives nothing if a move has left them
+    /// in doubt, or they are too many.
+    pub(crate) fn path_to(&self, place: &Place) -> Option<Vec<Name>> {
+        let (mut names, mut top) = (vec![place.name.clone()], place.node);
         for (node, above) in self.path_up(place.node) {
             self.get(node)?.directory().filter(|dir| dir.moving_to.is_none())?;
-            (path, top) = ([b"/", &above.name[..], &path].concat(), above.node);
+            names.push(above.name.clone());
+            top = above.node;
         }
-        (top == INodeNo::ROOT).then_some(path)
+        names.reverse();
+        (top == INodeNo::ROOT).then_some(names)
     }
 
     /// Gives nothing for a directory.
@@ -313,6 +336,7 @@ impl Naming {
             place: place.clone(),
             moving_to: None,
             is_stranded: false,
+            was_refused_in_vain: false,
             renamed_at: None,
             opens: 0,
         })
@@ -372,6 +396,18 @@ mod tests {
         let (alias, is_moving) = enter(&mut nodes, &at(below, "outer"), outer);
         assert!(alias != above && !is_moving);
         assert_eq!(nodes.inode(alias), outer);
+    }
+
+    #[test]
+    fn no_walk_up_a_tree_grows_with_its_depth() {
+        let (mut nodes, mut chain) = (NodeTable::default(), vec![INodeNo::ROOT]);
+        for level in 0..3 * LEVELS_MAX {
+            let dir = InodeId::new(7 + level as u64, SetId(0), true);
+            chain.push(enter(&mut nodes, &at(chain[level], "d"), dir).0);
+        }
+        assert_eq!(nodes.path_up(chain[3 * LEVELS_MAX]).count(), LEVELS_MAX);
+        assert!(nodes.path_to(&at(chain[3 * LEVELS_MAX], "x")).is_none());
+        assert!(nodes.path_to(&at(chain[LEVELS_MAX], "x")).is_some());
     }
 
     #[test]

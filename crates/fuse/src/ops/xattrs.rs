@@ -14,6 +14,7 @@ use sixfold_protocol::InodeId;
 use crate::caller::Requester;
 use crate::failure::Result;
 use crate::mount::Mount;
+use crate::quirks::Syscall;
 
 const USER: &[u8] = b"user.";
 const TRUSTED: &[u8] = b"trusted.";
@@ -43,15 +44,27 @@ impl Mount {
     /// The kernel guards the values of `trusted` attributes, but leaves it to us to hide their names.
     pub(crate) async fn list_xattrs(
         self: Arc<Self>,
+        caller: Requester,
         inode: InodeId,
-        is_root: bool,
         room: u32,
     ) -> Result<XattrReply> {
         let names = self.client.xattrs(inode).await?;
+        let is_trusted =
+            names.iter().any(|name| name.starts_with(TRUSTED)) && self.may_see_trusted(caller).await;
         let shown = names.iter().filter(|name| {
-            name.starts_with(USER) || list_named(name).is_some() || is_root && name.starts_with(TRUSTED)
+            name.starts_with(USER) || list_named(name).is_some() || is_trusted && name.starts_with(TRUSTED)
         });
         measure(shown.flat_map(|name| name.iter().copied().chain([0])).collect(), room)
+    }
+
+    /// Within any other call than a listing, overlayfs is copying the attributes with its mounter's powers.
+    async fn may_see_trusted(&self, caller: Requester) -> bool {
+        !self.squashes_root
+            && (caller.is_administrator()
+                || caller.uid == 0
+                    && Syscall::of(caller.thread, &self.client)
+                        .await
+                        .is_some_and(|call| !call.lists_xattrs()))
     }
 
     pub(crate) async fn set_xattr(

@@ -83,6 +83,8 @@ struct ThreadHistory {
     risk: Option<Risk>,
     /// The thread's last lookup was for a rename's target, and that rename has not been sent.
     is_past_target: bool,
+    /// The thread's last lookup was for a rename between two directories.
+    has_rename_lock: bool,
     /// What the kernel must follow before the thread's next request is answered.
     to_follow: Option<DueMove>,
 }
@@ -99,7 +101,7 @@ impl RequestHistory {
         let source = history.lookups.front().filter(|_| history.lookups_since_getattr > 0);
         let other_dir =
             source.map(|lookup| lookup.place.node).or(history.checked).filter(|dir| *dir != place.node);
-        history.is_past_target = source.is_some();
+        (history.is_past_target, history.has_rename_lock) = (source.is_some(), other_dir.is_some());
         Context { source: source.cloned(), other_dir }
     }
 
@@ -130,6 +132,15 @@ impl RequestHistory {
     /// Whether the thread, if it is in a rename, may have taken that call's locks.
     pub(crate) fn is_past_target(&self, thread: u32) -> bool {
         self.by_thread.get(&thread).is_some_and(|history| history.is_past_target)
+    }
+
+    /// Whether a thread that is in a lookup holds the kernel's rename lock.
+    pub(crate) fn has_rename_lock(&self, thread: u32) -> bool {
+        self.by_thread.get(&thread).is_some_and(|history| history.has_rename_lock)
+    }
+
+    pub(crate) fn to_follow(&self, thread: u32) -> Option<INodeNo> {
+        Some(self.by_thread.get(&thread)?.to_follow.as_ref()?.node)
     }
 
     pub(crate) fn follow_next(&mut self, thread: u32, due: DueMove) {

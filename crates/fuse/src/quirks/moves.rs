@@ -23,6 +23,7 @@ use sixfold_protocol::timing::FOLLOW_NOTICE_MAX;
 use crate::failure;
 use crate::kernel::{Goal, behaviour};
 use crate::mount::Mount;
+use crate::nodes::LEVELS_MAX;
 use crate::ops::Place;
 
 /// How long a call waits for the kernel to follow another machine's move of a directory, which takes locks that local
@@ -46,7 +47,7 @@ impl Mount {
     ) -> failure::Result<()> {
         let Some(due) = self.tree.history.lock().take_to_follow(thread, looking_up) else { return Ok(()) };
         let Some(found) = due.found else {
-            self.follow(due.node).await;
+            self.follow_after_call(due.node).await;
             return Ok(());
         };
         let uses_stand_in = found.node == node && node != due.node;
@@ -125,7 +126,8 @@ impl Mount {
     /// Must come before a lookup is answered with `found`. If the kernel has another directory there, it drops that one. So a directory
     /// that has only moved is followed: beforehand if it has mounts, and otherwise afterwards, which gives its programs a path again.
     ///
-    /// A call that changes the name holds the lock that the move needs. It gets `EINTR`, and works when it is repeated.
+    /// A call that changes the name holds the lock that the move needs. It gets `EINTR`, and works when it is repeated. If the
+    /// directory cannot be followed, its mounts are detached, as if it had been removed.
     pub(crate) async fn spare_mounts(
         &self,
         place: &Place,
@@ -141,19 +143,36 @@ impl Mount {
         }
         let dir = self.tree.inode(node);
         let is_alive = self.in_time(self.client.stat(dir)).await.is_some_and(|it| it.links > 0);
-        if is_alive && self.tree.has_mount_at(place).await {
-            self.walk_to(dir, FOLLOW_OPEN_MAX).await;
-            let has_left = self.tree.directory_at(place) != Some(node);
-            if !has_left {
-                self.tree.follow_next(thread, node);
+        let may_follow = is_alive && self.nodes.lock().may_refusal_help(node);
+        if may_follow && self.tree.has_mount_at(place).await {
+            // A wait for the move would be in vain, and would hold up every other.
+            let is_in_the_way = self.tree.history.lock().has_rename_lock(thread);
+            if is_in_the_way || self.walk_to(dir, FOLLOW_OPEN_MAX).await {
+                let has_left = self.tree.directory_at(place) != Some(node);
+                if !has_left {
+                    self.tree.follow_next(thread, node);
+                }
+                return if has_left && behaviour().spares_mounts { Ok(()) } else { Err(Errno::EINTR.into()) };
             }
-            return if has_left && behaviour().spares_mounts { Ok(()) } else { Err(Errno::EINTR.into()) };
-        }
-        if is_alive && self.tree.is_worked_in(node).await {
+        } else if may_follow && self.tree.is_worked_in(node).await {
             self.tree.follow_next(thread, node);
         }
         self.nodes.lock().note_dropped(place);
         Ok(())
+    }
+
+    /// Starts the move for whose sake a thread's lookup is being refused, since the repeat may come from another thread.
+    pub(crate) fn follow_after_refusal(self: &Arc<Self>, thread: u32) {
+        let Some(node) = self.tree.history.lock().to_follow(thread) else { return };
+        let this = self.clone();
+        self.client.spawn(async move { this.follow_after_call(node).await });
+    }
+
+    /// Whatever comes of this, no other call is refused for the same move.
+    async fn follow_after_call(&self, node: INodeNo) {
+        let Some(from) = self.place_to_follow_from(node) else { return };
+        self.follow(node).await;
+        self.nodes.lock().note_refused(node, &from);
     }
 
     /// Each move gets one try, so that a directory which cannot be followed does not hold up call after call.
@@ -166,7 +185,7 @@ impl Mount {
         has_a_way
     }
 
-    /// Returns false if the refresher is barred from the path, or that lies outside the mount.
+    /// Returns false if the refresher is barred from the path, or that lies outside the mount or too deep.
     async fn walk_to(&self, dir: InodeId, limit: Duration) -> bool {
         let Some(path) = self.find_path(dir).await else { return true };
         let Some(path) = path else { return false };
@@ -180,11 +199,11 @@ impl Mount {
         self.find_path(dir).await.flatten()
     }
 
-    /// The same, but gives `Some(None)` for a directory that has been moved out of the mounted subfolder.
+    /// The same, but gives `Some(None)` for a directory that has been moved out of the mounted subfolder, or lies too deep.
     async fn find_path(&self, mut dir: InodeId) -> Option<Option<Name>> {
         let (mut names, mut seen) = (vec![Name::from_static(b".")], HashSet::default());
         while dir != self.nodes.top {
-            if dir == InodeId::ROOT {
+            if dir == InodeId::ROOT || names.len() > LEVELS_MAX {
                 return Some(None);
             }
             // Moves during the walk can lead it in a circle.

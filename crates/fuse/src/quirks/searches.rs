@@ -1,41 +1,62 @@
 //! Finds what no request tells of: the mounts on the volume's files and directories, and the working directories.
 //!
-//! These searches read an entry of every process in `/proc`, so no task may call them.
+//! These searches read an entry of every process in `/proc`, so no task may call them. Any user can have as many processes,
+//! descriptors and mounts as it likes, so each search gives up at a time that is set beforehand.
 
-use std::collections::HashSet;
-use std::fs;
+use std::collections::{HashMap, HashSet};
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::Read;
+use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
-use procfs_core::process::MountInfo;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use sixfold_fs::item::Name;
 
 use crate::mount_point::Device;
 
-/// Whether there is a mount at or beneath this absolute path within the volume, in any namespace.
-pub(super) fn exist_at(device: Device, path: &[u8]) -> bool {
-    let (path, mut namespaces) = (String::from_utf8_lossy(path), HashSet::new());
+/// For the searches of a refresh, which has nothing safe to assume in their place.
+const THOROUGH_SEARCH_MAX: Duration = Duration::from_secs(10);
+/// The most that is read of one namespace's table of mounts, and how much of it between two looks at the clock.
+const TABLE_BYTES_MAX: usize = 64 << 20;
+const TABLE_STEP_BYTES: u64 = 16 << 10;
+
+/// Whether there is a mount at or beneath this path from the top, in any namespace. A search that gives up says that there is.
+pub(super) fn may_exist_at(device: Device, names: &[Name], until: Instant) -> bool {
+    let path = Path::new("/").join(OsString::from_vec(names.join(&b'/')));
+    let mut namespaces = HashSet::new();
     // Only root is shown the namespaces of other users' processes, but anybody may read their mounts.
-    list("/proc".as_ref())
-        .filter(|process| fs::read_link(process.join("ns/mnt")).map_or(true, |it| namespaces.insert(it)))
-        .any(|process| has_mount_at(&mounts_of(&process), device, &path))
+    let mut is_new =
+        |process: &Path| fs::read_link(process.join("ns/mnt")).map_or(true, |it| namespaces.insert(it));
+    list("/proc".as_ref()).any(|process| {
+        Instant::now() >= until
+            || is_new(&process) && table_of(&process, until).is_none_or(|it| has_mount_at(&it, device, &path))
+    })
 }
 
 /// Where this mount namespace shows the top of the volume, which may have been moved since it was mounted.
 pub(crate) fn tops(device: Device) -> Vec<PathBuf> {
-    let mounts = mounts_of("/proc/self".as_ref()).into_iter();
-    mounts.filter(|it| is_on(it, device) && it.root == "/").map(|top| unescape(&top.mount_point)).collect()
+    let table = table_of("/proc/self".as_ref(), Instant::now() + THOROUGH_SEARCH_MAX).unwrap_or_default();
+    let tops = mounts_in(&table, device).filter(|it| it.is_of_volume && it.root == b"/");
+    tops.map(|top| unescape(top.point)).collect()
 }
 
-/// The kernel's number for each program's working directory on the volume.
-pub(super) fn working_directories(device: Device) -> Vec<INodeNo> {
-    list("/proc".as_ref()).filter_map(|process| number_behind(&process.join("cwd"), device)).collect()
+/// The kernel's number for each program's working directory on the volume, unless the search gives up.
+pub(super) fn working_directories(device: Device, until: Instant) -> Option<HashSet<INodeNo>> {
+    let processes = list("/proc".as_ref()).take_while(|_| Instant::now() < until);
+    let found = processes.filter_map(|process| number_behind(&process.join("cwd"), device)).collect();
+    (Instant::now() < until).then_some(found)
 }
 
 /// The links of the programs' descriptors that lead to a file with one of these numbers.
 pub(crate) fn descriptors_of(device: Device, numbers: [u64; 2]) -> impl Iterator<Item = PathBuf> {
-    let links = list("/proc".as_ref()).flat_map(|process| list(&process.join("fd")));
-    links.filter(move |link| number_behind(link, device).is_some_and(|number| numbers.contains(&number.0)))
+    let until = Instant::now() + THOROUGH_SEARCH_MAX;
+    list("/proc".as_ref())
+        .flat_map(|process| list(&process.join("fd")))
+        .take_while(move |_| Instant::now() < until)
+        .filter(move |link| number_behind(link, device).is_some_and(|number| numbers.contains(&number.0)))
 }
 
 /// The kernel's number for a file on the volume, which is that of its inode or of its node. This sends no request.
@@ -48,29 +69,58 @@ fn list(dir: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path())
 }
 
-/// A path need not be text.
-fn mounts_of(process: &Path) -> Vec<MountInfo> {
-    let table = fs::read(process.join("mountinfo")).unwrap_or_default();
-    String::from_utf8_lossy(&table).lines().flat_map(MountInfo::from_line).collect()
+/// The table of a process's mounts, unless that is too long to read. It is empty if the process has gone.
+fn table_of(process: &Path, until: Instant) -> Option<Vec<u8>> {
+    let mut table = Vec::new();
+    let Ok(file) = File::open(process.join("mountinfo")) else { return Some(table) };
+    while (&file).take(TABLE_STEP_BYTES).read_to_end(&mut table).is_ok_and(|bytes| bytes > 0) {
+        (table.len() < TABLE_BYTES_MAX && Instant::now() < until).then_some(())?;
+    }
+    Some(table)
 }
 
-fn is_on(mount: &MountInfo, (major, minor): Device) -> bool {
-    mount.majmin == format!("{major}:{minor}")
+/// A line of `mountinfo`, with its fields as they stand there.
+struct MountLine<'a> {
+    id: &'a [u8],
+    parent: &'a [u8],
+    is_of_volume: bool,
+    root: &'a [u8],
+    point: &'a [u8],
 }
 
-/// `mountinfo` has a code for each of four letters.
-fn unescape(path: &Path) -> PathBuf {
-    let replace =
-        |path: String, letter: char| path.replace(&format!("\\{:03o}", letter as u8), &letter.to_string());
-    " \t\n\\".chars().fold(path.to_string_lossy().into_owned(), replace).into()
+fn mounts_in(table: &[u8], (major, minor): Device) -> impl Iterator<Item = MountLine<'_>> {
+    let device = format!("{major}:{minor}");
+    table.split(|byte| *byte == b'\n').filter_map(move |line| {
+        let mut fields = line.split(|byte| *byte == b' ');
+        let (id, parent, is_of_volume) =
+            (fields.next()?, fields.next()?, fields.next()? == device.as_bytes());
+        Some(MountLine { id, parent, is_of_volume, root: fields.next()?, point: fields.next()? })
+    })
 }
 
-fn has_mount_at(mounts: &[MountInfo], device: Device, path: &str) -> bool {
-    mounts.iter().filter(|mount| is_on(mount, device)).any(|parent| {
-        let children = mounts.iter().filter(|child| child.pid == parent.mnt_id);
-        let mut places = children.map(|child| child.mount_point.strip_prefix(&parent.mount_point).ok());
-        places.any(|below| {
-            below.is_none_or(|below| unescape(&Path::new(&parent.root).join(below)).starts_with(path))
+/// In `mountinfo`, each backslash begins the three octal digits of a byte.
+fn unescape(field: &[u8]) -> PathBuf {
+    let mut pieces = field.split(|byte| *byte == b'\\');
+    let mut path = pieces.next().unwrap_or_default().to_vec();
+    for (digits, rest) in pieces.filter_map(<[u8]>::split_first_chunk::<3>) {
+        path.push(digits.iter().fold(0, |byte, digit| byte << 3 | digit & 7));
+        path.extend(rest);
+    }
+    OsString::from_vec(path).into()
+}
+
+/// This takes time in proportion to the table's length.
+fn has_mount_at(table: &[u8], device: Device, path: &Path) -> bool {
+    // For each mount of the volume that shows any of `path`: its mount point, and the way from there to `path`.
+    let parents = HashMap::<_, _>::from_iter(mounts_in(table, device).filter_map(|mount| {
+        let root = mount.is_of_volume.then(|| unescape(mount.root))?;
+        let way = if root.starts_with(path) { Path::new("") } else { path.strip_prefix(root).ok()? };
+        Some((mount.id, (mount.point, way)))
+    }));
+    mounts_in(table, device).any(|child| {
+        parents.get(child.parent).is_some_and(|&(point, way)| {
+            let below = child.point.strip_prefix(point);
+            below.is_none_or(|below| unescape(below.strip_prefix(b"/").unwrap_or(below)).starts_with(way))
         })
     })
 }
@@ -81,12 +131,21 @@ mod tests {
 
     #[test]
     fn a_mount_inside_a_container_is_found_by_its_path_within_the_volume() {
-        let table = "7 1 0:42 /jobs/one /work rw - fuse none rw\n8 7 0:50 / /work/scratch rw - fuse none rw\n9 1 0:51 / /jobs/two rw - fuse none rw\n";
-        let mounts = Vec::from_iter(table.lines().flat_map(MountInfo::from_line));
-        let paths = ["/", "/jobs", "/jobs/one/scratch", "/jobs/on", "/jobs/two", "/work"];
+        let table = b"7 1 0:42 /jobs/one /work rw - fuse none rw\n8 7 0:50 / /work/a\\040b rw - fuse none rw\n9 1 0:51 / /jobs/two rw - fuse none rw\n";
+        let paths = ["/", "/jobs", "/jobs/one/a b", "/jobs/one/a", "/jobs/on", "/jobs/two", "/work"];
         assert_eq!(
-            paths.map(|path| has_mount_at(&mounts, (0, 42), path)),
-            [true, true, true, false, false, false]
+            paths.map(|path| has_mount_at(table, (0, 42), path.as_ref())),
+            [true, true, true, false, false, false, false]
         );
+    }
+
+    /// A search that compares each with each would take minutes.
+    #[test]
+    fn half_a_million_binds_are_searched_in_one_pass() {
+        let table =
+            String::from_iter((2..500_000).map(|id| format!("{id} 1 0:42 /own /{id} rw - fuse none rw\n")));
+        let began = Instant::now();
+        assert!(!has_mount_at(table.as_bytes(), (0, 42), "/own".as_ref()));
+        assert!(began.elapsed() < Duration::from_secs(20));
     }
 }

@@ -23,6 +23,9 @@ use crate::mount_point::Device;
 use crate::nodes::{Found, Nodes};
 use crate::ops::Place;
 
+/// A caller that waits for a search may hold the kernel's rename lock, and so keep every other move on this machine waiting.
+const SEARCH_MAX: Duration = Duration::from_millis(500);
+
 /// A model of the kernel's tree of nodes. It must be told of every request that changes that tree.
 pub(crate) struct KernelTree {
     client: Client,
@@ -419,7 +422,8 @@ impl KernelTree {
         let Some(top) = path.iter().position(|(node, _)| self.inode(*node) == inode) else { return Ok(None) };
         for (node, place) in &path[..top] {
             if !self.leads_to(place, self.inode(*node)).await? {
-                if !self.has_mount_at(&path[top].1).await {
+                let may_help = self.nodes.lock().may_refusal_help(*node);
+                if !may_help || !self.has_mount_at(&path[top].1).await {
                     return Ok(Some(path[top].0));
                 }
                 self.follow_next(thread, *node);
@@ -436,28 +440,28 @@ impl KernelTree {
         }
     }
 
-    /// Whether a program is seen to have this directory for its working directory.
+    /// Whether a program may have this directory for its working directory.
     pub(super) async fn is_worked_in(&self, node: INodeNo) -> bool {
-        let dirs = self.search(searches::working_directories).await.unwrap_or_default();
-        dirs.into_iter().any(|dir| self.inode(dir) == self.inode(node))
+        let dirs = self.search(searches::working_directories).await.flatten();
+        dirs.is_none_or(|dirs| dirs.into_iter().any(|dir| self.inode(dir) == self.inode(node)))
     }
 
     /// Whether something may be mounted at or beneath this name.
     pub(super) async fn has_mount_at(&self, place: &Place) -> bool {
-        let path = self.nodes.lock().path_to(place).unwrap_or(b"/".into());
-        self.search(move |device| searches::exist_at(device, &path)).await == Some(true)
+        let path = self.nodes.lock().path_to(place).unwrap_or_default();
+        self.search(move |device, until| searches::may_exist_at(device, &path, until)).await != Some(false)
     }
 
     async fn has_submounts(&self) -> bool {
-        self.search(|device| searches::exist_at(device, b"/")).await == Some(true)
+        self.search(|device, until| searches::may_exist_at(device, &[], until)).await != Some(false)
     }
 
-    /// Runs a search of every process in `/proc`. That takes long, and one of them may be waiting for the mount.
+    /// Runs a search of every process in `/proc`, one of which may be waiting for the mount. Gives nothing if it takes too long.
     async fn search<T: Send + 'static>(
         &self,
-        search: impl FnOnce(Device) -> T + Send + 'static,
+        search: impl FnOnce(Device, Instant) -> T + Send + 'static,
     ) -> Option<T> {
-        let device = self.device()?;
-        self.proc.read(Lane::Search, move || search(device)).await
+        let (device, until) = (self.device()?, Instant::now() + SEARCH_MAX);
+        self.proc.look(Lane::Search, SEARCH_MAX, move || search(device, until)).await
     }
 }

@@ -270,3 +270,19 @@ fn overlayfs_copies_up_the_time_of_a_directory_that_another_machine_has_just_cha
         : >local/merged/outer/inner/new; stat --format %y local/merged/outer'";
     assert_eq!(shell(&cluster.dir, script), shell(&cluster.dir, "stat --format %y mnt/1/lower/outer"));
 }
+
+#[test]
+fn only_the_machines_administrator_sees_the_names_of_trusted_attributes() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    shell(&cluster.path(0, ""), "touch file; setfattr -n trusted.label file");
+    let sees =
+        |who| shell(&cluster.path(0, ""), &format!("{who} getfattr -m - file")).contains("trusted.label");
+    assert!(sees(""));
+    assert!(!sees("setpriv --bounding-set -sys_admin"));
+    assert!(!sees("unshare --map-root-user"));
+    assert!(!sees("setpriv --reuid 5"));
+    assert!(sees("setpriv --reuid 5 --inh-caps +sys_admin --ambient-caps +sys_admin"));
+}

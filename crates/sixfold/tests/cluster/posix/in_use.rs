@@ -20,6 +20,7 @@ use rustix::process::Signal;
 use sixfold_protocol::timing::FOLLOW_NOTICE_MAX;
 use sixfold_protocol::{InodeId, SetId};
 
+use super::extra_mount::ExtraMount;
 use super::stale_ends::BlindMount;
 use super::unprivileged::mount_without;
 use super::{may_switch_user, shell, together};
@@ -307,6 +308,66 @@ fn the_mount_goes_on_while_it_searches_the_processes_for_mounts() {
         test -d apart/running; kill -KILL $!"
     );
     Ran::new(unshare("--mount timeout 120 bash -ec").arg(script).current_dir(&cluster.dir)).succeeded();
+}
+
+/// A FIFO stands for a user who has any number of mounts.
+#[test]
+fn no_call_waits_for_a_search_of_the_processes_that_does_not_end() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = cluster("mkdir -p show/job archive");
+    let script = format!(
+        "mkdir apart; mkfifo gate
+        {PROGRAM} mount --volume volume.toml --subfolder show apart >/dev/null 2>&1 &
+        timeout 60 sh -c 'until mountpoint -q apart; do sleep 0.01; done'; trap 'umount -l apart' EXIT
+        test -d apart/job; mv mnt/1/show/job mnt/1/archive
+        exec 3<>gate; mount --bind gate /proc/1/mountinfo
+        (test -d apart/job || touch answered) 3>&- &
+        timeout 20 sh -c 'until test -f answered; do sleep 0.01; done' || echo unanswered
+        umount -l /proc/1/mountinfo"
+    );
+    let ran = Ran::new(unshare("--mount timeout 120 bash -ec").arg(script).current_dir(&cluster.dir));
+    assert_eq!(ran.succeeded(), "");
+}
+
+/// Each try has a thread of its own, as when a script repeats a command.
+fn repeat_anew(call: impl Fn() -> Result<(), Errno> + Sync) -> Result<(), Errno> {
+    let mut result = Err(Errno::INTR);
+    eventually("the call gets no EINTR", || {
+        result = together(1, |_| call())[0];
+        result != Err(Errno::INTR)
+    });
+    result
+}
+
+#[test]
+fn a_directory_that_leaves_a_mounted_folder_frees_its_name_whatever_is_mounted_beneath_it() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = cluster("mkdir -p show/{seen,made,replaced,other}/scratch archive");
+    let mount = ExtraMount::start(&cluster, &["--subfolder", "show"]);
+    let path = |name: &str| mount.path.join(name);
+    let _containers = ["seen", "made", "replaced"].map(|name| Container::start(&path(name).join("scratch")));
+    shell(&cluster.path(1, ""), "mv show/{seen,made,replaced} archive");
+    assert_eq!(rustix::fs::stat(path("seen")).map(drop), Err(Errno::NOENT));
+    assert_eq!(mkdir(path("made"), Mode::RWXU), Ok(()));
+    assert_eq!(repeat_anew(|| rename(path("other/scratch"), path("replaced"))), Ok(()));
+}
+
+/// The mount may not search the inner directory's new parent, so its kernel never learns that this is no loop.
+#[test]
+fn a_rename_that_looks_like_a_loop_is_not_refused_for_ever() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = cluster("mkdir -p outer/inner/deep outer/scratch closed; chmod 0 closed");
+    let mount = mount_without("-dac_override,-dac_read_search", &cluster, "user");
+    let _container = Container::start(&mount.0.join("outer/scratch"));
+    let inner = hold(&mount.0.join("outer/inner/deep"));
+    shell(&cluster.path(1, ""), "mv outer/inner closed");
+    assert_eq!(repeat_anew(|| renameat(CWD, mount.0.join("outer"), &inner, "outer")), Ok(()));
 }
 
 /// The kernel shows these paths without a request. The move waits for it only briefly, so on a busy machine it may come later.

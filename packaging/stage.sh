@@ -37,7 +37,7 @@ stage_program() {
 
 stage_settings() {
   put usr/lib/sixfold/after-install 755 <"$source/packaging/after-install"
-  copy usr/lib/systemd/system "$source"/packaging/*.service
+  copy usr/lib/systemd/system "$source"/packaging/*.{service,target}
   copy usr/lib/sysctl.d "$source/packaging/60-sixfold.conf"
   # The settings under fs.fuse exist only once the module is loaded.
   echo fuse | put usr/lib/modules-load.d/sixfold.conf

@@ -38,6 +38,14 @@ pub enum OpenError {
     Root { cause: sixfold_fs::Error, faults: String, may_pass: bool },
 }
 
+/// Whether a call has failed only because its set does not serve yet.
+pub fn is_outage(error: &sixfold_fs::Error) -> bool {
+    matches!(
+        error,
+        sixfold_fs::Error::Log(LogError::Unreachable { .. } | LogError::Stalled(_) | LogError::Mending(_))
+    )
+}
+
 /// A running client. Clones share the client.
 #[derive(Clone)]
 pub struct Connection {
@@ -71,13 +79,7 @@ impl Connection {
         }
         let is_refused =
             InodeId::ROOT.set().servers().filter(|&it| self.runtime.is_refused_by(it)).count() > 1;
-        let may_pass = !is_refused
-            && matches!(
-                cause,
-                sixfold_fs::Error::Log(
-                    LogError::Unreachable { .. } | LogError::Stalled(_) | LogError::Mending(_)
-                )
-            );
+        let may_pass = !is_refused && is_outage(&cause);
         Err(OpenError::Root { cause, faults, may_pass })
     }
 

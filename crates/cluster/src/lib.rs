@@ -13,7 +13,7 @@ mod release;
 mod volume;
 
 pub use access::{Access, AccessError, credential_path};
-pub use connection::{Connection, OpenError, Options, client_config};
+pub use connection::{Connection, OpenError, Options, client_config, is_outage};
 pub use credential::{Authority, Credential, CredentialError};
 pub use release::{check_spoken_levels, spoken_levels};
 pub use volume::{Volume, VolumeError, replace_file};

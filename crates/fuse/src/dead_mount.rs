@@ -3,6 +3,7 @@
 //! Calls on a dead mount fail with `ENOTCONN`, which is safe. The directory beneath it is not: programs there take the
 //! volume's files for missing, and write to the local disk. So root puts a new mount in place before the dead one goes.
 
+use std::mem::ManuallyDrop;
 use std::path::Path;
 use std::{io, thread};
 
@@ -21,7 +22,7 @@ pub fn is_dead_mount(at: &Path) -> bool {
     dead_mount_at(at).is_some()
 }
 
-fn dead_mount_at(at: &Path) -> Option<Top<'_>> {
+fn dead_mount_at(at: &Path) -> Option<Top> {
     Top::at(at).ok().filter(Top::is_dead)
 }
 
@@ -44,7 +45,8 @@ pub(crate) fn replace<T: Send>(at: &Path, mount: impl FnOnce() -> io::Result<T> 
     let mount_apart = || {
         leave_mount_namespace()?;
         clear_dead_mount(at).map_err(io::Error::other)?;
-        let mounted = mount()?;
+        // If the rest fails, to drop the new mount would unmount whatever is at its path in the caller's namespace.
+        let mounted = ManuallyDrop::new(mount()?);
         io::Result::Ok((
             mounted,
             open_tree(CWD, at, OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC)?,
@@ -60,7 +62,7 @@ pub(crate) fn replace<T: Send>(at: &Path, mount: impl FnOnce() -> io::Result<T> 
         Err(Errno::INVAL) => attach(MoveMountFlags::empty())?,
         beneath => beneath.map_err(io::Error::from).and_then(|()| dead.detach())?,
     }
-    Ok(mounted)
+    Ok(ManuallyDrop::into_inner(mounted))
 }
 
 /// Gives this thread a mount namespace of its own. Only root can do this.

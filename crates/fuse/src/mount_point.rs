@@ -3,10 +3,10 @@
 //! After `umount -l` a mount lives on until its last file is closed, and a new one usually takes its place. If the old
 //! one then unmounted its path, programs would go on to write to the local disk.
 
-use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::{fs, io};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, fstatfs, open, openat, statx};
@@ -47,23 +47,41 @@ impl MountPoint {
         device_of(CWD, &self.path) == Ok(self.device)
     }
 
-    /// Unmounts the volume, unless it has been taken off its path or covered.
-    pub(crate) fn unmount(&self) -> io::Result<()> {
-        let top = Top::at(&self.path).ok().filter(|top| top.device() == Ok(self.device));
-        // This is asked last, because the device number is used again once the connection has ended.
-        top.filter(|_| self.is_connected()).map_or(Ok(()), Top::detach)
+    /// Unmounts the volume, unless it has been taken off its path or covered. Gives false if it is in use, and so stays.
+    pub(crate) fn unmount(&self) -> io::Result<bool> {
+        // The connection is asked last, because the device number is used again once it has ended.
+        if self.is_in_place() && self.is_connected() { unmount_unless_busy(&self.path) } else { Ok(true) }
+    }
+}
+
+/// Whether the mount has gone. This must go by the path, since a descriptor would make the mount busy.
+pub(crate) fn unmount_unless_busy(path: &Path) -> io::Result<bool> {
+    match unmount(path, UnmountFlags::NOFOLLOW) {
+        // Somebody else may have been quicker.
+        Ok(()) | Err(Errno::INVAL) => Ok(true),
+        Err(Errno::BUSY) => Ok(false),
+        Err(Errno::PERM) => Ok(Command::new("fusermount3").arg("-u").arg(path).status()?.success()),
+        Err(error) => Err(error.into()),
     }
 }
 
 /// The mount that was uppermost at a path when it was looked at.
-pub(crate) struct Top<'a> {
-    path: &'a Path,
+pub(crate) struct Top {
+    path: PathBuf,
     root: OwnedFd,
 }
 
-impl<'a> Top<'a> {
-    pub(crate) fn at(path: &'a Path) -> rustix::io::Result<Self> {
-        Ok(Self { path, root: open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())? })
+impl Top {
+    pub(crate) fn at(path: &Path) -> rustix::io::Result<Self> {
+        Ok(Self { path: path.into(), root: open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())? })
+    }
+
+    /// What the table of mounts says that it was mounted from.
+    pub(crate) fn source(&self) -> Option<String> {
+        let ((major, minor), table) = (self.device().ok()?, fs::read("/proc/self/mountinfo").ok()?);
+        let (device, table) = (format!("{major}:{minor}"), String::from_utf8_lossy(&table));
+        let row = table.lines().find(|row| row.split(' ').nth(2) == Some(&device))?;
+        row.split_once(" - ")?.1.split(' ').nth(1).map(String::from)
     }
 
     /// Whether the process that served it is gone.
@@ -72,7 +90,7 @@ impl<'a> Top<'a> {
         matches!(fstatfs(&self.root), Err(Errno::NOTCONN | Errno::CONNABORTED))
     }
 
-    fn device(&self) -> rustix::io::Result<Device> {
+    pub(crate) fn device(&self) -> rustix::io::Result<Device> {
         device_of(&self.root, "")
     }
 
@@ -80,9 +98,9 @@ impl<'a> Top<'a> {
     pub(crate) fn detach(self) -> io::Result<()> {
         match unmount(format!("/proc/self/fd/{}", self.root.as_raw_fd()), UnmountFlags::DETACH) {
             // Somebody else has been quicker.
-            Err(Errno::INVAL) if Self::at(self.path).and_then(|now| now.device()) != self.device() => Ok(()),
+            Err(Errno::INVAL) if Self::at(&self.path).and_then(|now| now.device()) != self.device() => Ok(()),
             // There is no `/proc`.
-            Err(Errno::NOENT) => Ok(unmount(self.path, UnmountFlags::DETACH)?),
+            Err(Errno::NOENT) => Ok(unmount(&self.path, UnmountFlags::DETACH)?),
             Err(Errno::PERM) => match Command::new("fusermount3").arg("-uz").arg(self.path).status()? {
                 status if status.success() => Ok(()),
                 status => Err(io::Error::other(format!("fusermount3 failed ({status})"))),

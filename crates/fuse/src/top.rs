@@ -11,8 +11,8 @@ use sixfold_protocol::InodeId;
 use crate::paths;
 
 /// The mount stays with this directory, wherever that is moved.
-#[derive(Clone)]
-pub(crate) struct Top {
+#[derive(Clone, Debug)]
+pub struct Top {
     pub(crate) inode: InodeId,
     /// Where it was when it was mounted.
     pub(crate) path: Arc<str>,

@@ -9,16 +9,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use sd_notify::NotifyState;
-use sixfold_cluster::{Access, AccessError, Connection, OpenError, Options};
+use sixfold_cluster::{Access, AccessError, Connection, OpenError, Options, is_outage};
 use sixfold_fs::Locking;
-use sixfold_fuse::Cover;
+use sixfold_fuse::{MountError, Site, Top, Unmounter};
 use sixfold_protocol::access::Role;
 
 use crate::metrics::{self, Page};
 use crate::process::{MOUNT_NICENESS, ask_for_priority, on_termination, say};
 use crate::{allocator, trust};
 
-/// How long to wait for the FUSE session to end after an unmount. It ends that soon unless files are still open.
+/// How long a mount that is stopping waits for its own use of the mount point to end, and then for the FUSE session.
 const TIDY_WITHIN: Duration = Duration::from_millis(100);
 /// How long a mount that is stopping tries to save the stores into mapped files.
 const SAVE_WITHIN: Duration = Duration::from_secs(10);
@@ -97,6 +97,12 @@ pub(crate) struct Args {
     /// For how long to keep trying before mounting, if too few servers answer [default: 60, or for ever with --hard].
     #[arg(long, value_name = "SECONDS", env = PATIENCE_VARIABLE)]
     wait_for_servers: Option<u32>,
+    /// When stopped by a signal, leave the directory giving errors until it is mounted again or unmounted. A mount that is
+    /// in use always does.
+    // Gains that no program writes to the local disk during a restart. Off because Ctrl-C should undo a mount that was
+    // made by hand. The service and `mount -t sixfold` turn it on. See journal/bugs/mount/restarted-service-bares-a-busy-folder.md.
+    #[arg(long)]
+    stay_in_place: bool,
     /// Its priority, as for `nice`, if it has the right. Programs wait for it, so it should run ahead of them.
     #[arg(long, value_name = "N", default_value_t = MOUNT_NICENESS, allow_negative_numbers = true)]
     #[arg(value_parser = clap::value_parser!(i32).range(-20..20))]
@@ -117,6 +123,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     trust::check_mount_point(&args.at)?;
     ask_for_priority(args.nice);
     end_parked_connection();
+    let mut site = Site::new(&args.at)?;
     let ((report, reached), (end, ended)) = (mpsc::channel(), mpsc::channel());
     let (stopped, signalled) = (report.clone(), end.clone());
     on_termination(move || {
@@ -125,18 +132,17 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     })?;
     let (metrics, at, own_args) = (args.metrics.listen()?, args.at.display(), args.clone());
     thread::Builder::new().name("connect".into()).spawn(move || drop(report.send(connect(&own_args))))?;
-    let (cover, (access, connection)) = match reached.recv_timeout(COVER_AFTER) {
-        Ok(outcome) => (None, outcome?),
-        Err(_) => {
-            let warn = |error: &_| tracing::warn!(%error, "cannot keep programs out of {at} until the servers answer");
-            (Cover::lay(&args.at).inspect_err(warn).ok().flatten(), reached.recv()??)
+    let (access, connection, top) = reached.recv_timeout(COVER_AFTER).or_else(|_| {
+        if let Err(error) = site.cover() {
+            tracing::warn!(%error, "cannot keep programs out of {at} until the servers answer");
         }
-    };
+        reached.recv()
+    })??;
     connection.client().on_idle(allocator::return_free_pages);
 
     let read_only = args.read_only || access.principal().role == Role::ReadOnly;
     let options = sixfold_fuse::Options {
-        subfolder: args.subfolder.clone(),
+        top,
         squashes_root: args.root_squash,
         allow_other: args.allow_other,
         read_only,
@@ -149,9 +155,9 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     // `fuser` frees a buffer of 16 MiB after its handshake, and then asks for another, zeroed. If the allocator still had
     // the first, it would write those zeroes itself, and all 16 MiB would stay resident.
     let mounted =
-        allocator::without_keeping_free_pages(|| sixfold_fuse::mount(connection.clone(), &args.at, options));
+        allocator::without_keeping_free_pages(|| sixfold_fuse::mount(connection.clone(), &site, options));
     let mounted = mounted.inspect_err(|_| connection.close())?;
-    drop(cover);
+    drop(site);
     let (meter, client) = (mounted.meter(), connection.client().clone());
     metrics.serve(move || Some(Page::of_mount(&meter.totals(), &client.stats())));
     for (name, file) in PARKED.into_iter().zip(mounted.kept_files()) {
@@ -170,7 +176,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     // returns, so only mappings have anything left to save.
     let outcome = ended
         .recv()?
-        .unwrap_or_else(|| unmounter.unmount().inspect(|()| drop(ended.recv_timeout(TIDY_WITHIN))));
+        .unwrap_or_else(|| leave(args, &unmounter).inspect(|()| drop(ended.recv_timeout(TIDY_WITHIN))));
     unmounter.end_mappings(SAVE_WITHIN);
     // `close` would drop the tasks, and so fail their system calls at once. A forwarded write could then be reported as
     // failed while it was still on its way to a home, and take effect afterwards.
@@ -178,7 +184,21 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     outcome.with_context(|| format!("the mount at {at} did not end cleanly"))
 }
 
-fn connect(args: &Args) -> Result<(Access, Connection)> {
+/// Unmounts only if no program is likely to go on by path, and so to write to the local disk.
+fn leave(args: &Args, unmounter: &Unmounter) -> std::io::Result<()> {
+    unmounter.refuse_first_locks();
+    let until = Instant::now() + TIDY_WITHIN;
+    while args.stay_in_place || !unmounter.unmount()? {
+        if args.stay_in_place || Instant::now() > until {
+            tracing::info!("{} will give errors until it is mounted again or unmounted", args.at.display());
+            break;
+        }
+        thread::sleep(TIDY_WITHIN / 10);
+    }
+    Ok(())
+}
+
+fn connect(args: &Args) -> Result<(Access, Connection, Top)> {
     let seconds = args.wait_for_servers.unwrap_or(if args.hard { u32::MAX } else { USUAL_WAIT_SECONDS });
     let until = Instant::now() + Duration::from_secs(seconds.into());
     let access = keep_trying(until, || args.access.load(Role::Client))?;
@@ -186,8 +206,11 @@ fn connect(args: &Args) -> Result<(Access, Connection)> {
     let (doubts_clock, name) = (!args.trust_clock && is_virtual_machine(), args.at.display().to_string());
     let connection =
         Connection::start(&access, Options { doubts_clock, locking: args.locking, cache_bytes, name })?;
-    keep_trying(until, || Ok(connection.reach_volume()?))?;
-    Ok((access, connection))
+    let top = keep_trying(until, || {
+        connection.reach_volume()?;
+        Ok(sixfold_fuse::find_top(&connection, &args.subfolder)?)
+    })?;
+    Ok((access, connection, top))
 }
 
 /// After a power cut, a client may start long before its servers.
@@ -195,6 +218,7 @@ fn keep_trying<T>(until: Instant, attempt: impl Fn() -> Result<T>) -> Result<T> 
     let may_pass = |error: &anyhow::Error| {
         matches!(error.downcast_ref(), Some(AccessError::Unanswered(_)))
             || matches!(error.downcast_ref(), Some(OpenError::Root { may_pass: true, .. }))
+            || matches!(error.downcast_ref(), Some(MountError::Subfolder { cause, .. }) if is_outage(cause))
     };
     let mut is_logged = false;
     loop {

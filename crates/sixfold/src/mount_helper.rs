@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Permissions};
-use std::io::{self, BufRead, BufReader, Seek, SeekFrom};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
@@ -27,6 +27,8 @@ const ROOTS_LOG: &str = "/var/log/sixfold-mount.log";
 /// The flags that the kernel enforces and that are not the default, each with its option for `sixfold mount`.
 const FLAGS: [(&str, &str); 4] =
     [("ro", "--read-only"), ("noexec", "--noexec"), ("suid", "--allow-suid"), ("dev", "--allow-dev")];
+/// Such a mount is meant to last until `umount`, whatever signal its process gets.
+const STAY: &str = "--stay-in-place";
 
 /// Mounts a Sixfold volume for mount(8).
 #[derive(Parser)]
@@ -83,8 +85,14 @@ fn run(Args { source, directory, options, fake, .. }: &Args) -> Result<()> {
     let how = if source.as_bytes().contains(&b'/') { "--volume" } else { "--server" };
     wanted.arguments.splice(..0, [how.into(), source.clone()]);
     // `mount -a` does not recognise a FUSE mount as the one in fstab, and would lay another over it.
-    let Some(present) = present.filter(|_| !is_dead_mount(directory)) else {
-        return start(directory, &wanted);
+    let live = |present: Option<_>| present.filter(|_| !is_dead_mount(directory));
+    let present = match live(present) {
+        Some(present) => present,
+        None => match start(directory, &wanted) {
+            Ok(()) => return Ok(()),
+            // Another command may have waited for the same servers, and come first.
+            Err(error) => live(flags_in_force(directory)?).ok_or(error)?,
+        },
     };
     let (running, arguments) = (running_on(directory), BTreeSet::from_iter(wanted.arguments.iter().cloned()));
     ensure!(
@@ -120,7 +128,7 @@ impl Wanted {
                 // Every change is synchronous and no read moves the atime, and each of these allows that.
                 "sync" | "async" | "dirsync" | "lazytime" | "nolazytime" | "iversion" | "noiversion" => {}
                 "atime" | "noatime" | "diratime" | "nodiratime" | "norelatime" | "nostrictatime" => {}
-                "nomand" | "silent" | "loud" => {}
+                "nomand" | "silent" | "loud" | "stay-in-place" => {}
                 "relatime" => {
                     eprintln!("{}: reading never moves the atime, so relatime acts as noatime", NAMES[0])
                 }
@@ -163,7 +171,9 @@ fn running_on(directory: &Path) -> Vec<BTreeSet<OsString>> {
             && *verb == "mount"
             && rest.contains(&directory.as_os_str())
             && namespace(&process) == namespace("/proc/self".as_ref());
-        let is_fixed = |word: &&&OsStr| **word != directory && FLAGS.iter().all(|(_, flag)| **word != *flag);
+        let is_fixed = |word: &&&OsStr| {
+            **word != directory && **word != STAY && FLAGS.iter().all(|(_, flag)| **word != *flag)
+        };
         is_it.then(|| rest.iter().filter(is_fixed).map(OsString::from).collect())
     };
     fs::read_dir("/proc")
@@ -196,7 +206,7 @@ fn start(directory: &Path, wanted: &Wanted) -> Result<()> {
     let mut log = open_log()?;
     let logged_before = log.seek(SeekFrom::End(0))?;
     let mut command = Command::new(std::env::current_exe()?);
-    command.arg0("sixfold").arg("mount").args(&wanted.arguments);
+    command.arg0("sixfold").args(["mount", STAY]).args(&wanted.arguments);
     command.args(
         FLAGS.iter().filter(|(flag, _)| wanted.flags().any(|it| it == *flag)).map(|(_, option)| option),
     );
@@ -215,8 +225,9 @@ fn start(directory: &Path, wanted: &Wanted) -> Result<()> {
         command.spawn().context("cannot start `sixfold mount`")?.stdout.expect("the output is piped");
     if BufReader::new(output).read_until(b'\n', &mut Vec::new())? == 0 {
         log.seek(SeekFrom::Start(logged_before))?;
-        io::copy(&mut log, &mut io::stderr())?;
-        bail!("the mount has failed");
+        let mut logged = Vec::new();
+        log.read_to_end(&mut logged)?;
+        bail!("the mount has failed:\n{}", String::from_utf8_lossy(&logged).trim_end());
     }
     Ok(())
 }

@@ -236,21 +236,21 @@ fn a_call_on_a_mount_that_is_killed_with_its_fd_keeper_waits_while_systemd_has_t
     assert!(failed_at - killed_at >= FORWARD_OVER_AFTER, "a write has failed while it could still land");
 }
 
-fn mount_command(cluster: &Cluster, at: &Path) -> Command {
-    fs::create_dir_all(at).unwrap();
+pub(crate) fn mount_command(cluster: &Cluster, at: &Path) -> Command {
+    _ = fs::create_dir(at);
     let mut command = Command::new(PROGRAM);
     command.args(["mount", "--volume"]).arg(cluster.volume_file()).arg(at);
     command
 }
 
 /// Returns once the mount works.
-fn start_mount(command: &mut Command) -> Child {
+pub(crate) fn start_mount(command: &mut Command) -> Child {
     let mut mount = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
     assert_ne!(BufReader::new(mount.stdout.take().unwrap()).read_line(&mut String::new()).unwrap(), 0);
     mount
 }
 
-fn stop_mount(mount: &mut Child) {
+pub(crate) fn stop_mount(mount: &mut Child) {
     kill_process(Pid::from_child(mount), Signal::TERM).unwrap();
     assert!(mount.wait().unwrap().success());
 }

@@ -3,6 +3,7 @@
 mod appends;
 mod asynchronous_io;
 mod backups;
+mod bare_folders;
 mod budgets;
 mod busy_link;
 mod changes;

@@ -123,8 +123,8 @@ fn of_several_mounts_that_wait_on_one_folder_exactly_one_gets_it() {
     let cluster = Cluster::up("--sets 1 --mounts 0");
     let at = cluster.dir.join("studio");
     let mut mounts = Vec::from(waiting::<4>(&cluster, &at));
-    // The first comes when the race is over.
-    let late = Pid::from_child(&mounts[0]);
+    // One comes only when the race is over.
+    let late = Pid::from_child(&mounts[3]);
     kill_process(late, Signal::STOP).unwrap();
     cluster.dev("start --servers").succeeded();
     thread::sleep(Duration::from_secs(4));

@@ -35,8 +35,8 @@ pub(crate) use self::opens::{Following, claim_of};
 pub(crate) use self::resize::Extender;
 use crate::mount::Mount;
 
-/// A caller here that has yet to wake can keep the size from moving. After this long the leader would go on anyway.
-const HEED_MAX: Duration = Duration::from_millis(500);
+/// An unlock may be waiting for the machine that asks. After this long that machine is told that the file is in use.
+const UNLOCKS_WAIT_MAX: Duration = Duration::from_millis(500);
 /// A cut may be waiting for a page-in, and that for this very notice.
 const CUT_WAIT_MAX: Duration = Duration::from_millis(100);
 
@@ -67,7 +67,7 @@ impl Mount {
                 _ = join_all(nodes.map(|node| self.follow_if_moved(inode, node))).await
             }
             News::Announced(_) => self.heed_question(inode).await,
-            News::OutOfTouch => _ = join_all(nodes.map(|node| self.check_touch(inode, node))).await,
+            News::OutOfTouch => _ = join_all(nodes.map(|node| self.heed_doubt(inode, node))).await,
             News::Review { after_gap } => {
                 let began = Instant::now();
                 if let Ok(attrs) = self.client.review(inode).await
@@ -99,15 +99,16 @@ impl Mount {
             let is_heeded = |copy: &NodeCopy| {
                 let (size, goal) = (&copy.size, copy.goal());
                 // A size that is too large only makes the kernel ask.
-                let is_put_off = size.failures > 0 || copy.is_held_up() && copy.lookalike().is_none();
+                let is_put_off = size.has_given_up()
+                    || copy.is_held_up() && (size.failures > 0 || copy.lookalike().is_none());
                 copy.opens.all == 0
                     || size.least >= goal && is_put_off
                     || size.is(goal) && !copy.has_old_ends()
             };
-            self.await_copy(node, CUT_WAIT_MAX, is_heeded).await
-                || self
-                    .await_copy(node, HEED_MAX - CUT_WAIT_MAX, |it| is_heeded(it) || it.size.is_cutting())
-                    .await
+            if !self.await_copy(node, CUT_WAIT_MAX, is_heeded).await {
+                let is_in_circle = |it: &NodeCopy| it.size.is_cutting() && !it.locked_pages.is_empty();
+                self.until_copy(node, |it| is_heeded(it) || is_in_circle(it)).await;
+            }
         };
         join(give_size, self.heed_permissions(inode, node)).await;
         self.with_copy(node, |copy| copy.heeding = copy.heeding.saturating_sub(1));
@@ -123,7 +124,7 @@ impl Mount {
         self.kernel.drain().await;
         // Those closes may be waiting for the same check.
         OptionFuture::from(self.client.check_clock()).await;
-        select(pin!(self.client.await_unlocks(inode)), pin!(self.client.sleep(HEED_MAX))).await;
+        select(pin!(self.client.await_unlocks(inode)), pin!(self.client.sleep(UNLOCKS_WAIT_MAX))).await;
     }
 
     /// Makes the kernel ask before it ends a read if the mount is out of touch, and otherwise lets it stop asking.
@@ -135,8 +136,12 @@ impl Mount {
         self.recall_shared_pages(node).await;
         // Pages that are left are under an exclusive lease, so the file cannot change.
         let is_out_of_touch = !self.is_sure(inode) && !self.may_have_pages(node);
-        self.with_copy(node, |copy| copy.is_out_of_touch = is_out_of_touch);
-        self.await_copy(node, HEED_MAX, |copy| copy.size.least >= copy.goal()).await;
+        self.change_copy(node, |copy| copy.is_out_of_touch = is_out_of_touch);
+    }
+
+    async fn heed_doubt(self: &Arc<Self>, inode: InodeId, node: INodeNo) {
+        self.check_touch(inode, node).await;
+        self.until_copy(node, |copy| copy.opens.readers == 0 || copy.size.least >= copy.goal()).await;
     }
 
     /// Pages under an exclusive lease have kept the size from going ahead, if the mount is out of touch.

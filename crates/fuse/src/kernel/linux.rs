@@ -13,11 +13,12 @@ use sixfold_cluster::Connection;
 use sixfold_protocol::InodeId;
 
 use super::refresher::Refresher;
-use super::waiters::Waiters;
+use super::waiters::{Waiters, own_thread};
 use super::{Goal, Kernel, KernelCopy, Lane, Miss, Route, notifications};
 use crate::mount_point::{Device, MountPoint};
 
-const NOTIFIERS_MAX: usize = 256;
+/// A barrier or a drop of pages can be behind a call that waits for its servers, so no notification queues for a thread.
+const NOTIFIERS_MAX: usize = usize::MAX;
 const PROC_READERS_MAX: usize = 16;
 
 pub(crate) struct Linux {
@@ -63,7 +64,7 @@ impl Kernel for Linux {
 
     fn raise(&self, node: INodeNo, size: u64, raiser: Arc<AtomicU32>) -> BoxFuture<'_, ()> {
         self.notify(move |channel| {
-            raiser.store(rustix::thread::gettid().as_raw_nonzero().get() as u32, Ordering::Relaxed);
+            raiser.store(own_thread(), Ordering::Relaxed);
             notifications::raise(channel, node, size)
         })
     }

@@ -31,12 +31,19 @@ use sixfold_transport::Pool;
 
 use super::KernelCopy;
 use super::terms::ALLOWS_STORES;
-use super::waiters::give_up_descriptors;
+use super::waiters::{give_up_descriptors, own_thread};
 use crate::mount_point::{Device, MountPoint};
 use crate::quirks::searches;
 
-const THREADS_MAX: usize = 64;
-const LOCK_HOLDERS_MAX: usize = 256;
+/// The name of each [pool](Goal::pool), and how many threads it may have.
+const POOLS: [(&str, usize); 5] = [
+    ("looker", 16),
+    ("resizer", 64),
+    ("gatekeeper", 256),
+    // Whoever waits for one of these may be holding up the others, so they do not queue.
+    ("flusher", usize::MAX),
+    ("refresher", 4096),
+];
 /// Each try fails only if yet another reply or write overtakes the try.
 const SIZE_TRIES_MAX: usize = 100;
 
@@ -85,12 +92,25 @@ pub(crate) enum Goal {
     /// The node of the directory at this relative path. A program gets two tries at the locks for that, and the refresher
     /// goes on trying for as long as it is waited for.
     Child(Name),
+    /// Nothing yet. The refresh is opening the top of the mount, to reach a node by its handle.
+    Reach,
+}
+
+impl Goal {
+    /// A refresh that needs no server must never wait for a thread behind one that does.
+    fn pool(&self) -> usize {
+        match self {
+            Self::Look | Self::Reach => 0,
+            Self::Size => 1,
+            Self::Lock => 2,
+            Self::WriteBack => 3,
+            Self::Permissions | Self::Links | Self::Child(_) => 4,
+        }
+    }
 }
 
 pub(super) struct Refresher {
-    pool: Mutex<Pool<Job>>,
-    /// These wait for the others.
-    lock_holders: Mutex<Pool<Job>>,
+    pools: [Mutex<Pool<Job>>; POOLS.len()],
     shared: Arc<Shared>,
 }
 
@@ -134,12 +154,7 @@ impl Refresher {
             // A task that is woken from outside the client would not be run.
             connection.spawn(async move { _ = job.done.send(taken) });
         };
-        let pool = |name, threads_max| Mutex::new(Pool::new(name, threads_max, work.clone()));
-        Self {
-            pool: pool("refresher", THREADS_MAX),
-            lock_holders: pool("gatekeeper", LOCK_HOLDERS_MAX),
-            shared,
-        }
+        Self { pools: POOLS.map(|(name, most)| Mutex::new(Pool::new(name, most, work.clone()))), shared }
     }
 
     pub(super) async fn refresh(
@@ -150,8 +165,7 @@ impl Refresher {
         goal: Goal,
     ) -> Result<KernelCopy, Miss> {
         let (done, finished) = oneshot::channel();
-        let pool = if goal == Goal::Lock { &self.lock_holders } else { &self.pool };
-        pool.lock().submit(Job { inode, node, route, goal, done });
+        self.pools[goal.pool()].lock().submit(Job { inode, node, route, goal, done });
         finished.await.unwrap_or(Err(Miss::Failed))
     }
 
@@ -165,17 +179,20 @@ impl Shared {
     /// descriptors, a mount that was killed would keep `/dev/fuse` open, and so wait for itself for ever.
     fn run_apart(&self, job: &Job) -> Result<KernelCopy, Miss> {
         give_up_descriptors(None).map_err(|_| Miss::Failed)?;
-        let thread = rustix::thread::gettid().as_raw_nonzero().get() as u32;
-        self.threads.lock().insert(thread, job.goal.clone());
+        self.pursue(job.goal.clone());
         let file =
             self.reach(job).filter(|file| self.is_of(file, job.inode, job.node)).ok_or(Miss::Unreached);
         let taken = file.and_then(|file| Self::run(job, file).map_err(|_| Miss::Failed));
-        self.threads.lock().remove(&thread);
+        self.threads.lock().remove(&own_thread());
         taken
     }
 
+    fn pursue(&self, goal: Goal) {
+        self.threads.lock().insert(own_thread(), goal);
+    }
+
     /// Opens a node as a path.
-    fn reach(&self, &Job { inode, node, ref route, .. }: &Job) -> Option<OwnedFd> {
+    fn reach(&self, &Job { inode, node, ref route, ref goal, .. }: &Job) -> Option<OwnedFd> {
         let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let top = || {
             let top_at = |path: &PathBuf| {
@@ -185,7 +202,13 @@ impl Shared {
             top_at(&self.mount_point).or_else(|| searches::tops(self.device).iter().find_map(top_at))
         };
         let open = |path: &[u8]| walk(&top()?, path).ok();
-        let by_handle = |generation| OPENS_HANDLES.then(|| open_node(&top()?, node, generation).ok())?;
+        let by_handle = |generation| {
+            let top = OPENS_HANDLES.then(top)??;
+            self.pursue(Goal::Reach);
+            let top = openat(top, ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty());
+            self.pursue(goal.clone());
+            open_node(&top.ok()?, node, generation).ok()
+        };
         match route {
             Route::Number(_) if node == INodeNo::ROOT => top(),
             Route::Number(generation) if inode.is_directory() => by_handle(*generation),
@@ -226,7 +249,7 @@ impl Shared {
                     size = look(AtFlags::STATX_FORCE_SYNC)?.1.stx_size;
                 }
             }
-            Goal::Look => {}
+            Goal::Look | Goal::Reach => {}
             Goal::WriteBack => write_back(&file)?,
             Goal::Lock => _ = force(),
             Goal::Child(path) => loop {
@@ -297,7 +320,6 @@ fn open_node(top: &OwnedFd, node: INodeNo, generation: u32) -> io::Result<OwnedF
     const FILEID_INO64_GEN: i32 = 0x81;
     let node = [(node.0 >> 32) as u32, node.0 as u32];
     let handle = Handle { bytes: 12, kind: FILEID_INO64_GEN, node, generation };
-    let top = openat(top, ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?;
     let flags = libc::O_PATH | libc::O_CLOEXEC;
     // SAFETY: the handle is as long as it says, and a descriptor that is returned has no other owner.
     unsafe {

@@ -60,6 +60,11 @@ impl Waiters {
     }
 }
 
+/// The number that this thread has in requests.
+pub(super) fn own_thread() -> u32 {
+    rustix::thread::gettid().as_raw_nonzero().get() as u32
+}
+
 /// Leaves this thread only `kept` and the standard descriptors. It needs Linux 5.9.
 pub(super) fn give_up_descriptors(kept: Option<RawFd>) -> io::Result<()> {
     let close = |first: u32, last: u32| {

@@ -17,7 +17,7 @@ use sixfold_protocol::reference::Flags;
 
 use super::NodeCopy;
 use super::copy::AHEAD;
-use super::resize::{FIT_MAX, RESIZE_MAX};
+use super::resize::FIT_MAX;
 use super::size::Step;
 use crate::kernel::page_bytes;
 use crate::mount::Mount;
@@ -72,7 +72,7 @@ impl Mount {
                 None
             }
         };
-        while !self.await_copy(node, RESIZE_MAX, |copy| answer(copy).is_some()).await {}
+        self.until_copy(node, |copy| answer(copy).is_some()).await;
         self.with_copy(node, |copy| answer(copy)?.inspect(|_| copy.has_cut_page = true))?
     }
 
@@ -82,7 +82,7 @@ impl Mount {
 
     /// Waits until the kernel has cut its pages down to the last smaller size that it was given.
     pub(crate) async fn await_cut(self: &Arc<Self>, node: INodeNo) {
-        self.await_copy(node, RESIZE_MAX, |copy| !copy.size.is_cutting()).await;
+        self.until_copy(node, |copy| !copy.size.is_cutting()).await;
     }
 
     /// Whether the kernel's size may be above this one.
@@ -160,6 +160,12 @@ impl Mount {
 }
 
 impl NodeCopy {
+    /// A cut zeroes a cached page in place, also for a pipe that has been given that page. But a page that is dropped first may
+    /// be asked for again and put the cut off, which neither an appender nor a refresh of the permissions can bear.
+    pub(super) fn may_drop_before_cut(&self) -> bool {
+        !self.has_appenders() && self.permissions.has_taken(&self.attrs)
+    }
+
     pub(super) fn would_cut_locked_page(&self) -> bool {
         self.locked_pages.iter().any(|pages| pages.end > self.goal())
     }

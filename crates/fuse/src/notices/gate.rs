@@ -56,8 +56,8 @@ impl Mount {
         self.await_copy(node, OUTAGE_GRACE, |copy| matches!(copy.gate, Gate::Open | Gate::Spent)).await;
     }
 
-    /// Whether a request comes from the refresher that shuts a gate. On its way it must wait for no server.
-    pub(crate) fn is_gatekeeper(&self, thread: u32) -> bool {
+    /// Whether a request comes from the refresher that shuts a gate.
+    pub(super) fn is_gatekeeper(&self, thread: u32) -> bool {
         self.kernel.goal_of(thread) == Some(Goal::Lock)
     }
 }
@@ -88,7 +88,7 @@ impl NodeCopy {
         }
     }
 
-    fn has_appenders(&self) -> bool {
+    pub(super) fn has_appenders(&self) -> bool {
         self.opens.appenders > 0 || self.has_appended
     }
 

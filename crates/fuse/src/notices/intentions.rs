@@ -72,7 +72,7 @@ impl Mount {
         self.read_again(inode, node).await;
         // During a truncation the kernel takes no smaller size.
         let is_stuck = self.with_copy(node, |copy| copy.size.is_being_set && copy.size.most > copy.goal());
-        if is_stuck == Some(true) || !self.await_goal(node).await {
+        if is_stuck == Some(true) || self.await_goal(node).await.is_err() {
             return Errno::ESTALE.into();
         }
         // The caller holds the inode's lock, so no other call can be using an earlier size.

@@ -11,7 +11,6 @@ use fuser::INodeNo;
 use futures::future::{Either, select};
 use sixfold_protocol::InodeId;
 
-use super::resize::RESIZE_MAX;
 use crate::mount::Mount;
 
 /// A refresh gets this long to finish, or else to join the queue for the lock.
@@ -50,7 +49,7 @@ impl Mount {
         let given = Box::pin(async move { this.give_permissions(inode, node).await });
         let queued = async {
             loop {
-                self.await_copy(node, RESIZE_MAX, |copy| copy.locked_calls > 0).await;
+                self.until_copy(node, |copy| copy.locked_calls > 0).await;
                 self.sleep_while_running(QUEUED_WITHIN).await;
                 if self.with_copy(node, |copy| copy.locked_calls) != Some(0) {
                     return;

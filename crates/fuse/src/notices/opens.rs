@@ -115,7 +115,7 @@ impl Mount {
         self.check_program(node).await?;
         self.give_permissions(inode, node).await;
         if !inode.is_directory() {
-            self.await_goal(node).await;
+            self.need_copy(node, NodeCopy::is_settled).await?;
         }
         Ok(())
     }
@@ -163,14 +163,12 @@ impl Mount {
         });
     }
 
-    /// Gives the kernel a file's every size again.
+    /// Gives the kernel a file's every size again. A caller that needs the size must go on to wait for it.
     pub(crate) async fn leave_race(self: &Arc<Self>, node: INodeNo) {
-        if self.follow_every_size(node).await {
-            self.await_goal(node).await;
-        }
+        self.follow_every_size(node).await;
     }
 
-    /// The same without the wait, for a page-in whose own pages put the cut off. Returns whether the node was racing.
+    /// The same. Returns whether the node was racing.
     pub(super) async fn follow_every_size(self: &Arc<Self>, node: INodeNo) -> bool {
         let Some(Some(was_racing)) =
             self.with_copy(node, |copy| copy.race.map(|_| copy.opens.all > 0 && !copy.needs_every_size()))

@@ -54,6 +54,10 @@ impl ToldPermissions {
         if self.is_sure { None } else { Some(self.changes) }
     }
 
+    pub(super) fn has_taken(&self, attrs: &Attrs) -> bool {
+        self.is_sure && self.taken == Permissions::of(self.taken.inode, attrs)
+    }
+
     pub(super) fn note_taken(&mut self, taken: Permissions) {
         if self.note_told(taken).is_some() {
             self.replaced_at = Some(Instant::now());

@@ -17,13 +17,13 @@ use sixfold_fs::{Error, Found};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::reference::Flags;
 
-use super::resize::{FIT_MAX, RESIZE_MAX};
+use super::resize::FIT_MAX;
 use super::size::Caller;
 use super::{CUT_WAIT_MAX, NodeCopy};
 use crate::attrs::file_attr;
 use crate::caller::Requester;
 use crate::failure::{Failure, Result};
-use crate::kernel::OPENS_HANDLES;
+use crate::kernel::{Goal, OPENS_HANDLES};
 use crate::mount::Mount;
 use crate::quirks::Syscall;
 
@@ -74,9 +74,11 @@ impl Mount {
         attrs: Attrs,
         began: Instant,
         thread: u32,
-    ) -> FileAttr {
+    ) -> Result<FileAttr> {
         self.enter_copy(node, &attrs, began, false);
-        FileAttr { ino: node, ..self.binding_reply(node, inode, attrs, thread).await }
+        let attr =
+            self.binding_reply(node, inode, attrs, thread).await.inspect_err(|_| self.forget(node, 1))?;
+        Ok(FileAttr { ino: node, ..attr })
     }
 
     /// Notes the reply that a `CREATE` will get, which the kernel never discards either. Until the thread has woken,
@@ -110,7 +112,7 @@ impl Mount {
         self.ensure_move(thread, node, None).await?;
         if self.kernel.is_own_thread(thread)
             && (!inode.is_directory()
-                || self.is_gatekeeper(thread)
+                || self.kernel.goal_of(thread) == Some(Goal::Reach)
                 || self.with_copy(node, |copy| copy.heeding > 0) == Some(true))
         {
             return self.refresh_reply(node, inode);
@@ -127,7 +129,7 @@ impl Mount {
                 Ok(file_attr(inode, &Attrs { links: 0, ..attrs }))
             }
             (Ok(attr), Some(_)) => {
-                self.await_goal(node).await;
+                self.need_copy(node, NodeCopy::is_settled).await?;
                 Ok(attr)
             }
             (result, _) => result,
@@ -170,13 +172,19 @@ impl Mount {
             self.give_permissions(inode, node).await;
         }
         if attrs.kind == Kind::File {
-            self.give_size_for_stat(node, attrs.size, thread, is_for_seek).await;
+            self.give_size_for_stat(node, attrs.size, thread, is_for_seek).await?;
         }
         Ok(self.discardable_reply(node, inode, &attrs, began))
     }
 
     /// While another thread extends the file, Linux 7.3 shows `stat` the smaller of the reply and its own size.
-    async fn give_size_for_stat(self: &Arc<Self>, node: INodeNo, size: u64, thread: u32, is_for_seek: bool) {
+    async fn give_size_for_stat(
+        self: &Arc<Self>,
+        node: INodeNo,
+        size: u64,
+        thread: u32,
+        is_for_seek: bool,
+    ) -> Result<()> {
         self.with_copy(node, |copy| {
             copy.note_shown(size);
             if is_for_seek {
@@ -185,14 +193,15 @@ impl Mount {
         });
         let has_size = |copy: &NodeCopy| copy.size.least >= size.min(copy.goal());
         if is_for_seek {
-            self.await_goal(node).await;
+            self.await_goal(node).await?;
         } else if !self.await_copy(node, FIT_MAX, has_size).await {
             // The raise may be waiting for a barrier, and that for this very call.
             let has_lock =
                 self.call_behind(node, thread).await.is_some_and(|call| call.is_checked_under_lock());
             let _locked = has_lock.then(|| self.begin_locked_call(node));
-            self.await_copy(node, RESIZE_MAX, has_size).await;
+            self.need_copy(node, has_size).await?;
         }
+        Ok(())
     }
 
     /// The leader may be waiting for this very refresh, so it is answered from what the mount knows.
@@ -250,7 +259,7 @@ impl Mount {
         let began = Instant::now();
         // The refresher's `chown` changes nothing: it only wants a reply that the kernel cannot discard.
         let changed = match (self.kernel.is_own_thread(thread), noticed.flatten()) {
-            (true, Some(attrs)) => return Ok(self.binding_reply(node, inode, attrs, thread).await),
+            (true, Some(attrs)) => return self.binding_reply(node, inode, attrs, thread).await,
             (true, None) => self.client.stat(inode).await.map_err(Failure::from),
             (false, _) => change.await,
         };
@@ -259,7 +268,7 @@ impl Mount {
         if self.with_copy(node, |copy| copy.learn_from_change(&attrs, began)) == Some(false) {
             self.read_again(inode, node).await;
         }
-        Ok(self.binding_reply(node, inode, attrs, thread).await)
+        self.binding_reply(node, inode, attrs, thread).await
     }
 
     /// A reply that the kernel cannot discard. With a larger size than its own, it would zero what the file has
@@ -270,12 +279,13 @@ impl Mount {
         inode: InodeId,
         mut attrs: Attrs,
         thread: u32,
-    ) -> FileAttr {
+    ) -> Result<FileAttr> {
         let is_ready = |copy: &NodeCopy| {
             !copy.size.is_moving() && (copy.size.least >= copy.goal() || copy.size.is_cutting())
         };
         self.await_copy(node, CUT_WAIT_MAX, |copy| !copy.size.is_cutting()).await;
-        self.await_copy(node, RESIZE_MAX, is_ready).await;
+        let ready = self.need_copy(node, is_ready).await;
+        ready.inspect_err(|_| _ = self.change_copy(node, |copy| copy.size.is_being_set = false))?;
         let (is_leased, is_refresh) = (self.is_lease_held(node), self.kernel.is_own_thread(thread));
         self.change_copy(node, |copy| {
             let Attrs { mode, uid, gid, .. } = copy.attrs;
@@ -297,7 +307,7 @@ impl Mount {
             copy.permissions.note_taken(Permissions::of(inode, &attrs));
         });
         self.tree.with_link_count(node, |count| count.note_exact(attrs.links));
-        file_attr(inode, &attrs)
+        Ok(file_attr(inode, &attrs))
     }
 
     /// Takes what a read has found. A directory or a special file is followed for as long as the kernel has it.

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use fuser::INodeNo;
 use futures::channel::oneshot;
 use futures::future::{Either, select};
+use sixfold_fs::LogError;
 use sixfold_fs::inode::Kind;
 use sixfold_protocol::InodeId;
 
@@ -24,7 +25,7 @@ use crate::quirks::{Progress, Waking};
 const LOOK_AFTER: Duration = Duration::from_millis(2);
 /// How long a page-in waits for the size. A caller that is about to set a false one may be waiting for its pages.
 pub(super) const FIT_MAX: Duration = Duration::from_millis(50);
-/// How long any other call waits. Only a kernel thread that gets no processor takes so long.
+/// How long any other call waits before it fails. Only a kernel thread that gets no processor takes so long.
 pub(super) const RESIZE_MAX: Duration = Duration::from_secs(10);
 
 /// Who takes the kernel's size up to the end of a change.
@@ -77,18 +78,12 @@ impl Mount {
         Some(result)
     }
 
-    /// Waits for up to `limit` until a node's copy `is_ready`, and returns whether it is.
-    pub(super) async fn await_copy(
-        self: &Arc<Self>,
-        node: INodeNo,
-        limit: Duration,
-        is_ready: impl Fn(&NodeCopy) -> bool,
-    ) -> bool {
+    /// Waits until a node's copy `is_ready`, or the kernel has forgotten the node.
+    pub(super) async fn until_copy(self: &Arc<Self>, node: INodeNo, is_ready: impl Fn(&NodeCopy) -> bool) {
         if self.with_copy(node, |copy| is_ready(copy) && copy.next_step().is_none()) != Some(false) {
-            return true;
+            return;
         }
         self.change_copy(node, |_| ());
-        let mut timer = pin!(self.sleep_while_running(limit));
         loop {
             let (waiter, changed) = oneshot::channel();
             let must_wait = self.with_copy(node, |copy| {
@@ -99,17 +94,43 @@ impl Mount {
                 must_wait
             });
             if must_wait != Some(true) {
-                return true;
+                return;
             }
-            if let Either::Right(_) = select(changed, &mut timer).await {
-                return false;
-            }
+            _ = changed.await;
         }
     }
 
+    /// The same for up to `limit`. Returns whether the copy is ready.
+    pub(super) async fn await_copy(
+        self: &Arc<Self>,
+        node: INodeNo,
+        limit: Duration,
+        is_ready: impl Fn(&NodeCopy) -> bool,
+    ) -> bool {
+        let (ready, timer) = (pin!(self.until_copy(node, is_ready)), pin!(self.sleep_while_running(limit)));
+        matches!(select(ready, timer).await, Either::Left(_))
+    }
+
+    /// The same for a call that would go wrong without that copy, and so fails if the wait runs out.
+    pub(super) async fn need_copy(
+        self: &Arc<Self>,
+        node: INodeNo,
+        is_ready: impl Fn(&NodeCopy) -> bool,
+    ) -> sixfold_fs::Result<()> {
+        if self.await_copy(node, RESIZE_MAX, is_ready).await { Ok(()) } else { Err(self.stuck_size(node)) }
+    }
+
     /// Waits until the kernel's size is the goal.
-    pub(super) async fn await_goal(self: &Arc<Self>, node: INodeNo) -> bool {
-        self.await_copy(node, RESIZE_MAX, |copy| copy.size.is(copy.goal()) || copy.size.has_given_up()).await
+    pub(super) async fn await_goal(self: &Arc<Self>, node: INodeNo) -> sixfold_fs::Result<()> {
+        self.need_copy(node, NodeCopy::is_settled).await?;
+        let has_failed = self.with_copy(node, |copy| copy.size.has_given_up() && !copy.size.is(copy.goal()));
+        if has_failed == Some(true) { Err(self.stuck_size(node)) } else { Ok(()) }
+    }
+
+    fn stuck_size(&self, node: INodeNo) -> sixfold_fs::Error {
+        let inode = self.nodes.inode(node);
+        tracing::error!("the kernel does not take the size of {:?}", self.handles.path(inode));
+        LogError::Stalled(inode).into()
     }
 
     async fn take_step(self: Arc<Self>, node: INodeNo, step: Step) {
@@ -256,9 +277,6 @@ impl Mount {
                 copy.size.overtake_writer();
             }
         });
-        if is_known && end > kernel_end {
-            self.join_race(inode, node);
-        }
         let may_exceed = end < kernel_end && !self.may_have_pages(node);
         self.change_copy(node, |copy| {
             if may_exceed && (copy.goal()..copy.shown()).contains(&kernel_end) {
@@ -281,6 +299,11 @@ impl Mount {
 }
 
 impl NodeCopy {
+    /// Whether the kernel's size is the goal, or is too large and cannot be lowered.
+    pub(super) fn is_settled(&self) -> bool {
+        self.size.is(self.goal()) || self.size.has_given_up() && self.size.least >= self.goal()
+    }
+
     fn next_step(&self) -> Option<Step> {
         if self.attrs.kind != Kind::File {
             return None;
@@ -298,6 +321,7 @@ impl NodeCopy {
         self.size.next_step(goal, self.opens.all > 0, self.page_ins > 0).filter(|step| match *step {
             Step::AwaitCaller => !self.has_barrier,
             Step::Raise(size) => self.recalls == 0 && (!self.is_far_ahead(size) || self.keeps_appends_out()),
+            Step::Lower if self.recalls > 0 && self.may_drop_before_cut() => false,
             Step::Lower => self.page_ins > 0 && !self.lacks_cut_page(goal) || !self.would_cut_locked_page(),
             Step::Look => true,
         })

@@ -28,7 +28,7 @@ impl Mount {
         caller: Requester,
     ) -> Result<(FileHandle, FopenFlags)> {
         if inode.is_directory() {
-            let is_exempt = self.is_gatekeeper(caller.thread);
+            let is_exempt = self.kernel.goal_of(caller.thread) == Some(kernel::Goal::Reach);
             let mut checked =
                 if is_exempt { Ok(()) } else { self.check_open(inode, flags, caller).await.map(drop) };
             // A new reference catches up by itself, which is soon enough for root, whom no owner refuses.

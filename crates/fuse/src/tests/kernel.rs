@@ -62,6 +62,8 @@ struct Copy {
     /// The threads that have been woken, and have yet to set a size.
     runnable: Vec<u32>,
     hides_threads: bool,
+    /// Until then the threads that refresh get no processor.
+    starved_until: sixfold_protocol::Instant,
     /// Raises share one processor.
     raises_done_at: sixfold_protocol::Instant,
 }
@@ -90,6 +92,10 @@ impl SimKernel {
     /// As the option `hidepid` of `/proc` does.
     pub(super) fn hide_threads(&self) {
         self.copy.lock().hides_threads = true;
+    }
+
+    pub(super) fn starve_refreshes(&self, time: Duration) {
+        self.copy.lock().starved_until = self.client.now() + time;
     }
 
     /// What `FIONREAD` goes by. This sends no request.
@@ -472,6 +478,10 @@ impl Kernel for SimKernel {
     ) -> BoxFuture<'_, std::result::Result<KernelCopy, Miss>> {
         async move {
             self.wake().await;
+            let starved = self.copy.lock().starved_until - self.client.now();
+            if !starved.is_zero() {
+                self.client.sleep(starved).await;
+            }
             if !self.has(node) {
                 return Err(Miss::Unreached);
             }

@@ -78,6 +78,28 @@ fn on_a_hard_mount_such_an_append_gets_its_position() {
     assert_eq!(append_as_an_outage_ends(true), Ok(101), "the position is wrong");
 }
 
+#[test]
+fn a_seek_fails_if_the_kernel_does_not_take_the_size() {
+    let mut studio = Studio::new(0, 100, &[libc::O_WRONLY; 2]);
+    let Machine { host, kernel, .. } = studio.machines[1].clone();
+    kernel.starve_refreshes(Duration::from_secs(60));
+    studio.on(0, async |machine| machine.kernel.set_attrs(resize(10)).await);
+    let seek = studio.stage.start(host, async move { kernel.seek_to_end().await });
+    assert_eq!(studio.stage.finish(seek).map_err(|failure| failure.errno()), Err(fuser::Errno::EIO));
+    studio.stage.pass(Duration::from_secs(60));
+    assert_eq!(studio.on(1, async |machine| machine.kernel.seek_to_end().await), 10);
+}
+
+/// The servers wait for longer than that.
+#[test]
+fn a_truncation_waits_for_a_kernel_that_is_slow_to_take_it() {
+    let mut studio = Studio::new(0, 100, &[libc::O_WRONLY; 2]);
+    studio.stage.pass(Duration::from_secs(3));
+    studio.machines[1].kernel.starve_refreshes(Duration::from_millis(570));
+    studio.on(0, async |machine| machine.kernel.set_attrs(resize(10)).await);
+    assert_eq!(studio.machines[1].kernel.size(), 10);
+}
+
 /// The fault is on the page that is cut, or on one beyond it.
 #[test]
 fn a_truncation_beside_a_fault_leaves_no_old_count_and_no_old_position() {

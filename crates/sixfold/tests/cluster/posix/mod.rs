@@ -31,6 +31,7 @@ mod setters;
 mod stale_copies;
 mod stale_ends;
 mod stalls;
+mod true_ends;
 mod two_nodes;
 mod unlinked;
 mod unprivileged;

@@ -1,0 +1,90 @@
+//! The kernel has a file's true end, whatever else its mount is waiting for.
+
+use std::fs::{self, File};
+use std::io::{Read, Seek, SeekFrom, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::ptr::null_mut;
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use rustix::process::Signal;
+use sixfold_protocol::{InodeId, SetId};
+
+use super::mappings::map;
+use super::open_named;
+use super::stale_copies::kernel_size;
+use crate::support::{Cluster, Node};
+
+/// Makes a folder on that set, and gives its name.
+pub(super) fn folder_on(cluster: &Cluster, set: u16) -> String {
+    let is_there = |name: &String| {
+        fs::create_dir(cluster.path(0, name)).unwrap();
+        InodeId(cluster.path(0, name).metadata().unwrap().ino()).set() == SetId(set)
+    };
+    (0..).map(|number| format!("folder-{set}-{number}")).find(is_there).unwrap()
+}
+
+#[test]
+fn unlocks_that_wait_for_one_set_leave_no_old_end_on_another() {
+    let cluster = Cluster::up("--sets 2");
+    let [near, far] = [0, 1].map(|set| folder_on(&cluster, set));
+    let stored = Vec::from_iter((0..80).map(|number| {
+        let file = open_named(&cluster, 0, &format!("{far}/{number}"));
+        file.set_len(1).and_then(|()| file.lock()).unwrap();
+        let mut mapping = map(&file);
+        mapping[0] = 1;
+        (file, mapping)
+    }));
+    let [mut here, there] = [0, 1].map(|mount| open_named(&cluster, mount, &format!("{near}/log")));
+    here.write_all(b"old").unwrap();
+    [6, 7].into_iter().for_each(|server| cluster.pause(Node::Server(server)));
+    let ends = thread::scope(|scope| {
+        stored.iter().for_each(|(file, _)| _ = scope.spawn(|| file.unlock()));
+        sleep(Duration::from_secs(1));
+        let ends = there.set_len(0).and_then(|()| Ok([kernel_size(&here), here.seek(SeekFrom::End(0))?]));
+        [6, 7].into_iter().for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+        ends
+    });
+    assert_eq!(ends.unwrap(), [0, 0]);
+}
+
+#[test]
+fn a_file_follows_another_machine_while_the_roots_set_is_down() {
+    let cluster = Cluster::up("--sets 2");
+    let name = format!("{}/file", folder_on(&cluster, 1));
+    let [here, there] = [0, 1].map(|mount| open_named(&cluster, mount, &name));
+    there.set_len(8000).unwrap();
+    cluster.kill((0..6).map(Node::Server));
+    sleep(sixfold_protocol::timing::LEASE_MAX);
+    there.set_len(10).unwrap();
+    assert_eq!(kernel_size(&here), 10);
+    there.write_all_at(b"x", 19_999).unwrap();
+    assert_eq!(kernel_size(&here), 20_000);
+}
+
+#[test]
+fn another_machines_truncation_spares_what_is_in_a_pipe() {
+    let cluster = Cluster::up("--sets 1");
+    fs::write(cluster.path(1, "file"), "12345678").unwrap();
+    let (file, (mut out, into)) = (File::open(cluster.path(0, "file")).unwrap(), std::io::pipe().unwrap());
+    // SAFETY: the call is given no pointer.
+    assert_eq!(unsafe { libc::splice(file.as_raw_fd(), null_mut(), into.as_raw_fd(), null_mut(), 8, 0) }, 8);
+    sleep(sixfold_protocol::timing::COVER_USED_FOR);
+    File::options().write(true).open(cluster.path(1, "file")).unwrap().set_len(4).unwrap();
+    let mut piped = [0; 8];
+    out.read_exact(&mut piped).unwrap();
+    assert_eq!(&piped, b"12345678");
+}
+
+#[test]
+fn an_append_in_several_pieces_spoils_no_later_position() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let mut log = File::options().read(true).append(true).create(true).open(cluster.path(0, "log")).unwrap();
+    let mut size = 0;
+    for length in [4096, 20_000_000, 100, 100] {
+        log.write_all(&vec![b'x'; length]).unwrap();
+        size += length as u64;
+        assert_eq!(log.stream_position().unwrap(), size);
+    }
+}

@@ -4,6 +4,8 @@
 //!
 //! Whoever the task works for may lose interest. After an **interruption** that caller may begin the same work again, so the
 //! task gives up only if none of its writes has run, or may have. After a **kill** it gives up in any case.
+//!
+//! A **soft** wait can be ended likewise, but its calls fail in an outage as those without a wait do.
 
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -20,6 +22,7 @@ pub struct HardWait(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
+    is_soft: bool,
     is_interrupted: bool,
     is_killed: bool,
     ignores_interruptions: bool,
@@ -28,6 +31,11 @@ struct State {
 }
 
 impl HardWait {
+    /// A wait that is only there to be ended.
+    pub fn soft() -> Self {
+        Self(Arc::new(Mutex::new(State { is_soft: true, ..State::default() })))
+    }
+
     /// Makes this the wait of `task`, but not of the tasks that it spawns.
     pub fn around<F: Future + Unpin>(self, mut task: F) -> impl Future<Output = F::Output> + Unpin {
         poll_fn(move |cx| {
@@ -55,7 +63,7 @@ impl HardWait {
 
     /// Whether the task that is running has a hard wait, and is to go on with it.
     pub fn goes_on() -> bool {
-        Self::current().is_some_and(|wait| !wait.gives_up())
+        Self::current().is_some_and(|wait| wait.is_hard() && !wait.gives_up())
     }
 
     /// Whether it has one, and must give it up.
@@ -77,6 +85,10 @@ impl HardWait {
     /// The wait for a call that is made now.
     pub(crate) fn for_call() -> Option<Self> {
         Self::current().filter(|wait| !wait.0.lock().retries_by_itself)
+    }
+
+    pub(crate) fn is_hard(&self) -> bool {
+        !self.0.lock().is_soft
     }
 
     pub(crate) fn note_change(&self) {

@@ -9,7 +9,7 @@ use fastrand::Rng;
 use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
 use sixfold_fs::{Client, Error, NewInode, Open, Result};
 use sixfold_protocol::timing::LEASE_MAX;
-use sixfold_protocol::{InodeId, SET_SIZE};
+use sixfold_protocol::{InodeId, SET_SIZE, WRITE_QUORUM};
 
 use crate::fault::some_of_set;
 use crate::harness::{Farm, new};
@@ -90,19 +90,42 @@ fn a_client_that_cannot_commit_its_unlock_keeps_nobody_out_for_ten_seconds() {
 }
 
 #[test]
-fn a_client_that_cannot_commit_a_partial_unlock_loses_the_rest_and_cannot_write() {
+fn a_client_that_cannot_commit_a_partial_unlock_keeps_the_rest_unless_it_is_silent() {
     for seed in 0..100 {
         let (mut locked, servers) = (LockedFile::new(seed), 2 + seed as usize % 5);
         let cut = locked.cut_holder(servers);
         // Until the holder has noticed the cut, it may yet get its unlock committed by forwarding it to a home.
         locked.farm.pass(LEASE_MAX + Duration::from_millis(20 * seed));
         locked.hand_over(10..20, &format!("seed {seed}, cut from {servers}"));
+        locked.farm.pass(KEPT_OUT_MAX);
+        let is_silent = servers >= WRITE_QUORUM;
+        assert_eq!(locked.try_lock(WAITER, 0..10), Ok(is_silent), "seed {seed}, cut from {servers}");
         locked.farm.world.network.unblock(&cut);
         locked.farm.pass(KEPT_OUT_MAX);
         let file = locked.file;
         let write = async move |client: Client| client.write(file, 0, "late".into()).await;
-        assert_eq!(locked.farm.answer(HOLDER, write), Err(Error::FileLockLost(locked.file)), "seed {seed}");
+        let refusal = locked.farm.answer(HOLDER, write).err();
+        assert_eq!(refusal, is_silent.then_some(Error::FileLockLost(file)), "seed {seed}");
     }
+}
+
+/// The call is under way when the cut begins, so that its outcome is unknown.
+#[test]
+fn a_lock_call_that_an_outage_fails_costs_its_owner_no_other_lock_and_leaves_no_new_one() {
+    let mut unknown = 0;
+    for seed in 0..60 {
+        let mut locked = LockedFile::new(seed);
+        let cut = locked.cut_holder(4);
+        let outcome = locked.try_lock(HOLDER, [10, 20][seed as usize % 2]..30);
+        unknown += u32::from(outcome.as_ref().is_err_and(Error::is_unknown));
+        locked.farm.pass(KEPT_OUT_MAX);
+        assert_eq!(locked.try_lock(WAITER, 0..20), Ok(false), "seed {seed}");
+        locked.farm.world.network.unblock(&cut);
+        locked.farm.pass(KEPT_OUT_MAX);
+        assert_eq!(locked.try_lock(WAITER, 20..30), Ok(outcome.is_err()), "seed {seed}");
+        assert_eq!(locked.try_lock(HOLDER, 40..50), Ok(true), "seed {seed}");
+    }
+    assert!(unknown > 10, "only {unknown} calls were cut short");
 }
 
 #[test]

@@ -104,6 +104,16 @@ impl Client {
         }
     }
 
+    /// Must come last before a program is told that it has a lock, since the grant may be old news by then. Fails unless the
+    /// owner's locks stand, and cannot lapse within the time that a change may take to start.
+    pub async fn confirm_grant(&self, inode: InodeId, owner: FileLockOwner) -> Result<()> {
+        let Some(state) = self.lock_state(inode, |state| state.owner == owner) else { return Ok(()) };
+        if self.is_read_only() {
+            self.find_in_place(inode, &state).await?;
+        }
+        self.confirm(inode, &state).await
+    }
+
     /// A token that has lost its locks never gets them back, and a later loss does a finished read no harm. So a read needs
     /// no new serial, and works while the set can only be read.
     async fn find_in_place(&self, inode: InodeId, state: &Arc<LockState>) -> Result<()> {
@@ -309,7 +319,7 @@ impl FileLocks {
 
 impl LockState {
     /// A program that has asked for its last unlock has let go, and may not be waiting for the answer.
-    fn is_relied_on(&self) -> bool {
+    pub(super) fn is_relied_on(&self) -> bool {
         self.holds_any() && !self.belief.lock().is_ending
     }
 }

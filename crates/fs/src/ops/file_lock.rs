@@ -233,7 +233,7 @@ pub struct FreeFileLock {
 impl Operation for FreeFileLock {
     type Output = ();
     const PROPERTIES: Properties =
-        Properties { needs_no_credit: true, waits_for_room: true, ..Properties::WRITE };
+        Properties { needs_no_credit: true, tries_any_home: true, waits_for_room: true, ..Properties::WRITE };
 
     fn validate(&self, sender: Sender) -> Checked {
         let Self { token, bytes, serial: _ } = self;

@@ -227,7 +227,7 @@ impl<S: StateMachine> Queue<S> {
 
     /// Notes any missing server, and ends the rest after an undecided recovery if other servers answer now.
     pub(super) fn follow_servers(&mut self, cx: &Context) {
-        if self.iter().chain(&self.throttled).any(|call| call.hard_wait.is_some())
+        if self.iter().chain(&self.throttled).any(Call::outlasts_outages)
             && cx.sessions.misses_server(self.inode.set())
         {
             self.missed_server_at = cx.now;
@@ -242,13 +242,13 @@ impl<S: StateMachine> Queue<S> {
     /// When a call must end, as things stand.
     pub(super) fn deadline(&self, call: &Call<S>, now: Instant) -> Instant {
         let since = self.waits_since(call).max(self.catching_up_at);
-        let own = call.deadline.max(call.hard_wait.as_ref().map_or(Instant(0), |_| since + WAIT_MAX));
+        let own = if call.outlasts_outages() { call.deadline.max(since + WAIT_MAX) } else { call.deadline };
         let failing = self.recent_failures(now).map(|run| run.start.max(since) + FAILED_ATTEMPTS_MAX);
         failing.map_or(own, |deadline| deadline.min(own))
     }
 
     fn waits_since(&self, call: &Call<S>) -> Instant {
-        if call.hard_wait.is_some() { call.arrived_at.max(self.missed_server_at) } else { call.arrived_at }
+        if call.outlasts_outages() { call.arrived_at.max(self.missed_server_at) } else { call.arrived_at }
     }
 
     /// Hands back the remote callers' calls whose time is up, or for which this home reaches too few sound servers or is too slow.

@@ -81,14 +81,13 @@ impl Warden {
     }
 
     fn search(&mut self) {
-        let own = self.mount.kernel.device();
         let is_over = |old: &mut Predecessor| {
-            !(self.list.has_live_locks(old) || self.list.sought(old, own).has_holder(&self.named))
+            !(self.list.has_live_locks(old) || self.list.sought(old).has_holder(&self.named))
         };
         for old in self.predecessors.extract_if(.., is_over) {
             self.list.dismiss(&old);
         }
-        let mut inherited = self.predecessors.iter().flat_map(|old| self.list.sought(old, own).files);
+        let mut inherited = self.predecessors.iter().flat_map(|old| self.list.sought(old).files);
         self.mount.client.inherit_lost_file_lock(inherited.next().map(|(_, file)| file.inode));
 
         let holders = self.holders(&holders::processes());
@@ -112,7 +111,7 @@ impl Warden {
         let sees_any = found.iter().any(|holder| holder.evidence != Evidence::Hidden);
         found.retain(|it| it.evidence == best[&it.inode] && (it.evidence != Evidence::Hidden) == sees_any);
         for old in &self.predecessors {
-            found.extend(self.list.sought(old, device).holders(processes));
+            found.extend(self.list.sought(old).holders(processes));
         }
         found
     }
@@ -125,6 +124,9 @@ impl Warden {
             let cure = match evidence {
                 _ if is_killed => "has been killed",
                 Evidence::Hidden => "hides its files; end it, or whatever still uses the earlier mount",
+                Evidence::InSocket => {
+                    "has files waiting in a socket; end it, or whatever still uses the earlier mount"
+                }
                 Evidence::StillLocked => "must close that file on the earlier mount",
                 _ => "must close that file, or be ended",
             };

@@ -18,12 +18,18 @@ use crate::mount_point::{Device, control_file, device_of};
 /// An `ioctl` that succeeds only on an open file through which a lost lock was taken. `/proc` does not tell.
 pub(crate) const HAS_LOST_LOCK: u32 = libc::_IO(b'6' as u32, 1) as u32;
 
+/// Fields of `/proc/PID/stat`, numbered as in proc(5).
+const GROUP: usize = 5;
+const STARTED_AT: usize = 22;
+
 #[derive(Clone, Copy)]
 pub(crate) struct LockedFile {
     pub(crate) inode: InodeId,
     pub(crate) node: INodeNo,
     pub(crate) user: u32,
     pub(crate) taker: u32,
+    /// The taker's process group, or 0.
+    pub(crate) group: u32,
     /// Otherwise the taker's children share its open file, but not its lock.
     pub(crate) is_flock: bool,
     pub(crate) opening: Opening,
@@ -33,12 +39,12 @@ impl LockedFile {
     /// Unless it was sent the file through a socket, a process that is older than the open file must have opened it.
     fn may_be_open_in(&self, pid: u32) -> bool {
         let tick = 1_000_000_000 / rustix::param::clock_ticks_per_second();
-        let stat = text_of(format!("/proc/{pid}/stat")).unwrap_or_default();
-        let started_at =
-            stat.rsplit_once(')').and_then(|(_, rest)| rest.split_whitespace().nth(19)?.parse::<u64>().ok());
-        pid == self.taker
-            || Path::new(&format!("/proc/{pid}/task/{}", self.opening.thread)).exists()
-            || started_at.is_none_or(|ticks| ticks >= self.opening.at / tick)
+        self.is_taker_or_opener(pid)
+            || stat_field(pid, STARTED_AT).is_none_or(|ticks| ticks >= self.opening.at / tick)
+    }
+
+    fn is_taker_or_opener(&self, pid: u32) -> bool {
+        pid == self.taker || Path::new(&format!("/proc/{pid}/task/{}", self.opening.thread)).exists()
     }
 }
 
@@ -56,6 +62,8 @@ pub(super) enum Origin {
 pub(super) enum Evidence {
     /// It runs as the lock's user and may have the file, but its files cannot be seen.
     Hidden,
+    /// It belongs to the taker's job, and descriptors wait in one of its sockets. Nothing shows of which files they are.
+    InSocket,
     /// It has the file through a mount that has not lost the lock yet.
     StillLocked,
     Mapped,
@@ -113,7 +121,7 @@ impl Sought {
     }
 
     fn is_void(&self) -> bool {
-        self.files.is_empty() || self.origin == Origin::Dead && matches!(control_file(self.device), Ok(None))
+        self.files.is_empty() || self.origin == Origin::Dead && has_ended(self.device)
     }
 
     fn holder(&self, pid: u32) -> Option<Holder> {
@@ -153,9 +161,17 @@ impl Sought {
         pid: u32,
         process: Option<&OwnedFd>,
     ) -> io::Result<Option<(Evidence, InodeId)>> {
-        let mut best = self.mapped_in(&text_of(format!("/proc/{thread}/maps"))?);
+        let mut best = self.mapped_in(thread, &text_of(format!("/proc/{thread}/maps"))?);
         for descriptor in numbers_in(format!("/proc/{thread}/fd"))? {
-            let Some(file) = self.opened_as(thread, descriptor) else { continue };
+            let Ok(info) = text_of(format!("/proc/{thread}/fdinfo/{descriptor}")) else { continue };
+            if self.origin == Origin::Dead && field(&info, "scm_fds:").is_some_and(|count| count != "0") {
+                let group = stat_field(pid, GROUP).filter(|group| *group != 0);
+                let is_its =
+                    |file: &&LockedFile| group == Some(file.group.into()) || file.is_taker_or_opener(pid);
+                best =
+                    best.max(self.files.values().find(is_its).map(|file| (Evidence::InSocket, file.inode)));
+            }
+            let Some(file) = self.opened_as(thread, descriptor, &info) else { continue };
             let evidence = match self.origin {
                 Origin::Detached => Evidence::StillLocked,
                 Origin::Dead => Evidence::Open,
@@ -171,34 +187,41 @@ impl Sought {
         Ok(best)
     }
 
-    fn opened_as(&self, thread: u32, descriptor: u32) -> Option<&LockedFile> {
-        let info = text_of(format!("/proc/{thread}/fdinfo/{descriptor}")).ok()?;
-        let file = self.files.get(&field(&info, "ino:")?.parse().ok()?)?;
-        let flags = i32::from_str_radix(field(&info, "flags:")?, 8).ok()?;
+    fn opened_as(&self, thread: u32, descriptor: u32, info: &str) -> Option<&LockedFile> {
+        let file = self.files.get(&field(info, "ino:")?.parse().ok()?)?;
+        let flags = i32::from_str_radix(field(info, "flags:")?, 8).ok()?;
         let link = format!("/proc/{thread}/fd/{descriptor}");
         let is_it = flags & libc::O_PATH == 0 && device_of(CWD, &link) == Ok(self.device);
         (is_it && (self.origin != Origin::Dead || may_be_dead(&link))).then_some(file)
     }
 
-    /// In `maps`, a file's number follows its device.
-    fn mapped_in(&self, maps: &str) -> Option<(Evidence, InodeId)> {
-        let device = format!(" {:02x}:{:02x} ", self.device.0, self.device.1);
-        let file = maps
-            .split(&device)
-            .skip(1)
-            .find_map(|rest| self.files.get(&rest.split(' ').next()?.parse().ok()?))?;
-        Some((
-            if self.origin == Origin::Detached { Evidence::StillLocked } else { Evidence::Mapped },
-            file.inode,
-        ))
+    fn mapped_in(&self, thread: u32, maps: &str) -> Option<(Evidence, InodeId)> {
+        let own = format!("{:02x}:{:02x}", self.device.0, self.device.1);
+        let file = maps.lines().find_map(|line| {
+            let mut columns = line.split(' ');
+            let (addresses, device, number) = (columns.next()?, columns.nth(2)?, columns.next()?);
+            let file = self.files.get(&number.parse().ok()?).filter(|_| device == own)?;
+            let (start, end) = addresses.split_once('-')?;
+            let [start, end] = [start, end].map(|address| address.trim_start_matches('0'));
+            let link = format!("/proc/{thread}/map_files/{start}-{end}");
+            (self.origin != Origin::Dead || may_be_dead(&link)).then_some(file)
+        })?;
+        let evidence = if self.origin == Origin::Detached { Evidence::StillLocked } else { Evidence::Mapped };
+        Some((evidence, file.inode))
     }
 }
 
-/// A dead mount's device number goes to another once its last file is closed. Another user's mount tells us nothing.
+/// Whether nothing uses a dead mount any more.
+pub(super) fn has_ended(device: Device) -> bool {
+    matches!(control_file(device), Ok(None))
+}
+
+/// A dead mount's device number goes to another once its last file is closed. Another user's mount tells us nothing,
+/// and only root may follow the link of a mapping.
 fn may_be_dead(link: &str) -> bool {
     match rustix::fs::statfs(link) {
         Ok(found) => found.f_namelen == 0,
-        Err(error) => [Errno::NOTCONN, Errno::CONNABORTED].contains(&error),
+        Err(error) => [Errno::NOTCONN, Errno::CONNABORTED, Errno::PERM].contains(&error),
     }
 }
 
@@ -223,6 +246,12 @@ pub(super) fn processes() -> Vec<u32> {
 
 pub(super) fn command_of(pid: u32) -> String {
     text_of(format!("/proc/{pid}/comm")).unwrap_or_default().trim_end().into()
+}
+
+fn stat_field(pid: u32, number: usize) -> Option<u64> {
+    // The second field is the command, which may hold anything.
+    let stat = text_of(format!("/proc/{pid}/stat")).ok()?;
+    stat.rsplit_once(')')?.1.split_whitespace().nth(number - 3)?.parse().ok()
 }
 
 fn numbers_in(directory: impl AsRef<Path>) -> io::Result<Vec<u32>> {

@@ -1,13 +1,17 @@
-//! Tells the next mount on the same directory which files this one's programs have locked.
+//! Tells the volume's next mounts on this machine which files this one's programs have locked.
 //!
-//! A dead mount's descriptors fail, but a program may go on by path. So each lock is listed before its program hears of it. The
-//! list lies in the directory that the mount covers, where a successor finds it from any container and as any user.
+//! A dead mount's descriptors fail, but a program may go on by path. So each lock is listed before its program hears of it. One
+//! copy of the list lies in the directory that the mount covers, where a successor finds it from any container. Another lies
+//! where a mount on any other directory finds it. A list is locked for as long as its mount lives.
 //!
-//! Each mount also locks one byte of that directory, whose offset is the time of its start. That tells a successor
-//! whether a list is still being kept, and tells a mount that has been detached when to grant no more locks.
+//! A list can stop a mount and have processes killed, so only those of root and of the mount's own user count.
+//!
+//! Each mount also locks one byte of the covered directory, whose offset is the time of its start. That tells a mount that has been
+//! detached when to grant no more locks.
 
 use std::ffi::CString;
 use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -21,13 +25,13 @@ use sixfold_fs::inode::FileLockOwner;
 use sixfold_protocol::{Clock, InodeId};
 use sixfold_transport::SystemClock;
 
-use super::holders::{LockedFile, Origin, Sought};
+use super::holders::{LockedFile, Origin, Sought, has_ended};
 use crate::handles::Opening;
 use crate::mount_point::{Device, MountPoint};
 use crate::slots::{Slots, read_rows};
 
-/// Where the list lies if the covered directory cannot take it.
-const ELSEWHERE: &str = "/dev/shm";
+/// The directories that all the machine's mounts share. Users cannot fill the first, nor write there.
+const COMMON_PLACES: [&str; 2] = ["/run", "/dev/shm"];
 const PREFIX: &str = ".sixfold-locks.";
 
 type Lock = (InodeId, FileLockOwner);
@@ -35,23 +39,49 @@ type Lock = (InodeId, FileLockOwner);
 pub(crate) struct LockList {
     mount_point: Arc<MountPoint>,
     covered: File,
-    /// The directories in which lists may lie, the better one first.
-    places: Vec<File>,
-    /// Identifies this run of the machine.
+    /// The directories in which lists may lie. The first of each group that can take a copy gets one.
+    places: [Vec<File>; 2],
+    own: ListName,
+    /// Empty until the first lock.
+    copies: Mutex<Vec<Slots<Lock, 8>>>,
+}
+
+/// What a list's name says of its mount.
+struct ListName {
+    text: CString,
+    /// Identifies the run of the machine.
     boot: String,
-    /// How the names of the lists begin that are of this run, this volume and this directory.
-    stem: String,
+    volume: String,
+    /// The device and the inode of the covered directory.
+    directory: (u64, u64),
     started_at: i64,
-    /// Absent until the first lock.
-    slots: Mutex<Option<Slots<Lock, 8>>>,
+    device: Device,
+    /// Release 0.2.0 locks only its byte of the directory. Its names lack the random end that keeps others from taking them first.
+    is_locked: bool,
 }
 
 /// An earlier mount that has left a list.
 pub(super) struct Predecessor {
     file: File,
-    name: CString,
-    started_at: i64,
-    device: Device,
+    name: ListName,
+}
+
+impl ListName {
+    fn parse(text: &str) -> Option<Self> {
+        let parts = Vec::from_iter(text.strip_prefix(PREFIX)?.split('.'));
+        let [boot, volume, disk, inode, started_at, major, minor, ref rest @ ..] = parts[..] else {
+            return None;
+        };
+        Some(Self {
+            text: CString::new(text).ok()?,
+            boot: boot.into(),
+            volume: volume.into(),
+            directory: (disk.parse().ok()?, inode.parse().ok()?),
+            started_at: started_at.parse().ok()?,
+            device: (major.parse().ok()?, minor.parse().ok()?),
+            is_locked: !rest.is_empty(),
+        })
+    }
 }
 
 impl LockList {
@@ -60,87 +90,80 @@ impl LockList {
         let boot =
             fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default().trim().to_owned();
         let (directory, started_at) = (covered.metadata()?, SystemClock.now().0 as i64);
-        let stem = format!("{PREFIX}{boot}.{volume}.{}.{}.", directory.dev(), directory.ino());
+        let (disk, inode, (major, minor)) = (directory.dev(), directory.ino(), mount_point.device);
+        let end = RandomState::new().hash_one(());
+        let name = format!("{PREFIX}{boot}.{volume}.{disk}.{inode}.{started_at}.{major}.{minor}.{end:x}");
+        let own = ListName::parse(&name).ok_or(io::ErrorKind::InvalidFilename)?;
         lock_range(&covered, libc::F_OFD_SETLK, libc::F_RDLCK, started_at, 1)?;
         // Other machines could see the list there, and a write to it could wait for a network.
         let is_remote = [libc::FUSE_SUPER_MAGIC, libc::NFS_SUPER_MAGIC].contains(&fstatfs(&covered)?.f_type);
-        let mut places = Vec::from_iter(File::open(ELSEWHERE));
-        if !is_remote {
-            places.insert(0, covered.try_clone()?);
-        }
-        Ok(Self { mount_point, covered, places, boot, stem, started_at, slots: Mutex::default() })
+        let common = Vec::from_iter(COMMON_PLACES.into_iter().flat_map(File::open));
+        let places = [if is_remote { Vec::new() } else { vec![covered.try_clone()?] }, common];
+        Ok(Self { mount_point, covered, places, own, copies: Mutex::default() })
     }
 
     /// Must succeed before a program is told that it has a lock.
     pub(crate) fn add(&self, owner: FileLockOwner, file: LockedFile) -> io::Result<()> {
-        let LockedFile { inode, node, user, taker, is_flock, opening } = file;
-        let lock = (inode, owner);
-        let slots = &mut *self.slots.lock();
-        let slots = match slots {
-            Some(slots) => slots,
-            None => slots.insert(Slots::new(self.create()?)),
-        };
-        if slots.contains(&lock) {
+        let LockedFile { inode, node, user, taker, group, is_flock, opening } = file;
+        let (lock, copies) = ((inode, owner), &mut *self.copies.lock());
+        if copies.is_empty() {
+            *copies = self.create()?;
+        }
+        if copies.iter().any(|copy| copy.contains(&lock)) {
             return Ok(());
         }
+        let [user, taker, thread, group] = [user, taker, opening.thread, group].map(u64::from);
+        let row = [inode.0, node.0, user, taker, is_flock.into(), thread, opening.at, group];
         // A successor takes its byte and then reads the list, so one of the two sees the other.
-        let mut listed = slots.set(
-            lock,
-            [
-                inode.0,
-                node.0,
-                user.into(),
-                taker.into(),
-                is_flock.into(),
-                opening.thread.into(),
-                opening.at,
-                0,
-            ],
-        );
-        if self.has_mount_among(self.started_at + 1, 0) && !self.mount_point.is_in_place() {
+        let mut listed = copies.iter_mut().try_for_each(|copy| copy.set(lock, row));
+        if self.has_mount_among(self.own.started_at + 1, 0) && !self.mount_point.is_in_place() {
             listed = Err(io::Error::other("a newer mount has taken this one's place; open the file again"));
         }
-        listed.inspect_err(|_| slots.clear(&lock))
+        listed.inspect_err(|_| copies.iter_mut().for_each(|copy| copy.clear(&lock)))
     }
 
     pub(crate) fn remove(&self, lock: Lock) {
-        if let Some(slots) = &mut *self.slots.lock() {
-            slots.clear(&lock);
-        }
+        self.copies.lock().iter_mut().for_each(|copy| copy.clear(&lock));
     }
 
     /// Removes the list, unless there is a lock on it.
     pub(crate) fn tidy(&self) {
-        let slots = &mut *self.slots.lock();
-        if slots.take_if(|slots| slots.is_empty()).is_some() {
-            self.unlink(&self.name());
+        let copies = &mut *self.copies.lock();
+        if copies.iter().all(Slots::is_empty) {
+            self.unlink(&self.own);
+            copies.clear();
         }
     }
 
-    fn name(&self) -> CString {
-        let (major, minor) = self.mount_point.device;
-        CString::new(format!("{}{}.{major}.{minor}", self.stem, self.started_at)).unwrap_or_default()
-    }
-
-    fn create(&self) -> io::Result<File> {
-        let create_in = |place| {
+    fn create(&self) -> io::Result<Vec<Slots<Lock, 8>>> {
+        let create_in = |place: &File| {
             let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-            let file = File::from(openat(place, self.name(), flags, Mode::RUSR)?);
-            fchmod(&file, Mode::from(0o644))?;
-            // A full disk must show now, while there is another place to try.
-            file.write_all_at(&[0; 4096], 0).inspect_err(|_| self.unlink(&self.name())).map(|()| file)
+            let file = File::from(openat(place, &self.own.text, flags, Mode::RUSR)?);
+            let prepare = || {
+                lock_range(&file, libc::F_OFD_SETLK, libc::F_WRLCK, 0, 0)?;
+                fchmod(&file, Mode::from(0o644))?;
+                // A full disk must show now, while there is another place to try.
+                file.write_all_at(&[0; 4096], 0)
+            };
+            prepare().inspect_err(|_| _ = unlinkat(place, &self.own.text, AtFlags::empty()))?;
+            io::Result::Ok(Slots::new(file))
         };
-        let none = Err(io::ErrorKind::NotFound.into());
-        self.places.iter().fold(none, |created, place| created.or_else(|_| create_in(place))).map_err(
-            |error| {
-                io::Error::other(format!("cannot list it under the mount point or in {ELSEWHERE}: {error}"))
-            },
-        )
+        let create_among = |places: &Vec<File>| {
+            let none = Err(io::ErrorKind::NotFound.into());
+            places.iter().fold(none, |created, place| created.or_else(|_| create_in(place)))
+        };
+        match self.places.each_ref().map(create_among) {
+            [Err(_), Err(error)] => Err(io::Error::other(format!(
+                "cannot list it under the mount point or in {}: {error}",
+                COMMON_PLACES.join(" or ")
+            ))),
+            copies => Ok(copies.into_iter().flatten().collect()),
+        }
     }
 
-    fn unlink(&self, name: &CString) {
-        for place in &self.places {
-            _ = unlinkat(place, name, AtFlags::empty());
+    fn unlink(&self, name: &ListName) {
+        for place in self.places.iter().flatten() {
+            _ = unlinkat(place, &name.text, AtFlags::empty());
         }
     }
 
@@ -150,63 +173,76 @@ impl LockList {
             .is_ok_and(|it| it != libc::F_UNLCK)
     }
 
-    /// Finds the lists of earlier mounts, and removes those from before the machine's last start.
+    /// Finds the lists of the volume's dead mounts, and of its live ones on this directory. Removes those that no longer matter.
     pub(super) fn predecessors(&self) -> io::Result<Vec<Predecessor>> {
-        let mut found = Vec::new();
-        for place in &self.places {
+        let mut found = Vec::<Predecessor>::new();
+        for place in self.places.iter().flatten() {
             for entry in Dir::read_from(place)? {
-                let name = entry?.file_name().to_owned();
-                match name.to_bytes().strip_prefix(PREFIX.as_bytes()) {
-                    Some(rest) if rest.starts_with(self.boot.as_bytes()) => {
-                        found.extend(self.open(place, name))
-                    }
-                    Some(_) => self.unlink(&name),
-                    None => {}
+                let name = entry?.file_name().to_str().ok().and_then(ListName::parse);
+                let Some(old) = name.and_then(|name| Predecessor::open(place, name)) else { continue };
+                let ListName { text, boot, volume, directory, device, .. } = &old.name;
+                // A device number is given out again only when its mount's last file has been closed.
+                if *boot != self.own.boot
+                    || *device == self.own.device
+                    || !self.lives(&old) && has_ended(*device)
+                {
+                    self.unlink(&old.name);
+                } else if *volume == self.own.volume
+                    && (*directory == self.own.directory || !self.lives(&old))
+                    && found.iter().all(|other| other.name.text != *text)
+                {
+                    found.push(old);
                 }
             }
         }
         Ok(found)
     }
 
-    fn open(&self, place: &File, name: CString) -> Option<Predecessor> {
-        let mut parts = name.to_str().ok()?.strip_prefix(&self.stem)?.split('.');
-        let started_at = parts.next()?.parse().ok()?;
-        let device = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
-        let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-        let file = File::from(openat(place, &name, flags, Mode::empty()).ok()?);
-        // Only somebody who could have mounted here can have kept a list.
-        let (list, covered) = (file.metadata().ok()?, self.covered.metadata().ok()?);
-        let may_mount =
-            [0, geteuid().as_raw(), covered.uid()].contains(&list.uid()) || covered.mode() & 0o022 != 0;
-        (list.is_file() && may_mount).then_some(Predecessor { file, name, started_at, device })
+    /// Only a list's owner can lock it to write, so nobody else can feign that.
+    fn lives(&self, old: &Predecessor) -> bool {
+        match old.name.is_locked {
+            true => lock_range(&old.file, libc::F_OFD_GETLK, libc::F_RDLCK, 0, 0)
+                .is_ok_and(|it| it != libc::F_UNLCK),
+            false => old.name.directory != self.own.directory || self.has_mount_among(old.name.started_at, 1),
+        }
     }
 
     pub(super) fn has_live_locks(&self, old: &Predecessor) -> bool {
-        self.has_mount_among(old.started_at, 1) && !old.rows().is_empty()
+        self.lives(old) && !old.rows().is_empty()
     }
 
-    /// The files on an earlier mount's list. It has none open if this mount has been given its device number.
-    pub(super) fn sought(&self, old: &Predecessor, own: Device) -> Sought {
-        let origin = if self.has_mount_among(old.started_at, 1) { Origin::Detached } else { Origin::Dead };
-        let file = |[inode, node, user, taker, is_flock, thread, at, _]: [u64; 8]| LockedFile {
+    /// The files on an earlier mount's list.
+    pub(super) fn sought(&self, old: &Predecessor) -> Sought {
+        let origin = if self.lives(old) { Origin::Detached } else { Origin::Dead };
+        let file = |[inode, node, user, taker, is_flock, thread, at, group]: [u64; 8]| LockedFile {
             inode: InodeId(inode),
             node: INodeNo(node),
             user: user as u32,
             taker: taker as u32,
+            group: group as u32,
             is_flock: is_flock != 0,
             opening: Opening { thread: thread as u32, at },
         };
-        Sought::new(origin, old.device, old.rows().into_iter().filter(|_| old.device != own).map(file))
+        Sought::new(origin, old.name.device, old.rows().into_iter().map(file))
     }
 
     pub(super) fn dismiss(&self, old: &Predecessor) {
-        if !self.has_mount_among(old.started_at, 1) {
+        if !self.lives(old) {
             self.unlink(&old.name);
         }
     }
 }
 
 impl Predecessor {
+    /// Gives nothing for a file that another user could have made, linked or changed, or that its mount has yet to lock.
+    fn open(place: &File, name: ListName) -> Option<Self> {
+        let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        let file = File::from(openat(place, &name.text, flags, Mode::empty()).ok()?);
+        let list = file.metadata().ok()?;
+        let is_ours = [0, geteuid().as_raw()].contains(&list.uid()) && list.mode() & 0o022 == 0;
+        (list.is_file() && is_ours && list.nlink() == 1 && list.len() > 0).then_some(Self { file, name })
+    }
+
     fn rows(&self) -> Vec<[u64; 8]> {
         io::Seek::rewind(&mut &self.file).and_then(|()| read_rows(&self.file)).unwrap_or_default()
     }

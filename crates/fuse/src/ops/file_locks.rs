@@ -6,15 +6,17 @@
 //! so all of them do.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 
 use fuser::{Errno, FileHandle, INodeNo, LockOwner, LockType, RequestId};
+use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::{join, join_all};
+use futures::future::{Either, Shared, join, join_all, select};
 use parking_lot::Mutex;
 use sixfold_fs::inode::{FileLock, FileLockOwner};
-use sixfold_fs::{Client, Error, Open, Unlocked};
+use sixfold_fs::{Client, Error, HardWait, Open, Unlocked};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::{HashMap, HashSet};
 use sixfold_protocol::timing::{CLAIM_RETRY_AFTER, CLAIM_RETRY_FOR};
@@ -32,10 +34,14 @@ pub(super) const WHOLE_MOUNT: LockOwner = LockOwner(u64::MAX);
 /// A program's offsets are signed, so none of its locks can meet a claim.
 pub(super) const CLAIMED_BYTES: Range<u64> = u64::MAX - 1..u64::MAX;
 
+/// Is ready once the caller has had a signal.
+type Interrupt = Shared<oneshot::Receiver<()>>;
+
 pub(crate) struct FileLocks {
     client: Client,
     mount: Arc<Mount>,
-    list: Arc<LockList>,
+    /// A simulated mount has none.
+    list: Option<Arc<LockList>>,
     local: Mutex<Local>,
 }
 
@@ -44,8 +50,9 @@ pub(crate) struct FileLocks {
 struct Local {
     /// Each owner, and the open files through which it has asked for a lock.
     owners: HashMap<InodeId, HashMap<FileLockOwner, HashSet<FileHandle>>>,
-    /// Each request that may wait, until a signal interrupts it. Dropping the sender ends the wait.
-    waits: HashMap<RequestId, oneshot::Sender<()>>,
+    /// Each request that may wait, until a signal interrupts it. That ends its wait for the servers, and by dropping the sender
+    /// its wait for the lock.
+    waits: HashMap<RequestId, (HardWait, oneshot::Sender<()>)>,
     shares: LockShares,
     /// The file for commits that was claimed together with each open file of shared memory.
     commit_files: HashMap<FileHandle, (InodeId, Open)>,
@@ -95,12 +102,15 @@ pub(crate) struct SetLock {
 }
 
 impl FileLocks {
-    pub(crate) fn new(mount: Arc<Mount>, list: Arc<LockList>) -> Self {
+    pub(crate) fn new(mount: Arc<Mount>, list: Option<Arc<LockList>>) -> Self {
         Self { client: mount.client.clone(), mount, list, local: Mutex::default() }
     }
 
     pub(crate) fn interrupt(&self, request: RequestId) {
-        self.local.lock().waits.remove(&request);
+        if let Some((for_servers, _for_lock)) = self.local.lock().waits.remove(&request) {
+            // What a lock call has begun is undone, and the kernel repeats the call unless the program wants to hear of the signal.
+            for_servers.kill();
+        }
     }
 
     pub(crate) fn owner(&self, owner: LockOwner, flock: bool) -> FileLockOwner {
@@ -117,18 +127,21 @@ impl FileLocks {
 
     /// Not `async` itself, so that a wait is on record before the next request, perhaps its interrupt, is read.
     pub(crate) fn set(self: Arc<Self>, request: SetLock) -> impl Future<Output = Result<()>> {
-        let wait = request.wait;
-        let interrupt = wait.map(|wait| {
-            let (sender, interrupt) = oneshot::channel();
-            self.local.lock().waits.insert(wait, sender);
-            interrupt
+        let wait = request.wait.map(|id| {
+            let for_servers =
+                if self.mount.hard.get().is_some() { HardWait::default() } else { HardWait::soft() };
+            let (for_lock, interrupt) = oneshot::channel();
+            self.local.lock().waits.insert(id, (for_servers.clone(), for_lock));
+            (id, for_servers, interrupt.shared())
         });
         async move {
-            let result = self.change(request, interrupt).await;
-            if let Some(wait) = wait {
-                self.local.lock().waits.remove(&wait);
-            }
-            result
+            let Some((id, for_servers, interrupt)) = wait else { return self.change(request, None).await };
+            let result = for_servers.around(Box::pin(self.change(request, Some(interrupt)))).await;
+            let is_interrupted = self.local.lock().waits.remove(&id).is_none();
+            result.map_err(|failure| match failure.cluster_error() {
+                Some(Error::Log(_)) if is_interrupted => Errno::EINTR.into(),
+                _ => failure,
+            })
         }
     }
 
@@ -174,7 +187,7 @@ impl FileLocks {
         own.and(others)
     }
 
-    async fn change(&self, request: SetLock, interrupt: Option<oneshot::Receiver<()>>) -> Result<()> {
+    async fn change(&self, request: SetLock, interrupt: Option<Interrupt>) -> Result<()> {
         let SetLock { inode, owner, user, kind, .. } = request;
         let bytes = request.bytes.clone();
         self.mount.check_lock(inode, &bytes).await?;
@@ -195,37 +208,45 @@ impl FileLocks {
             };
         }
         if !self.client.are_file_locks_sure() {
-            self.client.confirm_read().await?;
+            unless_interrupted(interrupt.clone(), self.client.confirm_read()).await??;
         }
         let has_room = self.local.lock().shares.has_room_for((inode, owner), user);
         if !has_room {
             return Err(Errno::ENOLCK.into());
         }
-        let is_first = !self.client.holds_file_lock(inode, owner);
-        self.take(&request, interrupt).await?;
-        let prepared = self.prepare_use(&request).await;
-        // Any other owner would lose locks that it counts on. It keeps this one too, until its next unlock or close.
-        if prepared.is_err() && is_first {
-            self.free(inode, owner, bytes).await?;
+        loop {
+            let is_first = !self.client.holds_file_lock(inode, owner);
+            let gained = self.client.bytes_not_locked(inode, owner, &bytes);
+            self.take(&request, interrupt.clone()).await?;
+            let Err(failure) = self.prepare_use(&request, interrupt.clone()).await else { return Ok(()) };
+            let is_lost = self.client.has_lost_file_lock(inode, owner);
+            // An unlock that fails still frees its bytes.
+            join_all(gained.into_iter().map(|bytes| self.free(inode, owner, bytes))).await;
+            // Nobody has counted on a lock that is lost before its program hears of it, so the call starts again.
+            if !(is_first && is_lost) {
+                return Err(failure);
+            }
         }
-        prepared
     }
 
     /// Must come before a program is told that it has a lock.
-    async fn prepare_use(&self, lock: &SetLock) -> Result<()> {
-        let SetLock { inode, node, handle, kind, .. } = *lock;
+    async fn prepare_use(&self, lock: &SetLock, interrupt: Option<Interrupt>) -> Result<()> {
+        let SetLock { inode, node, handle, owner, kind, .. } = *lock;
         self.mount.check_alive(node)?;
         self.mount.leave_race(node).await;
         self.mount.catch_up_size(inode, node).await?;
         self.mount.handles.note_caught_up(handle);
-        self.mount.await_current_pages().await;
+        unless_interrupted(interrupt, self.mount.await_current_pages()).await?;
         if kind == LockType::Write && shared_memory::is_sqlite_writer(&self.mount, node, &lock.bytes) {
             self.mount.seal_pages(node, shared_memory::SQLITE_SEAL).await?;
         }
         let is_refused = kind == LockType::Read
             && shared_memory::is_lmdb_table(&self.mount, inode, node, &lock.bytes).await?
             && !self.claim_table(inode, handle).await?;
-        if is_refused { Err(Errno::ENOLCK.into()) } else { Ok(()) }
+        if is_refused {
+            return Err(Errno::ENOLCK.into());
+        }
+        Ok(self.client.confirm_grant(inode, owner).await?)
     }
 
     /// Whether this machine keeps the others from using a file.
@@ -306,7 +327,7 @@ impl FileLocks {
     }
 
     /// Takes a lock, and waits for it if there is an `interrupt` to end the wait.
-    async fn take(&self, request: &SetLock, interrupt: Option<oneshot::Receiver<()>>) -> Result<()> {
+    async fn take(&self, request: &SetLock, interrupt: Option<Interrupt>) -> Result<()> {
         let SetLock { inode, handle, owner, kind, pid, wait, .. } = *request;
         let bytes = request.bytes.clone();
         let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid, serial: 0 };
@@ -318,7 +339,7 @@ impl FileLocks {
         // The owner is noted again, because another thread's close may have removed the owner meanwhile.
         let file = self.note_owner(request);
         if result.is_ok()
-            && let Err(cause) = self.list.add(owner, file)
+            && let Some(Err(cause)) = self.list.as_ref().map(|list| list.add(owner, file))
         {
             tracing::error!("refused a file lock on {:?}: {cause}", self.mount.handles.path(inode));
             self.free(inode, owner, WHOLE_FILE).await?;
@@ -330,7 +351,9 @@ impl FileLocks {
 
     fn note_owner(&self, &SetLock { inode, node, handle, owner, pid, user, .. }: &SetLock) -> LockedFile {
         let opening = self.mount.handles.opening(handle);
-        let file = LockedFile { inode, node, user, taker: pid, is_flock: owner.flock, opening };
+        // SAFETY: the call takes only a number. It gives 0 for a group outside the PID namespace, which `rustix` does not allow for.
+        let group = unsafe { libc::getpgid(pid as i32) }.try_into().unwrap_or(0);
+        let file = LockedFile { inode, node, user, taker: pid, group, is_flock: owner.flock, opening };
         let local = &mut *self.local.lock();
         local.note(inode, owner, handle);
         local.shares.add((inode, owner), file);
@@ -340,7 +363,7 @@ impl FileLocks {
     fn return_share_if_unused(&self, inode: InodeId, owner: FileLockOwner) {
         if !self.client.holds_file_lock(inode, owner) {
             self.local.lock().shares.remove((inode, owner));
-            self.list.remove((inode, owner));
+            self.list.iter().for_each(|list| list.remove((inode, owner)));
         }
     }
 
@@ -349,7 +372,7 @@ impl FileLocks {
         inode: InodeId,
         handle: FileHandle,
         lock: FileLock,
-        interrupt: Option<oneshot::Receiver<()>>,
+        interrupt: Option<Interrupt>,
     ) -> Result<()> {
         // As on a local disk, a conversion that meets a conflict gives up the old lock, even if it does not wait.
         // Otherwise two readers who both want to write would keep each other out for ever. Two who convert at once meet
@@ -415,5 +438,14 @@ impl FileLocks {
         let result = self.client.free_file_lock(inode, owner, bytes).await;
         self.return_share_if_unused(inode, owner);
         Ok(result?)
+    }
+}
+
+/// For a wait that changes nothing, and so may be dropped.
+async fn unless_interrupted<T>(interrupt: Option<Interrupt>, wait: impl Future<Output = T>) -> Result<T> {
+    let Some(interrupt) = interrupt else { return Ok(wait.await) };
+    match select(pin!(wait), interrupt).await {
+        Either::Left((result, _)) => Ok(result),
+        Either::Right(_) => Err(Errno::EINTR.into()),
     }
 }

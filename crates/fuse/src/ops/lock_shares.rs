@@ -64,6 +64,7 @@ mod tests {
             node: fuser::INodeNo::ROOT,
             user,
             taker: 0,
+            group: 0,
             is_flock: true,
             opening: Default::default(),
         };

@@ -1,5 +1,6 @@
 //! Whole mounts between [simulated kernels](kernel) and simulated servers. A seed replays any failure.
 
+mod file_locks;
 mod kernel;
 mod lost_leases;
 mod many_files;

@@ -17,6 +17,7 @@ use rustix::process::Signal;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::FORWARD_OVER_AFTER;
 
+use super::extra_mount::ExtraMount;
 use super::file_locks::{range, try_range};
 use super::programs::{ADD_TAKE, Sqlite};
 use super::stale_ends::BlindMount;
@@ -786,4 +787,76 @@ threading.Thread(target=hold, daemon=True).start(); ready.wait()",
     assert!(!waiter.succeeds(&change), "the next holder's data is overwritten");
     assert!(holder.succeeds("end.set()"));
     eventually("the mount works", || waiter.succeeds(&change));
+}
+
+#[test]
+fn a_lock_that_is_lost_with_its_mount_stops_a_new_mount_on_any_directory() {
+    let cluster = Cluster::up("--sets 1");
+    let mut script = Script::start(&cluster, "exec 9> lock; flock 9; exec bash");
+    assert!(script.succeeds("true"));
+    let change = |mount: &ExtraMount| format!("echo ours > {:?}", mount.path.join("data"));
+    assert!(script.succeeds(&change(&ExtraMount::start(&cluster, &[]))), "a lock that stands stops a mount");
+    cluster.kill([Node::Client(0)]);
+    let elsewhere = ExtraMount::start(&cluster, &[]);
+    assert!(!script.succeeds(&change(&elsewhere)), "the next holder's data is overwritten");
+    assert!(script.succeeds("exec 9>&-"));
+    eventually("the mount works", || script.succeeds(&change(&elsewhere)));
+}
+
+#[test]
+fn a_new_mount_waits_for_a_locked_file_that_is_inside_a_socket() {
+    let cluster = Cluster::up("--sets 1");
+    let setup = "import socket
+os.setpgid(0, 0)
+ends, lock = socket.socketpair(), locked('sent'); socket.send_fds(ends[0], [b'.'], [lock]); os.close(lock)";
+    let mut program = Script::python(&cluster, setup);
+    cluster.crash_and_remount(0);
+    let change = format!("open({:?}, 'w').close()", cluster.path(0, "data"));
+    assert!(!program.succeeds(&change), "the next holder's data is overwritten");
+    assert!(program.succeeds("ends[1].close()"));
+    eventually("the mount works", || program.succeeds(&change));
+}
+
+#[test]
+#[ignore = "known issue: holder-on-a-running-mount"]
+fn a_lock_that_is_lost_with_its_mount_stops_its_program_on_a_mount_that_was_running() {
+    let cluster = Cluster::up("--sets 1");
+    let mut script = Script::start(&cluster, "exec 9> lock; flock 9; exec bash");
+    assert!(script.succeeds("true"));
+    cluster.kill([Node::Client(0)]);
+    eventually("the lock is free", || flock(open_named(&cluster, 1, "lock"), TRY).is_ok());
+    let change = format!("echo ours > {:?}", cluster.path(1, "data"));
+    assert!(!script.succeeds(&change), "the next holder's data is overwritten");
+}
+
+/// Each list names a file that a program has mapped on a live mount.
+#[test]
+fn roots_mount_believes_no_list_of_locks_that_a_user_could_have_made_or_that_names_a_live_mount() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    fs::write(cluster.path(0, "data"), "0").unwrap();
+    let mut bystander = Script::mapping(&cluster, "data", "");
+    let forge = format!(
+        r#"mkdir --mode 777 open; data={data:?}
+        volume=$(findmnt --noheadings --output source --target "$data"); boot=$(cat /proc/sys/kernel/random/boot_id)
+        for n in 1 2 3 4; do
+            list[n]=open/.sixfold-locks.$boot.${{volume#*:}}.$(stat --format %d.%i open).$n.$(mountpoint --fs-devno "${{data%/*}}" | tr : .)
+            python3 -c "import struct, sys; sys.stdout.buffer.write(struct.pack('Q56x', $(stat --format %i "$data")))" > "${{list[n]}}"
+        done
+        chown 65534 "${{list[1]}}"; chmod 666 "${{list[2]}}"; ln "${{list[3]}}" twin"#,
+        data = cluster.path(0, "data")
+    );
+    shell(&cluster.dir, &forge);
+    let mut is_unharmed = || {
+        let mut command = Command::new("sh");
+        command.args(["-c", r#"exec "$0" "$@" --kill-on-lost-lock"#]);
+        let mount = BlindMount::under(command, &cluster, "open");
+        fs::read(mount.0.join("data")).is_ok() && bystander.0.try_wait().unwrap().is_none()
+    };
+    assert!(is_unharmed(), "a live mount passes for a dead one");
+    shell(&cluster.dir, &format!("rm -r open twin; {forge}; rm \"${{list[4]}}\""));
+    cluster.kill([Node::Client(0)]);
+    assert!(is_unharmed(), "a user's list is believed");
 }

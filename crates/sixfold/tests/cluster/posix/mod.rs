@@ -14,6 +14,7 @@ mod holes;
 mod hot;
 mod in_use;
 mod late_stats;
+mod locks_in_outages;
 mod lost_creates;
 mod lost_locks;
 mod mappings;

@@ -1,0 +1,40 @@
+//! Lock calls that a fault overtakes.
+
+use fuser::{LockOwner, LockType, RequestId};
+
+use super::*;
+use crate::ops::{FileLocks, SetLock, WHOLE_FILE};
+
+/// Begins a `flock` that waits.
+fn flock(studio: &mut Studio, index: usize, kind: LockType) -> std::sync::mpsc::Receiver<Result<()>> {
+    let (Machine { host, mount, handle, .. }, inode) = (studio.machines[index].clone(), studio.file);
+    let (node, locks) = (mount.handles.node(handle).unwrap(), Arc::new(FileLocks::new(mount, None)));
+    let (owner, wait) = (locks.owner(LockOwner(1), true), Some(RequestId(1)));
+    let request = SetLock { inode, node, handle, owner, bytes: WHOLE_FILE, kind, pid: 0, user: 0, wait };
+    studio.stage.start(host, locks.set(request))
+}
+
+#[test]
+fn a_lock_that_is_lost_before_its_call_returns_is_waited_for_again() {
+    let overtaken = AtomicU64::new(0);
+    on_seeds(|seed| {
+        let mut studio = Studio::new(seed, 0, &[libc::O_RDWR; 2]);
+        let (host, ours) = (studio.machines[0].host, flock(&mut studio, 0, LockType::Write));
+        studio.stage.pass(Duration::from_micros(50 * seed));
+        if ours.try_recv().is_ok() {
+            return;
+        }
+        studio.stage.pause(host, true);
+        studio.stage.pass(Duration::from_millis(100));
+        let (began, theirs) = (studio.stage.now(), flock(&mut studio, 1, LockType::Write));
+        succeed(studio.stage.finish(theirs));
+        overtaken.fetch_add((studio.stage.now() - began > Duration::from_secs(3)).into(), Ordering::Relaxed);
+        studio.stage.pause(host, false);
+        studio.stage.pass(Duration::from_secs(10));
+        assert!(ours.try_recv().is_err(), "the call has returned while another machine has the lock");
+        let unlock = flock(&mut studio, 1, LockType::Unlock);
+        succeed(studio.stage.finish(unlock));
+        succeed(studio.stage.finish(ours));
+    });
+    assert!(overtaken.into_inner() > 0, "no pause came between a grant and its answer");
+}

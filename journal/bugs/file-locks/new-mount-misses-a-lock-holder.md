@@ -1,0 +1,26 @@
+# A new mount missed a program whose lock had died with the old one
+
+The old holder overwrote the next holder's bytes by path.
+
+**Found by** a model that tried suspected losses on real processes.
+
+**How it showed.** In three ways: the mount point was removed and made again, the new mount was on another directory behind a symlink, or the descriptor was inside a socket.
+
+**Cause.** The list of locks lay only in the covered directory, and was named for it. And `/proc` shows no file for a descriptor in flight.
+
+**Fix.** A second copy of the list lies in `/run`, or in `/dev/shm` for other users. A new mount heeds every dead mount of its volume. A list is locked while its mount lives, which tells dead from
+live without the directory. For a socket, `/proc` does show how many descriptors wait in it. The fence stays while any do in the taker, its process group or the opener, and the dead mount is still in use.
+
+**Cost.** One more `pwrite` for an owner's first lock and for its last unlock. A dead mount's holder now also stops a new mount of that volume on another directory.
+
+**What stays** is the known issue `holder-on-a-running-mount`.
+
+| Tried or weighed | Why not |
+|---|---|
+| Cut off the mounts that are running, too | Several mounts on one machine stand for several machines in `sixfold dev`, and the next holder may be on one of them. It would be stopped by its own rival |
+| Stop only the holder's processes there | [No guess at who works for a holder is right](../../decisions/lost-lock-is-a-crash.md) |
+| Keep the fence until nothing uses the dead mount | That covers every hidden descriptor, but one idle shell there would stop the new mount |
+| Count descriptors in anybody's socket | Any daemon that parks one would stop the mount |
+| Borrow each such socket and peek | It shows only the first message, and meddles with strangers' sockets |
+
+**Tests.** `a_lock_that_is_lost_with_its_mount_stops_a_new_mount_on_any_directory` and `a_new_mount_waits_for_a_locked_file_that_is_inside_a_socket`.

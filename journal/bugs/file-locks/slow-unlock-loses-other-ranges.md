@@ -26,4 +26,5 @@ unlock, and after any unknown outcome. It meant to renew the rest afterwards, bu
 **Cost.** If the homes that a client reaches cannot commit either, while the set as a whole can, the unlocked bytes stay locked until that ends.
 
 **Tests.** `a_client_that_cannot_commit_a_partial_unlock_keeps_the_rest_unless_it_is_silent` replaces a test that demanded the loss. It keeps that test's seeds, cuts and 10 s.
+So does `a_slow_unlock_frees_its_bytes_and_leaves_the_rest_to_guard_a_change_that_is_under_way`.
 `a_lock_call_that_an_outage_fails_costs_its_owner_no_other_lock_and_leaves_no_new_one` is new.

@@ -200,9 +200,9 @@ fn a_holder_that_is_cut_off_from_one_locks_set_cannot_change_a_file_that_it_has_
     assert_eq!((append(true), append(false)), (Err(Error::FileLockLost(locked)), Ok(())));
 }
 
-/// The holder reaches four servers of each set, so it is never silent, and can commit nothing.
+/// The holder reaches four servers of each set, so it is never silent, and can commit nothing by itself.
 #[test]
-fn a_change_that_is_under_way_does_not_land_after_a_failed_unlock_has_cost_the_whole_lock() {
+fn a_slow_unlock_frees_its_bytes_and_leaves_the_rest_to_guard_a_change_that_is_under_way() {
     for seed in 0..6 {
         let mut farm = Farm::slower_with(seed, |plan| Plan { sets: 2, ..plan });
         let (Holder { node, locked, _open }, next) = (Holder::new(&mut farm, seed), farm.idle_mount());
@@ -214,17 +214,19 @@ fn a_change_that_is_under_way_does_not_land_after_a_failed_unlock_has_cost_the_w
         farm.pass(19 * SECOND / 10);
         let appended =
             farm.start(node, async move |client| client.fenced().append(journal, "x".into()).await);
-        let size = async move |client: Client| client.stat(journal).await.unwrap().size;
-        let found = farm.start(next, async move |client| {
-            while client.try_file_lock(locked, lock(&client)).await != Ok(None) {
+        let freed = farm.start(next, async move |client| {
+            while client.try_file_lock(locked, FileLock { bytes: 0..1, ..lock(&client) }).await != Ok(None) {
                 client.sleep(SECOND / 50).await;
             }
-            size(client).await
         });
-        let found = farm.wait(found, 8 * SECOND).expect("the lock is free within 10 s of the unlock");
+        let rest = farm.start(next, async move |client| {
+            client.wait_for_file_lock(locked, lock(&client), pending::<()>()).await
+        });
+        farm.wait(freed, 8 * SECOND).expect("the byte is free within 10 s of the unlock");
+        farm.pass(10 * SECOND);
         farm.world.network.unblock(&cut);
         farm.wait(appended, 20 * SECOND).expect("the call ends").ok();
-        assert_eq!(farm.answer(next, size), found, "seed {seed}: a change has landed under the next holder");
+        assert_eq!(farm.wait(rest, 10 * SECOND), None, "seed {seed}: a live holder has lost its lock");
     }
 }
 

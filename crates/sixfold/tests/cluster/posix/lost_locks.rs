@@ -843,7 +843,7 @@ fn roots_mount_believes_no_list_of_locks_that_a_user_could_have_made_or_that_nam
         volume=$(findmnt --noheadings --output source --target "$data"); boot=$(cat /proc/sys/kernel/random/boot_id)
         for n in 1 2 3 4; do
             list[n]=open/.sixfold-locks.$boot.${{volume#*:}}.$(stat --format %d.%i open).$n.$(mountpoint --fs-devno "${{data%/*}}" | tr : .)
-            python3 -c "import struct, sys; sys.stdout.buffer.write(struct.pack('Q56x', $(stat --format %i "$data")))" > "${{list[n]}}"
+            python3 -c "import struct, sys; sys.stdout.buffer.write(struct.pack('Q8xQ40x', $(stat --format %i "$data"), 4321))" > "${{list[n]}}"
         done
         chown 65534 "${{list[1]}}"; chmod 666 "${{list[2]}}"; ln "${{list[3]}}" twin"#,
         data = cluster.path(0, "data")

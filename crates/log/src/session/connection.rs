@@ -81,6 +81,7 @@ impl Sessions {
             self.handle_heard(server, now);
         }
         self.note_synced(server, &reply, now);
+        let doubts_our_clock = self.stopped_clock.is_doubted_by(server);
         let session = self.get(server);
         match reply {
             Reply::Receiving => session.receiving_at = Some(now),
@@ -109,7 +110,7 @@ impl Sessions {
                 (session.ticket_clock, session.disk_hangs) = (Some((ticket, now)), sync_age >= HANGS_AFTER);
                 (session.sync_age, session.disk_time) = (sync_age, disk_time);
                 session.delay = (now - lease.from).saturating_add(disk_time.max(sync_age));
-                if session.their_time(now) < Some(clock) {
+                if session.their_time(now) < Some(clock) && !doubts_our_clock {
                     session.clocks = Some((clock, now));
                 }
                 // The calls that have waited for this session would otherwise all go at once, with no queue measured yet.

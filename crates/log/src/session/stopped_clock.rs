@@ -3,6 +3,8 @@
 //! Every lease is counted on the client's clock, so such a client would go on as if none had run out. But a pong shows a
 //! server's clock. If that has gained on ours, the client adds the difference to its own time from then on, and the stop
 //! becomes an ordinary pause. So whoever cannot trust the clock waits for one pong before it answers from any cache.
+//!
+//! One server's clock also jumps when that server moves to another machine. So a stop counts only once a second shows it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -24,6 +26,8 @@ pub(super) struct StoppedClock {
     /// What is added to the machine's clock.
     missed: Duration,
     anchors: BTreeMap<ServerId, Anchor>,
+    /// The one server that has shown a stop so far, and when it first did.
+    claim: Option<(ServerId, Instant)>,
     /// Every stop before this time has been made up for.
     checked_through: Instant,
     /// The checks that wait for a pong, each with the time at which it began.
@@ -40,11 +44,18 @@ struct Anchor {
     theirs: Instant,
     /// By how many nanoseconds that clock was then ahead of ours at most.
     lead: i128,
+    /// Our time at that clock's first pong. It cannot show an earlier stop.
+    since: Instant,
 }
 
 impl StoppedClock {
     pub(super) fn needs_checks(&self) -> bool {
         self.is_possible && self.has_foreign_server
+    }
+
+    /// A deadline on such a server's clock would be in time, although the permit that it rests on may have run out.
+    pub(super) fn is_doubted_by(&self, server: ServerId) -> bool {
+        self.claim.is_some_and(|(claimant, _)| claimant == server)
     }
 
     /// Whether whatever rested on the time before an unnoticed stop has run out anyway.
@@ -75,9 +86,19 @@ impl Sessions {
         }
         let lead_over = |ours: Instant| i128::from(theirs.0) - i128::from(ours.0);
         // A clock that has gone back is that of a machine which has restarted.
-        let anchor = clock.anchors.get(&server).filter(|anchor| anchor.theirs <= theirs);
+        let anchor = clock.anchors.get(&server).copied().filter(|anchor| anchor.theirs <= theirs);
         let expected = anchor.map(|anchor| anchor.lead + lead_over(anchor.theirs) / DRIFT);
         let stop = expected.map_or(0, |lead| (lead_over(now) - lead).max(0));
+        let is_fresh_start = clock.anchors.is_empty() || clock.has_outlasted_leases(now);
+        let is_witness = anchor.is_some_and(|anchor| anchor.since <= clock.checked_through);
+        if stop > 0 {
+            if clock.claim.get_or_insert((server, now)).0 == server {
+                return now;
+            }
+            clock.claim = None;
+        } else if let Some((moved, _)) = clock.claim.take_if(|(_, at)| is_witness && *at <= sent_at) {
+            clock.anchors.remove(&moved);
+        }
         // Nothing that rests on the time lasts longer, so a longer stop need not count in full.
         let counted = Duration::from_nanos(stop.min(2 * OPEN_REF_LEASE.as_nanos() as i128) as u64);
         let allowed = expected.map_or(i128::MAX, |lead| lead + stop);
@@ -86,12 +107,19 @@ impl Sessions {
         for other in clock.anchors.values_mut() {
             other.lead += uncounted;
         }
-        if expected.is_some() || clock.anchors.is_empty() || clock.has_outlasted_leases(now) {
+        if is_witness || is_fresh_start {
             (clock.checked_through, clock.witness) =
                 (clock.checked_through.max(sent_at.min(now)), Some(server));
         }
-        clock.anchors.insert(server, Anchor { theirs, lead });
+        let since = anchor.map_or(if is_fresh_start { clock.checked_through } else { now }, |it| it.since);
+        clock.anchors.insert(server, Anchor { theirs, lead, since });
         clock.missed += counted;
+        if stop > 0 {
+            // A call's deadline is reckoned from these, and must not be late even if two servers have moved at once.
+            for (_, ours) in self.sessions.iter_mut().filter_map(|session| session.clocks.as_mut()) {
+                *ours = *ours + counted;
+            }
+        }
         self.note_running(now + counted);
         now + counted
     }

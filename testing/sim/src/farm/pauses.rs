@@ -4,7 +4,7 @@ use futures::future::OptionFuture;
 use std::ops::Range;
 
 use sixfold_fs::Rename;
-use sixfold_protocol::timing::{OPEN_REF_LEASE, SILENT_CLIENT_MAX, WAIT_MAX};
+use sixfold_protocol::timing::{FORWARD_OVER_AFTER, OPEN_REF_LEASE, SILENT_CLIENT_MAX, WAIT_MAX};
 
 use super::*;
 use crate::world::Flaw;
@@ -257,6 +257,37 @@ fn a_machine_whose_clocks_stood_still_sees_what_was_written_meanwhile() {
         }
         farm.world.network.unblock(&cut);
         assert_eq!(farm.attempt(reader, size), Ok(LINE.len()), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_guests_last_write_keeps_its_deadline_after_a_server_has_moved_to_another_machine() {
+    for seed in 0..24 {
+        let mut farm = Farm::new(seed);
+        let (file, guest, reader) = (farm.make_file(), farm.mount(), farm.mount());
+        let [home, moved, ..] = file.group().homes();
+        farm.client(guest).doubt_clock();
+        let _open = farm.client(guest).open(file);
+        farm.read_line(guest, file);
+        farm.pass(2 * SECOND);
+        farm.world.stop(moved, Stop::Crash);
+        farm.world.replace_machine(moved);
+        farm.world.start(moved);
+        let before = farm.client(guest).now();
+        farm.pass(20 * SECOND);
+        let counted = farm.client(guest).now() - before;
+
+        let cut = both_ways([(guest, home)].into_iter());
+        farm.world.network.block(&cut);
+        let _append = farm.begin(guest, async move |client| client.append(file, LINE).await);
+        farm.pass(10 * MILLISECOND);
+        farm.world.pause(guest);
+        farm.pass(FORWARD_OVER_AFTER);
+        let found = farm.read_line(reader, file);
+        farm.world.network.unblock(&cut);
+        farm.pass(5 * SECOND);
+        assert_eq!(farm.read_line(reader, file), found, "seed {seed}: the append has landed late");
+        assert!(counted < 21 * SECOND, "seed {seed}: the guest has taken a new clock for a stop of its own");
     }
 }
 

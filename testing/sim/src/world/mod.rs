@@ -300,6 +300,13 @@ impl World {
         self.resume(node);
     }
 
+    /// Moves a stopped node to another machine, whose clocks have nothing to do with the old ones.
+    #[cfg(test)]
+    pub(crate) fn replace_machine(&mut self, node: NodeId) {
+        let clock = MachineClock::new(self.time.clone(), self.plan.clocks_drift, &mut self.rng);
+        self.nodes[node].clock = clock.into();
+    }
+
     /// Keeps the servers as a snapshot with their memory. Also gives the time, set back for a world that takes the same course.
     #[cfg(test)]
     pub(crate) fn freeze(mut self) -> (Frozen, TrueTime) {

@@ -123,7 +123,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     trust::check_mount_point(&args.at)?;
     ask_for_priority(args.nice);
     end_parked_connection();
-    let mut site = Site::new(&args.at)?;
+    let mut site = Site::new(&args.at);
     let ((report, reached), (end, ended)) = (mpsc::channel(), mpsc::channel());
     let (stopped, signalled) = (report.clone(), end.clone());
     on_termination(move || {
@@ -133,11 +133,12 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let (metrics, at, own_args) = (args.metrics.listen()?, args.at.display(), args.clone());
     thread::Builder::new().name("connect".into()).spawn(move || drop(report.send(connect(&own_args))))?;
     let (access, connection, top) = reached.recv_timeout(COVER_AFTER).or_else(|_| {
-        if let Err(error) = site.cover() {
+        if let Ok(Err(error)) = site.as_mut().map(Site::cover) {
             tracing::warn!(%error, "cannot keep programs out of {at} until the servers answer");
         }
         reached.recv()
     })??;
+    let site = site.inspect_err(|_| connection.close())?;
     connection.client().on_idle(allocator::return_free_pages);
 
     let read_only = args.read_only || access.principal().role == Role::ReadOnly;

@@ -7,15 +7,20 @@
 //! A server that is replaced or added is **appointed**: a description of the volume names its one credential, whose
 //! host name has that description's version too, as in `CREDENTIAL.ROLE.VOLUME.v7.sixfold`.
 
-use std::fs;
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::{fs, iter};
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, SigningKey};
-use sixfold_protocol::access::{Principal, Role};
+use sixfold_protocol::access::{CredentialPrefix, Principal, Role};
 use sixfold_protocol::{CredentialId, ServerId, VolumeId, wire};
 use sixfold_transport::{Endpoint, SERVER_NAME, random};
 
 use crate::Volume;
+
+/// The most good credentials that a volume can have: half of all prefixes.
+pub const CREDENTIALS_MAX: usize = 1 << 15;
 
 type Cause = Box<dyn std::error::Error + Send + Sync>;
 
@@ -82,6 +87,8 @@ impl Credential {
 pub struct Authority {
     volume: VolumeId,
     issuer: CertifiedIssuer<'static, KeyPair>,
+    /// Those of the credentials that it has issued, or has been told of.
+    taken: Mutex<HashSet<CredentialPrefix>>,
 }
 
 impl Authority {
@@ -102,13 +109,33 @@ impl Authority {
 
     /// Issues a credential, and returns the text of its file.
     pub fn issue(&self, role: Role) -> String {
-        self.certify(role, format!("{}.{role}.{}.sixfold", CredentialId(random()), self.volume))
+        self.issue_as(self.new_id(), role)
+    }
+
+    /// The same, with an id from [`new_id`](Self::new_id).
+    pub fn issue_as(&self, credential: CredentialId, role: Role) -> String {
+        self.certify(role, format!("{credential}.{role}.{}.sixfold", self.volume))
+    }
+
+    /// Notes credentials that are in use, so that no new one shares its prefix with them. Gives how many it then knows.
+    pub fn note_in_use(&self, credentials: impl IntoIterator<Item = CredentialId>) -> usize {
+        let mut taken = self.taken.lock().expect("nothing panics under this lock");
+        taken.extend(credentials.into_iter().map(CredentialId::prefix));
+        taken.len()
+    }
+
+    /// An id with a prefix of its own, unless the credentials in use are far more than [`CREDENTIALS_MAX`].
+    pub fn new_id(&self) -> CredentialId {
+        let mut taken = self.taken.lock().expect("nothing panics under this lock");
+        let mut ids = iter::repeat_with(|| CredentialId(random())).take(CREDENTIALS_MAX);
+        ids.find(|id| taken.insert(id.prefix())).unwrap_or(CredentialId(random()))
     }
 
     /// Issues a credential that takes the place of all of a server's others, and notes that in `next`, which is a version
     /// that nobody has yet. Returns the text of the credential's file.
     pub fn appoint(&self, server: ServerId, next: &mut Volume) -> String {
-        let (role, credential) = (Role::Server(server), CredentialId(random()));
+        self.note_in_use(next.good_credentials());
+        let (role, credential) = (Role::Server(server), self.new_id());
         next.appoint(server, credential);
         self.certify(role, format!("{credential}.{role}.{}.v{}.sixfold", self.volume, next.version()))
     }
@@ -137,7 +164,11 @@ impl Authority {
         let mut params = CertificateParams::default();
         params.distinguished_name.push(DnType::CommonName, format!("Sixfold volume {volume}"));
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        Self { volume, issuer: CertifiedIssuer::self_signed(params, key).expect("a valid key can sign") }
+        Self {
+            volume,
+            taken: Mutex::default(),
+            issuer: CertifiedIssuer::self_signed(params, key).expect("a valid key can sign"),
+        }
     }
 }
 

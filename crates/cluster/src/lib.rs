@@ -14,7 +14,7 @@ mod volume;
 
 pub use access::{Access, AccessError, credential_path};
 pub use connection::{Connection, OpenError, Options, client_config, is_outage};
-pub use credential::{Authority, Credential, CredentialError};
+pub use credential::{Authority, CREDENTIALS_MAX, Credential, CredentialError};
 pub use release::{check_spoken_levels, spoken_levels};
 pub use volume::{Volume, VolumeError, replace_file};
 

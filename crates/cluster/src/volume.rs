@@ -5,12 +5,15 @@
 //! version = 3
 //! sets = [["a:7400", "b:7400", "c:7400", "d:7400", "e:7400", "f:7400"]]
 //! revoked = ["9d1e6a0b7c55f2e4"]
-//! level = 2
-//! floor = 2
+//! level = 3
+//! floor = 3
 //! signature = "c41f..."
 //!
 //! [server_credentials]
 //! 3 = "07b3e1d09a6c4f28"
+//!
+//! [issued]
+//! 9d1e6a0b7c55f2e4 = "farm"
 //! ```
 //!
 //! Every change raises the version, and is signed by the volume's authority. A node goes by the highest
@@ -42,6 +45,8 @@ pub struct Volume {
     revoked: BTreeSet<CredentialId>,
     /// The one credential of each server that has been replaced or added.
     server_credentials: BTreeMap<ServerId, CredentialId>,
+    /// From level 3 on, the name of each credential that has been issued or revoked since, unless it is a server's.
+    issued: BTreeMap<CredentialId, String>,
     // Saves the cost of encryption: a round trip of 2 KiB took 11.2 µs of CPU instead of 14.1, and one of 1 MiB 1.1 ms
     // instead of 1.9. Off because anybody on the network could then read and alter files. Turn it on only to measure
     // that cost. See journal/decisions/encryption.md.
@@ -92,6 +97,8 @@ struct Text {
     signature: Option<String>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     server_credentials: BTreeMap<String, String>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    issued: BTreeMap<String, String>,
 }
 
 /// A release from before levels refuses a file that names one.
@@ -104,6 +111,7 @@ sixfold_format::forms! {
         0 id: String, 1 version: u64, 2 sets: Vec<Vec<String>>, 3 waiting_sets: usize, 4 revoked: Vec<String>, 5 insecure: bool,
         6 signature: Option<String>, 7 server_credentials: Map<String, String>,
         8 level: Sparse<wire::forms::Level>, 9 floor: Sparse<wire::forms::Level>,
+        10 issued: Sparse<Map<String, String>>,
     }
 }
 
@@ -145,7 +153,7 @@ impl Volume {
                 return Err(VolumeError::SharedAddress(address.clone()));
             }
         }
-        let (revoked, server_credentials, insecure, signature) = Default::default();
+        let (revoked, server_credentials, issued, insecure, signature) = Default::default();
         Ok(Self {
             id,
             version: 1,
@@ -153,6 +161,7 @@ impl Volume {
             waiting_sets: 0,
             revoked,
             server_credentials,
+            issued,
             insecure,
             stage: Stage::default(),
             signature,
@@ -188,6 +197,37 @@ impl Volume {
         Self { revoked: self.revoked.iter().copied().chain([credential]).collect(), ..self.next() }
     }
 
+    /// The next version, which has these credentials on record. Gives nothing if it would be the same, or the level has no record.
+    pub fn with_issued(&self, names: impl IntoIterator<Item = (CredentialId, String)>) -> Option<Self> {
+        let issued = BTreeMap::from_iter(names.into_iter().chain(self.issued.clone()));
+        (self.records_credentials() && issued != self.issued).then(|| Self { issued, ..self.next() })
+    }
+
+    /// The next version, in which these credentials are revoked, and on record under `name` if they had none.
+    pub fn with_name_revoked(&self, name: &str, credentials: &BTreeSet<CredentialId>) -> Self {
+        let next = self.with_issued(credentials.iter().map(|id| (*id, name.into())));
+        Self { revoked: &self.revoked | credentials, ..next.unwrap_or_else(|| self.next()) }
+    }
+
+    /// Whether the volume's level lets its description say which credentials have been issued.
+    pub fn records_credentials(&self) -> bool {
+        self.stage.level >= Level::THIRD
+    }
+
+    /// The credentials that are on record, revoked or not, each with its name.
+    pub fn issued(&self) -> impl Iterator<Item = (CredentialId, &str)> {
+        self.issued.iter().map(|(id, name)| (*id, name.as_str()))
+    }
+
+    /// Every credential that the description names, but for those that it revokes.
+    pub fn good_credentials(&self) -> impl Iterator<Item = CredentialId> {
+        self.issued
+            .keys()
+            .chain(self.server_credentials.values())
+            .copied()
+            .filter(|id| !self.has_revoked(*id))
+    }
+
     /// The next version, in which a server has no good credential: `last` is revoked, and displaces any other.
     pub fn with_shut_out(&self, server: ServerId, last: CredentialId) -> Self {
         let mut next = self.with_revoked(last);
@@ -211,7 +251,8 @@ impl Volume {
     }
 
     /// Whether this is a later description of the same volume. One that closes a set never is, since files may
-    /// be there, and nor is one that undoes a revocation or an upgrade. Signing a description makes it a later one.
+    /// be there, and nor is one that undoes a revocation or an upgrade, or forgets a credential.
+    /// Signing a description makes it a later one.
     pub fn supersedes(&self, other: &Self) -> bool {
         let rank = |volume: &Self| (volume.version, volume.signature.is_some());
         self.id == other.id
@@ -219,6 +260,7 @@ impl Volume {
             && self.open_sets() >= other.open_sets()
             && self.stage.joined_with(other.stage) == self.stage
             && self.keeps_revocations_of(other)
+            && other.issued.keys().all(|id| self.issued.contains_key(id))
     }
 
     /// Whether this refuses every credential that `other` refuses.
@@ -256,6 +298,7 @@ impl Volume {
             waiting_sets,
             revoked,
             server_credentials,
+            issued,
             insecure,
             stage,
             signature: _,
@@ -272,6 +315,7 @@ impl Volume {
         if *stage != Stage::default() {
             lines.push(format!("level {}, floor {}", stage.level, stage.floor));
         }
+        lines.extend(issued.iter().map(|(id, name)| format!("issued {id} {} {name}", name.len())));
         lines.join("\n")
     }
 
@@ -363,6 +407,7 @@ impl TryFrom<Text> for Volume {
             floor,
             signature,
             server_credentials,
+            issued,
         }: Text,
     ) -> Result<Self, VolumeError> {
         let volume = Self::from_sets(id.parse().map_err(VolumeError::Id)?, &sets)?;
@@ -377,11 +422,23 @@ impl TryFrom<Text> for Volume {
         };
         let server_credentials =
             server_credentials.into_iter().map(parse).collect::<Result<_, _>>().map_err(VolumeError::Id)?;
+        let parse = |(id, name): (String, String)| Ok((id.parse()?, name));
+        let issued = issued.into_iter().map(parse).collect::<Result<_, _>>().map_err(VolumeError::Id)?;
         let stage = Stage { level, floor };
         if !(Level::FIRST..=floor).contains(&level) {
             return Err(VolumeError::Stage(stage));
         }
-        Ok(Self { version, waiting_sets, revoked, server_credentials, insecure, stage, signature, ..volume })
+        Ok(Self {
+            version,
+            waiting_sets,
+            revoked,
+            server_credentials,
+            issued,
+            insecure,
+            stage,
+            signature,
+            ..volume
+        })
     }
 }
 
@@ -399,6 +456,7 @@ impl From<Volume> for Text {
             level: volume.stage.level,
             floor: volume.stage.floor,
             server_credentials: volume.server_credentials.iter().map(spell).collect(),
+            issued: volume.issued.into_iter().map(|(id, name)| (id.to_string(), name)).collect(),
             signature: volume.signature,
         }
     }

@@ -23,7 +23,7 @@ mod surrender;
 mod window;
 mod write_credit;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -221,6 +221,8 @@ pub(crate) struct Sessions {
     exhausted_since: Vec<Option<Instant>>,
     /// By set.
     rollbacks: Vec<Rollbacks>,
+    /// The servers that have said that this client is evicted.
+    evicted_by: BTreeSet<ServerId>,
     /// By set.
     verdicts: Vec<Verdict>,
     /// From the first message since this client was last cut off, to the latest.
@@ -252,6 +254,7 @@ impl Sessions {
             short_since: vec![[None; 2]; config.sets],
             exhausted_since: vec![None; config.sets],
             rollbacks: (0..config.sets).map(|_| Rollbacks::default()).collect(),
+            evicted_by: BTreeSet::new(),
             verdicts: vec![Verdict::default(); config.sets],
             config,
             in_touch: Range::default(),

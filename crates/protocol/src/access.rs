@@ -21,6 +21,13 @@ impl ClientId {
     }
 }
 
+impl CredentialId {
+    /// Credentials that share this can use each other's client ids, so none is issued with that of another.
+    pub fn prefix(self) -> CredentialPrefix {
+        CredentialPrefix(self.0 & CREDENTIAL_BITS)
+    }
+}
+
 /// What a credential allows. Each role may ask for all that those before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Role {

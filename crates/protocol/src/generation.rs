@@ -228,6 +228,13 @@ pub struct Greeting {
     pub superblock: Superblock,
     /// How its store compares with what the other sets know of it.
     pub standing: Standing,
+    /// The clients that it knows to have been evicted, in order.
+    pub evicted: Vec<crate::ClientId>,
+}
+
+impl Greeting {
+    /// The most evictions that a set can remember.
+    pub const EVICTED_MAX: usize = 65_536;
 }
 
 /// What a server tells its clients, so that they can notice if its store, or a peer's, has gone back in time.

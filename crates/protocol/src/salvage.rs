@@ -246,6 +246,7 @@ mod tests {
                 boot: BootId(9),
                 votes: false,
                 standing: Default::default(),
+                evicted: Vec::new(),
                 superblock: Superblock { loss, history: right.clone(), peers, ..Superblock::default() },
             }
         })

@@ -11,6 +11,7 @@
 mod acceptor;
 mod audit;
 mod context;
+mod evictions;
 mod heal;
 mod invariants;
 mod jobs;
@@ -176,6 +177,18 @@ impl ReplicaServer {
     /// Goes by a new level or floor, and ends the sessions of the clients that cannot.
     pub fn handle_stage(&mut self, stage: Stage) {
         self.node.lock().handle_stage(stage);
+    }
+
+    /// Takes the evictions that an earlier run has saved. Call it before the first request.
+    pub fn restore_evictions(&mut self, clients: &[sixfold_protocol::ClientId]) {
+        let evictions = &mut self.node.lock().evictions;
+        clients.iter().for_each(|client| _ = evictions.add(*client));
+    }
+
+    /// All the evicted clients, if they are more than `known`. The list never shrinks.
+    pub fn evictions_beyond(&self, known: usize) -> Option<Vec<sixfold_protocol::ClientId>> {
+        let evictions = &self.node.lock().evictions;
+        (evictions.count() > known).then(|| evictions.all())
     }
 
     /// Notes that a peer has answered the ping that was `sent` then, and what its ticket clock showed.

@@ -43,6 +43,7 @@ use sixfold_store::{Store, StoreError};
 pub(crate) use self::local::Local;
 use crate::audit::Audit;
 use crate::context::Outbox;
+use crate::evictions::Evictions;
 use crate::jobs::{Done, Job};
 use crate::laggards::Findings;
 use crate::parked::Waiting;
@@ -73,6 +74,7 @@ pub(crate) struct ServerState {
     audit: Audit,
     told: Told,
     sessions: Sessions,
+    pub(crate) evictions: Evictions,
     stage: Stage,
     levels: Levels,
     limits: PeerLimits,
@@ -109,7 +111,8 @@ impl ServerState {
             told: Told::default(),
             peering,
             store,
-            sessions: Sessions::new(volume, id, limits.evictions, now),
+            sessions: Sessions::new(volume, id, now),
+            evictions: Evictions::new(limits.evictions),
             stage,
             levels,
             limits: PeerLimits::new(limits),
@@ -164,7 +167,7 @@ impl ServerState {
         match request {
             Request::Hello(hello) => self.handle_hello(link, hello),
             Request::Ping(lease) => self.handle_ping(link, lease),
-            Request::BulkFetch(fetch) if self.sessions.is_evicted(fetch.client) => self.turn_out(link),
+            Request::BulkFetch(fetch) if self.evictions.has(fetch.client) => self.turn_out(link),
             Request::BulkFetch(fetch) => self.shard.reads.fetch_bulk(&mut context!(self), link, fetch)?,
             // Requests that were queued behind the one that ended a session do not each need a line in the log.
             _ if self.sessions.has_ended(link) => {}
@@ -402,7 +405,7 @@ impl ServerState {
             open_refs: self.sessions.references.count(),
             buffered_bytes: self.shard.acceptor.buffered_bytes(),
             wanted_repairs: self.shard.backlog.count_wanted(),
-            evictions: self.sessions.count_evicted(),
+            evictions: self.evictions.count(),
         }
     }
 }

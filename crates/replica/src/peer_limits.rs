@@ -62,7 +62,7 @@ impl Default for Limits {
             // A mount that streams to a file has 2 or 3 MiB prepared on each server.
             unsettled_bytes: 4 << 30,
             wanted_repairs: 65_536,
-            evictions: 65_536,
+            evictions: sixfold_protocol::generation::Greeting::EVICTED_MAX,
         }
     }
 }

@@ -609,6 +609,7 @@ mod tests {
                     votes: true,
                     batches: 0,
                     standing: Default::default(),
+                    evicted: Vec::new(),
                     superblock,
                 },
             );
@@ -637,6 +638,7 @@ mod tests {
             votes: true,
             batches: 0,
             standing: Default::default(),
+            evicted: Vec::new(),
             superblock,
         }
     }

@@ -82,8 +82,6 @@ pub(crate) struct Sessions {
     closed: VecDeque<InodeId>,
     /// See [`Sessions::take_lapsed`].
     lapsed: BTreeSet<ClientId>,
-    evicted: BTreeSet<ClientId>,
-    evictions_max: usize,
 }
 
 struct Session {
@@ -158,8 +156,8 @@ impl Session {
 }
 
 impl Sessions {
-    pub(crate) fn new(volume: VolumeId, server: ServerId, evictions_max: usize, started_at: Instant) -> Self {
-        let (by_link, open, references, closed, lapsed, evicted) = Default::default();
+    pub(crate) fn new(volume: VolumeId, server: ServerId, started_at: Instant) -> Self {
+        let (by_link, open, references, closed, lapsed) = Default::default();
         let (ran_at, knows_all_at, reported_through) = (started_at, started_at + OPEN_REF_LEASE, started_at);
         Self {
             volume,
@@ -175,8 +173,6 @@ impl Sessions {
             references,
             closed,
             lapsed,
-            evicted,
-            evictions_max,
         }
     }
 
@@ -384,27 +380,6 @@ impl Sessions {
         let Some(mut session) = self.by_link.remove(&link) else { return };
         self.closed.extend(session.stop_awaiting());
         self.references.keep_only_of_all(link, Flags::empty());
-    }
-
-    /// Refuses a client's future sessions. Returns false if the list of such clients is full, or if the client runs
-    /// inside a server, which could then neither heal nor execute.
-    pub(crate) fn evict(&mut self, client: ClientId) -> bool {
-        let is_server = self.links_of(client).into_iter().any(|link| self.host(link).is_some());
-        if is_server || self.evicted.len() >= self.evictions_max && !self.is_evicted(client) {
-            return false;
-        }
-        if self.evicted.insert(client) {
-            tracing::warn!(%client, "evicting a client");
-        }
-        true
-    }
-
-    pub(crate) fn is_evicted(&self, client: ClientId) -> bool {
-        self.evicted.contains(&client)
-    }
-
-    pub(crate) fn count_evicted(&self) -> usize {
-        self.evicted.len()
     }
 
     pub(crate) fn is_open(&self, link: LinkId) -> bool {

@@ -10,6 +10,7 @@ impl Volume {
         let (ahead, behind) = if progress(self) > progress(other) { (self, other) } else { (other, self) };
         let mut merged = Self { version: self.version.max(other.version), ..ahead.clone() };
         merged.revoked.extend(&behind.revoked);
+        merged.issued = behind.issued.clone().into_iter().chain(ahead.issued.clone()).collect();
         merged.stage = merged.stage.joined_with(behind.stage);
         let mut addresses = ahead.addresses.clone();
         addresses.extend(behind.addresses.iter().skip(ahead.addresses.len()).cloned());

@@ -145,16 +145,29 @@ impl Sessions {
                 self.note_change(server.set(), now);
             }
             Reply::Rejected(reason) => self.handle_rejected(server, reason, now),
-            Reply::Evicted => {
-                self.handle_rejected(
-                    server,
-                    "an administrator has evicted it; mount the volume again".into(),
-                    now,
-                );
-                self.get(server).state = State::Closed { retry_at: Instant(u64::MAX) };
-            }
+            Reply::Evicted => self.handle_evicted(server, now),
         }
         None
+    }
+
+    /// On the word of two servers the client calls none again. Others may be new, or restored from before the eviction.
+    fn handle_evicted(&mut self, server: ServerId, now: Instant) {
+        self.evicted_by.insert(server);
+        self.close_for_good(server, now);
+        for other in (0..self.rollbacks.len() as u16).flat_map(|set| SetId(set).servers()) {
+            if self.is_evicted() && self[other].state != State::Unused {
+                self.close_for_good(other, now);
+            }
+        }
+    }
+
+    fn is_evicted(&self) -> bool {
+        self.evicted_by.len() > 1
+    }
+
+    fn close_for_good(&mut self, server: ServerId, now: Instant) {
+        self.handle_rejected(server, "an administrator has evicted it; mount the volume again".into(), now);
+        self.get(server).state = State::Closed { retry_at: Instant(u64::MAX) };
     }
 
     fn handle_rejected(&mut self, server: ServerId, reason: String, now: Instant) {
@@ -192,6 +205,9 @@ impl Sessions {
     }
 
     pub(super) fn connect(&mut self, server: ServerId, now: Instant) {
+        if self.is_evicted() {
+            return self.close_for_good(server, now);
+        }
         let Session {
             serial,
             failed_call,

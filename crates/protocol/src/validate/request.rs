@@ -294,8 +294,10 @@ fn query(set: SetId, query: &Query) -> Checked {
 
 /// The server that is greeted checks the signatures, if it comes to rely on them.
 pub(super) fn greeting(
-    Greeting { boot: _, votes: _, batches: _, superblock, standing: _ }: &Greeting,
+    Greeting { boot: _, votes: _, batches: _, superblock, standing: _, evicted }: &Greeting,
 ) -> Checked {
+    count("the number of evicted clients", evicted.len(), Greeting::EVICTED_MAX)?;
+    ensure(evicted.is_sorted_by(|a, b| a < b), "evicted clients are out of order, or repeated")?;
     let Superblock {
         loss: _,
         history,

@@ -245,6 +245,7 @@ forms! {
     }
     struct Greeting for generation::Greeting {
         0 boot: BootId, 1 votes: bool, 2 superblock: Superblock, 3 batches: u64, 4 standing: Standing,
+        5 evicted: Sparse<Vec<ClientId>>,
     }
     struct Timelines for admission::Timelines { 0 begun: u64, 1 mended: u64 }
     struct Word for admission::Word { 0 rebuilds: u64, 1 synced: Synced }

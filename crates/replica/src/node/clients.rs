@@ -26,7 +26,7 @@ impl ServerState {
         {
             return self.reject(link, misfit.to_string());
         }
-        if self.sessions.is_evicted(hello.client) {
+        if self.evictions.has(hello.client) {
             return self.turn_out(link);
         }
         // A new session shows that the client has stopped trusting the grants of its earlier ones. But a home's clients
@@ -114,10 +114,13 @@ impl ServerState {
 
     /// The client may not hear of its eviction, and may still trust its cache, so its grants outlive the session.
     pub(super) fn handle_evict(&mut self, client: ClientId) -> Answer {
-        if !self.sessions.evict(client) {
+        // A server whose own client was evicted could neither heal nor execute.
+        let links = self.sessions.links_of(client);
+        if links.iter().any(|link| self.sessions.host(*link).is_some()) || !self.evictions.add(client) {
             return Answer::Unable;
         }
-        self.sessions.links_of(client).into_iter().for_each(|link| self.turn_out(link));
+        tracing::warn!(%client, "evicting a client");
+        links.into_iter().for_each(|link| self.turn_out(link));
         Answer::Done
     }
 

@@ -217,10 +217,7 @@ impl<'a> Local<'a> {
     /// when it has answered, or failed to.
     pub(crate) fn poll_greeting(&mut self) -> Option<(ServerId, Greeting)> {
         let node = &mut *self.0;
-        Some((
-            node.peering.poll_greeting(node.now, node.store.commits())?,
-            node.peering.greeting(&node.store, &*node.signer),
-        ))
+        Some((node.peering.poll_greeting(node.now, node.store.commits())?, node.greeting_for_peers()))
     }
 
     pub(crate) fn note_greeted(&mut self, peer: ServerId, answer: Option<&Greeting>) {

@@ -25,10 +25,17 @@ impl ServerState {
             return Answer::Unable;
         };
         self.handle_greeting(peer, greeting);
-        Answer::Greeting(Box::new(self.peering.greeting(&self.store, &*self.signer)))
+        Answer::Greeting(Box::new(self.greeting_for_peers()))
+    }
+
+    pub(super) fn greeting_for_peers(&mut self) -> Greeting {
+        Greeting { evicted: self.evictions.all(), ..self.peering.greeting(&self.store, &*self.signer) }
     }
 
     pub(super) fn handle_greeting(&mut self, peer: ServerId, greeting: &Greeting) {
+        for client in self.evictions.hear(peer, &greeting.evicted) {
+            self.handle_evict(client);
+        }
         let greeting = &self.peering.without_slander(peer, greeting, &*self.signer);
         let is_found_old = self.peering.handle_greeting(peer, greeting);
         if is_found_old && self.peering.votes() {

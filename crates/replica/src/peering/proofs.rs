@@ -37,6 +37,7 @@ impl Peering {
             batches: store.synced_batches(),
             superblock,
             standing: self.standing(),
+            evicted: Vec::new(),
         }
     }
 

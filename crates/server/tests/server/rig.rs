@@ -158,6 +158,7 @@ impl Rig {
                     votes: true,
                     batches: 0,
                     standing: Default::default(),
+                    evicted: Vec::new(),
                     superblock: Superblock::default(),
                 };
                 Reply::Answer(serial, Answer::Greeting(greeting.into()))

@@ -10,13 +10,16 @@
 //!
 //! The folder may have been restored from a backup, so a command that changes the volume first learns what the servers have.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use sixfold_cluster::{Access, Authority, Credential, Volume, credential_path, replace_file};
-use sixfold_protocol::access::Role;
-use sixfold_protocol::{CredentialId, READ_QUORUM, ServerId, SetId};
+use sixfold_cluster::{
+    Access, Authority, CREDENTIALS_MAX, Credential, Volume, credential_path, replace_file,
+};
+use sixfold_protocol::access::{Principal, Role};
+use sixfold_protocol::{CredentialId, READ_QUORUM, SET_SIZE, ServerId, SetId};
 
 use crate::access::{load_credential, load_volume};
 use crate::advice::{self, command};
@@ -65,7 +68,7 @@ impl AdminDir {
         write_secret(&credential_path(file, AUTHORITY), &admin_dir.authority.key())?;
         let servers = admin_dir.volume.servers().map(Role::Server);
         for role in [Role::Admin, Role::Client, Role::ReadOnly].into_iter().chain(servers) {
-            admin_dir.issue(&role.to_string(), role)?;
+            write_secret(&credential_path(file, role), &admin_dir.authority.issue(role))?;
         }
         let moved = fs::rename(&unfinished, file).and_then(|()| File::open(folder.join(".."))?.sync_all());
         moved.with_context(|| format!("cannot write {}", file.display()))?;
@@ -97,11 +100,50 @@ impl AdminDir {
 
     /// Writes a new credential, which may take the name of one that is revoked. Returns false, and keeps the old one,
     /// if that is still good and has this role.
-    pub(crate) fn issue(&self, name: &str, role: Role) -> Result<bool> {
+    ///
+    /// The servers are told first, so that any copy of this folder can revoke it. Only a name's first credential does without them.
+    pub(crate) fn issue(&mut self, name: &str, role: Role) -> Result<bool> {
+        let held = self.synchronize()?;
         if self.can_keep(name, role)? {
             return Ok(false);
         }
-        write_secret(&credential_path(&self.file, name), &self.authority.issue(role)).map(|()| true)
+        ensure!(
+            self.note_credentials_in_use()? < CREDENTIALS_MAX,
+            "a volume can have {CREDENTIALS_MAX} credentials; revoke some first"
+        );
+        let credential = self.authority.new_id();
+        let is_first = !credential_path(&self.file, name).exists() && self.recorded_as(name).is_empty();
+        let is_in_reach = held[..SET_SIZE].iter().flatten().count() >= READ_QUORUM;
+        let known = self.principals()?.into_iter().filter(|(_, it)| !matches!(it.role, Role::Server(_)));
+        let names = known.map(|(name, it)| (it.credential, name)).chain([(credential, name.into())]);
+        match self.volume.with_issued(names) {
+            Some(next) if is_in_reach => {
+                self.adopt(next)?;
+                self.publish(&[SetId(0)])
+                    .context("no credential has been written; run this command again")?;
+            }
+            Some(_) if is_first => eprintln!(
+                "sixfold: warning: too few servers answer, so only this folder knows of {name}; back it up"
+            ),
+            Some(_) => bail!(
+                "{name} has been issued before, and too few servers of set 0 answer to put another on record. \
+                 Bring them back first, or choose another name"
+            ),
+            None => {}
+        }
+        write_secret(&credential_path(&self.file, name), &self.authority.issue_as(credential, role))?;
+        Ok(true)
+    }
+
+    /// Keeps the authority from giving a new credential the prefix of a good one. Gives how many prefixes are taken.
+    fn note_credentials_in_use(&self) -> Result<usize> {
+        let here = self.principals()?.into_iter().map(|(_, it)| it.credential);
+        Ok(self.authority.note_in_use(here.chain(self.volume.good_credentials())))
+    }
+
+    /// The credentials that the description has under this name, revoked or not.
+    pub(crate) fn recorded_as(&self, name: &str) -> BTreeSet<CredentialId> {
+        self.volume.issued().filter(|(_, recorded)| *recorded == name).map(|(id, _)| id).collect()
     }
 
     /// Whether there is a good credential of this name and role. It is an error if a new one could not be issued.
@@ -125,6 +167,7 @@ impl AdminDir {
     /// Adopts `next`, with a new credential for each of `servers`. Returns those credentials, for [`Self::hand_out`].
     /// If they are lost meanwhile, the next try revokes them.
     pub(crate) fn appoint(&mut self, mut next: Volume, servers: &[ServerId]) -> Result<Appointed> {
+        self.note_credentials_in_use()?;
         let appoint = |&server: &ServerId| (server, self.authority.appoint(server, &mut next));
         let appointed = Appointed(servers.iter().map(appoint).collect());
         self.adopt(next).map(|()| appointed)
@@ -137,9 +180,15 @@ impl AdminDir {
 
     /// The credentials in the folder that have this role and have not been revoked.
     pub(crate) fn good_credentials(&self, role: Role) -> Result<Vec<(String, CredentialId)>> {
+        let with_role = self.principals()?.into_iter().filter(|(_, it)| it.role == role);
+        Ok(with_role.map(|(name, it)| (name, it.credential)).collect())
+    }
+
+    /// The name and the holder of each credential in the folder that has not been revoked.
+    pub(crate) fn principals(&self) -> Result<Vec<(String, Principal)>> {
         let good = |name: String| {
             let credential = self.credential(&name).ok().filter(|it| !it.is_revoked(&self.volume))?;
-            (credential.principal().role == role).then(|| (name, credential.principal().credential))
+            Some((name, credential.principal()))
         };
         Ok(self.names()?.into_iter().filter_map(good).collect())
     }
@@ -169,8 +218,14 @@ impl AdminDir {
 
     /// Brings the file and the servers to one description, which has all that any of them has.
     pub(crate) fn synchronize(&mut self) -> Result<Held> {
-        // The file may be from before there were signatures, or have been edited.
         if self.authority.sign(self.volume.clone()) != self.volume {
+            // Only a file from before there were signatures has none. What is handed out can never be taken back.
+            ensure!(
+                !self.volume.is_signed(),
+                "{} has been edited, and only commands may change it; nothing has been handed out. Undo the edit, or \
+                 take the volume file of a server",
+                self.file.display()
+            );
             self.adopt(self.volume.clone())?;
         }
         let (held, ours) = (self.access()?.publish(), &self.volume);

@@ -1,13 +1,15 @@
 //! `sixfold credential`: who may use a volume.
 
+use std::collections::{BTreeSet, HashMap};
 use std::thread;
 
 use anyhow::{Result, bail, ensure};
 use sixfold_cluster::credential_path;
-use sixfold_protocol::ServerId;
-use sixfold_protocol::access::Role;
-use sixfold_protocol::timing::REVOKED_WITHIN;
+use sixfold_protocol::access::{Principal, Role};
+use sixfold_protocol::timing::{FORWARD_OVER_AFTER, REVOKED_WITHIN};
+use sixfold_protocol::{CredentialId, ServerId};
 
+use super::admin_dir::Held;
 use super::risk::{self, Consent};
 use super::{AdminDir, Args};
 use crate::advice::command;
@@ -40,7 +42,7 @@ pub(crate) fn run(args: Args<Command>) -> Result<()> {
     match args.command {
         Command::Issue { name, role } => {
             let path = credential_path(&args.volume, &name);
-            match issue(&admin_dir, &name, role)? {
+            match issue(&mut admin_dir, &name, role)? {
                 true => say(format_args!("Wrote {}.", path.display())),
                 false => {
                     say(format_args!("Kept {}, which is a good {role} credential already.", path.display()))
@@ -48,19 +50,42 @@ pub(crate) fn run(args: Args<Command>) -> Result<()> {
             }
         }
         Command::Revoke { name, consent } => revoke(&mut admin_dir, &name, consent)?,
-        Command::List => {
-            for name in admin_dir.names()? {
-                let credential = admin_dir.credential(&name)?;
-                let principal = credential.principal();
-                let note = if credential.is_revoked(admin_dir.volume()) { " (revoked)" } else { "" };
-                say(format_args!("{}  {:10} {name}{note}", principal.credential, principal.role.to_string()));
-            }
+        Command::List => list(&admin_dir)?,
+    }
+    Ok(())
+}
+
+fn list(admin_dir: &AdminDir) -> Result<()> {
+    let (volume, mut here) = (admin_dir.volume(), BTreeSet::new());
+    for name in admin_dir.names()? {
+        let credential = admin_dir.credential(&name)?;
+        let principal = credential.principal();
+        let note = if credential.is_revoked(volume) { " (revoked)" } else { "" };
+        say(format_args!("{}  {:10} {name}{note}", principal.credential, principal.role.to_string()));
+        here.insert(principal.credential);
+    }
+    for (id, name) in volume.issued().filter(|(id, _)| !here.contains(id) && !volume.has_revoked(*id)) {
+        say(format_args!("{id}  {:10} {name} (good, but not in this folder)", "?"));
+    }
+    warn_of_shared_prefixes(admin_dir)
+}
+
+/// Releases up to 0.2.0 chose each credential's prefix at random.
+pub(super) fn warn_of_shared_prefixes(admin_dir: &AdminDir) -> Result<()> {
+    let mut by_prefix = HashMap::new();
+    for (name, Principal { credential, .. }) in admin_dir.principals()? {
+        let earlier = by_prefix.insert(credential.prefix(), (credential, name.clone()));
+        if let Some((_, other)) = earlier.filter(|(id, _)| *id != credential) {
+            eprintln!(
+                "sixfold: warning: the holders of {other} and {name} can end each other's sessions; revoke one of \
+                 the two, and issue it again"
+            );
         }
     }
     Ok(())
 }
 
-fn issue(admin_dir: &AdminDir, name: &str, role: Role) -> Result<bool> {
+fn issue(admin_dir: &mut AdminDir, name: &str, role: Role) -> Result<bool> {
     if let Role::Server(server) = role {
         ensure!(admin_dir.volume().address(server).is_some(), "the volume has no server {server}");
         // Two processes that both passed for one server could each grant the same lock.
@@ -76,40 +101,73 @@ fn issue(admin_dir: &AdminDir, name: &str, role: Role) -> Result<bool> {
             "use {} to give server {server} a credential",
             command(format!("volume replace {server} HOST"))
         );
+        return Ok(false);
     }
     admin_dir.issue(name, role)
 }
 
 fn revoke(admin_dir: &mut AdminDir, name: &str, consent: Consent) -> Result<()> {
-    let (principal, held) = (admin_dir.credential(name)?.principal(), admin_dir.synchronize()?);
+    let held = admin_dir.synchronize()?;
+    // The name may have been given to a credential that this folder lacks. One whose file has been renamed goes by its new name.
+    let mut credentials = admin_dir.recorded_as(name);
+    admin_dir.principals()?.iter().for_each(|(_, it)| _ = credentials.remove(&it.credential));
+    if credentials.is_empty() || admin_dir.names()?.iter().any(|it| it == name) {
+        let principal = admin_dir.credential(name)?.principal();
+        if let Role::Server(server) = principal.role
+            && admin_dir.volume().address(server).is_some()
+        {
+            return revoke_server(admin_dir, name, (server, principal.credential), &held, consent);
+        }
+        credentials.insert(principal.credential);
+    }
     let (volume, sets) = (admin_dir.volume(), admin_dir.open_sets());
-    let server = if let Role::Server(server) = principal.role { Some(server) } else { None };
-    let server = server.filter(|&server| volume.address(server).is_some());
+    let is_on_record = volume.issued().any(|(id, _)| credentials.contains(&id));
+    let is_news = credentials.iter().any(|id| !volume.has_revoked(*id));
+    if is_news {
+        consent.ask(risk::of_going_unheard(&held, &sets, None))?;
+        admin_dir.adopt(volume.with_name_revoked(name, &credentials))?;
+    } else {
+        credentials.iter().for_each(|id| say(format_args!("The credential {id} was revoked already.")));
+    }
+    outwait(admin_dir.publish(&sets)?);
+    ensure!(
+        is_news || is_on_record,
+        "that was before the volume kept a record of credentials, which takes level 3. So if this folder has been \
+         restored, {name} may have been issued again, and still be good. To revoke that one, put a copy of its file here"
+    );
+    Ok(())
+}
+
+fn revoke_server(
+    admin_dir: &mut AdminDir,
+    name: &str,
+    (server, in_file): (ServerId, CredentialId),
+    held: &Held,
+    consent: Consent,
+) -> Result<()> {
+    let (volume, sets) = (admin_dir.volume(), admin_dir.open_sets());
     // The usual name stands for the server, which may have been given a credential that this folder lacks.
-    let named = server.filter(|_| name == principal.role.to_string());
-    let credential = named.and_then(|it| volume.server_credential(it)).unwrap_or(principal.credential);
+    let is_usual = name == Role::Server(server).to_string();
+    let credential = volume.server_credential(server).filter(|_| is_usual).unwrap_or(in_file);
     let next =
-        named.map_or_else(|| volume.with_revoked(credential), |it| volume.with_shut_out(it, credential));
+        if is_usual { volume.with_shut_out(server, credential) } else { volume.with_revoked(credential) };
     if volume.keeps_revocations_of(&next) {
         say(format_args!("The credential {credential} was revoked already."));
     } else {
-        let loss = server.map(|server| risk::of_losing(admin_dir, server)).transpose()?.flatten();
-        consent.ask(risk::of_going_unheard(&held, &sets, server).into_iter().chain(loss))?;
+        let loss = risk::of_losing(admin_dir, server)?;
+        consent.ask(risk::of_going_unheard(held, &sets, Some(server)).into_iter().chain(loss))?;
         admin_dir.adopt(next)?;
     }
-    let unheard = admin_dir.publish(&sets)?;
-    outwait(unheard.into_iter().filter(|&unheard| Some(unheard) != server));
-    if let Some(server) = server {
-        say(format_args!(
-            "Server {server} is shut out. Next: {}.",
-            command(format!("volume replace {server} HOST"))
-        ));
-    }
+    outwait(admin_dir.publish(&sets)?.into_iter().filter(|&unheard| unheard != server));
+    say(format_args!(
+        "Server {server} is shut out. Next: {}.",
+        command(format!("volume replace {server} HOST"))
+    ));
     Ok(())
 }
 
 /// Waits until the servers that a published revocation has not reached have either heard of it, or stopped
-/// serving.
+/// serving. Then waits until no change that a server has taken from the credential can still start.
 pub(super) fn outwait(unheard: impl IntoIterator<Item = ServerId>) {
     let unheard = Vec::from_iter(unheard);
     if !unheard.is_empty() {
@@ -117,4 +175,5 @@ pub(super) fn outwait(unheard: impl IntoIterator<Item = ServerId>) {
         say(format_args!("Waiting {seconds} s for {unheard} to hear of that, or to stop serving."));
         thread::sleep(REVOKED_WITHIN);
     }
+    thread::sleep(FORWARD_OVER_AFTER);
 }

@@ -40,6 +40,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let (stage, goal) = (admin_dir.volume().stage(), spoken_levels().newest);
     stage.admits(spoken_levels())?;
     say(format_args!("The volume is at level {}, and this release's level is {goal}.", stage.level));
+    super::credential::warn_of_shared_prefixes(&admin_dir)?;
     if stage.floor < goal {
         Obstacles::find(&admin_dir, goal)?.weigh(&admin_dir.open_sets(), args)?;
     }

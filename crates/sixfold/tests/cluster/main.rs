@@ -26,5 +26,6 @@ mod packages;
 mod posix;
 mod restores;
 mod seeing;
+mod shutting_out;
 mod support;
 mod tree;

@@ -261,6 +261,7 @@ fn a_servers_credential_can_neither_evict_nor_salvage() {
         votes: true,
         batches: 0,
         standing: Default::default(),
+        evicted: Vec::new(),
         superblock: Default::default(),
     });
     for query in [Query::Evict(ClientId(1)), Query::Salvage(Plan::for_right_folders(&greetings))] {

@@ -180,6 +180,7 @@ impl Attacker {
             votes: true,
             batches: 0,
             standing: Default::default(),
+            evicted: Vec::new(),
             superblock,
         };
         for server in SetId(0).servers() {

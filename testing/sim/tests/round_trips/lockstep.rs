@@ -158,6 +158,7 @@ impl Lockstep {
                     votes: true,
                     batches: 0,
                     standing: Default::default(),
+                    evicted: Vec::new(),
                     superblock: Superblock::default(),
                 };
                 machine.handle(Event::Request(link, Request::Hello(hello)));

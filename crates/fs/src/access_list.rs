@@ -54,6 +54,15 @@ pub struct Grants {
     pub groups: Vec<(u32, u16)>,
 }
 
+/// Tells one list's grants from another's. Peers compare these, so the way to compute them never changes.
+pub fn digest(grants: Option<&Grants>) -> u64 {
+    let Some(Grants { own_group, users, groups }) = grants else { return 0 };
+    let head = (users.len() as u32, *own_group);
+    let entries = [&head].into_iter().chain(users).chain(groups);
+    let bytes = entries.flat_map(|&(id, bits)| (u64::from(id) << 16 | u64::from(bits)).to_le_bytes());
+    xxhash_rust::xxh3::xxh3_64(&Vec::from_iter(bytes))
+}
+
 /// What one inode stores.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct Lists {

@@ -38,7 +38,26 @@ pub enum Privileges {
     /// The mount cannot read them, as when the caller is outside its PID namespace. The caller's kernel can, and
     /// has allowed this operation against each of the permissions listed. A check that depends on groups or
     /// capabilities passes if it meets the very same permissions, and otherwise fails as undetermined.
-    Vouched(Vec<Permissions>),
+    Vouched(Vec<Vouch>),
+}
+
+/// What a caller's kernel has checked an operation against.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[expect(missing_docs, reason = "see `Attrs`")]
+pub struct Vouch {
+    pub inode: InodeId,
+    pub mode: u16,
+    pub uid: u32,
+    pub gid: u32,
+    /// The [digest](crate::access_list::digest) of the access list, if the kernel has asked for that.
+    pub list: Option<u64>,
+}
+
+impl Vouch {
+    /// For a check against these permissions, and the list with this digest.
+    pub fn new(Permissions { inode, mode, uid, gid }: Permissions, list: Option<u64>) -> Self {
+        Self { inode, mode, uid, gid, list }
+    }
 }
 
 /// A caller's supplementary groups and capabilities.

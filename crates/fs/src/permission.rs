@@ -9,8 +9,8 @@
 
 use std::ops::{BitOr, Range};
 
-use crate::access_list::{Grants, Lists};
-use crate::identity::{Capability, Identity, Permissions, Privileges};
+use crate::access_list::{Grants, Lists, digest};
+use crate::identity::{Capability, Identity, Permissions, Privileges, Vouch};
 use crate::inode::{Attrs, Kind};
 use crate::ops::{Heritage, SetAttrs, SetTime};
 use crate::{Error, Result};
@@ -79,7 +79,22 @@ impl Check<'_> {
             if only_reads { self.has(Capability::DacReadSearch) } else { Some(false) },
             if can_override { self.has(Capability::DacOverride) } else { Some(false) },
         );
-        self.demand(either(by_mode, by_capability), Error::Denied)
+        match either(by_mode, by_capability) {
+            None if self.has_another_list() => Err(Error::Undetermined(self.file)),
+            condition => self.demand(condition, Error::Denied),
+        }
+    }
+
+    /// Whether the caller's kernel has gone by an access list that has been replaced since.
+    fn has_another_list(self) -> bool {
+        let seen =
+            self.vouch().and_then(|it| it.list).filter(|_| !self.is_owner() && self.file.mode & MASK != 0);
+        seen.is_some_and(|seen| seen != digest(self.lists.grants.as_deref()))
+    }
+
+    fn vouch(self) -> Option<Vouch> {
+        let Privileges::Vouched(vouches) = &self.caller.privileges else { return None };
+        vouches.iter().copied().find(|it| *it == Vouch::new(self.file, it.list))
     }
 
     /// What a list says of a caller who is not the owner. Of the caller's groups, one must have all the rights by itself.
@@ -236,11 +251,7 @@ impl Check<'_> {
     }
 
     fn decide(self, condition: Option<bool>) -> Result<bool> {
-        match (condition, &self.caller.privileges) {
-            (Some(holds), _) => Ok(holds),
-            (None, Privileges::Vouched(passed)) if passed.contains(&self.file) => Ok(true),
-            (None, _) => Err(Error::Undetermined(self.file)),
-        }
+        condition.or_else(|| self.vouch().map(|_| true)).ok_or(Error::Undetermined(self.file))
     }
 
     fn is_owner(self) -> bool {

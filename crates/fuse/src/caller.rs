@@ -17,7 +17,7 @@ use std::sync::LazyLock;
 
 use fuser::Request;
 use rustix::process::Pid;
-use sixfold_fs::identity::{Capability, KnownPrivileges, Namespace, Privileges};
+use sixfold_fs::identity::{Capability, KnownPrivileges, Namespace, Privileges, Vouch};
 use sixfold_fs::{Client, Error, Result};
 
 use crate::mount::Mount;
@@ -126,6 +126,23 @@ impl Mount {
         self.act_with(caller, caller.privileges_at_hand(), work).await
     }
 
+    /// Like `act`, for a request whose sender need not be waiting. If that exits, a look at it can wait for this very request.
+    pub(crate) async fn act_for_sender<T, F>(
+        &self,
+        sender: Requester,
+        work: impl Fn(Client) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        match work(self.client_for(sender, sender.privileges_at_hand())).await {
+            Err(Error::Undetermined(_)) => {}
+            result => return result,
+        }
+        let read = self.read_memory(move || sender.read_privileges()).await;
+        Box::pin(self.act_with(sender, read.unwrap_or(Privileges::Vouched(Vec::new())), work)).await
+    }
+
     /// Like `act`, for a change of names. A refused transaction costs much more than a read of `/proc`.
     pub(crate) async fn transact<T, F>(&self, caller: Requester, work: impl Fn(Client) -> F) -> Result<T>
     where
@@ -151,7 +168,7 @@ impl Mount {
                 (Err(Error::Undetermined(met)), Privileges::Vouched(passed))
                     if passed.len() < VOUCHED_MAX && self.nodes.has_checked_against(*met) =>
                 {
-                    passed.push(*met);
+                    passed.push(Vouch::new(*met, self.tree.list_given(caller.thread, met.inode)));
                 }
                 (Err(Error::Denied | Error::NotPermitted), Privileges::Known(_)) if caller.uid == 0 => {
                     (privileges, refusal) = (Privileges::Vouched(Vec::new()), result.err());
@@ -163,10 +180,21 @@ impl Mount {
     }
 }
 
-/// The ids outside a namespace, from lines of: first id inside, first id outside, count.
+/// The users and groups that the mount's own user namespace has, by their ids inside it.
+pub(crate) static OWN_IDS: LazyLock<Option<Namespace>> = LazyLock::new(|| {
+    let inside = |file| parse_column(&fs::read_to_string(format!("/proc/self/{file}")).ok()?, 0);
+    Some(Namespace { uids: inside("uid_map")?, gids: inside("gid_map")? })
+});
+
+/// The ids outside a namespace.
 fn parse_map(map: &str) -> Option<Vec<Range<u32>>> {
+    parse_column(map, 1)
+}
+
+/// Each line of a map has: the first id inside, the first id outside, and a count.
+fn parse_column(map: &str, column: usize) -> Option<Vec<Range<u32>>> {
     let range = |line| match parse_numbers(line)?[..] {
-        [_, first, count] => Some(first..first.saturating_add(count)),
+        ref firsts @ [_, _, count] => Some(firsts[column]..firsts[column].saturating_add(count)),
         _ => None,
     };
     map.lines().map(range).collect()

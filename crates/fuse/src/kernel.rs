@@ -87,6 +87,8 @@ pub(crate) struct KernelCopy {
 /// Reads of `/proc` in one lane never wait for threads that another lane has used up.
 #[derive(Clone, Copy)]
 pub(crate) enum Lane {
+    /// Of a thread that is waiting for an answer.
+    Caller,
     /// Of a thread's state.
     Progress,
     /// Of a caller's memory, which the caller can keep waiting for good.

@@ -21,7 +21,7 @@ use sixfold_protocol::InodeId;
 
 pub(crate) use file_locks::{FileLocks, SetLock, WHOLE_FILE};
 pub(crate) use names::{Place, new_inode};
-pub(crate) use open::OPEN_TO_RUN;
+pub(crate) use open::{OPEN_TO_RUN, rights_to_open};
 pub(crate) use pieces::{LongWrites, Piece};
 pub(crate) use spliced_copies::SplicedCopies;
 pub(crate) use tears::Traffic;

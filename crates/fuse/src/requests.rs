@@ -144,7 +144,11 @@ impl Filesystem for Requests {
         }
         self.mount.tree.note_getattr(request.pid(), ino);
         self.on_inode("stat", request, ino, reply, |inode| {
-            self.mount.clone().stat(inode, ino, Requester::of(request), handle.is_some())
+            let (mount, caller) = (self.mount.clone(), Requester::of(request));
+            async move {
+                let attr = mount.clone().stat(inode, ino, caller, handle.is_some()).await?;
+                mount.squash_check(inode, attrs::kind(attr.kind), caller).await.map(|()| attr)
+            }
         });
     }
 

@@ -1,5 +1,7 @@
 //! Looking a name up, and bringing along what its caller will want next.
 
+use std::future::ready;
+
 use sixfold_protocol::InodeId;
 
 use crate::inode::{Attrs, Kind};
@@ -39,10 +41,27 @@ impl Client {
         permissions_suffice: impl Fn(InodeId) -> bool,
         will_read: impl Fn() -> bool,
     ) -> Result<Found> {
+        self.lookup_asking(
+            dir,
+            name,
+            move |inode| ready(permissions_suffice(inode)),
+            move || ready(will_read()),
+        )
+        .await
+    }
+
+    /// The same, for a caller that must wait for those two answers.
+    pub async fn lookup_asking<P: Future<Output = bool>, R: Future<Output = bool>>(
+        &self,
+        dir: InodeId,
+        name: Name,
+        permissions_suffice: impl Fn(InodeId) -> P,
+        will_read: impl Fn() -> R,
+    ) -> Result<Found> {
         let lookup = Lookup { with_attrs: true, ..plain_lookup(&name)? };
         let entry = match self.apply_at_once(dir, lookup.clone()) {
             Some(entry) => entry,
-            None => self.apply(dir, Lookup { with_contents: will_read(), ..lookup }).await,
+            None => self.apply(dir, Lookup { with_contents: will_read().await, ..lookup }).await,
         };
         let entry = entry.map_err(Error::not_found_if_gone)?;
         self.coordinator().hints.note(dir, &name, entry, self.now());
@@ -53,10 +72,13 @@ impl Client {
         let mut retries = Retries::default();
         loop {
             let DirEntry { inode, kind, stamp } = entry;
-            let has_only_permissions = permissions_suffice(inode);
+            let has_only_permissions = permissions_suffice(inode).await;
             let attrs = if has_only_permissions {
                 self.permissions(inode).await
-            } else if kind == Kind::File && !self.is_cached(inode) && !self.is_changing(inode) && will_read()
+            } else if kind == Kind::File
+                && !self.is_cached(inode)
+                && !self.is_changing(inode)
+                && will_read().await
             {
                 self.apply(inode, StatToRead).await
             } else {

@@ -46,7 +46,7 @@ fn contained(uids: Range<u32>) -> Identity {
 }
 
 fn vouched(uid: u32, passed: Permissions) -> Identity {
-    Identity { uid, gid: OTHER, privileges: Privileges::Vouched(vec![passed]) }
+    Identity { uid, gid: OTHER, privileges: Privileges::Vouched(vec![Vouch::new(passed, None)]) }
 }
 
 #[test]
@@ -201,4 +201,16 @@ fn a_list_gives_no_verdict_that_a_callers_unread_groups_could_change() {
             [&[][..], &[GROUP], &[NAMED], &[GROUP, NAMED]].iter().all(|it| passes(&user(OTHER, it, 0)));
         assert_eq!(passes(&unread), all_pass, "{bits:o}");
     }
+}
+
+#[test]
+fn a_kernels_check_counts_only_against_the_list_that_it_was_given() {
+    let naming = |group| Grants { groups: vec![(group, 7)], ..Grants::default() };
+    let vouch = Vouch::new(directory(0o770), Some(digest(Some(&naming(900)))));
+    let caller = Identity { uid: OTHER, gid: OTHER, privileges: Privileges::Vouched(vec![vouch]) };
+    let passes = |grants: Option<Grants>| {
+        let lists = Lists { grants: grants.map(Into::into), ..Lists::default() };
+        Check { caller: &caller, file: directory(0o770), lists: &lists }.access(R::WRITE).is_ok()
+    };
+    assert_eq!([Some(naming(900)), Some(naming(901)), None].map(passes), [true, false, false]);
 }

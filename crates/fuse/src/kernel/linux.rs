@@ -29,7 +29,7 @@ pub(crate) struct Linux {
     notifiers: Waiters,
     refresher: Refresher,
     /// By lane.
-    proc_readers: [Waiters; 3],
+    proc_readers: [Waiters; 4],
 }
 
 impl Linux {
@@ -47,7 +47,7 @@ impl Linux {
             notifiers: Waiters::new("notifier", NOTIFIERS_MAX, Some(channel.as_raw_fd()), connection.clone()),
             channel,
             refresher: Refresher::new(mount_point, top, connection.clone()),
-            proc_readers: ["proc-reader", "memory-reader", "searcher"].map(readers),
+            proc_readers: ["call-reader", "proc-reader", "memory-reader", "searcher"].map(readers),
         }
     }
 

@@ -139,7 +139,7 @@ impl Mount {
         if self.is_surely_inside(node, size) || !self.may_be_kernels_end(node, handle, size) {
             return Truncation::Programs;
         }
-        match Syscall::of(thread, &self.client).await {
+        match Syscall::of(thread, &self.proc).await {
             Some(call) if call.is_ftruncate() => Truncation::Programs,
             Some(_) => Truncation::Rollback,
             None => Truncation::Unknown,

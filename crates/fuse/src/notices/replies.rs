@@ -30,9 +30,9 @@ use crate::quirks::Syscall;
 impl Mount {
     /// Whether the reply to a `LOOKUP` needs only current permissions, which are leased even while an inode keeps
     /// changing. The kernel asks again before it shows attributes to a program, or opens a file.
-    pub(crate) fn permissions_suffice(&self, inode: InodeId, thread: u32) -> bool {
-        let ignores_links = || Syscall::at_once(thread).is_some_and(|call| !call.uses_link_count());
-        inode.is_directory() || self.client.is_changing(inode) && ignores_links()
+    pub(crate) async fn permissions_suffice(&self, inode: InodeId, thread: u32) -> bool {
+        inode.is_directory()
+            || self.call_if_changing(inode, thread).await.is_some_and(|it| !it.uses_link_count())
     }
 
     /// The reply to a `LOOKUP` that arrived at `began`. `known` is the directory that the kernel had under the name.
@@ -92,7 +92,7 @@ impl Mount {
 
     /// Must come before the reply to a `STATFS`, which overlayfs sends to each of its layers when it is mounted.
     pub(crate) async fn note_statfs(&self, thread: u32) {
-        if Syscall::of(thread, &self.client).await.is_none_or(|call| call.mounts()) {
+        if Syscall::of(thread, &self.proc).await.is_none_or(|call| call.mounts()) {
             self.may_be_a_layer.store(true, Ordering::Relaxed);
         }
     }
@@ -147,8 +147,7 @@ impl Mount {
             self.leave_race(node).await;
         }
         // Of an inode that others keep changing, the mount asks only for what the call uses.
-        let call =
-            (self.client.is_changing(inode) && !is_for_seek).then(|| Syscall::at_once(thread)).flatten();
+        let call = if is_for_seek { None } else { self.call_if_changing(inode, thread).await };
         let _locked =
             call.as_ref().is_some_and(Syscall::is_checked_under_lock).then(|| self.count_locked_call(node));
         let open_mode = call.as_ref().filter(|_| !inode.is_directory()).and_then(Syscall::open_mode);

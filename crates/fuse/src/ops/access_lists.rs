@@ -9,12 +9,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fuser::{Errno, INodeNo};
 use futures::FutureExt;
-use sixfold_fs::access_list::{Access, AccessList, Grants, ListKind};
+use sixfold_fs::access_list::{Access, AccessList, Grants, ListKind, digest};
 use sixfold_fs::identity::Permissions;
 use sixfold_fs::ops::SetList;
 use sixfold_protocol::InodeId;
 
-use crate::caller::Requester;
+use crate::caller::{OWN_IDS, Requester};
 use crate::failure::Result;
 use crate::kernel::OPENS_HANDLES;
 use crate::mount::Mount;
@@ -60,11 +60,21 @@ impl Mount {
         let may_have_mask = kind == ListKind::Access
             && access.lists.has_lost_grants
             && self.may_check_by_other(node, Permissions::of(inode, &access.attrs))
-            && Syscall::of(thread, &self.client).await.is_none_or(|call| !call.reads_xattr());
+            && Syscall::of(thread, &self.proc).await.is_none_or(|call| !call.reads_xattr());
         // The voiding that follows must not spoil a refresh of the permissions.
         self.give_permissions(inode, node).await;
         let plain = AccessList { mode: access.attrs.mode & 0o777, grants: None };
-        Ok(access.list(kind).or(may_have_mask.then_some(plain)))
+        let list = access.list(kind).or(may_have_mask.then_some(plain));
+        if kind == ListKind::Access {
+            self.tree.note_list(thread, inode, digest(access.lists.grants.as_deref()));
+        }
+        // A program that reads the list gets the kernel's error instead, since it might write a shortened one back.
+        if let Some(own) = list.as_ref().and_then(without_foreign_ids)
+            && Syscall::of(thread, &self.proc).await.is_none_or(|call| !call.reads_xattr())
+        {
+            return Ok(Some(own));
+        }
+        Ok(list)
     }
 
     async fn read_access(self: &Arc<Self>, inode: InodeId, node: INodeNo, thread: u32) -> Result<Access> {
@@ -72,7 +82,7 @@ impl Mount {
         if let Some(leased) = read.as_mut().now_or_never() {
             return Ok(leased?);
         }
-        let call = self.client.is_changing(inode).then(|| Syscall::at_once(thread)).flatten();
+        let call = self.call_if_changing(inode, thread).await;
         let _locked = call.is_some_and(|it| it.is_checked_under_lock()).then(|| self.count_locked_call(node));
         Ok(read.await?)
     }
@@ -92,6 +102,16 @@ impl Mount {
         let set = SetList { kind, list };
         Ok(self.act(caller, async |client| client.set_list(inode, set.clone()).await).await?)
     }
+}
+
+/// The kernel rejects a whole list for one id that the mount's user namespace lacks. Gives nothing if there is no such id.
+fn without_foreign_ids(list: &AccessList) -> Option<AccessList> {
+    let (grants, ids) = (list.grants.as_deref()?, OWN_IDS.as_ref()?);
+    let mut own = grants.clone();
+    for (entries, ranges) in [(&mut own.users, &ids.uids), (&mut own.groups, &ids.gids)] {
+        entries.retain(|(id, _)| ranges.iter().any(|range| range.contains(id)));
+    }
+    (own != *grants).then(|| AccessList { mode: list.mode, grants: Some(own.into()) })
 }
 
 fn encode(AccessList { mode, grants }: AccessList) -> Bytes {

@@ -91,7 +91,7 @@ impl Mount {
     }
 }
 
-pub(super) fn rights_to_open(flags: OpenFlags) -> Rights {
+pub(crate) fn rights_to_open(flags: OpenFlags) -> Rights {
     match flags.0 & libc::O_ACCMODE {
         _ if flags.0 & OPEN_TO_RUN != 0 => Rights::EXECUTE,
         libc::O_RDONLY if flags.0 & libc::O_TRUNC == 0 => Rights::READ,

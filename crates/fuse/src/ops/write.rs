@@ -114,7 +114,8 @@ impl Mount {
             Landing::AtEnd => client.write_with(inode, Write { offset: None, ..write.clone() }).await,
             Landing::Unknown => client.write_at_end(inode, write.clone()).await,
         };
-        let start = self.act(caller, async |client: Client| commit(client.tearing(is_torn)).await).await?;
+        let start =
+            self.act_for_sender(caller, async |client: Client| commit(client.tearing(is_torn)).await).await?;
         self.meter.note(|usage| usage.written_bytes += write.data.len() as u64);
         Ok(start)
     }

@@ -62,9 +62,7 @@ impl Mount {
         !self.squashes_root
             && (caller.is_administrator()
                 || caller.uid == 0
-                    && Syscall::of(caller.thread, &self.client)
-                        .await
-                        .is_some_and(|call| !call.lists_xattrs()))
+                    && Syscall::of(caller.thread, &self.proc).await.is_some_and(|call| !call.lists_xattrs()))
     }
 
     pub(crate) async fn set_xattr(

@@ -24,6 +24,8 @@ use crate::ops::Place;
 
 /// A rename has two names.
 const LOOKUPS_MAX: usize = 2;
+/// And it checks at most two directories and two files.
+const LISTS_MAX: usize = 4;
 /// Threads that have ended are cleared out when there are this many histories, or twice as many as last time.
 const PRUNE_AT_MIN: usize = 1024;
 /// The kernel repeats a call only once after `ESTALE`, so the repeat must not risk a second `ESTALE`. Nothing tells
@@ -80,6 +82,8 @@ struct ThreadHistory {
     lookups_since_getattr: usize,
     /// The last that the thread found of anything but a directory. In a `link`, that is the file to be linked.
     file: Option<Lookup>,
+    /// The digests of the last access lists that the thread was given, each of another inode, the newest first.
+    lists: VecDeque<(InodeId, u64)>,
     risk: Option<Risk>,
     /// The thread's last lookup was for a rename's target, and that rename has not been sent.
     is_past_target: bool,
@@ -153,6 +157,17 @@ impl RequestHistory {
             .get_mut(&thread)?
             .to_follow
             .take_if(|due| due.found.as_ref().is_none_or(|found| Some(&found.place) != looking_up))
+    }
+
+    pub(crate) fn note_list(&mut self, thread: u32, inode: InodeId, digest: u64) {
+        let lists = &mut self.of(thread).lists;
+        lists.retain(|(other, _)| *other != inode);
+        lists.truncate(LISTS_MAX - 1);
+        lists.push_front((inode, digest));
+    }
+
+    pub(crate) fn list_given(&self, thread: u32, inode: InodeId) -> Option<u64> {
+        Some(self.by_thread.get(&thread)?.lists.iter().find(|(other, _)| *other == inode)?.1)
     }
 
     pub(crate) fn last_file(&self, thread: u32) -> Option<Lookup> {

@@ -14,7 +14,7 @@ impl Mount {
     pub(crate) async fn ensure_links(&self, thread: u32) {
         if let Some(file) = self.tree.undercounted_file(thread)
             && !self.kernel.is_own_thread(thread)
-            && Syscall::of(thread, &self.client).await.is_none_or(|call| call.uses_link_count())
+            && Syscall::of(thread, &self.proc).await.is_none_or(|call| call.uses_link_count())
             && self.refresh(file.inode, file.node, Goal::Links).await.is_none()
         {
             // Another try would fail too, and would hold up every lookup.

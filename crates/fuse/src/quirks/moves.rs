@@ -18,7 +18,7 @@ use sixfold_fs::{Error, Result};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashSet;
 use sixfold_protocol::reference::Flags;
-use sixfold_protocol::timing::FOLLOW_NOTICE_MAX;
+use sixfold_protocol::timing::{FOLLOW_NOTICE_MAX, THREAD_POLL};
 
 use crate::failure;
 use crate::kernel::{Goal, behaviour};
@@ -35,6 +35,12 @@ const FOLLOW_OPEN_MAX: Duration = Duration::from_millis(750);
 const MOVE_HOLD_UP_MAX: Duration = Duration::from_millis(50);
 /// Each of these waits is for so many levels of a path.
 const LEVELS_PER_WAIT: usize = 64;
+/// A walk that leases answer lets other tasks run after so many levels.
+const LEVELS_PER_TURN: usize = 256;
+
+fn false_if_gone(error: Error) -> Result<bool> {
+    if matches!(error, Error::Gone(_)) { Ok(false) } else { Err(error) }
+}
 
 impl Mount {
     /// Makes a move that had to wait for the answer to the thread's last lookup. Must come before its next
@@ -76,6 +82,10 @@ impl Mount {
         parent: Option<InodeId>,
         thread: u32,
     ) -> failure::Result<()> {
+        if self.nodes.top != InodeId::ROOT && !self.kernel.is_own_thread(thread) && self.has_left(node).await
+        {
+            return Err(Errno::ESTALE.into());
+        }
         let Some(place) = self.place_to_follow_from(node) else { return Ok(()) };
         if parent == Some(place.dir) || self.kernel.is_own_thread(thread) {
             return Ok(());
@@ -96,6 +106,25 @@ impl Mount {
         } else {
             Err(Errno::ESTALE.into())
         }
+    }
+
+    /// Whether a directory has been moved out of the mounted subfolder, by itself or with one above it. Leases usually answer this.
+    async fn has_left(&self, node: INodeNo) -> bool {
+        let path: Vec<_> =
+            self.nodes.lock().path_up(node).map(|(node, place)| (node, place.clone())).collect();
+        let has_moved = async {
+            for (level, (node, place)) in (1_usize..).zip(&path) {
+                if !self.tree.leads_to(place, self.tree.inode(*node)).await.or_else(false_if_gone)? {
+                    return Ok(true);
+                }
+                if level.is_multiple_of(LEVELS_PER_TURN) {
+                    self.client.sleep(THREAD_POLL).await;
+                }
+            }
+            Ok(false)
+        };
+        self.in_time(has_moved).await == Some(true)
+            && self.find_path(self.tree.inode(node)).await == Some(None)
     }
 
     /// Has other machines follow a directory that this one has moved.

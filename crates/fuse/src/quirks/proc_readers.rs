@@ -8,6 +8,7 @@ use futures::channel::oneshot;
 use futures::future::{Either, select};
 use sixfold_fs::Client;
 
+use super::refreshes::wait_in_steps;
 use crate::kernel::{Kernel, Lane};
 use crate::mount::Mount;
 
@@ -34,14 +35,14 @@ impl ProcReaders {
         reported.try_recv().ok()?
     }
 
-    /// Like `read`, but gives nothing if it takes longer than `limit`.
+    /// Like `read`, but gives nothing if it takes longer than `limit`, not counting a pause of the mount.
     pub(crate) async fn look<T: Send + 'static>(
         &self,
         lane: Lane,
         limit: Duration,
         read: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
-        let timer = pin!(self.client.sleep(limit));
+        let timer = pin!(wait_in_steps(limit, |step| self.client.sleep(step)));
         let Either::Left((seen, _)) = select(pin!(self.read(lane, read)), timer).await else { return None };
         seen
     }

@@ -64,7 +64,7 @@ impl Mount {
 
 /// Waits for `limit` while the mount is running. A pause of the mount stops the refresher too, so a pause must use up
 /// one step of the wait, and not all of it.
-async fn wait_in_steps<F: Future>(limit: Duration, sleep: impl Fn(Duration) -> F) {
+pub(super) async fn wait_in_steps<F: Future>(limit: Duration, sleep: impl Fn(Duration) -> F) {
     for _ in 0..WAIT_STEPS {
         sleep(limit / WAIT_STEPS).await;
     }

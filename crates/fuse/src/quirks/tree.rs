@@ -116,7 +116,7 @@ impl KernelTree {
         (thread, context): (u32, &Context),
         is_repeat: bool,
     ) -> bool {
-        let call = Syscall::of(thread, &self.client).await;
+        let call = Syscall::of(thread, &self.proc).await;
         // A rename between two directories holds the lock that a move needs. An alias would hide a mount.
         if context.other_dir.is_some() || is_repeat && !self.has_mount_at(from).await {
             found.may_keep = !found.is_private && !call.as_ref().is_some_and(Syscall::keeps_no_node);
@@ -133,7 +133,7 @@ impl KernelTree {
     /// Whether the kernel may be repeating the thread's call after `ESTALE`.
     async fn is_repeat(&self, thread: u32) -> bool {
         let Some(risk) = self.history.lock().risk(thread) else { return false };
-        let is_repeat = Syscall::of(thread, &self.client).await == risk.call;
+        let is_repeat = Syscall::of(thread, &self.proc).await == risk.call;
         if !is_repeat {
             self.history.lock().set_risk(thread, None);
         }
@@ -142,7 +142,7 @@ impl KernelTree {
 
     /// Notes that the thread's call must not meet `ESTALE` again.
     pub(super) async fn note_risk(&self, thread: u32) {
-        let call = Syscall::of(thread, &self.client).await;
+        let call = Syscall::of(thread, &self.proc).await;
         self.history.lock().set_risk(thread, Some(Risk { call, at: Instant::now() }));
     }
 
@@ -208,6 +208,15 @@ impl KernelTree {
         if let Some(place) = reached {
             self.nodes.lock().note_reached(node, &place);
         }
+    }
+
+    /// Notes the digest of the access list against which the kernel is about to check a thread.
+    pub(crate) fn note_list(&self, thread: u32, inode: InodeId, digest: u64) {
+        self.history.lock().note_list(thread, inode, digest);
+    }
+
+    pub(crate) fn list_given(&self, thread: u32, inode: InodeId) -> Option<u64> {
+        self.history.lock().list_given(thread, inode)
     }
 
     /// Does nothing for a directory.
@@ -377,8 +386,7 @@ impl KernelTree {
         (target, stamp): (InodeId, Stamp),
         thread: u32,
     ) -> Result<bool> {
-        let would_refuse = match Syscall::of(thread, &self.client).await.and_then(|call| call.rename_flags())
-        {
+        let would_refuse = match Syscall::of(thread, &self.proc).await.and_then(|call| call.rename_flags()) {
             Some(0) => source.inode.is_directory() != target.is_directory(),
             flags => flags == Some(libc::RENAME_NOREPLACE),
         };

@@ -1,9 +1,15 @@
 //! Mounts that squash root, and mounts of one folder.
 
-use std::fs;
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::os::unix::net::{UnixListener, UnixStream};
+
+use rustix::fs::Access;
+use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+use rustix::io::Errno;
 
 use super::extra_mount::ExtraMount;
-use super::{may_switch_user, shell};
+use super::{errno, may_switch_user, shell};
 use crate::support::{Cluster, sixfold};
 
 const FAILS: &str = r#"fails() { if "$@" 2>/dev/null; then echo "$* has worked" >&2; exit 1; fi; }"#;
@@ -31,6 +37,63 @@ fn a_squashed_root_can_do_only_what_nobody_can() {
 }
 
 #[test]
+fn a_squashed_root_passes_no_check_that_only_the_kernel_makes() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let mount = ExtraMount::start(&cluster, &["--root-squash"]);
+    let set_up = "chmod 777 .; mkdir -m 700 closed; mkfifo -m 600 private; mkfifo -m 666 public
+        touch secret; chmod 600 secret; chown 5 private";
+    shell(&cluster.path(0, ""), set_up);
+    // A socket's path must be short.
+    let top = File::open(&mount.path).unwrap();
+    let path = |name| format!("/proc/self/fd/{}/{name}", top.as_raw_fd());
+    let _listener = UnixListener::bind(path("socket")).unwrap();
+    UnixStream::connect(path("socket")).unwrap();
+    shell(&cluster.path(0, ""), "chown 5 socket; chmod 600 socket");
+    assert_eq!(errno(UnixStream::connect(path("socket"))), Errno::ACCESS);
+    assert_eq!(errno(File::options().read(true).write(true).open(path("private"))), Errno::ACCESS);
+    let watches = inotify::init(CreateFlags::empty()).unwrap();
+    for name in ["closed", "secret"] {
+        assert_eq!(inotify::add_watch(&watches, path(name), WatchFlags::ALL_EVENTS), Err(Errno::ACCESS));
+    }
+    let tries = "fails cd closed; fails test -r secret; fails test -x closed; test -e secret -a -d closed -a -w public
+        exec 3<>public; setpriv --reuid 5 sh -c 'exec 3<>private'; stat private socket closed
+        if grep -q 1 /proc/sys/fs/protected_hardlinks; then fails ln secret stolen; fi; touch mine; ln mine too";
+    shell(&mount.path, &format!("{FAILS}; {tries}"));
+}
+
+#[test]
+#[ignore = "known issue: root-squash-leaks"]
+fn a_squashed_root_is_not_told_that_it_may_write_to_a_directory_that_it_may_only_search() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let mount = ExtraMount::start(&cluster, &["--root-squash"]);
+    shell(&cluster.path(0, ""), "mkdir -m 711 dir");
+    assert!(
+        rustix::fs::access(mount.path.join("dir"), Access::WRITE_OK).is_err(),
+        "root has passed the check"
+    );
+}
+
+#[test]
+fn a_program_cannot_go_on_in_a_tree_that_has_left_the_mounted_folder() {
+    let cluster = Cluster::up("--sets 2 --mounts 1");
+    shell(&cluster.path(0, ""), "mkdir -p show/shot/a/b archive; touch show/shot/a/b/old");
+    let mount = ExtraMount::start(&cluster, &["--subfolder", "show"]);
+    let steps = "cd shot/a/b; mv $whole/show/shot $whole/archive; echo secret > $whole/archive/shot/a/b/new
+        fails cat new; fails cat ../b/new; fails touch mine; fails rm old; fails ls
+        mv $whole/archive/shot $whole/show/back; ls";
+    assert_eq!(
+        shell(&mount.path, &format!("{FAILS}; whole={:?}; {steps}", cluster.path(0, ""))),
+        "new\nold\n"
+    );
+}
+
+#[test]
 fn a_mount_of_a_folder_stays_with_it_and_shows_nothing_outside() {
     let cluster = Cluster::up("--sets 2 --mounts 1");
     shell(&cluster.path(0, ""), "mkdir -p shows/one/{a/shot/deep,b} shows/two; echo old > shows/one/file");
@@ -42,10 +105,10 @@ fn a_mount_of_a_folder_stays_with_it_and_shows_nothing_outside() {
         mv $whole/shows/one $whole/moved; touch made; test -f $whole/moved/made
         top=$PWD; cd a/shot; mv $whole/moved/a/shot $whole/moved/b; test .. -ef $top/b
         cd deep; mv $whole/moved/b/shot $whole/shows/two; fails ls ../..
-        mv $whole/moved $whole/shows/two/shot/deep; ls moved/made; cd $top; ls made
+        mv $whole/moved $whole/shows/two/shot/deep; fails ls moved/made; cd $top; ls made
         rm -r $whole/shows; fails touch late"#;
     let seen = shell(&mount.path, &format!("{FAILS}; whole={:?}; {steps}", cluster.path(0, "")));
-    assert_eq!(seen, "a\nb\nfile\nold\nnew\n750\nmoved/made\nmade\n");
+    assert_eq!(seen, "a\nb\nfile\nold\nnew\n750\nmade\n");
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod exerciser;
 mod extra_mount;
 mod file_locks;
 mod guarded_mappings;
+mod hidden_callers;
 mod holes;
 mod hot;
 mod in_use;

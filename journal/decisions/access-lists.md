@@ -45,7 +45,7 @@ Two things about that request needed a cure:
   so the mount tells them apart by `/proc`. A hidden caller gets the list, which says nothing false. Without this cure, 150 removals
   let three busy checkers in 115 times.
 
-One gap is left. Where the kernel's verdict stands in for a caller's hidden groups, the leader
+One gap was left, [and is closed](../bugs/security/replaced-access-list.md). Where the kernel's verdict stands in for a caller's hidden groups, the leader
 compares only the mode, owner and group with what the kernel has seen. So such a call can pass by the list that stood when it began.
 
 ## Figures

@@ -19,7 +19,7 @@ a container's root who cannot read the credential. They do not stop a root who c
 The path is walked once, and no symlink is followed, since a user could plant one. From then on the mount stays with the inode.
 
 A directory that another machine moves out has no path on the mount, and its `..` would lead to its old parent. So it gives `ESTALE`.
-A program further down can go on there. The mounted folder can even be moved beneath that program, and a lookup then finds it. It gets
+[So do those further down](../bugs/security/subfolder-escape.md). The mounted folder can even be moved beneath them, where a racing lookup may find it. It gets
 an alias, because the kernel refuses node 1 in a lookup's answer.
 
 ## Root
@@ -31,5 +31,4 @@ The refresher is spared, or it could not follow moves through closed directories
 Three things are judged only by the kernel's capabilities, and the mount now does them itself. It refuses device files, has every write drop
 the set-id bits that its caller may not keep, and hides the names of `trusted` attributes.
 
-Calls that send no request of their own stay unsquashed: `access`, `chdir`, `inotify`, and opening a FIFO or a socket that root can reach by name.
-So does the kernel's rule on who may make a hard link.
+Calls that send no request of their own, and the kernel's rule on hard links, [came later](../bugs/security/root-squash-leaks.md).

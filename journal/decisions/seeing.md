@@ -46,7 +46,7 @@ Freeing the client's grants at once would be wrong, since it may not have heard 
 its cache. Eviction therefore only closes the session and refuses new ones. The ordinary lease does the rest, so there
 is no new safety argument. A new session normally frees the old one's grants, so the refusal has to come before that.
 
-The ban is in memory. Writing it to disk would have added a kind of log entry for something that a remount makes
+The ban was at first in memory, [which did not hold](../bugs/security/evicted-mount-comes-back.md). Writing it to disk would have added a kind of log entry for something that a remount makes
 pointless. Instead the client is told, and never calls that server again, which covers a restart of every server unless
 the client was also cut off throughout. Evicting a client that held a `flock` took 5.8 s, and the waiter had the lock by
 then or within a second.

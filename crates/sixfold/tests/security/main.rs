@@ -2,6 +2,7 @@
 
 #![allow(missing_docs)]
 
+mod leftovers;
 mod peer;
 mod readers;
 mod revoking;

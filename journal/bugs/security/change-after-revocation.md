@@ -2,7 +2,7 @@
 
 **Found by** a model that read the manual's exceptions, at e036ebb7.
 
-**How it showed.** A write waited at its home for a dead leader's lease. `credential revoke` returned meanwhile, and the write was made afterwards.
+**How it showed.** A write waited at its home for another client's lock. `credential revoke` returned meanwhile, and the write was made afterwards.
 
 **Cause.** A home runs a forwarded change in its own name, and may start it for 2.4 s.
 

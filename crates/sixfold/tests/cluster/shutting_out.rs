@@ -1,11 +1,8 @@
 //! A revocation or an eviction that has reported success holds, and no credential can pass for another.
 
 use std::collections::HashSet;
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs;
 use std::process::Command;
-use std::thread;
-use std::time::{Duration, SystemTime};
 
 use rustix::process::Signal;
 use sixfold_cluster::{Access, Credential, Volume};
@@ -51,26 +48,6 @@ fn a_credential_whose_file_has_been_renamed_goes_by_its_new_name() {
     cluster.tool("credential issue farm").succeeded();
     cluster.tool("credential revoke farm").succeeded();
     assert_eq!(["farm", "old"].map(|name| is_served(&holder_of(&cluster, name))), [false, true]);
-}
-
-/// A paused mount leads the file, so its home keeps the write waiting for that mount's lease.
-#[test]
-fn no_change_of_a_revoked_credential_is_made_after_the_command_has_returned() {
-    let cluster = Cluster::up("--sets 1 --mounts 2");
-    let mut leader = File::create(cluster.path(0, "file")).unwrap();
-    let mut late = File::options().write(true).open(cluster.path(1, "file")).unwrap();
-    (0..300).for_each(|_| leader.write_all(b"early").unwrap());
-    cluster.kill([Node::Client(0)]);
-    let write = thread::spawn(move || late.write_all(b"late"));
-    thread::sleep(Duration::from_millis(100));
-    cluster.tool("credential revoke client").succeeded();
-    let returned = SystemTime::now();
-    _ = write.join().unwrap();
-
-    drop(leader);
-    cluster.tool("credential issue client").succeeded();
-    cluster.dev("start --mount 0").succeeded();
-    assert!(fs::metadata(cluster.path(0, "file")).unwrap().modified().unwrap() < returned);
 }
 
 /// The mount's connections end before it is evicted, so it is told nothing until it runs again.

@@ -1,8 +1,12 @@
 //! A credential that every server knows to be revoked must stay so.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
+use std::thread;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::process::Signal;
 use sixfold_cluster::{Access, Authority, Connection, Credential, Options, Volume};
@@ -14,6 +18,7 @@ use sixfold_protocol::salvage::Plan;
 use sixfold_protocol::{BootId, ClientId, InodeId, Instant, SET_SIZE, ServerId, VolumeId};
 use sixfold_transport::{ServerIo, listen};
 
+use crate::peer::Peer;
 use crate::support::{Cluster, Node, Ran, eventually, sixfold};
 
 fn kept(cluster: &Cluster, server: usize) -> Option<Volume> {
@@ -293,4 +298,27 @@ fn a_server_that_a_revocation_has_missed_serves_no_thief_once_the_command_has_re
     cluster.signal(Node::Server(5), Signal::CONT);
     eventually("it answers", || inspect().inspect(|answer| assert_eq!(*answer, Answer::Unable)).is_ok());
     thief.close();
+}
+
+/// Another client has the file's lock, so the write waits at its home while the command runs.
+#[test]
+fn no_change_of_a_revoked_credential_is_made_after_the_command_has_returned() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let mut file = File::create(cluster.path(0, "file")).unwrap();
+    let (inode, admin) = (InodeId(file.metadata().unwrap().ino()), cluster.access(Role::Admin));
+    let holder = Peer::open(&admin);
+    holder.acquire(inode);
+    let returned = thread::scope(|scope| {
+        scope.spawn(move || file.write_all(b"late"));
+        thread::sleep(Duration::from_millis(200));
+        let revoke =
+            scope.spawn(|| (cluster.tool("credential revoke client").succeeded(), SystemTime::now()).1);
+        thread::sleep(Duration::from_millis(1500));
+        holder.release(inode);
+        revoke.join().unwrap()
+    });
+    let connection = Connection::open(&admin, Options::default()).unwrap();
+    let client = connection.client().clone();
+    let changed = connection.block_on(async move { client.stat(inode).await }).unwrap().mtime;
+    assert!(UNIX_EPOCH + Duration::from_nanos(changed.0 as u64) < returned, "the write came afterwards");
 }

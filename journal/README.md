@@ -86,6 +86,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [tokio](decisions/tokio.md) | The runtime on tokio, and why the hand-made one stays | current |
 | [transactions](decisions/transactions.md) | One transaction protocol | current |
 | [transport](decisions/transport.md) | A transport that knows no message, and a quicker build | current |
+| [trust-and-holes](decisions/trust-and-holes.md) | Which admitted weaknesses are bugs | current |
 | [two-lost-disks](decisions/two-lost-disks.md) | Going on after two lost disks and a missed write | current |
 | [unasked-calls](decisions/unasked-calls.md) | Calls that the kernel answers without asking | current |
 | [unmarked-requests](decisions/unmarked-requests.md) | What the kernel's requests leave out | current |

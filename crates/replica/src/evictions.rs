@@ -31,7 +31,8 @@ impl Evictions {
     pub(crate) fn hear(&mut self, peer: ServerId, named: &[ClientId]) -> Vec<ClientId> {
         self.rumours[peer.slot()] = named.iter().copied().filter(|client| !self.has(*client)).collect();
         let witnesses = |client| self.rumours.iter().filter(|it| it.binary_search(&client).is_ok()).count();
-        self.rumours[peer.slot()].iter().copied().filter(|client| witnesses(*client) > 1).collect()
+        let proven = self.rumours[peer.slot()].iter().copied().filter(|client| witnesses(*client) > 1);
+        proven.take(self.clients_max - self.clients.len()).collect()
     }
 
     pub(crate) fn has(&self, client: ClientId) -> bool {

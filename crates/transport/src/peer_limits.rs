@@ -131,6 +131,14 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "known issue: credentials-exhaust-memory"]
+    fn many_credentials_together_cannot_buffer_more_than_a_server_has_memory() {
+        let mut limits = PeerLimits::new(usize::MAX, Memory(6 << 30));
+        let mut shares = Vec::from_iter((0..13).map(|account| limits.admit(account, false).unwrap()));
+        assert!(shares.iter_mut().any(|share| share.set_received(512 << 20).is_err()), "none was refused");
+    }
+
+    #[test]
     fn full_buffers_cost_only_a_credentials_large_connections() {
         const FAIR_BYTES: usize = BUFFERED_BYTES_MAX / CONNECTIONS_MAX;
         let mut limits = PeerLimits::new(usize::MAX, Memory(u64::MAX));

@@ -11,6 +11,8 @@ then took 5 to 24 s, and so did a rename of an unrelated file.
 and then assumes that there is a mount, or a program in the directory. The searcher's thread gives up at the same time, and reads at most 64 MiB of one table.
 The searches of a refresh end after 10 s. A rename that holds the very lock which a move needs no longer waits 750 ms for that move.
 
+One more scan was as long as a user liked: each node that the kernel forgot was sought among all threads that had lately met `ESTALE`. That now has an index. We found it by reading, and did not time it.
+
 The library's parser went too. It built two hash tables for each line, and spoilt paths that are not UTF-8.
 
 **Cost.** On a machine whose `/proc` takes longer than that to search, a race with another machine's move gives the `EINTR` or `ESTALE` that it would give beside a mount.

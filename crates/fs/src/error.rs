@@ -104,7 +104,7 @@ impl Error {
     }
 
     /// Whether an inode cannot be read although all its servers answer.
-    pub(crate) fn is_ruin(&self) -> bool {
+    pub fn is_ruin(&self) -> bool {
         match self {
             Self::Log(LogError::Undecided { down, .. }) => down.is_empty(),
             error => matches!(error, Self::Log(LogError::Damaged(_))),

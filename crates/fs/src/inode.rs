@@ -234,6 +234,8 @@ pub struct Attrs {
     pub was_executable: bool,
     /// Counts the changes of the contents while the file [may be running](Self::may_be_running).
     pub revision: u32,
+    /// A mount has the exclusive page lease, so these attributes may lack its stores. Only a `stat` says so, and it is never stored.
+    pub is_leased: bool,
 }
 
 impl Attrs {
@@ -255,6 +257,7 @@ impl Attrs {
             generation: 0,
             was_executable: false,
             revision: 0,
+            is_leased: false,
         }
     }
 

@@ -63,6 +63,11 @@ impl PageLease {
         self.is_lost.load(Ordering::Relaxed)
     }
 
+    /// Has the lease count as lost, for a holder that cannot finish what it took the lease for.
+    pub fn forfeit(&self) {
+        self.is_lost.store(true, Ordering::Relaxed);
+    }
+
     /// The offset of the seal that it was taken with.
     pub fn seal(&self) -> Option<u64> {
         self.seal
@@ -85,12 +90,14 @@ impl PageLease {
                 }
             }
         };
-        let doubted = async {
-            while self.is_sure() {
-                client.sleep(self.sure_until() - client.now()).await;
-            }
-        };
-        select(pin!(asked), pin!(doubted)).await;
+        select(pin!(asked), pin!(self.doubted())).await;
+    }
+
+    /// Waits until the lease is no longer [sure](Self::is_sure).
+    pub async fn doubted(&self) {
+        while self.is_sure() {
+            self.client.sleep(self.sure_until() - self.client.now()).await;
+        }
     }
 
     /// Ends the lease, once all its stores are saved.

@@ -56,6 +56,9 @@ impl Warden {
             loop {
                 client.sleep(RENEW_EVERY).await;
                 client.renew_file_locks();
+                if !client.may_start_changes() {
+                    mount.stop_stores();
+                }
                 let now = Instant::now();
                 if client.are_file_locks_sure()
                     || client.is_read_only() && client.confirm_read().await.is_ok()

@@ -4,13 +4,15 @@
 //! that it has, and reports no store. So a page is served only under a lease on its file, and is dropped before that
 //! lease ends. The lease is exclusive if a program could store into the page.
 //!
-//! Nothing waits in a circle, because a [sweep] waits for no page-in and no server.
+//! Nothing waits in a circle, because every wait keeps to [one order](crate::order).
 
 mod buffers;
 mod changes;
 mod lease;
 mod loans;
+mod mappings;
 mod page_in;
+mod saving;
 mod sweep;
 mod write_back;
 
@@ -24,10 +26,10 @@ use fuser::{Errno, INodeNo, OpenAccMode, OpenFlags};
 use parking_lot::Mutex;
 use sixfold_fs::{PageLease, Reference};
 use sixfold_protocol::hash::{HashMap, HashSet};
-use sixfold_protocol::{InodeId, Instant, SetId, WallTime};
+use sixfold_protocol::{InodeId, Instant, SetId};
 use tokio::sync::{Notify, RwLock};
 
-pub(crate) use self::lease::{Hold, Seal};
+pub(crate) use self::lease::Hold;
 use self::loans::{Loan, Loans, Runs};
 use self::sweep::Helpers;
 use crate::failure::Result;
@@ -53,8 +55,10 @@ pub(crate) struct Pages {
     state: Mutex<State>,
     loan: Mutex<Loan>,
     changed: Notify,
-    /// This machine's changes share this. A page-in that they keep overtaking takes it alone.
+    /// This machine's writes share this. A page-in that they keep overtaking takes it alone.
     turn: Arc<RwLock<()>>,
+    /// The same for truncations, which must not queue behind a page-in that waits for a write. Such a page-in takes it second.
+    page_read: Arc<RwLock<()>>,
     /// Is held while the exclusive lease is being taken.
     taking: Arc<tokio::sync::Mutex<()>>,
 }
@@ -82,15 +86,13 @@ struct State {
 
     shared: Option<Reference>,
     exclusive: Option<Arc<PageLease>>,
-    /// What each exclusive lease must name.
-    seal: Option<Seal>,
+    /// The offset of the seal that each exclusive lease must name.
+    seal: Option<u64>,
     is_recalled: bool,
+    /// The exclusive lease may soon lapse, so its sweep cannot wait for the servers.
+    is_doubted: bool,
     /// How long the next exclusive lease is kept in any case.
     turn: Duration,
-    /// The set cannot commit an exclusive lease, so a shared one stands in until it can.
-    is_refused: bool,
-    /// The ctime that the file had when pages were first served so.
-    unleased_since: Option<WallTime>,
     /// How many [`Hold`]s there are, and how many of them are for calls that have the kernel's lock on the node.
     holds: u32,
     holding_calls: u32,
@@ -106,6 +108,8 @@ struct State {
     arrived: u64,
     saved: u64,
     answered_early: u64,
+    /// Why the last try to commit them has failed, until they are saved.
+    setback: Option<write_back::Setback>,
 }
 
 impl Pages {
@@ -178,9 +182,9 @@ impl Mount {
     fn pages_or_new(&self, node: INodeNo) -> Result<Arc<Pages>> {
         let pages = self.nodes.with(node, |record| {
             let new = || {
-                let (state, changed, turn, taking) = Default::default();
+                let (state, changed, turn, page_read, taking) = Default::default();
                 let loan = Loan::new(self, node).into();
-                Arc::new(Pages { inode: record.inode, node, state, loan, changed, turn, taking })
+                Arc::new(Pages { inode: record.inode, node, state, loan, changed, turn, page_read, taking })
             };
             record.pages.get_or_insert_with(new).clone()
         });
@@ -208,7 +212,7 @@ impl Mount {
         if mode != OpenAccMode::O_WRONLY {
             self.await_unleased_edit(&pages).await;
         }
-        if mode == OpenAccMode::O_RDWR && pages.look(|state| state.shared.is_some() && !state.is_refused) {
+        if mode == OpenAccMode::O_RDWR && pages.look(|state| state.shared.is_some()) {
             Box::pin(self.recall_shared_pages(node)).await;
         }
         Ok(user)

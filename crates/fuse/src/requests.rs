@@ -18,6 +18,7 @@ use crate::caller::Requester;
 use crate::dispatch::{Dispatcher, bytes};
 use crate::lost_locks::HAS_LOST_LOCK;
 use crate::ops::{Piece, Position, SetLock, WHOLE_FILE, new_inode};
+use crate::order::Lock;
 use crate::quirks::BY_NUMBER;
 use crate::reply::{DirectRead, LastingEntry, PageIn};
 use crate::{attrs, kernel};
@@ -237,7 +238,7 @@ impl Filesystem for Requests {
         self.mount.note_lock_holder(ino);
         self.on_inode("write", request, ino, reply, |inode| {
             let piece = Piece { to: to(inode), data, handle, thread, has_o_append, drop_set_id };
-            self.mount.clone().write(piece, Requester::of(request))
+            Lock::Cover.is_held_by(self.mount.clone().write(piece, Requester::of(request)))
         });
     }
 
@@ -248,7 +249,8 @@ impl Filesystem for Requests {
         let from = Position { inode: self.mount.nodes.inode(from), node: from, offset: from_offset };
         self.mount.note_lock_holder(to);
         self.on_inode("copy", request, to, reply, |inode| {
-            self.mount.clone().copy(from, Position { inode, node: to, offset }, handle, length, Requester::of(request))
+            let to = Position { inode, node: to, offset };
+            Lock::Inode.is_held_by(self.mount.clone().copy(from, to, handle, length, Requester::of(request)))
         });
     }
 
@@ -261,7 +263,8 @@ impl Filesystem for Requests {
             self.mount.note_lock_holder(ino);
         }
         self.on_inode("fallocate", request, ino, reply, |inode| {
-            self.mount.clone().allocate(Position { inode, node: ino, offset }, length, mode, Requester::of(request))
+            let from = Position { inode, node: ino, offset };
+            Lock::Inode.is_held_by(self.mount.clone().allocate(from, length, mode, Requester::of(request)))
         });
     }
 
@@ -295,9 +298,11 @@ impl Filesystem for Requests {
         reply.error(Errno::ENOTTY);
     }
 
-    fn flush(&self, request: &Request, ino: INodeNo, _: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+    fn flush(&self, request: &Request, ino: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
         let process = self.locks.owner(owner, false);
-        self.on_inode("close", request, ino, reply, |inode| self.locks.clone().flush(inode, ino, process));
+        self.on_inode("close", request, ino, reply, |inode| {
+            self.locks.clone().flush(inode, ino, process, (handle, request.pid()))
+        });
     }
 
     fn release(
@@ -306,7 +311,12 @@ impl Filesystem for Requests {
     ) {
         self.mount.long_writes.forget(handle);
         self.mount.spliced_copies.forget(handle);
-        self.on_inode("close", request, ino, reply, |inode| self.locks.clone().release(inode, handle));
+        let (locks, mount) = (self.locks.clone(), self.mount.clone());
+        self.on_inode("close", request, ino, reply, |inode| async move {
+            let released = locks.release(inode, handle).await;
+            mount.outlast_stores(ino).await;
+            released
+        });
     }
 
     // Directories.
@@ -342,9 +352,9 @@ impl Filesystem for Requests {
         kind: LockType, pid: u32, wait: bool, reply: ReplyEmpty,
     ) {
         let (owner, bytes) = (self.locks.owner(owner, false), first..last.saturating_add(1));
-        let (user, wait) = (Requester::of(request).uid, wait.then(|| request.request_id()));
+        let (Requester { uid: user, thread, .. }, wait) = (Requester::of(request), wait.then(|| request.request_id()));
         self.on_inode("fcntl", request, ino, reply, |inode| {
-            self.locks.clone().set(SetLock { inode, node: ino, handle, owner, bytes, kind, pid, user, wait })
+            self.locks.clone().set(SetLock { inode, node: ino, handle, owner, bytes, kind, pid, thread, user, wait })
         });
     }
 
@@ -353,9 +363,9 @@ impl Filesystem for Requests {
         pid: u32, wait: bool, reply: ReplyEmpty,
     ) {
         let (owner, wait) = (self.locks.owner(owner, true), wait.then(|| request.request_id()));
-        let user = Requester::of(request).uid;
+        let Requester { uid: user, thread, .. } = Requester::of(request);
         self.on_inode("flock", request, ino, reply, |inode| {
-            self.locks.clone().set(SetLock { inode, node: ino, handle, owner, bytes: WHOLE_FILE, kind, pid, user, wait })
+            self.locks.clone().set(SetLock { inode, node: ino, handle, owner, bytes: WHOLE_FILE, kind, pid, thread, user, wait })
         });
     }
 }

@@ -12,3 +12,5 @@ A write-back does not say which bytes were stored either, so two machines' pages
 **What is left.** Any other mount would have to fail its loads after the wait, although its set can be read. So it keeps the stand-in, and the known issue `rival-stores`.
 
 **Test.** `two_hard_mounts_keep_their_stores_in_a_set_that_can_only_be_read`.
+
+**Since then,** [no mount has the stand-in](stores-without-a-lease.md).

@@ -73,6 +73,11 @@ impl Client {
         self.file_locks().inherited.lock().is_none() && self.locks_to_look_for().is_empty()
     }
 
+    /// Whether they also cannot lapse within the time that a change may take to start.
+    pub fn may_start_changes(&self) -> bool {
+        self.file_locks().inherited.lock().is_none() && self.sort_locks(Permit::is_in_time).1.is_empty()
+    }
+
     /// The locks that may have been lost by now. No pong vouches for a read-only client's, since a writer can oust them.
     fn locks_to_look_for(&self) -> Vec<(InodeId, Arc<LockState>)> {
         match self.is_read_only() {
@@ -200,7 +205,7 @@ impl Client {
     }
 
     /// Until when this client's locks are sure to stand, apart from those on the file that is to be `changed`.
-    async fn confirm_locks(&self, changed: InodeId) -> Result<Instant> {
+    pub async fn confirm_locks(&self, changed: InodeId) -> Result<Instant> {
         loop {
             if let Some(locked) = *self.file_locks().inherited.lock() {
                 return Err(Error::FileLockLost(locked));

@@ -33,6 +33,7 @@ fn attrs(kind: Kind) -> Attrs {
     let [atime, mtime, ctime] = [-8, 9, 10].map(WallTime);
     Attrs {
         was_executable: false,
+        is_leased: false,
         revision: 0,
         kind,
         mode: 1,

@@ -36,12 +36,13 @@ impl Operation for Stat {
 
     fn apply(&self, inode: &mut View) -> Step<Attrs> {
         unless_planted!(inode.wait_for_intents(Edit::changes_stat)?, "stat-past-every-intent");
-        Ok(inode.attrs()?.shown())
+        Ok(Attrs { is_leased: inode.state().page_holder.is_some(), ..inode.attrs()?.shown() })
     }
 
     fn read_at_once(&self, view: &CommittedView<InodeState>, _: &Identity) -> Option<Attrs> {
         let state = view.state()?;
-        state.attrs().filter(|_| !state.edits().any(Edit::changes_stat)).map(Attrs::shown)
+        let attrs = state.attrs().filter(|_| !state.edits().any(Edit::changes_stat))?;
+        Some(Attrs { is_leased: state.page_holder.is_some(), ..attrs.shown() })
     }
 }
 

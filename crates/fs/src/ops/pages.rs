@@ -123,7 +123,8 @@ pub(super) fn wait_for_pages(
     // Nothing can be saved or ended, so the read gets what is committed. That has every acknowledged store.
     let cannot_end = match holder {
         PageHolder { has_lapsed: true, .. } => !inode.is_writable(set) || !may_write,
-        PageHolder { hides_tear, .. } => !inode.is_writable(set) && (!hides_tear || has_write_ended(inode)),
+        PageHolder { hides_tear: true, .. } => !inode.is_writable(set) && has_write_ended(inode),
+        _ => inode.refuses_writes(set),
     };
     if !is_write && unless_planted!(cannot_end, "pages-read-past-a-lease", true) {
         return Ok(());
@@ -165,8 +166,13 @@ pub struct TakePageLease {
 
 impl Operation for TakePageLease {
     type Output = ();
-    const PROPERTIES: Properties =
-        Properties { concerns: Flags::PAGES, is_worth_a_lock: false, ..Properties::WRITE };
+    // A refusal would cost a program its life, even if it only loads.
+    const PROPERTIES: Properties = Properties {
+        concerns: Flags::PAGES,
+        is_worth_a_lock: false,
+        waits_for_room: true,
+        ..Properties::WRITE
+    };
 
     fn validate(&self, sender: Sender) -> Checked {
         let Self { token, seal: _ } = self;

@@ -96,6 +96,7 @@ pub(crate) struct SetLock {
     pub(crate) bytes: Range<u64>,
     pub(crate) kind: LockType,
     pub(crate) pid: u32,
+    pub(crate) thread: u32,
     pub(crate) user: u32,
     /// The request, if it is to wait for the lock.
     pub(crate) wait: Option<RequestId>,
@@ -165,10 +166,17 @@ impl FileLocks {
         inode: InodeId,
         node: INodeNo,
         process: FileLockOwner,
+        (handle, thread): (FileHandle, u32),
     ) -> Result<()> {
+        // A release names no thread, so any close counts that may be the last of a locked open file.
+        let through = self.local.lock().owners_through(inode, handle);
+        let mut saved = Ok(());
+        if through.into_iter().chain([process]).any(|owner| self.client.holds_file_lock(inode, owner)) {
+            saved = Box::pin(self.mount.save_guarded_stores(node, thread)).await;
+        }
         let owners = self.local.lock().extract(inode, |owner, _| *owner == process);
         self.free_all(inode, owners).await?;
-        self.mount.await_stores(node).await
+        self.mount.await_stores(node).await.and(saved)
     }
 
     /// Closes an open file or directory, and frees the locks that were taken through it.
@@ -192,15 +200,15 @@ impl FileLocks {
         let bytes = request.bytes.clone();
         self.mount.check_lock(inode, &bytes).await?;
         if kind == LockType::Unlock {
-            // The next holder must find the stores even if this machine dies. A failure kills the node, and is
-            // reported below. Sealed memory would be rebuilt in any case.
+            // The next holder must find the stores even if this machine dies. Sealed memory would be rebuilt in any case.
+            let mut saved = self.mount.save_guarded_stores(request.node, request.thread).await;
             if !self.mount.is_sealed(request.node) {
-                _ = self.mount.save_stores(request.node).await;
+                saved = self.mount.save_stores(request.node).await.and(saved);
             }
             return match self.free(inode, owner, bytes).await {
                 Ok(Unlocked::AfterLoss) => Err(Errno::EIO.into()),
                 Ok(_) if !self.client.holds_file_lock(inode, owner) => {
-                    self.mount.await_stores(request.node).await
+                    self.mount.await_stores(request.node).await.and(saved)
                 }
                 // Only the last unlock reports a loss. After an earlier error, SQLite would keep the rest of its locks.
                 Err(failure) if failure.is_lost_lock() => Ok(()),

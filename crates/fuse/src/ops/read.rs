@@ -10,6 +10,7 @@ use sixfold_protocol::{IO_BYTES_MAX, InodeId};
 use super::Position;
 use crate::failure::Result;
 use crate::mount::Mount;
+use crate::order::Lock;
 
 impl Mount {
     /// Reads into a thread's buffer.
@@ -67,6 +68,7 @@ impl Mount {
 
     pub(crate) async fn fetch(&self, from: Position, length: u32) -> Result<Bytes> {
         self.await_stores(from.node).await?;
+        Lock::Cover.is_awaited();
         let traffic = self.traffic(from.node);
         let _uncovered = traffic.reads.read().await;
         let data = self.client.read(from.inode, from.offset, IO_BYTES_MAX.min(length as usize)).await?;

@@ -15,6 +15,7 @@ use crate::caller::Requester;
 use crate::failure::Result;
 use crate::mount::Mount;
 use crate::notices::Truncation;
+use crate::order::Lock;
 
 const SET_GROUP_ID: u16 = 0o2000;
 
@@ -44,7 +45,9 @@ impl Mount {
                 _claim = self.claim(inode, &self.client.permissions(inode).await?, Flags::WRITES).await?;
             }
             let _change = match changes.size {
-                Some(size) => Some(self.begin_truncation(node, size, self.may_have_more(node, size)).await?),
+                Some(size) => Some(
+                    self.begin_truncation(node, size, self.may_have_more(node, size), caller.thread).await?,
+                ),
                 // A later write-back of earlier stores would move the time again.
                 None if changes.mtime.is_some() => self.save_stores(node).await.map(|()| None)?,
                 None => None,
@@ -69,7 +72,8 @@ impl Mount {
             self.note_own_change(node, &attrs);
             Ok(attrs)
         };
-        self.set_attrs_reply(inode, node, caller.thread, change).await
+        let lock = if changes.size.is_some() { Lock::WriteBacks } else { Lock::Inode };
+        lock.is_held_by(self.set_attrs_reply(inode, node, caller.thread, change)).await
     }
 
     /// Fails if the kernel may have stripped a set-group-id bit because the caller is not in an `old_group`.

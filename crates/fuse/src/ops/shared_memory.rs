@@ -4,7 +4,7 @@
 //! a file. Each of LMDB's processes takes a certain lock before it uses the memory, and keeps it until it is done.
 //!
 //! SQLite has the index of its log there. It takes that memory to last for as long as any user does, so it reports
-//! a commit with the index unsaved. The index therefore gets a [`Seal`].
+//! a commit with the index unsaved. The index therefore gets a [seal](Mount::seal_pages).
 
 use std::ops::Range;
 
@@ -15,12 +15,13 @@ use sixfold_protocol::InodeId;
 
 use crate::failure::Result;
 use crate::mount::Mount;
-use crate::pages::Seal;
 
 /// How the name of SQLite's index ends.
 pub(super) const SQLITE_ENDING: &[u8] = b"-shm";
-/// The header's `isInit`, without which SQLite rebuilds the index from the log, and the writer's lock.
-pub(super) const SQLITE_SEAL: Seal = Seal { at: 12, lock_at: 120 };
+/// The header's `isInit`, without which SQLite rebuilds the index from the log.
+pub(super) const SQLITE_SEAL: u64 = 12;
+/// The stores that matter are made under the writer's lock on these bytes.
+const SQLITE_WRITER_BYTES: Range<u64> = 120..121;
 
 /// The users of LMDB's table of readers and mutexes share a lock on these bytes. The table starts with this number.
 const LMDB_BYTES: Range<u64> = 0..1;
@@ -35,7 +36,7 @@ pub(super) fn may_start_lmdb_table(lock: &FileLock) -> bool {
 
 /// Whether an exclusive lock on these bytes begins a commit of SQLite's.
 pub(super) fn is_sqlite_writer(mount: &Mount, node: INodeNo, bytes: &Range<u64>) -> bool {
-    *bytes == (SQLITE_SEAL.lock_at..SQLITE_SEAL.lock_at + 1)
+    *bytes == SQLITE_WRITER_BYTES
         && mount.tree.database_name(node).is_some_and(|place| place.name.ends_with(SQLITE_ENDING))
 }
 

@@ -2,6 +2,8 @@
 //!
 //! The kernel puts the source's cached pages into a pipe, and sends plain writes from those. A truncation in between
 //! zeroes the rest of its last page in place. So the mount compares each such write with what it has read itself.
+//!
+//! A write must not wait for a read, so the copy ends short where those bytes do. Its caller goes on with another.
 
 use std::ops::Range;
 
@@ -10,7 +12,7 @@ use fuser::{Errno, FileHandle};
 use parking_lot::Mutex;
 use sixfold_protocol::hash::HashMap;
 
-use super::{Piece, Position};
+use super::Piece;
 use crate::failure::Result;
 use crate::mount::Mount;
 
@@ -20,7 +22,6 @@ pub(crate) struct SplicedCopies(Mutex<HashMap<(FileHandle, u32), SplicedCopy>>);
 
 /// What is left of a copy. The kernel may have ended it early, and says nothing of that.
 pub(super) struct SplicedCopy {
-    pub(super) from: Position,
     pub(super) to: Range<u64>,
     /// The first of those bytes, as the source has had them during the call.
     pub(super) data: Bytes,
@@ -40,27 +41,25 @@ impl SplicedCopies {
 }
 
 impl Mount {
-    /// Gives a piece of such a copy the source's bytes, if it has other zeroes. Those bytes may be fewer, or none.
+    /// Gives a piece of such a copy the source's bytes, if it has other zeroes or goes beyond them. Those bytes may be none.
     pub(super) async fn check_spliced(&self, piece: &mut Piece) -> Result<()> {
         let caller = (piece.handle, piece.thread);
         let copy = self.spliced_copies.0.lock().remove(&caller);
-        let Some(SplicedCopy { from, to, mut data }) =
+        let Some(SplicedCopy { to, mut data }) =
             copy.filter(|copy| copy.to.start == piece.to.offset && piece.end() <= copy.to.end)
         else {
             return Ok(());
         };
-        if data.len() < piece.data.len() {
-            data = Box::pin(self.fetch(from, (to.end - to.start).try_into().unwrap_or(u32::MAX))).await?;
-        }
         let own = data.split_to(piece.data.len().min(data.len()));
-        if piece.data.iter().enumerate().any(|(at, byte)| *byte == 0 && own.get(at) != Some(byte)) {
+        if own.len() < piece.data.len()
+            || piece.data.iter().zip(&own).any(|(sent, own)| *sent == 0 && *own != 0)
+        {
             if !Box::pin(self.is_copying_from_here(piece)).await.ok_or(Errno::EINTR)? {
                 return Ok(());
             }
             piece.data = own;
         }
-        let from = Position { offset: from.offset + piece.data.len() as u64, ..from };
-        self.spliced_copies.expect(caller, SplicedCopy { from, to: piece.end()..to.end, data });
+        self.spliced_copies.expect(caller, SplicedCopy { to: piece.end()..to.end, data });
         Ok(())
     }
 

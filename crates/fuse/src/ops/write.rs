@@ -142,8 +142,7 @@ impl Mount {
         let end = to.offset.saturating_add(length.into());
         let change = self.begin_copy(to.node, to.offset..end).await.inspect_err(|failure| {
             if failure.errno() == Errno::EOPNOTSUPP {
-                let copy =
-                    SplicedCopy { from, to: to.offset..to.offset.saturating_add(asked), data: data.clone() };
+                let copy = SplicedCopy { to: to.offset..to.offset.saturating_add(asked), data: data.clone() };
                 self.spliced_copies.expect((handle, caller.thread), copy);
             }
         })?;
@@ -174,7 +173,7 @@ impl Mount {
                 .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE),
             keep_size: mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE),
         };
-        let change = self.begin_allocation(from.node, &allocate.bytes, allocate.zero).await?;
+        let change = self.begin_allocation(from.node, &allocate.bytes, allocate.zero, caller.thread).await?;
         let began = Instant::now();
         self.act(caller, async |client| client.allocate(from.inode, allocate.clone()).await).await?;
         drop(change);

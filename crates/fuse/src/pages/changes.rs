@@ -10,8 +10,7 @@ use std::time::Duration;
 
 use fuser::{Errno, INodeNo};
 use futures::future::{Either, select};
-use sixfold_fs::Error;
-use tokio::sync::OwnedRwLockReadGuard;
+use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 
 use super::lease::{Hold, Holder};
 use super::sweep::END;
@@ -19,9 +18,14 @@ use super::{Pages, State};
 use crate::failure::Result;
 use crate::kernel::page_bytes;
 use crate::mount::Mount;
+use crate::order::Lock;
+use crate::quirks::Syscall;
 
 /// An edit that has not returned after this long is taken to be waiting for a locked page.
 const EDIT_RETURNS_WITHIN: Duration = Duration::from_millis(200);
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// How long an edit may be all that keeps a lease from another machine.
+const EDIT_KEEPS_LEASE_FOR: Duration = Duration::from_secs(5);
 
 pub(super) struct Edit {
     epoch: u64,
@@ -42,9 +46,16 @@ impl Drop for Change {
     }
 }
 
+impl State {
+    pub(super) fn has_leased_edit(&self) -> bool {
+        self.edit.as_ref().is_some_and(|edit| edit.hold.is_some())
+    }
+}
+
 impl Pages {
-    async fn begin_change(self: &Arc<Self>) -> Change {
-        let _turn = self.turn.clone().read_owned().await;
+    async fn begin_change(self: &Arc<Self>, turn: &Arc<RwLock<()>>, lock: Lock) -> Change {
+        lock.is_awaited();
+        let _turn = turn.clone().read_owned().await;
         self.update(|state| (state.changes, state.epoch) = (state.changes + 1, state.epoch + 1));
         Change { pages: self.clone(), _turn }
     }
@@ -71,11 +82,11 @@ impl Mount {
         length: u64,
     ) -> Result<Change> {
         let (pages, start) = (self.pages_or_new(node)?, offset.unwrap_or(END - 1));
-        let change = pages.begin_change().await;
+        let change = pages.begin_change(&pages.turn, Lock::Turn).await;
         if pages.look(|state| state.tail.is_some() || !state.served.is_empty()) {
-            Box::pin(self.sweep(&pages, start..start.saturating_add(length))).await;
+            Box::pin(Lock::Turn.is_held_by(self.sweep(&pages, start..start.saturating_add(length)))).await;
         }
-        pages.await_early_answers().await;
+        pages.await_early_answers().await?;
         pages.check_alive().map(|()| change)
     }
 
@@ -86,12 +97,13 @@ impl Mount {
         node: INodeNo,
         size: u64,
         may_shrink: bool,
+        thread: u32,
     ) -> Result<Change> {
         let pages = self.pages_or_new(node)?;
         if may_shrink && size > 0 || pages.look(|state| state.is_used) {
-            self.begin_edit(&pages, 0..0, |state| state.readers > 0).await?;
+            self.begin_edit(&pages, 0..0, Some(thread)).await?;
         }
-        let change = pages.begin_change().await;
+        let change = pages.begin_change(&pages.page_read, Lock::PageRead).await;
         pages.update(|state| {
             if may_shrink && state.is_used {
                 state.tail = Some(state.tail.map_or(size, |tail| tail.min(size)));
@@ -106,11 +118,12 @@ impl Mount {
         node: INodeNo,
         bytes: &Range<u64>,
         zero: bool,
+        thread: u32,
     ) -> Result<Change> {
         let pages = self.pages_or_new(node)?;
         if zero && cuts_a_page(bytes) || pages.look(|state| state.is_used) {
             let hole = if zero { bytes.clone() } else { 0..0 };
-            self.begin_edit(&pages, hole, |state| state.readers > 0).await?;
+            self.begin_edit(&pages, hole, Some(thread)).await?;
         }
         self.begin_write(node, Some(bytes.start), bytes.end - bytes.start).await
     }
@@ -122,36 +135,62 @@ impl Mount {
         if cuts_a_page(&bytes) && pages.look(|state| state.mappers > 0) {
             return Err(Errno::EOPNOTSUPP.into());
         } else if cuts_a_page(&bytes) {
-            self.begin_edit(&pages, 0..0, |_| false).await?;
+            self.begin_edit(&pages, 0..0, None).await?;
         }
         self.begin_write(node, Some(bytes.start), bytes.end - bytes.start).await
     }
 
+    /// An edit that zeroes bytes names its thread, and takes the lease if any open file could have the page.
     async fn begin_edit(
         self: &Arc<Self>,
         pages: &Arc<Pages>,
         hole: Range<u64>,
-        needs_lease: fn(&State) -> bool,
+        zeroer: Option<u32>,
     ) -> Result<()> {
         // This call has the kernel's lock on the node, so the last one has returned.
         pages.end_edit(u64::MAX);
-        let mut hold = None;
-        if pages.look(needs_lease) {
-            hold = match self.hold_or_take(pages, Holder::Call).await {
-                Err(Error::TooManyFileLocks) => None,
-                hold => Some(hold?),
-            };
+        let (mut hold, mut caller) = (None, None);
+        if let Some(thread) = zeroer.filter(|_| pages.look(|state| state.readers > 0)) {
+            caller = Some((thread, Syscall::of(thread, &self.proc).await));
+            hold = Some(self.hold_or_take(pages, Holder::Call).await?);
         }
-        let is_leased = hold.is_some();
         let (epoch, _replaced) = pages.update(|state| {
             state.epoch += 1;
             (state.epoch, state.edit.replace(Edit { epoch: state.epoch, hold, hole }))
         });
-        if is_leased {
+        if let Some((thread, call)) = caller {
             let (this, pages) = (self.clone(), pages.clone());
-            self.client.spawn(async move { this.await_edit(&pages, epoch).await });
+            self.client.spawn(async move {
+                select(
+                    pin!(this.await_edit(&pages, epoch)),
+                    pin!(this.watch_edit(&pages, epoch, thread, call)),
+                )
+                .await;
+            });
         }
         Ok(())
+    }
+
+    /// An edit's barrier may be behind a write, that behind a fault of the same process, and that behind another machine which is
+    /// waiting for this lease. So `/proc` may end the edit too. Failing that, the lease ends as a silent holder's does.
+    async fn watch_edit(&self, pages: &Pages, epoch: u64, thread: u32, call: Option<Syscall>) {
+        let is_over = |state: &State| state.edit.as_ref().is_none_or(|edit| edit.epoch != epoch);
+        let is_last = |state: &State| state.holds == 1 && state.changes == 0 && state.served.is_empty();
+        let mut alone_for = Duration::ZERO;
+        while !pages.look(is_over) {
+            pages.until(|state| state.is_recalled || is_over(state)).await;
+            self.client.sleep(LOOK_EVERY).await;
+            if let Some(call) = &call
+                && call.has_returned(thread, &self.proc).await
+            {
+                return pages.end_edit(epoch);
+            }
+            let is_alone = pages.look(|state| state.is_recalled && is_last(state) && !is_over(state));
+            alone_for = if is_alone { alone_for + LOOK_EVERY } else { Duration::ZERO };
+            if alone_for >= EDIT_KEEPS_LEASE_FOR {
+                pages.update(|state| state.exclusive.iter().for_each(|lease| lease.forfeit()));
+            }
+        }
     }
 
     /// An edit takes no lease if no open file could have the page, so the next `open` waits for it.
@@ -181,6 +220,7 @@ impl Mount {
     }
 
     async fn await_edit(self: &Arc<Self>, pages: &Pages, epoch: u64) {
+        Lock::Inode.is_awaited();
         self.kernel.barrier(pages.node).await;
         self.await_cut(pages.node).await;
         pages.end_edit(epoch);

@@ -1,17 +1,21 @@
 //! Takes a node's exclusive lease, and gives it back once the pages are gone and their stores are saved.
 
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::INodeNo;
 use futures::channel::oneshot;
-use futures::future::{join, select};
-use sixfold_fs::{Error, HardWait, PageLease};
+use futures::future::{Either, join, select};
+use sixfold_fs::ops::Read;
+use sixfold_fs::{HardWait, PageLease};
+use sixfold_protocol::InodeId;
 
 use super::{Pages, State};
 use crate::failure::Result;
 use crate::mount::Mount;
+use crate::order::Lock;
 
 /// A call that a recall may be waiting for gives that recall this long to show that it is not.
 const GOES_FIRST_AFTER: Duration = Duration::from_millis(5);
@@ -19,21 +23,11 @@ const GOES_FIRST_AFTER: Duration = Duration::from_millis(5);
 /// that take turns would spend all their time handing it over.
 const COMMITS_PER_TURN: u32 = 4;
 const TURN_MAX: Duration = Duration::from_millis(20);
-/// How often a lease that its set has refused is asked for again.
-const ASKS_AGAIN_AFTER: Duration = Duration::from_millis(500);
-
-/// For shared memory that its programs never sync, and that they rebuild when they find a certain byte zero.
-#[derive(Clone, Copy)]
-pub(crate) struct Seal {
-    /// The offset of that byte.
-    pub(crate) at: u64,
-    /// The stores that matter are made under a file lock on this byte.
-    pub(crate) lock_at: u64,
-}
+const RECALLS_EVERY: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(30);
 
 impl State {
     fn lease_lacks_seal(&self) -> bool {
-        self.exclusive.as_ref().is_some_and(|lease| lease.seal() != self.seal.map(|seal| seal.at))
+        self.exclusive.as_ref().is_some_and(|lease| lease.seal() != self.seal)
     }
 }
 
@@ -88,28 +82,32 @@ impl Mount {
         Ok(self.hold_or_take(&self.pages_or_new(node)?, Holder::Call).await?)
     }
 
-    /// Has any loss of a node's stores break the seal. This must come before a program is told that it has the lock.
-    pub(crate) async fn seal_pages(self: &Arc<Self>, node: INodeNo, seal: Seal) -> Result<()> {
+    /// For shared memory that its programs never sync, and that they rebuild when they find the byte at `seal` zero.
+    /// Any loss of the node's stores then zeroes it. This must come before a program is told that it has the lock.
+    pub(crate) async fn seal_pages(self: &Arc<Self>, node: INodeNo, seal: u64) -> Result<()> {
         let pages = self.pages_or_new(node)?;
         pages.update(|state| state.seal = Some(seal));
         drop(pages.taking.lock().await);
         pages.until(|state| !state.lease_lacks_seal()).await;
-        if pages.look(|state| state.is_refused) {
-            self.hold_or_take(&pages, Holder::PageIn).await?;
-        }
         Ok(())
+    }
+
+    /// Must come before a file lock can lapse, since it may guard any mapping. Each store then needs another page-in.
+    pub(crate) fn stop_stores(&self) {
+        let mapped = self.page_cache.mapped.lock().clone();
+        for pages in mapped.into_iter().filter_map(|node| self.pages(node)) {
+            let cannot_save = !self.client.is_writable(pages.inode.set());
+            pages.update(|state| {
+                if state.exclusive.is_some() {
+                    (state.is_recalled, state.is_doubted) = (true, state.is_doubted || cannot_save);
+                }
+            });
+        }
     }
 
     pub(crate) fn is_sealed(&self, node: INodeNo) -> bool {
         let has_seal = |state: &State| state.exclusive.as_ref().is_some_and(|lease| lease.seal().is_some());
         self.pages(node).is_some_and(|pages| pages.look(has_seal))
-    }
-
-    /// Whether a shared lease, which has no seal, may stand in for the exclusive one.
-    pub(super) fn may_do_without_lease(&self, pages: &Pages) -> bool {
-        pages
-            .look(|state| state.seal)
-            .is_none_or(|it| !self.client.holds_file_lock_at(pages.inode, it.lock_at))
     }
 
     /// Whether a call holds the lease, so that no page-in has to wait for another machine.
@@ -136,6 +134,7 @@ impl Mount {
         pages: &Arc<Pages>,
         holder: Holder,
     ) -> sixfold_fs::Result<Hold> {
+        Lock::Lease.is_awaited();
         let inode = pages.inode;
         loop {
             if let Some(hold) = self.hold(pages, holder).await {
@@ -146,7 +145,8 @@ impl Mount {
                 // This runs to its end, even if the caller gives up.
                 let (this, pages, (report, taken)) = (self.clone(), pages.clone(), oneshot::channel());
                 self.client.spawn(async move {
-                    _ = report.send(this.take_lease(&pages).await.map(|()| pages.hold(holder)));
+                    let taken = Lock::Lease.is_held_by(this.take_lease(&pages)).await;
+                    _ = report.send(taken.map(|()| pages.hold(holder)));
                     drop(taking);
                 });
                 match taken.await.unwrap_or(Ok(None)) {
@@ -162,24 +162,14 @@ impl Mount {
     }
 
     async fn take_lease(self: &Arc<Self>, pages: &Arc<Pages>) -> sixfold_fs::Result<()> {
-        let seal = pages.look(|state| state.seal.map(|seal| seal.at));
+        let seal = pages.look(|state| state.seal);
         let lease = Arc::new(self.client.take_page_lease(pages.inode, seal).await?);
         // Pages pass from a shared lease to this one only if no notice can have been missed.
         if pages.look(|state| state.shared.as_ref().is_some_and(|shared| !shared.is_sure())) {
             self.recall_shared_pages(pages.node).await;
         }
-        // Stores that were made meanwhile count only if nothing else has changed the file.
-        if pages.look(|state| state.is_refused) {
-            let ctime = self.client.stat(pages.inode).await?.ctime;
-            if pages.update(|state| state.unleased_since.take()) != Some(ctime) {
-                self.recall_shared_pages(pages.node).await;
-                if pages.look(|state| state.saved < state.arrived) {
-                    self.lose_stores(pages, &Error::FileLockLost(pages.inode));
-                }
-            }
-        }
         drop(pages.update(|state| {
-            (state.exclusive, state.is_refused, state.epoch) = (Some(lease.clone()), false, state.epoch + 1);
+            (state.exclusive, state.epoch) = (Some(lease.clone()), state.epoch + 1);
             state.shared.take()
         }));
         self.client.spawn(self.clone().keep_lease(pages.clone(), lease));
@@ -189,27 +179,25 @@ impl Mount {
     async fn keep_lease(self: Arc<Self>, pages: Arc<Pages>, lease: Arc<PageLease>) {
         let is_idle = |state: &State| state.holds == 0 && (state.mappers == 0 || !state.is_used);
         select(
-            pin!(pages.until(|state| is_idle(state) || state.death.is_some() || state.lease_lacks_seal())),
+            pin!(pages.until(|state| is_idle(state)
+                || state.is_recalled
+                || state.death.is_some()
+                || state.lease_lacks_seal())),
             pin!(join(lease.recalled(), self.client.sleep(pages.look(|state| state.turn)))),
         )
         .await;
         pages.update(|state| state.is_recalled = true);
-        if !lease.is_sure() {
-            self.sweep_outdated(&pages).await;
-        }
-        loop {
-            self.sweep_all(&pages).await;
-            self.note_pages_gone(pages.inode, pages.node);
-            // A call that holds a lost lease may be waiting for a page-in, which needs the next lease.
-            pages.until(|state| state.holds == 0 || lease.is_lost() || !state.served.is_empty()).await;
-            if pages.look(|state| state.served.is_empty() && state.tail.is_none()) {
-                break;
+        {
+            let mut emptied = pin!(self.empty(&pages, &lease));
+            if let Either::Left(_) = select(pin!(lease.doubted()), &mut emptied).await {
+                pages.update(|state| state.is_doubted = true);
+                join(self.sweep_outdated(&pages), emptied).await;
             }
         }
         pages.until(|state| state.saved == state.arrived).await;
         pages.update(|state| {
             assert!(state.holds == 0 || lease.is_lost(), "a hold has outlasted its lease");
-            (state.exclusive, state.is_recalled) = (None, false);
+            (state.exclusive, state.is_recalled, state.is_doubted) = (None, false, false);
         });
         // A page-in may ask for the next lease meanwhile. That request waits at the leader, behind those of others.
         let began = self.client.now();
@@ -225,18 +213,35 @@ impl Mount {
         self.forget_idle_pages(node);
     }
 
-    /// Lets a shared lease stand in, so that a set that can only be read still serves its pages.
-    pub(super) fn note_refusal(self: &Arc<Self>, pages: &Arc<Pages>) {
-        if pages.update(|state| std::mem::replace(&mut state.is_refused, true)) {
-            return;
+    /// Shared pages may have been read past another machine's lease in an outage. That machine would never send them a notice,
+    /// so this recalls its lease as soon as the set can write.
+    pub(super) async fn recall_passed_lease(self: Arc<Self>, node: INodeNo) {
+        let (inode, mut pause) = (self.nodes.inode(node), RECALLS_EVERY.start);
+        let has_shared = || self.pages(node).is_some_and(|pages| pages.look(|state| state.shared.is_some()));
+        while has_shared() && !self.client.stat(inode).await.is_ok_and(|attrs| !attrs.is_leased) {
+            // A read-only credential passes a lapsed lease for ever.
+            let has_asked =
+                self.client.is_writable(inode.set()) && self.recall_elsewhere(inode).await.is_ok();
+            pause = if has_asked { RECALLS_EVERY.end.min(2 * pause) } else { RECALLS_EVERY.start };
+            self.client.sleep(pause).await;
         }
-        let (this, pages) = (self.clone(), pages.clone());
-        self.client.spawn(async move {
-            let is_needed = |state: &State| state.mappers > 0 || state.saved < state.arrived;
-            while pages.look(is_needed) && this.hold_or_take(&pages, Holder::PageIn).await.is_err() {
-                this.client.sleep(ASKS_AGAIN_AFTER).await;
+    }
+
+    /// Waits until any other machine has saved its stores, as each read does.
+    pub(super) async fn recall_elsewhere(&self, inode: InodeId) -> sixfold_fs::Result<()> {
+        self.client.apply(inode, Read(0..0)).await.map(drop)
+    }
+
+    /// Sweeps until nothing needs a lease that has been recalled.
+    async fn empty(self: &Arc<Self>, pages: &Pages, lease: &PageLease) {
+        loop {
+            self.sweep_all(pages).await;
+            self.note_pages_gone(pages.inode, pages.node);
+            // A call that holds a lost lease may be waiting for a page-in, which needs the next lease.
+            pages.until(|state| state.holds == 0 || lease.is_lost() || !state.served.is_empty()).await;
+            if pages.look(|state| state.served.is_empty() && state.tail.is_none()) {
+                return;
             }
-            pages.update(|state| state.is_refused = false);
-        });
+        }
     }
 }

@@ -20,6 +20,7 @@ use crate::failure::Result;
 use crate::kernel::page_bytes;
 use crate::mount::Mount;
 use crate::ops::Position;
+use crate::order::Lock;
 
 /// How often the kernel's size may fail to fit a single page, before the page-in fails.
 const MISFITS_MAX: u32 = 200;
@@ -63,7 +64,7 @@ impl State {
     }
 
     fn needs_exclusive(&self) -> bool {
-        self.mappers > 0 && !self.is_refused
+        self.mappers > 0
     }
 }
 
@@ -78,8 +79,8 @@ impl Mount {
             state.served.remove(asked.clone());
         });
         let (served, hurried) = (pin!(self.serve(&pages, &asked)), pin!(self.serve_for_cut(&pages, &asked)));
-        let mut data =
-            self.with_locked_pages(from.node, &asked, select(served, hurried)).await.factor_first().0?;
+        let answer = Lock::Page.is_held_by(select(served, hurried));
+        let mut data = self.with_locked_pages(from.node, &asked, answer).await.factor_first().0?;
         data.truncate(length as usize);
         Ok(data)
     }
@@ -170,19 +171,21 @@ impl Mount {
         pages.update(|state| state.ahead.take_if(|_| state.shared.as_ref().is_some_and(|it| !it.is_sure())));
         let lease = self.lease_for_page_in(pages).await?;
         let must_queue = tries > 0 || pages.look(|state| state.changes > 0);
-        let _turn = if must_queue { Some(pages.turn.write().await) } else { None };
+        Lock::Turn.is_awaited();
+        let _turn =
+            if must_queue { Some((pages.turn.write().await, pages.page_read.write().await)) } else { None };
+        Lock::PageRead.is_held_by(self.read_in_turn(pages, lease, bytes, tries)).await
+    }
+
+    async fn read_in_turn(
+        &self,
+        pages: &Pages,
+        lease: Lease,
+        bytes: Range<u64>,
+        tries: u32,
+    ) -> sixfold_fs::Result<(Lease, u64, Bytes)> {
         let epoch = pages.look(|state| state.epoch);
-        pages.await_early_answers().await;
-        let is_first_unleased =
-            |state: &State| state.is_refused && state.served.is_empty() && state.saved == state.arrived;
-        if pages.look(|state| state.is_refused) {
-            let ctime = self.client.stat(pages.inode).await?.ctime;
-            pages.update(|state| {
-                if is_first_unleased(state) {
-                    state.unleased_since = Some(ctime);
-                }
-            });
-        }
+        pages.await_early_answers().await?;
         let asks_for_lull = tries % 2 == 1 && matches!(lease, Lease::Shared(_));
         let (version, wanted) = pages.look(|state| ((epoch, state.saved), state.with_read_ahead(&bytes)));
         let is_fit = |ahead: &Ahead| {
@@ -204,6 +207,9 @@ impl Mount {
             },
         };
         self.confirm_page_in(pages.inode, matches!(lease, Lease::Exclusive(_)), Duration::ZERO).await?;
+        if matches!(lease, Lease::Exclusive(_)) {
+            self.client.confirm_locks(pages.inode).await?;
+        }
         if data.len() as u64 > bytes.end - bytes.start {
             let data = data.split_off((bytes.end - bytes.start) as usize);
             pages.update(|state| state.ahead = Some(Ahead { version, offset: bytes.end, data }));
@@ -212,18 +218,9 @@ impl Mount {
     }
 
     async fn lease_for_page_in(self: &Arc<Self>, pages: &Arc<Pages>) -> sixfold_fs::Result<Lease> {
-        use LogError::{Full, LostData, ReadOnly};
+        // A page-in does not say whether it is for a store, so even a load waits while the set can only be read.
         if pages.look(State::needs_exclusive) {
-            match self.hold_or_take(pages, Holder::PageIn).await {
-                // Of two machines that store without the lease, one loses its stores. A hard mount would rather wait.
-                Err(outage @ Error::Log(ReadOnly { .. })) if self.hard.get().is_some() => return Err(outage),
-                Err(Error::TooManyFileLocks | Error::Log(ReadOnly { .. } | LostData { .. } | Full(_)))
-                    if self.may_do_without_lease(pages) =>
-                {
-                    self.note_refusal(pages)
-                }
-                hold => return hold.map(Lease::Exclusive),
-            }
+            return self.hold_or_take(pages, Holder::PageIn).await.map(Lease::Exclusive);
         }
         if let Some(hold) = self.hold(pages, Holder::PageIn).await {
             return Ok(Lease::Exclusive(hold));
@@ -244,7 +241,7 @@ impl Mount {
         let end = asked.start + data.len() as u64;
         let now = self.client.now();
         // The cut may yet meet another page-in, which must not have to wait for the lease.
-        if pages.look(|state| state.holds > 0)
+        if pages.look(|state| state.holds > 0 && !state.has_leased_edit())
             && self.is_cutting(pages.node)
             && let Some(hold) = pages.hold(Holder::Call)
         {
@@ -256,6 +253,9 @@ impl Mount {
         }
         if pages.look(|state| state.mappers > 0) {
             self.page_cache.mapped.lock().insert(pages.node);
+        }
+        if shared.is_some() && pages.look(|state| state.shared.is_none()) {
+            self.client.spawn(self.clone().recall_passed_lease(pages.node));
         }
         drop(pages.update(|state| {
             if end < asked.end {

@@ -16,13 +16,16 @@ use tokio::sync::Semaphore;
 use super::{Pages, State};
 use crate::kernel::page_bytes;
 use crate::mount::Mount;
+use crate::order::Lock;
 
 /// A page stays for at least this long, or two machines could swap it for ever without using it.
 const USED_WITHIN: Duration = Duration::from_millis(2);
 /// `sendfile` takes its pages and only then reads the size (`filemap_splice_read`). Whoever has just taken the
 /// last page gets this long to do that, before a larger size would show the zeroes in it.
 const SPLICE_GRACE: Duration = Duration::from_millis(1);
-/// A drop writes its pages back one at a time, so a sweep drops several pieces side by side.
+/// A drop writes its pages back one at a time, and waits for each commit. After so many, a flush sends the rest together.
+const SINGLE_WRITE_BACKS_MAX: u64 = 2;
+/// A sweep drops several pieces side by side.
 const PIECE_BYTES: u64 = 1 << 20;
 const HELPERS_MAX: usize = 7;
 pub(super) const END: u64 = 1 << 63;
@@ -100,6 +103,9 @@ impl Mount {
         if runs.is_empty() && tail.is_none() {
             return;
         }
+        if pages.look(State::may_be_dirty) {
+            Lock::WriteBacks.is_awaited();
+        }
         pages.update(|state| state.sweeps += 1);
         let split = |Range { start, end }| {
             (start..end)
@@ -109,9 +115,9 @@ impl Mount {
         let pieces = Vec::from_iter(runs.into_iter().flat_map(split));
         let helpers =
             Vec::from_iter((1..pieces.len()).map_while(|_| self.page_cache.helpers.0.try_acquire().ok()));
-        stream::iter(pieces)
-            .for_each_concurrent(1 + helpers.len(), |piece| self.drop_piece(pages, piece))
-            .await;
+        let drops = stream::iter(pieces)
+            .for_each_concurrent(1 + helpers.len(), |piece| self.drop_piece(pages, piece));
+        select(pin!(drops), pin!(self.hasten_drops(pages))).await;
         if tail.is_some() {
             self.client.sleep(SPLICE_GRACE).await;
         }
@@ -119,6 +125,15 @@ impl Mount {
             state.tail.take_if(|_| tail.is_some());
             state.sweeps -= 1;
         });
+    }
+
+    /// Never returns.
+    async fn hasten_drops(&self, pages: &Pages) {
+        loop {
+            let enough = pages.look(|state| state.arrived) + SINGLE_WRITE_BACKS_MAX;
+            pages.until(|state| state.arrived >= enough && !state.is_doubted).await;
+            Box::pin(self.flush(pages)).await;
+        }
     }
 
     async fn drop_piece(&self, pages: &Pages, piece: Range<u64>) {

@@ -1,38 +1,52 @@
 //! Commits the pages that the kernel writes back.
 //!
-//! A write-back is answered once it is committed, except during a sweep. The kernel then sends one page at a time,
-//! and a sweep must not wait for the servers. So those pages are answered early, and are committed together. Whatever
-//! could tell the difference waits for that.
+//! A write-back is answered once it is committed, because `munmap` waits for nothing else. It is answered **early** only
+//! if the servers are away, and the kernel cannot wait for them: its pages must go before their lease can lapse, or the
+//! outage has outlasted a call's patience. The mount then keeps the stores until the servers take them, and whatever
+//! could tell the difference waits for that, or fails.
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use fuser::INodeNo;
-use futures::future::{Either, join_all, select};
 use futures::{TryStreamExt, stream};
 use sixfold_fs::ops::WriteBack;
 use sixfold_fs::{Error, HardWait, LogError};
-use sixfold_protocol::timing::WAIT_MAX;
 use sixfold_protocol::{IO_BYTES_MAX, InodeId};
 
-use super::Pages;
+use super::{Pages, State};
 use crate::failure::{Failure, Result};
-use crate::kernel::{Goal, page_bytes};
+use crate::kernel::page_bytes;
 use crate::mount::Mount;
 use crate::ops::Position;
 
-/// How long page-ins and stores wait for servers that are away. An error would cost a program its life or its stores.
+/// How long faults, and calls that save stores, wait for servers that are away. An error can cost a program its life.
 const RETRY_FOR: Duration = Duration::from_secs(60);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 const COMMITS_AT_ONCE_MAX: usize = 16;
 
+pub(super) struct Setback {
+    error: Error,
+    /// Calls wait no longer.
+    is_overdue: bool,
+}
+
+impl State {
+    fn overdue(&self) -> Option<&Error> {
+        self.setback.as_ref().filter(|it| it.is_overdue).map(|it| &it.error)
+    }
+}
+
 impl Pages {
-    pub(super) async fn await_early_answers(&self) {
-        let answered = self.look(|state| state.answered_early);
-        self.until(|state| state.saved >= answered).await;
+    pub(super) async fn await_early_answers(&self) -> sixfold_fs::Result<()> {
+        self.await_saved(self.look(|state| state.answered_early)).await
+    }
+
+    /// Waits until so many write-backs are committed, or lost.
+    pub(super) async fn await_saved(&self, count: u64) -> sixfold_fs::Result<()> {
+        self.until(|state| state.saved >= count || state.overdue().is_some()).await;
+        self.look(|state| state.overdue().filter(|_| state.saved < count).cloned()).map_or(Ok(()), Err)
     }
 }
 
@@ -49,56 +63,14 @@ impl Mount {
         if is_first {
             self.client.spawn(self.clone().save_all(pages.clone()));
         }
-        pages.until(|state| state.saved >= number || state.sweeps > 0).await;
+        let cannot_wait =
+            |it: &State| it.is_doubted && it.sweeps > 0 || it.overdue().is_some() || it.death.is_some();
+        pages.until(|state| state.saved >= number || cannot_wait(state)).await;
         let death = pages.update(|state| {
             state.answered_early = state.answered_early.max(number);
             state.death
         });
         death.map_or(Ok(data.len() as u32), |errno| Err(errno.into()))
-    }
-
-    /// Waits until all is committed that the kernel takes to be, and fails if any store into the node has been lost.
-    pub(crate) async fn await_stores(&self, node: INodeNo) -> Result<()> {
-        let Some(pages) = self.pages(node) else { return Ok(()) };
-        pages.await_early_answers().await;
-        pages.check_alive()
-    }
-
-    /// Commits every store that has been made into a node's pages. Those stay if they can, since direct I/O may have
-    /// pinned them, and its bytes would be lost with them.
-    pub(crate) async fn save_stores(&self, node: INodeNo) -> Result<()> {
-        if let Some(pages) = self.pages(node).filter(|pages| pages.look(|state| state.mappers > 0)) {
-            let swept = pin!(pages.until(|state| state.served.is_empty()));
-            let written = Box::pin(self.refresh_within(WAIT_MAX, pages.inode, node, Goal::WriteBack));
-            if let Either::Right((None | Some(None), _)) = select(swept, written).await {
-                self.sweep_all(&pages).await;
-            }
-            let arrived = pages.look(|state| state.arrived);
-            pages.until(|state| state.saved >= arrived).await;
-        }
-        self.await_stores(node).await
-    }
-
-    /// The kernel starts its write-backs for a `syncfs`, but does not wait for them.
-    pub(crate) async fn save_all_stores(self: Arc<Self>) -> Result<()> {
-        let mapped = self.page_cache.mapped.lock().clone();
-        join_all(mapped.into_iter().map(|node| self.save_stores(node))).await.into_iter().collect()
-    }
-
-    /// Saves every store and ends every mapping, so that no other machine waits for a mount that is stopping.
-    pub(crate) async fn give_up_pages(self: Arc<Self>) {
-        let mapped = self.page_cache.mapped.lock().clone();
-        let give_up = async |pages: Arc<Pages>| {
-            // A loss has been logged.
-            _ = self.save_stores(pages.node).await;
-            let lease = pages.look(|state| state.exclusive.clone());
-            self.kill_node(pages.node);
-            self.sweep_all(&pages).await;
-            if let Some(lease) = lease {
-                lease.abandon().await;
-            }
-        };
-        join_all(Vec::from_iter(mapped.into_iter().filter_map(|node| self.pages(node)).map(give_up))).await;
     }
 
     async fn save_all(self: Arc<Self>, pages: Arc<Pages>) {
@@ -112,18 +84,14 @@ impl Mount {
             {
                 self.lose_stores(&pages, &error);
             }
-            pages.update(|state| state.saved = arrived);
+            pages.update(|state| (state.saved, state.setback) = (arrived, None));
         }
     }
 
     async fn save(&self, pages: &Pages, run: WriteBack) -> sixfold_fs::Result<()> {
-        let set = pages.inode.set();
         while pages.check_alive().is_ok() {
             let saved = match pages.look(|state| state.exclusive.clone()) {
                 Some(lease) => lease.apply(run.clone()).await,
-                None if pages.look(|state| state.is_refused) => {
-                    Err(LogError::ReadOnly { set, down: self.client.down(set) }.into())
-                }
                 None => Err(Error::FileLockLost(pages.inode)),
             };
             let Err(error) = saved else {
@@ -131,12 +99,23 @@ impl Mount {
                 self.meter.note(|usage| usage.written_bytes += run.data.len() as u64);
                 break;
             };
-            self.wait_out(pages.inode, error).await?;
+            if !is_outage(&error) {
+                return Err(error);
+            }
+            let is_overdue = error.is_ruin() || self.note_outage(pages.inode);
+            if is_overdue && pages.look(|state| state.overdue().is_none()) {
+                let path = self.handles.path(pages.inode);
+                tracing::error!(
+                    "stores into a mapping of {path:?} are unsaved, so keep this mount running: {error}"
+                );
+            }
+            pages.update(|state| state.setback = Some(Setback { error, is_overdue }));
+            self.client.sleep(RETRY_AFTER).await;
         }
         Ok(())
     }
 
-    pub(super) fn lose_stores(self: &Arc<Self>, pages: &Pages, error: &Error) {
+    fn lose_stores(self: &Arc<Self>, pages: &Pages, error: &Error) {
         let cause = match error {
             Error::FileLockLost(_) => {
                 "another machine may have used the file while this one could not hold it".into()
@@ -152,33 +131,23 @@ impl Mount {
         self.kill_node(pages.node);
     }
 
-    /// Pauses before another try, or gives the error back. The time is counted by the outage, and not for each page.
+    /// Pauses before another try, or gives the error back.
     pub(super) async fn wait_out(&self, inode: InodeId, error: Error) -> sixfold_fs::Result<()> {
-        use LogError::{Interrupted, ReadOnly, Stalled, Undecided, Unknown, Unreachable};
-        let Error::Log(
-            ReadOnly { .. }
-            | Unreachable { .. }
-            | Undecided { .. }
-            | Stalled(_)
-            | Unknown { .. }
-            | Interrupted { .. },
-        ) = error
-        else {
-            return Err(error);
-        };
-        let now = self.client.now();
-        let began = {
-            let outages = &mut *self.page_cache.outages.lock();
-            let earlier = outages.get(&inode.set()).filter(|(_, last)| now - *last < RETRY_FOR);
-            let began = earlier.map_or(now, |(first, _)| *first);
-            outages.insert(inode.set(), (began, now));
-            began
-        };
-        if now - began >= RETRY_FOR && self.hard.get().is_none() || HardWait::is_over() {
+        if !is_outage(&error) || error.is_ruin() || self.note_outage(inode) || HardWait::is_over() {
             return Err(error);
         }
         self.client.sleep(RETRY_AFTER).await;
         Ok(())
+    }
+
+    /// Returns whether calls have waited for long enough. The time is counted by the outage, and not for each page.
+    fn note_outage(&self, inode: InodeId) -> bool {
+        let now = self.client.now();
+        let outages = &mut *self.page_cache.outages.lock();
+        let earlier = outages.get(&inode.set()).filter(|(_, last)| now - *last < RETRY_FOR);
+        let began = earlier.map_or(now, |(first, _)| *first);
+        outages.insert(inode.set(), (began, now));
+        now - began >= RETRY_FOR && self.hard.get().is_none()
     }
 
     pub(super) fn end_outage(&self, inode: InodeId) {
@@ -186,6 +155,14 @@ impl Mount {
             self.page_cache.outages.lock().remove(&inode.set());
         }
     }
+}
+
+/// Whether a later try may succeed. An error that is new counts as such, so that it loses no store.
+fn is_outage(error: &Error) -> bool {
+    use LogError::{Damaged, Full, Gone, Rejected, RolledBack};
+    let is_final =
+        |it: &LogError| matches!(it, Gone(_) | Full(_) | Damaged(_) | Rejected { .. } | RolledBack { .. });
+    matches!(error, Error::Log(error) if !is_final(error))
 }
 
 fn join_neighbours(pages: BTreeMap<u64, Bytes>) -> Vec<WriteBack> {

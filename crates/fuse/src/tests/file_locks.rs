@@ -10,7 +10,8 @@ fn flock(studio: &mut Studio, index: usize, kind: LockType) -> std::sync::mpsc::
     let (Machine { host, mount, handle, .. }, inode) = (studio.machines[index].clone(), studio.file);
     let (node, locks) = (mount.handles.node(handle).unwrap(), Arc::new(FileLocks::new(mount, None)));
     let (owner, wait) = (locks.owner(LockOwner(1), true), Some(RequestId(1)));
-    let request = SetLock { inode, node, handle, owner, bytes: WHOLE_FILE, kind, pid: 0, user: 0, wait };
+    let request =
+        SetLock { inode, node, handle, owner, bytes: WHOLE_FILE, kind, pid: 0, thread: 0, user: 0, wait };
     studio.stage.start(host, locks.set(request))
 }
 

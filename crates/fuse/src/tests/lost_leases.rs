@@ -6,13 +6,11 @@ use std::time::Duration;
 
 use fuser::INodeNo;
 use futures::future::try_join_all;
-use sixfold_fs::inode::{FileLock, FileLockOwner};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::reference::Flags;
 
 use super::{Machine, SEEDS, Studio, resize, succeed, write_at};
 use crate::failure::Result;
-use crate::pages::Seal;
 
 /// Has the first machine repeat an `edit` beside page-ins, and pauses it at any moment while the second writes a 7
 /// at `offset`. All calls must soon go on, and the first machine's page must be the file's.
@@ -126,27 +124,62 @@ fn a_kernel_that_is_cut_off_with_the_exclusive_lease_ends_no_read_early() {
     }
 }
 
-/// The set can only be read, from before the writer's lock or from after it.
+fn load_with_two_servers_down(flags: i32) {
+    let mut studio = Studio::new(0, 100, &[flags]);
+    studio.stage.stop_servers(0..2);
+    studio.on(0, async |it| it.kernel.read(it.handle).await);
+    assert!(studio.on(0, async |it| Ok(it.kernel.touch(0, |byte| byte).await.is_ok())), "a load has failed");
+}
+
 #[test]
-fn no_writer_of_sealed_memory_stores_without_the_exclusive_lease() {
-    const SEAL: Seal = Seal { at: 0, lock_at: 0 };
-    for has_lock in [false, true] {
-        let mut studio = Studio::new(0, 100, &[libc::O_RDWR]);
-        let (file, node) = (studio.file, INodeNo(studio.file.0));
-        if has_lock {
-            studio.on(0, async move |Machine { mount, .. }| {
-                let owner = FileLockOwner { client: mount.client.id(), token: 1, flock: false };
-                let lock = FileLock { owner, bytes: 0..1, exclusive: true, pid: 0, serial: 0 };
-                mount.client.try_file_lock(file, lock).await?;
-                mount.seal_pages(node, SEAL).await
-            });
-        }
+fn a_set_that_can_only_be_read_serves_a_mapping() {
+    load_with_two_servers_down(libc::O_RDONLY);
+}
+
+#[test]
+#[ignore = "known issue: loads-wait-with-two-down"]
+fn so_it_does_if_the_file_is_open_to_write() {
+    load_with_two_servers_down(libc::O_RDWR);
+}
+
+#[test]
+fn a_page_that_was_read_in_an_outage_shows_another_machines_later_stores() {
+    for (seed, seconds) in (0..5).flat_map(|seed| [(seed, 1), (seed, 30)]) {
+        let mut studio = Studio::new(seed, 1, &[libc::O_RDWR, libc::O_RDONLY]);
+        let reader = studio.machines[1].clone();
+        studio.on(0, async |it| it.kernel.touch(0, |_| 1).await);
+        studio.stage.pass(Duration::from_secs(1));
         studio.stage.stop_servers(0..2);
-        studio.on(0, async move |Machine { mount, kernel, .. }| {
-            assert_eq!(kernel.touch(0, |byte| byte).await.is_err(), has_lock);
-            assert!(has_lock || mount.seal_pages(node, SEAL).await.is_err());
+        studio.stage.pass(Duration::from_secs(seconds) / 2);
+        let load = studio.stage.start(reader.host, async move { reader.kernel.touch(0, |byte| byte).await });
+        studio.stage.pass(Duration::from_secs(seconds) / 2);
+        studio.stage.start_servers(0..2);
+        let loaded = succeed(studio.stage.finish(load));
+        assert!(loaded == 1 || seconds > 5, "a short outage has hidden a store");
+        studio.stage.pass(Duration::from_secs(10));
+        studio.on(0, async |it| it.kernel.touch(0, |_| 2).await);
+        assert_eq!(studio.on(1, async |it| it.kernel.touch(0, |byte| byte).await), 2, "the page is stale");
+    }
+}
+
+/// The write-back is that of a `munmap`, which cannot fail.
+#[test]
+fn stores_outlast_an_outage_that_their_calls_do_not() {
+    for stopped in [0..2, 0..6] {
+        let mut studio = Studio::new(0, 1, &[libc::O_RDWR]);
+        let node = INodeNo(studio.file.0);
+        studio.on(0, async |it| it.kernel.touch(0, |_| 7).await);
+        studio.stage.stop_servers(stopped.clone());
+        studio.on(0, async move |it| {
+            _ = it.kernel.msync().await;
+            assert!(it.mount.await_stores(node).await.is_err(), "an fsync has succeeded with no servers");
             Ok(())
         });
+        studio.stage.pass(Duration::from_secs(200));
+        studio.stage.start_servers(stopped);
+        studio.stage.pass(Duration::from_secs(30));
+        assert_eq!(studio.contents()[..], [7], "the store is lost");
+        studio.on(0, async move |it| it.mount.await_stores(node).await);
     }
 }
 
@@ -177,7 +210,6 @@ fn two_hard_mounts_keep_their_stores_in_a_set_that_can_only_be_read() {
 }
 
 #[test]
-#[ignore = "known issue: rival-stores"]
 fn two_soft_mounts_keep_their_stores_in_a_set_that_can_only_be_read() {
     store_in_an_outage(false);
 }

@@ -100,15 +100,46 @@ fn a_mapping_waits_out_its_sets_outage_and_holds_up_no_lock_on_another_set() {
     });
 }
 
+/// The mount cannot tell that set's outage from a cut, in which another machine gets the lock.
 #[test]
-fn a_set_that_can_only_be_read_serves_a_writable_mapping_and_saves_its_stores_later() {
-    let (cluster, here, _) = shared_file(b"old");
+fn a_store_waits_while_a_lock_on_another_set_may_be_lost() {
+    let cluster = Cluster::up("--sets 2");
+    let [data, lock] = [0, 1].map(|set| open_on_set(&cluster, set));
+    data.write_all_at(b"old", 0).unwrap();
+    lock.lock().unwrap();
+    let (mut page, servers) = (map(&data), [6, 7, 8, 9, 10, 11].map(Node::Server));
+    page[0] = b'O';
+    servers.into_iter().for_each(|server| cluster.pause(server));
+    std::thread::sleep(Duration::from_secs(7));
+    std::thread::scope(|scope| {
+        let store = scope.spawn(|| page[1] = b'L');
+        std::thread::sleep(Duration::from_secs(1));
+        let has_waited = !store.is_finished();
+        servers.into_iter().for_each(|server| cluster.signal(server, Signal::CONT));
+        assert!(has_waited, "a store was made under a lock that may have been lost");
+    });
+    page.flush().unwrap();
+    assert_eq!(&page[..], b"OLd");
+}
+
+#[test]
+fn a_set_that_can_only_be_read_serves_reads_and_kills_no_writable_mapping() {
+    let (cluster, here, there) = shared_file(b"old");
+    drop(there);
     let servers = [1, 4].map(Node::Server);
     servers.into_iter().for_each(|server| cluster.pause(server));
-    let mut page = map(&here);
+    let mut page = std::thread::scope(|scope| {
+        let (mapper, mut read) = (scope.spawn(|| map(&here)), [0; 3]);
+        std::thread::sleep(Duration::from_secs(12));
+        here.read_exact_at(&mut read, 0).unwrap();
+        // SAFETY: any bytes will do.
+        let view = unsafe { Mmap::map(&File::open(cluster.path(1, "file")).unwrap()) }.unwrap().to_vec();
+        servers.into_iter().for_each(|server| cluster.signal(server, Signal::CONT));
+        assert!(read == *b"old" && view == b"old");
+        mapper.join().unwrap()
+    });
     assert_eq!(&page[..], b"old");
     page[0] = b'O';
-    servers.into_iter().for_each(|server| cluster.signal(server, Signal::CONT));
     page.flush().unwrap();
     assert_eq!(contents(&cluster), b"Old");
 }

@@ -79,6 +79,18 @@ fn a_store_into_a_mapped_hole_is_data_before_it_is_saved() {
     }
 }
 
+/// Otherwise the hole would come back between two seeks, whenever the pages were dropped.
+#[test]
+fn a_load_from_a_mapped_hole_leaves_it_a_hole() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let file = open(&cluster, 0);
+    file.set_len(1 << 20).unwrap();
+    let mut pages = super::mappings::map(&file);
+    assert_eq!(runs_of_data(&file), []);
+    pages[STRIPE as usize] = 1;
+    assert_eq!(runs_of_data(&file), Vec::from_iter(Some(STRIPE..2 * STRIPE)));
+}
+
 #[test]
 fn a_copy_skips_the_holes() {
     let cluster = Cluster::up("--sets 1 --mounts 2");

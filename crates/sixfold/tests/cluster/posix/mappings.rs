@@ -235,36 +235,61 @@ fn a_read_into_a_mapping_through_io_uring_counts_while_its_file_is_opened_and_lo
     }
 }
 
-/// The read is from a paused mount, and so waits with its buffer pinned. Each call must also save an earlier store.
-#[test]
-fn a_call_that_saves_stores_spares_a_read_into_their_page() {
-    use rustix::fs::FlockOperation::{LockExclusive, Unlock};
+/// Stores into a mapped hole, and makes a `call` while a read from a paused mount waits with that page pinned.
+fn assert_spares_a_pinned_page(call: impl FnOnce(&File, &dyn Fn() -> bool) + Send) {
     let (cluster, here, there) = shared_file(b"");
     fs::write(cluster.path(1, "source"), "new").unwrap();
     let source = File::open(cluster.path(1, "source")).unwrap();
+    here.set_len(4).unwrap();
+    let (inode, reader) = (here.metadata().unwrap().ino(), rustix::thread::gettid().as_raw_nonzero());
+    let mut page = map(&here);
+    page[3] = b'!';
+    cluster.pause(Node::Client(1));
+    thread::scope(|scope| {
+        let caller = scope.spawn(|| {
+            let seen = || fs::read_to_string(format!("/proc/self/task/{reader}/syscall")).unwrap();
+            eventually("the read waits", || seen().starts_with(&format!("{} ", libc::SYS_pread64)));
+            call(&here, &|| super::saved_stores::saved_stripes(&cluster, inode) > 0);
+        });
+        scope.spawn(|| {
+            let called = caller.join();
+            cluster.signal(Node::Client(1), Signal::CONT);
+            called.unwrap();
+        });
+        source.read_exact_at(&mut page[..3], 0).unwrap();
+    });
+    page.flush().unwrap();
+    let mut saved = [0; 4];
+    there.read_exact_at(&mut saved, 0).unwrap();
+    assert_eq!(&saved, b"new!", "bytes that were read into a mapping are lost");
+}
+
+#[test]
+fn a_call_that_saves_stores_spares_a_read_into_their_page() {
+    use rustix::fs::FlockOperation::{LockExclusive, Unlock};
     let unlock: fn(&File) = |file| _ = [LockExclusive, Unlock].map(|it| fcntl_lock(file, it).unwrap());
     let unflock: fn(&File) = |file| file.lock().and_then(|()| file.unlock()).unwrap();
-    for save in [unlock, unflock, |file| file.set_modified(UNIX_EPOCH).unwrap()] {
-        here.set_len(0).and_then(|()| here.set_len(4)).unwrap();
-        let (mut page, reader) = (map(&here), rustix::thread::gettid().as_raw_nonzero());
-        page[3] = b'!';
-        cluster.pause(Node::Client(1));
-        thread::scope(|scope| {
-            scope.spawn(|| {
-                let call = || fs::read_to_string(format!("/proc/self/task/{reader}/syscall")).unwrap();
-                eventually("the read waits", || call().starts_with(&format!("{} ", libc::SYS_pread64)));
-                save(&here);
-                let is_saved = here.metadata().unwrap().blocks() > 0;
-                cluster.signal(Node::Client(1), Signal::CONT);
-                assert!(is_saved, "the file is still a hole");
-            });
-            source.read_exact_at(&mut page[..3], 0).unwrap();
+    let stat: fn(&File) = |file| _ = file.metadata().unwrap();
+    for save in [unlock, unflock, stat, |file| file.set_modified(UNIX_EPOCH).unwrap()] {
+        assert_spares_a_pinned_page(|file, is_saved| {
+            save(file);
+            assert!(is_saved(), "the file is still a hole");
         });
-        page.flush().unwrap();
-        let mut saved = [0; 4];
-        there.read_exact_at(&mut saved, 0).unwrap();
-        assert_eq!(&saved, b"new!", "bytes that were read into a mapping are lost");
     }
+}
+
+/// The program's `F_SETLEASE` keeps the mount from opening the file.
+#[test]
+fn an_unlock_that_cannot_save_stores_says_so_and_spares_a_read_into_their_page() {
+    const F_SETSIG: i32 = 10;
+    assert_spares_a_pinned_page(|file, is_saved| {
+        for (command, value) in [(F_SETSIG, libc::SIGWINCH), (libc::F_SETLEASE, libc::F_WRLCK)] {
+            // SAFETY: neither command takes a pointer.
+            unsafe { libc::fcntl(file.as_raw_fd(), command, value) };
+        }
+        file.lock().unwrap();
+        assert!(file.unlock().is_err() || is_saved(), "the unlock has saved nothing");
+    });
 }
 
 /// The read is from another mount, and waits with its buffer pinned. The mapped file's own mount is paused from before the page

@@ -1,0 +1,163 @@
+//! Saves stores for the calls that promise to, but before which the kernel writes nothing back.
+//!
+//! A **flush** has the kernel write a node's pages back and keep them. To drop them instead would lose the bytes of any
+//! direct I/O that has pinned them.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use fuser::{Errno, INodeNo};
+use futures::future::{Either, join_all, select};
+use sixfold_fs::inode::Attrs;
+use sixfold_protocol::InodeId;
+use sixfold_protocol::hash::HashSet;
+use sixfold_protocol::timing::WAIT_MAX;
+
+use super::mappings::Mapping;
+use super::{Pages, State};
+use crate::failure::Result;
+use crate::kernel::Goal;
+use crate::mount::Mount;
+use crate::order::Lock;
+use crate::quirks::Syscall;
+
+impl Mount {
+    /// Waits until all is committed that the kernel takes to be, and fails if any store into the node has been lost.
+    pub(crate) async fn await_stores(&self, node: INodeNo) -> Result<()> {
+        let Some(pages) = self.pages(node) else { return Ok(()) };
+        pages.await_early_answers().await?;
+        pages.check_alive()
+    }
+
+    /// Must come before a release is answered. If the kernel forgot the node, its next one's writes could overtake these stores.
+    pub(crate) async fn outlast_stores(&self, node: INodeNo) {
+        if let Some(pages) = self.pages(node) {
+            let answered = pages.look(|state| state.answered_early);
+            pages.until(|state| state.saved >= answered).await;
+        }
+    }
+
+    /// Commits every store that has been made into a node's pages.
+    pub(crate) async fn save_stores(&self, node: INodeNo) -> Result<()> {
+        let Some(pages) = self.pages(node) else { return Ok(()) };
+        let swept = pin!(pages.until(|state| !state.may_be_dirty()));
+        if let Either::Right((false, _)) = select(swept, Box::pin(self.flush(&pages))).await {
+            pages.check_alive()?;
+            let path = self.handles.path(pages.inode);
+            tracing::error!(
+                "stores into a mapping of {path:?} stay unsaved, since the mount cannot open the file"
+            );
+            return Err(Errno::EIO.into());
+        }
+        pages.await_saved(pages.look(|state| state.arrived)).await?;
+        pages.check_alive()
+    }
+
+    /// Like `save_stores`, for a call that must also work in a set that can only be read. Returns whether all are saved.
+    pub(crate) async fn save_unless_refused(&self, node: INodeNo) -> bool {
+        let may_have_stores = |state: &State| state.may_be_dirty() || state.saved < state.arrived;
+        let Some(pages) = self.pages(node).filter(|pages| pages.look(may_have_stores)) else { return true };
+        let (refused, saved) = (pages.until(|state| state.setback.is_some()), self.save_stores(node));
+        self.client.is_writable(pages.inode.set())
+            && matches!(select(pin!(refused), pin!(saved)).await, Either::Right((Ok(()), _)))
+    }
+
+    /// The kernel starts its write-backs for a `syncfs`, but does not wait for them.
+    pub(crate) async fn save_all_stores(self: Arc<Self>) -> Result<()> {
+        let mapped = self.page_cache.mapped.lock().clone();
+        self.save_each(mapped).await
+    }
+
+    /// Must come before a thread frees a lock on the `locked` node. Nothing says which files that lock guards, so this
+    /// saves all others that the thread has mapped. Sealed memory would be rebuilt in any case.
+    pub(crate) async fn save_guarded_stores(&self, locked: INodeNo, thread: u32) -> Result<()> {
+        let (mut nodes, device) = (self.page_cache.mapped.lock().clone(), self.kernel.device());
+        nodes.retain(|node| *node != locked && !self.is_sealed(*node));
+        if nodes.is_empty() {
+            return Ok(());
+        }
+        match self.read_memory(move || Mapping::all(thread, device)).await.flatten() {
+            Some(mappings) => {
+                let files = HashSet::from_iter(mappings.iter().map(|mapping| self.nodes.inode(mapping.file)));
+                nodes.retain(|node| files.contains(&self.nodes.inode(*node)));
+            }
+            // Any of them may be the thread's, but it must not fail for what another program has lost.
+            None => nodes.retain(|node| self.check_alive(*node).is_ok()),
+        }
+        // A program that has opened a file again is done with its dead node.
+        let is_alive = |node: &INodeNo| self.check_alive(*node).is_ok();
+        let live =
+            HashSet::from_iter(nodes.iter().copied().filter(is_alive).map(|node| self.nodes.inode(node)));
+        nodes.retain(|node| is_alive(node) || !live.contains(&self.nodes.inode(*node)));
+        self.save_each(nodes).await
+    }
+
+    /// Gives the attributes for a thread's `stat` of a file that has these `attrs` and is under an exclusive lease.
+    ///
+    /// Backups skip a file by its blocks and its mtime, so those must count every store that a read would show.
+    pub(crate) async fn count_stores(
+        self: &Arc<Self>,
+        (inode, node): (InodeId, INodeNo),
+        attrs: Attrs,
+        thread: u32,
+    ) -> Result<Attrs> {
+        let call = Syscall::of(thread, &self.proc).await;
+        if call.as_ref().is_some_and(|call| !call.is_stat()) {
+            return Ok(attrs);
+        }
+        let _locked = call.is_none().then(|| self.count_locked_call(node));
+        let is_holder = |pages: &Arc<Pages>| pages.look(|state| state.exclusive.is_some());
+        let is_saved = match self.nodes.of(inode).into_iter().filter_map(|it| self.pages(it)).find(is_holder)
+        {
+            Some(pages) => self.save_unless_refused(pages.node).await,
+            None => {
+                !self.client.is_writable(inode.set()) || self.recall_elsewhere(inode).await.map(|()| true)?
+            }
+        };
+        let attrs = self.client.stat(inode).await?;
+        Ok(Attrs { stripes: attrs.stripes.max(u64::from(!is_saved && attrs.size > 0)), ..attrs })
+    }
+
+    /// Saves every store and ends every mapping, so that no other machine waits for a mount that is stopping.
+    pub(crate) async fn give_up_pages(self: Arc<Self>) {
+        let mapped = self.page_cache.mapped.lock().clone();
+        let give_up = async |pages: Arc<Pages>| {
+            // A loss has been logged. The sweep finds the stores that a flush cannot.
+            if self.save_stores(pages.node).await.is_err() {
+                self.sweep_all(&pages).await;
+            }
+            let lease = pages.look(|state| state.exclusive.clone());
+            self.kill_node(pages.node);
+            self.sweep_all(&pages).await;
+            if let Some(lease) = lease {
+                lease.abandon().await;
+            }
+        };
+        join_all(Vec::from_iter(mapped.into_iter().filter_map(|node| self.pages(node)).map(give_up))).await;
+    }
+
+    /// Returns whether the kernel has sent every store.
+    pub(super) async fn flush(&self, pages: &Pages) -> bool {
+        Lock::WriteBacks.is_awaited();
+        loop {
+            // A hard mount's write-backs wait for longer than any limit.
+            if let Some(copy) = self.refresh_within(WAIT_MAX, pages.inode, pages.node, Goal::WriteBack).await
+            {
+                return copy.is_some();
+            }
+            let arrived = pages.look(|state| state.arrived);
+            _ = pages.await_saved(arrived).await;
+        }
+    }
+
+    async fn save_each(&self, nodes: HashSet<INodeNo>) -> Result<()> {
+        join_all(nodes.into_iter().map(|node| self.save_stores(node))).await.into_iter().collect()
+    }
+}
+
+impl State {
+    /// Whether the kernel may have stores that it has not sent.
+    pub(super) fn may_be_dirty(&self) -> bool {
+        self.exclusive.is_some() && self.mappers > 0 && !self.served.is_empty()
+    }
+}

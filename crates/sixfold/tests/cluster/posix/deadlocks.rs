@@ -1,0 +1,97 @@
+//! Calls that take the mount's locks and the kernel's in unusual orders all return.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use memmap2::MmapOptions;
+use rustix::fs::copy_file_range;
+use rustix::mount::{UnmountFlags, unmount};
+
+use super::mappings::{contents, map, shared_file};
+use super::stale_ends::BlindMount;
+use super::{may_switch_user, open, together};
+use crate::support::{Cluster, noise};
+
+/// No signal ends a call that hangs, so this aborts the first mount and the blind one if `work` takes too long.
+pub(super) fn within_a_minute(cluster: &Cluster, work: impl FnOnce()) {
+    thread::scope(|scope| {
+        let (_working, ended) = mpsc::channel::<()>();
+        scope.spawn(move || {
+            if ended.recv_timeout(Duration::from_secs(60)) == Err(RecvTimeoutError::Timeout) {
+                for mount in ["mnt/0", "blind"] {
+                    _ = unmount(cluster.dir.join(mount), UnmountFlags::FORCE);
+                }
+                panic!("a call has hung");
+            }
+        });
+        work();
+    });
+}
+
+#[test]
+fn reads_into_a_mapping_go_on_beside_truncations() {
+    const PAGES: usize = 64;
+    let (cluster, here, _) = shared_file(&[0; 3 * PAGES * 4096]);
+    fs::write(cluster.path(0, "source"), [9; 4000]).unwrap();
+    let (source, mut pages, began) =
+        (File::open(cluster.path(0, "source")).unwrap(), map(&here), Instant::now());
+    let turns = || (0..).take_while(|_| began.elapsed() < Duration::from_secs(10));
+    within_a_minute(&cluster, || {
+        thread::scope(|scope| {
+            for records in pages.chunks_mut(PAGES * 4096) {
+                scope.spawn(|| {
+                    for turn in turns() {
+                        let record = &mut records[turn % PAGES * 4096..][..4096];
+                        record[0] = turn as u8;
+                        source.read_exact_at(&mut record[96..], 0).unwrap();
+                        assert_eq!((record[0], record[96]), (turn as u8, 9));
+                    }
+                });
+            }
+            for turn in turns() {
+                here.set_len((1 << 20) + turn as u64 * 4096).unwrap();
+                thread::sleep(Duration::from_millis(5));
+            }
+        })
+    });
+}
+
+/// The kernel makes such a copy with plain writes, the first of which ends inside a stripe.
+#[test]
+fn a_hidden_callers_long_copy_within_a_file_ends() {
+    if !may_switch_user() {
+        return;
+    }
+    let data = noise(1, 3 << 20);
+    let (cluster, ..) = shared_file(&[&data[..], &vec![0; data.len() + 101]].concat());
+    let blind = BlindMount::new(&cluster);
+    let file = File::options().read(true).write(true).open(blind.0.join("file")).unwrap();
+    let (mut from, mut to) = (0, data.len() as u64 + 100);
+    within_a_minute(&cluster, || {
+        while let left @ 1.. = data.len() - from as usize {
+            assert_ne!(copy_file_range(&file, Some(&mut from), &file, Some(&mut to), left).unwrap(), 0);
+        }
+    });
+    assert!(contents(&cluster) == [&data[..], &[0; 100], &data, &[0]].concat());
+}
+
+/// A write has its inode's lock while it waits for its process's address space, which a fault on the other mount may have.
+#[test]
+fn a_process_that_maps_writes_and_truncates_on_two_mounts_goes_on() {
+    let (cluster, began) = (shared_file(&[0; 8192]).0, Instant::now());
+    let work = |index: usize| {
+        let file = open(&cluster, index / 3);
+        for turn in (0..).take_while(|_| began.elapsed() < Duration::from_secs(8)) {
+            match index % 3 {
+                // SAFETY: no truncation cuts this byte off.
+                0 => (unsafe { MmapOptions::new().len(1).map_mut(&file) }).unwrap()[0] = 1,
+                1 => file.write_all_at(&MmapOptions::new().len(1).map_anon().unwrap(), 5000).unwrap(),
+                _ => file.set_len(8192 + turn * 3571 % 9000).unwrap(),
+            }
+        }
+    };
+    within_a_minute(&cluster, || _ = together(6, work));
+}

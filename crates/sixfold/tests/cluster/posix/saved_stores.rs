@@ -1,0 +1,127 @@
+//! The calls that save stores into a mapping have saved them by the time that they return.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::thread;
+use std::time::Duration;
+
+use memmap2::MmapMut;
+use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::process::Signal;
+use sixfold_cluster::Connection;
+use sixfold_protocol::InodeId;
+use sixfold_protocol::access::Role;
+
+use super::mappings::{contents, map, shared_file};
+use super::open_named;
+use crate::support::{Cluster, Node};
+
+const PAGE: usize = 4096;
+
+/// How many stripes of a file the servers have. This asks no mount, and so makes none save its stores.
+pub(super) fn saved_stripes(cluster: &Cluster, inode: u64) -> u64 {
+    let connection = Connection::open(&cluster.access(Role::Admin), <_>::default()).unwrap();
+    let client = connection.client().clone();
+    let attrs = connection.block_on(async move { client.stat(InodeId(inode)).await });
+    connection.close();
+    attrs.unwrap().stripes
+}
+
+#[test]
+fn a_munmap_beside_another_machines_read_saves_every_store() {
+    const BYTES: usize = 16 << 20;
+    let (cluster, here, there) = shared_file(b"");
+    here.set_len(BYTES as u64).unwrap();
+    let mut pages = map(&here);
+    pages.fill(7);
+    thread::scope(|scope| {
+        scope.spawn(|| there.read_exact_at(&mut [0], 0).unwrap());
+        thread::sleep(Duration::from_millis(10));
+        drop(pages);
+        cluster.signal(Node::Client(0), Signal::KILL);
+    });
+    assert_eq!(contents(&cluster).into_iter().filter(|byte| *byte != 7).count(), 0, "stores are lost");
+}
+
+/// `tar --sparse` skips a file that has no blocks, and rsync one whose size and mtime it has seen before.
+#[test]
+fn a_stat_on_any_machine_counts_the_stores_that_a_read_would_show() {
+    let (cluster, here, _) = shared_file(b"");
+    here.set_len(4 * PAGE as u64).unwrap();
+    let (mut pages, mut before) = (map(&here), here.metadata().unwrap());
+    for (page, mount) in [0, 1, 1, 0].into_iter().enumerate() {
+        pages[page * PAGE] = 1;
+        let after = fs::metadata(cluster.path(mount, "file")).unwrap();
+        assert!(after.blocks() > before.blocks(), "mount {mount} takes page {page} for a hole");
+        assert!(after.modified().unwrap() > before.modified().unwrap(), "mount {mount} shows an old mtime");
+        before = after;
+    }
+    std::hint::black_box(pages[0]);
+    for mount in [0, 1] {
+        let after = fs::metadata(cluster.path(mount, "file")).unwrap();
+        assert_eq!(after.modified().unwrap(), before.modified().unwrap(), "a load has moved the mtime");
+    }
+}
+
+#[test]
+fn a_stat_in_a_set_that_can_only_be_read_does_not_call_unsaved_stores_a_hole() {
+    let (cluster, here, _) = shared_file(b"");
+    here.set_len(1).unwrap();
+    let (mut page, servers) = (map(&here), [1, 4].map(Node::Server));
+    thread::sleep(Duration::from_secs(1));
+    servers.into_iter().for_each(|server| cluster.pause(server));
+    page[0] = 1;
+    let blocks = fs::metadata(cluster.path(0, "file")).map(|it| it.blocks());
+    servers.into_iter().for_each(|server| cluster.signal(server, Signal::CONT));
+    assert!(blocks.unwrap() > 0, "the file passes for a hole");
+}
+
+#[test]
+fn every_way_to_free_a_lock_on_another_file_saves_the_programs_stores() {
+    let (cluster, here, _) = shared_file(b"");
+    here.set_len(4 * PAGE as u64).unwrap();
+    let (inode, mut pages) = (here.metadata().unwrap().ino(), map(&here));
+    for way in 0..4 {
+        let (lock, is_flock) = (open_named(&cluster, 0, "lock"), way % 2 == 0);
+        match is_flock {
+            true => lock.lock().unwrap(),
+            false => fcntl_lock(&lock, FlockOperation::LockExclusive).unwrap(),
+        }
+        pages[way * PAGE] = 1;
+        match way {
+            0 => lock.unlock().unwrap(),
+            1 => fcntl_lock(&lock, FlockOperation::Unlock).unwrap(),
+            _ => drop(lock),
+        }
+        assert_eq!(saved_stripes(&cluster, inode), way as u64 + 1, "a store is unsaved");
+    }
+}
+
+#[test]
+fn a_programs_own_changes_after_an_outage_keep_the_stores_that_it_began_in_it() {
+    let cluster = Cluster::up("--sets 1");
+    let changes: [fn(&File); 3] = [
+        |file| file.write_all_at(b"x", 2 * PAGE as u64).unwrap(),
+        |file| rustix::fs::fchmod(file, 0o600.into()).unwrap(),
+        |file| file.set_len(4 * PAGE as u64).unwrap(),
+    ];
+    let files = [0, 1, 2].map(|name| open_named(&cluster, 0, &name.to_string()));
+    files.iter().for_each(|file| file.write_all_at(&[0; 3 * PAGE], 0).unwrap());
+    // SAFETY: any bytes will do, and no page is cut off.
+    let mut maps = files.each_ref().map(|file| unsafe { MmapMut::map_mut(file) }.unwrap());
+    let servers = [4, 5].map(Node::Server);
+    thread::sleep(Duration::from_secs(1));
+    servers.into_iter().for_each(|server| cluster.pause(server));
+    super::deadlocks::within_a_minute(&cluster, || {
+        thread::scope(|scope| {
+            maps.iter_mut().for_each(|pages| _ = scope.spawn(|| pages[0] = 7));
+            thread::sleep(Duration::from_secs(14));
+            files.iter().zip(changes).for_each(|(file, change)| _ = scope.spawn(move || change(file)));
+            servers.into_iter().for_each(|server| cluster.signal(server, Signal::CONT));
+        })
+    });
+    for (name, pages) in maps.iter().enumerate() {
+        pages.flush().unwrap();
+        assert_eq!(fs::read(cluster.path(1, &name.to_string())).unwrap()[0], 7, "a store is lost");
+    }
+}

@@ -25,6 +25,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [diverged-stores](decisions/diverged-stores.md) | When a diverged store may catch up | current |
 | [encryption](decisions/encryption.md) | Encryption: rustls for the records, and handshakes on other threads | current |
 | [file-locks](decisions/file-locks.md) | File locks that are lost | superseded |
+| [forecasting-hidden-writes](decisions/forecasting-hidden-writes.md) | Forecasting a hidden write | current |
 | [formats](decisions/formats.md) | Formats that can change, and an index used through its public interface | current |
 | [handoff](decisions/handoff.md) | Handing the lock on, and what goes in a record | current |
 | [hard-mounts](decisions/hard-mounts.md) | Hard mounts | current |

@@ -53,14 +53,14 @@ impl HardRequests {
         self.0.lock().entry(id).and_modify(|request| request.has_had_signal = true);
     }
 
-    /// If `/proc` hides the caller, any signal counts as an interruption.
+    /// If `/proc` hides the caller, no signal ends its wait. A false `EINTR` could cost it data.
     fn note_caller(&self, id: RequestId, caller: Option<Caller>) {
         self.0.lock().entry(id).and_modify(|request| match caller {
             Some(Caller::Killed) => {
                 request.wait.kill();
                 request.alive = None;
             }
-            Some(Caller::Interrupted) | None if request.has_had_signal => request.wait.interrupt(),
+            Some(Caller::Interrupted) if request.has_had_signal => request.wait.interrupt(),
             _ => {}
         });
     }

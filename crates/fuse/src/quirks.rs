@@ -5,6 +5,7 @@
 //! changed the file. [`KernelTree`] guards the tree, [`notices`](crate::notices) the attributes, and [`pages`](crate::pages) the page cache.
 
 mod by_number;
+mod hidden_writes;
 mod history;
 mod link_count;
 mod links;
@@ -12,6 +13,7 @@ mod moves;
 mod proc_readers;
 mod refreshes;
 mod repeats;
+mod ring_entries;
 pub(crate) mod searches;
 mod short_reads;
 mod source;
@@ -20,10 +22,11 @@ mod tree;
 mod waking;
 
 pub(crate) use by_number::BY_NUMBER;
+pub(crate) use hidden_writes::{Tallies, Writer};
 pub(crate) use link_count::LinkCount;
 pub(crate) use proc_readers::ProcReaders;
 pub(crate) use short_reads::{Rings, ShortReads};
 pub(crate) use source::{Source, Transfer};
-pub(crate) use syscall::{IS_PROC_OURS, Syscall, is_opening_to_read, is_removing};
+pub(crate) use syscall::{IS_PROC_OURS, Syscall, is_opening_to_read, is_removing, waits_for_an_answer};
 pub(crate) use tree::KernelTree;
 pub(crate) use waking::{Progress, Waking};

@@ -63,7 +63,11 @@ impl HeldLocks {
     }
 
     pub(crate) fn tell(&self, sessions: &mut Sessions, server: ServerId) {
-        if self.is_needed {
+        // A set that has gone back may have locks again that this client has freed, and cannot free there.
+        if sessions.is_rolled_back(server) {
+            let none = HeldAdvisoryLocks { issued: self.list.issued, ..HeldAdvisoryLocks::default() };
+            sessions.send(server, Request::HeldAdvisoryLocks(none));
+        } else if self.is_needed {
             sessions.send(server, Request::HeldAdvisoryLocks(self.list.clone()));
         }
     }

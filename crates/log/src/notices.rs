@@ -68,6 +68,8 @@ struct Unheeded {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Held {
     No,
+    /// Too few servers have answered.
+    Unknown,
     /// It is silent, and may have stopped using the flag.
     Perhaps,
     Yes,
@@ -194,7 +196,9 @@ impl Notices {
 
 impl Announcement {
     fn end(self) {
+        let answers = || self.answers.into_iter().flatten();
+        let least = if answers().count() < NOTICE_QUORUM { Held::Unknown } else { Held::No };
         // A task that has gone away needs no answer.
-        _ = self.done.send(self.answers.into_iter().flatten().max().unwrap_or(Held::No));
+        _ = self.done.send(answers().fold(least, Held::max));
     }
 }

@@ -7,6 +7,7 @@ use sixfold_protocol::reference::Flags;
 
 use crate::inode::{Attrs, InodeState};
 use crate::ops::StatSettled;
+use crate::retries::Retries;
 use crate::{Client, Result};
 
 /// While this lives, what concerns its flags comes up in [`Client::notices`].
@@ -65,9 +66,23 @@ impl Client {
     }
 
     /// Takes a reference that [writes](Flags::WRITES) or [runs](Flags::RUNS) a file, unless another client does the other.
-    pub async fn claim(&self, inode: InodeId, flag: Flags) -> Option<Reference> {
-        let reference = self.refer(inode, flag);
-        self.is_unopposed(inode, flag).await.then_some(reference)
+    pub async fn claim(&self, inode: InodeId, flag: Flags) -> Result<Option<Reference>> {
+        let mut retries = Retries::default();
+        // To others an undecided claim looks like a writer, so one that is sure to be refused must not be made.
+        while flag != Flags::WRITES
+            || self.has_claimed(inode, flag)
+            || !self.announce(inode, Flags::RUNS).await
+        {
+            let reference = self.refer(inode, flag);
+            if let Some(is_unopposed) = self.is_unopposed(inode, flag).await {
+                return Ok(is_unopposed.then_some(reference));
+            }
+            drop(reference);
+            // This waits for the servers, or fails as any call in an outage does.
+            self.apply(inode, StatSettled).await?;
+            retries.next(self, inode).await?;
+        }
+        Ok(None)
     }
 
     /// Reads the attributes from which the notices for an inode's references count. See [`News::Review`].

@@ -221,6 +221,31 @@ impl Operation for WriteAtEnd {
     }
 }
 
+/// Appends the bytes up to the last edge of a stripe among them, and gives where they lie. It is for a part of a longer append, whose
+/// client cannot know where the file will end.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct AppendToEdge(pub Write);
+
+impl Operation for AppendToEdge {
+    type Output = Range<u64>;
+    const PROPERTIES: Properties = Write::PROPERTIES;
+
+    fn properties(&self) -> Properties {
+        self.0.properties()
+    }
+
+    fn validate(&self, sender: Sender) -> Checked {
+        self.0.validate(sender)
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<Range<u64>> {
+        let (start, most) = (self.0.offset.unwrap_or(inode.file()?.size), self.0.data.len() as u64);
+        let length = most.saturating_sub(start.saturating_add(most) % STRIPE_BYTES);
+        Write { data: self.0.data.slice(..length as usize), ..self.0 }.apply(inode)?;
+        Ok(start..start + length)
+    }
+}
+
 /// Whether nothing has been written to these bytes of a file: all are zero, and the whole stripes are holes. Only a hole tells a
 /// gap from zeroes that were appended, so the first stripe from their start on must be one in any case.
 fn is_gap(inode: &mut View, bytes: Range<u64>, size: u64) -> Step<bool> {

@@ -87,6 +87,7 @@ impl Op {
             | Self::Seek(_)
             | Self::Write(_)
             | Self::WriteAtEnd(_)
+            | Self::AppendToEdge(_)
             | Self::WriteBack(_) => true,
             Self::Allocate(_) | Self::EmptyInTurn(_) | Self::TakePageLease(_) => true,
             Self::SetAttrs(set) => set.size.is_some() || set.mtime.is_some(),

@@ -167,7 +167,7 @@ impl Request {
             object.with_notes(|state| state.keep_back(Edit::changes_links));
         }
         let output = self.op.apply(&mut View::new(object, &self.identity, self.earlier.as_ref()))?;
-        if self.may_tear && matches!(self.op, Op::Write(_) | Op::WriteAtEnd(_)) {
+        if self.may_tear && matches!(self.op, Op::Write(_) | Op::WriteAtEnd(_) | Op::AppendToEdge(_)) {
             note_tear(object);
         }
         Ok(output)

@@ -23,6 +23,7 @@ use super::notifications;
 use super::waiters::give_up_descriptors;
 use crate::attrs::file_attr;
 use crate::dead_mount::leave_mount_namespace;
+use crate::quirks::Writer;
 
 const FILE: INodeNo = INodeNo(2);
 const RAISED_TO: u64 = 100;
@@ -40,7 +41,9 @@ pub(crate) struct Behaviour {
     /// [`Kernel::barrier`](super::Kernel::barrier) works.
     pub(super) has_barrier: bool,
     /// `io_uring` moves on from where a read or a write has stopped, unless the mount takes `FUSE_ASYNC_DIO`.
-    pub(super) moves_position: bool,
+    pub(crate) moves_position: bool,
+    /// A thread's `write_bytes` has a call's length before its first request.
+    pub(crate) counts_writes: bool,
     /// A name stays, with the mounts beneath it, when its lookup fails with `EIO`, or when its directory is moved
     /// during the lookup. Older kernels spare it only after `EINTR` or `ENOMEM` (`fuse_dentry_revalidate`).
     pub(crate) spares_mounts: bool,
@@ -53,6 +56,7 @@ impl Behaviour {
         raises: true,
         has_barrier: true,
         moves_position: false,
+        counts_writes: false,
         spares_mounts: false,
     };
 
@@ -85,7 +89,8 @@ pub(crate) fn probe() -> io::Result<()> {
 
 fn try_on(at: &Path) -> io::Result<Behaviour> {
     let (seen, channel) = (Arc::new(Mutex::new(Behaviour::ASSUMED)), Arc::new(OnceLock::new()));
-    let scratch = Scratch { seen: seen.clone(), channel: channel.clone(), lookups: Mutex::new(0) };
+    let scratch = Scratch { seen: seen.clone(), channel: channel.clone(), lookups: Arc::default() };
+    let lookups = scratch.lookups.clone();
     let session = Session::new(scratch, at, &Config::default())?;
     let own = session.as_fd().try_clone_to_owned()?;
     _ = channel.set(notifications::open_again(&own).unwrap_or(own));
@@ -93,6 +98,10 @@ fn try_on(at: &Path) -> io::Result<Behaviour> {
     thread::spawn(move || {
         _ = give_up_descriptors(None);
         let mut file = File::options().write(true).open(&path)?;
+        // Whoever owns a folder above `$TMPDIR` could have turned the path to a file of root's.
+        if *lookups.lock() == 0 {
+            return Err(io::Error::other("its path leads elsewhere"));
+        }
         let moves_position = match write_through_ring(&file) {
             Ok(()) => file.stream_position()? == 1,
             Err(_) => file.write_all(b"x").map(|()| false)?,
@@ -120,7 +129,7 @@ fn write_through_ring(file: &File) -> io::Result<()> {
 struct Scratch {
     seen: Arc<Mutex<Behaviour>>,
     channel: Arc<OnceLock<OwnedFd>>,
-    lookups: Mutex<u32>,
+    lookups: Arc<Mutex<u32>>,
 }
 
 #[rustfmt::skip]
@@ -147,9 +156,10 @@ impl Filesystem for Scratch {
     }
 
     fn write(
-        &self, _: &Request, _: INodeNo, _: FileHandle, _: u64, _: &[u8], _: WriteFlags, _: OpenFlags,
+        &self, request: &Request, _: INodeNo, _: FileHandle, _: u64, _: &[u8], _: WriteFlags, _: OpenFlags,
         _: Option<LockOwner>, reply: ReplyWrite,
     ) {
+        self.seen.lock().counts_writes = Writer::of(request.pid()).is_some_and(|it| it.write_bytes == Some(1));
         let channel = self.channel.wait().as_raw_fd();
         _ = notifications::raise(channel, FILE, RAISED_TO);
         let barrier = thread::spawn(move || {

@@ -110,7 +110,10 @@ fn lacks(found: Behaviour) -> impl Iterator<Item = &'static str> {
             *REQUEST_PAGES == pages_wanted(),
             "a call of over 256 buffers or 1020 KiB comes in pieces; from Linux 6.13, set fs.fuse.max_pages_limit to 2304",
         ),
-        (found.moves_position, "io_uring may leave a file's position unmoved; give each call its offset"),
+        (
+            found.moves_position,
+            "io_uring may leave a file's position unmoved, so offset -1 is refused; give each call its offset",
+        ),
         (found.spares_mounts, "a path above a mount gets ENOMEM in an outage, and EINTR once after a move"),
     ];
     all.into_iter().filter(|(has, _)| !has).map(|(_, lack)| lack)

@@ -58,7 +58,7 @@ impl Mount {
         if flag.is_empty() || !attrs.may_be_running() {
             return Ok(None);
         }
-        Ok(Some(self.client.claim(inode, flag).await.ok_or(Errno::ETXTBSY)?))
+        Ok(Some(self.client.claim(inode, flag).await?.ok_or(Errno::ETXTBSY)?))
     }
 
     /// Must come before an `open` is answered. It counts once the node has [caught up](Self::catch_up_size).
@@ -81,6 +81,10 @@ impl Mount {
             if flags.0 & OPEN_TO_RUN != 0 {
                 opens.runners += change;
                 running.take_if(|_| opens.runners == 0);
+            }
+            // While the node has a writer, the kernel refuses every start. It does so only after the start's own `open`.
+            if mode != OpenAccMode::O_RDONLY {
+                (*running, opens.writers_seen) = (None, opens.writers_seen + 1);
             }
             opens.all += change;
             opens.readers += change * i32::from(mode != OpenAccMode::O_WRONLY);

@@ -2,12 +2,14 @@
 //!
 //! The kernel sends a call in **pieces**, each with as many pages of the caller's memory as a request holds.
 //! A piece can end inside a stripe, and nothing marks the last. So the mount commits ahead of the piece in
-//! hand, and skips those bytes when their turn comes. It finds them in one of two ways:
+//! hand, and skips those bytes when their turn comes. It finds them in one of three ways:
 //!
 //! - A plain call sends each piece only when the last has been answered. The mount reads the caller's memory.
 //! - With `FUSE_ASYNC_DIO`, an asynchronous call sends all its pieces at once, and may return. The mount joins those.
+//! - A call that `/proc` does not show gets a [forecast](crate::quirks::Writer), which is compared with the pieces as they come.
 //!
-//! Where it can do neither, it [keeps readers out](super::tears) from one piece to the next.
+//! Where it can do none of these, it ends a long call short, at a stripe's edge. A short piece may be a whole call, which must be
+//! atomic. After such a piece, and while a forecast is unchecked, the mount [keeps readers out](super::tears).
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -25,7 +27,7 @@ use crate::failure::Result;
 use crate::kernel::{behaviour, may_fill_a_request};
 use crate::mount::Mount;
 use crate::notices::Landing;
-use crate::quirks::{Source, Syscall, Transfer};
+use crate::quirks::{Source, Syscall, Tallies, Transfer, Writer, waits_for_an_answer};
 
 /// One request's part of a program's write.
 pub(crate) struct Piece {
@@ -43,9 +45,14 @@ impl Piece {
     }
 }
 
-/// By handle and thread, where the next piece of the latest series would start.
 #[derive(Default)]
-pub(crate) struct LongWrites(Mutex<HashMap<(FileHandle, u32), Sequel>>);
+pub(crate) struct LongWrites {
+    /// By handle and thread, where the next piece of the latest series would start.
+    sequels: Mutex<HashMap<(FileHandle, u32), Sequel>>,
+    tallies: Tallies,
+    /// The first bytes of appends that may have landed, although their calls' counts leave them out.
+    in_doubt: Mutex<Vec<(FileHandle, Bytes)>>,
+}
 
 type Sequel = (u64, Arc<Series>);
 
@@ -92,22 +99,27 @@ pub(super) struct WriteCall {
     pub(super) landed_end: u64,
     /// The call may have more bytes than are known.
     pub(super) is_open_ended: bool,
+    /// It may have more, and ends without them unless its piece ends at a stripe's edge.
+    is_cut_short: bool,
 }
 
 /// Where the bytes after the present piece are.
 enum Rest {
     Memory(Syscall, Arc<Source>),
     Waiting,
+    /// The last of the call's known bytes, as far as no piece has borne them out.
+    Forecast(Bytes),
 }
 
 impl LongWrites {
     /// This must be called in the order of the kernel's requests.
     pub(super) fn arrive(&self, piece: &Piece, burst: Arc<Burst>) -> Arc<Series> {
-        let (sequels, key) = (&mut *self.0.lock(), (piece.handle, piece.thread));
+        let (sequels, key) = (&mut *self.sequels.lock(), (piece.handle, piece.thread));
         let series = match sequels.remove(&key) {
             Some((offset, series)) if offset == piece.to.offset => series,
             _ => Arc::new(Series { burst, turn: Default::default(), waiting: Mutex::default() }),
         };
+        self.tallies.count(piece.thread, piece.data.len());
         series.waiting.lock().push_back(piece.data.clone());
         if may_fill_a_request(piece.data.len()) {
             sequels.insert(key, (piece.end(), series.clone()));
@@ -117,7 +129,7 @@ impl LongWrites {
 
     /// Has no later piece join a series that `has_stopped`, or whose last piece this is.
     pub(super) fn end(&self, piece: &Piece, series: &Arc<Series>, has_stopped: bool) {
-        let (sequels, key) = (&mut *self.0.lock(), (piece.handle, piece.thread));
+        let (sequels, key) = (&mut *self.sequels.lock(), (piece.handle, piece.thread));
         let is_over =
             |(offset, it): &Sequel| Arc::ptr_eq(it, series) && (has_stopped || *offset == piece.end());
         if sequels.get(&key).is_some_and(is_over) {
@@ -127,23 +139,58 @@ impl LongWrites {
 
     /// Forgets the calls on a handle that has been closed.
     pub(crate) fn forget(&self, handle: FileHandle) {
-        self.0.lock().retain(|(through, _), _| *through != handle);
+        self.sequels.lock().retain(|(through, _), _| *through != handle);
+        self.in_doubt.lock().retain(|(through, _)| *through != handle);
+    }
+
+    /// Once a call has written anything, the kernel drops its error and returns a count. A program then appends the rest, and must be
+    /// told that some of it may be there already.
+    pub(super) fn note_doubt(&self, handle: FileHandle, rest: &[u8]) {
+        self.in_doubt.lock().push((handle, Bytes::copy_from_slice(&rest[..rest.len().min(STRIPE)])));
+    }
+
+    /// Fails, once, the write that goes on with such bytes.
+    pub(super) fn report_doubt(&self, Piece { handle, data, .. }: &Piece) -> Result<()> {
+        let goes_on = |(through, rest): &mut (FileHandle, Bytes)| {
+            through == handle && rest.iter().zip(data).all(|(a, b)| a == b)
+        };
+        self.in_doubt.lock().extract_if(.., goes_on).next().map_or(Ok(()), |_| Err(Errno::EIO.into()))
     }
 
     /// Forgets the calls of a burst that has ended.
     pub(super) fn forget_burst(&self, burst: &Arc<Burst>) {
-        self.0.lock().retain(|_, (_, series)| !Arc::ptr_eq(&series.burst, burst));
+        self.sequels.lock().retain(|_, (_, series)| !Arc::ptr_eq(&series.burst, burst));
     }
 }
 
 impl WriteCall {
-    /// Notes that the next `length` bytes have been committed at `start`.
-    pub(super) fn advance(&mut self, start: u64, length: u64) {
-        (self.committed, self.landed_end) = (self.committed + length, start.saturating_add(length));
+    /// Notes where the next bytes have been committed.
+    pub(super) fn advance(&mut self, landed: Range<u64>) {
+        (self.committed, self.landed_end) = (self.committed + (landed.end - landed.start), landed.end);
+    }
+
+    /// Whether a commit up to this offset must stop at a stripe's edge, wherever it lands.
+    pub(super) fn needs_edge(&self, end: u64) -> bool {
+        end < self.bytes.end || self.is_cut_short || self.is_open_ended && self.has_forecast()
     }
 
     pub(super) fn may_go_on_from(&self, offset: u64) -> bool {
         offset < self.bytes.end || self.is_open_ended
+    }
+
+    /// Checks a piece against its forecast. If that was wrong, gives the bytes that must take its place, and where they go in the file.
+    pub(super) fn correction(&mut self, piece: &Piece) -> Option<(u64, Bytes)> {
+        let Rest::Forecast(forecast) = &mut self.rest else { return None };
+        let ahead = self.committed - piece.to.offset;
+        forecast.truncate(ahead as usize);
+        let checked = forecast.split_to(forecast.len().min(piece.data.len()));
+        (!piece.data.starts_with(&checked))
+            .then(|| (self.landed_end - ahead, piece.data.slice(..checked.len())))
+    }
+
+    /// Whether bytes are committed, or are about to be, that no piece has borne out.
+    pub(super) fn has_forecast(&self) -> bool {
+        matches!(&self.rest, Rest::Forecast(forecast) if !forecast.is_empty())
     }
 
     /// Adds a piece to the bytes that are known.
@@ -182,6 +229,20 @@ impl Mount {
     ) -> WriteCall {
         let (Position { node, offset, .. }, length) = (piece.to, piece.data.len());
         series.waiting.lock().pop_front();
+        let earlier = match earlier {
+            Some(mut call @ WriteCall { rest: Rest::Forecast(_), .. }) => {
+                // The forecast may reach to the call's end.
+                if piece.end() > call.committed {
+                    (call.bytes.end, call.rest) = (offset, Rest::Waiting);
+                    call.join(length);
+                    Box::pin(self.follow_hidden(&mut call, piece)).await;
+                } else if call.committed < call.bytes.end {
+                    (call.bytes.end, call.is_open_ended) = (call.committed, true);
+                }
+                return call;
+            }
+            earlier => earlier,
+        };
         let is_first = earlier.as_ref().is_none_or(|call| !call.is_open_ended);
         let earlier = match earlier.filter(|call| piece.end() <= call.bytes.end) {
             Some(joined @ WriteCall { rest: Rest::Waiting, .. }) => return joined,
@@ -203,6 +264,7 @@ impl Mount {
             committed: offset,
             landed_end: offset,
             is_open_ended: true,
+            is_cut_short: false,
         };
         call.join(length);
         let (is_asynchronous, mut may_be_later_call) = (behaviour().is_asynchronous(), false);
@@ -213,8 +275,7 @@ impl Mount {
                 || seen.splices() && !call.whole.is_empty()
             {
                 call.is_open_ended = false;
-                may_be_later_call =
-                    plain.is_none_or(|write| write.is_vectored) && !piece.end().is_multiple_of(STRIPE as u64);
+                may_be_later_call = !piece.end().is_multiple_of(STRIPE as u64);
             } else if is_first && (plain.is_some() || seen.submits() && !is_asynchronous) {
                 self.find_in_memory(&mut call, piece, seen).await;
             }
@@ -225,7 +286,53 @@ impl Mount {
         if matches!(call.rest, Rest::Waiting) {
             self.join_waiting(&mut call, piece, series);
         }
+        if call.bytes.end == piece.end()
+            && (!is_asynchronous || call.is_open_ended && waits_for_an_answer(piece.thread))
+        {
+            Box::pin(self.follow_hidden(&mut call, piece)).await;
+        }
         call
+    }
+
+    /// Decides how a call goes on whose known bytes end with this piece, and whose thread waits for the answer.
+    async fn follow_hidden(&self, call: &mut WriteCall, piece: &Piece) {
+        let (thread, end, beyond_edge) = (piece.thread, piece.end(), piece.end() % STRIPE as u64);
+        if !call.is_open_ended {
+            return;
+        }
+        let writer = self.read_memory(move || Writer::of(thread)).await.flatten();
+        if behaviour().is_asynchronous() {
+            self.kernel.drain().await;
+        }
+        let counted = writer.filter(|_| behaviour().counts_writes);
+        let is_short = call.whole.last().is_some_and(|bytes| bytes.end == end);
+        if let Some(extent) =
+            counted.and_then(|writer| self.long_writes.tallies.extent(writer, piece.data.len()))
+        {
+            let fits = end + extent.after - call.committed <= IO_BYTES_MAX as u64;
+            let to_edge = if call.landing == Landing::AtEnd {
+                STRIPE as u64
+            } else {
+                end.next_multiple_of(STRIPE as u64) - end
+            };
+            let wanted = if fits { extent.after } else { extent.after.min(to_edge) };
+            if wanted == 0 {
+                return call.is_open_ended = extent.after > 0;
+            }
+            let (offset, data) =
+                (Some(piece.to.offset).filter(|_| call.landing == Landing::AtOffset), piece.data.clone());
+            if let Some(Some(forecast)) =
+                self.read_memory(move || extent.forecast(thread, offset, &data, wanted)).await
+            {
+                (call.bytes.end, call.is_open_ended) = (end + wanted, wanted < extent.after);
+                return call.rest = Rest::Forecast(forecast);
+            }
+        }
+        // A loop device would take a short answer for a full one.
+        if !is_short && !writer.is_some_and(|writer| writer.is_kernels) {
+            (call.bytes.end, call.is_open_ended, call.is_cut_short) =
+                (end - beyond_edge, beyond_edge == 0, true);
+        }
     }
 
     /// A request has the `O_APPEND` of its descriptor, but neither `RWF_APPEND` nor `RWF_NOAPPEND`.
@@ -293,7 +400,7 @@ impl Mount {
         }
     }
 
-    /// Keeps readers out if `data` may end inside a stripe, and more may follow. Returns whether that is so.
+    /// Keeps readers out if `data` has a forecast, or may end inside a stripe with more to follow. Returns whether that is so.
     ///
     /// If they are out already, this first cuts a long piece back to the stripe's edge, so that they get a turn.
     pub(super) async fn hide_tear(
@@ -304,15 +411,17 @@ impl Mount {
         turn: &mut Turn,
     ) -> Result<bool> {
         let end = call.committed + data.len() as u64;
-        let (is_short, beyond_edge) = (call.whole.iter().any(|it| it.end == end), end as usize % STRIPE);
+        let has_forecast = call.has_forecast() && end > piece.end();
+        let end = if has_forecast { piece.end() } else { end };
+        let (is_short, edge) = (call.whole.iter().any(|it| it.end == end), end - end % STRIPE as u64);
         // An append need not land at the kernel's offset.
-        let is_at_edge = beyond_edge == 0 && !(is_short && call.landing == Landing::AtEnd);
-        if is_at_edge || !call.may_go_on_from(end) {
+        let is_at_edge = edge == end && !(is_short && call.landing == Landing::AtEnd);
+        if !has_forecast && (is_at_edge || !call.may_go_on_from(end)) {
             return Ok(false);
         }
         match turn.cover {
-            Some(_) if !is_short && beyond_edge < data.len() => {
-                data.truncate(data.len() - beyond_edge);
+            Some(_) if !is_short && edge > call.committed => {
+                data.truncate((edge - call.committed) as usize);
                 return Ok(false);
             }
             Some(_) => {}
@@ -329,7 +438,7 @@ impl Mount {
         series: &Series,
     ) -> Option<Bytes> {
         let (start, end) = (call.committed, call.next_cut());
-        if start >= piece.end() {
+        if start >= piece.end().min(end) {
             return None;
         }
         let sent = piece.data.slice((start - piece.to.offset) as usize..);
@@ -341,6 +450,8 @@ impl Mount {
             let (source, unsent) = (source.clone(), piece.end() - call.bytes.start..end - call.bytes.start);
             // This stops at a bad address, as the kernel will.
             part.extend(self.read_memory(move || source.read(unsent)).await.unwrap_or_default());
+        } else if let Rest::Forecast(forecast) = &call.rest {
+            part.extend_from_slice(&forecast[..(end - piece.end()) as usize]);
         } else {
             for data in series.waiting.lock().iter() {
                 part.extend_from_slice(&data[..data.len().min((end - start) as usize - part.len())]);

@@ -20,6 +20,7 @@ impl Mount {
         length: u32,
         (handle, thread): (FileHandle, u32),
     ) -> Result<Bytes> {
+        self.check_ring_position(from, thread, false).await?;
         let data = self.fetch_for(from, length, (handle, thread)).await?;
         self.save_mapped_parts(from, &data, thread).await?;
         Ok(data)

@@ -1,5 +1,6 @@
 //! Writes, copies and allocations. Every change is committed before it is answered.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -55,7 +56,23 @@ impl Mount {
         caller: Requester,
     ) -> Result<u32> {
         let (&Piece { to, drop_set_id, .. }, began) = (piece, Instant::now());
-        let mut call = self.call_of(piece, series, turn.call.take()).await;
+        let (is_sequel, mut earlier) = (turn.call.is_some(), turn.call.take());
+        if !is_sequel {
+            self.long_writes.report_doubt(piece)?;
+        }
+        if let Some((offset, data)) = earlier.as_mut().and_then(|call| call.correction(piece)) {
+            let corrected: Result<_> = Box::pin(async {
+                let _change = self.begin_write(to.node, Some(offset), data.len() as u64).await?;
+                let write = Write { offset: Some(offset), data, drop_set_id };
+                Ok(self.commit_write((Landing::AtOffset, false), to.inode, write, true, caller).await?)
+            })
+            .await;
+            corrected.inspect_err(|_| self.long_writes.note_doubt(piece.handle, &piece.data))?;
+        }
+        let mut call = self.call_of(piece, series, earlier).await;
+        if call.landing != Landing::AtEnd && call.committed == to.offset {
+            self.check_ring_position(to, piece.thread, true).await?;
+        }
         turn.is_append = call.landing != Landing::AtOffset;
         if call.landing == Landing::AtEnd && call.committed == to.offset {
             self.check_append(to, piece.has_o_append).await?;
@@ -70,16 +87,24 @@ impl Mount {
                 self.begin_write(to.node, offset.filter(|_| call.landing != Landing::AtEnd), length).await;
             let committed = match &change {
                 Ok(_) => {
-                    let write = Write { offset, data, drop_set_id };
-                    self.commit_write(call.landing, to.inode, write, is_torn, caller).await
+                    let write = Write { offset, data: data.clone(), drop_set_id };
+                    let manner = (call.landing, call.needs_edge(call.committed + length));
+                    self.commit_write(manner, to.inode, write, is_torn, caller).await
                 }
                 Err(_) if call.committed > to.offset => break,
                 Err(dead) => return Err(dead.errno().into()),
             };
             drop(change);
             turn.cover.take_if(|_| !is_torn);
+            if committed.as_ref().is_err_and(Error::is_unknown)
+                && turn.is_append
+                && (is_sequel || call.committed > to.offset)
+            {
+                self.long_writes.note_doubt(piece.handle, &data);
+            }
             match committed {
-                Ok(start) => call.advance(start, length),
+                Ok(landed) if landed.is_empty() => break,
+                Ok(landed) => call.advance(landed),
                 // The call ends short, and counts exactly the bytes that are committed.
                 Err(_) if call.committed > to.offset => break,
                 Err(Error::NotAtEnd) => {
@@ -100,24 +125,29 @@ impl Mount {
         Ok((kernel_end - to.offset) as u32)
     }
 
-    /// Returns the offset at which the bytes start.
+    /// Gives where the bytes lie. An append that `needs_edge` may leave some out.
     async fn commit_write(
         &self,
-        landing: Landing,
+        (landing, needs_edge): (Landing, bool),
         inode: InodeId,
         write: Write,
         is_torn: bool,
         caller: Requester,
-    ) -> sixfold_fs::Result<u64> {
-        let commit = async |client: Client| match landing {
-            Landing::AtOffset => client.write_with(inode, write.clone()).await,
-            Landing::AtEnd => client.write_with(inode, Write { offset: None, ..write.clone() }).await,
-            Landing::Unknown => client.write_at_end(inode, write.clone()).await,
+    ) -> sixfold_fs::Result<Range<u64>> {
+        let append = || Write { offset: None, ..write.clone() };
+        let commit = async |client: Client| {
+            let start = match landing {
+                Landing::AtOffset => client.write_with(inode, write.clone()).await,
+                Landing::AtEnd if needs_edge => return client.append_to_edge(inode, append()).await,
+                Landing::AtEnd => client.write_with(inode, append()).await,
+                Landing::Unknown => client.write_at_end(inode, write.clone()).await,
+            };
+            start.map(|start| start..start.saturating_add(write.data.len() as u64))
         };
-        let start =
+        let landed =
             self.act_for_sender(caller, async |client: Client| commit(client.tearing(is_torn)).await).await?;
-        self.meter.note(|usage| usage.written_bytes += write.data.len() as u64);
-        Ok(start)
+        self.meter.note(|usage| usage.written_bytes += landed.end.saturating_sub(landed.start));
+        Ok(landed)
     }
 
     /// Copies as many of `length` bytes as one read gives.
@@ -148,7 +178,7 @@ impl Mount {
         })?;
         let write = Write { offset: Some(to.offset), data, drop_set_id: true };
         let began = Instant::now();
-        let committed = self.commit_write(Landing::AtOffset, to.inode, write, false, caller).await;
+        let committed = self.commit_write((Landing::AtOffset, false), to.inode, write, false, caller).await;
         drop(change);
         if committed.is_ok() {
             self.note_written(to, end, end, began, caller.thread, Extender::Caller).await;

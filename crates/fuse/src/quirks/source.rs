@@ -18,7 +18,7 @@ const CALL_BYTES_MAX: u64 = i32::MAX as u64;
 const SUBMITTED_MAX: u64 = 4096;
 
 /// The arguments of one read or write.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Transfer {
     pub(crate) thread: u32,
     pub(crate) descriptor: u32,
@@ -29,6 +29,16 @@ pub(crate) struct Transfer {
     pub(crate) count: u64,
     pub(crate) is_vectored: bool,
     pub(crate) flags: i32,
+}
+
+/// Where a call's buffers are.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Buffers {
+    /// The address and length of a buffer, or of a list of `iovec`s.
+    pub(super) address: u64,
+    pub(super) count: u64,
+    /// The size of a word in the list, if it is one.
+    pub(super) list_word: Option<usize>,
 }
 
 /// The buffers of one call.
@@ -89,25 +99,36 @@ impl Transfer {
 
     /// This reads memory.
     pub(crate) fn source(&self) -> Option<Source> {
-        let pairs = match self.is_vectored {
-            true => words(self.thread, self.address, 2 * self.count.min(libc::UIO_MAXIOV as u64))?,
-            false => vec![self.address, self.count],
-        };
-        Source::new(self.thread, &pairs)
+        Buffers { address: self.address, count: self.count, list_word: self.is_vectored.then_some(8) }
+            .source(self.thread)
+    }
+}
+
+impl Buffers {
+    /// This reads memory.
+    pub(super) fn source(self, thread: u32) -> Option<Source> {
+        let Some(word) = self.list_word else { return Source::new(thread, &[self.address, self.count]) };
+        Source::new(
+            thread,
+            &words_of(word, thread, self.address, 2 * self.count.min(libc::UIO_MAXIOV as u64))?,
+        )
     }
 }
 
 impl Source {
     /// `pairs` has each buffer's address and length.
-    fn new(thread: u32, pairs: &[u64]) -> Option<Self> {
+    pub(super) fn new(thread: u32, pairs: &[u64]) -> Option<Self> {
         let buffer = |&[address, length]: &[u64; 2]| Some(address..address.checked_add(length)?);
         Some(Self { thread, addresses: pairs.as_chunks().0.iter().map(buffer).collect::<Option<_>>()? })
     }
 
+    pub(super) fn length(&self) -> u64 {
+        self.addresses.iter().fold(0, |sum, it| u64::saturating_add(sum, it.end - it.start))
+    }
+
     /// How many bytes the kernel will write, if it starts at `offset`.
     pub(crate) fn length_from(&self, offset: u64) -> Option<u64> {
-        let length = self.addresses.iter().fold(0, |sum, it| u64::saturating_add(sum, it.end - it.start));
-        let length = length.min(CALL_BYTES_MAX / page_bytes() * page_bytes());
+        let length = self.length().min(CALL_BYTES_MAX / page_bytes() * page_bytes());
         match Limits::from_file(format!("/proc/{}/limits", self.thread)).ok()?.max_file_size.soft_limit {
             LimitValue::Unlimited => Some(length),
             LimitValue::Value(size_max) => Some(length.min(size_max.saturating_sub(offset))),
@@ -154,6 +175,19 @@ impl Source {
 }
 
 fn words(thread: u32, address: u64, count: u64) -> Option<Vec<u64>> {
-    let bytes = Source::new(thread, &[address, 8 * count])?.read(0..8 * count);
-    Some(bytes.as_chunks().0.get(..count as usize)?.iter().copied().map(u64::from_ne_bytes).collect())
+    words_of(8, thread, address, count)
+}
+
+fn words_of(size: usize, thread: u32, address: u64, count: u64) -> Option<Vec<u64>> {
+    let length = size as u64 * count;
+    let bytes = Source::new(thread, &[address, length])?.read(0..length);
+    Some(bytes.get(..length as usize)?.chunks_exact(size).map(number).collect())
+}
+
+/// A word of four or eight bytes.
+pub(super) fn number(word: &[u8]) -> u64 {
+    match word.try_into() {
+        Ok(short) => u32::from_ne_bytes(short).into(),
+        Err(_) => u64::from_ne_bytes(word.try_into().unwrap_or_default()),
+    }
 }

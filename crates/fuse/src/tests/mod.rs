@@ -4,6 +4,7 @@ mod file_locks;
 mod kernel;
 mod lost_leases;
 mod many_files;
+mod programs;
 mod sizes;
 mod tears;
 

@@ -102,7 +102,9 @@ impl Sessions {
             Reply::Pong { lease, clock, ticket, disk_time, sync_age, batches: _, queue, vouches_for: _ } => {
                 let was_leased = session.is_leased(now);
                 session.arrived_through = lease.from.min(now);
-                session.presence.note_pong(session.arrived_through, now);
+                if !session.is_rolled_back {
+                    session.presence.note_pong(session.arrived_through, now);
+                }
                 session.is_lease_refused = lease.lasts.is_zero();
                 if session.releases.note_pong(session.arrived_through) {
                     session.lease_until = session.lease_until.max(session.arrived_through + lease.lasts);

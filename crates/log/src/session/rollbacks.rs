@@ -163,6 +163,8 @@ impl Sessions {
         }
         for server in set.servers() {
             self.get(server).is_rolled_back = is_rolled_back;
+            // The set may have forgotten this client's advisory locks, so they are in doubt as after a silence.
+            self.get(server).presence = Default::default();
             // Only the end of a session voids its grants and read leases, and the answers that are on their way.
             if is_rolled_back && self[server].state == State::Open {
                 self.act(Action::Disconnect(server));
@@ -170,6 +172,10 @@ impl Sessions {
             }
         }
         self.note_change(set, now);
+    }
+
+    pub(crate) fn is_rolled_back(&self, server: ServerId) -> bool {
+        self[server].is_rolled_back
     }
 
     pub(super) fn rollback(&self, set: SetId) -> LogError {

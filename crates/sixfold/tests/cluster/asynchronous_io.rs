@@ -83,6 +83,27 @@ pub(crate) fn write_around(
     submit_all(&[list_request(file, &[io::IoSlice::new(bytes)], offset)], meanwhile)
 }
 
+/// The same for a list of buffers.
+pub(crate) fn submit_list_around(
+    file: impl AsFd,
+    buffers: &[io::IoSlice],
+    offset: u64,
+    meanwhile: impl FnOnce(),
+) -> Result<usize> {
+    submit_all(&[list_request(file, buffers, offset)], meanwhile)
+}
+
+/// The same through `io_uring`. The kernel has its own copy of the list by the time of `meanwhile`.
+pub(crate) fn ring_list_around<'a>(
+    file: impl AsFd,
+    buffers: &mut [io::IoSlice<'a>],
+    offset: u64,
+    meanwhile: impl FnOnce(&mut [io::IoSlice<'a>]),
+) -> Result<usize> {
+    let (fd, list) = (file.as_fd().as_raw_fd() as u64, buffers.as_ptr().expose_provenance() as u64);
+    enter_with(0, [2 | fd << 32, offset, list, buffers.len() as u64, 0, 0, 0, 0], || meanwhile(buffers))
+}
+
 fn list_request(file: impl AsFd, buffers: &[io::IoSlice], offset: u64) -> [u64; 8] {
     const VECTORED_WRITE: u64 = 8;
     let (fd, list) = (file.as_fd().as_raw_fd() as u64, buffers.as_ptr().expose_provenance() as u64);

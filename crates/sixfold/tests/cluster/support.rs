@@ -144,7 +144,9 @@ impl Cluster {
         self.signal(node, Signal::STOP);
         let threads = format!("/proc/{}/task", self.pid(node).unwrap().as_raw_nonzero());
         let runs = |thread: PathBuf| {
-            fs::read_to_string(thread.join("stat")).is_ok_and(|stat| !stat.contains(") T "))
+            let lacks = |file, text| fs::read_to_string(thread.join(file)).is_ok_and(|it| !it.contains(text));
+            // A mount's thread that waits for that mount's answer never gets to its signal.
+            lacks("stat", ") T ") && lacks("wchan", "request_wait_answer")
         };
         eventually("it stops", || {
             !fs::read_dir(&threads).unwrap().any(|thread| runs(thread.unwrap().path()))

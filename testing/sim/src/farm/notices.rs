@@ -394,7 +394,7 @@ fn a_file_is_never_run_and_written_at_once() {
             .block(&both_ways([(nodes[0], 0), (nodes[0], 1), (nodes[1], 2), (nodes[1], 3)].into_iter()));
         let claims = [(nodes[0], Flags::WRITES), (nodes[1], Flags::RUNS)].map(|(node, flag)| {
             farm.pass_some_of(MILLISECOND);
-            farm.start(node, async move |client| client.claim(file, flag).await)
+            farm.start(node, async move |client| client.claim(file, flag).await.unwrap())
         });
         farm.pass(2 * SECOND);
         match claims.map(|claim| claim.try_recv()) {
@@ -408,9 +408,9 @@ fn a_file_is_never_run_and_written_at_once() {
 fn a_program_can_be_run_although_its_writer_has_died_just_after_closing_it() {
     let mut farm = Farm::new(0);
     let (file, [runner, writer]) = (farm.make_file(), farm.mounts(2).try_into().unwrap());
-    drop(farm.call(writer, async move |it| Ok(it.claim(file, Flags::WRITES).await)).0.unwrap());
+    drop(farm.call(writer, async move |it| it.claim(file, Flags::WRITES).await).0.unwrap());
     farm.world.pause(writer);
-    let running = farm.start(runner, async move |it| it.claim(file, Flags::RUNS).await);
+    let running = farm.start(runner, async move |it| it.claim(file, Flags::RUNS).await.unwrap());
     farm.pass(OPEN_REF_LEASE + SECOND);
     assert!(running.try_recv().unwrap().is_some());
 }
@@ -419,8 +419,7 @@ fn a_program_can_be_run_although_its_writer_has_died_just_after_closing_it() {
 fn a_program_may_be_written_as_soon_as_it_has_ended_or_its_machine_counts_as_gone() {
     let mut farm = Farm::new(0);
     let (file, [runner, writer]) = (farm.make_file(), farm.mounts(2).try_into().unwrap());
-    let take =
-        |farm: &mut Farm, node, flag| farm.call(node, async move |it| Ok(it.claim(file, flag).await)).0;
+    let take = |farm: &mut Farm, node, flag| farm.call(node, async move |it| it.claim(file, flag).await).0;
     let running = take(&mut farm, runner, Flags::RUNS);
     assert!(running.is_some() && take(&mut farm, writer, Flags::WRITES).is_none());
     drop(running);

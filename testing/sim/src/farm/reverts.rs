@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sixfold_fs::{Error, Locking, LogError, Result};
+use sixfold_fs::inode::{FileLock, FileLockOwner};
+use sixfold_fs::{Client, Error, Locking, LogError, Result};
 use sixfold_protocol::message::{InodeRequest, Request};
 use sixfold_protocol::{InodeId, OpId, SET_SIZE};
 
@@ -227,4 +228,31 @@ fn servers_that_are_reverted_with_their_clocks_give_out_no_id_again() {
     writer.revert(0..SET_SIZE);
     writer.farm.pass(10 * SECOND);
     assert_ne!(writer.farm.make_named("after the revert").number(), lost.number());
+}
+
+#[test]
+fn a_client_neither_counts_on_its_locks_in_a_set_that_has_gone_back_nor_keeps_them_alive() {
+    let owner = |client: &Client| FileLockOwner { client: client.id(), token: 1, flock: false };
+    let take = move |farm: &mut Farm, node, file, byte: u64| {
+        farm.answer(node, async move |client| {
+            let lock =
+                FileLock { owner: owner(&client), bytes: byte..byte + 1, exclusive: true, pid: 0, serial: 0 };
+            client.try_file_lock(file, lock).await
+        })
+    };
+    let mut farm = Farm::new(0);
+    let (file, mount) = (farm.make_file(), farm.mount());
+    assert_eq!(take(&mut farm, mount, file, 0), Ok(None));
+    farm.pass(SECOND);
+    let backups = Vec::from_iter((0..SET_SIZE).map(|server| farm.world.drive(server).disk.snapshot()));
+    assert_eq!(take(&mut farm, mount, file, 2), Ok(None));
+    farm.call(mount, async move |client| client.free_file_lock(file, owner(&client), 0..1).await);
+    for (server, backup) in backups.iter().enumerate() {
+        farm.world.stop(server, Stop::PowerCut);
+        farm.world.drive(server).disk.restore(backup);
+    }
+    (0..SET_SIZE).for_each(|server| farm.world.start(server));
+    farm.pass(20 * SECOND);
+    let (is_sure, other) = (farm.client(mount).are_file_locks_sure(), farm.mount());
+    assert_eq!((is_sure, take(&mut farm, other, file, 0)), (false, Ok(None)));
 }

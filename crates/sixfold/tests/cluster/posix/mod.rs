@@ -2,6 +2,7 @@
 
 mod access_lists;
 mod attributes;
+mod busy_programs;
 mod callers;
 mod confined_mounts;
 mod contents;
@@ -35,6 +36,7 @@ mod setters;
 mod stale_copies;
 mod stale_ends;
 mod stalls;
+mod torn_writes;
 mod true_ends;
 mod two_nodes;
 mod unlinked;

@@ -19,7 +19,7 @@ use crate::support::{Cluster, Node, noise};
 const MEBIBYTE: usize = 1 << 20;
 
 /// Runs `check` on an empty file, through an ordinary mount and then through one that takes `FUSE_ASYNC_DIO`.
-fn in_both_modes(check: impl Fn(&Cluster, &Path, File)) {
+pub(super) fn in_both_modes(check: impl Fn(&Cluster, &Path, File)) {
     let cluster = Cluster::up("--sets 1");
     let asynchronous = BlindMount::asynchronous(&cluster);
     for path in [cluster.path(0, "file"), asynchronous.0.join("file")] {
@@ -70,7 +70,7 @@ fn an_append_just_after_an_open_ends_at_the_true_position() {
 
 /// Has `write` fill a file again and again from memory that holds one value, while another machine reads the stripes at
 /// which the kernel cuts such calls.
-fn overwrite_beside_a_reader(writer: &File, reader: &File, write: impl Fn(&File, &[u8]) + Sync) {
+pub(super) fn overwrite_beside_a_reader(writer: &File, reader: &File, write: impl Fn(&File, &[u8]) + Sync) {
     let is_writing = AtomicBool::new(true);
     writer.set_len(3 * MEBIBYTE as u64).unwrap();
     together(2, |role| {
@@ -383,19 +383,40 @@ fn an_asynchronous_write_is_not_taken_for_the_append_that_its_thread_goes_on_to(
 }
 
 #[test]
-fn a_ring_moves_the_position_unless_the_mount_has_said_that_this_kernel_does_not() {
-    let cluster = Cluster::up("--sets 1 --mounts 1");
-    let (mut file, mut buffer) = (open(&cluster, 0), [0; 2]);
-    file.write_all_at(b"abcdefg", 0).unwrap();
+fn a_ring_moves_the_position_or_is_refused() {
+    in_both_modes(|cluster, _, file| use_the_position_through_a_ring(cluster, file));
+}
+
+#[test]
+#[ignore = "known issue: unseen-ring-position"]
+fn a_ring_that_the_mount_cannot_read_moves_the_position_or_is_refused() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let mut command = std::process::Command::new("setpriv");
+    command.args(["--bounding-set", "-sys_ptrace"]).env("TMPDIR", cluster.dir.join("missing"));
+    let mount = BlindMount::under(command, &cluster, "blind");
+    fs::write(mount.0.join("file"), "").unwrap();
+    use_the_position_through_a_ring(
+        &cluster,
+        File::options().read(true).write(true).open(mount.0.join("file")).unwrap(),
+    );
+}
+
+fn use_the_position_through_a_ring(cluster: &Cluster, mut file: File) {
     if !Interface::all().contains(&Interface::Ring) {
         return;
     }
-    for bytes in [b"12", b"34"] {
-        assert_eq!(Interface::Ring.write(&file, bytes, u64::MAX, 0), Ok(2));
-    }
-    assert_eq!(Interface::Ring.read(&file, &mut buffer, u64::MAX), Ok(2));
-    let seen = (fs::read(cluster.path(0, "file")).unwrap(), buffer, file.stream_position().unwrap());
-    let warnings =
-        shell(&cluster.dir, "grep -rhs --include '*.log' --exclude-dir mnt 'position unmoved' . || true");
-    assert_eq!(seen == (b"1234efg".into(), *b"ef", 6), warnings.is_empty(), "{seen:?} after {warnings:?}");
+    let mut buffer = [0; 2];
+    assert_eq!(Interface::Ring.write(&file, b"abcdefg", 0, 0), Ok(7));
+    let [first, second] = [b"12", b"34"].map(|bytes| Interface::Ring.write(&file, bytes, u64::MAX, 0));
+    let outcomes = [first, second, Interface::Ring.read(&file, &mut buffer, u64::MAX)];
+    let seen =
+        (outcomes, fs::read(cluster.path(1, "file")).unwrap(), buffer, file.stream_position().unwrap());
+    let refused = ([Err(Errno::OPNOTSUPP); 3], b"abcdefg".into(), [0; 2], 0);
+    assert!(
+        seen == ([Ok(2); 3], b"1234efg".into(), *b"ef", 6) || seen == refused,
+        "the position has stayed: {seen:?}"
+    );
 }

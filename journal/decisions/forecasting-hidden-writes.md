@@ -1,0 +1,44 @@
+# Forecasting a hidden write
+
+Status: current.
+
+## The problem
+
+The kernel cuts a write after 256 pages of the caller's memory, and nothing marks the last piece. For `io_uring` the mount committed each piece by itself, and
+[kept readers out](hiding-tears.md) in between. A killed mount left 8 of 24 files with a stripe of two writes, and 4 of 24 with one buffer of 1 MiB from `malloc`.
+
+## What cannot work
+
+We first meant to hold a piece's last bytes back until the next piece, or to commit them with a way back. Both are wrong even if the mount knows that more
+will follow. `fuse_direct_io` returns the count so far when a later piece fails. So **once a piece is answered, the mount's death makes the call confirm it.**
+Before it answers, the mount must therefore have the next bytes, or answer short, or refuse.
+
+| Option | Verdict |
+|---|---|
+| Take `FUSE_ASYNC_DIO`, so that all pieces come at once | No kernel then moves a ring's position, which loses data with no fault |
+| Answer every piece short that may be full | At the default limit that is every hidden write of 256 bytes or more, and those must be atomic |
+| Read requests with `splice`, and count the pipe's buffers to see whether one is full | Not built. It takes a pipe of over 256 buffers, which only root gets, and our own reader of the device |
+| Hold a page's lock, so that the call cannot return after its last piece | Not built. Only new kernels wait there, and an append has no page |
+| Require a limit of 2304 | Right for every caller, with short answers for long pieces. Linux has the setting only from 6.13, and a container cannot set it |
+| Read the rest from the ring's entry | **Chosen,** with short answers where that fails |
+
+## The decision
+
+1. **The call's length comes from `write_bytes` in the thread's `/proc`.** The kernel adds the whole length before the first piece. If nothing is left, the piece is surely the last.
+   So an ordinary write through a ring now takes no lease, and its mount's death holds nobody up for 7 s. The mount probes for this at its start.
+2. **Otherwise the mount looks for a write of exactly that length which contains the piece,** among the entries of the process's rings and in the thread's registers.
+   The registers serve 32-bit programs and stacked file systems, with no table of their calls. It commits the piece with the rest of the call, or of the stripe.
+3. **That is only a forecast.** A program may change an entry or a list as soon as it has submitted them. So readers stay out until the next piece has confirmed the bytes,
+   or they have been corrected. Our first design matched by contents alone, and would have added a longer call's bytes to an append of exactly 256 buffers. The length rules that out.
+4. **With no forecast, a piece of over 1020 KiB is answered short,** at a stripe's edge. A kernel thread's is not, because a loop device takes a short write for a full one.
+
+## The cost
+
+Each hidden write of 256 bytes or more reads two files of `/proc`. One in several pieces also reads the process's `maps` and rings for each piece, and the piece once more.
+A program that the mount may not trace, and that ignores `write`'s count, loses the rest of a long write. We measured no rates.
+
+## What stays
+
+With the limit at 2304, no piece is both short and possibly cut, and a crash tears a stripe only between a wrong forecast and its correction.
+At 256, a list of over 128 buffers with no forecast is still committed piece by piece under the lease. That is `torn-unreadable-list`.
+It includes a ring's `O_DIRECT` write that starts at the end of its thread's plain `write` of exactly a piece's length, and a joined asynchronous list of over 1 MiB.

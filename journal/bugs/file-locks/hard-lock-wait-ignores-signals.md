@@ -14,4 +14,6 @@ The steps that only wait, for pages or for other locks in doubt, end too.
 
 **Cost.** In an outage the call returns about a second after its signal, since its withdrawal still gets a chance. Its place in the queue lapses once the servers are back.
 
+**Wrong turn.** At first a signal ended those steps at once. The random histories then met `EINTR` for a lock that was free, which Linux never gives. So while its set can write, a call has 5 s to finish.
+
 **Test.** `a_signal_ends_a_wait_for_a_lock_in_an_outage`, with waits that begin before the outage and during it.

@@ -19,7 +19,7 @@ use sixfold_fs::inode::{FileLock, FileLockOwner};
 use sixfold_fs::{Client, Error, HardWait, Open, Unlocked};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::{HashMap, HashSet};
-use sixfold_protocol::timing::{CLAIM_RETRY_AFTER, CLAIM_RETRY_FOR};
+use sixfold_protocol::timing::{CLAIM_RETRY_AFTER, CLAIM_RETRY_FOR, GIVE_UP_AFTER, OUTAGE_GRACE};
 
 use super::lock_shares::LockShares;
 use super::{Place, shared_memory};
@@ -50,9 +50,8 @@ pub(crate) struct FileLocks {
 struct Local {
     /// Each owner, and the open files through which it has asked for a lock.
     owners: HashMap<InodeId, HashMap<FileLockOwner, HashSet<FileHandle>>>,
-    /// Each request that may wait, until a signal interrupts it. That ends its wait for the servers, and by dropping the sender
-    /// its wait for the lock.
-    waits: HashMap<RequestId, (HardWait, oneshot::Sender<()>)>,
+    /// Each request that may wait, until a signal interrupts it. Dropping the sender ends the wait.
+    waits: HashMap<RequestId, oneshot::Sender<()>>,
     shares: LockShares,
     /// The file for commits that was claimed together with each open file of shared memory.
     commit_files: HashMap<FileHandle, (InodeId, Open)>,
@@ -108,10 +107,7 @@ impl FileLocks {
     }
 
     pub(crate) fn interrupt(&self, request: RequestId) {
-        if let Some((for_servers, _for_lock)) = self.local.lock().waits.remove(&request) {
-            // What a lock call has begun is undone, and the kernel repeats the call unless the program wants to hear of the signal.
-            for_servers.kill();
-        }
+        self.local.lock().waits.remove(&request);
     }
 
     pub(crate) fn owner(&self, owner: LockOwner, flock: bool) -> FileLockOwner {
@@ -129,20 +125,50 @@ impl FileLocks {
     /// Not `async` itself, so that a wait is on record before the next request, perhaps its interrupt, is read.
     pub(crate) fn set(self: Arc<Self>, request: SetLock) -> impl Future<Output = Result<()>> {
         let wait = request.wait.map(|id| {
-            let for_servers =
-                if self.mount.hard.get().is_some() { HardWait::default() } else { HardWait::soft() };
-            let (for_lock, interrupt) = oneshot::channel();
-            self.local.lock().waits.insert(id, (for_servers.clone(), for_lock));
-            (id, for_servers, interrupt.shared())
+            let (sender, interrupt) = oneshot::channel();
+            self.local.lock().waits.insert(id, sender);
+            (id, interrupt.shared())
         });
         async move {
-            let Some((id, for_servers, interrupt)) = wait else { return self.change(request, None).await };
-            let result = for_servers.around(Box::pin(self.change(request, Some(interrupt)))).await;
+            let Some((id, interrupt)) = wait else { return self.change(request, None).await };
+            let for_servers =
+                if self.mount.hard.get().is_some() { HardWait::default() } else { HardWait::soft() };
+            let given_up = pin!(self.lose_patience(request.inode, interrupt.clone()));
+            let change = for_servers.clone().around(Box::pin(self.change(request, Some(interrupt))));
+            let result = match select(change, given_up).await {
+                Either::Left((result, _)) => result,
+                Either::Right(((), change)) => {
+                    // What a lock call has begun is undone, and the kernel repeats the call unless the program wants the signal.
+                    for_servers.kill();
+                    change.await
+                }
+            };
             let is_interrupted = self.local.lock().waits.remove(&id).is_none();
             result.map_err(|failure| match failure.cluster_error() {
                 Some(Error::Log(_)) if is_interrupted => Errno::EINTR.into(),
                 _ => failure,
             })
+        }
+    }
+
+    /// Waits for a signal, and then for as long as the call may still succeed soon. On Linux no signal fails a call for a free lock.
+    async fn lose_patience(&self, inode: InodeId, interrupt: Interrupt) {
+        _ = interrupt.await;
+        let until = self.client.now() + OUTAGE_GRACE;
+        while self.client.is_writable(inode.set()) && self.client.now() < until {
+            self.client.sleep(GIVE_UP_AFTER).await;
+        }
+    }
+
+    /// For a wait that changes nothing, and so may be dropped.
+    async fn unless_given_up<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
+        let mut wait = pin!(wait);
+        loop {
+            match select(&mut wait, pin!(self.client.sleep(GIVE_UP_AFTER))).await {
+                Either::Left((result, _)) => return Ok(result),
+                Either::Right(_) if HardWait::is_over() => return Err(Errno::EINTR.into()),
+                Either::Right(_) => {}
+            }
         }
     }
 
@@ -216,7 +242,7 @@ impl FileLocks {
             };
         }
         if !self.client.are_file_locks_sure() {
-            unless_interrupted(interrupt.clone(), self.client.confirm_read()).await??;
+            self.unless_given_up(self.client.confirm_read()).await??;
         }
         let has_room = self.local.lock().shares.has_room_for((inode, owner), user);
         if !has_room {
@@ -226,7 +252,7 @@ impl FileLocks {
             let is_first = !self.client.holds_file_lock(inode, owner);
             let gained = self.client.bytes_not_locked(inode, owner, &bytes);
             self.take(&request, interrupt.clone()).await?;
-            let Err(failure) = self.prepare_use(&request, interrupt.clone()).await else { return Ok(()) };
+            let Err(failure) = self.prepare_use(&request).await else { return Ok(()) };
             let is_lost = self.client.has_lost_file_lock(inode, owner);
             // An unlock that fails still frees its bytes.
             join_all(gained.into_iter().map(|bytes| self.free(inode, owner, bytes))).await;
@@ -238,13 +264,13 @@ impl FileLocks {
     }
 
     /// Must come before a program is told that it has a lock.
-    async fn prepare_use(&self, lock: &SetLock, interrupt: Option<Interrupt>) -> Result<()> {
+    async fn prepare_use(&self, lock: &SetLock) -> Result<()> {
         let SetLock { inode, node, handle, owner, kind, .. } = *lock;
         self.mount.check_alive(node)?;
         self.mount.leave_race(node).await;
         self.mount.catch_up_size(inode, node).await?;
         self.mount.handles.note_caught_up(handle);
-        unless_interrupted(interrupt, self.mount.await_current_pages()).await?;
+        self.unless_given_up(self.mount.await_current_pages()).await?;
         if kind == LockType::Write && shared_memory::is_sqlite_writer(&self.mount, node, &lock.bytes) {
             self.mount.seal_pages(node, shared_memory::SQLITE_SEAL).await?;
         }
@@ -446,14 +472,5 @@ impl FileLocks {
         let result = self.client.free_file_lock(inode, owner, bytes).await;
         self.return_share_if_unused(inode, owner);
         Ok(result?)
-    }
-}
-
-/// For a wait that changes nothing, and so may be dropped.
-async fn unless_interrupted<T>(interrupt: Option<Interrupt>, wait: impl Future<Output = T>) -> Result<T> {
-    let Some(interrupt) = interrupt else { return Ok(wait.await) };
-    match select(pin!(wait), interrupt).await {
-        Either::Left((result, _)) => Ok(result),
-        Either::Right(_) => Err(Errno::EINTR.into()),
     }
 }

@@ -82,7 +82,7 @@ impl Tallies {
         if tallies.len() >= THREADS_MAX {
             tallies.clear();
         }
-        tallies.entry(thread).or_insert_with(Tally::new).sent += length as u64;
+        tallies.entry(thread).or_insert_with(Tally::from_now).sent += length as u64;
     }
 
     /// Where in its call the piece lies that has been counted last. All that the `writer` had sent when it was seen must have been counted.
@@ -90,7 +90,7 @@ impl Tallies {
         let (tallies, count, length) = (&mut *self.0.lock(), writer.write_bytes?, length as u64);
         let tally = tallies.get_mut(&writer.thread)?;
         if writer.started_at > tally.since {
-            *tally = Tally { sent: length, ..Tally::new() };
+            *tally = Tally { sent: length, ..Tally::from_now() };
         }
         if count != tally.call.end {
             // The call before may have ended short, or been overrated.
@@ -105,7 +105,7 @@ impl Tallies {
 }
 
 impl Tally {
-    fn new() -> Self {
+    fn from_now() -> Self {
         Self { since: SystemClock.now().0, ..Self::default() }
     }
 }

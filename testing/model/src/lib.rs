@@ -13,6 +13,7 @@
 //! - [`audit`]: one that has gone back while it ran is mended before any file is deleted.
 //! - [`pages`]: a mapped file is one memory on all machines, whatever their kernels do meanwhile.
 //! - [`notices`]: a kernel has each change of an open file before anybody is shown that change, or else asks.
+//! - [`holds`]: no append starts from a false end, whoever truncates meanwhile.
 //!
 //! Each has a `Flaw` type that weakens one rule at a time. The tests require the search to catch
 //! every flaw, which shows both that the rule is needed and that the model can fail.
@@ -21,6 +22,7 @@ pub mod admission;
 pub mod audit;
 pub mod entries;
 pub mod forward;
+pub mod holds;
 pub mod leases;
 pub mod lives;
 pub mod names;

@@ -6,6 +6,7 @@ use sixfold_model::admission::{self, Admission};
 use sixfold_model::audit::{self, Audit};
 use sixfold_model::entries::{self, LogEntries};
 use sixfold_model::forward::{self, Forward};
+use sixfold_model::holds::{self, Holds};
 use sixfold_model::leases::{self, Leases};
 use sixfold_model::lives::{self, Lives};
 use sixfold_model::notices::{self, Notices};
@@ -239,6 +240,31 @@ fn every_rule_about_notices_is_needed() {
         CountWithoutReading,
     ] {
         breaks(Notices { flaw: Some(flaw) }, notices::COPY_IS_CURRENT);
+    }
+}
+
+#[test]
+fn holds_keep_positions_true_beside_truncations_and_never_deadlock() {
+    holds(Holds { events: 7, flaw: None });
+}
+
+#[test]
+fn every_rule_about_holds_is_needed() {
+    use holds::Flaw::*;
+    use holds::{NO_EARLY_END, POSITION_IS_TRUE};
+    for (flaw, promise) in [
+        (AuthorDoesNotRaise, NO_EARLY_END),
+        (CountQueuedHold, POSITION_IS_TRUE),
+        (RivalIsNoHold, NO_DEADLOCK),
+        (CountedRivalFails, POSITION_IS_TRUE),
+        (LeaseBeforeHolds, NO_DEADLOCK),
+        (HoldNeedsLease, NO_DEADLOCK),
+        (ConfirmBeforeWaking, NO_EARLY_END),
+        (FreeLeaseBeforeWaking, NO_EARLY_END),
+        (EndHoldWithSize, NO_EARLY_END),
+        (NoFencing, POSITION_IS_TRUE),
+    ] {
+        breaks(Holds { events: 4, flaw: Some(flaw) }, promise);
     }
 }
 

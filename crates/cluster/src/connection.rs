@@ -38,12 +38,11 @@ pub enum OpenError {
     Root { cause: sixfold_fs::Error, faults: String, may_pass: bool },
 }
 
-/// Whether a call has failed only because its set does not serve yet.
+/// Whether a call that has failed may work once more servers are back.
 pub fn is_outage(error: &sixfold_fs::Error) -> bool {
-    matches!(
-        error,
-        sixfold_fs::Error::Log(LogError::Unreachable { .. } | LogError::Stalled(_) | LogError::Mending(_))
-    )
+    use LogError::{Damaged, Gone, Rejected, RolledBack};
+    let sixfold_fs::Error::Log(error) = error else { return false };
+    !matches!(error, Gone(_) | Damaged(_) | Rejected { .. } | RolledBack { .. })
 }
 
 /// A running client. Clones share the client.

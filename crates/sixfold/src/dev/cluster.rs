@@ -22,7 +22,7 @@ use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use rustix::fs::Mode;
 use rustix::process::{getegid, geteuid, umask};
-use sixfold_cluster::{Access, Connection, Options, Volume, replace_file};
+use sixfold_cluster::{Access, Connection, Options, Volume, credential_path, replace_file};
 use sixfold_fs::Locking;
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::ops::SetAttrs;
@@ -33,7 +33,7 @@ use sixfold_transport::random;
 
 use super::node::{self, DevProcess};
 use crate::advice::program;
-use crate::setup::AdminDir;
+use crate::setup::{AUTHORITY, AdminDir};
 use crate::survey::Survey;
 use crate::trust;
 use crate::words::quoted;
@@ -202,14 +202,25 @@ impl Cluster {
     }
 
     /// Deletes what [`up_to_read`](Self::up_to_read) needs and makes, once the cluster is down. Links are not
-    /// followed.
+    /// followed, and whatever else has been put beside those files stays.
     pub(crate) fn delete(&self) -> Result<()> {
-        let folders = ["server", "client", "credentials", "mnt"].map(|name| self.dir.join(name));
-        for path in
-            folders.into_iter().chain([self.volume_file(), self.read_only_file()]).filter(|it| it.exists())
-        {
+        let count = self.count("server").next_multiple_of(SET_SIZE);
+        let servers = (0..count).map(|index| Role::Server(ServerId(index as u16)));
+        let names = servers.chain([Role::Admin, Role::Client, Role::ReadOnly]).map(|role| role.to_string());
+        let credentials =
+            names.chain([AUTHORITY.into()]).map(|name| credential_path(&self.volume_file(), &name));
+        let nodes = Vec::from_iter(self.servers().into_iter().chain([self.client(0)]));
+        let made = (self.servers().into_iter().map(|server| server.subject().into()))
+            .chain(nodes.iter().flat_map(|node| ["pid", "log"].map(|name| node.folder().join(name))))
+            .chain(credentials)
+            .chain([self.volume_file(), self.read_only_file()]);
+        for path in made.filter(|it: &PathBuf| it.symlink_metadata().is_ok()) {
             let removed = if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) };
             removed.with_context(|| format!("cannot delete {}", path.display()))?;
+        }
+        let tops = ["mnt/0", "mnt", "server", "client", "credentials"].map(|name| self.dir.join(name));
+        for folder in nodes.iter().map(|node| node.folder().into()).chain(tops) {
+            _ = fs::remove_dir::<PathBuf>(folder);
         }
         Ok(())
     }

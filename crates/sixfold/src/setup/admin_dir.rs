@@ -27,7 +27,7 @@ use crate::process::say;
 use crate::trust;
 use crate::words::name_servers;
 
-const AUTHORITY: &str = "authority";
+pub(crate) const AUTHORITY: &str = "authority";
 /// The volume file while the volume is being made. As long as it exists, nobody can have used the credentials
 /// beside it.
 const UNFINISHED: &str = "unfinished-volume.toml";

@@ -11,7 +11,7 @@ pub(crate) mod volume;
 
 use std::path::PathBuf;
 
-pub(crate) use self::admin_dir::AdminDir;
+pub(crate) use self::admin_dir::{AUTHORITY, AdminDir};
 
 #[derive(clap::Args)]
 pub(crate) struct Args<C: clap::Subcommand> {

@@ -93,6 +93,31 @@ fn the_mount_of_a_subfolder_waits_for_the_set_that_has_it() {
     sixfold_fuse::clear_dead_mount(&at).unwrap();
 }
 
+#[test]
+fn a_mount_waits_beside_servers_that_are_behind_or_have_a_new_disk() {
+    for has_new_disk in [false, true] {
+        let cluster = Cluster::up("--sets 1 --mounts 1");
+        cluster.tool("heal --wait 60").succeeded();
+        cluster.kill([Node::Server(0)]);
+        fs::write(cluster.path(0, "shot"), "saved").unwrap();
+        cluster.kill((1..SET_SIZE).map(Node::Server).chain([Node::Client(0)]));
+        if has_new_disk {
+            fs::remove_dir_all(cluster.data(0)).unwrap();
+        }
+        for server in 0..if has_new_disk { 3 } else { 4 } {
+            cluster.start_server(server);
+        }
+        let at = cluster.dir.join("studio");
+        let mut mount = begin_waiting(&mut mount_command(&cluster, &at));
+        thread::sleep(Duration::from_secs(15));
+        cluster.dev("start --servers").succeeded();
+        assert!(comes_up(&mut mount), "the mount has given up");
+        assert_eq!(fs::read(at.join("shot")).unwrap(), b"saved");
+        stop_mount(&mut mount);
+        sixfold_fuse::clear_dead_mount(&at).unwrap();
+    }
+}
+
 /// Mounts that all wait on one folder, for a set that is down.
 fn waiting<const COUNT: usize>(cluster: &Cluster, at: &Path) -> [Child; COUNT] {
     cluster.kill((0..SET_SIZE).map(Node::Server));

@@ -101,3 +101,16 @@ fn advice_can_be_pasted_as_it_stands() {
             .failed_with(&["nothing has been changed"]);
     }
 }
+
+#[test]
+fn no_guide_restarts_a_second_server_after_a_failed_heal() {
+    for guide in [include_str!("../../../../docs/operate.md"), include_str!("../../../../docs/upgrade.md")] {
+        let mut loops = guide.split("\nfor host").skip(1).filter_map(|it| Some(it.split_once("\ndone")?.0));
+        let restarts = loops.find(|it| it.contains("restart sixfold-server")).unwrap();
+        let stand_ins =
+            "servers='a b'; ssh() { echo restart; }; install_on() { true; }; sixfold() { false; }";
+        let mut bash = std::process::Command::new("bash");
+        bash.args(["-c", &format!("{stand_ins}; for host{restarts}\ndone")]);
+        assert_eq!(bash.output().unwrap().stdout, b"restart\n");
+    }
+}

@@ -1,9 +1,10 @@
 //! A real cluster for each test, driven through the same commands that a person would type.
 
+use std::io::Read;
 use std::net::Ipv4Addr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Output};
+use std::process::{Command, Output, Stdio};
 use std::sync::{Condvar, LazyLock, Mutex};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -158,6 +159,18 @@ impl Cluster {
         let nodes: Vec<_> = nodes.into_iter().collect();
         nodes.iter().for_each(|&node| self.signal(node, Signal::KILL));
         eventually("the nodes die", || nodes.iter().all(|&node| self.pid(node).is_none()));
+    }
+
+    /// Starts one server as `dev start` would, and leaves the others down.
+    #[expect(clippy::zombie_processes, reason = "`dev down` stops it by its pid file")]
+    pub(crate) fn start_server(&self, server: usize) {
+        let (node, mut command) = (Node::Server(server), Command::new(PROGRAM));
+        command.args(["server", "--format=replacement", &format!("--id={server}"), "--volume"]);
+        command.arg(self.volume_file()).arg("--data").arg(self.data(server)).stdout(Stdio::piped());
+        let log = fs::File::options().append(true).open(self.folder(node).join("log")).unwrap();
+        let mut process = command.stderr(log).spawn().unwrap();
+        fs::write(self.pid_file(node), process.id().to_string()).unwrap();
+        process.stdout.take().unwrap().read_exact(&mut [0]).expect("the server starts");
     }
 
     /// Replaces a client by one that has seen nothing, with no goodbye from the old one.

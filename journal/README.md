@@ -31,6 +31,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [hard-mounts](decisions/hard-mounts.md) | Hard mounts | current |
 | [hiding-tears](decisions/hiding-tears.md) | Hiding a write that comes in pieces | current |
 | [holding-names](decisions/holding-names.md) | Holding a name | current |
+| [holds](decisions/holds.md) | Holds: taking the kernels' locks before a truncation commits | current |
 | [holes](decisions/holes.md) | Finding holes | current |
 | [homes](decisions/homes.md) | Homes | current |
 | [hostile-peers](decisions/hostile-peers.md) | One message that killed six servers | current |

@@ -114,6 +114,14 @@ fn seeds_that_once_failed_pass() {
 }
 
 #[test]
+#[ignore = "known issue: false-rollback"]
+fn no_mount_refuses_a_set_in_which_only_one_disk_has_lost_syncs() {
+    for seed in [2581, 7300236] {
+        assert_eq!(simulate(seed, Runs::Drawn, Detail::Silent).verdict, Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let reports = || (0..40).map(|seed| simulate(seed, Runs::Drawn, Detail::Silent)).collect::<Vec<_>>();
     let first = reports();

@@ -139,6 +139,40 @@ fn a_backup_opens_beside_the_live_volume_and_changes_neither() {
 }
 
 #[test]
+fn closing_a_backup_spares_what_was_copied_out_under_its_own_folders_names() {
+    let (cluster, copies) = backed_up(1);
+    let opened = Opened::new(cluster.dir.join("opened"), &[], &copies[..4]);
+    let rescued =
+        ["client", "server", "credentials", "mnt"].map(|name| opened.0.join(name).join("rescued.pem"));
+    for path in &rescued {
+        fs::copy(opened.0.join("mnt/0/0/frame"), path).unwrap();
+    }
+    drop(opened);
+    for path in &rescued {
+        assert!(fs::read(path).unwrap() == noise(0, 100_000));
+        assert_eq!(fs::read_dir(path.parent().unwrap()).unwrap().count(), 1);
+    }
+}
+
+/// A backup in which set 1 was copied later than set 0, with work between.
+fn backed_up_in_turn() -> (Cluster, Vec<PathBuf>) {
+    let (cluster, mut copies) = backed_up(2);
+    (0..SHOTS).for_each(|shot| fs::create_dir(cluster.path(0, &format!("later-{shot}"))).unwrap());
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    cluster.dev("down").succeeded();
+    (6..12).for_each(|server| copies[server] = cluster.data(server));
+    (cluster, copies)
+}
+
+#[test]
+#[ignore = "known issue: backup-needs-a-mend"]
+fn four_folders_of_each_set_open_although_the_sets_were_copied_in_turn() {
+    let (cluster, copies) = backed_up_in_turn();
+    Opened::new(cluster.dir.join("opened"), &[], &[&copies[..4], &copies[6..10]].concat())
+        .assert_has_old_shots();
+}
+
+#[test]
 fn a_backup_of_the_first_set_gives_its_own_files_and_errors_for_the_rest() {
     let (cluster, copies) = backed_up(2);
     let opened = Opened::new(cluster.dir.join("opened"), &[], &copies[..6]);

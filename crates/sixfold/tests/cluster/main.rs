@@ -27,5 +27,6 @@ mod posix;
 mod restores;
 mod seeing;
 mod shutting_out;
+mod sound_sets;
 mod support;
 mod tree;

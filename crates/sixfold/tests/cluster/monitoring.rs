@@ -136,6 +136,18 @@ fn hung_disks_raise_alerts_although_nobody_writes() {
     eventually("all is well again", is_well);
 }
 
+/// The alerts count these figures, so two such halves hide a set that can be neither read nor written.
+#[test]
+#[ignore = "known issue: metrics-miss-servers-that-are-cut-off"]
+fn a_server_that_hears_only_two_peers_does_not_say_that_it_works() {
+    let cluster = Cluster::up(&format!("--sets 1 --mounts 0 --metrics-port {FIRST_PORT}"));
+    let says_it_works = || scrape(&cluster, FIRST_PORT).contains("\nsixfold_server_working 1");
+    eventually("it works", says_it_works);
+    (3..6).for_each(|server| cluster.pause(Node::Server(server)));
+    std::thread::sleep(Duration::from_secs(45));
+    assert!(!says_it_works(), "a server that is cut off says that it works");
+}
+
 #[test]
 fn each_metric_has_its_own_help_and_passes_prometheuss_check() {
     let cluster = Cluster::up(&format!("--sets 1 --mounts 1 --metrics-port {FIRST_PORT}"));

@@ -17,13 +17,13 @@ fn two_sets() -> (Cluster, [PathBuf; 2]) {
     two_sets_with("--mounts 1")
 }
 
-fn two_sets_with(flags: &str) -> (Cluster, [PathBuf; 2]) {
+pub(crate) fn two_sets_with(flags: &str) -> (Cluster, [PathBuf; 2]) {
     let cluster = Cluster::up(&format!("--sets 2 {flags}"));
     let dirs = [0, 1].map(|set| make_dir(&cluster.path(0, ""), set));
     (cluster, dirs)
 }
 
-fn make_dir(parent: &Path, set: u16) -> PathBuf {
+pub(crate) fn make_dir(parent: &Path, set: u16) -> PathBuf {
     let is_in_set = |dir: &PathBuf| {
         fs::create_dir(dir).is_ok() && InodeId(dir.metadata().unwrap().ino()).set() == SetId(set)
     };

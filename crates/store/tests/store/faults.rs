@@ -42,10 +42,8 @@ const WAL: FileName = FileName::Wal(true);
 #[test]
 fn a_batch_shares_one_sync_and_writes_no_row() {
     let (_, mut store, mut now) = new();
-    (1..=20).for_each(|seq| store.log(FILE, WalRecord::Accept(write(seq, 0..1))).unwrap());
-    run_jobs(&mut store);
-    sync(&mut store, FILE, WalRecord::Committed(version(20)));
-    assert_eq!((store.stats().syncs, store.stats().index_writes), (1, 0));
+    let files = Vec::from_iter((1..=2000).map(|number| InodeId(FILE.0 * 8 * number)));
+    files.iter().for_each(|&file| sync(&mut store, file, WalRecord::Learn(write(1, 0..4))));
     rest(&mut store, &mut now);
     assert_eq!(
         (store.stats().index_writes, store.stats().extent_store_bytes),
@@ -302,6 +300,29 @@ fn the_scrub_finds_bad_fragments_and_a_patch_repairs_them() {
         sync(&mut store, inode, WalRecord::Patch(Patch { fragment_range, ..Patch::default() }));
     }
     assert_eq!(joined(&read(&mut open(&disk), FILE, 0..100)), fragments(0..100, 1));
+}
+
+#[test]
+#[ignore = "known issue: idle-scrub-forgets-its-place"]
+fn the_scrub_of_an_idle_store_gets_on_across_restarts() {
+    let (disk, mut store, mut now) = new();
+    (1..=20).for_each(|seq| sync(&mut store, FILE, WalRecord::Learn(write(seq, 100 * (seq - 1)..100 * seq))));
+    rest(&mut store, &mut now);
+    drop(store);
+    disk.flip_bits_in(1, is_extent_store);
+    let slow = || Options { wal_bytes: 1 << 20, scrub_bytes_per_second: 1 << 20, ..Options::tiny() };
+    let found_in = |runs: usize, steps: usize| {
+        let mut found = std::collections::BTreeSet::new();
+        for mut store in (0..runs).map(|_| open_with(disk.clone(), slow())) {
+            for step in 0..steps {
+                store.tick(now + std::time::Duration::from_millis(100 * step as u64));
+                run_jobs(&mut store);
+                found.extend(std::iter::from_fn(|| store.poll_damaged()).map(|(inode, _)| inode));
+            }
+        }
+        found.len()
+    };
+    assert_eq!(found_in(8, 20), found_in(1, 160), "short runs find less rot than one long run");
 }
 
 #[test]

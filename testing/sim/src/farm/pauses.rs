@@ -1,12 +1,15 @@
 //! Pauses that must cost a mount none of its open files, file locks or calls.
 
 use futures::future::OptionFuture;
+use futures::{StreamExt, stream};
 use std::ops::Range;
 
 use sixfold_fs::Rename;
+use sixfold_fs::inode::{FileLock, FileLockOwner};
 use sixfold_protocol::timing::{FORWARD_OVER_AFTER, OPEN_REF_LEASE, SILENT_CLIENT_MAX, WAIT_MAX};
 
 use super::*;
+use crate::harness::new;
 use crate::world::Flaw;
 
 impl Farm {
@@ -228,6 +231,32 @@ fn a_dead_mount_soon_loses_its_lock_on_a_file_that_keeps_changing() {
         farm.world.stop(mounts[0], Stop::PowerCut);
         farm.pass(OPEN_REF_LEASE + SECOND);
         assert!(farm.try_lock(mounts[1], file), "seed {seed}");
+    }
+}
+
+#[test]
+#[ignore = "known issue: many-locks-outlast-their-machine"]
+fn a_dead_machines_locks_are_free_in_ten_seconds_however_many_it_had() {
+    let mut farm = Farm::slower(0);
+    let mounts = farm.mounts(2);
+    let files = farm.answer(mounts[0], async |client| {
+        let client = &client;
+        let hold = async |number: u32| {
+            let file =
+                client.create(InodeId::ROOT, number.to_string().into(), new(Kind::File)).await.unwrap().0;
+            let (open, owner) =
+                (client.open(file), FileLockOwner { client: client.id(), token: 1, flock: true });
+            let lock = FileLock { owner, bytes: 0..u64::MAX, exclusive: true, pid: 0, serial: 0 };
+            assert_eq!(client.try_file_lock(file, lock).await, Ok(None));
+            (file, open)
+        };
+        stream::iter(0..20_000).map(hold).buffered(100).collect::<Vec<_>>().await
+    });
+    farm.pass(5 * SECOND);
+    farm.world.stop(mounts[0], Stop::PowerCut);
+    farm.pass(10 * SECOND);
+    for (file, _) in files.iter().step_by(500) {
+        assert!(farm.try_lock(mounts[1], *file), "a dead machine still has a lock");
     }
 }
 

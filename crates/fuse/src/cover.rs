@@ -56,6 +56,11 @@ impl Site {
         Ok(())
     }
 
+    /// Leaves the cover for the next mount.
+    pub fn leave_shut(mut self) {
+        self.cover = None;
+    }
+
     /// Whether the directory is shut now.
     fn look(&mut self) -> bool {
         let dead = Top::at(&self.path).ok().filter(Top::is_dead);

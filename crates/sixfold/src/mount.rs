@@ -127,17 +127,28 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let ((report, reached), (end, ended)) = (mpsc::channel(), mpsc::channel());
     let (stopped, signalled) = (report.clone(), end.clone());
     on_termination(move || {
-        _ = stopped.send(Err(anyhow!("stopped while waiting for the servers")));
         _ = signalled.send(None);
+        _ = stopped.send(Err(anyhow!("stopped while waiting for the servers")));
     })?;
     let (metrics, at, own_args) = (args.metrics.listen()?, args.at.display(), args.clone());
     thread::Builder::new().name("connect".into()).spawn(move || drop(report.send(connect(&own_args))))?;
-    let (access, connection, top) = reached.recv_timeout(COVER_AFTER).or_else(|_| {
+    let outcome = reached.recv_timeout(COVER_AFTER).or_else(|_| {
         if let Ok(Err(error)) = site.as_mut().map(Site::cover) {
             tracing::warn!(%error, "cannot keep programs out of {at} until the servers answer");
         }
         reached.recv()
-    })??;
+    })?;
+    let (access, connection, top) = match outcome {
+        Ok(connected) => connected,
+        Err(error) => {
+            // A mount that somebody sees fail leaves nothing. One that would wait for ever has nobody watching.
+            let is_unattended = ended.try_recv().is_ok() || args.wait_for_servers == Some(u32::MAX);
+            if let Some(site) = site.ok().filter(|_| args.stay_in_place && is_unattended) {
+                site.leave_shut();
+            }
+            return Err(error);
+        }
+    };
     let site = site.inspect_err(|_| connection.close())?;
     connection.client().on_idle(allocator::return_free_pages);
 

@@ -21,6 +21,12 @@ and a plain `umount` succeeds. That is tried for 0.1 s, since the mount's own th
 wait for the servers. So once it is ready it starts `sixfold-mounted@.target`, which has that order and is in no transaction of the boot.
 `systemd-analyze verify` accepts the units. They have not run under a real systemd.
 
+**What another model found in the fix.** A service that was restarted while it still waited for its servers took its cover off, and 27 frames went to the local disk.
+It now leaves the cover, as it does when it fails (`the_service_keeps_its_folder_shut_if_it_is_stopped_while_it_waits`). A first mount still
+covers a bare folder only after half a second. Covering at once would leave a second mount under every volume before Linux 6.5, and that folder was bare a moment earlier anyway.
+
+One older test demanded the lazy unmount. It now demands that the process ends, and that a busy mount stays and an idle one goes.
+
 **Cost.** `systemctl stop` leaves a folder that gives `ENOTCONN`, until `umount`.
 
 **Tests.** `a_mount_that_is_stopped_while_in_use_keeps_its_folder_shut_for_the_next` and `the_service_keeps_its_folder_shut_through_a_restart_even_if_nothing_is_open`.

@@ -72,6 +72,19 @@ fn the_service_keeps_its_folder_shut_through_a_restart_even_if_nothing_is_open()
 }
 
 #[test]
+fn the_service_keeps_its_folder_shut_if_it_is_stopped_while_it_waits() {
+    let cluster = Cluster::up("--sets 1 --mounts 0");
+    cluster.kill((0..SET_SIZE).map(Node::Server));
+    let at = cluster.dir.join("studio");
+    let mut mount = begin_waiting(mount_command(&cluster, &at).arg("--stay-in-place"));
+    eventually("the folder is covered", || mounts_on(&at) == 1);
+    kill_process(Pid::from_child(&mount), Signal::TERM).unwrap();
+    mount.wait().unwrap();
+    assert_shut(&at);
+    sixfold_fuse::clear_dead_mount(&at).unwrap();
+}
+
+#[test]
 fn the_mount_of_a_subfolder_waits_for_the_set_that_has_it() {
     let cluster = Cluster::up("--sets 2 --mounts 1");
     let is_apart = |name: &String| {

@@ -45,14 +45,17 @@ fn status_and_heal_succeed_only_when_every_server_is_up_and_in_sync() {
 }
 
 #[test]
-fn a_mount_that_is_told_to_stop_unmounts_even_with_a_file_open() {
-    let cluster = Cluster::up("--sets 1");
+fn a_mount_that_is_told_to_stop_ends_even_with_a_file_open_and_unmounts_without() {
+    let cluster = Cluster::up("--sets 1 --mounts 3");
     fs::write(cluster.path(0, "note"), "kept").unwrap();
     let _open = File::open(cluster.path(0, "note")).unwrap();
-    cluster.signal(Node::Client(0), Signal::TERM);
-    eventually("the mount's process ends", || cluster.pid(Node::Client(0)).is_none());
-    assert!(!is_mounted(&cluster, 0));
-    assert_eq!(fs::read_to_string(cluster.path(1, "note")).unwrap(), "kept");
+    for mount in [0, 1] {
+        cluster.signal(Node::Client(mount), Signal::TERM);
+        eventually("the mount's process ends", || cluster.pid(Node::Client(mount)).is_none());
+    }
+    assert!(sixfold_fuse::is_dead_mount(&cluster.dir.join("mnt/0")));
+    assert!(!is_mounted(&cluster, 1));
+    assert_eq!(fs::read_to_string(cluster.path(2, "note")).unwrap(), "kept");
 }
 
 #[test]

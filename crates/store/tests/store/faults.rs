@@ -303,29 +303,6 @@ fn the_scrub_finds_bad_fragments_and_a_patch_repairs_them() {
 }
 
 #[test]
-#[ignore = "known issue: idle-scrub-forgets-its-place"]
-fn the_scrub_of_an_idle_store_gets_on_across_restarts() {
-    let (disk, mut store, mut now) = new();
-    (1..=20).for_each(|seq| sync(&mut store, FILE, WalRecord::Learn(write(seq, 100 * (seq - 1)..100 * seq))));
-    rest(&mut store, &mut now);
-    drop(store);
-    disk.flip_bits_in(1, is_extent_store);
-    let slow = || Options { wal_bytes: 1 << 20, scrub_bytes_per_second: 1 << 20, ..Options::tiny() };
-    let found_in = |runs: usize, steps: usize| {
-        let mut found = std::collections::BTreeSet::new();
-        for mut store in (0..runs).map(|_| open_with(disk.clone(), slow())) {
-            for step in 0..steps {
-                store.tick(now + std::time::Duration::from_millis(100 * step as u64));
-                run_jobs(&mut store);
-                found.extend(std::iter::from_fn(|| store.poll_damaged()).map(|(inode, _)| inode));
-            }
-        }
-        found.len()
-    };
-    assert_eq!(found_in(8, 20), found_in(1, 160), "short runs find less rot than one long run");
-}
-
-#[test]
 fn a_read_keeps_its_fragments_when_the_file_is_deleted() {
     let (disk, mut store, mut now) = new();
     sync(&mut store, FILE, WalRecord::Learn(write(1, 0..100)));

@@ -42,8 +42,10 @@ const WAL: FileName = FileName::Wal(true);
 #[test]
 fn a_batch_shares_one_sync_and_writes_no_row() {
     let (_, mut store, mut now) = new();
-    let files = Vec::from_iter((1..=2000).map(|number| InodeId(FILE.0 * 8 * number)));
-    files.iter().for_each(|&file| sync(&mut store, file, WalRecord::Learn(write(1, 0..4))));
+    (1..=20).for_each(|seq| store.log(FILE, WalRecord::Accept(write(seq, 0..1))).unwrap());
+    run_jobs(&mut store);
+    sync(&mut store, FILE, WalRecord::Committed(version(20)));
+    assert_eq!((store.stats().syncs, store.stats().index_writes), (1, 0));
     rest(&mut store, &mut now);
     assert_eq!(
         (store.stats().index_writes, store.stats().extent_store_bytes),

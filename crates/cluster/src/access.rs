@@ -150,6 +150,11 @@ impl Access {
         }
     }
 
+    /// Whether a description has a signature that is not the authority's, as after damage or an edit.
+    pub fn is_falsely_signed(&self, volume: &Volume) -> bool {
+        volume.is_signed() && !self.credential.verifies(volume)
+    }
+
     /// Whether the description shuts this very credential out.
     pub fn is_revoked(&self) -> bool {
         self.credential.is_revoked(&self.volume)

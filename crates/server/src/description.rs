@@ -18,10 +18,11 @@ const KEPT_VOLUME: &str = "sixfold-volume.toml";
 const GOSSIP_EVERY: Duration = Duration::from_secs(5);
 
 /// Uses the copy of the volume file in a server's data folder, if that is newer than the one in `access`, or has a
-/// revocation that the other lacks. If the copy is lost, the other servers supply it again.
+/// revocation that the other lacks. If the copy is lost or damaged, the other servers supply it again.
 pub fn with_kept_volume(access: &Access, folder: &Path) -> Access {
     let given = access.volume();
-    let kept = Volume::load(&folder.join(KEPT_VOLUME)).ok().filter(|kept| {
+    let kept = Volume::load(&folder.join(KEPT_VOLUME)).ok().filter(|kept| !access.is_falsely_signed(kept));
+    let kept = kept.filter(|kept| {
         kept.supersedes(given) || kept.id() == given.id() && !given.keeps_revocations_of(kept)
     });
     kept.map_or_else(|| access.clone(), |kept| access.with_volume(kept))

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use sixfold_protocol::activity::ClientActivity;
 use sixfold_protocol::query::{Answer, Query};
-use sixfold_protocol::timing::LEASE_MAX;
+use sixfold_protocol::timing::{LEASE_MAX, OPEN_REF_LEASE};
 use sixfold_protocol::{READ_QUORUM, SET_SIZE, ServerId};
 
 use crate::advice::command;
@@ -47,7 +47,8 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let untold = check_enough_answer(&survey, &servers, &told)?;
 
     let (started, mut progress) = (Instant::now(), Progress::start());
-    while Callers::new(&survey.activity()).get(client).is_some() {
+    // A set that cannot write keeps even a closed session, for the sake of its open files.
+    while Callers::new(&survey.activity()).get(client).is_some_and(|it| it.silent < OPEN_REF_LEASE) {
         ensure!(started.elapsed() < PATIENCE, "a server still has a session with {client}; try again");
         progress.tell(|| format!("waiting for the leases of {client} to run out"));
         thread::sleep(POLL_EVERY);

@@ -13,5 +13,6 @@ and if the sender exits just then, it is the reader who waits for the writes.
 Tasks still read the `status`, the maps of ids and the namespace of a caller that is waiting for their answer. It cannot exit, and those files take no lock that sleeps.
 
 **Cost.** Two more changes of thread for each look: in a lookup that no lease answers, a check of a busy inode, and an append.
+In three turns on four busy cores, the median cold `stat` took 1.10 to 1.37 ms with the release of 0.2.0, and 1.16 to 1.40 ms with a debug build of the fix. Appends took 2.1 to 3.2 and 1.7 to 4.0 ms, which is too noisy to show a cost.
 
 **Test.** `the_mount_goes_on_while_a_look_at_a_writers_call_waits`.

@@ -50,12 +50,13 @@ pub(crate) fn run(args: Args<Command>) -> Result<()> {
             }
         }
         Command::Revoke { name, consent } => revoke(&mut admin_dir, &name, consent)?,
-        Command::List => list(&admin_dir)?,
+        Command::List => list(&mut admin_dir)?,
     }
     Ok(())
 }
 
-fn list(admin_dir: &AdminDir) -> Result<()> {
+fn list(admin_dir: &mut AdminDir) -> Result<()> {
+    admin_dir.synchronize()?;
     let (volume, mut here) = (admin_dir.volume(), BTreeSet::new());
     for name in admin_dir.names()? {
         let credential = admin_dir.credential(&name)?;

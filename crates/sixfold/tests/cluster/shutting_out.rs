@@ -5,7 +5,7 @@ use std::fs;
 use std::process::Command;
 
 use rustix::process::Signal;
-use sixfold_cluster::{Access, Credential, Volume};
+use sixfold_cluster::{Access, Connection, Credential, Options, Volume};
 use sixfold_protocol::ServerId;
 
 use crate::support::{Cluster, Node, Ran};
@@ -17,6 +17,12 @@ fn in_folder(cluster: &Cluster, script: &str) {
 fn holder_of(cluster: &Cluster, name: &str) -> Access {
     let volume = Volume::load(&cluster.volume_file()).unwrap();
     Access::new(volume, Credential::load(&cluster.credential(name)).unwrap()).unwrap()
+}
+
+fn evict_first_mount(cluster: &Cluster) {
+    let (host, pid) =
+        (fs::read_to_string("/proc/sys/kernel/hostname").unwrap(), cluster.pid(Node::Client(0)));
+    cluster.tool(&format!("evict {}:{}", host.trim(), pid.unwrap().as_raw_nonzero())).succeeded();
 }
 
 fn is_served(holder: &Access) -> bool {
@@ -33,9 +39,9 @@ fn a_restored_folder_revokes_what_has_been_issued_since_its_backup() {
     }
     let [farm, review, other] = ["farm", "review", "other"].map(|name| holder_of(&cluster, name));
     in_folder(&cluster, "rm -r credentials; cp -a backup/* .");
+    assert!(cluster.tool("credential list").succeeded().contains("review (good, but not in this folder)"));
     cluster.tool("credential revoke farm").succeeded();
     assert!(!is_served(&farm));
-    assert!(cluster.tool("credential list").succeeded().contains("review (good, but not in this folder)"));
     cluster.tool("credential revoke review").succeeded();
     assert!(!is_served(&review) && is_served(&other));
 }
@@ -55,8 +61,6 @@ fn a_credential_whose_file_has_been_renamed_goes_by_its_new_name() {
 fn an_evicted_mount_that_has_heard_nothing_stays_out_after_restarts_and_new_disks() {
     let cluster = Cluster::up("--sets 1 --mounts 2");
     fs::write(cluster.path(0, "file"), "before").unwrap();
-    let host = fs::read_to_string("/proc/sys/kernel/hostname").unwrap();
-    let evict = format!("evict {}:{}", host.trim(), cluster.pid(Node::Client(0)).unwrap().as_raw_nonzero());
     let start = || {
         cluster.dev("start --servers").succeeded();
         cluster.tool("heal --wait 120").succeeded();
@@ -68,7 +72,7 @@ fn an_evicted_mount_that_has_heard_nothing_stays_out_after_restarts_and_new_disk
     cluster.dev("start --servers").succeeded();
     fs::write(cluster.path(1, "other"), "the five are serving").unwrap();
     cluster.signal(Node::Server(5), Signal::CONT);
-    cluster.tool(&evict).succeeded();
+    evict_first_mount(&cluster);
 
     cluster.kill((0..6).map(Node::Server));
     start();
@@ -114,4 +118,47 @@ fn an_edit_of_the_volume_file_is_handed_to_no_server() {
     }
     fs::write(cluster.volume_file(), text).unwrap();
     assert_eq!(cluster.tool("volume show").succeeded().matches("has version 1").count(), 6);
+}
+
+#[test]
+fn a_mount_with_an_open_file_can_be_evicted_while_two_servers_are_down() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let _open = fs::File::create(cluster.path(0, "file")).unwrap();
+    cluster.kill([4, 5].map(Node::Server));
+    evict_first_mount(&cluster);
+    fs::read(cluster.path(0, "file")).unwrap_err();
+}
+
+#[test]
+fn a_server_whose_kept_description_is_damaged_takes_its_peers() {
+    let cluster = Cluster::up("--sets 1 --mounts 0");
+    let (installed, thief) = (fs::read(cluster.volume_file()).unwrap(), holder_of(&cluster, "client"));
+    cluster.tool("credential revoke client").succeeded();
+    cluster.kill([Node::Server(3)]);
+    let (kept, id) = (cluster.data(3).join("sixfold-volume.toml"), thief.principal().credential);
+    let damaged = fs::read_to_string(&kept).unwrap().replace(&id.to_string(), &format!("{:016x}", id.0 ^ 1));
+    fs::write(kept, damaged).and_then(|()| fs::write(cluster.volume_file(), installed)).unwrap();
+    cluster.dev("start --servers").succeeded();
+    cluster.tool("heal --wait 60").succeeded();
+    assert!(!is_served(&thief));
+}
+
+#[test]
+#[ignore = "known issue: restored-set-forgets-revocations"]
+fn a_restored_set_serves_no_revoked_credential_while_the_other_sets_are_down() {
+    let cluster = Cluster::up("--sets 2 --mounts 0");
+    let thief = holder_of(&cluster, "client");
+    cluster.dev("down").succeeded();
+    in_folder(&cluster, "mkdir backup; cp -a volume.toml server/[0-5] backup");
+    cluster.dev("start --servers").succeeded();
+    cluster.tool("heal --wait 120").succeeded();
+    cluster.tool("credential revoke client").succeeded();
+    cluster.kill((0..6).map(Node::Server));
+    (6..12).for_each(|server| cluster.pause(Node::Server(server)));
+    in_folder(&cluster, "rm -r server/[0-5]; mv backup/[0-5] server; mv backup/volume.toml .");
+    cluster.dev("start --servers").succeeded();
+    let reads = |_| Connection::open(&thief, Options::default()).is_ok();
+    let has_read = (0..6).any(reads);
+    cluster.kill((6..12).map(Node::Server));
+    assert!(!has_read, "the revoked credential has read the top directory");
 }

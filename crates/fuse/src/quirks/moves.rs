@@ -33,6 +33,8 @@ const FOLLOW_MAX: Duration = Duration::from_millis(20);
 const FOLLOW_OPEN_MAX: Duration = Duration::from_millis(750);
 /// The same wait if this machine is moving a directory too, so that each may be waiting for the other.
 const MOVE_HOLD_UP_MAX: Duration = Duration::from_millis(50);
+/// A further try is needed only if an outage has begun during the last.
+const FOLLOW_TRIES_MAX: usize = 3;
 /// Each of these waits is for so many levels of a path.
 const LEVELS_PER_WAIT: usize = 64;
 /// A walk that leases answer lets other tasks run after so many levels.
@@ -75,7 +77,7 @@ impl Mount {
 
     /// Must come before the reply to a directory's `GETATTR`. `parent` is its present parent, if that has been read.
     ///
-    /// Fails if the directory has moved to where the mount may not go, since `..` would lead to the old parent.
+    /// Fails if the directory has moved to where the mount may not go, or cannot for an outage, since `..` would lead to the old parent.
     pub(crate) async fn ensure_parent(
         &self,
         node: INodeNo,
@@ -92,19 +94,47 @@ impl Mount {
         }
         let dir = self.tree.inode(node);
         // Even a thread that has just looked this directory up may be in its next call by now.
-        if parent.is_none() && self.in_time(self.tree.leads_to(&place, dir)).await != Some(false) {
-            return Ok(());
+        if parent.is_none() {
+            let has_stayed = match self.in_time(self.tree.leads_to(&place, dir)).await {
+                Some(has_stayed) => has_stayed,
+                None => self.client.stat(dir).await?.parent == place.dir,
+            };
+            if has_stayed {
+                return Ok(());
+            }
         }
-        // A rename takes the locks that a move needs only after its walks. Any other call has locked at most this directory.
-        let has_a_way = if self.tree.history.lock().is_past_target(thread) {
-            self.walk_to(dir, FOLLOW_MAX).await
-        } else {
-            self.follow(node).await
+        for _ in 0..FOLLOW_TRIES_MAX {
+            self.reach(dir).await?;
+            // A rename takes the locks that a move needs only after its walks. Any other call has locked at most this directory.
+            let may_have_locks = self.tree.history.lock().is_past_target(thread);
+            let has_a_way =
+                if may_have_locks { self.walk_to(dir, FOLLOW_MAX).await } else { self.follow(node).await };
+            if !has_a_way && self.client.stat(dir).await?.parent != place.dir {
+                return Err(Errno::ESTALE.into());
+            }
+            if !has_a_way || may_have_locks || self.place_to_follow_from(node).as_ref() != Some(&place) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns once the servers have answered for every name between a directory and the top. The kernel can follow no move without them.
+    async fn reach(&self, mut dir: InodeId) -> Result<()> {
+        let climb = async {
+            for _ in 0..LEVELS_MAX {
+                if dir == self.nodes.top || dir == InodeId::ROOT {
+                    break;
+                }
+                let (parent, name) = self.place_of(dir).await?;
+                self.client.entry(parent, &name).await?;
+                dir = parent;
+            }
+            self.client.stat(self.nodes.top).await
         };
-        if has_a_way || self.client.stat(dir).await?.parent == place.dir {
-            Ok(())
-        } else {
-            Err(Errno::ESTALE.into())
+        match Box::pin(climb).await {
+            Ok(_) | Err(Error::NotFound | Error::Gone(_)) => Ok(()),
+            Err(error) => Err(error),
         }
     }
 
@@ -204,11 +234,19 @@ impl Mount {
         self.nodes.lock().note_refused(node, &from);
     }
 
-    /// Each move gets one try, so that a directory which cannot be followed does not hold up call after call.
+    /// Each move gets one try, so that a directory whose locks are always taken does not hold up call after call. A try does
+    /// not count if the servers may have spoilt it, or if the directory has come back.
     async fn follow(&self, node: INodeNo) -> bool {
         let Some(from) = self.place_to_follow_from(node) else { return true };
-        let has_a_way = self.walk_to(self.tree.inode(node), FOLLOW_OPEN_MAX).await;
-        if has_a_way {
+        let dir = self.tree.inode(node);
+        let was_in_reach = self.in_time(self.reach(dir)).await.is_some();
+        let has_a_way = self.walk_to(dir, FOLLOW_OPEN_MAX).await;
+        if has_a_way
+            && was_in_reach
+            && self.place_to_follow_from(node).as_ref() == Some(&from)
+            && self.in_time(self.reach(dir)).await.is_some()
+            && self.in_time(self.tree.leads_to(&from, dir)).await != Some(true)
+        {
             self.nodes.lock().note_tried(node, &from);
         }
         has_a_way

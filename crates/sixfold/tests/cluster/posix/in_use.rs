@@ -526,7 +526,55 @@ fn directory_in(cluster: &Cluster, mount: usize, set: SetId) -> PathBuf {
         fs::create_dir(dir).unwrap();
         InodeId(dir.metadata().unwrap().ino()).set() == set
     };
-    (0..).map(|count: u32| cluster.path(mount, &format!("{}-{count}", set.0))).find(is_in_set).unwrap()
+    (0..)
+        .map(|count: u32| cluster.path(mount, &format!("{}-{count}", set.0)))
+        .filter(|dir| !dir.exists())
+        .find(is_in_set)
+        .unwrap()
+}
+
+/// The directory and both its parents are on the sound set.
+#[test]
+fn dot_dot_is_the_new_parent_during_and_after_an_outage_of_a_set_further_up() {
+    let cluster = Cluster::up("--sets 2");
+    for name in ["old", "new", "old/job"] {
+        rename(directory_in(&cluster, 1, SetId(1)), cluster.path(1, name)).unwrap();
+    }
+    let [old, new] = ["old", "new"].map(|name| hold(&cluster.path(1, name)));
+    let job = hold(&cluster.path(0, "old/job"));
+    let number = |dir, path| rustix::fs::statat(dir, path, AtFlags::empty()).map(|it| it.st_ino);
+    (0..6).for_each(|server| cluster.pause(Node::Server(server)));
+    let during = thread::scope(|scope| {
+        scope.spawn(|| {
+            thread::sleep(Duration::from_millis(2500));
+            (0..6).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+        });
+        renameat(&old, "job", &new, "job").unwrap();
+        number(&job, "..")
+    });
+    assert_eq!([during, number(&job, "..")], [number(&new, "."); 2]);
+}
+
+/// The removal has the old parent's lock while it waits for the paused set.
+#[test]
+#[ignore = "known issue: dot-dot-behind-a-lock"]
+fn dot_dot_is_the_new_parent_although_a_slow_call_has_locked_the_old_one() {
+    let cluster = Cluster::up("--sets 2");
+    for (name, set) in [("old", 0), ("new", 0), ("old/job", 0), ("old/slow", 1)] {
+        rename(directory_in(&cluster, 1, SetId(set)), cluster.path(1, name)).unwrap();
+    }
+    let [job, new] = ["old/job", "new"].map(|name| hold(&cluster.path(0, name)));
+    let number = |dir, path| rustix::fs::statat(dir, path, AtFlags::empty()).map(|it| it.st_ino);
+    (6..12).for_each(|server| cluster.pause(Node::Server(server)));
+    thread::scope(|scope| {
+        scope.spawn(|| rmdir(cluster.path(0, "old/slow")));
+        thread::sleep(Duration::from_millis(300));
+        rename(cluster.path(1, "old/job"), cluster.path(1, "new/job")).unwrap();
+        scope.spawn(|| number(&job, ".."));
+        thread::sleep(Duration::from_secs(3));
+        (6..12).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+    });
+    assert_eq!(number(&job, ".."), number(&new, "."), "the kernel went by the directory's old place");
 }
 
 #[test]

@@ -1,0 +1,18 @@
+# `rm ../x` deleted the old parent's file, long after a short outage
+
+**Found by** a model that checked a record of calls under faults, at e036ebb7.
+
+**How it showed.** A mount missed one set for 2.6 s, which had only an ancestor of a working directory. Another machine moved that directory meanwhile. Its `..` led to the old parent from then on.
+
+**Cause.** The kernel follows a move only by a walk down the new path. That walk ran out of time, the call went on, and the mount counted it as the move's one try.
+The limit of one is meant for kernel locks that are never free.
+
+**Fix.** A call in a directory that is known to have moved first waits for the servers of its new path, as a call by that path would. A try counts only if they answered before it and after it,
+and the directory is still away. Likewise, a silent old parent no longer passes for proof that a directory has stayed.
+
+**Cost.** If the outage lasts, calls in that directory get `EIO`, or wait on a `hard` mount, although most never use `..`. The mount is asked the same question for all of them. Following a move reads the path two more times.
+
+**What stays.** A try that local programs' locks defeat for 750 ms still counts, and so does one that an outage spoils if it ends just afterwards. That is the known issue `dot-dot-behind-a-lock`.
+To try until it works would hold up every call in the directory while its old parent is busy. We have not built that.
+
+**Test.** `dot_dot_is_the_new_parent_during_and_after_an_outage_of_a_set_further_up`.

@@ -23,6 +23,7 @@ pub struct HardWait(Arc<Mutex<State>>);
 #[derive(Default)]
 struct State {
     is_soft: bool,
+    is_harmless: bool,
     is_interrupted: bool,
     is_killed: bool,
     ignores_interruptions: bool,
@@ -82,6 +83,13 @@ impl HardWait {
         Self::current().inspect(|wait| wait.0.lock().retries_by_itself = true);
     }
 
+    /// Runs a part of the present task that an interruption ends, whatever has been written. Its writes must lapse by themselves.
+    pub async fn interruptible<T>(part: impl Future<Output = T>) -> T {
+        let note = |is_harmless| Self::current().inspect(|wait| wait.0.lock().is_harmless = is_harmless);
+        note(true);
+        part.inspect(|_| _ = note(false)).await
+    }
+
     /// The wait for a call that is made now.
     pub(crate) fn for_call() -> Option<Self> {
         Self::current().filter(|wait| !wait.0.lock().retries_by_itself)
@@ -97,7 +105,8 @@ impl HardWait {
 
     pub(crate) fn gives_up(&self) -> bool {
         let state = &mut *self.0.lock();
-        let gives_up = state.is_killed || state.is_interrupted && !state.ignores_interruptions;
+        let gives_up =
+            state.is_killed || state.is_interrupted && (state.is_harmless || !state.ignores_interruptions);
         state.has_given_up |= gives_up;
         gives_up
     }

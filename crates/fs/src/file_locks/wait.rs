@@ -8,7 +8,7 @@ use std::pin::{Pin, pin};
 use std::time::Duration;
 
 use futures::future::{Either, MaybeDone, maybe_done, select};
-use sixfold_log::HeldLocks;
+use sixfold_log::{HardWait, HeldLocks};
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::timing::{PARKED_MAX, UNLOCK_WITHIN};
 use sixfold_protocol::{InodeId, Instant, unless_planted};
@@ -56,10 +56,11 @@ impl Client {
                 Left::Removed => {}
                 // The servers would let the old record lapse, but only after some seconds. Until then it could be granted
                 // the lock, so even an interrupted call must not return before this.
-                Left::OutOfTouch => self
-                    .apply(inode, RevokeFileLocks([lock.id()].into()))
-                    .await
-                    .map_err(Error::nothing_changed)?,
+                Left::OutOfTouch => {
+                    HardWait::interruptible(self.apply(inode, RevokeFileLocks([lock.id()].into())))
+                        .await
+                        .map_err(Error::nothing_changed)?
+                }
             }
             if interrupt.as_mut().output_mut().is_some() {
                 return Ok(false);
@@ -83,7 +84,8 @@ impl Client {
             let asked_at = self.now();
             let news = pin!(self.next_standing(inode, lock.id(), interrupt.as_mut()));
             let too_late = pin!(self.sleep(PARKED_MAX + self.allow(UNLOCK_WITHIN, inode.set())));
-            let Either::Left((Ok(standing), _)) = select(news, too_late).await else {
+            let Either::Left((Ok(standing), _)) = HardWait::interruptible(select(news, too_late)).await
+            else {
                 return Ok(Left::OutOfTouch);
             };
             let is_kept_out = standing == Standing::BlockedByReaders;

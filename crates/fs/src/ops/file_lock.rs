@@ -123,6 +123,11 @@ impl Operation for TakeFileLock {
     type Output = Standing;
     const PROPERTIES: Properties = Properties::WRITE;
 
+    /// An owner's unlocks wait behind its request for a further lock.
+    fn properties(&self) -> Properties {
+        Properties { tries_any_home: self.token != self.lock.serial, ..Self::PROPERTIES }
+    }
+
     fn validate(&self, sender: Sender) -> Checked {
         let Self { lock, token: _, queueing: _, ousts_readers: _ } = self;
         validate::own_lock(sender, &lock.id()).and_then(|()| validate::file_lock(lock))

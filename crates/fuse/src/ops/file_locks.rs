@@ -16,7 +16,7 @@ use futures::channel::oneshot;
 use futures::future::{Either, Shared, join, join_all, select};
 use parking_lot::Mutex;
 use sixfold_fs::inode::{FileLock, FileLockOwner};
-use sixfold_fs::{Client, Error, HardWait, Open, Unlocked};
+use sixfold_fs::{Client, Error, HardWait, LogError, Open, Unlocked};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::{HashMap, HashSet};
 use sixfold_protocol::timing::{CLAIM_RETRY_AFTER, CLAIM_RETRY_FOR, GIVE_UP_AFTER, OUTAGE_GRACE};
@@ -124,30 +124,42 @@ impl FileLocks {
 
     /// Not `async` itself, so that a wait is on record before the next request, perhaps its interrupt, is read.
     pub(crate) fn set(self: Arc<Self>, request: SetLock) -> impl Future<Output = Result<()>> {
-        let wait = request.wait.map(|id| {
+        let wait = request.wait.filter(|_| request.kind != LockType::Unlock).map(|id| {
             let (sender, interrupt) = oneshot::channel();
             self.local.lock().waits.insert(id, sender);
             (id, interrupt.shared())
         });
         async move {
             let Some((id, interrupt)) = wait else { return self.change(request, None).await };
-            let for_servers =
-                if self.mount.hard.get().is_some() { HardWait::default() } else { HardWait::soft() };
-            let given_up = pin!(self.lose_patience(request.inode, interrupt.clone()));
-            let change = for_servers.clone().around(Box::pin(self.change(request, Some(interrupt))));
-            let result = match select(change, given_up).await {
-                Either::Left((result, _)) => result,
-                Either::Right(((), change)) => {
-                    // What a lock call has begun is undone, and the kernel repeats the call unless the program wants the signal.
-                    for_servers.kill();
-                    change.await
-                }
+            let result = match self.is_conversion(&request) {
+                true => self.change(request, Some(interrupt)).await,
+                false => self.gain(request, interrupt).await,
             };
-            let is_interrupted = self.local.lock().waits.remove(&id).is_none();
-            result.map_err(|failure| match failure.cluster_error() {
-                Some(Error::Log(_)) if is_interrupted => Errno::EINTR.into(),
-                _ => failure,
-            })
+            self.local.lock().waits.remove(&id);
+            result
+        }
+    }
+
+    /// Whether the owner holds any of the bytes. A change of their mode cannot be undone, so signals end it only as they do any change.
+    fn is_conversion(&self, SetLock { inode, owner, bytes, .. }: &SetLock) -> bool {
+        self.client.bytes_not_locked(*inode, *owner, bytes) != [bytes.clone()]
+    }
+
+    /// Waits for new bytes. Any signal may end that: what the call has begun is undone, and the kernel repeats it unless the program wants the signal.
+    async fn gain(&self, request: SetLock, interrupt: Interrupt) -> Result<()> {
+        let for_servers =
+            if self.mount.hard.get().is_some() { HardWait::default() } else { HardWait::soft() };
+        let given_up = pin!(self.lose_patience(request.inode, interrupt.clone()));
+        let change = for_servers.clone().around(Box::pin(self.change(request, Some(interrupt))));
+        match select(change, given_up).await {
+            Either::Left((result, _)) => result,
+            Either::Right(((), change)) => {
+                for_servers.kill();
+                change.await.map_err(|failure| match failure.cluster_error() {
+                    Some(Error::Log(_)) => Errno::EINTR.into(),
+                    _ => failure,
+                })
+            }
         }
     }
 
@@ -226,6 +238,7 @@ impl FileLocks {
         let bytes = request.bytes.clone();
         self.mount.check_lock(inode, &bytes).await?;
         if kind == LockType::Unlock {
+            HardWait::ignore_interruptions();
             // The next holder must find the stores even if this machine dies. Sealed memory would be rebuilt in any case.
             let mut saved = self.mount.save_guarded_stores(request.node, request.thread).await;
             if !self.mount.is_sealed(request.node) {
@@ -251,11 +264,18 @@ impl FileLocks {
         loop {
             let is_first = !self.client.holds_file_lock(inode, owner);
             let gained = self.client.bytes_not_locked(inode, owner, &bytes);
+            let is_conversion = self.is_conversion(&request);
             self.take(&request, interrupt.clone()).await?;
             let Err(failure) = self.prepare_use(&request).await else { return Ok(()) };
             let is_lost = self.client.has_lost_file_lock(inode, owner);
             // An unlock that fails still frees its bytes.
             join_all(gained.into_iter().map(|bytes| self.free(inode, owner, bytes))).await;
+            // Any other error would say that the old mode stands.
+            if is_conversion && !is_lost && failure.errno() != Errno::ENOLCK {
+                return Err(
+                    Error::Log(LogError::Unknown { inode, down: self.client.down(inode.set()) }).into()
+                );
+            }
             // Nobody has counted on a lock that is lost before its program hears of it, so the call starts again.
             if !(is_first && is_lost) {
                 return Err(failure);

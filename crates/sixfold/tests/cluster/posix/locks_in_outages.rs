@@ -1,7 +1,7 @@
 //! Waits for locks, and for servers, and what ends them.
 
 use std::fs;
-use std::io::Read;
+use std::io::{Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -153,4 +153,34 @@ fn a_lock_on_a_removed_file_that_nobody_has_asked_for_outlasts_a_silence() {
     wait_until_deleted(&cluster, inode);
     cluster.signal(Node::Client(0), Signal::CONT);
     assert!(fs::write(cluster.path(0, "other"), "").is_ok(), "the mount is cut off");
+}
+
+/// Each call is on its way when two servers are paused, and so may land whatever the mount does.
+#[test]
+fn no_signal_fails_an_unlock_or_a_conversion_that_has_begun() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let hard = ExtraMount::start(&cluster, &["--hard"]);
+    let start = |(number, how)| {
+        let program = format!(
+            "import ctypes; file = open(sys.argv[1], 'w'); fcntl.flock(file, fcntl.LOCK_EX); print(); input()
+signal.signal(signal.SIGALRM, lambda *_: None); signal.alarm(1)
+print(ctypes.CDLL(None).flock(file.fileno(), fcntl.{how})); sys.stdin.read()"
+        );
+        start_python(&program, &hard.path.join(format!("{number}")))
+    };
+    let mut programs = Vec::from_iter(["LOCK_SH", "LOCK_UN"].repeat(4).into_iter().enumerate().map(start));
+    cluster.tool("heal --wait 120").succeeded();
+    (0..2).for_each(|server| cluster.signal(Node::Server(server), Signal::STOP));
+    programs.iter_mut().for_each(|program| writeln!(program.stdin.as_ref().unwrap()).unwrap());
+    thread::sleep(Duration::from_secs(8));
+    (0..2).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+    for (number, mut program) in programs.into_iter().enumerate() {
+        let mut result = [0];
+        program.stdout.as_mut().unwrap().read_exact(&mut result).unwrap();
+        cluster.tool("heal --wait 120").succeeded();
+        let shared =
+            flock(open_named(&cluster, 0, &number.to_string()), FlockOperation::NonBlockingLockShared);
+        assert_eq!(shared.is_ok(), result == *b"0", "call {number} has failed and landed");
+        program.wait().unwrap();
+    }
 }

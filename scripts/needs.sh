@@ -34,10 +34,9 @@ need_rust() {
 }
 
 need_fuse() {
-  is_root || need fusermount3 fuse3
+  is_root || has sudo || fail "only root can mount. Run this as root, or install sudo"
   [ -e /dev/fuse ] || as_root modprobe fuse 2>/dev/null ||
     fail "/dev/fuse is missing. Run 'sudo modprobe fuse', or start the container with --device /dev/fuse --cap-add SYS_ADMIN"
-  [ -w /dev/fuse ] || fail "you may not use /dev/fuse. Run this as root, or: sudo chmod 666 /dev/fuse"
 }
 
 need_test_programs() {

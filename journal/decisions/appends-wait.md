@@ -1,6 +1,6 @@
 # Appends wait while the kernel's size is false
 
-Status: current.
+Status: current, but a mount that is out of touch no longer raises any size. [The fence](fence.md) has replaced that.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A mount asks for the time that it would need to empty its kernel
 
-Status: current.
+Status: current for pages. Sizes take no time since [the fence](fence.md).
 
 A mount counts the sizes and shared pages that its kernel has. It tells the servers how long it would need to take them back, and
 a notice waits that much longer for it, up to 5 s. A read-only credential gets no time, and keeps at most 1 GiB of pages.

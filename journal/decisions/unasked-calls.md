@@ -1,6 +1,6 @@
 # Calls that the kernel answers without asking
 
-Status: current.
+Status: current, but a mount that is out of touch no longer raises any size. [The fence](fence.md) has replaced that.
 
 [Notices](notices.md) keep the kernel's copies right while the mount runs and reaches its servers. These cases remain, and
 this is why no FUSE file system can end them.

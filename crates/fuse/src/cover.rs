@@ -102,7 +102,7 @@ fn lay_cover(at: &Path) -> io::Result<()> {
     impl Filesystem for Nothing {}
 
     let (mut config, null) = (Config::default(), File::open("/dev/null")?);
-    config.acl = if rustix::process::geteuid().is_root() { SessionACL::All } else { SessionACL::Owner };
+    config.acl = SessionACL::All;
     config.mount_options = vec![MountOption::FSName(SOURCE.into()), MountOption::DefaultPermissions];
     // To drop the session would unmount it.
     let session = mem::ManuallyDrop::new(Session::new(Nothing, at, &config)?);

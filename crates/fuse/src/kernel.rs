@@ -4,6 +4,7 @@
 //! the mount itself, so a simulated kernel can take its place.
 
 mod linux;
+mod marks;
 pub(crate) mod notifications;
 mod probes;
 mod refresher;
@@ -17,9 +18,10 @@ use std::sync::atomic::AtomicU32;
 use fuser::INodeNo;
 use futures::future::BoxFuture;
 use sixfold_fs::identity::Permissions;
-use sixfold_protocol::InodeId;
+use sixfold_protocol::{InodeId, Instant};
 
 pub(crate) use self::linux::Linux;
+pub(crate) use self::marks::{Marks, Reader};
 pub(crate) use self::probes::{behaviour, probe};
 pub(crate) use self::refresher::{BY_NUMBER_NAME, Goal, Miss, OPENS_HANDLES, Route};
 pub(crate) use self::terms::{OPEN_FLAGS, REQUEST_PAGES, may_fill_a_request, negotiate, page_bytes};
@@ -33,9 +35,6 @@ pub(crate) trait Kernel: Send + Sync {
     /// Makes the kernel's size at least `size`, even while the kernel discards our replies.
     /// This waits for the last page, if that is being read. The thread that does so first stores its id in `raiser`.
     fn raise(&self, node: INodeNo, size: u64, raiser: Arc<AtomicU32>) -> BoxFuture<'_, ()>;
-
-    /// The same for a file that nobody has open for reading, and that so has no page to wait for.
-    fn raise_unread(&self, node: INodeNo, size: u64);
 
     /// Makes the kernel discard the attributes or the access list in its reply to any request that it has sent by now.
     fn void_replies(&self, node: INodeNo);
@@ -69,6 +68,18 @@ pub(crate) trait Kernel: Send + Sync {
     fn is_own_thread(&self, thread: u32) -> bool {
         self.goal_of(thread).is_some()
     }
+
+    /// Whether a file that is opened now has the [fence](crate::fence) before it.
+    fn has_fence(&self) -> bool;
+
+    /// Lets the fence be open until then, and has it shut then even if the mount does not run.
+    fn shut_fence_at(&self, time: Instant);
+
+    /// Likewise has all pages under shared leases dropped then.
+    fn keep_shared_pages_until(&self, time: Instant);
+
+    /// Whether a request comes from the [fd keeper](crate::fd_keeper). It must then wait for nothing.
+    fn is_keeper(&self, thread: u32) -> bool;
 
     /// A thread's own line of `stat` in `/proc`, unless the thread has gone.
     fn thread_stat(&self, thread: u32) -> BoxFuture<'_, Option<Vec<u8>>>;

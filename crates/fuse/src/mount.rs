@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use sixfold_fs::Client;
 
 use crate::fd_keeper::LastWill;
+use crate::fence::Fence;
 use crate::handles::Handles;
 use crate::hard::HardRequests;
 use crate::kernel::Kernel;
@@ -32,6 +33,7 @@ pub(crate) struct Mount {
     pub(crate) handles: Arc<Handles>,
     pub(crate) meter: Meter,
     pub(crate) will: LastWill,
+    pub(crate) fence: Arc<Fence>,
     pub(crate) squashes_root: bool,
     /// When every file lock was last seen to stand.
     pub(crate) locks_stood_at: Mutex<Option<Instant>>,
@@ -79,6 +81,7 @@ impl Mount {
             spliced_copies: SplicedCopies::default(),
             rings: Rings::default(),
 
+            fence: Fence::new(&client, kernel.clone()),
             client,
             kernel,
             proc,

@@ -5,7 +5,6 @@
 
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::{fs, io};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -42,6 +41,12 @@ impl MountPoint {
         poll(&mut polled, Some(&Timespec::default())).is_ok() && !polled[0].revents().contains(PollFlags::ERR)
     }
 
+    /// Its top directory as a path, unless something else has taken its place.
+    pub(crate) fn open_top(&self) -> io::Result<OwnedFd> {
+        let top = Top::at(&self.path)?;
+        if top.device()? == self.device { Ok(top.root) } else { Err(Errno::BUSY.into()) }
+    }
+
     /// Whether its path still leads to it.
     pub(crate) fn is_in_place(&self) -> bool {
         device_of(CWD, &self.path) == Ok(self.device)
@@ -60,7 +65,6 @@ pub(crate) fn unmount_unless_busy(path: &Path) -> io::Result<bool> {
         // Somebody else may have been quicker.
         Ok(()) | Err(Errno::INVAL) => Ok(true),
         Err(Errno::BUSY) => Ok(false),
-        Err(Errno::PERM) => Ok(Command::new("fusermount3").arg("-u").arg(path).status()?.success()),
         Err(error) => Err(error.into()),
     }
 }
@@ -101,10 +105,6 @@ impl Top {
             Err(Errno::INVAL) if Self::at(&self.path).and_then(|now| now.device()) != self.device() => Ok(()),
             // There is no `/proc`.
             Err(Errno::NOENT) => Ok(unmount(&self.path, UnmountFlags::DETACH)?),
-            Err(Errno::PERM) => match Command::new("fusermount3").arg("-uz").arg(self.path).status()? {
-                status if status.success() => Ok(()),
-                status => Err(io::Error::other(format!("fusermount3 failed ({status})"))),
-            },
             result => Ok(result?),
         }
     }

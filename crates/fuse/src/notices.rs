@@ -2,11 +2,12 @@
 //!
 //! The kernel answers many calls from its own copy of a node's size, permissions and place, and sends no request.
 //! So the mount holds a [reference](sixfold_protocol::reference) to each open file, and to each directory and
-//! special file that the kernel knows. When it may no longer get their notices, it makes the kernel ask.
+//! special file that the kernel knows. When it may no longer get their notices, it [keeps reads waiting](gaps).
 
 mod copy;
 mod cuts;
 mod ends;
+mod gaps;
 mod gate;
 mod intentions;
 mod locked_calls;
@@ -51,6 +52,9 @@ impl Mount {
                     self.with_copy(node, |copy| copy.learn_from_notice(attrs, *concerns));
                 }
             }
+            if matches!(notice.news, News::OutOfTouch) {
+                nodes.iter().for_each(|&node| self.lose_touch(node, Some(Instant::now())));
+            }
             self.client.spawn(self.clone().heed(notice, nodes));
         }
     }
@@ -67,7 +71,7 @@ impl Mount {
                 _ = join_all(nodes.map(|node| self.follow_if_moved(inode, node))).await
             }
             News::Announced(_) => self.heed_question(inode).await,
-            News::OutOfTouch => _ = join_all(nodes.map(|node| self.heed_doubt(inode, node))).await,
+            News::OutOfTouch => _ = join_all(nodes.map(|node| self.drop_recalled_pages(node))).await,
             News::Review { after_gap } => {
                 let began = Instant::now();
                 if let Ok(attrs) = self.client.review(inode).await
@@ -108,6 +112,7 @@ impl Mount {
             if !self.await_copy(node, CUT_WAIT_MAX, is_heeded).await {
                 let is_in_circle = |it: &NodeCopy| it.size.is_cutting() && !it.locked_pages.is_empty();
                 self.until_copy(node, |it| is_heeded(it) || is_in_circle(it)).await;
+                self.fall_behind(node);
             }
         };
         join(give_size, self.heed_permissions(inode, node)).await;
@@ -127,47 +132,10 @@ impl Mount {
         select(pin!(self.client.await_unlocks(inode)), pin!(self.client.sleep(UNLOCKS_WAIT_MAX))).await;
     }
 
-    /// Makes the kernel ask before it ends a read if the mount is out of touch, and otherwise lets it stop asking.
-    async fn check_touch(self: &Arc<Self>, inode: InodeId, node: INodeNo) {
-        if self.is_sure(inode) {
-            self.change_copy(node, |copy| copy.is_out_of_touch = false);
-            return;
-        }
+    /// Ends one of a copy's `recalls`.
+    async fn drop_recalled_pages(self: &Arc<Self>, node: INodeNo) {
         self.recall_shared_pages(node).await;
-        // Pages that are left are under an exclusive lease, so the file cannot change.
-        let is_out_of_touch = !self.is_sure(inode) && !self.may_have_pages(node);
-        self.change_copy(node, |copy| copy.is_out_of_touch = is_out_of_touch);
-    }
-
-    async fn heed_doubt(self: &Arc<Self>, inode: InodeId, node: INodeNo) {
-        self.check_touch(inode, node).await;
-        self.until_copy(node, |copy| copy.opens.readers == 0 || copy.size.least >= copy.goal()).await;
-    }
-
-    /// Pages under an exclusive lease have kept the size from going ahead, if the mount is out of touch.
-    pub(crate) fn note_pages_gone(self: &Arc<Self>, inode: InodeId, node: INodeNo) {
-        if self.with_copy(node, |copy| copy.opens.all > 0) == Some(true) && !self.is_sure(inode) {
-            let this = self.clone();
-            self.client.spawn(async move { this.check_touch(inode, node).await });
-        }
-    }
-
-    /// Gives a page-in or an append the true size while the mount is out of touch. Returns whether that has failed.
-    async fn come_back_for_a_moment(self: &Arc<Self>, node: INodeNo) -> bool {
-        if self.with_copy(node, |copy| copy.is_out_of_touch) != Some(true) {
-            return false;
-        }
-        let (this, inode, began) = (self.clone(), self.nodes.inode(node), Instant::now());
-        let Ok(attrs) = self.client.stat(inode).await else { return true };
-        self.with_copy(node, |copy| {
-            copy.learn(&attrs, began);
-            copy.is_out_of_touch = false;
-        });
-        self.client.spawn(async move {
-            this.client.sleep(CUT_WAIT_MAX).await;
-            this.check_touch(inode, node).await;
-        });
-        false
+        self.change_copy(node, |copy| copy.recalls = copy.recalls.saturating_sub(1));
     }
 
     async fn catch_up_after_gap(
@@ -177,9 +145,8 @@ impl Mount {
         attrs: &Attrs,
         began: Instant,
     ) {
-        self.with_copy(node, |copy| copy.learn(attrs, began));
         self.compare_program(inode, node, attrs);
-        self.check_touch(inode, node).await;
+        self.take_review(inode, node, Some(attrs), began).await;
         self.give_permissions(inode, node).await;
         if inode.is_directory() {
             self.follow_if_moved(inode, node).await;

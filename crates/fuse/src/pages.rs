@@ -33,6 +33,7 @@ pub(crate) use self::lease::Hold;
 use self::loans::{Loan, Loans, Runs};
 use self::sweep::Helpers;
 use crate::failure::Result;
+use crate::fd_keeper::Bequest;
 use crate::mount::Mount;
 
 /// What all nodes share.
@@ -120,11 +121,10 @@ impl Pages {
     fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         let result = change(&mut state);
-        // An exclusive lease leaves time of its own for its pages.
-        let (has_size, bytes) =
-            (state.readers > 0, if state.exclusive.is_none() { state.served.bytes } else { 0 });
+        let (end, bytes, is_shared) =
+            (state.served.last().map(|run| run.end), state.served.bytes, state.exclusive.is_none());
         drop(state);
-        self.loan.lock().set(has_size, bytes);
+        self.loan.lock().set(end.map(|end| Bequest { end: end.next_power_of_two(), is_shared }), bytes);
         self.changed.notify_waiters();
         result
     }

@@ -3,6 +3,7 @@
 //! What is left out gets `ENOSYS`, and the kernel then does without and does not ask again.
 
 use std::ffi::OsStr;
+use std::future::ready;
 use std::io;
 use std::ops::Deref;
 use std::os::unix::ffi::OsStrExt;
@@ -16,6 +17,7 @@ use sixfold_fs::inode::{FileLock, Kind};
 
 use crate::caller::Requester;
 use crate::dispatch::{Dispatcher, bytes};
+use crate::fd_keeper::{MAY_PASS, Question};
 use crate::lost_locks::HAS_LOST_LOCK;
 use crate::ops::{Piece, Position, SetLock, WHOLE_FILE, new_inode};
 use crate::order::Lock;
@@ -143,6 +145,9 @@ impl Filesystem for Requests {
             let attr = self.mount.stat_by_number(request.pid());
             return self.on_inode("stat", request, ino, reply, |_| async { attr });
         }
+        if self.mount.kernel.is_keeper(request.pid()) {
+            return self.on_inode("stat", request, ino, reply, |inode| ready(self.mount.keepers_reply(inode, ino)));
+        }
         self.mount.tree.note_getattr(request.pid(), ino);
         self.on_inode("stat", request, ino, reply, |inode| {
             let (mount, caller) = (self.mount.clone(), Requester::of(request));
@@ -204,8 +209,8 @@ impl Filesystem for Requests {
     }
 
     fn read(
-        &self, request: &Request, ino: INodeNo, handle: FileHandle, offset: u64, length: u32, _: OpenFlags,
-        owner: Option<LockOwner>, reply: ReplyData,
+        &self, request: &Request, ino: INodeNo, handle: FileHandle, offset: u64, length: u32,
+        flags: OpenFlags, owner: Option<LockOwner>, reply: ReplyData,
     ) {
         let (mount, from) = (self.mount.clone(), |inode| Position { inode, node: ino, offset });
         // Only a read on behalf of one process names an owner.
@@ -213,6 +218,8 @@ impl Filesystem for Requests {
             Some(_) => self.on_inode("read", request, ino, DirectRead(reply), |inode| {
                 mount.read(from(inode), length, (handle, request.pid()))
             }),
+            // This is a prefetch, and nothing looks after the pages of a file that nobody can read.
+            None if flags.acc_mode() == OpenAccMode::O_WRONLY => reply.error(Errno::EBADF),
             None => self.on_inode("read", request, ino, PageIn(reply), |inode| {
                 mount.page_in(from(inode), length)
             }),
@@ -289,9 +296,15 @@ impl Filesystem for Requests {
     }
 
     fn ioctl(
-        &self, _: &Request, ino: INodeNo, handle: FileHandle, _: IoctlFlags, command: u32, _: &[u8], _: u32,
-        reply: ReplyIoctl,
+        &self, request: &Request, ino: INodeNo, handle: FileHandle, _: IoctlFlags, command: u32, argument: &[u8],
+        _: u32, reply: ReplyIoctl,
     ) {
+        if command == MAY_PASS
+            && self.mount.kernel.is_keeper(request.pid())
+            && let Some(question) = Question::parse(argument)
+        {
+            return self.on_question(request, ino, question, reply);
+        }
         if command == HAS_LOST_LOCK && self.locks.has_lost(self.mount.nodes.inode(ino), handle) {
             return reply.ioctl(0, &[]);
         }
@@ -344,7 +357,11 @@ impl Filesystem for Requests {
     ) {
         let (owner, bytes) = (self.locks.owner(owner, false), first..last.saturating_add(1));
         let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid: 0, serial: 0 };
-        self.on_inode("fcntl", request, ino, reply, |inode| self.locks.clone().test(inode, lock));
+        let (mount, locks, thread) = (self.mount.clone(), self.locks.clone(), request.pid());
+        self.on_inode("fcntl", request, ino, reply, |inode| async move {
+            let bytes = mount.meant_range(inode, ino, lock.bytes, thread).await?;
+            locks.test(inode, FileLock { bytes, ..lock }).await
+        });
     }
 
     fn setlk(

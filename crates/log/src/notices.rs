@@ -61,6 +61,8 @@ pub(crate) struct Heard {
 
 struct Unheeded {
     is_question: bool,
+    /// For a change, until when every server surely waits. A later pong does not put that off.
+    due: Option<Instant>,
     owed: Vec<(ServerId, OpId)>,
 }
 
@@ -105,20 +107,21 @@ impl Notices {
         (server, sender, inode): (ServerId, ClientId, InodeId),
         Notice { serial, change, value, is_race, .. }: Notice,
         (heard, seen): (Option<&mut Heard>, Option<u64>),
+        vouched_until: Instant,
     ) {
         let (id, mut unreferenced) = (OpId { client: sender, counter: serial }, Heard::default());
         let (heard, concerns) = (heard.unwrap_or(&mut unreferenced), change.concerns);
         let number = if let Some((version, value)) = value {
             if version > heard.newest.0 && Some(version.seq) > seen {
                 let number = self.deliver(inode, News::Changed { concerns, value, is_race });
-                heard.newest = (version, self.expect(number, false));
+                heard.newest = (version, self.expect(number, false, Some(vouched_until)));
             }
             heard.newest.1
         } else if let Some((_, number)) = heard.announcements.iter().find(|(earlier, _)| *earlier == id) {
             *number
         } else {
             let number = self.deliver(inode, News::Announced(concerns));
-            let number = self.expect(number, concerns != Flags::PLACE);
+            let number = self.expect(number, concerns != Flags::PLACE, None);
             heard.announcements.truncate(HEARD_MAX - 1);
             heard.announcements.push_front((id, number));
             number
@@ -129,9 +132,14 @@ impl Notices {
         }
     }
 
-    fn expect(&mut self, number: Option<u64>, is_question: bool) -> u64 {
-        self.unheeded.extend(number.map(|number| (number, Unheeded { is_question, owed: Vec::new() })));
+    fn expect(&mut self, number: Option<u64>, is_question: bool, due: Option<Instant>) -> u64 {
+        self.unheeded.extend(number.map(|number| (number, Unheeded { is_question, due, owed: Vec::new() })));
         number.unwrap_or(0)
+    }
+
+    /// When the oldest change that the user has yet to heed may be shown to others.
+    pub(crate) fn first_due(&self) -> Option<Instant> {
+        self.unheeded.values().find_map(|unheeded| unheeded.due)
     }
 
     pub(crate) fn is_question(&self, number: u64) -> bool {

@@ -12,6 +12,7 @@
 
 mod delayed_recalls;
 mod reference;
+mod sureness;
 mod vouches;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +27,7 @@ use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, SetId};
 
 use self::delayed_recalls::DelayedRecalls;
 use self::reference::{Cover, Reference, Touch};
+use self::sureness::Sureness;
 use self::vouches::Vouches;
 use crate::notices::{News, Notices};
 use crate::session::Sessions;
@@ -51,6 +53,7 @@ pub(crate) struct References {
     under_review: BTreeMap<u64, InodeId>,
     /// The news of being out of touch that the user has yet to heed.
     unheeded_doubts: BTreeSet<u64>,
+    sureness: Sureness,
     sweep_time: Duration,
     serial: u64,
 }
@@ -70,6 +73,9 @@ impl References {
             let began_at = reference.cover.map_or(now, |cover| cover.began_at);
             reference.cover = Some(Cover { began_at, flags: reference.wanted() | reference.told });
             due = began_at + COVER_USED_FOR / 2;
+            if began_at == now {
+                self.note_cover(inode, now);
+            }
         }
         self.untold.insert((due, inode));
     }
@@ -255,7 +261,13 @@ impl References {
             self.trim(sessions, [inode], |_| true);
         }
         let heard = self.all.get_mut(&inode).map(|reference| &mut **reference.heard.get_or_insert_default());
-        self.notices.handle_notice(sessions, (server, sender, inode), notice, (heard, seen));
+        self.notices.handle_notice(
+            sessions,
+            (server, sender, inode),
+            notice,
+            (heard, seen),
+            self.vouches.first_end(),
+        );
     }
 
     /// The user has dealt with the news that had this number.
@@ -332,7 +344,11 @@ impl References {
             self.review(inode, now);
         }
         let vouches = self.vouches.run(sessions, self.unheeded_doubts.is_empty(), now);
-        [self.untold.first().map(|(due, _)| *due), vouches, self.notices.run(now)].into_iter().flatten().min()
+        let report = self.report_sureness(now);
+        [self.untold.first().map(|(due, _)| *due), vouches, report, self.notices.run(now)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Those that are nearly due share the messages. Each is looked at once more when its cover has run out.

@@ -102,7 +102,11 @@ pub const OPEN_REPORTED_WITHIN: Duration = outlasting(OPEN_WITHIN.saturating_add
 pub const VOUCH_MIN: Duration = millis(850);
 /// A client stops counting on a vouch this much earlier, which leaves it time to make its kernel ask.
 pub const VOUCH_MARGIN: Duration = millis(50);
-/// The most that a holder of many copies may ask for beyond that.
+/// A mount's fence shuts this much earlier still, in case its keeper is slow to get a processor.
+pub const FENCE_SHUTS_AHEAD: Duration = millis(50);
+/// A mount that should have looked at its references this long ago, and has not, loses its pages to its keeper.
+pub const SILENT_HOLDER_MAX: Duration = millis(20);
+/// The most that a holder of many pages may ask for beyond that.
 pub const SWEEP_TIME_MAX: Duration = secs(5);
 /// How long a holder that goes on pinging has to confirm a notice, at least.
 pub const NOTICE_PATIENCE: Duration = millis(600);
@@ -382,6 +386,9 @@ const _: () = {
     assert!(ms(outlasting(VOUCH_MIN)) + ms(SWEEP_TIME_MAX) < ms(OPEN_REF_LEASE));
     // A client that pings as usual stays in touch, and finds out in time if it has gone deaf.
     assert!(ms(PING_GAP_MAX) + ms(HELD_UP) + ms(VOUCH_MARGIN) < ms(VOUCH_MIN));
+    // Its fence stays open, and its keeper has as long to drop pages as it has itself.
+    assert!(ms(FENCE_SHUTS_AHEAD) < ms(HELD_UP) && ms(FENCE_SHUTS_AHEAD) < ms(COVER_USED_FOR) / 2);
+    assert!(ms(VOUCH_MIN) + ms(SILENT_HOLDER_MAX) < ms(outlasting(VOUCH_MIN)));
     // The same for a transaction, whose recalls at several homes must be over before anybody aborts it.
     assert!(
         ms(RECALL_AHEAD_AFTER.least) + ms(HOSTED_LEASE.least) + ms(LEADER_TICK) < ms(INTENT_PATIENCE.least)

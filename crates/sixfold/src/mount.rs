@@ -71,11 +71,8 @@ pub(crate) struct Args {
     // journal/decisions/mount-options.md.
     #[arg(long)]
     allow_dev: bool,
-    /// Let other users in, as a mount by root always does.
-    // Gains one mount for all of a machine's users; nothing was measured. Off because it lends them this user's
-    // credential, and FUSE refuses it without `user_allow_other`. Turn it on for a service account's mount that others
-    // share. No journal entry is about this switch; journal/decisions/permissions.md says how each caller is checked.
-    #[arg(long)]
+    /// Changes nothing, since every mount lets all users in.
+    #[arg(long, hide = true)]
     allow_other: bool,
     /// Kill the processes that hold on to a lost file lock. Until they let go, every call on the mount fails.
     // Gains a mount that works again within two seconds of finding a loss. Off because such a process may be an editor
@@ -115,11 +112,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    // For anybody but root, fusermount3 would silently drop these options and mount without them.
-    ensure!(
-        !(args.allow_suid || args.allow_dev) || rustix::process::geteuid().is_root(),
-        "only root can mount with --allow-suid or --allow-dev"
-    );
+    ensure!(rustix::process::geteuid().is_root(), sixfold_fuse::MountError::NotRoot);
     trust::check_mount_point(&args.at)?;
     ask_for_priority(args.nice);
     end_parked_connection();
@@ -156,7 +149,6 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let options = sixfold_fuse::Options {
         top,
         squashes_root: args.root_squash,
-        allow_other: args.allow_other,
         read_only,
         no_exec: args.noexec,
         set_id: args.allow_suid,

@@ -138,9 +138,7 @@ impl Wanted {
                     bail!("the option {option} is not supported")
                 }
                 // A remount is given these from the kernel's own list.
-                "user_id=" | "group_id=" | "default_permissions" => {}
-                "allow_other" if geteuid().is_root() => {}
-                "allow_other" => wanted.arguments.push("--allow-other".into()),
+                "user_id=" | "group_id=" | "default_permissions" | "allow_other" => {}
                 _ => wanted.arguments.push(format!("--{option}").into()),
             }
         }
@@ -235,12 +233,8 @@ fn start(directory: &Path, wanted: &Wanted) -> Result<()> {
 /// The log names files, also in directories that other users cannot list. And some systems let another user write to
 /// `/var/log`, so the log is used only if no link has led to it.
 fn open_log() -> Result<File> {
-    let mut path = PathBuf::from(ROOTS_LOG);
-    if !geteuid().is_root() {
-        let folder = std::env::home_dir().context("this user has no home")?.join(".local/state");
-        fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
-        path = folder.join("sixfold-mount.log");
-    }
+    ensure!(geteuid().is_root(), sixfold_fuse::MountError::NotRoot);
+    let path = PathBuf::from(ROOTS_LOG);
     let flags = OFlags::RDWR | OFlags::APPEND | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     let opened = rustix::fs::open(&path, flags, Mode::from(0o600));
     let log = File::from(

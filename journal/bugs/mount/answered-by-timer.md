@@ -12,7 +12,7 @@ With 64,000 files open, a cut of 1.5 s made 16 of 16 such writes land 4 GiB too 
 - A notice was confirmed after 0.5 s, whatever the kernel had.
 - The reply to a seek waited 10 s for the size, and then went out regardless.
 
-**Fix.** Each kind of refresh has its own pool. Write-backs and notifications, which can wait for servers, never queue for a thread.
+**Fix.** Each kind of refresh, and each kind of notification, has its own pool.
 These waits no longer end in an answer:
 
 | Wait | Now |
@@ -24,7 +24,11 @@ These waits no longer end in an answer:
 
 A seek that waited on would be right too. But its caller cannot be killed and has the inode's lock, so any cycle that we have missed would hang the file.
 
-**Cost.** Three more idle threads for each mount. A write-back that waits takes two threads, without a limit.
+**Wrong turn.** At first write-backs and notifications had no limit on their threads. We expected short jobs to end as fast as threads can start.
+But a busy machine then ran out of process ids, and a mount on it failed to start a notifier. Each pool has a limit again, so over 512 drops
+of pages with stores that wait for one set can still hold up other drops.
+
+**Cost.** Seven more idle threads for each mount.
 
 **Tests.** `unlocks_that_wait_for_one_set_leave_no_old_end_on_another`, `a_seek_fails_if_the_kernel_does_not_take_the_size` and
 `a_truncation_waits_for_a_kernel_that_is_slow_to_take_it`.

@@ -10,24 +10,34 @@ use fuser::INodeNo;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use sixfold_cluster::Connection;
-use sixfold_protocol::InodeId;
+use sixfold_protocol::{InodeId, Instant};
 
 use super::refresher::Refresher;
 use super::waiters::{Waiters, own_thread};
 use super::{Goal, Kernel, KernelCopy, Lane, Miss, Route, notifications};
+use crate::fd_keeper::Watch;
 use crate::mount_point::{Device, MountPoint};
 
-/// A barrier or a drop of pages can be behind a call that waits for its servers, so no notification queues for a thread.
-const NOTIFIERS_MAX: usize = usize::MAX;
+/// For each kind of [`Wait`].
+const NOTIFIERS_MAX: usize = 512;
 const PROC_READERS_MAX: usize = 16;
+
+/// What a notification may wait for. Each can be behind a call that waits for its servers, and must not use up the others' threads.
+#[derive(Clone, Copy)]
+enum Wait {
+    LastPage,
+    Pages,
+    Locks,
+}
 
 pub(crate) struct Linux {
     path: PathBuf,
     device: Device,
     /// A notification keeps its descriptor open, so this is one from which no request is read.
     channel: OwnedFd,
-    notifiers: Waiters,
+    notifiers: [Waiters; 3],
     refresher: Refresher,
+    watch: Arc<Watch>,
     /// By lane.
     proc_readers: [Waiters; 4],
 }
@@ -38,22 +48,30 @@ impl Linux {
         top: InodeId,
         channel: OwnedFd,
         connection: &Connection,
+        watch: Arc<Watch>,
     ) -> Self {
         let channel = notifications::open_again(&channel).unwrap_or(channel);
+        let notifiers =
+            |name| Waiters::new(name, NOTIFIERS_MAX, Some(channel.as_raw_fd()), connection.clone());
         let readers = |name| Waiters::new(name, PROC_READERS_MAX, None, connection.clone());
         Self {
             path: mount_point.path.clone(),
             device: mount_point.device,
-            notifiers: Waiters::new("notifier", NOTIFIERS_MAX, Some(channel.as_raw_fd()), connection.clone()),
+            notifiers: ["raiser", "dropper", "notifier"].map(notifiers),
             channel,
+            watch,
             refresher: Refresher::new(mount_point, top, connection.clone()),
             proc_readers: ["call-reader", "proc-reader", "memory-reader", "searcher"].map(readers),
         }
     }
 
-    fn notify<T: Send + 'static>(&self, send: impl FnOnce(RawFd) -> T + Send + 'static) -> BoxFuture<'_, ()> {
+    fn notify<T: Send + 'static>(
+        &self,
+        wait: Wait,
+        send: impl FnOnce(RawFd) -> T + Send + 'static,
+    ) -> BoxFuture<'_, ()> {
         let channel = self.channel.as_raw_fd();
-        self.notifiers.run(move || send(channel)).map(drop).boxed()
+        self.notifiers[wait as usize].run(move || send(channel)).map(drop).boxed()
     }
 }
 
@@ -63,14 +81,10 @@ impl Kernel for Linux {
     }
 
     fn raise(&self, node: INodeNo, size: u64, raiser: Arc<AtomicU32>) -> BoxFuture<'_, ()> {
-        self.notify(move |channel| {
+        self.notify(Wait::LastPage, move |channel| {
             raiser.store(own_thread(), Ordering::Relaxed);
             notifications::raise(channel, node, size)
         })
-    }
-
-    fn raise_unread(&self, node: INodeNo, size: u64) {
-        _ = notifications::raise(self.channel.as_raw_fd(), node, size);
     }
 
     fn void_replies(&self, node: INodeNo) {
@@ -78,11 +92,11 @@ impl Kernel for Linux {
     }
 
     fn drop_pages(&self, node: INodeNo, bytes: Range<u64>) -> BoxFuture<'_, ()> {
-        self.notify(move |channel| notifications::drop_pages(channel, node, bytes))
+        self.notify(Wait::Pages, move |channel| notifications::drop_pages(channel, node, bytes))
     }
 
     fn barrier(&self, file: INodeNo) -> BoxFuture<'_, ()> {
-        self.notify(move |channel| notifications::barrier(channel, file))
+        self.notify(Wait::Locks, move |channel| notifications::barrier(channel, file))
     }
 
     fn refresh(
@@ -96,17 +110,36 @@ impl Kernel for Linux {
     }
 
     fn prune(&self, nodes: Vec<INodeNo>) -> BoxFuture<'_, ()> {
-        self.notify(move |channel| notifications::prune(channel, &nodes))
+        self.notify(Wait::Locks, move |channel| notifications::prune(channel, &nodes))
     }
 
     fn drain(&self) -> BoxFuture<'_, ()> {
         // The kernel checks no permission for this question, and the mount answers it by itself.
         let path = self.path.clone();
-        self.notify(move |_| rustix::fs::lgetxattr(path, "security.sixfold", &mut [0_u8; 0]))
+        self.notify(Wait::Locks, move |_| rustix::fs::lgetxattr(path, "security.sixfold", &mut [0_u8; 0]))
     }
 
     fn goal_of(&self, thread: u32) -> Option<Goal> {
         self.refresher.goal_of(thread)
+    }
+
+    fn has_fence(&self) -> bool {
+        self.watch.is_erected.load(Ordering::Relaxed)
+    }
+
+    fn shut_fence_at(&self, time: Instant) {
+        self.watch.fence_alarm.set(time);
+        if time == Instant(0) {
+            self.watch.marks.shut();
+        }
+    }
+
+    fn keep_shared_pages_until(&self, time: Instant) {
+        self.watch.pages_alarm.set(time);
+    }
+
+    fn is_keeper(&self, thread: u32) -> bool {
+        self.watch.is_keeper(thread)
     }
 
     fn thread_stat(&self, thread: u32) -> BoxFuture<'_, Option<Vec<u8>>> {

@@ -36,14 +36,8 @@ use crate::mount_point::{Device, MountPoint};
 use crate::quirks::searches;
 
 /// The name of each [pool](Goal::pool), and how many threads it may have.
-const POOLS: [(&str, usize); 5] = [
-    ("looker", 16),
-    ("resizer", 64),
-    ("gatekeeper", 256),
-    // Whoever waits for one of these may be holding up the others, so they do not queue.
-    ("flusher", usize::MAX),
-    ("refresher", 4096),
-];
+const POOLS: [(&str, usize); 5] =
+    [("looker", 16), ("resizer", 64), ("gatekeeper", 256), ("flusher", 512), ("refresher", 256)];
 /// Each try fails only if yet another reply or write overtakes the try.
 const SIZE_TRIES_MAX: usize = 100;
 

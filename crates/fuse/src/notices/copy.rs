@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use fuser::INodeNo;
 use futures::channel::oneshot;
 use sixfold_fs::Reference;
 use sixfold_fs::identity::Permissions;
@@ -12,10 +11,10 @@ use sixfold_fs::inode::{Attrs, Kind};
 use sixfold_protocol::reference::{Flags, bound};
 use sixfold_protocol::{FILE_BYTES_MAX, InodeId, WallTime};
 
+use super::gaps::Lag;
 use super::gate::Gate;
 use super::permissions::ToldPermissions;
 use super::size::Size;
-use crate::fd_keeper::LastWill;
 
 /// A kernel whose size is this much too large asks before it ends a read. `FIONREAD` has only 32 bits, and
 /// so shows no difference.
@@ -61,12 +60,9 @@ pub(crate) struct NodeCopy {
     pub(super) reference: Option<Reference>,
     /// How many notices the leader is waiting for.
     pub(super) heeding: u32,
-    /// For how many of those the cached pages have yet to be dropped. No raise may come before that.
+    /// For how many of those, and for how many gaps, the cached pages have yet to be dropped. No raise may come before that.
     pub(super) recalls: u32,
-    pub(super) is_out_of_touch: bool,
-    pub(super) has_paged_in: bool,
-    /// What the fd keeper has been told to do.
-    will: Option<(u64, bool)>,
+    pub(super) lag: Lag,
     /// When appends by several machines overlapped, unless the file has been quiet since.
     pub(super) race: Option<Instant>,
     /// How many callers of `lseek` are waiting for their answer.
@@ -77,6 +73,8 @@ pub(crate) struct NodeCopy {
     pub(super) has_appended: bool,
     /// When the kernel's size may last have been [`AHEAD`], and what it was then.
     pub(super) was_ahead: Option<(Instant, u64)>,
+    /// When it may last have been old because of a gap or a race.
+    pub(super) unfollowed_at: Option<Instant>,
     pub(super) gate: Gate,
 }
 
@@ -118,14 +116,13 @@ impl NodeCopy {
             reference: None,
             heeding: 0,
             recalls: 0,
-            is_out_of_touch: false,
-            has_paged_in: false,
-            will: None,
+            lag: Lag::default(),
             race: None,
             seeks: 0,
             running: None,
             has_appended: false,
             was_ahead: None,
+            unfollowed_at: None,
             gate: Gate::Open,
         }
     }
@@ -148,11 +145,6 @@ impl NodeCopy {
         self.opens.readers > 0 && !self.needs_every_size()
     }
 
-    /// Whether a read could end at a size that nobody vouches for.
-    pub(super) fn must_go_ahead(&self) -> bool {
-        self.is_out_of_touch && self.opens.readers > 0
-    }
-
     pub(super) fn is_far_ahead(&self, size: u64) -> bool {
         size > self.attrs.size + AHEAD / 2
     }
@@ -167,31 +159,13 @@ impl NodeCopy {
     /// The size that the kernel should have.
     pub(super) fn goal(&self) -> u64 {
         let size = self.attrs.size;
-        if self.must_go_ahead() && !self.size.has_seeker() {
-            self.size_ahead()
-        } else if self.goes_by_bound() {
+        if self.goes_by_bound() {
             // Each append here takes the size a little further ahead, and to take it back would cost a refresh.
             let near = bound(size)..=bound(bound(size) + 1);
             (if near.contains(&self.size.most) { self.size.most } else { bound(size) }).min(FILE_BYTES_MAX)
         } else {
             size
         }
-    }
-
-    /// If the mount dies, a read at the end of the file must ask it, and so fail.
-    pub(super) fn update_will(&mut self, node: INodeNo, keeper: &LastWill) {
-        let is_read = self.attrs.kind == Kind::File && self.opens.readers > 0;
-        let will = is_read.then(|| (self.size_ahead(), self.has_paged_in));
-        if std::mem::replace(&mut self.will, will) != will {
-            match will {
-                Some((size, has_pages)) => keeper.set(node, size, has_pages),
-                None => keeper.clear(node),
-            }
-        }
-    }
-
-    fn size_ahead(&self) -> u64 {
-        (self.attrs.size + AHEAD).min(FILE_BYTES_MAX)
     }
 
     /// Takes what a read that `began` then has found, as far as nothing newer is known.

@@ -103,16 +103,13 @@ impl Mount {
     ) -> bool {
         let (inode, end) = (self.nodes.inode(node), pages.start + data.len() as u64);
         let is_short = end < pages.end;
-        if self.follow_every_size(node).await
-            || self.come_back_for_a_moment(node).await
-            || !self.check_program(node).await.unwrap_or(false)
-        {
+        if self.follow_every_size(node).await || !self.check_program(node).await.unwrap_or(false) {
             return false;
         }
         // An exclusive lease can be taken before the mount has caught up with the notices that it has missed.
         let knows_end =
             || self.with_copy(node, |copy| data.is_empty() || copy.attrs.size >= end) != Some(false);
-        if !knows_end() {
+        if !knows_end() || self.with_copy(node, |copy| copy.lag.is_out_of_touch) == Some(true) {
             self.read_again(inode, node).await;
             if !knows_end() {
                 return false;
@@ -141,7 +138,6 @@ impl Mount {
         drop(fitting);
         let finish = |copy: &mut NodeCopy| {
             copy.cut_page.take_if(|_| copy.size.cuts == 0);
-            copy.has_paged_in = true;
             copy.has_cut_page |= copy.size.is_cutting() && copy.size.least < end;
             fits(copy) && !is_outdated(copy)
         };
@@ -181,7 +177,7 @@ impl NodeCopy {
     pub(super) fn lookalike(&self) -> Option<u64> {
         let excess = self.size.most.saturating_sub(self.attrs.size);
         let size = self.attrs.size.saturating_add(excess.next_multiple_of(AHEAD));
-        let is_followed = self.needs_every_size() && !self.must_go_ahead() && self.size.creators.is_empty();
+        let is_followed = self.needs_every_size() && self.size.creators.is_empty();
         (is_followed && excess > 0 && self.size.least < size && size <= FILE_BYTES_MAX).then_some(size)
     }
 

@@ -1,4 +1,4 @@
-//! Keeps appends waiting while the kernel's size is not the file's.
+//! Keeps appends waiting while the kernel's size may not be the file's.
 //!
 //! An append takes its position from that size, as soon as it has the inode's lock. So the mount takes the lock
 //! itself: a refresher calls `chown`, and gets no answer until the size is true again. A write that has the lock
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use fuser::INodeNo;
 use futures::future::{join3, pending, select};
-use sixfold_protocol::timing::{OUTAGE_GRACE, VOUCH_MARGIN};
+use sixfold_protocol::timing::OUTAGE_GRACE;
 
 use super::NodeCopy;
 use crate::kernel::{Goal, Route};
@@ -18,7 +18,6 @@ use crate::mount::Mount;
 
 /// How long a raise waits for the lock, whose holder may be waiting for a page.
 const SHUTS_WITHIN: Duration = Duration::from_millis(10);
-const _: () = assert!(SHUTS_WITHIN.as_millis() * 4 < VOUCH_MARGIN.as_millis());
 /// A raise to a lookalike waits this many times as long. Only a notice waits for it, and the gate's thread may be late.
 const LOOKALIKE_WAITS_MAX: u32 = 20;
 
@@ -71,7 +70,7 @@ impl NodeCopy {
         let closes = self.gate == Gate::Open && self.has_appenders() && !self.suits_appends() && {
             // An append that has raced with a truncation takes the size back up to its own old end.
             let is_overshot = self.race.is_none() && self.size.writers_end() > Some(self.goal());
-            is_overshot || self.is_far_ahead(self.goal()) || self.disguise().is_some()
+            is_overshot || self.is_fenced_by_gap() || self.disguise().is_some()
         };
         if closes {
             self.gate = Gate::Closing;
@@ -93,6 +92,6 @@ impl NodeCopy {
     }
 
     fn suits_appends(&self) -> bool {
-        self.size.most <= self.goal() && !self.is_far_ahead(self.goal()) || !self.has_appenders()
+        self.size.most <= self.goal() && !self.is_fenced_by_gap() || !self.has_appenders()
     }
 }

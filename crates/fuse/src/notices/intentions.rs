@@ -16,15 +16,17 @@ use fuser::{Errno, FileHandle, INodeNo};
 use sixfold_fs::inode::Attrs;
 use sixfold_protocol::{InodeId, WallTime};
 
+use super::NodeCopy;
 use super::copy::AHEAD;
-use super::gate::Gate;
 use crate::failure::{Failure, Result};
 use crate::mount::Mount;
 use crate::ops::Position;
 use crate::quirks::Syscall;
 
-/// How long after the kernel has read its size a request for a file lock is taken to arrive.
-const LOCK_DELAY_MAX: Duration = Duration::from_millis(500);
+/// How long after the kernel has read its size a request is taken to arrive.
+const REQUEST_DELAY_MAX: Duration = Duration::from_millis(500);
+/// Where a file lock without a length ends.
+const LOCKS_END: u64 = 1 << 63;
 
 /// Where a write must land.
 #[derive(Clone, Copy, PartialEq)]
@@ -81,51 +83,82 @@ impl Mount {
     }
 
     /// Refuses an append that would leave its file's position far beyond the end. No [gate](super::gate) has kept it
-    /// back, because the mount knew of no appender, or has been out of touch for long.
+    /// back, because the mount knew of no appender.
     ///
-    /// `stdio` drops its buffer at `EINTR`. So a file that was opened to append is refused only in an outage that fails
-    /// other calls too, and with the outage's error.
+    /// `stdio` drops its buffer at `EINTR`. So a file that was opened to append is never refused.
     pub(crate) async fn check_append(
         self: &Arc<Self>,
         Position { inode, node, offset }: Position,
         has_o_append: bool,
     ) -> Result<()> {
-        let misplaced = self.with_copy(node, |copy| {
+        let is_refused = self.with_copy(node, |copy| {
             copy.has_appended |= copy.opens.writers > 0;
             let is_logger = has_o_append && copy.opens.appenders > 0;
-            let is_long_gap = copy.must_go_ahead() && copy.gate == Gate::Spent;
-            (copy.was_ahead.is_some() && copy.is_far_ahead(offset)).then_some((is_logger, is_long_gap))
+            copy.was_ahead.is_some() && copy.is_far_ahead(offset) && !is_logger
         });
-        let Some((is_logger, is_long_gap)) = misplaced.flatten() else { return Ok(()) };
-        let may_fail = is_long_gap && self.hard.get().is_none() && !self.client.is_writable(inode.set());
-        if is_logger && !may_fail {
-            return Ok(());
-        }
-        self.read_for_references(inode, node).await?;
-        self.come_back_for_a_moment(node).await;
-        let refusal = self.correct_end(inode, node).await;
-        Err(if is_logger { Errno::EIO.into() } else { refusal })
+        if is_refused == Some(true) { Err(self.correct_end(inode, node).await) } else { Ok(()) }
     }
 
-    /// Refuses a file lock that the kernel may have counted from a size that was ahead. When the call is
-    /// repeated, it is no longer in doubt.
-    pub(crate) async fn check_lock(self: &Arc<Self>, inode: InodeId, bytes: &Range<u64>) -> Result<()> {
-        if bytes.start < AHEAD {
+    /// Refuses a write that may be an append, at an end that the file outgrew while the mount was out of touch. Unlike one that
+    /// races with an extension, it cannot count as the earlier of the two.
+    pub(crate) async fn check_possible_append(
+        self: &Arc<Self>,
+        Position { inode, node, offset }: Position,
+    ) -> Result<()> {
+        if self.is_sure(inode) && self.with_copy(node, |copy| copy.was_lately_unfollowed()) != Some(true) {
             return Ok(());
         }
-        for node in self.nodes.of(inode) {
-            let is_in_doubt = self.change_copy(node, |copy| {
-                copy.was_ahead
-                    .is_some_and(|(at, size)| at.elapsed() < LOCK_DELAY_MAX && bytes.start < size + AHEAD)
-            });
-            if is_in_doubt == Some(true) {
-                self.catch_up_size(inode, node).await?;
-                self.client.sleep(LOCK_DELAY_MAX).await;
-                // The kernel would show `EINTR` to the program as its own `ERESTARTSYS`.
-                return Err(Errno::ENOLCK.into());
-            }
+        let known = self
+            .with_copy(node, |copy| {
+                if copy.was_lately_unfollowed() { copy.lag.size_before_gap } else { Some(copy.attrs.size) }
+            })
+            .flatten();
+        self.read_for_references(inode, node).await?;
+        if known == Some(offset) && self.with_copy(node, |copy| copy.attrs.size) != known {
+            return Err(self.correct_end(inode, node).await);
         }
         Ok(())
+    }
+
+    /// The bytes that the caller of a file lock has meant. The kernel counts `SEEK_END` from its own size, and sends the result.
+    pub(crate) async fn meant_range(
+        self: &Arc<Self>,
+        inode: InodeId,
+        node: INodeNo,
+        bytes: Range<u64>,
+        thread: u32,
+    ) -> Result<Range<u64>> {
+        let doubts = self.with_copy(node, |copy| {
+            copy.note_if_ahead(false);
+            let is_near = |(at, size): (Instant, u64)| {
+                at.elapsed() < REQUEST_DELAY_MAX && (AHEAD..size + AHEAD).contains(&bytes.start)
+            };
+            (copy.was_ahead.is_some_and(is_near), copy.was_lately_unfollowed())
+        });
+        let (was_ahead, was_unfollowed) = doubts.unwrap_or_default();
+        if !was_ahead && !was_unfollowed && self.is_sure(inode) {
+            return Ok(bytes);
+        }
+        let call = Syscall::of(thread, &self.proc).await;
+        match self.read_memory(move || call?.start_from_end(thread)).await.flatten() {
+            Some(Some(distance)) => {
+                let size = self.client.stat(inode).await?.size;
+                let start = size
+                    .checked_add_signed(distance)
+                    .filter(|start| *start < LOCKS_END)
+                    .ok_or(Errno::EINVAL)?;
+                let length = if bytes.end == LOCKS_END { LOCKS_END } else { bytes.end - bytes.start };
+                Ok(start..LOCKS_END.min(start + length))
+            }
+            // When the call is repeated, it is no longer in doubt.
+            None if was_ahead => {
+                self.catch_up_size(inode, node).await?;
+                self.client.sleep(REQUEST_DELAY_MAX).await;
+                // The kernel would show `EINTR` to the program as its own `ERESTARTSYS`.
+                Err(Errno::ENOLCK.into())
+            }
+            _ => Ok(bytes),
+        }
     }
 
     /// A rollback is the same request as an `ftruncate` to the kernel's size.
@@ -153,5 +186,16 @@ impl Mount {
     pub(crate) fn may_be_kernels_end(&self, node: INodeNo, handle: FileHandle, size: u64) -> bool {
         let includes = |since| self.with_copy(node, |copy| copy.size.ends.includes(size, since));
         self.handles.caught_up_at(handle).and_then(includes).unwrap_or(true)
+    }
+}
+
+impl NodeCopy {
+    /// Whether the kernel may lack sizes that others have been shown.
+    pub(super) fn is_unfollowed(&self) -> bool {
+        self.lag.is_after_gap || self.race.is_some()
+    }
+
+    fn was_lately_unfollowed(&self) -> bool {
+        self.is_unfollowed() || self.unfollowed_at.is_some_and(|at| at.elapsed() < REQUEST_DELAY_MAX)
     }
 }

@@ -14,6 +14,7 @@ use sixfold_protocol::InodeId;
 use sixfold_protocol::reference::Flags;
 
 use super::NodeCopy;
+use super::size::Creator;
 use crate::failure::Result;
 use crate::mount::Mount;
 use crate::ops::OPEN_TO_RUN;
@@ -28,11 +29,27 @@ pub(crate) struct Following {
     pub(crate) node: INodeNo,
     flags: OpenFlags,
     _reference: Option<Reference>,
+    creator: Option<Arc<Creator>>,
     pub(crate) pages: Option<PageUser>,
+}
+
+impl Following {
+    /// Notes the reply that a `CREATE` will get, which the kernel never discards. Until the thread has woken, the kernel may
+    /// not even have the node. The same `open` then goes on to send a `GETATTR`, or releases the file if it has been killed.
+    pub(crate) fn note_creator(&mut self, thread: u32, size: u64) {
+        let creator = self.creator.insert(Arc::new(Creator { thread, size }));
+        self.mount.with_copy(self.node, |copy| {
+            copy.size.note_told(size);
+            copy.size.creators.push(creator.clone());
+        });
+    }
 }
 
 impl Drop for Following {
     fn drop(&mut self) {
+        if let Some(own) = &self.creator {
+            self.mount.with_copy(self.node, |copy| copy.size.creators.retain(|it| !Arc::ptr_eq(it, own)));
+        }
         self.mount.count_open(self.node, self.flags, -1);
     }
 }
@@ -72,12 +89,12 @@ impl Mount {
         wanted.set(Flags::BOUND, flags.acc_mode() == OpenAccMode::O_RDWR && flags.0 & libc::O_APPEND != 0);
         let _reference = (!inode.is_directory()).then(|| self.client.refer(inode, wanted));
         self.count_open(node, flags, 1);
-        Following { mount: self.clone(), node, flags, _reference, pages: None }
+        Following { mount: self.clone(), node, flags, _reference, creator: None, pages: None }
     }
 
     fn count_open(self: &Arc<Self>, node: INodeNo, flags: OpenFlags, change: i32) {
         let (mode, appends) = (flags.acc_mode(), flags.0 & libc::O_APPEND != 0);
-        self.change_needs(node, |NodeCopy { opens, size, running, has_appended, .. }| {
+        self.change_needs(node, |NodeCopy { opens, running, has_appended, .. }| {
             if flags.0 & OPEN_TO_RUN != 0 {
                 opens.runners += change;
                 running.take_if(|_| opens.runners == 0);
@@ -91,7 +108,6 @@ impl Mount {
             opens.writers += change * i32::from(mode != OpenAccMode::O_RDONLY && !appends);
             opens.appenders += change * i32::from(mode != OpenAccMode::O_RDONLY && appends);
             if opens.all == 0 {
-                size.creators.clear();
                 *has_appended = false;
             }
         });
@@ -121,21 +137,6 @@ impl Mount {
         if !inode.is_directory() {
             self.need_copy(node, NodeCopy::is_settled).await?;
         }
-        Ok(())
-    }
-
-    /// Reads an inode, unless its references are sure.
-    pub(crate) async fn read_for_references(
-        self: &Arc<Self>,
-        inode: InodeId,
-        node: INodeNo,
-    ) -> sixfold_fs::Result<()> {
-        if !self.is_sure(inode) {
-            let began = Instant::now();
-            let attrs = self.client.review(inode).await?;
-            self.with_copy(node, |copy| copy.learn(&attrs, began));
-        }
-        self.check_touch(inode, node).await;
         Ok(())
     }
 

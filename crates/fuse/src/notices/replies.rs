@@ -81,15 +81,6 @@ impl Mount {
         Ok(FileAttr { ino: node, ..attr })
     }
 
-    /// Notes the reply that a `CREATE` will get, which the kernel never discards either. Until the thread has woken,
-    /// the kernel may not even have the node. The same `open` then goes on to send a `GETATTR`.
-    pub(crate) fn begin_create_reply(&self, attr: &FileAttr, thread: u32) {
-        self.with_copy(attr.ino, |copy| {
-            copy.size.note_told(attr.size);
-            copy.size.creators.push((thread, attr.size));
-        });
-    }
-
     /// Must come before the reply to a `STATFS`, which overlayfs sends to each of its layers when it is mounted.
     pub(crate) async fn note_statfs(&self, thread: u32) {
         if Syscall::of(thread, &self.proc).await.is_none_or(|call| call.mounts()) {
@@ -118,7 +109,7 @@ impl Mount {
             return self.refresh_reply(node, inode);
         }
         let created = self.with_copy(node, |copy| {
-            let created = copy.size.creators.extract_if(.., |(creator, _)| *creator == thread).count();
+            let created = copy.size.creators.extract_if(.., |creator| creator.thread == thread).count();
             (created > 0).then_some(copy.attrs)
         });
         self.with_copy(node, |copy| copy.seeks += u32::from(is_for_seek));

@@ -53,7 +53,7 @@ impl Mount {
         let (result, closes_gate, next, waiters) = self.with_copy(node, |copy| {
             copy.note_if_ahead(false);
             let result = work(copy);
-            copy.update_will(node, &self.will);
+            copy.follow_lag(self);
             (result, copy.move_gate(), copy.begin_step(), std::mem::take(&mut copy.waiters))
         })?;
         drop(waiters);
@@ -61,14 +61,7 @@ impl Mount {
             self.client.spawn(self.clone().keep_gate(node));
         }
         match next {
-            Some((Step::Raise(size), true, _)) => {
-                self.kernel.void_replies(node);
-                self.kernel.raise_unread(node, size);
-                self.change_copy(node, end_step(Some(size)));
-            }
-            Some((Step::AwaitCaller, _, callers)) => {
-                self.client.spawn(self.clone().pass_caller(node, callers))
-            }
+            Some((Step::AwaitCaller, callers)) => self.client.spawn(self.clone().pass_caller(node, callers)),
             Some((step, ..)) => {
                 self.kernel.void_replies(node);
                 self.client.spawn(self.clone().take_step(node, step));
@@ -286,7 +279,9 @@ impl Mount {
         });
         let is_ready =
             |it: &NodeCopy| it.size.least >= it.goal() && !it.size.is_moving() && it.gate != Gate::Closing;
-        self.await_copy(node, FIT_MAX, is_ready).await;
+        if !self.await_copy(node, FIT_MAX, is_ready).await {
+            self.fall_behind(node);
+        }
         self.with_copy(node, |copy| copy.size.answered = Some(thread));
     }
 
@@ -310,8 +305,7 @@ impl NodeCopy {
         }
         let disguise = self.disguise();
         // A caller of `lseek` uses the size at some time after its answer.
-        let is_held_back =
-            self.size.has_seeker() && (self.must_go_ahead() || disguise.is_some() && self.locked_calls == 0);
+        let is_held_back = self.size.has_seeker() && disguise.is_some() && self.locked_calls == 0;
         let needs_barrier = (is_held_back || self.has_old_ends()) && !self.has_barrier;
         self.step_towards(disguise.filter(|_| !is_held_back).unwrap_or(self.goal()))
             .or(needs_barrier.then_some(Step::AwaitCaller))
@@ -332,8 +326,8 @@ impl NodeCopy {
         self.heeding > 0 && self.opens.writers > 0 && self.locked_calls == 0 && self.size.ends.has_outgrown()
     }
 
-    /// Also gives whether no page can be locked, and how many callers have been answered.
-    fn begin_step(&mut self) -> Option<(Step, bool, u64)> {
+    /// Also gives how many callers have been answered.
+    fn begin_step(&mut self) -> Option<(Step, u64)> {
         let excess = self.excess.take().filter(|_| !self.size.is_moving() && !self.size.is_cutting());
         let step = excess.map(Step::Raise).or_else(|| self.next_step())?;
         match step {
@@ -345,7 +339,7 @@ impl NodeCopy {
             self.size.cuts += 1;
             self.size.note_told(self.goal());
         }
-        Some((step, self.opens.readers == 0, self.size.callers))
+        Some((step, self.size.callers))
     }
 }
 

@@ -10,6 +10,7 @@
 //! would zero what the file has gained since, so no raise comes before it is over.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Instant;
 
 use super::ends::Ends;
@@ -38,8 +39,13 @@ pub(super) struct Size {
     pub(super) answered: Option<u32>,
     /// The size that a writer sets once it has dropped its pages, while it waits for one of those.
     pub(super) blocked_writer: Option<u64>,
-    /// The threads whose `CREATE` was answered, with the sizes that they may yet set.
-    pub(super) creators: Vec<(u32, u64)>,
+    pub(super) creators: Vec<Arc<Creator>>,
+}
+
+/// A thread whose `CREATE` was answered, and that may yet set this size.
+pub(super) struct Creator {
+    pub(super) thread: u32,
+    pub(super) size: u64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -267,7 +273,7 @@ impl Size {
             Some(Caller::Writer { to, .. }) if self.blocked_writer.is_none() => (u64::MAX, to),
             _ => (u64::MAX, 0),
         };
-        let created = || self.creators.iter().map(|(_, size)| *size);
+        let created = || self.creators.iter().map(|creator| creator.size);
         created().fold(floor, u64::min)..=created().fold(ceiling, u64::max)
     }
 }

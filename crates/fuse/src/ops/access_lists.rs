@@ -37,6 +37,9 @@ impl Mount {
         kind: ListKind,
         thread: u32,
     ) -> Result<Bytes> {
+        if self.kernel.is_keeper(thread) {
+            return self.check_keeper(node).and(Err(Errno::EACCES.into()));
+        }
         // The refresher must wait for no leader. After `EACCES` the kernel keeps nothing, and goes by the capabilities.
         let list = match self.kernel.is_own_thread(thread) {
             true if *OPENS_HANDLES => return Err(Errno::EACCES.into()),

@@ -116,7 +116,6 @@ impl FileLocks {
 
     pub(crate) async fn test(self: Arc<Self>, inode: InodeId, lock: FileLock) -> Result<Option<FileLock>> {
         let is_local = |lock: &FileLock| lock.owner.client == self.client.id();
-        self.mount.check_lock(inode, &lock.bytes).await?;
         let conflict = self.past_closes(inode, || self.client.test_file_lock(inode, lock.clone())).await?;
         // Another machine's process id would name an innocent process here.
         Ok(conflict.map(|lock| if is_local(&lock) { lock } else { FileLock { pid: 0, ..lock } }))
@@ -233,10 +232,13 @@ impl FileLocks {
         own.and(others)
     }
 
-    async fn change(&self, request: SetLock, interrupt: Option<Interrupt>) -> Result<()> {
+    async fn change(&self, mut request: SetLock, interrupt: Option<Interrupt>) -> Result<()> {
         let SetLock { inode, owner, user, kind, .. } = request;
+        if !owner.flock {
+            request.bytes =
+                self.mount.meant_range(inode, request.node, request.bytes, request.thread).await?;
+        }
         let bytes = request.bytes.clone();
-        self.mount.check_lock(inode, &bytes).await?;
         if kind == LockType::Unlock {
             HardWait::ignore_interruptions();
             // The next holder must find the stores even if this machine dies. Sealed memory would be rebuilt in any case.

@@ -49,8 +49,8 @@ impl Mount {
             let following = self.follow_open(inode, node, flags);
             return Ok((self.handles.open(inode, caller.thread, following), FopenFlags::empty()));
         }
-        // The refresher only writes pages back, and a flush might wait for the call that is waiting for it.
-        if self.kernel.is_own_thread(caller.thread) {
+        // The refresher only writes pages back, and a flush might wait for the call that is waiting for it. The keeper only asks.
+        if self.kernel.is_own_thread(caller.thread) || self.kernel.is_keeper(caller.thread) {
             return Ok((NO_HANDLE, kernel::OPEN_FLAGS | FopenFlags::FOPEN_NOFLUSH));
         }
         // This keeps the file while the checks take their time. After `ESTALE`, the kernel looks the name up again.
@@ -83,7 +83,7 @@ impl Mount {
         caller: Requester,
     ) -> (FileAttr, FileHandle) {
         let mut following = self.follow_open(inode, attr.ino, flags);
-        self.begin_create_reply(&attr, caller.thread);
+        following.note_creator(caller.thread, attr.size);
         // The name has been made in any case. A reference that is not sure is reviewed when it can be.
         _ = self.read_for_references(inode, attr.ino).await;
         following.pages = self.open_pages(attr.ino, flags).await.ok();

@@ -76,6 +76,8 @@ impl Mount {
         turn.is_append = call.landing != Landing::AtOffset;
         if call.landing == Landing::AtEnd && call.committed == to.offset {
             self.check_append(to, piece.has_o_append).await?;
+        } else if call.landing == Landing::Unknown && call.committed == to.offset {
+            Box::pin(self.check_possible_append(to)).await?;
         }
         while let Some(mut data) = self.next_part(&mut call, piece, series).await {
             let is_torn = match self.hide_tear((piece, series), &call, &mut data, turn).await {

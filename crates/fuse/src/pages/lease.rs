@@ -236,7 +236,6 @@ impl Mount {
     async fn empty(self: &Arc<Self>, pages: &Pages, lease: &PageLease) {
         loop {
             self.sweep_all(pages).await;
-            self.note_pages_gone(pages.inode, pages.node);
             // A call that holds a lost lease may be waiting for a page-in, which needs the next lease.
             pages.until(|state| state.holds == 0 || lease.is_lost() || !state.served.is_empty()).await;
             if pages.look(|state| state.served.is_empty() && state.tail.is_none()) {

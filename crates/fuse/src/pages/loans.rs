@@ -1,6 +1,6 @@
-//! Counts what the kernel has been **lent**: the size of each file that is open to read, and shared pages.
+//! Counts the pages that the kernel has been **lent**, and tells the fd keeper where they are.
 //!
-//! A mount that is cut off or killed must take all that back before the servers stop waiting for it. So it asks them
+//! A mount that is cut off or killed must take the shared ones back before the servers stop waiting for it. So it asks them
 //! for as much time as it would need. A read-only credential gets none, and lends fewer pages instead.
 
 use std::ops::{Deref, Range};
@@ -14,9 +14,10 @@ use sixfold_fs::Client;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::{LEASE_MAX, SWEEP_TIME_MAX, VOUCH_MARGIN};
 
+use crate::fd_keeper::{Bequest, LastWill};
 use crate::mount::Mount;
 
-/// What it takes to raise a size or to begin a sweep, and to drop pages. journal/decisions/sweep-time.md has the
+/// What it takes to begin a sweep, and to drop pages. journal/decisions/sweep-time.md has the
 /// measurements, on which these leave slack.
 const TIME_PER_STEP: Duration = Duration::from_micros(100);
 const TIME_PER_MIB: Duration = Duration::from_micros(500);
@@ -59,7 +60,6 @@ impl Runs {
 /// Those of all nodes.
 #[derive(Default)]
 pub(super) struct Loans {
-    sizes: u32,
     /// The bytes of shared pages, by node and in all.
     pages: HashMap<INodeNo, u64>,
     bytes: u64,
@@ -71,8 +71,7 @@ pub(super) struct Loans {
 impl Loans {
     /// It doubles, so that the servers are seldom told.
     fn time_needed(&self) -> Duration {
-        let time =
-            TIME_PER_STEP * (self.sizes + self.pages.len() as u32) + TIME_PER_MIB * (self.bytes >> 20) as u32;
+        let time = TIME_PER_STEP * self.pages.len() as u32 + TIME_PER_MIB * (self.bytes >> 20) as u32;
         Duration::from_millis(if time > VOUCH_MARGIN {
             (time.as_millis() as u64).next_power_of_two()
         } else {
@@ -86,25 +85,30 @@ pub(super) struct Loan {
     all: Arc<Mutex<Loans>>,
     client: Client,
     node: INodeNo,
-    has_size: bool,
+    will: LastWill,
+    pages: Option<Bequest>,
     bytes: u64,
 }
 
 impl Loan {
     pub(super) fn new(mount: &Mount, node: INodeNo) -> Self {
         let (all, client) = (mount.page_cache.loans.clone(), mount.client.clone());
-        Self { all, client, node, has_size: false, bytes: 0 }
+        Self { all, client, node, will: mount.will.clone(), pages: None, bytes: 0 }
     }
 
-    pub(super) fn set(&mut self, has_size: bool, bytes: u64) {
-        if (has_size, bytes) == (self.has_size, self.bytes) {
+    pub(super) fn set(&mut self, pages: Option<Bequest>, bytes: u64) {
+        if std::mem::replace(&mut self.pages, pages) != pages {
+            self.will.set(self.node, pages);
+        }
+        // An exclusive lease leaves time of its own for its pages.
+        let bytes = if pages.is_some_and(|pages| pages.is_shared) { bytes } else { 0 };
+        if bytes == self.bytes {
             return;
         }
         let mut all = self.all.lock();
-        all.sizes = all.sizes + u32::from(has_size) - u32::from(self.has_size);
         all.bytes = all.bytes + bytes - self.bytes;
         _ = if bytes == 0 { all.pages.remove(&self.node) } else { all.pages.insert(self.node, bytes) };
-        (self.has_size, self.bytes) = (has_size, bytes);
+        self.bytes = bytes;
         all.peak = all.peak.max(all.time_needed());
         if all.peak > all.asked {
             all.asked = all.peak;
@@ -115,7 +119,7 @@ impl Loan {
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        self.set(false, 0);
+        self.set(None, 0);
     }
 }
 

@@ -90,11 +90,7 @@ impl Transfer {
 
     /// Where the call starts in its file, unless it is an append.
     pub(crate) fn start(&self) -> Option<u64> {
-        self.offset.or_else(|| {
-            let text =
-                std::fs::read_to_string(format!("/proc/{}/fdinfo/{}", self.thread, self.descriptor)).ok()?;
-            text.lines().find_map(|line| line.strip_prefix("pos:"))?.trim().parse().ok()
-        })
+        self.offset.or_else(|| position(self.thread, self.descriptor))
     }
 
     /// This reads memory.
@@ -113,6 +109,11 @@ impl Buffers {
             &words_of(word, thread, self.address, 2 * self.count.min(libc::UIO_MAXIOV as u64))?,
         )
     }
+}
+
+pub(super) fn position(thread: u32, descriptor: u32) -> Option<u64> {
+    let text = std::fs::read_to_string(format!("/proc/{thread}/fdinfo/{descriptor}")).ok()?;
+    text.lines().find_map(|line| line.strip_prefix("pos:"))?.trim().parse().ok()
 }
 
 impl Source {
@@ -174,7 +175,7 @@ impl Source {
     }
 }
 
-fn words(thread: u32, address: u64, count: u64) -> Option<Vec<u64>> {
+pub(super) fn words(thread: u32, address: u64, count: u64) -> Option<Vec<u64>> {
     words_of(8, thread, address, count)
 }
 

@@ -22,6 +22,7 @@ use sixfold_protocol::InodeId;
 
 use crate::caller::Requester;
 use crate::failure::Result;
+use crate::fd_keeper::Question;
 use crate::kernel::{Goal, Kernel, KernelCopy, Lane, Miss, Route, page_bytes};
 use crate::mount::Mount;
 use crate::mount_point::Device;
@@ -33,7 +34,7 @@ pub(super) const PAGES: usize = 4;
 /// No real thread has so high a number, so `/proc` shows only their states.
 const PROGRAM: Requester = Requester { uid: 1, gid: 1, thread: 1 << 23 };
 const REFRESHER: Requester = Requester { thread: PROGRAM.thread + 1, ..PROGRAM };
-const RAISE_TAKES: Duration = Duration::from_micros(70);
+const NOTIFICATION_TAKES: Duration = Duration::from_micros(70);
 const RAISER: u32 = PROGRAM.thread + 3;
 const GATEKEEPER: Requester = Requester { thread: PROGRAM.thread + 9, ..PROGRAM };
 
@@ -62,10 +63,11 @@ struct Copy {
     /// The threads that have been woken, and have yet to set a size.
     runnable: Vec<u32>,
     hides_threads: bool,
+    fence_shuts_at: sixfold_protocol::Instant,
     /// Until then the threads that refresh get no processor.
     starved_until: sixfold_protocol::Instant,
-    /// Raises share one processor.
-    raises_done_at: sixfold_protocol::Instant,
+    /// Raises and drops share one processor.
+    notified_at: sixfold_protocol::Instant,
 }
 
 struct Page {
@@ -101,6 +103,27 @@ impl SimKernel {
     /// What `FIONREAD` goes by. This sends no request.
     pub(super) fn size(&self) -> u64 {
         self.copy.lock().size
+    }
+
+    /// Whether `sendfile` would stop before this offset, and ask nothing.
+    pub(super) fn ends_reads_before(&self, end: u64) -> bool {
+        self.size() < end && !self.is_fenced()
+    }
+
+    pub(super) fn is_fenced(&self) -> bool {
+        let now = self.client.now();
+        now >= self.copy.lock().fence_shuts_at
+    }
+
+    /// Where `sendfile` stops.
+    pub(super) async fn end_of_read(&self) -> Result<u64> {
+        if self.is_fenced() {
+            let Position { inode, node, .. } = self.at(0);
+            self.mount()
+                .pass_fence(inode, node, Question { thread: PROGRAM.thread, since: self.client.now() })
+                .await?;
+        }
+        Ok(self.size())
     }
 
     pub(super) fn mode(&self) -> u16 {
@@ -180,7 +203,7 @@ impl SimKernel {
             }
         }
         self.wake_as(thread).await;
-        self.raise_unread(to.node, to.offset);
+        self.grow(to.node, to.offset);
         Ok(to.offset)
     }
 
@@ -290,6 +313,18 @@ impl SimKernel {
         self.client.sleep(Duration::from_micros(1 + self.below(most))).await;
     }
 
+    async fn notify(&self) {
+        let now = self.client.now();
+        let done_at = {
+            let done_at = &mut self.copy.lock().notified_at;
+            *done_at = now.max(*done_at) + NOTIFICATION_TAKES;
+            *done_at
+        };
+        if done_at - now > NOTIFICATION_TAKES {
+            self.client.sleep(done_at - now).await;
+        }
+    }
+
     async fn wake_as(&self, thread: u32) {
         self.copy.lock().runnable.push(thread);
         self.wake().await;
@@ -332,6 +367,13 @@ impl SimKernel {
         }
         self.copy.lock().is_unstable = false;
         sizes.map(drop)
+    }
+
+    fn grow(&self, node: INodeNo, size: u64) {
+        if self.has(node) {
+            let copy = &mut *self.copy.lock();
+            (copy.size, copy.version) = (copy.size.max(size), copy.version + 1);
+        }
     }
 
     /// Returns the old size.
@@ -416,17 +458,10 @@ impl Kernel for SimKernel {
     fn raise(&self, node: INodeNo, size: u64, raiser: Arc<AtomicU32>) -> BoxFuture<'_, ()> {
         async move {
             raiser.store(RAISER, Ordering::Relaxed);
-            let done_at = {
-                let done_at = &mut self.copy.lock().raises_done_at;
-                *done_at = self.client.now().max(*done_at) + RAISE_TAKES;
-                *done_at
-            };
-            if done_at - self.client.now() > RAISE_TAKES {
-                self.client.sleep(done_at - self.client.now()).await;
-            }
+            self.notify().await;
             self.wake_as(RAISER).await;
             self.trace(format_args!("is raised to {size}"));
-            self.raise_unread(node, size);
+            self.grow(node, size);
             for (_, page) in self.pages_of(size - 1..size) {
                 drop(page.lock().await);
             }
@@ -435,25 +470,21 @@ impl Kernel for SimKernel {
         .boxed()
     }
 
-    fn raise_unread(&self, node: INodeNo, size: u64) {
-        if self.has(node) {
-            let copy = &mut *self.copy.lock();
-            (copy.size, copy.version) = (copy.size.max(size), copy.version + 1);
-        }
-    }
-
     fn void_replies(&self, node: INodeNo) {
-        self.raise_unread(node, 0);
+        self.grow(node, 0);
     }
 
     /// A drop goes on to its end, even if the mount stops waiting for it.
     fn drop_pages(&self, node: INodeNo, bytes: Range<u64>) -> BoxFuture<'_, ()> {
         let (this, (end, ended)) = (self.this.upgrade().expect("it is borrowed"), oneshot::channel());
         self.client.spawn(async move {
+            this.notify().await;
             this.wake().await;
-            this.trace(format_args!("drops {bytes:?}"));
-            this.void_replies(node);
-            this.invalidate(bytes).await;
+            if this.has(node) {
+                this.trace(format_args!("drops {bytes:?}"));
+                this.void_replies(node);
+                this.invalidate(bytes).await;
+            }
             this.wake().await;
             _ = end.send(());
         });
@@ -506,6 +537,21 @@ impl Kernel for SimKernel {
         (thread == GATEKEEPER.thread)
             .then_some(Goal::Lock)
             .or((thread == REFRESHER.thread).then_some(Goal::Size))
+    }
+
+    fn has_fence(&self) -> bool {
+        true
+    }
+
+    fn shut_fence_at(&self, time: sixfold_protocol::Instant) {
+        self.copy.lock().fence_shuts_at = time;
+    }
+
+    /// A simulated mount never stops running.
+    fn keep_shared_pages_until(&self, _: sixfold_protocol::Instant) {}
+
+    fn is_keeper(&self, _: u32) -> bool {
+        false
     }
 
     fn thread_stat(&self, thread: u32) -> BoxFuture<'_, Option<Vec<u8>>> {

@@ -120,7 +120,7 @@ fn a_kernel_that_is_cut_off_with_the_exclusive_lease_ends_no_read_early() {
         studio.on(1, async |it| it.kernel.touch(0, |byte| byte).await);
         studio.stage.cut_off(host, true);
         studio.on(0, async |machine| write_at(&machine, 199, 1).await);
-        assert!(!kernel.has_pages() && kernel.size() >= 200, "a read would end early");
+        assert!(!kernel.has_pages() && !kernel.ends_reads_before(200), "a read would end early");
     }
 }
 

@@ -1,4 +1,4 @@
-//! A mount is cut off with more open files than it can make its kernel ask about in a moment.
+//! A mount is cut off with more open files than it could tell its kernel of in a moment.
 
 use std::time::Duration;
 
@@ -7,14 +7,22 @@ use sixfold_protocol::InodeId;
 
 use super::{Machine, READ_ONLY_CREDENTIAL, Studio, write_at};
 use crate::caller::Requester;
-use crate::ops::Place;
+use crate::ops::{Place, Position};
 
 const OTHERS: usize = 2500;
 
-/// Gives how long an extension of the last file takes, and the size that the reader's kernel has by then.
-fn extend_beside_a_silent_reader(flags: i32, has_closed_others: bool) -> (Duration, u64) {
+/// What the reader does with the other files.
+#[derive(Clone, Copy, PartialEq)]
+enum Others {
+    Closed,
+    Open,
+    Mapped,
+}
+
+/// Gives how long an extension of the last file takes, and whether the reader's kernel would then give an old end or page.
+fn extend_beside_a_silent_reader(flags: i32, others: Others) -> (Duration, bool) {
     let mut studio = Studio::after(OTHERS, 0, 100, &[libc::O_WRONLY, flags]);
-    studio.on(1, async move |Machine { mount, .. }| {
+    studio.on(1, async move |Machine { mount, kernel, .. }| {
         let (caller, mut handles) = (Requester { uid: 1, gid: 1, thread: 1 << 24 }, Vec::new());
         for other in 0..OTHERS {
             let place = Place { dir: InodeId::ROOT, node: INodeNo::ROOT, name: other.to_string().into() };
@@ -22,8 +30,17 @@ fn extend_beside_a_silent_reader(flags: i32, has_closed_others: bool) -> (Durati
                 mount.clone().lookup(place, Requester { thread: caller.thread + 1, ..caller }).await?.ino;
             handles
                 .push(mount.clone().open(InodeId(node.0), node, OpenFlags(libc::O_RDONLY), caller).await?.0);
+            if others == Others::Mapped {
+                mount.clone().page_in(Position { inode: InodeId(node.0), node, offset: 0 }, 1).await?;
+            }
         }
-        handles.into_iter().filter(|_| has_closed_others).for_each(|handle| drop(mount.handles.take(handle)));
+        if others == Others::Mapped {
+            kernel.touch(0, |byte| byte).await?;
+        }
+        handles
+            .into_iter()
+            .filter(|_| others == Others::Closed)
+            .for_each(|handle| drop(mount.handles.take(handle)));
         Ok(())
     });
     studio.stage.pass(Duration::from_secs(15));
@@ -39,32 +56,48 @@ fn extend_beside_a_silent_reader(flags: i32, has_closed_others: bool) -> (Durati
     let (Machine { host, kernel, .. }, began) = (studio.machines[1].clone(), studio.stage.now());
     studio.stage.cut_off(host, true);
     studio.on(0, async |machine| write_at(&machine, 199, 1).await);
-    (studio.stage.now() - began, kernel.size())
+    (studio.stage.now() - began, kernel.ends_reads_before(200) || kernel.has_pages())
 }
 
 #[test]
 fn a_kernel_that_is_cut_off_with_many_open_files_ends_no_read_early() {
-    let (took, size) = extend_beside_a_silent_reader(libc::O_RDONLY, false);
-    assert!(size >= 200, "a read would end early");
+    let (took, ends_early) = extend_beside_a_silent_reader(libc::O_RDONLY, Others::Open);
+    assert!(!ends_early, "a read would end early");
     assert!(took < Duration::from_millis(1300), "the write took {took:?}");
 }
 
 #[test]
-#[ignore = "known issue: heavy-reader"]
 fn a_silent_reader_of_many_files_holds_nobody_up_for_a_second() {
-    let (took, _) = extend_beside_a_silent_reader(libc::O_RDONLY, false);
+    let (took, _) = extend_beside_a_silent_reader(libc::O_RDONLY, Others::Open);
     assert!(took < Duration::from_secs(1), "the write took {took:?}");
 }
 
 #[test]
 fn a_silent_reader_that_has_closed_its_many_files_holds_nobody_up_for_a_second() {
-    let (took, _) = extend_beside_a_silent_reader(libc::O_RDONLY, true);
+    let (took, _) = extend_beside_a_silent_reader(libc::O_RDONLY, Others::Closed);
+    assert!(took < Duration::from_secs(1), "the write took {took:?}");
+}
+
+#[test]
+fn a_kernel_that_is_cut_off_with_many_open_files_and_a_read_only_credential_ends_no_read_early() {
+    let (_, ends_early) = extend_beside_a_silent_reader(READ_ONLY_CREDENTIAL, Others::Open);
+    assert!(!ends_early, "a read would end early");
+}
+
+#[test]
+fn a_kernel_that_is_cut_off_with_many_pages_keeps_none() {
+    assert!(!extend_beside_a_silent_reader(libc::O_RDONLY, Others::Mapped).1, "a page is stale");
+}
+
+#[test]
+#[ignore = "known issue: heavy-reader"]
+fn a_silent_reader_of_many_pages_holds_nobody_up_for_a_second() {
+    let (took, _) = extend_beside_a_silent_reader(libc::O_RDONLY, Others::Mapped);
     assert!(took < Duration::from_secs(1), "the write took {took:?}");
 }
 
 #[test]
 #[ignore = "known issue: many-open-files"]
-fn a_kernel_that_is_cut_off_with_many_open_files_and_a_read_only_credential_ends_no_read_early() {
-    let (_, size) = extend_beside_a_silent_reader(READ_ONLY_CREDENTIAL, false);
-    assert!(size >= 200, "a read would end early");
+fn a_kernel_that_is_cut_off_with_many_pages_and_a_read_only_credential_keeps_none() {
+    assert!(!extend_beside_a_silent_reader(READ_ONLY_CREDENTIAL, Others::Mapped).1, "a page is stale");
 }

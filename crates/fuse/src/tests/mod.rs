@@ -208,9 +208,7 @@ fn no_fault_starves_beside_truncations_by_threads_that_proc_hides() {
 }
 
 /// In each round the file is cut, and a byte is written beyond the cut a moment later.
-#[test]
-#[ignore = "known issue: raise-behind-cut"]
-fn a_mapping_has_a_write_that_has_raced_with_a_truncation() {
+fn write_beside_a_truncation(check: fn(bool, bool)) {
     on_seeds(|seed| {
         let mut studio = Studio::new(seed, 3001, &[libc::O_WRONLY, libc::O_WRONLY, libc::O_RDWR]);
         let mapper = studio.machines[2].kernel.clone();
@@ -225,8 +223,8 @@ fn a_mapping_has_a_write_that_has_raced_with_a_truncation() {
                         0 => kernel.set_attrs(resize(100)).await?,
                         1 => {
                             write_at(&machine, 3000, 1).await?;
-                            let seen = mapper.size();
-                            assert!(seen >= kernel.stat().await?, "a read would end early");
+                            let (seen, is_fenced) = (mapper.size(), mapper.is_fenced());
+                            check(seen >= kernel.stat().await?, is_fenced);
                         }
                         _ => _ = kernel.touch(0, |byte| byte).await?,
                     }
@@ -235,6 +233,17 @@ fn a_mapping_has_a_write_that_has_raced_with_a_truncation() {
             });
         }
     });
+}
+
+#[test]
+fn a_read_has_a_write_that_has_raced_with_a_truncation() {
+    write_beside_a_truncation(|has_size, is_fenced| assert!(has_size || is_fenced, "a read would end early"));
+}
+
+#[test]
+#[ignore = "known issue: raise-behind-cut"]
+fn a_mapping_has_a_write_that_has_raced_with_a_truncation() {
+    write_beside_a_truncation(|has_size, _| assert!(has_size, "a load would fail"));
 }
 
 #[test]
@@ -318,10 +327,15 @@ fn a_kernel_that_is_cut_off_has_no_page_and_ends_no_read_early() {
         studio.stage.pass(Duration::from_millis(kernel.below(3000)));
         studio.stage.cut_off(host, true);
         studio.on(0, async |machine| write_at(&machine, 199, 1).await);
-        assert!(!kernel.has_pages() && kernel.size() >= 200);
+        assert!(!kernel.has_pages() && !kernel.ends_reads_before(200));
+        assert_eq!(kernel.size(), 100, "the file has never had that size");
+        let own = kernel.clone();
+        let read = studio.stage.start(host, async move { own.end_of_read().await });
+        studio.stage.pass(Duration::from_millis(kernel.below(1000)));
         studio.stage.cut_off(host, false);
+        assert_eq!(succeed(studio.stage.finish(read)), 200);
         studio.stage.pass(Duration::from_secs(10));
-        assert_eq!(kernel.size(), 200);
+        assert!(!kernel.is_fenced());
     });
 }
 

@@ -21,7 +21,7 @@ fn an_appender_that_is_cut_off_ends_no_read_early_and_waits_for_its_position() {
         studio.stage.pass(Duration::from_millis(appender.kernel.below(3000)));
         studio.stage.cut_off(appender.host, true);
         studio.on(0, async |machine| write_at(&machine, 199, 1).await);
-        assert!(appender.kernel.size() >= 200, "a read would end early");
+        assert!(!appender.kernel.ends_reads_before(200), "a read would end early");
         let appended = studio.stage.start(appender.host, append(appender.clone()));
         studio.stage.pass(Duration::from_millis(appender.kernel.below(1000)));
         studio.stage.cut_off(appender.host, false);
@@ -37,7 +37,7 @@ fn an_appender_that_stays_cut_off_gets_the_outages_error() {
     studio.stage.pass(Duration::from_secs(1));
     let (began, appended) = (studio.stage.now(), studio.stage.start(appender.host, append(appender.clone())));
     assert_eq!(studio.stage.finish(appended).map_err(|failure| failure.errno()), Err(fuser::Errno::EIO));
-    assert!(studio.stage.now() - began < Duration::from_secs(20) && appender.kernel.size() > 100);
+    assert!(studio.stage.now() - began < Duration::from_secs(20) && appender.kernel.is_fenced());
     studio.stage.cut_off(appender.host, false);
     studio.stage.pass(Duration::from_secs(10));
     assert_eq!(studio.on(0, append), 101);
@@ -62,20 +62,25 @@ fn append_as_an_outage_ends(is_hard: bool) -> std::result::Result<u64, fuser::Er
 }
 
 #[test]
-fn an_append_that_began_in_an_outage_gets_its_position_or_the_outages_error() {
-    let first = append_as_an_outage_ends(false);
-    assert!([Ok(101), Err(fuser::Errno::EIO)].contains(&first), "{first:?}");
+fn an_append_near_the_end_of_a_long_outage_is_not_refused() {
+    assert_eq!(append_as_an_outage_ends(false), Ok(101), "the append has failed");
 }
 
 #[test]
-fn on_a_hard_mount_such_an_append_succeeds() {
-    append_as_an_outage_ends(true).unwrap();
+fn on_a_hard_mount_such_an_append_gets_its_position() {
+    assert_eq!(append_as_an_outage_ends(true), Ok(101), "the position is wrong");
 }
 
 #[test]
 #[ignore = "known issue: append-in-a-gap"]
-fn on_a_hard_mount_such_an_append_gets_its_position() {
-    assert_eq!(append_as_an_outage_ends(true), Ok(101), "the position is wrong");
+fn an_append_gets_its_position_after_an_extension_that_its_mount_has_missed() {
+    let mut studio = Studio::new(0, 100, &[libc::O_WRONLY, libc::O_WRONLY | libc::O_APPEND]);
+    let appender = studio.machines[1].clone();
+    studio.stage.cut_off(appender.host, true);
+    studio.on(0, async |machine| write_at(&machine, 199, 1).await);
+    let appended = studio.stage.start(appender.host, append(appender.clone()));
+    studio.stage.cut_off(appender.host, false);
+    assert_eq!(succeed(studio.stage.finish(appended)), 201, "the position is wrong");
 }
 
 #[test]
@@ -236,10 +241,4 @@ fn no_append_is_refused_beside_truncations_and_faults() {
 #[ignore = "known issue: refused-append"]
 fn nor_is_one_whose_file_got_o_append_from_fcntl() {
     append_beside_truncations_and_faults(libc::O_RDWR);
-}
-
-#[test]
-#[ignore = "known issue: refused-append"]
-fn an_append_near_the_end_of_a_long_outage_is_not_refused() {
-    assert_eq!(append_as_an_outage_ends(false), Ok(101), "the append has failed");
 }

@@ -24,6 +24,7 @@ pub(super) struct Vouches {
     sets: Vec<Set>,
     /// Until then, nothing changes without a message.
     calm_until: Option<Instant>,
+    first_end: Instant,
 }
 
 #[derive(Default)]
@@ -53,6 +54,11 @@ struct Voucher {
 impl Vouches {
     pub(super) fn of(&self, set: SetId, now: Instant) -> Slots {
         self.sets.get(usize::from(set.0)).map_or(0, |set| set.vouching(now))
+    }
+
+    /// When the first of the vouches ends by which the references were last assessed.
+    pub(super) fn first_end(&self) -> Instant {
+        self.first_end
     }
 
     pub(super) fn count_users(&mut self, set: SetId, flags: Flags, change: isize) {
@@ -138,12 +144,13 @@ impl Vouches {
             return self.calm_until;
         }
         let mut due = Instant(u64::MAX);
+        self.first_end = due;
         for (id, set) in (0..).map(SetId).zip(&mut self.sets).filter(|(_, set)| set.followers > 0) {
             let is_overloaded = sessions.has_overloaded_server(id, now);
             for (server, voucher) in id.servers().zip(&mut set.servers) {
                 voucher.ask_again_if_lapsed(sessions, server, now);
                 if now < voucher.until {
-                    due = due.min(voucher.until);
+                    self.first_end = self.first_end.min(voucher.until);
                 } else if has_heeded && !is_overloaded {
                     voucher.give_up_if_deaf(sessions, server, now);
                 }
@@ -152,6 +159,7 @@ impl Vouches {
                 due = due.min(set.renew(sessions, id, now));
             }
         }
+        due = due.min(self.first_end);
         self.calm_until = has_heeded.then_some(due);
         Some(due)
     }

@@ -21,7 +21,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use rustix::fs::Mode;
-use rustix::process::{getegid, geteuid, umask};
+use rustix::process::umask;
 use sixfold_cluster::{Access, Connection, Options, Volume, credential_path, replace_file};
 use sixfold_fs::Locking;
 use sixfold_fs::inode::Attrs;
@@ -375,15 +375,13 @@ fn await_answers(access: &Access) -> Result<()> {
     Ok(())
 }
 
-/// A new volume belongs to root, so an ordinary user who had started a cluster could not otherwise write to it.
+/// A new volume belongs to root, so a user who had started a cluster with `sudo` could not otherwise write to it.
 fn claim_top_directory(access: &Access) -> Result<()> {
-    if geteuid().is_root() {
-        return Ok(());
-    }
+    let id = |name| std::env::var(name).ok()?.parse().ok();
+    let (uid @ Some(1..), gid) = (id("SUDO_UID"), id("SUDO_GID")) else { return Ok(()) };
     let connection = Connection::start(access, Options::default())?;
     let client = connection.client().clone();
-    let owner =
-        SetAttrs { uid: Some(geteuid().as_raw()), gid: Some(getegid().as_raw()), ..SetAttrs::default() };
+    let owner = SetAttrs { uid, gid, ..SetAttrs::default() };
     let claimed = connection.block_on(async move {
         match client.stat(InodeId::ROOT).await? {
             Attrs { uid: 0, .. } => client.set_attrs(InodeId::ROOT, owner).await,

@@ -5,7 +5,7 @@ mod node;
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::ArgGroup;
 
 pub(crate) use self::cluster::{Cluster, Shape};
@@ -51,6 +51,7 @@ pub(crate) struct Place {
 pub(crate) fn run(command: Command) -> Result<()> {
     match command {
         Command::Up { place, shape } => {
+            ensure!(rustix::process::geteuid().is_root(), "only root can mount; run this with sudo");
             let cluster = Cluster::create(&place.dir)?;
             let mounts = cluster.up(&shape)?;
             introduce(&cluster, &mounts)
@@ -75,13 +76,14 @@ pub(crate) fn run(command: Command) -> Result<()> {
 }
 
 fn introduce(cluster: &Cluster, mounts: &[PathBuf]) -> Result<()> {
-    let (program, dir) = (program(), quoted(cluster.dir()));
+    let sudo = if std::env::var_os("SUDO_UID").is_some() { "sudo " } else { "" };
+    let (program, dir) = (format!("{sudo}{}", program()), quoted(cluster.dir()));
     let servers = cluster.volume()?.servers().count();
     say(format_args!("The cluster is up in {dir}, with {servers} servers. Mounts: {}.", mounts.len()));
     say("\nThings to try:");
     if let Some((first, last)) = mounts.first().zip(mounts.last()) {
         say(format_args!("  echo hello > {}/greeting", quoted(first)));
-        say(format_args!("  kill -9 $(cat {dir}/server/0/pid)"));
+        say(format_args!("  {sudo}kill -9 $(cat {dir}/server/0/pid)"));
         say(format_args!("  cat {}/greeting", quoted(last)));
     }
     say(format_args!("  {program} status --volume {}", quoted(cluster.volume_file())));

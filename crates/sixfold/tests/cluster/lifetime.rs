@@ -147,7 +147,7 @@ fn a_mount_ends_even_while_it_waits_for_a_page_that_it_has_yet_to_read() {
     }
 }
 
-fn children(parent: Pid) -> Vec<Pid> {
+pub(crate) fn children(parent: Pid) -> Vec<Pid> {
     let line = format!("\nPPid:\t{}\n", parent.as_raw_nonzero());
     let child = |process: DirEntry| {
         fs::read_to_string(process.path().join("status")).ok().filter(|status| status.contains(&line))?;

@@ -6,7 +6,7 @@ use rustix::fs::{XattrFlags, getxattr, getxattr_query, listxattr, removexattr, s
 use rustix::io::Errno;
 
 use super::{AS_NOBODY, errno, may_switch_user, shell};
-use crate::support::{Cluster, PROGRAM};
+use crate::support::Cluster;
 
 #[test]
 fn links_and_special_files_look_the_same_on_every_mount() {
@@ -107,25 +107,4 @@ fn a_chown_that_names_nobody_drops_the_set_id_bits_but_not_for_a_stranger() {
         let script = format!("rm -rf it; {setup}; {user} chown : it; stat -c %a {:?}", cluster.path(1, "it"));
         assert_eq!(shell(&cluster.path(0, ""), &script), expected, "after {setup}; {user}");
     }
-}
-
-#[test]
-fn an_ordinary_user_can_mount() {
-    if !may_switch_user() {
-        return;
-    }
-    let cluster = Cluster::up("--sets 1 --mounts 1");
-    // The user gets a device and a copy of the program in a private namespace, whatever this machine's modes are.
-    let script = format!(
-        "chmod 777 mnt/0; home=$(mktemp -d); trap 'rmdir $home' EXIT; export home
-         unshare --mount bash -euc '
-             mount -t tmpfs none $home; cp -r {PROGRAM:?} volume.toml credentials $home; cd $home; chmod -R a+rX *
-             mknod -m 666 fuse c 10 229; mount --bind fuse /dev/fuse; install -d -o 65534 at
-             {AS_NOBODY} ./sixfold mount --volume volume.toml at | {{
-                 read -r mounted
-                 {AS_NOBODY} sh -c \"echo text > at/file; fusermount3 -uz at\"
-             }}'
-         stat -c %u mnt/0/file; cat mnt/0/file"
-    );
-    assert_eq!(shell(&cluster.dir, &script), "65534\ntext\n");
 }

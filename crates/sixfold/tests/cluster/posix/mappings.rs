@@ -299,17 +299,30 @@ fn no_mount_can_save_a_read_into_a_page_that_an_mmap_drops() {
     let (cluster, here, _) = shared_file(b"old");
     fs::write(cluster.path(1, "source"), "new").unwrap();
     let (source, mut buffer) = (File::open(cluster.path(1, "source")).unwrap(), map(&here));
-    cluster.pause(Node::Client(1));
-    let _second_mapping = thread::scope(|scope| {
-        scope.spawn(|| source.read_exact_at(&mut buffer, 0).unwrap());
-        thread::sleep(Duration::from_millis(200));
-        here.sync_data().unwrap();
-        cluster.pause(Node::Client(0));
-        // SAFETY: as in `map`. With a length, this calls no `fstat`.
-        let again = unsafe { MmapOptions::new().len(3).map(&here) }.unwrap();
-        cluster.signal(Node::Client(1), Signal::CONT);
-        again
-    });
+    let stage = |_| {
+        buffer.copy_from_slice(b"old");
+        cluster.pause(Node::Client(1));
+        thread::scope(|scope| {
+            let (report, reported) = std::sync::mpsc::channel();
+            let (source, buffer) = (&source, &mut buffer);
+            scope.spawn(move || {
+                report.send(rustix::thread::gettid().as_raw_nonzero()).unwrap();
+                source.read_exact_at(buffer, 0).unwrap();
+            });
+            let wait = format!("/proc/{}/wchan", reported.recv().unwrap());
+            thread::sleep(Duration::from_millis(200));
+            // A read that waits at the fence has pinned nothing yet.
+            let again = fs::read_to_string(wait).unwrap().starts_with("request_wait_answer").then(|| {
+                here.sync_data().unwrap();
+                cluster.pause(Node::Client(0));
+                // SAFETY: as in `map`. With a length, this calls no `fstat`.
+                unsafe { MmapOptions::new().len(3).map(&here) }.unwrap()
+            });
+            cluster.signal(Node::Client(1), Signal::CONT);
+            again
+        })
+    };
+    let _second_mapping = (0..100).find_map(stage).expect("the fence opens");
     cluster.signal(Node::Client(0), Signal::CONT);
     buffer.flush().unwrap();
     assert_eq!(

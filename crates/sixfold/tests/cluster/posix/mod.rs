@@ -10,6 +10,7 @@ mod deadlocks;
 mod directories;
 mod exerciser;
 mod extra_mount;
+mod fence;
 mod file_locks;
 mod guarded_mappings;
 mod hidden_callers;

@@ -17,8 +17,14 @@ use super::{open, shell, together};
 use crate::asynchronous_io::Interface;
 use crate::support::{Cluster, Node, eventually};
 
-fn send_from(file: &File, mut offset: u64) -> Result<usize, Errno> {
+pub(super) fn send_from(file: &File, mut offset: u64) -> Result<usize, Errno> {
     sendfile(memfd_create("sink", MemfdFlags::CLOEXEC).unwrap(), file, Some(&mut offset), 4096)
+}
+
+/// Pauses the first set until none of its servers vouches for anybody.
+pub(super) fn lose_touch(cluster: &Cluster) {
+    (0..6).for_each(|server| cluster.pause(Node::Server(server)));
+    sleep(sixfold_protocol::timing::LEASE_MAX);
 }
 
 /// Files of four bytes that are open on mount 0. The kernel has the page of the second.
@@ -35,32 +41,28 @@ fn followed_files(cluster: &Cluster) -> [File; 2] {
 fn a_mount_that_is_cut_off_reports_no_end_of_file_until_it_is_back() {
     let cluster = Cluster::up("--sets 1");
     let files = followed_files(&cluster);
-    (0..6).for_each(|server| cluster.pause(Node::Server(server)));
+    lose_touch(&cluster);
     together(2, |index| {
         let file = &files[index];
-        eventually("the kernel has been made to ask", || kernel_size(file) > 4);
+        assert_eq!(kernel_size(file), 4);
         assert_eq!(ioctl_fionread(file), Ok(4));
         assert_eq!(send_from(file, [4, 0][index]).ok(), None);
     });
     (0..6).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
     for file in &files {
-        eventually("the kernel has the true size", || kernel_size(file) == 4);
+        eventually("the mount is back", || file.metadata().is_ok());
         assert_eq!([0, 4].map(|offset| send_from(file, offset)), [Ok(4), Ok(0)]);
     }
 }
 
-/// Starts a call on a file of four bytes while the kernel's size is ahead, and lets the mount get in touch again.
+/// Starts a call on a file of four bytes while the mount is out of touch, and lets it get in touch again.
 fn across_a_gap(cluster: &Cluster, call: impl Fn(&File) -> Result<(), Errno> + Sync) -> File {
     let file = open(cluster, 0);
     file.set_len(4).unwrap();
-    (0..6).for_each(|server| cluster.pause(Node::Server(server)));
-    eventually("the kernel has been made to ask", || kernel_size(&file) > 4);
+    lose_touch(cluster);
     together(2, |role| {
         if role == 0 {
-            return match call(&file) {
-                Err(Errno::INTR | Errno::NOLCK) => call(&file).unwrap(),
-                first => first.unwrap(),
-            };
+            return call(&file).unwrap();
         }
         sleep(Duration::from_millis(200));
         (0..6).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
@@ -118,13 +120,9 @@ fn a_silent_machines_program_gets_no_new_page_whatever_its_mtime_says() {
 #[test]
 fn a_mount_that_is_cut_off_reports_no_end_of_a_file_that_it_also_has_open_to_append() {
     let cluster = Cluster::up("--sets 1");
-    let [file, witness] = followed_files(&cluster);
+    let [file, _] = followed_files(&cluster);
     let _log = File::options().append(true).open(cluster.path(0, "plain")).unwrap();
-    for server in 0..6 {
-        cluster.pause(Node::Server(server));
-    }
-    eventually("the kernel has been made to ask", || kernel_size(&witness) > 4);
-    sleep(Duration::from_secs(1));
+    lose_touch(&cluster);
     let sent = send_from(&file, 4);
     for server in 0..6 {
         cluster.signal(Node::Server(server), Signal::CONT);
@@ -137,8 +135,7 @@ fn an_append_to_a_file_that_is_being_read_waits_for_the_end_of_a_short_gap() {
     let cluster = Cluster::up("--sets 1");
     let log = File::options().read(true).append(true).create(true).open(cluster.path(0, "log")).unwrap();
     for size in 1..=3 {
-        (0..6).for_each(|server| cluster.pause(Node::Server(server)));
-        eventually("the kernel has been made to ask", || kernel_size(&log) > size);
+        lose_touch(&cluster);
         let appended = std::thread::scope(|scope| {
             let append = scope.spawn(|| rustix::io::write(&log, b"+"));
             sleep(Duration::from_millis(200));
@@ -164,7 +161,7 @@ fn a_dead_mount_shows_neither_old_pages_nor_an_old_end_of_file() {
 }
 
 /// Logs that three machines have open, and to which they have raced to append. The last can only append.
-fn raced_logs(cluster: &Cluster) -> [File; 3] {
+pub(super) fn raced_logs(cluster: &Cluster) -> [File; 3] {
     let open =
         |mount| File::options().read(mount < 2).append(true).create(true).open(cluster.path(mount, "log"));
     let logs = [0, 1, 2].map(|mount| open(mount).unwrap());

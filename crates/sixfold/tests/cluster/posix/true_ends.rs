@@ -4,17 +4,19 @@ use std::fs::{self, File};
 use std::io::{Read, Seek, SeekFrom, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::process::Command;
 use std::ptr::null_mut;
 use std::thread::{self, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use rustix::fs::{Advice, fadvise};
 use rustix::process::Signal;
 use sixfold_protocol::{InodeId, SetId};
 
 use super::mappings::map;
+use super::notices::send_from;
 use super::open_named;
-use super::stale_copies::kernel_size;
-use crate::support::{Cluster, Node};
+use crate::support::{Cluster, Node, Ran, eventually};
 
 /// Makes a folder on that set, and gives its name.
 pub(super) fn folder_on(cluster: &Cluster, set: u16) -> String {
@@ -39,28 +41,28 @@ fn unlocks_that_wait_for_one_set_leave_no_old_end_on_another() {
     let [mut here, there] = [0, 1].map(|mount| open_named(&cluster, mount, &format!("{near}/log")));
     here.write_all(b"old").unwrap();
     [6, 7].into_iter().for_each(|server| cluster.pause(Node::Server(server)));
-    let ends = thread::scope(|scope| {
+    let end = thread::scope(|scope| {
         stored.iter().for_each(|(file, _)| _ = scope.spawn(|| file.unlock()));
         sleep(Duration::from_secs(1));
-        let ends = there.set_len(0).and_then(|()| Ok([kernel_size(&here), here.seek(SeekFrom::End(0))?]));
+        let end = there.set_len(0).and_then(|()| here.seek(SeekFrom::End(0)));
         [6, 7].into_iter().for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
-        ends
+        end
     });
-    assert_eq!(ends.unwrap(), [0, 0]);
+    assert_eq!(end.unwrap(), 0);
 }
 
 #[test]
 fn a_file_follows_another_machine_while_the_roots_set_is_down() {
     let cluster = Cluster::up("--sets 2");
     let name = format!("{}/file", folder_on(&cluster, 1));
-    let [here, there] = [0, 1].map(|mount| open_named(&cluster, mount, &name));
+    let [mut here, there] = [0, 1].map(|mount| open_named(&cluster, mount, &name));
     there.set_len(8000).unwrap();
     cluster.kill((0..6).map(Node::Server));
     sleep(sixfold_protocol::timing::LEASE_MAX);
     there.set_len(10).unwrap();
-    assert_eq!(kernel_size(&here), 10);
+    assert_eq!(here.seek(SeekFrom::End(0)).unwrap(), 10);
     there.write_all_at(b"x", 19_999).unwrap();
-    assert_eq!(kernel_size(&here), 20_000);
+    assert_eq!(send_from(&here, 19_999), Ok(1));
 }
 
 #[test]
@@ -87,4 +89,54 @@ fn an_append_in_several_pieces_spoils_no_later_position() {
         size += length as u64;
         assert_eq!(log.stream_position().unwrap(), size);
     }
+}
+
+/// The job gets little of its processor, so another program can open the file before the job has let go of it.
+#[test]
+fn a_file_grows_although_its_creator_was_killed_inside_open() {
+    let cluster = Cluster::up("--sets 1");
+    let script = r#"
+import fcntl, os, signal, sys, termios, time
+os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})
+if not (hog := os.fork()):
+    signal.alarm(100)
+    while True: pass
+try:
+    for name in range(60):
+        if not (job := os.fork()):
+            os.nice(19)
+            os.open(f"mnt/0/{name}", os.O_WRONLY | os.O_CREAT)
+            os._exit(0)
+        while not os.path.exists(f"mnt/1/{name}") and "fuse_create_open" not in open(f"/proc/{job}/stack").read():
+            time.sleep(0.0001)
+        os.kill(job, signal.SIGKILL)
+        while not os.path.exists(f"mnt/1/{name}") and "fuse_create_open" in open(f"/proc/{job}/stack").read():
+            time.sleep(0.0001)
+        with open(f"mnt/0/{name}", "ab+") as here, open(f"mnt/1/{name}", "ab", 0) as there:
+            os.waitpid(job, 0)
+            there.write(b"x")
+            end = time.time() + 10
+            while fcntl.ioctl(here, termios.FIONREAD, bytes(4)) == bytes(4):
+                assert time.time() < end, "the kernel keeps the old end"
+finally:
+    os.kill(hog, signal.SIGKILL)
+"#;
+    Ran::new(Command::new("python3").args(["-c", script]).current_dir(&cluster.dir)).succeeded();
+}
+
+#[test]
+fn a_prefetch_through_a_write_only_descriptor_holds_up_no_raise() {
+    let cluster = Cluster::up("--sets 1");
+    let [here, mut there] = [0, 1]
+        .map(|mount| File::options().append(true).create(true).open(cluster.path(mount, "log")).unwrap());
+    let until = Instant::now() + Duration::from_secs(3);
+    let prefetches = thread::spawn(move || {
+        while Instant::now() < until {
+            fadvise(&here, 0, None, Advice::WillNeed).unwrap();
+        }
+    });
+    while Instant::now() < until {
+        there.write_all(b"line").unwrap();
+    }
+    eventually("the prefetches end", || prefetches.is_finished());
 }

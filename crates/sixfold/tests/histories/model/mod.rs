@@ -302,7 +302,7 @@ pub(crate) fn racing_stores(record: &Record, history: &[&Record]) -> Vec<(u8, u8
 /// mount must have truncated the file, and this one must be writing or setting attributes, or have tried for half a second.
 ///
 /// An append, whose `O_APPEND` comes from `fcntl` here, may meet the known issue `refused-append`. That takes such a
-/// truncation, or a mount that has fallen behind.
+/// truncation.
 pub(crate) fn is_rightly_interrupted(record: &Record, history: &[&Record]) -> bool {
     if !matches!(record.call, Call::Sendfile(_) | Call::CopyRange(..) | Call::Append(_))
         || record.outcome != Outcome::Failed(EINTR)
@@ -326,8 +326,7 @@ pub(crate) fn is_rightly_interrupted(record: &Record, history: &[&Record]) -> bo
         .filter(|other| other.start <= record.end)
         .partition(|other| other.caller.mount == record.caller.mount);
     if matches!(record.call, Call::Append(_)) {
-        return here.iter().chain(&elsewhere).any(|other| shows_lag(other, record))
-            || elsewhere.into_iter().any(truncates);
+        return elsewhere.into_iter().any(truncates);
     }
     let is_held_up = here.into_iter().any(|other| record.start <= other.end && holds_up(other));
     elsewhere.into_iter().any(truncates) && (is_held_up || record.end - record.start >= BEHIND_AFTER)

@@ -1,0 +1,74 @@
+//! What a mount shares with its keeper: the fence's marks, and two alarms that the mount keeps putting off.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+
+use rustix::fs::{Mode, OFlags, openat};
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_gettime,
+    timerfd_settime,
+};
+use sixfold_protocol::Instant;
+
+use crate::kernel::Marks;
+
+pub(crate) struct Watch {
+    pub(crate) marks: Marks,
+    pub(crate) fence_alarm: Alarm,
+    pub(crate) pages_alarm: Alarm,
+    /// These two are known only to the mount.
+    pub(crate) is_erected: AtomicBool,
+    pub(super) keeper: AtomicU32,
+}
+
+pub(crate) struct Alarm(OwnedFd);
+
+impl Watch {
+    pub(crate) fn new(marks: Marks) -> io::Result<Self> {
+        let alarm = || timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC);
+        Ok(Self::of_files([marks.0, alarm()?, alarm()?]))
+    }
+
+    pub(super) fn of_files([marks, fence, pages]: [OwnedFd; 3]) -> Self {
+        let (is_erected, keeper) = Default::default();
+        Self { marks: Marks(marks), fence_alarm: Alarm(fence), pages_alarm: Alarm(pages), is_erected, keeper }
+    }
+
+    pub(super) fn files(&self) -> [&OwnedFd; 3] {
+        [&self.marks.0, &self.fence_alarm.0, &self.pages_alarm.0]
+    }
+
+    pub(crate) fn is_keeper(&self, thread: u32) -> bool {
+        // SAFETY: the call takes no pointer, and signal 0 is not sent.
+        unsafe { libc::syscall(libc::SYS_tgkill, self.keeper.load(Ordering::Relaxed), thread, 0) == 0 }
+    }
+
+    /// Whether the fence is known to stand. The kernel removes its mark once nothing uses the file system.
+    pub(super) fn stands(&self, proc: Option<&File>) -> bool {
+        read_proc(proc, &format!("self/fdinfo/{}", self.marks.0.as_raw_fd()))
+            .is_some_and(|it| it.contains("fanotify sdev:"))
+    }
+}
+
+pub(super) fn read_proc(proc: Option<&File>, name: &str) -> Option<String> {
+    io::read_to_string(File::from(openat(proc?, name, OFlags::CLOEXEC, Mode::empty()).ok()?)).ok()
+}
+
+impl Alarm {
+    pub(crate) fn set(&self, at: Instant) {
+        // A time of zero would turn it off.
+        let it_value = Timespec::try_from(at.max(Instant(1)) - Instant(0)).expect("an instant fits");
+        let time = Itimerspec { it_value, it_interval: Timespec::default() };
+        timerfd_settime(&self.0, TimerfdTimerFlags::ABSTIME, &time).expect("the time is valid");
+    }
+
+    pub(super) fn is_pending(&self) -> bool {
+        timerfd_gettime(&self.0).is_ok_and(|left| left.it_value != Timespec::default())
+    }
+
+    pub(super) fn wait(&self) {
+        _ = rustix::io::retry_on_intr(|| rustix::io::read(&self.0, &mut [0; 8]));
+    }
+}

@@ -1,0 +1,294 @@
+//! A mount that is cut off, paused or killed lets no read end at an old size or show an old page, and gives its kernel no false size.
+
+use std::fs::{self, File};
+use std::io::{Seek, SeekFrom, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::process::Command;
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use memmap2::{Advice, Mmap};
+use rustix::fs::copy_file_range;
+use rustix::io::Errno;
+use rustix::mount::{UnmountFlags, unmount};
+use rustix::process::{Pid, Signal, kill_process};
+use sixfold_protocol::timing::{COVER_USED_FOR, OUTAGE_GRACE};
+
+use super::mappings::map;
+use super::notices::{lose_touch, send_from};
+use super::stale_copies::kernel_size;
+use super::true_ends::folder_on;
+use super::{errno, open, open_named, shell, together};
+use crate::asynchronous_io::Interface;
+use crate::lifetime::children;
+use crate::support::{Cluster, Node, PROGRAM, Ran, eventually};
+
+/// A call that does not wait is over by then.
+const A_WHILE: Duration = Duration::from_millis(300);
+
+fn keeper_of(cluster: &Cluster) -> Option<Pid> {
+    children(cluster.pid(Node::Client(0)).unwrap()).pop()
+}
+
+fn resume_servers(cluster: &Cluster) {
+    (0..6).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+}
+
+/// Pauses mount 0, takes `file` from four bytes to eight elsewhere, and starts so many calls before the mount runs again.
+fn after_a_missed_append<T: Send>(
+    cluster: &Cluster,
+    count: usize,
+    call: impl Fn(usize) -> T + Sync,
+) -> Vec<T> {
+    cluster.pause(Node::Client(0));
+    open(cluster, 1).write_all_at(b"new.", 4).unwrap();
+    thread::scope(|scope| {
+        let calls = scope.spawn(|| together(count, &call));
+        sleep(A_WHILE);
+        cluster.signal(Node::Client(0), Signal::CONT);
+        calls.join().unwrap()
+    })
+}
+
+fn four_bytes() -> Cluster {
+    let cluster = Cluster::up("--sets 1");
+    fs::write(cluster.path(1, "file"), "old.").unwrap();
+    cluster
+}
+
+/// The first read opens the fence.
+fn open_and_read(path: &Path) -> File {
+    let file = File::open(path).unwrap();
+    assert_eq!(send_from(&file, 4), Ok(0));
+    file
+}
+
+/// At first the file's reference rests on a lease, and the servers know nothing of it.
+#[test]
+fn no_read_on_a_paused_mount_ends_at_an_old_size() {
+    for age in [Duration::ZERO, 2 * COVER_USED_FOR] {
+        let (cluster, interfaces) = (four_bytes(), Interface::all());
+        let file = open_and_read(&cluster.path(0, "file"));
+        sleep(age);
+        let counts =
+            after_a_missed_append(&cluster, 1 + interfaces.len(), |index| match interfaces.get(index) {
+                Some(interface) => interface.read(&file, &mut [0; 4], 4),
+                None => send_from(&file, 4),
+            });
+        assert_eq!(counts, vec![Ok(4); 1 + interfaces.len()]);
+    }
+}
+
+#[test]
+fn nor_does_one_through_a_bind_mount_or_an_overlay() {
+    let cluster = four_bytes();
+    let layers = "mkdir bound empty merged; mount --bind mnt/0 bound; mount -t overlay -o lowerdir=mnt/0:empty none merged";
+    shell(&cluster.dir, layers);
+    let files = ["bound", "merged"].map(|top| open_and_read(&cluster.dir.join(top).join("file")));
+    shell(&cluster.dir, "umount --lazy bound merged");
+    assert_eq!(after_a_missed_append(&cluster, 2, |index| send_from(&files[index], 4)), [Ok(4); 2]);
+}
+
+#[test]
+fn a_copy_that_has_measured_the_old_size_is_refused_and_can_be_repeated() {
+    let cluster = four_bytes();
+    let (file, target) = (open_and_read(&cluster.path(0, "file")), open_named(&cluster, 0, "copy"));
+    let copy = |_| copy_file_range(&file, Some(&mut 4), &target, None, 100);
+    assert_eq!(after_a_missed_append(&cluster, 1, |it| [copy(it), copy(it)]), [[Err(Errno::AGAIN), Ok(4)]]);
+}
+
+fn lock(file: &File, kind: i32, whence: i32, l_start: i64) -> Result<(), Errno> {
+    let lock = libc::flock { l_type: kind as _, l_whence: whence as _, l_start, l_len: 1, l_pid: 0 };
+    // SAFETY: the pointer is valid.
+    match unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &lock) } {
+        0 => Ok(()),
+        _ => Err(Errno::from_io_error(&std::io::Error::last_os_error()).unwrap()),
+    }
+}
+
+#[test]
+fn a_lock_counts_from_an_end_that_its_kernel_has_missed() {
+    let cluster = four_bytes();
+    let [here, there] = [0, 1].map(|mount| open(&cluster, mount));
+    let lock_from = |index: usize| lock(&here, libc::F_WRLCK, [libc::SEEK_SET, libc::SEEK_END][index], 1);
+    assert_eq!(after_a_missed_append(&cluster, 2, lock_from), [Ok(()); 2]);
+    let is_locked = |start: &i64| lock(&there, libc::F_WRLCK, libc::SEEK_SET, *start).is_err();
+    assert_eq!(Vec::from_iter((0..12).filter(is_locked)), [1, 9]);
+}
+
+#[test]
+fn so_does_that_of_a_racing_appender() {
+    let cluster = Cluster::up("--sets 1 --mounts 3");
+    let [first, second, _] = super::notices::raced_logs(&cluster);
+    assert_eq!(lock(&first, libc::F_WRLCK, libc::SEEK_END, -1), Ok(()));
+    assert_eq!(lock(&second, libc::F_WRLCK, libc::SEEK_SET, 2399), Err(Errno::AGAIN));
+}
+
+/// The room is a hole, which a write at the old end could fill without destroying anything.
+#[test]
+fn no_append_lands_in_room_that_was_made_during_a_gap() {
+    for interface in Interface::all() {
+        let cluster = four_bytes();
+        let [here, there] = [0, 1].map(|mount| open(&cluster, mount));
+        let append = || interface.write(&here, b"+", 0, libc::RWF_APPEND);
+        cluster.pause(Node::Client(0));
+        there.set_len(1 << 16).unwrap();
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                append().or_else(|errno| if errno == Errno::INTR { append() } else { Err(errno) }).unwrap()
+            });
+            sleep(A_WHILE);
+            cluster.signal(Node::Client(0), Signal::CONT);
+        });
+        assert_eq!(there.metadata().unwrap().len(), 1 + (1 << 16), "{interface:?}");
+    }
+}
+
+#[test]
+fn a_range_beyond_4_gib_can_be_unlocked_in_a_gap() {
+    let cluster = Cluster::up("--sets 1");
+    let [here, there] = [0, 1].map(|mount| open(&cluster, mount));
+    let change = |file, kind| lock(file, kind, libc::SEEK_SET, 5 << 30);
+    here.set_len(20 << 30).unwrap();
+    change(&here, libc::F_WRLCK).unwrap();
+    lose_touch(&cluster);
+    thread::scope(|scope| {
+        let unlock = scope.spawn(|| change(&here, libc::F_UNLCK));
+        sleep(A_WHILE);
+        resume_servers(&cluster);
+        assert_eq!(unlock.join().unwrap(), Ok(()));
+    });
+    assert_eq!(change(&there, libc::F_WRLCK), Ok(()));
+}
+
+#[test]
+fn hundreds_of_appenders_keep_their_positions_through_a_long_gap() {
+    let cluster = Cluster::up("--sets 1 --mounts 1 --hard");
+    let open = |number: usize| {
+        File::options().read(true).append(true).create(true).open(cluster.path(0, &number.to_string()))
+    };
+    let logs = Vec::from_iter((0..300).map(|number| open(number).unwrap()));
+    lose_touch(&cluster);
+    let positions = together(1 + logs.len(), |index| {
+        let Some(mut log) = logs.get(index) else {
+            sleep(OUTAGE_GRACE);
+            resume_servers(&cluster);
+            return 1;
+        };
+        assert_eq!(log.write(b"+").unwrap(), 1);
+        log.stream_position().unwrap()
+    });
+    assert_eq!(positions, [1; 301]);
+}
+
+#[test]
+fn one_sets_outage_holds_up_no_read_of_another() {
+    let cluster = Cluster::up("--sets 2");
+    let names = [0, 1].map(|set| format!("{}/file", folder_on(&cluster, set)));
+    let [stuck, sound] = names.each_ref().map(|name| open_named(&cluster, 0, name));
+    let writer = open_named(&cluster, 1, &names[1]);
+    lose_touch(&cluster);
+    thread::scope(|scope| {
+        let waiting = scope.spawn(|| together(100, |_| send_from(&stuck, 0)));
+        sleep(A_WHILE);
+        let sent = writer.write_all_at(b"new.", 0).map(|()| send_from(&sound, 0));
+        let has_waited = !waiting.is_finished();
+        resume_servers(&cluster);
+        assert_eq!((sent.unwrap(), has_waited), (Ok(4), true));
+    });
+}
+
+/// This sends the mount no request.
+fn is_cached(byte: &u8) -> bool {
+    let (page, mut state) = (std::ptr::from_ref(byte) as usize & !(rustix::param::page_size() - 1), 0);
+    // SAFETY: the page is mapped, and there is room for its state.
+    assert_eq!(unsafe { libc::mincore(page as _, 1, &mut state) }, 0);
+    state & 1 == 1
+}
+
+/// The first page is being read, and so is locked.
+#[test]
+fn a_paused_or_killed_mount_keeps_no_page_behind_one_that_it_has_yet_to_serve() {
+    const LAST: usize = (1 << 20) - 1;
+    for is_killed in [false, true] {
+        let cluster = Cluster::up("--sets 1");
+        let writer = open(&cluster, 1);
+        writer.write_all_at(&[1; LAST + 1], 0).unwrap();
+        // SAFETY: any bytes will do, and only the kernel touches a page that may fail.
+        let mapping = unsafe { Mmap::map(&File::open(cluster.path(0, "file")).unwrap()) }.unwrap();
+        mapping.advise(Advice::Random).unwrap();
+        assert!(mapping[LAST] == 1);
+        cluster.pause(Node::Client(0));
+        let is_kept = thread::scope(|scope| {
+            scope.spawn(|| mapping.advise_range(Advice::PopulateRead, 0, 1));
+            sleep(Duration::from_millis(50));
+            cluster.signal(Node::Client(0), if is_killed { Signal::KILL } else { Signal::STOP });
+            let is_kept = writer.write_all_at(&[2], LAST as u64).map(|()| is_cached(&mapping[LAST]));
+            (!is_killed).then(|| cluster.signal(Node::Client(0), Signal::CONT));
+            is_kept
+        });
+        assert!(!is_kept.unwrap(), "a load would give an old byte; killed: {is_killed}");
+    }
+}
+
+#[test]
+fn a_killed_mount_keeps_no_page_behind_those_with_stores() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let file = open(&cluster, 0);
+    file.set_len(1 << 20).unwrap();
+    let mut mapping = map(&file);
+    mapping[..1 << 19].fill(1);
+    assert_eq!(mapping.last(), Some(&0));
+    cluster.signal(Node::Client(0), Signal::KILL);
+    eventually("calls fail", || file.metadata().is_err());
+    assert!(!mapping.iter().step_by(4096).any(is_cached), "a load would give an old byte");
+}
+
+#[test]
+fn a_killed_mount_gives_no_false_end_and_its_keeper_stays_until_the_unmount() {
+    let cluster = four_bytes();
+    let (mut file, keeper) = (open_and_read(&cluster.path(0, "file")), keeper_of(&cluster).unwrap());
+    cluster.kill([Node::Client(0)]);
+    sleep(A_WHILE);
+    let dead = [Errno::NOTCONN, Errno::CONNABORTED];
+    assert!(
+        dead.contains(&errno(file.read_at(&mut [0], 0)))
+            && dead.contains(&errno(file.seek(SeekFrom::End(0))))
+    );
+    assert_eq!((kernel_size(&file), send_from(&file, 4)), (4, Err(Errno::IO)));
+    drop(file);
+    unmount(cluster.path(0, ""), UnmountFlags::empty()).unwrap();
+    let command_line = format!("/proc/{}/cmdline", keeper.as_raw_nonzero());
+    eventually("the keeper ends", || fs::read(&command_line).unwrap_or_default().is_empty());
+}
+
+#[test]
+fn a_keeper_that_is_killed_is_replaced() {
+    let cluster = four_bytes();
+    let first = keeper_of(&cluster).unwrap();
+    kill_process(first, Signal::KILL).unwrap();
+    eventually("there is another", || keeper_of(&cluster).is_some_and(|keeper| keeper != first));
+    let file = open_and_read(&cluster.path(0, "file"));
+    assert_eq!(after_a_missed_append(&cluster, 1, |_| send_from(&file, 4)), [Ok(4)]);
+}
+
+#[test]
+fn a_mount_that_cannot_have_a_fence_is_refused() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    fs::create_dir(cluster.dir.join("at")).unwrap();
+    let mut command = Command::new("timeout");
+    command.args([
+        "20",
+        "unshare",
+        "--map-root-user",
+        "--mount",
+        PROGRAM,
+        "mount",
+        "--volume",
+        "volume.toml",
+        "at",
+    ]);
+    Ran::new(command.current_dir(&cluster.dir)).failed_with(&["only root can mount"]);
+}

@@ -217,6 +217,7 @@ impl Client {
                 Err(Error::Conflict(Conflict::PageLease)) => {
                     if !self.is_read_only() && self.is_writable(inode.set()) {
                         // The next try finds out what has come of this.
+                        Box::pin(self.lapse_locks_if_split(inode)).await;
                         _ = Box::pin(self.apply_once(inode, ContestPageLease)).await;
                     }
                     // A holder may have more stores to save than fit into one call's patience.

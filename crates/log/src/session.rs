@@ -116,6 +116,7 @@ pub(crate) struct Session {
     /// Its admission keeps this client out.
     keeps_us_out: bool,
     disk_hangs: bool,
+    lacks_peers: bool,
     /// For how long its oldest sync had been under way, and the longest that one had lately taken, as the last pong showed.
     sync_age: Duration,
     disk_time: Duration,
@@ -383,6 +384,7 @@ mod tests {
                 batches,
                 queue,
                 vouches_for: Duration::ZERO,
+                lacks_peers: false,
             }
         };
         let (mut sessions, later) = (open_sessions(), START + Duration::from_millis(400));

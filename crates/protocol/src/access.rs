@@ -56,6 +56,12 @@ impl Query {
     /// The lowest role that may ask this.
     pub fn role(&self) -> Role {
         match self {
+            // A writer gets to see as much when it carries a repair.
+            Self::Inspect(inodes)
+                if inodes.len() == 1 && !inodes[0].is_directory() && !inodes[0].is_counter() =>
+            {
+                Role::Client
+            }
             Self::Health | Self::Report(_) => Role::ReadOnly,
             Self::Greet(_)
             | Self::Testimony

@@ -197,6 +197,14 @@ pub struct Inspected {
 }
 
 impl Inspected {
+    /// Whether different servers' `views` show a client as silent for so long that its advisory locks must lapse. A client
+    /// that some of them cannot hear may be alive, and may count on the others.
+    pub fn find_silent<'a>(views: impl Iterator<Item = &'a Self> + Clone, client: ClientId) -> bool {
+        let has_missed = |view: &&Self| view.missed.as_ref().is_some_and(|it| it.contains(&client));
+        views.clone().filter(has_missed).count() >= crate::WRITE_QUORUM
+            && views.filter(|view| view.absent.contains(&client)).count() >= ABSENCE_QUORUM
+    }
+
     /// Whether `referenced` covers every `open` of an inode that has had no name for so long.
     pub fn has_all_opens_of(&self, nameless_for: Duration) -> bool {
         self.report_lag <= nameless_for.saturating_sub(OPEN_REPORTED_WITHIN)

@@ -1,5 +1,6 @@
 //! What a server tells a peer that is healing. None of it needs a lock, and none of it changes anything.
 
+use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::{Answer, BUCKETS, Inspected, Query};
 use sixfold_protocol::wire::{self, MESSAGE_BYTES_MAX};
@@ -55,16 +56,17 @@ pub(crate) fn recovery_entry(cx: &mut Context, inode: InodeId) -> Result<Answer>
     Ok(cx.store.replica(inode)?.recovery_entry().cloned().map_or(Answer::Unable, Answer::RecoveryEntry))
 }
 
-pub(crate) fn inspect_all(cx: &mut Context, inodes: Vec<InodeId>) -> Result<Answer> {
+pub(crate) fn inspect_all(cx: &mut Context, asker: LinkId, inodes: Vec<InodeId>) -> Result<Answer> {
     let mut failure = Ok(());
-    let copies =
-        inodes.into_iter().map_while(|inode| inspect(cx, inode).map_err(|error| failure = Err(error)).ok());
+    let copies = inodes
+        .into_iter()
+        .map_while(|inode| inspect(cx, Some(asker), inode).map_err(|error| failure = Err(error)).ok());
     let copies = as_many_as_fit(copies);
     failure.map(|()| Answer::Inspected(copies))
 }
 
 /// Where this server's copy of an inode stands, and what its sessions show of the clients that use the inode.
-pub(crate) fn inspect(cx: &mut Context, inode: InodeId) -> Result<Inspected> {
+pub(crate) fn inspect(cx: &mut Context, asker: Option<LinkId>, inode: InodeId) -> Result<Inspected> {
     let copy = cx.store.replica(inode)?;
     invariants::check_copy(inode, copy);
     let (replica_state, metadata) = (copy.replica_state, copy.metadata.clone());
@@ -78,8 +80,10 @@ pub(crate) fn inspect(cx: &mut Context, inode: InodeId) -> Result<Inspected> {
     } else {
         Vec::new()
     };
-    let holders = locks.iter().map(|lock| lock.client);
-    let unheard = Vec::from_iter(holders.filter(|&client| cx.sessions.is_unheard(client, cx.now)));
+    let (holders, excuses_end) =
+        (locks.iter().map(|lock| lock.client), cx.sessions.excuses_end(asker, cx.now));
+    let unheard =
+        Vec::from_iter(holders.filter(|&client| cx.sessions.is_unheard(client, excuses_end, cx.now)));
     Ok(Inspected {
         replica_state,
         voter: cx.peering.votes_on(inode).then_some(cx.peering.boot()),
@@ -87,7 +91,7 @@ pub(crate) fn inspect(cx: &mut Context, inode: InodeId) -> Result<Inspected> {
         recovery_entry_metadata,
         referenced: unless_planted!(cx.sessions.may_be_referenced(inode, cx.now), "delete-open-files", false),
         report_lag: cx.sessions.report_lag(cx.now),
-        absent: if cx.sessions.knows_all_clients(cx.now) { unheard.clone() } else { Vec::new() },
+        absent: if cx.sessions.knows_all_clients(excuses_end, cx.now) { unheard.clone() } else { Vec::new() },
         missed: cx.sessions.may_miss_clients(cx.now).then_some(unheard),
         given_up: locks.iter().copied().filter(|&lock| cx.sessions.has_given_up(lock)).collect(),
         locks,

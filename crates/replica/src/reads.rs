@@ -160,7 +160,7 @@ impl Reads {
             _ if !self.may_answer(client.credential()) => (None, SyncPoint::default()),
             Subject::State => {
                 let state =
-                    cx.peering.knows_revocations().then(|| queries::inspect(cx, inode)).transpose()?;
+                    cx.peering.knows_revocations().then(|| queries::inspect(cx, None, inode)).transpose()?;
                 (state.map(|state| Finding::State(Box::new(state))), SyncPoint::of(cx.store, &[inode]))
             }
             Subject::Revocations => {

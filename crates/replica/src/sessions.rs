@@ -26,10 +26,13 @@ use sixfold_protocol::timing::{
 };
 use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId, WRITE_QUORUM, unless_planted};
 
+use crate::references::References;
+
 /// For this long after a server has lost touch with its set, it blames the network for its clients' silence.
 const OUTAGE_EXCUSES_FOR: Duration = Duration::from_secs(3600);
 
-use crate::references::References;
+/// Clients can tell a server that has restarted of their open files only once they are welcomed.
+const OPEN_FILES_KNOWN_AFTER: Duration = OPEN_REF_LEASE.saturating_add(outlasting(LEASE_MAX));
 
 /// The longest that a client whose pings lag can hold up an orphan's collection.
 const REPORT_LAG_MAX: Duration = Duration::from_secs(60);
@@ -67,12 +70,12 @@ pub(crate) struct Sessions {
     started_at: Instant,
     /// When the server last ran.
     ran_at: Instant,
-    /// When it last heard enough peers for a write, if it ever has.
-    in_touch_at: Option<Instant>,
-    /// By then the clients from before a restart have had their time to come back.
-    knows_all_at: Instant,
-    /// And by then they have had as long to tell of their open files, which they can do only once they are welcomed.
-    knows_open_files_at: Instant,
+    /// When it last heard enough peers for a write, or else when it started.
+    in_touch_at: Instant,
+    /// Its start, and later by its pauses since.
+    listens_since: Instant,
+    /// Since when the clients from before a restart have been able to come back. An outage makes that begin anew.
+    reachable_since: Instant,
     /// At the last tick, the earliest of the present clients' [`Session::reported_through`].
     reported_through: Instant,
     by_link: BTreeMap<LinkId, Session>,
@@ -158,16 +161,15 @@ impl Session {
 impl Sessions {
     pub(crate) fn new(volume: VolumeId, server: ServerId, started_at: Instant) -> Self {
         let (by_link, open, references, closed, lapsed) = Default::default();
-        let (ran_at, knows_all_at, reported_through) = (started_at, started_at + OPEN_REF_LEASE, started_at);
         Self {
             volume,
             server,
             started_at,
-            ran_at,
-            in_touch_at: None,
-            knows_all_at,
-            knows_open_files_at: knows_all_at + outlasting(LEASE_MAX),
-            reported_through,
+            ran_at: started_at,
+            in_touch_at: started_at,
+            listens_since: started_at,
+            reachable_since: started_at,
+            reported_through: started_at,
             by_link,
             open,
             references,
@@ -181,11 +183,9 @@ impl Sessions {
         let ran_at = std::mem::replace(&mut self.ran_at, now);
         let pause = now - ran_at;
         if pause >= SERVER_PAUSE_MIN {
-            self.by_link.values_mut().for_each(|session| session.heard_at = session.heard_at + pause);
-            for at in [&mut self.knows_all_at, &mut self.knows_open_files_at] {
-                if ran_at < *at {
-                    *at = *at + pause;
-                }
+            let of_sessions = self.by_link.values_mut().flat_map(|it| [&mut it.heard_at, &mut it.excused_at]);
+            for at in of_sessions.chain([&mut self.listens_since, &mut self.reachable_since]) {
+                *at = *at + pause;
             }
         }
     }
@@ -360,20 +360,37 @@ impl Sessions {
         })
     }
 
-    /// While this server hears too few peers, the network may be down. Its clients get their whole time again afterwards.
+    /// While this server hears too few peers, the network may be down. Its clients get their whole time again afterwards,
+    /// and so do those that have yet to come back after a restart.
     fn excuse_outage(&mut self, now: Instant) {
         let heard = self.by_link.values().filter(|it| now - it.heard_at < outlasting(LEASE_MAX));
         let is_peer = |host: &ServerId| host.set() == self.server.set() && *host != self.server;
         let peers = BTreeSet::from_iter(heard.filter_map(|it| it.hello.host).filter(is_peer));
         if peers.len() + 1 >= WRITE_QUORUM {
-            self.in_touch_at = Some(now);
-        } else if self.in_touch_at.is_some_and(|at| now - at < OUTAGE_EXCUSES_FOR) {
+            self.in_touch_at = now;
+        } else if now - self.in_touch_at < OUTAGE_EXCUSES_FOR {
+            let knows_open_files = self.knows_open_files(now);
+            if !knows_open_files {
+                self.reachable_since = now;
+            }
             for (link, session) in &mut self.by_link {
-                if session.is_present(now) && self.references.count_for(*link) > 0 {
+                if session.is_present(now) && (self.references.count_for(*link) > 0 || !knows_open_files) {
                     session.excused_at = now;
                 }
             }
         }
+    }
+
+    /// Whether this server hears too few peers to collect garbage.
+    pub(crate) fn lacks_peers(&self, now: Instant) -> bool {
+        now - self.in_touch_at >= PING_GAP_MAX
+    }
+
+    /// Until when an outage can excuse a client's silence, in an answer to the client on `asker`. A mount that has been
+    /// heard all along has shown that the network was not down.
+    pub(crate) fn excuses_end(&self, asker: Option<LinkId>, now: Instant) -> Instant {
+        let is_witness = |it: &&Session| it.hello.host.is_none() && now - it.pinged_at < CLIENT_PAUSE_MIN;
+        asker.and_then(|link| self.by_link.get(&link)).filter(is_witness).map_or(now, |it| it.pings_since)
     }
 
     pub(crate) fn remove(&mut self, link: LinkId) {
@@ -508,17 +525,21 @@ impl Sessions {
     }
 
     /// Clients that were here before a restart get as long to come back as they would have had without it.
-    pub(crate) fn knows_all_clients(&self, now: Instant) -> bool {
-        now >= self.knows_all_at
+    pub(crate) fn knows_all_clients(&self, excuses_end: Instant, now: Instant) -> bool {
+        now - self.listens_since.max(self.reachable_since.min(excuses_end)) >= OPEN_REF_LEASE
+    }
+
+    fn knows_open_files(&self, now: Instant) -> bool {
+        now - self.reachable_since >= OPEN_FILES_KNOWN_AFTER
     }
 
     /// Whether this server has been listening for [`MISSED_AFTER`].
     pub(crate) fn may_miss_clients(&self, now: Instant) -> bool {
-        now + (OPEN_REF_LEASE - MISSED_AFTER) >= self.knows_all_at
+        now - self.listens_since >= MISSED_AFTER
     }
 
     pub(crate) fn may_be_referenced(&self, inode: InodeId, now: Instant) -> bool {
-        now < self.knows_open_files_at || self.openers(inode, now).next().is_some()
+        !self.knows_open_files(now) || self.openers(inode, now).next().is_some()
     }
 
     /// See [`Inspected::report_lag`](sixfold_protocol::query::Inspected::report_lag).
@@ -526,9 +547,9 @@ impl Sessions {
         (now - self.reported_through).clamp(PING_GAP_MAX, REPORT_LAG_MAX)
     }
 
-    pub(crate) fn is_unheard(&self, client: ClientId, now: Instant) -> bool {
-        let is_present = |session: &Session| session.hello.client == client && session.is_present(now);
-        !self.by_link.values().any(is_present)
+    pub(crate) fn is_unheard(&self, client: ClientId, excuses_end: Instant, now: Instant) -> bool {
+        let mut own = self.by_link.values().filter(|session| session.hello.client == client);
+        own.all(|it| now - it.heard_at.max(it.excused_at.min(excuses_end)) >= OPEN_REF_LEASE)
     }
 
     pub(crate) fn has_given_up(&self, lock: AdvisoryLockId) -> bool {

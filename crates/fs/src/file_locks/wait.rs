@@ -100,7 +100,10 @@ impl Client {
                 Standing::Behind(_) => {
                     unless_planted!(standing == last, "queue-never-pass-a-waiter-that-is-stuck", false)
                 }
-                Standing::Blocked => false,
+                Standing::Blocked => {
+                    self.lapse_locks_if_split(inode).await;
+                    false
+                }
                 Standing::BlockedByReaders => kept_out_for >= PATIENCE_WITH_READERS,
                 Standing::Absent => return Ok(Left::Removed),
             };

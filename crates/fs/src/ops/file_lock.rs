@@ -263,7 +263,7 @@ impl Operation for LapseFileLocks {
 
     fn validate(&self, sender: Sender) -> Checked {
         count("the number of file locks that lapse", self.0.len(), FILE_LOCKS_MAX)?;
-        sender.needs(Role::Admin)
+        sender.needs(Role::Client)
     }
 
     fn apply(&self, inode: &mut View) -> Step<()> {

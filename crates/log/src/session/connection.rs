@@ -99,13 +99,23 @@ impl Sessions {
                 self.note_change(server.set(), now);
                 return Some(reply);
             }
-            Reply::Pong { lease, clock, ticket, disk_time, sync_age, batches: _, queue, vouches_for: _ } => {
+            Reply::Pong {
+                lease,
+                clock,
+                ticket,
+                disk_time,
+                sync_age,
+                batches: _,
+                queue,
+                vouches_for: _,
+                lacks_peers,
+            } => {
                 let was_leased = session.is_leased(now);
                 session.arrived_through = lease.from.min(now);
                 if !session.is_rolled_back {
                     session.presence.note_pong(session.arrived_through, now);
                 }
-                session.is_lease_refused = lease.lasts.is_zero();
+                (session.is_lease_refused, session.lacks_peers) = (lease.lasts.is_zero(), lacks_peers);
                 if session.releases.note_pong(session.arrived_through) {
                     session.lease_until = session.lease_until.max(session.arrived_through + lease.lasts);
                 }

@@ -39,6 +39,11 @@ impl Sessions {
         self.answering(set).filter(|session| !session.is_lease_refused).count() < QUORUMS[mode as usize]
     }
 
+    pub(crate) fn is_split(&self, set: SetId) -> bool {
+        self.answering(set).count() >= WRITE_QUORUM
+            && self.answering(set).filter(|session| !session.lacks_peers).count() < WRITE_QUORUM
+    }
+
     pub(crate) fn is_home_overloaded(&self, inode: InodeId) -> bool {
         let home = inode.set().server(inode.group().homes()[0]);
         self.sessions.get(usize::from(home.0)).is_some_and(|home| home.latency.is_overloaded())

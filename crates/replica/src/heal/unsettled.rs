@@ -24,7 +24,7 @@ use futures::channel::oneshot;
 use futures::future::{BoxFuture, select};
 use futures::{StreamExt, stream};
 use sixfold_protocol::metadata::Life;
-use sixfold_protocol::query::{ABSENCE_QUORUM, INSPECT_MAX, Inspected};
+use sixfold_protocol::query::{INSPECT_MAX, Inspected};
 use sixfold_protocol::timing::{GC_ROUND, GC_STAGGER};
 use sixfold_protocol::{ClientId, InodeId, Instant, Version, WRITE_QUORUM, unless_planted};
 
@@ -81,13 +81,9 @@ pub struct Abandoned {
 }
 
 impl Abandoned {
-    /// Whether this server and its peers have not heard a client for so long that its advisory locks must lapse. A client
-    /// that some of them cannot hear may be alive, and may count on the others.
+    /// Whether this server and its peers have not heard a client for so long that its advisory locks must lapse.
     pub fn is_silent(&self, client: ClientId, views: &[View]) -> bool {
-        let all = || views.iter().map(|(_, view)| view).chain([&self.now]);
-        let has_missed = |view: &&Inspected| view.missed.as_ref().is_some_and(|it| it.contains(&client));
-        all().filter(has_missed).count() >= WRITE_QUORUM
-            && all().filter(|view| view.absent.contains(&client)).count() >= ABSENCE_QUORUM
+        Inspected::find_silent(views.iter().map(|(_, view)| view).chain([&self.now]), client)
     }
 
     /// Whether a peer that has only just started may be about to tip that balance.

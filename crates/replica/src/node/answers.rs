@@ -28,7 +28,7 @@ impl ServerState {
             Query::Inventory(scope) => {
                 return self.list(Lister { link, serial, with_quarantined: false }, scope);
             }
-            Query::Inspect(inodes) => queries::inspect_all(&mut context!(self), inodes)?,
+            Query::Inspect(inodes) => queries::inspect_all(&mut context!(self), link, inodes)?,
             Query::RecoveryEntry(inode) => queries::recovery_entry(&mut context!(self), inode)?,
             Query::Copy(inode, oldest, want) => {
                 return self.shard.reads.copy(&mut context!(self), link, serial, inode, oldest, want);

@@ -81,7 +81,18 @@ impl ServerState {
         if !self.shard.notices.is_in_debt(&context!(self), link) {
             vouches_for = self.sessions.vouch_for(link, vouch_under(queue), self.now);
         }
-        let pong = Reply::Pong { lease, clock, ticket, disk_time, sync_age, batches, queue, vouches_for };
+        let lacks_peers = self.sessions.lacks_peers(self.now);
+        let pong = Reply::Pong {
+            lease,
+            clock,
+            ticket,
+            disk_time,
+            sync_age,
+            batches,
+            queue,
+            vouches_for,
+            lacks_peers,
+        };
         self.outbox.reply(link, pong);
     }
 

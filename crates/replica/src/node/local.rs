@@ -118,7 +118,7 @@ impl<'a> Local<'a> {
 
     pub(crate) fn inspect(&mut self, inode: InodeId) -> Result<Inspected> {
         let node = &mut *self.0;
-        queries::inspect(&mut context!(node), inode)
+        queries::inspect(&mut context!(node), None, inode)
     }
 
     // Writing.

@@ -143,6 +143,7 @@ impl Rig {
                 let (disk_time, sync_age, batches, queue) = Default::default();
                 Reply::Pong {
                     vouches_for: Duration::ZERO,
+                    lacks_peers: false,
                     lease,
                     clock: lease.from,
                     ticket: Ticket(0),

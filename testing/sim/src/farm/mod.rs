@@ -4,6 +4,7 @@
 
 mod access_lists;
 mod audits;
+mod blackouts;
 mod catching_up;
 mod contended_names;
 mod failover;

@@ -16,3 +16,8 @@ and the directory is still away. Likewise, a silent old parent no longer passes 
 To try until it works would hold up every call in the directory while its old parent is busy. We have not built that.
 
 **Test.** `dot_dot_is_the_new_parent_during_and_after_an_outage_of_a_set_further_up`.
+
+## The same outage detached a mount
+
+A model that tried to break our fixes found this, on e036ebb7 too. A look at the old name got `EINTR`, the outage spent the one refusal that a move gets, and the next look detached the tmpfs in the directory.
+Such a lookup now waits for the new path's servers, or fails with them, and a refusal counts only if they answered. The test is `a_mount_follows_a_move_to_beneath_a_set_that_is_briefly_down`.

@@ -57,12 +57,12 @@ impl Mount {
         measure(shown.flat_map(|name| name.iter().copied().chain([0])).collect(), room)
     }
 
-    /// Within any other call than a listing, overlayfs is copying the attributes with its mounter's powers.
+    /// Within a call that changes a file, overlayfs is copying the attributes with its mounter's powers.
     async fn may_see_trusted(&self, caller: Requester) -> bool {
         !self.squashes_root
             && (caller.is_administrator()
                 || caller.uid == 0
-                    && Syscall::of(caller.thread, &self.proc).await.is_some_and(|call| !call.lists_xattrs()))
+                    && Syscall::of(caller.thread, &self.proc).await.is_some_and(|call| call.may_copy_up()))
     }
 
     pub(crate) async fn set_xattr(

@@ -41,7 +41,7 @@ const LEVELS_PER_WAIT: usize = 64;
 const LEVELS_PER_TURN: usize = 256;
 
 fn false_if_gone(error: Error) -> Result<bool> {
-    if matches!(error, Error::Gone(_)) { Ok(false) } else { Err(error) }
+    if matches!(error, Error::Gone(_) | Error::NotFound) { Ok(false) } else { Err(error) }
 }
 
 impl Mount {
@@ -201,9 +201,12 @@ impl Mount {
             return Ok(());
         }
         let dir = self.tree.inode(node);
-        let is_alive = self.in_time(self.client.stat(dir)).await.is_some_and(|it| it.links > 0);
-        let may_follow = is_alive && self.nodes.lock().may_refusal_help(node);
-        if may_follow && self.tree.has_mount_at(place).await {
+        let is_alive = async || self.client.stat(dir).await.map(|it| it.links > 0).or_else(false_if_gone);
+        let may_follow =
+            self.in_time(is_alive()).await != Some(false) && self.nodes.lock().may_refusal_help(node);
+        // For the sake of a mount, the lookup waits through an outage, or fails with it.
+        if may_follow && self.tree.has_mount_at(place).await && is_alive().await? {
+            self.reach(dir).await?;
             // A wait for the move would be in vain, and would hold up every other.
             let is_in_the_way = self.tree.history.lock().has_rename_lock(thread);
             if is_in_the_way || self.walk_to(dir, FOLLOW_OPEN_MAX).await {
@@ -227,11 +230,15 @@ impl Mount {
         self.client.spawn(async move { this.follow_after_call(node).await });
     }
 
-    /// Whatever comes of this, no other call is refused for the same move.
+    /// Unless an outage spoils this, no other call is refused for the same move.
     async fn follow_after_call(&self, node: INodeNo) {
         let Some(from) = self.place_to_follow_from(node) else { return };
+        let is_in_reach = async || self.in_time(self.reach(self.tree.inode(node))).await.is_some();
+        let was_in_reach = is_in_reach().await;
         self.follow(node).await;
-        self.nodes.lock().note_refused(node, &from);
+        if was_in_reach && is_in_reach().await {
+            self.nodes.lock().note_refused(node, &from);
+        }
     }
 
     /// Each move gets one try, so that a directory whose locks are always taken does not hold up call after call. A try does

@@ -286,3 +286,36 @@ fn only_the_machines_administrator_sees_the_names_of_trusted_attributes() {
     assert!(!sees("setpriv --reuid 5"));
     assert!(sees("setpriv --reuid 5 --inh-caps +sys_admin --ambient-caps +sys_admin"));
 }
+
+/// A 64-bit program can make a 32-bit call, whose number means another call in `/proc`.
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn a_listing_by_its_32_bit_number_shows_no_trusted_name() {
+    use std::os::unix::process::CommandExt;
+
+    use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities};
+
+    const FLISTXATTR: i32 = 234;
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    shell(&cluster.path(0, ""), "touch file; setfattr -n trusted.label file");
+    let exit_with_length = || {
+        set_capabilities(None, CapabilitySets { effective: CapabilitySet::empty(), ..capabilities(None)? })?;
+        let mut length = FLISTXATTR;
+        // SAFETY: the call is on standard input, and has no buffer. `rbx` is put back.
+        unsafe {
+            std::arch::asm!(
+                "xchg rsi, rbx", "int 0x80", "xchg rsi, rbx",
+                inout("eax") length, inout("rsi") 0_u64 => _, in("ecx") 0, in("edx") 0, clobber_abi("C"),
+            );
+            libc::_exit(length)
+        }
+    };
+    let mut child = std::process::Command::new("true");
+    // SAFETY: the child only makes system calls.
+    let status = unsafe { child.stdin(open(&cluster, 0)).pre_exec(exit_with_length) }.status().unwrap();
+    // A kernel without such calls sends a signal.
+    assert_eq!(status.code().unwrap_or(0), 0);
+}

@@ -578,6 +578,28 @@ fn dot_dot_is_the_new_parent_although_a_slow_call_has_locked_the_old_one() {
 }
 
 #[test]
+fn a_mount_follows_a_move_to_beneath_a_set_that_is_briefly_down() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 2");
+    for (name, set) in [("job", 0), ("far", 1)] {
+        rename(directory_in(&cluster, 1, SetId(set)), cluster.path(1, name)).unwrap();
+    }
+    let container = Container::start(&cluster.path(0, "job"));
+    cluster.pause(Node::Client(0));
+    rename(cluster.path(1, "job"), cluster.path(1, "far/job")).unwrap();
+    (6..12).for_each(|server| cluster.pause(Node::Server(server)));
+    cluster.signal(Node::Client(0), Signal::CONT);
+    thread::scope(|scope| {
+        scope.spawn(|| retry_on_intr(|| rustix::fs::stat(cluster.path(0, "job"))).unwrap_err());
+        thread::sleep(Duration::from_secs(4));
+        (6..12).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+    });
+    assert!(container.has_its_mount(&cluster));
+}
+
+#[test]
 fn a_lookup_that_fails_in_an_outage_detaches_no_mount() {
     if !may_switch_user() {
         return;

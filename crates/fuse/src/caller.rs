@@ -180,21 +180,10 @@ impl Mount {
     }
 }
 
-/// The users and groups that the mount's own user namespace has, by their ids inside it.
-pub(crate) static OWN_IDS: LazyLock<Option<Namespace>> = LazyLock::new(|| {
-    let inside = |file| parse_column(&fs::read_to_string(format!("/proc/self/{file}")).ok()?, 0);
-    Some(Namespace { uids: inside("uid_map")?, gids: inside("gid_map")? })
-});
-
-/// The ids outside a namespace.
+/// The ids outside a namespace, from lines of: first id inside, first id outside, count.
 fn parse_map(map: &str) -> Option<Vec<Range<u32>>> {
-    parse_column(map, 1)
-}
-
-/// Each line of a map has: the first id inside, the first id outside, and a count.
-fn parse_column(map: &str, column: usize) -> Option<Vec<Range<u32>>> {
     let range = |line| match parse_numbers(line)?[..] {
-        ref firsts @ [_, _, count] => Some(firsts[column]..firsts[column].saturating_add(count)),
+        [_, first, count] => Some(first..first.saturating_add(count)),
         _ => None,
     };
     map.lines().map(range).collect()

@@ -6,7 +6,7 @@
 
 **Cause.** The kernel reads a FUSE list in the mount's namespace, and rejects all of it for one such id.
 
-**Fix.** A check is given the list without those entries. The leader still goes by the whole list.
-A program that reads the list still gets `EINVAL`, since `setfacl -m` would write a shortened one back, and so drop the others' entries in silence.
+**Fix.** A check was given the list without those entries, while the leader went by the whole list. That worked on a real mount.
+A program that read the list still got `EINVAL`, since `setfacl -m` would have written a shortened one back.
 
-**Test.** `an_id_that_the_mounts_namespace_lacks_shuts_nobody_out_of_a_folder`.
+We removed that fix and its test again, because [the fence](../../decisions/fence.md) lets no mount run in a user namespace.

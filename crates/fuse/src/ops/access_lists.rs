@@ -14,7 +14,7 @@ use sixfold_fs::identity::Permissions;
 use sixfold_fs::ops::SetList;
 use sixfold_protocol::InodeId;
 
-use crate::caller::{OWN_IDS, Requester};
+use crate::caller::Requester;
 use crate::failure::Result;
 use crate::kernel::OPENS_HANDLES;
 use crate::mount::Mount;
@@ -71,12 +71,6 @@ impl Mount {
         if kind == ListKind::Access {
             self.tree.note_list(thread, inode, digest(access.lists.grants.as_deref()));
         }
-        // A program that reads the list gets the kernel's error instead, since it might write a shortened one back.
-        if let Some(own) = list.as_ref().and_then(without_foreign_ids)
-            && Syscall::of(thread, &self.proc).await.is_none_or(|call| !call.reads_xattr())
-        {
-            return Ok(Some(own));
-        }
         Ok(list)
     }
 
@@ -105,16 +99,6 @@ impl Mount {
         let set = SetList { kind, list };
         Ok(self.act(caller, async |client| client.set_list(inode, set.clone()).await).await?)
     }
-}
-
-/// The kernel rejects a whole list for one id that the mount's user namespace lacks. Gives nothing if there is no such id.
-fn without_foreign_ids(list: &AccessList) -> Option<AccessList> {
-    let (grants, ids) = (list.grants.as_deref()?, OWN_IDS.as_ref()?);
-    let mut own = grants.clone();
-    for (entries, ranges) in [(&mut own.users, &ids.uids), (&mut own.groups, &ids.gids)] {
-        entries.retain(|(id, _)| ranges.iter().any(|range| range.contains(id)));
-    }
-    (own != *grants).then(|| AccessList { mode: list.mode, grants: Some(own.into()) })
 }
 
 fn encode(AccessList { mode, grants }: AccessList) -> Bytes {

@@ -40,20 +40,6 @@ fn the_mount_goes_on_while_a_look_at_a_writers_call_waits() {
     assert_eq!(ran.succeeded(), "");
 }
 
-#[test]
-fn an_id_that_the_mounts_namespace_lacks_shuts_nobody_out_of_a_folder() {
-    if !may_switch_user() {
-        return;
-    }
-    let cluster = Cluster::up("--sets 1 --mounts 1");
-    shell(&cluster.path(0, ""), "mkdir dir; echo read > dir/file; chown 7 dir; setfacl -m u:5:rx,g:6:rx dir");
-    let script = format!("{}; cat apart/dir/file", mount_apart());
-    let ran = Ran::new(
-        unshare("--map-root-user --mount timeout 120 bash -ec").arg(script).current_dir(&cluster.dir),
-    );
-    assert_eq!(ran.succeeded(), "read\n");
-}
-
 /// The kernel's check stands in for a root whom its own capabilities do not let through. The pause often comes just after that check.
 #[test]
 fn no_name_is_made_by_an_access_list_that_another_machine_has_replaced() {

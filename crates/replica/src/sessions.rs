@@ -347,7 +347,13 @@ impl Sessions {
         for session in self.by_link.values_mut() {
             let is_present = session.is_present(now);
             if std::mem::replace(&mut session.was_present, is_present) && !is_present {
-                self.closed.extend(session.stop_awaiting());
+                // A client may leave very many locks. Only those on files that another has open can keep anybody waiting.
+                for inode in session.stop_awaiting() {
+                    match self.references.holders(inode, Flags::KEEPS).nth(1) {
+                        Some(_) => self.closed.push_front(inode),
+                        None => self.closed.push_back(inode),
+                    }
+                }
                 self.lapsed.insert(session.hello.client);
             }
         }

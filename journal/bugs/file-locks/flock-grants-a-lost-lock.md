@@ -11,6 +11,7 @@ An exclusive `flock` returned success while another machine held the lock.
 **Fix.** The last step before the answer is the check that a change gets: pongs must show that the lock stands for 3 s more, or it must get a new serial.
 If it is lost and was its owner's first, nobody has counted on it, so the mount lets it go and asks again. A further range of an owner whose locks are lost gets `EIO`.
 A call that fails after its grant now frees the bytes that it had gained. Before, only an owner's first lock was freed.
+A model's review then saw that another thread of that owner might have been granted the same bytes meanwhile. So a call that has overlapped another of its owner's frees nothing, and gives `EIO`. No test stages that.
 
 **The gap that stays** is a pause of over 3 s in the microseconds between that check and the write to the kernel. No program can tell that from being paused itself just after the
 call, and it is covered in the same way: the lock counts as lost, and the mount refuses every later call.

@@ -11,3 +11,4 @@
 **Cost.** None that we know of.
 
 **Test.** `an_unlock_is_not_held_up_by_its_owners_hard_wait_for_another_range`.
+A cut from four servers no longer leaves a further lock unknown, so the test of unknown outcomes pauses two servers for that.

@@ -225,8 +225,22 @@ fn a_slow_unlock_frees_its_bytes_and_leaves_the_rest_to_guard_a_change_that_is_u
         farm.wait(freed, 8 * SECOND).expect("the byte is free within 10 s of the unlock");
         farm.pass(10 * SECOND);
         farm.world.network.unblock(&cut);
-        farm.wait(appended, 20 * SECOND).expect("the call ends").ok();
+        let appended = farm.wait(appended, 20 * SECOND).expect("the call ends");
+        let size = async move |client: Client| client.stat(journal).await.unwrap().size;
+        let found = farm.answer(next, size);
+        let is_unknown = appended.as_ref().is_err_and(Error::is_unknown);
+        assert!(
+            is_unknown || found == u64::from(appended.is_ok()),
+            "seed {seed}: {appended:?} left {found} bytes"
+        );
         assert_eq!(farm.wait(rest, 10 * SECOND), None, "seed {seed}: a live holder has lost its lock");
+        farm.call(node, async move |client| {
+            client.free_file_lock(locked, lock(&client).owner, 0..u64::MAX).await
+        });
+        farm.pass(10 * SECOND);
+        let holds = async move |client: Client| client.holds_file_lock_at(locked, 1);
+        assert!(farm.answer(next, holds), "seed {seed}: the waiter has not got the rest");
+        assert_eq!(farm.answer(next, size), found, "seed {seed}: a change has landed under the next holder");
     }
 }
 

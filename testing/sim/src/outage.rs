@@ -280,3 +280,29 @@ fn changes_of_names_in_a_row_wait_once_for_stopped_servers_and_go_on_when_those_
     outage.farm.world.start(0);
     assert_eq!(outage.farm.answer(node, unlink), Ok(()));
 }
+
+#[test]
+fn a_dead_clients_lock_that_somebody_wants_is_freed_in_time_however_many_it_had() {
+    let mut outage = Outage::with_tombstones(0);
+    let (holder, other) = (outage.farm.world.add_node(None, Locking::Home), outage.add_client());
+    let lock_some = |round| {
+        outage.farm.answer(holder, async move |client| {
+            let lock = async |number| {
+                let (file, open) = create_and_open(&client, &format!("{round}.{number}").into()).await;
+                assert!(try_to_lock(&client, file).await);
+                (file, open)
+            };
+            futures::future::join_all((0..200).map(lock)).await
+        })
+    };
+    let files = Vec::from_iter((0..240).flat_map(lock_some));
+    let wanted = files.iter().map(|(file, _)| *file).max().unwrap();
+    let _open = outage.farm.answer(other, async move |client| client.open(wanted));
+    outage.farm.pass(20 * SECOND);
+    outage.farm.world.stop(holder, Stop::PowerCut);
+    outage.farm.pass(10 * SECOND);
+    assert!(
+        outage.farm.answer(other, async move |client| try_to_lock(&client, wanted).await),
+        "the lock stands"
+    );
+}

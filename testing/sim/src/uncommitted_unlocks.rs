@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
-use sixfold_fs::{Client, Error, NewInode, Open, Result};
+use sixfold_fs::{Client, Error, HardWait, NewInode, Open, Result};
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{InodeId, SET_SIZE, WRITE_QUORUM};
 
@@ -109,14 +109,16 @@ fn a_client_that_cannot_commit_a_partial_unlock_keeps_the_rest_unless_it_is_sile
     }
 }
 
-/// The call is under way when the cut begins, so that its outcome is unknown.
+/// Two paused servers leave the outcome unknown. The set then works again, while the holder stays cut from most of it.
 #[test]
 fn a_lock_call_that_an_outage_fails_costs_its_owner_no_other_lock_and_leaves_no_new_one() {
     let mut unknown = 0;
     for seed in 0..60 {
         let mut locked = LockedFile::new(seed);
-        let cut = locked.cut_holder(4);
+        (0..2).for_each(|server| locked.farm.world.pause(server));
         let outcome = locked.try_lock(HOLDER, [10, 20][seed as usize % 2]..30);
+        let cut = locked.cut_holder(4);
+        (0..2).for_each(|server| locked.farm.world.resume(server));
         unknown += u32::from(outcome.as_ref().is_err_and(Error::is_unknown));
         locked.farm.pass(KEPT_OUT_MAX);
         assert_eq!(locked.try_lock(WAITER, 0..20), Ok(false), "seed {seed}");
@@ -141,4 +143,21 @@ fn a_client_that_four_servers_hear_keeps_the_locks_that_it_has_not_unlocked() {
     locked.file = kept;
     locked.farm.pass(2 * KEPT_OUT_MAX);
     assert_eq!(locked.try_lock(WAITER, 0..20), Ok(false));
+}
+
+#[test]
+fn an_unlock_is_not_held_up_by_its_owners_hard_wait_for_another_range() {
+    for seed in 0..12 {
+        let mut locked = LockedFile::new(seed);
+        locked.cut_holder(2 + seed as usize % 3);
+        locked.farm.pass(Duration::from_millis(300 * seed));
+        let file = locked.file;
+        let _further = locked.farm.start(HOLDER, async move |client| {
+            let lock = FileLock { owner: owner(&client), bytes: 30..40, exclusive: true, pid: 0, serial: 0 };
+            HardWait::default().around(Box::pin(client.try_file_lock(file, lock))).await
+        });
+        locked.farm.pass(Duration::from_millis(100));
+        locked.hand_over(10..20, &format!("seed {seed}"));
+        assert_eq!(locked.try_lock(WAITER, 0..10), Ok(false), "seed {seed}");
+    }
 }

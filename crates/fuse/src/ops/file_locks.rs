@@ -21,7 +21,7 @@ use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::{HashMap, HashSet};
 use sixfold_protocol::timing::{CLAIM_RETRY_AFTER, CLAIM_RETRY_FOR, GIVE_UP_AFTER, OUTAGE_GRACE};
 
-use super::lock_shares::LockShares;
+use super::lock_shares::{Holder, LockShares};
 use super::{Place, shared_memory};
 use crate::failure::Result;
 use crate::lost_locks::{LockList, LockedFile};
@@ -52,6 +52,8 @@ struct Local {
     owners: HashMap<InodeId, HashMap<FileLockOwner, HashSet<FileHandle>>>,
     /// Each request that may wait, until a signal interrupts it. Dropping the sender ends the wait.
     waits: HashMap<RequestId, oneshot::Sender<()>>,
+    /// How many of each owner's lock calls are under way, and whether any two of them have overlapped.
+    calls: HashMap<Holder, (u32, bool)>,
     shares: LockShares,
     /// The file for commits that was claimed together with each open file of shared memory.
     commit_files: HashMap<FileHandle, (InodeId, Open)>,
@@ -263,23 +265,39 @@ impl FileLocks {
         if !has_room {
             return Err(Errno::ENOLCK.into());
         }
+        let holder = (inode, owner);
+        self.local.lock().calls.entry(holder).and_modify(|it| *it = (it.0 + 1, true)).or_insert((1, false));
+        let result = self.take_for_use(&request, interrupt).await;
+        let calls = &mut self.local.lock().calls;
+        if let Some((count @ 2.., _)) = calls.remove(&holder) {
+            calls.insert(holder, (count - 1, true));
+        }
+        result
+    }
+
+    async fn take_for_use(&self, request: &SetLock, interrupt: Option<Interrupt>) -> Result<()> {
+        let SetLock { inode, owner, .. } = *request;
         loop {
             let is_first = !self.client.holds_file_lock(inode, owner);
-            let gained = self.client.bytes_not_locked(inode, owner, &bytes);
-            let is_conversion = self.is_conversion(&request);
-            self.take(&request, interrupt.clone()).await?;
-            let Err(failure) = self.prepare_use(&request).await else { return Ok(()) };
+            let gained = self.client.bytes_not_locked(inode, owner, &request.bytes);
+            let is_conversion = self.is_conversion(request);
+            self.take(request, interrupt.clone()).await?;
+            let Err(failure) = self.prepare_use(request).await else { return Ok(()) };
             let is_lost = self.client.has_lost_file_lock(inode, owner);
-            // An unlock that fails still frees its bytes.
-            join_all(gained.into_iter().map(|bytes| self.free(inode, owner, bytes))).await;
-            // Any other error would say that the old mode stands.
-            if is_conversion && !is_lost && failure.errno() != Errno::ENOLCK {
+            // Another thread may have been told that it has the same bytes.
+            let is_undone = self.local.lock().calls.get(&(inode, owner)) == Some(&(1, false));
+            if is_undone {
+                // An unlock that fails still frees its bytes.
+                join_all(gained.into_iter().map(|bytes| self.free(inode, owner, bytes))).await;
+            }
+            // Any other error would say that nothing has changed.
+            if (is_conversion || !is_undone) && !is_lost && failure.errno() != Errno::ENOLCK {
                 return Err(
                     Error::Log(LogError::Unknown { inode, down: self.client.down(inode.set()) }).into()
                 );
             }
             // Nobody has counted on a lock that is lost before its program hears of it, so the call starts again.
-            if !(is_first && is_lost) {
+            if !(is_first && is_lost && is_undone) {
                 return Err(failure);
             }
         }

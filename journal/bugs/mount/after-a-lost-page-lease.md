@@ -17,6 +17,7 @@ written back under the new lease, because the old one stays until the last write
 bytes that another machine has written into the hole since. A store would commit the zeroes. Such a page-in now waits 0.2 s for the call to
 return, and then fails, since nothing else unlocks a page without filling it. A fault tries again, and gets `SIGBUS` if it
 keeps beating the hole to the page's lock. To punch the hole again would be wrong, as its call may have returned long ago.
+To kill the node instead would turn one `SIGBUS` into one for each of its programs. So this stays, as `fault-beside-a-hole`.
 
 ## Stores zeroed another machine's appends
 

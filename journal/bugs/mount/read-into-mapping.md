@@ -39,3 +39,12 @@ Reading that list as text took 8 ms for a caller with 2,000 mapped files, so fro
 **Tests.** The three `*_read_into_a_mapping_*counts_*` in `posix/mappings.rs`, which failed before. Two more show what is left: one through `io_uring`, and one from another file system.
 
 **Since then,** [page leases](../../decisions/page-leases.md) have replaced the handling of cached pages. That entry says what is left.
+
+**A later attempt to make the loss an error** failed too. It was reasoned, and not built.
+
+| The idea | Why not |
+|---|---|
+| Fail a hidden read if its process has a writable mapping whose pages were dropped meanwhile | An `mmap` drops clean pages with no request, and a page can go before the read's request comes. Reads into ordinary memory would fail too |
+| Drop with `POSIX_FADV_DONTNEED`, which spares pinned pages | It spares mapped pages too, so a recall would never end |
+
+A read from another file system sends this mount nothing that it could fail. The test that demanded the loss now demands the bytes, as the known issue `read-into-mapping`.

@@ -13,3 +13,5 @@ While shells tried to start a program that `cp` was writing, 19 of 24 copies got
 **Not chosen.** The mount could refuse the start itself. But it hears of a writer's `close` late, so `cp a b; ./b` could fail.
 
 **Tests.** `refused_starts_do_not_fail_the_programs_writer`.
+
+A linker that closed its output before it unmapped it got `SIGBUS` in the same way. `a_linker_that_closes_before_it_unmaps_loses_nothing_to_refused_starts` showed that in release 0.2.0.

@@ -13,6 +13,7 @@ so that it cannot forget the node, and let a new one's write overtake the stores
 **Cost.** The mount's memory holds those pages for as long as the outage lasts. No more can be faulted in meanwhile.
 
 **What is left.** Stores are still lost if the set is full, if their mount dies before the servers are back, or if it is silent for 7 s while another machine
-uses the file. Every call reports that but `munmap`, whose result the kernel does not take from the file system (`fuse_vma_close`).
+uses the file. Every call reports that but `munmap`, whose result the kernel does not take from the file system (`fuse_vma_close`). That is the known issue `silent-munmap`.
+To keep `munmap` waiting would not save the stores, and would leave their pages stale.
 
 **Test.** `stores_outlast_an_outage_that_their_calls_do_not`.

@@ -140,6 +140,48 @@ fn a_salvage_keeps_all_that_is_on_four_servers_and_names_the_rest() {
 }
 
 #[test]
+fn sendfile_from_a_lost_stripe_fails_on_a_hard_mount_too() {
+    let cluster = Cluster::up("--sets 1 --mounts 1 --hard");
+    write_files(&cluster, "old");
+    copy_folders_and_go_on(&cluster, &[0, 1, 2]);
+    fs::write(cluster.path(0, "large"), noise(0, 300_000)).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    swap(&cluster, &[0, 1, 2], "lost", "old");
+    await_stop(&cluster);
+    cluster.tool("heal --salvage 0 --force --wait 120").succeeded();
+    // A server may have the file in its cache.
+    cluster.kill((0..6).map(Node::Server));
+    cluster.dev("start --servers").succeeded();
+    cluster.crash_and_remount(0);
+    let (file, (_piped, pipe)) =
+        (fs::File::open(cluster.path(0, "large")).unwrap(), std::io::pipe().unwrap());
+    let (report, sent) = std::sync::mpsc::channel();
+    std::thread::spawn(move || report.send(rustix::fs::sendfile(pipe, file, None, 1)));
+    assert_eq!(sent.recv_timeout(Duration::from_secs(130)), Ok(Err(Errno::IO)));
+}
+
+#[test]
+fn stores_into_a_mapping_outlast_a_stop_for_lost_data() {
+    let cluster = Cluster::up("--sets 1 --mounts 2");
+    fs::write(cluster.path(0, "file"), "old").unwrap();
+    // A child of this process would wait for the stores as it closed its copy of the file.
+    let program = "import mmap, os, sys
+pages = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+pages[:] = b'new'; print(flush=True); sys.stdin.read(); pages.flush()";
+    let mut python = Command::new("python3");
+    python.args(["-c", program]).arg(cluster.path(0, "file")).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut mapper = python.spawn().unwrap();
+    std::io::Read::read_exact(mapper.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    swap(&cluster, &[0, 1, 2], "right", "none");
+    drop(mapper.stdin.take());
+    std::thread::sleep(ANTI_ENTROPY_PASS);
+    swap(&cluster, &[0, 1, 2], "wrong", "right");
+    assert!(mapper.wait().unwrap().success(), "msync has failed");
+    assert_eq!(fs::read(cluster.path(1, "file")).unwrap(), b"new");
+}
+
+#[test]
 fn the_logs_name_every_file_that_a_salvage_leaves_unreadable() {
     let cluster = cluster_with_old_copies(&[0, 1, 2]);
     let inodes = Vec::from_iter((0..400).map(|seed| {

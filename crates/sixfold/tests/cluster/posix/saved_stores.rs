@@ -1,12 +1,16 @@
 //! The calls that save stores into a mapping have saved them by the time that they return.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::process::Command;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use memmap2::MmapMut;
-use rustix::fs::{FlockOperation, fcntl_lock};
+use memmap2::{MmapMut, MmapOptions};
+use rustix::fs::{FallocateFlags, FlockOperation, fallocate, fcntl_lock};
 use rustix::process::Signal;
 use sixfold_cluster::Connection;
 use sixfold_protocol::InodeId;
@@ -124,4 +128,84 @@ fn a_programs_own_changes_after_an_outage_keep_the_stores_that_it_began_in_it() 
         pages.flush().unwrap();
         assert_eq!(fs::read(cluster.path(1, &name.to_string())).unwrap()[0], 7, "a store is lost");
     }
+}
+
+#[test]
+#[ignore = "known issue: silent-munmap"]
+fn a_munmap_reports_the_stores_that_another_machine_has_overtaken() {
+    let (cluster, here, _) = shared_file(b"a");
+    let mut page = std::mem::ManuallyDrop::new(map(&here));
+    page[0] = b'b';
+    cluster.pause(Node::Client(0));
+    contents(&cluster);
+    cluster.signal(Node::Client(0), Signal::CONT);
+    // SAFETY: the mapping is not used again.
+    let has_failed = unsafe { libc::munmap(page.as_mut_ptr().cast(), 1) } != 0;
+    assert!(has_failed || contents(&cluster) == b"b", "munmap has succeeded, and its store is lost");
+}
+
+/// The mount is paused while the hole's thread waits for a page that a fault has locked.
+#[test]
+#[ignore = "known issue: fault-beside-a-hole"]
+fn a_fault_outlives_a_hole_that_has_lost_its_lease() {
+    let (cluster, here, there) = shared_file(b"abc");
+    let (puncher, is_over) = (OnceLock::new(), AtomicBool::new(false));
+    let turns = || (0..).take_while(|_| !is_over.load(Ordering::Relaxed));
+    let load = |_| {
+        // SAFETY: any bytes will do, and no page is cut off.
+        let (page, (_piped, mut pipe)) = (unsafe { MmapOptions::new().len(3).map(&here) }?, std::io::pipe()?);
+        // The kernel copies the bytes for this call, and gives an error where a program would get a signal.
+        pipe.write_all(&page)
+    };
+    let loaded = thread::scope(|scope| {
+        scope.spawn(|| {
+            puncher.get_or_init(|| rustix::thread::gettid().as_raw_nonzero());
+            let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            turns().for_each(|_| fallocate(&here, hole, 1, 1).unwrap());
+        });
+        let (loader, wait) =
+            (scope.spawn(|| turns().try_for_each(load)), format!("/proc/self/task/{}/wchan", puncher.wait()));
+        for _ in 0..500 {
+            thread::sleep(Duration::from_millis(3));
+            // The thread that waits in a barrier does not stop.
+            cluster.signal(Node::Client(0), Signal::STOP);
+            thread::sleep(Duration::from_millis(20));
+            if fs::read_to_string(&wait).unwrap().contains("folio") {
+                break;
+            }
+            cluster.signal(Node::Client(0), Signal::CONT);
+        }
+        is_over.store(true, Ordering::Relaxed);
+        there.write_all_at(b"B", 1).unwrap();
+        cluster.signal(Node::Client(0), Signal::CONT);
+        loader.join().unwrap()
+    });
+    assert!(loaded.is_ok(), "the fault has failed");
+}
+
+/// The linker's only hold on its output is the mapping, so no call could tell it of a loss.
+#[test]
+fn a_linker_that_closes_before_it_unmaps_loses_nothing_to_refused_starts() {
+    let cluster = Cluster::up("--sets 1");
+    let program = "import ctypes, os, sys, time
+libc, file = ctypes.CDLL(None), os.open(sys.argv[1], os.O_RDWR | os.O_CREAT, 0o755)
+libc.mmap.restype = ctypes.c_void_p
+os.ftruncate(file, 400 << 12); at = libc.mmap(None, 400 << 12, 3, 1, file, None); os.close(file)
+for page in range(400):
+    ctypes.memset(at + (page << 12), 7, 4096); time.sleep(0.005)
+    if page % 50 == 0: libc.msync(ctypes.c_void_p(at), 400 << 12, 4)
+libc.munmap(ctypes.c_void_p(at), 400 << 12)";
+    let mut linker =
+        Command::new("python3").args(["-c", program]).arg(cluster.path(0, "file")).spawn().unwrap();
+    let linked = thread::scope(|scope| {
+        let linker = scope.spawn(|| linker.wait().unwrap());
+        super::together(3, |_| {
+            while !linker.is_finished() {
+                _ = Command::new(cluster.path(0, "file")).output();
+            }
+        });
+        linker.join().unwrap()
+    });
+    assert!(linked.success(), "the linker has ended with {linked}");
+    assert!(contents(&cluster) == [7; 400 << 12], "stores are lost");
 }

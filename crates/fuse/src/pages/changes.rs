@@ -150,7 +150,7 @@ impl Mount {
         // This call has the kernel's lock on the node, so the last one has returned.
         pages.end_edit(u64::MAX);
         let (mut hold, mut caller) = (None, None);
-        if let Some(thread) = zeroer.filter(|_| pages.look(|state| state.readers > 0)) {
+        if let Some(thread) = zeroer.filter(|_| pages.look(|state| state.readers > 0 || state.is_used)) {
             caller = Some((thread, Syscall::of(thread, &self.proc).await));
             hold = Some(self.hold_or_take(pages, Holder::Call).await?);
         }

@@ -116,17 +116,19 @@ impl Mount {
     }
 
     /// Holds the lease if the node has one. One that has been recalled is given back first, where that can be.
-    pub(super) async fn hold(&self, pages: &Arc<Pages>, holder: Holder) -> Option<Hold> {
+    pub(super) async fn hold(&self, pages: &Arc<Pages>, holder: Holder) -> sixfold_fs::Result<Option<Hold>> {
         let may_go = |state: &State| !state.is_recalled || holder.may_hold_up_recall(state);
         while pages.look(|state| state.is_recalled) {
-            pages.until(may_go).await;
+            pages.until(|state| may_go(state) || state.overdue().is_some()).await;
+            // The recall lasts until its stores are saved, however long that takes.
+            pages.look(|state| state.overdue().cloned()).map_or(Ok(()), Err)?;
             select(pin!(pages.until(|state| !state.is_recalled)), pin!(self.client.sleep(GOES_FIRST_AFTER)))
                 .await;
             if pages.look(may_go) {
                 break;
             }
         }
-        pages.hold(holder)
+        Ok(pages.hold(holder))
     }
 
     pub(super) async fn hold_or_take(
@@ -137,7 +139,7 @@ impl Mount {
         Lock::Lease.is_awaited();
         let inode = pages.inode;
         loop {
-            if let Some(hold) = self.hold(pages, holder).await {
+            if let Some(hold) = self.hold(pages, holder).await? {
                 return Ok(hold);
             }
             let taking = pages.taking.clone().lock_owned().await;

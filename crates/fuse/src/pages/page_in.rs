@@ -207,8 +207,9 @@ impl Mount {
             },
         };
         self.confirm_page_in(pages.inode, matches!(lease, Lease::Exclusive(_)), Duration::ZERO).await?;
-        if matches!(lease, Lease::Exclusive(_)) {
-            self.client.confirm_locks(pages.inode).await?;
+        if matches!(lease, Lease::Exclusive(_)) && !self.client.may_start_changes() {
+            // The next try waits for the file locks, and keeps no lease from other machines meanwhile.
+            return Err(LogError::Stalled(pages.inode).into());
         }
         if data.len() as u64 > bytes.end - bytes.start {
             let data = data.split_off((bytes.end - bytes.start) as usize);
@@ -220,9 +221,10 @@ impl Mount {
     async fn lease_for_page_in(self: &Arc<Self>, pages: &Arc<Pages>) -> sixfold_fs::Result<Lease> {
         // A page-in does not say whether it is for a store, so even a load waits while the set can only be read.
         if pages.look(State::needs_exclusive) {
+            self.client.confirm_locks(pages.inode).await?;
             return self.hold_or_take(pages, Holder::PageIn).await.map(Lease::Exclusive);
         }
-        if let Some(hold) = self.hold(pages, Holder::PageIn).await {
+        if let Some(hold) = self.hold(pages, Holder::PageIn).await? {
             return Ok(Lease::Exclusive(hold));
         }
         let reference = self.client.refer(pages.inode, pages.look(State::shared_flags));

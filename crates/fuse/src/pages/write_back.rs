@@ -33,7 +33,7 @@ pub(super) struct Setback {
 }
 
 impl State {
-    fn overdue(&self) -> Option<&Error> {
+    pub(super) fn overdue(&self) -> Option<&Error> {
         self.setback.as_ref().filter(|it| it.is_overdue).map(|it| &it.error)
     }
 }

@@ -173,6 +173,11 @@ fn stores_outlast_an_outage_that_their_calls_do_not() {
         studio.on(0, async move |it| {
             _ = it.kernel.msync().await;
             assert!(it.mount.await_stores(node).await.is_err(), "an fsync has succeeded with no servers");
+            it.kernel.map().await;
+            assert!(
+                it.kernel.touch(0, |byte| byte).await.is_err()
+                    && it.kernel.set_attrs(resize(9)).await.is_err()
+            );
             Ok(())
         });
         studio.stage.pass(Duration::from_secs(200));

@@ -92,6 +92,8 @@ struct State {
     is_recalled: bool,
     /// The exclusive lease may soon lapse, so its sweep cannot wait for the servers.
     is_doubted: bool,
+    /// How many are being given back.
+    leases_ending: u32,
     /// How long the next exclusive lease is kept in any case.
     turn: Duration,
     /// How many [`Hold`]s there are, and how many of them are for calls that have the kernel's lock on the node.

@@ -10,6 +10,8 @@ while an earlier piece's cover kept all readers out. Two copies between two file
 **Fix.** A write reads nothing. The copy ends short where the bytes end that were read before it began, as a copy by the mount does, and its caller goes on with another.
 A debug build [asserts](../../../docs/design/waits.md) that no write waits for a cover. A record that a signal has left behind no longer makes a later write read a deleted source, either.
 
+**What that broke.** The copy's record outlived the empty write that ended it, so a hidden caller's later write at that offset got `EINTR`. A model found that by trying, and the record now goes.
+
 **Cost.** One more call for each MiB of such a copy.
 
-**Test.** `a_hidden_callers_long_copy_within_a_file_ends`.
+**Tests.** `a_hidden_callers_long_copy_within_a_file_ends` and `a_hidden_write_succeeds_where_a_copy_has_ended_short`.

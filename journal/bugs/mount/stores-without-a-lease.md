@@ -11,7 +11,10 @@ dropped the store, in four of four files. After 14 s, its `ftruncate` hung for g
 for a rival's change, its own too. And a truncation that took the lease swept those pages, whose write-back the kernel holds until that truncation is answered.
 
 **Fix.** The stand-in is deleted. A fault on a file that is open with `O_RDWR` waits for the exclusive lease, as it did on a `hard` mount. So shared pages never
-have stores, and no sweep of them needs a write-back. A full set no longer refuses the lease. A truncation that cannot have it, for too many locks, fails.
+have stores, and no sweep of them needs a write-back.
+
+**What that broke,** as a model found that tried. The stand-in had also served a file with 4,096 locked ranges, so the lease no longer counts as a range. It is still refused beside 4,096 owners.
+And we had the lease wait for room on disks that another program has filled, which had no end. That fault now waits as in an outage.
 
 **Cost.** With two servers down, loads and `sendfile` from such a file wait too, and fail after 60 s. `read` works, and so do mappings of files that are open only to read.
 That is the known issue `loads-wait-with-two-down`.

@@ -167,13 +167,8 @@ pub struct TakePageLease {
 
 impl Operation for TakePageLease {
     type Output = ();
-    // A refusal would cost a program its life, even if it only loads.
-    const PROPERTIES: Properties = Properties {
-        concerns: Flags::PAGES,
-        is_worth_a_lock: false,
-        waits_for_room: true,
-        ..Properties::WRITE
-    };
+    const PROPERTIES: Properties =
+        Properties { concerns: Flags::PAGES, is_worth_a_lock: false, ..Properties::WRITE };
 
     fn validate(&self, sender: Sender) -> Checked {
         let Self { token, seal: _ } = self;

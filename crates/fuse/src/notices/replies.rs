@@ -146,16 +146,14 @@ impl Mount {
             && !self.may_be_a_layer.load(Ordering::Relaxed)
             && call.is_some_and(|call| call.shows_no_attrs());
         let began = Instant::now();
-        let mut attrs = if needs_only_permissions {
+        let attrs = if needs_only_permissions {
             self.client.permissions(inode).await?
         } else if open_mode == Some(libc::O_RDONLY) {
             self.client.apply(inode, StatToRead).await?
         } else {
             self.client.stat(inode).await?
         };
-        if attrs.is_leased && !is_for_seek {
-            attrs = Box::pin(self.count_stores((inode, node), attrs, thread)).await?;
-        }
+        let attrs = self.allow_for_stores(node, attrs).await?;
         self.enter_copy(node, &attrs, began, needs_only_permissions);
         if inode.is_directory() && attrs.links > 0 {
             self.ensure_parent(node, (!needs_only_permissions).then_some(attrs.parent), thread).await?;

@@ -243,11 +243,7 @@ impl FileLocks {
         let bytes = request.bytes.clone();
         if kind == LockType::Unlock {
             HardWait::ignore_interruptions();
-            // The next holder must find the stores even if this machine dies. Sealed memory would be rebuilt in any case.
-            let mut saved = self.mount.save_guarded_stores(request.node, request.thread).await;
-            if !self.mount.is_sealed(request.node) {
-                saved = self.mount.save_stores(request.node).await.and(saved);
-            }
+            let saved = self.mount.save_before_unlock(request.node, request.thread).await;
             return match self.free(inode, owner, bytes).await {
                 Ok(Unlocked::AfterLoss) => Err(Errno::EIO.into()),
                 Ok(_) if !self.client.holds_file_lock(inode, owner) => {
@@ -257,6 +253,10 @@ impl FileLocks {
                 Err(failure) if failure.is_lost_lock() => Ok(()),
                 freed => freed.map(drop),
             };
+        }
+        if kind == LockType::Read && self.client.bytes_not_locked(inode, owner, &bytes) != [bytes.clone()] {
+            // A downgrade lets readers in. The last unlock reports a failure.
+            _ = self.mount.save_before_unlock(request.node, request.thread).await;
         }
         if !self.client.are_file_locks_sure() {
             self.unless_given_up(self.client.confirm_read()).await??;

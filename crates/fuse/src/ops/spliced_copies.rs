@@ -59,7 +59,10 @@ impl Mount {
             }
             piece.data = own;
         }
-        self.spliced_copies.expect(caller, SplicedCopy { to: piece.end()..to.end, data });
+        // A write of nothing ends the copy.
+        if !piece.data.is_empty() {
+            self.spliced_copies.expect(caller, SplicedCopy { to: piece.end()..to.end, data });
+        }
         Ok(())
     }
 

@@ -9,8 +9,7 @@ use fuser::INodeNo;
 use futures::channel::oneshot;
 use futures::future::{Either, join, select};
 use sixfold_fs::ops::Read;
-use sixfold_fs::{HardWait, PageLease};
-use sixfold_protocol::InodeId;
+use sixfold_fs::{Error, HardWait, LogError, PageLease};
 
 use super::{Pages, State};
 use crate::failure::Result;
@@ -154,6 +153,7 @@ impl Mount {
                 match taken.await.unwrap_or(Ok(None)) {
                     Ok(Some(hold)) => return Ok(hold),
                     Ok(None) => {}
+                    Err(full @ Error::Log(LogError::Full(_))) => return Err(full),
                     Err(error) if holder == Holder::Call && HardWait::goes_on() => {
                         self.wait_out(inode, error).await?
                     }
@@ -200,6 +200,7 @@ impl Mount {
         pages.update(|state| {
             assert!(state.holds == 0 || lease.is_lost(), "a hold has outlasted its lease");
             (state.exclusive, state.is_recalled, state.is_doubted) = (None, false, false);
+            state.leases_ending += 1;
         });
         // A page-in may ask for the next lease meanwhile. That request waits at the leader, behind those of others.
         let began = self.client.now();
@@ -209,7 +210,7 @@ impl Mount {
             lease.abandon().await
         }
         let turn = TURN_MAX.min((self.client.now() - began) * COMMITS_PER_TURN);
-        pages.update(|state| state.turn = turn);
+        pages.update(|state| (state.turn, state.leases_ending) = (turn, state.leases_ending - 1));
         let node = pages.node;
         drop(pages);
         self.forget_idle_pages(node);
@@ -223,15 +224,10 @@ impl Mount {
         while has_shared() && !self.client.stat(inode).await.is_ok_and(|attrs| !attrs.is_leased) {
             // A read-only credential passes a lapsed lease for ever.
             let has_asked =
-                self.client.is_writable(inode.set()) && self.recall_elsewhere(inode).await.is_ok();
+                self.client.is_writable(inode.set()) && self.client.apply(inode, Read(0..0)).await.is_ok();
             pause = if has_asked { RECALLS_EVERY.end.min(2 * pause) } else { RECALLS_EVERY.start };
             self.client.sleep(pause).await;
         }
-    }
-
-    /// Waits until any other machine has saved its stores, as each read does.
-    pub(super) async fn recall_elsewhere(&self, inode: InodeId) -> sixfold_fs::Result<()> {
-        self.client.apply(inode, Read(0..0)).await.map(drop)
     }
 
     /// Sweeps until nothing needs a lease that has been recalled.

@@ -40,9 +40,10 @@ struct Query {
 impl Mapping {
     /// All of a thread's mappings of files on a `device`, unless `/proc` hides them.
     pub(super) fn all(thread: u32, device: Device) -> Option<Vec<Self>> {
-        // A process has no code while `execve` or `exit` closes its files. Its `maps` would wait for that `execve`.
+        // A process has no code while `execve` or `exit` closes its files, and its old mappings may not have gone yet.
+        // Its `maps` would wait for that `execve`.
         let sizes = fs::read_to_string(format!("/proc/{thread}/statm")).ok().filter(|_| *IS_PROC_OURS)?;
-        if sizes.split(' ').nth(3)? == "0" { Some(Vec::new()) } else { Self::at(thread, device, 0..u64::MAX) }
+        if sizes.split(' ').nth(3)? == "0" { None } else { Self::at(thread, device, 0..u64::MAX) }
     }
 
     /// Those that have any of these addresses.

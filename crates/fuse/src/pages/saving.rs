@@ -9,7 +9,6 @@ use std::sync::Arc;
 use fuser::{Errno, INodeNo};
 use futures::future::{Either, join_all, select};
 use sixfold_fs::inode::Attrs;
-use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashSet;
 use sixfold_protocol::timing::WAIT_MAX;
 
@@ -19,7 +18,6 @@ use crate::failure::Result;
 use crate::kernel::Goal;
 use crate::mount::Mount;
 use crate::order::Lock;
-use crate::quirks::Syscall;
 
 impl Mount {
     /// Waits until all is committed that the kernel takes to be, and fails if any store into the node has been lost.
@@ -55,8 +53,9 @@ impl Mount {
 
     /// Like `save_stores`, for a call that must also work in a set that can only be read. Returns whether all are saved.
     pub(crate) async fn save_unless_refused(&self, node: INodeNo) -> bool {
-        let may_have_stores = |state: &State| state.may_be_dirty() || state.saved < state.arrived;
-        let Some(pages) = self.pages(node).filter(|pages| pages.look(may_have_stores)) else { return true };
+        let Some(pages) = self.pages(node).filter(|pages| pages.look(State::may_have_stores)) else {
+            return true;
+        };
         let (refused, saved) = (pages.until(|state| state.setback.is_some()), self.save_stores(node));
         self.client.is_writable(pages.inode.set())
             && matches!(select(pin!(refused), pin!(saved)).await, Either::Right((Ok(()), _)))
@@ -76,46 +75,40 @@ impl Mount {
         if nodes.is_empty() {
             return Ok(());
         }
-        match self.read_memory(move || Mapping::all(thread, device)).await.flatten() {
-            Some(mappings) => {
-                let files = HashSet::from_iter(mappings.iter().map(|mapping| self.nodes.inode(mapping.file)));
-                nodes.retain(|node| files.contains(&self.nodes.inode(*node)));
-            }
-            // Any of them may be the thread's, but it must not fail for what another program has lost.
-            None => nodes.retain(|node| self.check_alive(*node).is_ok()),
-        }
+        let Some(mappings) = self.read_memory(move || Mapping::all(thread, device)).await.flatten() else {
+            // Any of them may be the thread's, but it must not fail for another program's stores.
+            join_all(nodes.into_iter().map(|node| self.save_unless_refused(node))).await;
+            return Ok(());
+        };
+        let files = HashSet::from_iter(mappings.iter().map(|mapping| self.nodes.inode(mapping.file)));
+        nodes.retain(|node| files.contains(&self.nodes.inode(*node)));
         // A program that has opened a file again is done with its dead node.
         let is_alive = |node: &INodeNo| self.check_alive(*node).is_ok();
         let live =
             HashSet::from_iter(nodes.iter().copied().filter(is_alive).map(|node| self.nodes.inode(node)));
         nodes.retain(|node| is_alive(node) || !live.contains(&self.nodes.inode(*node)));
-        self.save_each(nodes).await
+        // The lock is freed all the same, which an outage's own error would deny.
+        self.save_each(nodes).await.map_err(|_| Errno::EIO.into())
     }
 
-    /// Gives the attributes for a thread's `stat` of a file that has these `attrs` and is under an exclusive lease.
-    ///
-    /// Backups skip a file by its blocks and its mtime, so those must count every store that a read would show.
-    pub(crate) async fn count_stores(
-        self: &Arc<Self>,
-        (inode, node): (InodeId, INodeNo),
-        attrs: Attrs,
-        thread: u32,
-    ) -> Result<Attrs> {
-        let call = Syscall::of(thread, &self.proc).await;
-        if call.as_ref().is_some_and(|call| !call.is_stat()) {
+    /// The same, and also for the `locked` node itself. The next holder must find the stores even if this machine dies.
+    pub(crate) async fn save_before_unlock(&self, locked: INodeNo, thread: u32) -> Result<()> {
+        let others = self.save_guarded_stores(locked, thread).await;
+        if self.is_sealed(locked) { others } else { self.save_stores(locked).await.and(others) }
+    }
+
+    /// Shows at least one block for a file that may have unsaved stores, or backups would take it for one hole.
+    pub(crate) async fn allow_for_stores(&self, node: INodeNo, attrs: Attrs) -> Result<Attrs> {
+        let may_mislead = |attrs: &Attrs| attrs.is_leased && attrs.size > 0 && attrs.stripes == 0;
+        if !may_mislead(&attrs) {
             return Ok(attrs);
         }
-        let _locked = call.is_none().then(|| self.count_locked_call(node));
-        let is_holder = |pages: &Arc<Pages>| pages.look(|state| state.exclusive.is_some());
-        let is_saved = match self.nodes.of(inode).into_iter().filter_map(|it| self.pages(it)).find(is_holder)
-        {
-            Some(pages) => self.save_unless_refused(pages.node).await,
-            None => {
-                !self.client.is_writable(inode.set()) || self.recall_elsewhere(inode).await.map(|()| true)?
-            }
-        };
-        let attrs = self.client.stat(inode).await?;
-        Ok(Attrs { stripes: attrs.stripes.max(u64::from(!is_saved && attrs.size > 0)), ..attrs })
+        // A truncation takes the lease too.
+        let is_saved_here =
+            |it: &State| (it.exclusive.is_some() || it.leases_ending > 0) && !it.may_have_stores();
+        let is_saved = self.pages(node).is_some_and(|pages| pages.look(is_saved_here));
+        let attrs = Box::pin(self.client.stat(self.nodes.inode(node))).await?;
+        Ok(if may_mislead(&attrs) && !is_saved { Attrs { stripes: 1, ..attrs } } else { attrs })
     }
 
     /// Saves every store and ends every mapping, so that no other machine waits for a mount that is stopping.
@@ -156,6 +149,10 @@ impl Mount {
 }
 
 impl State {
+    fn may_have_stores(&self) -> bool {
+        self.may_be_dirty() || self.saved < self.arrived
+    }
+
     /// Whether the kernel may have stores that it has not sent.
     pub(super) fn may_be_dirty(&self) -> bool {
         self.exclusive.is_some() && self.mappers > 0 && !self.served.is_empty()

@@ -133,7 +133,9 @@ impl Mount {
 
     /// Pauses before another try, or gives the error back.
     pub(super) async fn wait_out(&self, inode: InodeId, error: Error) -> sixfold_fs::Result<()> {
-        if !is_outage(&error) || error.is_ruin() || self.note_outage(inode) || HardWait::is_over() {
+        // A set with no room at all refuses the exclusive lease, even for a load.
+        let may_pass = is_outage(&error) || matches!(error, Error::Log(LogError::Full(_)));
+        if !may_pass || error.is_ruin() || self.note_outage(inode) || HardWait::is_over() {
             return Err(error);
         }
         self.client.sleep(RETRY_AFTER).await;

@@ -124,6 +124,21 @@ fn a_kernel_that_is_cut_off_with_the_exclusive_lease_ends_no_read_early() {
     }
 }
 
+/// The set can only be read from after the writer's lock, and its pages are from before the seal.
+#[test]
+fn no_writer_of_sealed_memory_stores_without_a_sealed_lease() {
+    let mut studio = Studio::new(0, 100, &[libc::O_RDWR]);
+    let node = INodeNo(studio.file.0);
+    studio
+        .on(0, async move |it| it.kernel.touch(0, |byte| byte).await.and(it.mount.seal_pages(node, 0).await));
+    studio.stage.pass(Duration::from_secs(1));
+    studio.stage.stop_servers(0..2);
+    assert!(studio.on(0, async |it| Ok(it.kernel.touch(0, |_| 1).await.is_err())));
+    studio.stage.start_servers(0..2);
+    studio.stage.pass(Duration::from_secs(10));
+    assert!(studio.on(0, async move |it| it.kernel.touch(0, |_| 1).await.map(|_| it.mount.is_sealed(node))));
+}
+
 fn load_with_two_servers_down(flags: i32) {
     let mut studio = Studio::new(0, 100, &[flags]);
     studio.stage.stop_servers(0..2);

@@ -83,7 +83,9 @@ impl Table {
     pub(in crate::ops) fn store(mut self, inode: &mut Object<InodeState>) -> Step<()> {
         // An unlock or a conversion can add a range too.
         let of_readers = self.held().chain(self.queue.values()).filter(|lock| lock.id().is_readers()).count();
-        if self.held().count() + self.queue.len() > FILE_LOCKS_MAX || of_readers > FILE_LOCKS_MAX / 2 {
+        // A page lease takes a record, but none of the ranges that programs may have.
+        let held = self.held().filter(|lock| !lock.is_page_lease()).count().max(self.holders.len());
+        if held + self.queue.len() > FILE_LOCKS_MAX || of_readers > FILE_LOCKS_MAX / 2 {
             return Err(Error::TooManyFileLocks.into());
         }
         unless_planted!(self.serve_queue(), "queue-hand-nothing-on");

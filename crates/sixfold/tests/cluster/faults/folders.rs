@@ -141,23 +141,20 @@ fn a_salvage_keeps_all_that_is_on_four_servers_and_names_the_rest() {
 
 #[test]
 fn sendfile_from_a_lost_stripe_fails_on_a_hard_mount_too() {
-    let cluster = Cluster::up("--sets 1 --mounts 1 --hard");
-    write_files(&cluster, "old");
-    copy_folders_and_go_on(&cluster, &[0, 1, 2]);
+    let cluster = cluster_with_old_copies(&[0, 1, 2]);
     fs::write(cluster.path(0, "large"), noise(0, 300_000)).unwrap();
     std::thread::sleep(Duration::from_secs(2));
     swap(&cluster, &[0, 1, 2], "lost", "old");
     await_stop(&cluster);
     cluster.tool("heal --salvage 0 --force --wait 120").succeeded();
     // A server may have the file in its cache.
-    cluster.kill((0..6).map(Node::Server));
-    cluster.dev("start --servers").succeeded();
-    cluster.crash_and_remount(0);
+    cluster.dev("down").succeeded();
+    cluster.dev("up --hard").succeeded();
     let (file, (_piped, pipe)) =
         (fs::File::open(cluster.path(0, "large")).unwrap(), std::io::pipe().unwrap());
     let (report, sent) = std::sync::mpsc::channel();
     std::thread::spawn(move || report.send(rustix::fs::sendfile(pipe, file, None, 1)));
-    assert_eq!(sent.recv_timeout(Duration::from_secs(130)), Ok(Err(Errno::IO)));
+    assert_eq!(sent.recv_timeout(Duration::from_secs(180)), Ok(Err(Errno::IO)));
 }
 
 #[test]

@@ -144,6 +144,21 @@ fn a_set_that_can_only_be_read_serves_reads_and_kills_no_writable_mapping() {
     assert_eq!(contents(&cluster), b"Old");
 }
 
+#[test]
+#[ignore = "known issue: loads-wait-with-two-down"]
+fn a_set_that_can_only_be_read_serves_a_load_from_a_writable_mapping() {
+    let (cluster, here, _) = shared_file(b"old");
+    let servers = [1, 4].map(Node::Server);
+    servers.into_iter().for_each(|server| cluster.pause(server));
+    std::thread::scope(|scope| {
+        let load = scope.spawn(|| assert_eq!(&map(&here)[..], b"old"));
+        std::thread::sleep(Duration::from_secs(30));
+        let is_served = load.is_finished();
+        servers.into_iter().for_each(|server| cluster.signal(server, Signal::CONT));
+        assert!(is_served, "the load has waited for the servers");
+    });
+}
+
 /// Has the kernel ask for the first 128 MiB of a file, in a thousand requests.
 fn prefetch(file: &File) {
     const PIECE: u64 = 128 << 10;

@@ -269,8 +269,7 @@ fn a_call_that_saves_stores_spares_a_read_into_their_page() {
     use rustix::fs::FlockOperation::{LockExclusive, Unlock};
     let unlock: fn(&File) = |file| _ = [LockExclusive, Unlock].map(|it| fcntl_lock(file, it).unwrap());
     let unflock: fn(&File) = |file| file.lock().and_then(|()| file.unlock()).unwrap();
-    let stat: fn(&File) = |file| _ = file.metadata().unwrap();
-    for save in [unlock, unflock, stat, |file| file.set_modified(UNIX_EPOCH).unwrap()] {
+    for save in [unlock, unflock, |file| file.set_modified(UNIX_EPOCH).unwrap()] {
         assert_spares_a_pinned_page(|file, is_saved| {
             save(file);
             assert!(is_saved(), "the file is still a hole");
@@ -285,7 +284,8 @@ fn an_unlock_that_cannot_save_stores_says_so_and_spares_a_read_into_their_page()
     assert_spares_a_pinned_page(|file, is_saved| {
         for (command, value) in [(F_SETSIG, libc::SIGWINCH), (libc::F_SETLEASE, libc::F_WRLCK)] {
             // SAFETY: neither command takes a pointer.
-            unsafe { libc::fcntl(file.as_raw_fd(), command, value) };
+            let is_set = unsafe { libc::fcntl(file.as_raw_fd(), command, value) } == 0;
+            assert!(is_set || fs::read("/proc/sys/fs/leases-enable").unwrap() == b"0\n");
         }
         file.lock().unwrap();
         assert!(file.unlock().is_err() || is_saved(), "the unlock has saved nothing");

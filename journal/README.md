@@ -42,6 +42,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [keeping-the-device](decisions/keeping-the-device.md) | Keeping the device when a mount is killed | current |
 | [kept-replies](decisions/kept-replies.md) | Replies that outlive their inodes | current |
 | [kernel-modes](decisions/kernel-modes.md) | Which of the kernel's modes to take | current |
+| [last-copies](decisions/last-copies.md) | Only an operator gives up a last copy | current |
 | [leader](decisions/leader.md) | The leader of a log, in parts | current |
 | [levels](decisions/levels.md) | Levels: upgrades without a stop | current |
 | [limping-servers](decisions/limping-servers.md) | A server that limps | current |

@@ -82,7 +82,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} keeps changes to {{ $value }} files that the other servers lack."
+          summary: "{{ $labels.instance }} keeps changes to {{ $value }} files that the other servers lack. Those files give errors."
           runbook: A disputed change
       - alert: SixfoldDiskIsNearlyFull
         expr: sixfold_server_free_bytes / sixfold_server_disk_bytes < 0.1

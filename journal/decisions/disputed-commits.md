@@ -1,6 +1,6 @@
 # Keeping a disputed commit aside
 
-Status: current.
+Status: current, but [a disputed file now gives errors](last-copies.md), and a change no longer ends the dispute.
 
 ## The problem
 
@@ -37,5 +37,5 @@ The copy stays in place, as before, unless four peers agree and all five are int
 
 ## Tests
 
-`a_false_commit_is_repaired_although_its_server_restarts_with_three_peers`, `a_commit_that_is_kept_aside_supplies_the_fourth_fragment_when_three_right_disks_are_back`
+`a_false_commit_whose_server_restarts_with_three_peers_is_disputed_until_it_is_given_up`, `a_commit_that_is_kept_aside_supplies_the_fourth_fragment_when_three_right_disks_are_back`
 and `a_salvage_puts_back_the_attributes_that_only_a_copy_which_is_kept_aside_has`.

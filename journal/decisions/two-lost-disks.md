@@ -38,4 +38,4 @@ A read of a lost stripe fails only after some 24 s, and a file of up to 128 KiB 
 
 ## Tests
 
-`two_disks_that_are_lost_with_writes_that_a_third_has_missed_are_rebuilt_with_no_salvage`, which passed 30 cases of 30, and `disks_are_rebuilt_beside_a_file_that_has_lost_a_stripe`.
+`two_disks_that_are_lost_with_writes_that_a_third_has_missed_are_rebuilt_and_erase_nothing`, which passed 30 cases of 30, and `disks_are_rebuilt_beside_a_file_that_has_lost_a_stripe`.

@@ -107,7 +107,7 @@ impl Error {
     pub fn is_ruin(&self) -> bool {
         match self {
             Self::Log(LogError::Undecided { down, .. }) => down.is_empty(),
-            error => matches!(error, Self::Log(LogError::Damaged(_))),
+            error => matches!(error, Self::Log(LogError::Damaged(_) | LogError::Disputed(_))),
         }
     }
 

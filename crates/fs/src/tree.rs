@@ -55,7 +55,7 @@ pub async fn mend(client: &Client, gone_back: &[SetId]) -> Result<Report> {
     mend_logging(client, Goal::Mend { gone_back, is_whole: true }).await
 }
 
-/// Like [`mend`], but only for the names whose directories and inodes are on different sets.
+/// Like [`mend`], but only for uncounted names, and those whose directories and inodes are on different sets.
 pub async fn mend_across_sets(client: &Client, gone_back: &[SetId]) -> Result<Report> {
     mend_logging(client, Goal::Mend { gone_back, is_whole: false }).await
 }
@@ -175,6 +175,9 @@ impl<'a> Walk<'a> {
 
     /// Passes over an inode that cannot be dealt with, unless that is due to an outage.
     fn pass_over(&self, inode: InodeId, what: &str, outcome: Result<()>) -> Result<()> {
+        if let Err(Error::Log(LogError::Full(set))) = outcome {
+            self.report.lock().full_set = Some(set);
+        }
         match outcome {
             Err(error) if self.goal != Goal::Check && self.is_outage(&error) => return Err(error),
             Err(error) => self.note_problem(Fault::Unreadable, inode, format!("{what}: {error}")),

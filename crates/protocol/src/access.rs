@@ -75,6 +75,7 @@ impl Query {
             | Self::Superblock
             | Self::Holdings(_)
             | Self::Salvage(..)
+            | Self::GiveUp(_)
             | Self::Compare(_)
             | Self::Inventory(_)
             | Self::Inspect(_)

@@ -47,6 +47,10 @@ pub enum LogError {
         "inode {0} holds something that no honest client could have stored; see the log, and run `sixfold fsck`"
     )]
     Damaged(InodeId),
+    #[error(
+        "one server has a change to inode {0} that the others lack, so an operator must decide; see `sixfold status`"
+    )]
+    Disputed(InodeId),
     #[error("server {0} does not answer")]
     Silent(ServerId),
     #[error("server {server} turned this client away: {reason}")]

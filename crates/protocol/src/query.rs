@@ -1,5 +1,6 @@
 //! Questions that need no lock. Servers ask them of each other to heal, and operators to see.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +39,9 @@ pub const ABSENCE_QUORUM: usize = crate::SET_SIZE - crate::READ_QUORUM + 1;
 /// The most inodes that a server names in its [`Health`].
 pub const NAMED_INODES_MAX: usize = 20;
 
+/// The most inodes that a server disputes at once.
+pub const DISPUTED_MAX: usize = 10_000;
+
 /// A disk counts as full with less than one part in this many left, which is a quarter of its store's reserve.
 const FULL_SHARE: u64 = 32;
 const FULL_BYTES_MAX: u64 = 256 << 20;
@@ -68,6 +72,9 @@ pub enum Query {
     Holdings(Scope),
     /// Gives the server the plan of a salvage, which begins once all six have it.
     Salvage(Plan),
+    /// Has the server erase its versions of these disputed inodes, and all that is now in its quarantine. Only a server
+    /// that speaks the third level is asked.
+    GiveUp(BTreeSet<InodeId>),
     /// Asks a server of another set for its marks of the sender's set, and for its own word.
     Testimony,
     /// Asks for a page of the server's ledger, from this lane on.
@@ -148,7 +155,7 @@ pub enum Answer {
     Activity(Box<Activity>),
     /// To [`Query::Claims`]: the holders, then the waiters in order.
     Claims(Vec<Claim>),
-    /// To [`Query::Report`], [`Query::Evict`], [`Query::Salvage`] and [`Query::Surrender`].
+    /// To [`Query::Report`], [`Query::Evict`], [`Query::Salvage`], [`Query::GiveUp`] and [`Query::Surrender`].
     Done,
     /// To [`Query::Probe`].
     Probed {
@@ -235,7 +242,7 @@ pub struct Health {
     pub ruined: u64,
     /// The first [few](NAMED_INODES_MAX) of the inodes that are [beyond repair](Self::count_beyond_repair).
     pub beyond_repair: Vec<InodeId>,
-    /// Inodes that its peers have forgotten, and that it keeps aside before it erases them.
+    /// Copies that count for nothing, because its peers have forgotten the inode or a salvage has decided against them.
     pub quarantined: u64,
     /// Those of them that it set aside while it had lost data. A salvage does not begin by restoring these.
     pub forgotten: u64,
@@ -261,6 +268,10 @@ pub struct Health {
     pub short_of_grants: u64,
     /// For how many whole seconds its oldest sync, of log entries or of the superblock, has been under way.
     pub sync_seconds: u64,
+    /// The peers that it cannot reach.
+    pub unreached: Vec<ServerId>,
+    /// Why its last anti-entropy pass did not finish, if it did not.
+    pub obstacle: Option<String>,
 }
 
 impl Health {

@@ -113,6 +113,20 @@ impl Plan {
     }
 }
 
+/// Makes one picture of a set from two rounds of greetings, of which the second began after the first had ended.
+///
+/// A running store's history advances all the time, so within one round the last server to answer remembers more of each
+/// peer than that peer has shown. So all memories are taken from the first round. There is no picture if a server has restarted.
+pub fn picture(
+    first: [Greeting; SET_SIZE],
+    mut second: [Greeting; SET_SIZE],
+) -> Option<[Greeting; SET_SIZE]> {
+    for (earlier, later) in first.into_iter().zip(&mut second) {
+        later.superblock.peers = (earlier.boot == later.boot).then_some(earlier.superblock.peers)?;
+    }
+    Some(second)
+}
+
 /// The **sides** of a set, as lists of slots, the largest first. A side is a largest possible group of stores of which
 /// none remembers another folder in the place of another. If there are several, only an operator can say which is right.
 pub fn sides(servers: &[Greeting; SET_SIZE]) -> Vec<Vec<usize>> {
@@ -271,6 +285,22 @@ mod tests {
         assert_eq!(sides(&servers), [vec![0, 1, 2, 3, 4, 5]]);
         let roles = Plan::keeping(&sides(&servers)[0], &servers).roles;
         assert_eq!(roles, [Incomplete, Incomplete, Incomplete, Complete, Complete, Complete]);
+    }
+
+    #[test]
+    fn stores_that_change_while_they_are_asked_are_complete() {
+        let histories = Vec::from_iter(
+            std::iter::successors(Some(History::default()), |it| Some(after(it, 1, 0))).take(5),
+        );
+        // Server 5 answers a generation later than the others.
+        let round = |shown: usize| {
+            let mut servers = set(5, Loss::Old, &histories[shown], &histories[shown + 1]);
+            servers.iter_mut().for_each(|server| server.superblock.loss = None);
+            servers
+        };
+        let roles = |servers| Plan::keeping(&[0, 1, 2, 3, 4, 5], &servers).roles;
+        assert_eq!(roles(round(1))[..5], [Incomplete; 5]);
+        assert_eq!(picture(round(1), round(3)).map(roles), Some([Complete; SET_SIZE]));
     }
 
     /// Each copy is given as its committed and its last sequence number.

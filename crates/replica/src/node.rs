@@ -313,7 +313,10 @@ impl ServerState {
 
     fn review_room(&mut self) {
         // A full disk gives its quarantine up at the next poll. A writer must wait for that, and not fail.
-        if self.store.stats().held.quarantined > 0 && self.peering.may_free_what_is_aside() {
+        if crate::heal::has_copies_that_expire(&self.store, &self.peering)
+            && self.shard.backlog.disputes.is_empty()
+            && self.peering.may_free_what_is_aside()
+        {
             self.room.expect(self.now);
         }
         self.room.announce_change(&self.store, &self.sessions, &mut self.outbox, self.now);
@@ -333,6 +336,9 @@ impl ServerState {
         self.review_voting();
         self.peering.tick(&mut self.store, self.now);
         self.announce_lineage();
+        if let Some(disputed) = self.shard.backlog.disputes.poll_news() {
+            self.sessions.open_links().into_iter().for_each(|link| self.send_disputed(link, &disputed));
+        }
         for link in self.sessions.waiting() {
             self.welcome_if_ready(link);
         }

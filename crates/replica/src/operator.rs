@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use sixfold_protocol::Version;
 use sixfold_protocol::activity::Activity;
 use sixfold_protocol::level::Levels;
 use sixfold_protocol::query::{Answer, Health};
@@ -14,7 +15,8 @@ use crate::locks::LockTable;
 use crate::queries::as_many_as_fit;
 
 pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Health {
-    let held = cx.store.stats().held;
+    let (held, set_aside) = (cx.store.stats().held, backlog.disputes.set_aside());
+    let decided = cx.store.asides().values().filter(|aside| aside.replaced_by == Version::ZERO);
     Health {
         participation: cx.peering.participation(),
         loss: cx.peering.loss(),
@@ -27,11 +29,11 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Hea
         behind: backlog.size(),
         repairable: backlog.count_repairable(),
         unrepairable: backlog.count_unrepairable(),
-        disputed: backlog.count_disputed() + backlog.set_aside().len() as u64,
-        set_aside: backlog.set_aside().to_vec(),
+        disputed: backlog.count_disputed() + set_aside.len() as u64,
+        set_aside: set_aside.iter().copied().collect(),
         ruined: backlog.count_ruined(),
         beyond_repair: backlog.beyond_repair(),
-        quarantined: held.quarantined,
+        quarantined: held.quarantined + decided.count() as u64,
         forgotten: held.forgotten,
         repaired_inodes: cx.stats.repaired_inodes,
         repaired_bytes: cx.stats.repaired_bytes,
@@ -43,6 +45,8 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Hea
         awaited_set: cx.peering.awaited_set(),
         short_of_grants: backlog.short_of_grants().load(Ordering::Relaxed),
         sync_seconds: sync_age.as_secs(),
+        unreached: cx.peering.unreached(),
+        obstacle: backlog.obstacle.clone(),
         space: cx.room.space(cx.store, cx.now),
     }
 }

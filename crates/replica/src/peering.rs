@@ -12,6 +12,7 @@
 //! - A store that has **diverged** from the folder that served in its place may be the right folder, and its peers the
 //!   wrong ones. It is treated like an old store once its peers rule out such a fork, or if a pass has repaired it
 //!   already. Otherwise an operator decides.
+//! - So an operator does if the set has been salvaged or restored while another folder served in the store's place.
 
 mod admission;
 mod alibis;
@@ -287,6 +288,10 @@ impl Peering {
         self.count_intact_in_reach() == SET_SIZE - 1
     }
 
+    pub(crate) fn unreached(&self) -> Vec<ServerId> {
+        self.id.set().servers().filter(|&it| it != self.id && !self.peers[it.slot()].is_reachable).collect()
+    }
+
     pub(crate) fn are_all_peers_in_reach(&self) -> bool {
         self.peers.iter().filter(|peer| peer.is_reachable).count() == SET_SIZE - 1
     }
@@ -307,7 +312,11 @@ impl Peering {
     /// Whether healing may change this store. If too few intact stores would be left to read from, the others
     /// are kept exactly as they were found.
     pub(crate) fn may_heal(&self) -> bool {
-        self.loss().is_none() || self.is_at(Step::Run) || self.may_catch_up()
+        match self.salvage() {
+            // Until then, the peers still have the versions that the salvage is to discard.
+            Some((step, _)) => step == Step::Run,
+            None => self.loss().is_none() || self.may_catch_up(),
+        }
     }
 
     fn may_catch_up(&self) -> bool {
@@ -317,7 +326,10 @@ impl Peering {
     /// Takes note of a peer's greeting, and says whether that has shown this store to have lost data.
     pub(crate) fn handle_greeting(&mut self, peer: ServerId, greeting: &Greeting) -> bool {
         self.check_salvage(peer, greeting);
-        self.follow_timelines(peer, greeting);
+        // The store's own timeline is all that shows this after a restart.
+        if !self.is_left_behind_by(greeting) && !self.was_left_behind() {
+            self.follow_timelines(peer, greeting);
+        }
         self.add_to_chronicle(peer, greeting);
         let Superblock { history, peers, .. } = &greeting.superblock;
         let remembered = &mut self.superblock.peers[peer.slot()];
@@ -425,7 +437,7 @@ impl Peering {
     pub(crate) fn review(&mut self, has_waited: bool) {
         let is_repaired = (0..SET_SIZE).filter(|&slot| self.is_witness(slot)).count() >= WITNESSES_MIN;
         let has_diverged = self.loss() == Some(Loss::Diverged) && !is_repaired && !self.is_fork_ruled_out();
-        let needs_salvage = has_diverged || self.loss() == Some(Loss::Rejected);
+        let needs_salvage = has_diverged || self.loss() == Some(Loss::Rejected) || self.was_left_behind();
         self.is_vouched_for |= has_waited && !needs_salvage && self.count_intact_in_reach() >= WITNESSES_MIN;
         if self.may_catch_up() && is_repaired {
             self.note_caught_up();
@@ -571,6 +583,18 @@ impl Peering {
             self.peers.iter().filter(|peer| peer.is_reachable).count() >= WITNESSES_MIN
         ) && self.losses() <= SET_SIZE - READ_QUORUM
             && self.peers.iter().zip(&self.superblock.peers).filter(is_as_remembered).count() >= WITNESSES_MIN
+    }
+
+    /// Whether the set has been salvaged or restored while another folder stood in this one's place. This one may then have
+    /// the last copies of all that the set went on without.
+    fn was_left_behind(&self) -> bool {
+        let greetings = self.peers.iter().filter_map(|peer| peer.greeting.as_ref());
+        self.loss().is_some() && greetings.into_iter().any(|greeting| self.is_left_behind_by(greeting))
+    }
+
+    fn is_left_behind_by(&self, Greeting { superblock: theirs, .. }: &Greeting) -> bool {
+        theirs.timelines.begun > self.timelines().begun
+            && self.superblock.history.was_replaced(&theirs.peers[self.id.slot()])
     }
 
     fn count_intact_in_reach(&self) -> usize {

@@ -3,6 +3,7 @@
 //! A set's servers tell each other of changes at once. But sets need not talk at all, so a set that was away as a whole,
 //! or had yet to start, would never hear.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
@@ -17,15 +18,33 @@ const KEPT_VOLUME: &str = "sixfold-volume.toml";
 /// How often a server offers its description of the volume to another.
 const GOSSIP_EVERY: Duration = Duration::from_secs(5);
 
-/// Uses the copy of the volume file in a server's data folder, if that is newer than the one in `access`, or has a
-/// revocation that the other lacks. If the copy is lost or damaged, the other servers supply it again.
-pub fn with_kept_volume(access: &Access, folder: &Path) -> Access {
-    let given = access.volume();
-    let kept = Volume::load(&folder.join(KEPT_VOLUME)).ok().filter(|kept| !access.is_falsely_signed(kept));
-    let kept = kept.filter(|kept| {
-        kept.supersedes(given) || kept.id() == given.id() && !given.keeps_revocations_of(kept)
-    });
-    kept.map_or_else(|| access.clone(), |kept| access.with_volume(kept))
+/// Where a server keeps its copies of the volume file.
+#[derive(Clone, Debug)]
+pub struct KeptVolumes {
+    beside_store: PathBuf,
+    /// A backup of the data folder has the description of its own time, and knows of no set that was added since.
+    elsewhere: Option<PathBuf>,
+}
+
+impl KeptVolumes {
+    /// One is in the `data` folder. Another is in `spare`, which several servers may share.
+    pub fn new(access: &Access, data: &Path, spare: Option<&Path>) -> Self {
+        let name = format!("sixfold-volume.{}.{}.toml", access.volume().id(), access.principal().role);
+        Self { beside_store: data.join(KEPT_VOLUME), elsewhere: spare.map(|folder| folder.join(name)) }
+    }
+
+    /// Uses a copy that is newer than the description in `access`, or has a revocation which that lacks. If the copies
+    /// are lost or damaged, the other servers supply them again.
+    pub fn update(&self, access: &Access) -> Access {
+        let copies =
+            self.elsewhere.iter().chain([&self.beside_store]).filter_map(|file| Volume::load(file).ok());
+        copies.fold(access.clone(), |access, kept| {
+            let given = access.volume();
+            let is_newer =
+                kept.supersedes(given) || kept.id() == given.id() && !given.keeps_revocations_of(&kept);
+            if is_newer && !access.is_falsely_signed(&kept) { access.with_volume(kept) } else { access }
+        })
+    }
 }
 
 /// Removes the copy of the volume file from a data folder, whose store is to run among other servers than
@@ -44,18 +63,17 @@ pub(crate) struct Keeper(Arc<Mutex<Kept>>);
 #[derive(Debug)]
 struct Kept {
     access: Access,
-    file: PathBuf,
+    files: KeptVolumes,
     is_saved: bool,
 }
 
 impl Keeper {
-    /// The folder must hold this server's store.
-    pub(crate) fn start(access: &Access, folder: &Path) -> Self {
-        let file = folder.join(KEPT_VOLUME);
+    /// The data folder must hold this server's store.
+    pub(crate) fn start(access: &Access, files: &KeptVolumes) -> Self {
         // The file that the server was started with may later be exchanged for an older one.
-        let is_saved =
-            access.volume().version() == 1 || Volume::load(&file).is_ok_and(|kept| kept == *access.volume());
-        let keeper = Self(Arc::new(Mutex::new(Kept { access: access.clone(), file, is_saved })));
+        let is_saved = access.volume().version() == 1;
+        let keeper =
+            Self(Arc::new(Mutex::new(Kept { access: access.clone(), files: files.clone(), is_saved })));
         keeper.lock().save();
         let watched = Arc::downgrade(&keeper.0);
         thread::spawn(move || gossip(&watched));
@@ -99,8 +117,15 @@ impl Signer for Keeper {
 impl Kept {
     fn save(&mut self) {
         if !self.is_saved {
-            let saved = self.access.volume().save(&self.file);
-            self.is_saved = saved
+            let volume = self.access.volume();
+            let save = |file: &Path| match Volume::load(file) {
+                Ok(kept) if kept == *volume => File::open(file.parent().unwrap_or(file))?.sync_all(),
+                _ => volume.save(file).map_err(io::Error::other),
+            };
+            if let Some(Err(error)) = self.files.elsewhere.as_deref().map(save) {
+                tracing::warn!(%error, "cannot keep the volume's description outside the data folder; see --spare-folder");
+            }
+            self.is_saved = save(&self.files.beside_store)
                 .inspect_err(|error| tracing::error!(%error, "cannot keep the volume's description yet"))
                 .is_ok();
         }

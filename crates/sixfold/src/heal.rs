@@ -46,8 +46,9 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         let (unstarted, unfinished): (Vec<_>, Vec<_>) =
             passes.unfinished().iter().partition(|it| is_late && is_unstarted(&survey, it.set(), &health));
         let (waiting, seconds) = (&awaited(&unfinished, &health), started.elapsed().as_secs_f64());
-        let healed = waiting.is_empty();
-        if healed || Instant::now() >= deadline {
+        let disputed: usize = health.iter().flatten().map(|health| health.set_aside.len()).sum();
+        let healed = waiting.is_empty() && disputed == 0;
+        if waiting.is_empty() || Instant::now() >= deadline {
             if args.inquiry.json {
                 say(json!({ "healed": healed, "seconds": seconds, "waiting_for": waiting }));
             } else if healed {
@@ -59,7 +60,17 @@ pub(crate) fn run(args: &Args) -> Result<()> {
                     say(format_args!("No answer from {}, which hold no files yet.", name_servers(unstarted)));
                 }
             }
-            ensure!(healed, "not healed after {} s: {}", args.wait, describe_wait(waiting, &health));
+            ensure!(
+                waiting.is_empty(),
+                "not healed after {} s: {}",
+                args.wait,
+                describe_wait(waiting, &health)
+            );
+            ensure!(
+                healed,
+                "{disputed} inodes are disputed, which only an operator can end; see {}",
+                command("status")
+            );
             return Ok(());
         }
         progress.tell(|| describe_wait(waiting, &health));
@@ -108,7 +119,30 @@ fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>]) -> String {
     let down: Vec<_> =
         waiting.iter().copied().filter(|server| health[usize::from(server.0)].is_err()).collect();
     if !down.is_empty() {
-        line += &format!("; no answer from {}", name_servers(down));
+        line += &format!("; no answer from {}, so start or replace what is down", name_servers(down.clone()));
+    }
+    for (server, health) in
+        waiting.iter().filter_map(|&it| Some((it, health[usize::from(it.0)].as_ref().ok()?)))
+    {
+        let unreached = Vec::from_iter(health.unreached.iter().copied().filter(|peer| !down.contains(peer)));
+        if !unreached.is_empty() {
+            line += &format!(
+                "; server {server} does not reach {}, so check those links",
+                name_servers(unreached)
+            );
+        }
+        if health.is_full() {
+            line += &format!("; server {server} is full, so delete files or make room on its disk");
+        }
+        if let Some(set) = health.awaited_set {
+            line += &format!("; server {server} must hear from set {set}");
+        }
+        if let Some(obstacle) = &health.obstacle {
+            line += &format!(
+                "; server {server} says: {}",
+                obstacle.escape_debug().to_string().replace("\\'", "'")
+            );
+        }
     }
     if health
         .iter()
@@ -123,6 +157,17 @@ fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>]) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_wait_that_cannot_end_by_itself_is_explained() {
+        let obstacle = Some("inode 7: too few servers can supply it".into());
+        let stuck = Health { unreached: vec![ServerId(1), ServerId(2)], obstacle, ..Health::default() };
+        let line = describe_wait(&[ServerId(0)], &[Ok(stuck)]);
+        assert!(
+            line.contains("server 0 does not reach servers 1, 2") && line.contains("inode 7: too few"),
+            "{line}"
+        );
+    }
 
     #[test]
     fn a_home_that_lacks_grants_is_awaited_once_the_passes_have_ended() {

@@ -12,7 +12,7 @@ use sixfold_protocol::generation::{Greeting, Loss};
 use sixfold_protocol::inventory::Cursor;
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::{Answer, Health, INSPECT_MAX, Inspected, Query};
-use sixfold_protocol::salvage::{Copies, Fate, Plan, Role, Step, sides};
+use sixfold_protocol::salvage::{Copies, Fate, Plan, Role, Step, picture, sides};
 use sixfold_protocol::{DATA_FRAGMENTS, InodeId, SET_SIZE, ServerId, SetId, Version};
 
 use crate::process::confirm;
@@ -34,8 +34,13 @@ pub(crate) struct Args {
     /// all the newest folders that you can find before you agree.
     // Gains a set that works again, at the price of what it forecasts as lost; there is no figure for that. Off because
     // the right folders may yet be found. Turn it on when `status` asks for it. See journal/decisions/salvage.md.
-    #[arg(long, value_name = "SET")]
+    #[arg(long, value_name = "SET", group = "decision")]
     salvage: Option<u16>,
+    /// Erase what a set keeps aside: the disputed changes, whose files then work again, and the copies in quarantine.
+    ///
+    /// These may be the last copies of writes that were acknowledged. The command first says what it would erase, and asks.
+    #[arg(long, value_name = "SET", group = "decision", conflicts_with_all = ["keep", "right_folders"])]
+    give_up: Option<u16>,
     /// The servers whose stores are right. The other stores keep only what agrees with these.
     ///
     /// This is needed if some folders have served in place of others, or were rebuilt in their place by a salvage.
@@ -50,16 +55,19 @@ pub(crate) struct Args {
     // journal/bugs/checks/bugs-found.md.
     #[arg(long, requires = "salvage", conflicts_with = "keep")]
     right_folders: bool,
-    /// Salvage without asking.
+    /// Salvage, or give up, without asking.
     // Gains a salvage that a script can run; nothing was measured. Off because a salvage can lose data for good. Turn
     // it on once you have read the forecast, and copied the folders. See journal/decisions/salvage.md.
-    #[arg(long, requires = "salvage")]
+    #[arg(long, requires = "decision")]
     force: bool,
 }
 
 /// Returns once all six servers have the plan, which they carry out by themselves. Gives how long the operator
 /// took to answer.
 pub(crate) fn begin(args: &Args, survey: &Survey) -> Result<Duration> {
+    if let Some(set) = args.give_up {
+        return crate::give_up::run(SetId(set), args.force, survey);
+    }
     let Some(id) = args.salvage.map(SetId) else { return Ok(Duration::ZERO) };
     ensure!(survey.sets().any(|set| set == id), "the volume has no set {id}");
     let set = Set { survey, id };
@@ -125,7 +133,8 @@ impl Set<'_> {
     }
 
     fn forecast(&self, args: &Args) -> Result<Forecast> {
-        let servers = self.greetings()?;
+        let servers = picture(self.greetings()?, self.greetings()?)
+            .with_context(|| format!("a server of set {} has restarted; run this again", self.id))?;
         let (plan, mixes_sides) = if args.right_folders {
             (Plan::for_right_folders(&servers), false)
         } else {
@@ -397,15 +406,18 @@ impl fmt::Display for Forecast {
             write!(
                 f,
                 "\nFiles and directories that get back a version which was kept aside, and may be unreadable where it \
-                 differs: {disputed}. To keep one as it is now, change it first."
+                 differs: {disputed}. One that a kept store has changed since stays as it is."
             )?;
         }
         if self.plan.roles.contains(&Role::Rejected) {
             write!(
                 f,
                 "\nFiles and directories whose other version on the rejected stores is overwritten: {discarded}.\n\
-                 Overwriting cannot be undone. Copy the rejected folders first, unless you are sure of the choice."
+                 At level 3, each store first copies up to 5,000 of them into quarantine, if it has room. A kept store takes \
+                 such copies back if all that outvoted them are rejected now. Copy the folders first, unless you are sure."
             )?;
+        } else if written_off.count > 0 {
+            write!(f, "\nNo store is rejected, so their quarantine lasts only a day.")?;
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use sixfold_cluster::{Access, credential_path};
 use sixfold_protocol::ServerId;
 use sixfold_protocol::access::Role;
 use sixfold_protocol::timing::LEASE_MAX;
-use sixfold_server::{Probe, ServeError, with_kept_volume};
+use sixfold_server::{KeptVolumes, Probe, ServeError};
 use sixfold_store::{FolderDisk, Format, Options, StoreError};
 
 use self::releases::{check_no_peer_is_from_before_levels, with_current_level};
@@ -43,6 +43,10 @@ pub(crate) struct Args {
     /// The folder for all that this server stores.
     #[arg(long, value_name = "FOLDER")]
     data: PathBuf,
+    /// A folder that is not restored with the data, for a second copy of the volume's newest description. With
+    /// --credential, the default is that of the volume file.
+    #[arg(long, value_name = "FOLDER")]
+    spare_folder: Option<PathBuf>,
     /// Make a store if the folder is empty. Without this an empty folder is refused, since it may be a mount point
     /// whose disk is not mounted. Give it for one start only.
     // Gains a first start on an empty disk; nothing was measured. Off because three servers that started before their
@@ -81,7 +85,12 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let access =
         Access::new(load_volume(&args.volume)?, load_credential(args.credential.as_ref().unwrap_or(&kept))?)?;
     check_data_folder(args)?;
-    let access = with_current_level(with_kept_volume(&access, &args.data));
+    args.spare_folder.as_deref().map_or(Ok(()), |folder| trust::make_folder(folder, 0o700))?;
+    // A volume file beside the credentials is the administrator's own, and so the newest.
+    let own_file = args.credential.as_ref().map(|_| std::path::absolute(&args.volume)).transpose()?;
+    let spare = args.spare_folder.as_deref().or_else(|| own_file.as_ref()?.parent());
+    let kept = KeptVolumes::new(&access, &args.data, spare);
+    let access = with_current_level(kept.update(&access));
     let (volume, role) = (access.volume(), access.principal().role);
     let Role::Server(server) = role else { bail!("a server needs a server's credential, not a {role} one") };
     ensure!(!access.is_revoked(), "this credential for server {server} is revoked");
@@ -127,8 +136,15 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     });
     let (replay_old_wal, level_max) = (args.replay_old_wal, sixfold_cluster::spoken_levels().newest);
     let options = Options { replay_old_wal, level_max, ..Options::default() };
-    let Err(error) =
-        sixfold_server::serve(&access, server, &listener, &args.data, format, options, Box::new(ready));
+    let Err(error) = sixfold_server::serve(
+        &access,
+        server,
+        &listener,
+        (&args.data, &kept),
+        format,
+        options,
+        Box::new(ready),
+    );
     let error = match error {
         ServeError::Open(StoreError::Unformatted) => anyhow!("{error}. {UNFORMATTED}"),
         error => error.into(),

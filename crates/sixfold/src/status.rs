@@ -158,7 +158,7 @@ impl Set {
             _ if complete < READ_QUORUM => Condition::Unavailable,
             READ_QUORUM => Condition::ReadOnly,
             _ if up().filter(|it| it.awaited_set.is_some()).count() >= SET_SIZE / 2 => Condition::Unsure,
-            _ if up().any(|health| health.count_beyond_repair() > 0) => Condition::Damaged,
+            _ if up().any(|health| health.count_beyond_repair() + health.disputed > 0) => Condition::Damaged,
             _ if up().any(Health::is_full) => Condition::Full,
             WRITE_QUORUM => Condition::Degraded,
             _ if servers.iter().all(|server| server.in_sync) => Condition::Healthy,
@@ -191,6 +191,18 @@ impl Set {
             )
         } else {
             return None;
+        })
+    }
+
+    fn advice_on_quarantine(&self) -> Option<String> {
+        let holders =
+            self.servers_that(|health| health.quarantined > health.forgotten && health.salvage.is_none());
+        (!holders.is_empty()).then(|| {
+            format!(
+                "if no file or change is missing, run {} to free the room of the copies in quarantine on {}.",
+                command(format!("heal --give-up {}", self.id)),
+                name_servers(holders)
+            )
         })
     }
 
@@ -237,8 +249,9 @@ impl Set {
         }
         if !self.servers_that(|health| !health.set_aside.is_empty()).is_empty() {
             advice.push(format!(
-                "if no folder of set {id} has been restored, change or delete the disputed files. Otherwise put the \
-                 right folders back and run {salvage}, which brings back the versions that are kept aside."
+                "decide about the disputed files of set {id}, which give errors until then. If any folder has been restored \
+                 or reverted, put the right ones back and run {salvage}. To go on without the disputed changes, run {}.",
+                command(format!("heal --give-up {id}"))
             ));
         }
         let unrepairable = self.servers_that(|health| health.unrepairable > 0);
@@ -289,6 +302,7 @@ fn advice(sets: &[Set]) -> Vec<String> {
     {
         advice.push(format!("let the servers catch up; {} shows their progress.", command("heal")));
     }
+    advice.extend(sets.iter().filter_map(Set::advice_on_quarantine));
     advice.extend(sets.iter().filter_map(Set::advice_on_room));
     advice
 }
@@ -354,7 +368,7 @@ impl fmt::Display for Set {
                 )?;
             }
         }
-        for server in self.servers_that(|health| health.quarantined > 0) {
+        for server in self.servers_that(|health| health.forgotten > 0) {
             write!(f, "\n    server {server} keeps old copies of deleted files in quarantine for a day")?;
         }
         Ok(())
@@ -400,7 +414,7 @@ mod tests {
             (
                 1,
                 &Health { disputed: 1, set_aside: vec![InodeId(7)], ..in_sync.clone() },
-                Condition::Healthy,
+                Condition::Damaged,
                 true,
             ),
             (1, &Health { unrepairable: 1, behind: 1, ..in_sync.clone() }, Condition::Damaged, false),

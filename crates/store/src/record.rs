@@ -12,7 +12,7 @@ use sixfold_protocol::level::Level;
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::Fragments;
 use sixfold_protocol::wire::MESSAGE_BYTES_MAX;
-use sixfold_protocol::{FRAGMENT, InodeId, STRIPE, Version};
+use sixfold_protocol::{FRAGMENT, InodeId, SET_SIZE, STRIPE, Version};
 
 use crate::span::{Place, Span};
 
@@ -61,8 +61,10 @@ pub enum WalRecord {
 pub struct Aside {
     /// The inode that it is a copy of.
     pub inode: InodeId,
-    /// The older version for which it has made way.
+    /// The version for which it has made way, or zero once a salvage has decided between them.
     pub replaced_by: Version,
+    /// If a salvage has rejected it: by slot, the stores that were kept. It is set only from the third level on.
+    pub outvoted_by: Option<[bool; SET_SIZE]>,
 }
 
 /// Part of an inode, copied from other servers.
@@ -172,6 +174,7 @@ impl WalRecord {
     pub(crate) fn level(&self) -> Level {
         match self {
             Self::Whole(_, metadata) => metadata.tag.level,
+            Self::SetAside(Aside { outvoted_by: Some(_), .. }) => Level::THIRD,
             _ => self.entry().map_or(Level::FIRST, |entry| entry.change.metadata.tag.level),
         }
     }

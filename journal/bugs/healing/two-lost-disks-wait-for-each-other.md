@@ -17,3 +17,5 @@ With one lost store, or none, nothing changes.
 **What is left.** In 12 of 400 runs, one of the four had not yet synced an entry that another had applied. Three fragments cannot be decoded, so that set still waits for its right folders or a salvage.
 
 **The test.** `two_disks_that_are_lost_under_load_are_rebuilt_with_no_salvage` now also reads every acknowledged byte back. It lets a set wait only if the four stores show such a commit.
+
+This fix was [taken back](../restores/two-lost-and-one-back.md), because of its cost.

@@ -63,8 +63,7 @@ impl Compared {
     fn same_verdict(&self, state: &State, quorum: Set, promises: &Promises) -> bool {
         let log = &state.log;
         let modelled = self.0.decide(state, &state.reports(quorum));
-        recovery::decide(INODE, promises, sixfold_protocol::FORGETFUL_MAX)
-            .map(|real| (real.prev, real.tip, real.batch.runs))
+        recovery::decide(INODE, promises).map(|real| (real.prev, real.tip, real.batch.runs))
             == modelled.map(|it| (version(log, it.prev), version(log, it.tip), data(log, it.prev, it.tip)))
     }
 }

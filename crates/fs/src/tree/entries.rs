@@ -103,9 +103,7 @@ impl Walk<'_> {
                     return self.pass_over(dir, "cannot be listed", Err(error));
                 }
             };
-            let suspects = page
-                .iter()
-                .filter(|it| self.is_suspect(it.entry.inode) && !self.skips_name(dir, it.entry.inode));
+            let suspects = page.iter().filter(|it| self.is_suspect(it.entry.inode));
             let tasks = suspects.map(|it| self.see_to_entry(it.entry, Pointer::to(dir, &it.name, it.entry)));
             let tasks = Vec::from_iter(tasks);
             self.together(tasks).await?;
@@ -113,12 +111,16 @@ impl Walk<'_> {
     }
 
     /// `own` is the pointer that would match the entry.
-    async fn see_to_entry(&self, entry: DirEntry, own: Pointer) -> Result<()> {
+    pub(super) async fn see_to_entry(&self, entry: DirEntry, own: Pointer) -> Result<()> {
         let until_done = async {
             let mut retries = Retries::default();
             loop {
                 let verdict = self.verdict(entry, &own).await?;
+                // A name that came back on another set may have been renamed to this one's stamp, and have taken its link.
+                let is_skipped =
+                    self.skips_name(own.dir, entry.inode) && !matches!(verdict, Verdict::Uncounted { .. });
                 if matches!(verdict, Verdict::Sound)
+                    || is_skipped
                     || self.entry_of(entry.inode, &own).await?.is_none()
                     || verdict.shows_second_name() && self.puts_off(entry.inode)
                     || self.act_on(verdict, entry, &own).await?

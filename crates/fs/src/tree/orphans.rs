@@ -14,7 +14,7 @@ use crate::inode::InodeState;
 use crate::item::DirEntry;
 use crate::ops::{ListPointers, Repoint};
 use crate::pointer::{Pointer, Stamp};
-use crate::{Error, Result};
+use crate::{Error, LogError, Result};
 
 /// Once so many directories have had two names, all are taken to.
 const LISTED_MAX: usize = 1 << 16;
@@ -70,6 +70,8 @@ impl Walk<'_> {
     async fn see_to_orphan(&self, file: InodeId) -> Result<()> {
         match Box::pin(self.rescue(file)).await {
             Err(Error::Gone(_)) => Ok(()),
+            // The file would be deleted as soon as the mend had ended.
+            full @ Err(Error::Log(LogError::Full(_))) => full,
             outcome => self.pass_over(file, "cannot be given a name again", outcome),
         }
     }

@@ -49,6 +49,10 @@ impl Walk<'_> {
                         break;
                     };
                     if self.make_name(inode, page.attrs.kind, Some(pointer), to).await? {
+                        // Another mend may have made the entry just before, which leaves the pointer as it was.
+                        if let Some(entry) = self.entry_of(inode, pointer).await? {
+                            self.see_to_entry(entry, pointer.clone()).await?;
+                        }
                         break;
                     }
                     retries.next(self.client, inode).await?;

@@ -23,6 +23,8 @@ pub struct Report {
     pub more_problems: u64,
     /// How many steps have mended something.
     pub mended: u64,
+    /// A set that had no room for a step.
+    pub full_set: Option<SetId>,
     /// Two reports have the same if no server's copy of any inode has changed between them.
     pub digest: u64,
     /// The problems before this index will not pass by themselves.

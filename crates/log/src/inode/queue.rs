@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use sixfold_protocol::level::Level;
 use sixfold_protocol::message::{Forwarded, InodeReply, Mode, Reply};
 use sixfold_protocol::timing::{
     BACK_OFF, FAILED_ATTEMPTS_MAX, FAILURE_STREAK_GAP, START_WITHIN, WAIT_MAX, rest_after,
@@ -321,6 +322,24 @@ impl<S: StateMachine> Queue<S> {
                 return Some(call);
             }
             call.answer(cx, Err(error.clone().into()), None, &[]);
+            None
+        });
+    }
+
+    /// Fails every call while the inode is disputed, once no home can start a copy of it.
+    pub(super) fn refuse_if_disputed(&mut self, cx: &mut Context) {
+        let inode = self.inode;
+        if !cx.sessions.is_disputed(inode) {
+            return;
+        }
+        self.offer_each(|call| {
+            let error = match () {
+                _ if cx.now < call.forwarded_until => return Some(call),
+                _ if call.in_doubt => LogError::Unknown { inode, down: Vec::new() },
+                _ if call.is_own() || cx.sessions.level() >= Level::THIRD => LogError::Disputed(inode),
+                _ => LogError::Undecided { inode, down: Vec::new() },
+            };
+            call.answer(cx, Err(error.into()), None, &[]);
             None
         });
     }

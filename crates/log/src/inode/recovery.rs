@@ -8,7 +8,7 @@
 use sixfold_protocol::message::{InodeRequest, Mode, Promise};
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::timing::{PROMISES_GRACE, STALL_MAX};
-use sixfold_protocol::{FORGETFUL_MAX, GrantId, InodeId, Instant, READ_QUORUM, SET_SIZE, Version};
+use sixfold_protocol::{GrantId, InodeId, Instant, READ_QUORUM, SET_SIZE, Version};
 
 use super::grants::{Grants, Members, count};
 use super::lock::{Ending, Failed, Progress};
@@ -93,11 +93,7 @@ impl Recovery {
         if expects_more && expects_soon && cx.now - self.sent_at < PROMISES_GRACE {
             return Progress::Waiting;
         }
-        // Two stores that have lost data do not vote until this is settled. To allow for a third would be to wait for ever.
-        let has_lost_data =
-            |slot: &usize| promises[*slot].is_none() && cx.session(inode, *slot).has_lost_data();
-        let is_overdrawn = (0..SET_SIZE).filter(has_lost_data).count() > FORGETFUL_MAX;
-        match decide(inode, promises, if is_overdrawn { 0 } else { FORGETFUL_MAX }) {
+        match decide(inode, promises) {
             // An entry that fewer than four can accept would never be decided, and only take up room on the servers.
             Some(verdict) if verdict.acceptors(promises) >= READ_QUORUM => {
                 cx.stats.recoveries_on_four += u64::from(count(promises) == READ_QUORUM);

@@ -6,7 +6,9 @@ use sixfold_protocol::entry::{Batch, LogEntry, Redundancy};
 use sixfold_protocol::message::Promise;
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::{Fragments, Stripes};
-use sixfold_protocol::{InodeId, READ_QUORUM, SET_SIZE, Version, WRITE_QUORUM, code, unless_planted};
+use sixfold_protocol::{
+    FORGETFUL_MAX, InodeId, READ_QUORUM, SET_SIZE, Version, WRITE_QUORUM, code, unless_planted,
+};
 
 /// A log entry is kept only if this many servers hold it. A reader that was served without the entry had fenced four
 /// servers that lack it, so at most two ever hold it. Keeping an entry on three thus brings back nothing reported absent.
@@ -49,9 +51,8 @@ impl Verdict {
     }
 }
 
-/// The verdict, or `None` if more servers must answer first. So many of those that have answered may have lost data
-/// `unnoticed`.
-pub fn decide(inode: InodeId, promises: &Promises, unnoticed: usize) -> Option<Verdict> {
+/// The verdict, or `None` if more servers must answer first.
+pub fn decide(inode: InodeId, promises: &Promises) -> Option<Verdict> {
     let answers = || promises.iter().flatten();
     let prepared = || answers().flat_map(|promise| &promise.prepared);
     let newest =
@@ -99,7 +100,7 @@ pub fn decide(inode: InodeId, promises: &Promises, unnoticed: usize) -> Option<V
                 tip = version;
                 batch.absorb(change);
             }
-            None if copies.clone().any(|copies| copies.may_be_committed(promises, unnoticed)) => return None,
+            None if copies.clone().any(|copies| copies.may_be_committed(promises)) => return None,
             None => {
                 let drops = !successors.is_empty();
                 if is_unborn && tip == base {
@@ -159,9 +160,9 @@ impl<'a> Copies<'a> {
     }
 
     /// Whether five members may have synced the log entry. A member that lacks it but has restarted
-    /// since cannot tell "never had it" from "lost it". As many such members as may have gone `unnoticed` are allowed for, and two if both are
+    /// since cannot tell "never had it" from "lost it". One such member is allowed for, and two if both are
     /// known to have lost data. An entry that more have lost is committed by their salvage.
-    fn may_be_committed(&self, promises: &Promises, unnoticed: usize) -> bool {
+    fn may_be_committed(&self, promises: &Promises) -> bool {
         let members = self.holders().next().map_or([None; SET_SIZE], |entry| entry.members);
         let (mut silent, mut restarted, mut with_loss) = (0, 0, 0);
         for slot in (0..SET_SIZE).filter(|&slot| self.0[slot].is_none()) {
@@ -174,7 +175,7 @@ impl<'a> Copies<'a> {
                 _ => {}
             }
         }
-        let forgetful = unnoticed.min(restarted).max(with_loss.min(WRITE_QUORUM - KEEP_QUORUM));
+        let forgetful = FORGETFUL_MAX.min(restarted).max(with_loss.min(WRITE_QUORUM - KEEP_QUORUM));
         self.holders().count() + silent + unless_planted!(forgetful, "trust-a-restarted-server", 0)
             >= unless_planted!(WRITE_QUORUM, "drop-a-log-entry-that-may-be-committed", SET_SIZE + 1)
     }
@@ -184,7 +185,7 @@ impl<'a> Copies<'a> {
 mod tests {
     use std::sync::Arc;
 
-    use sixfold_protocol::{BootId, FORGETFUL_MAX, GrantId, STRIPE};
+    use sixfold_protocol::{BootId, GrantId, STRIPE};
 
     use super::*;
 
@@ -212,7 +213,7 @@ mod tests {
                 })
             });
             assert_eq!(
-                decide(inode, &promises, FORGETFUL_MAX).map(|verdict| verdict.batch),
+                decide(inode, &promises).map(|verdict| verdict.batch),
                 Some(batch.clone()),
                 "{holders:06b}"
             );
@@ -241,7 +242,7 @@ mod tests {
                 buffered,
             })
         });
-        decide(InodeId(1 << 20), &promises, FORGETFUL_MAX).map(|verdict| verdict.batch.metadata.life)
+        decide(InodeId(1 << 20), &promises).map(|verdict| verdict.batch.metadata.life)
     }
 
     #[test]
@@ -275,10 +276,10 @@ mod tests {
             };
             (slot < READ_QUORUM).then_some(promise)
         });
-        assert_eq!(decide(inode, &promises, FORGETFUL_MAX).map(|verdict| verdict.batch), Some(batch));
+        assert_eq!(decide(inode, &promises).map(|verdict| verdict.batch), Some(batch));
 
         promises.iter_mut().flatten().for_each(|promise| promise.buffered.clear());
-        assert_eq!(decide(inode, &promises, FORGETFUL_MAX), None);
+        assert_eq!(decide(inode, &promises), None);
     }
 
     /// Server 0 had missed the entry, servers 1 and 2 have new disks, and server 5 is the third that has the entry.
@@ -303,7 +304,7 @@ mod tests {
                 prepared: Vec::from_iter((slot > 2).then(|| entry.clone())),
                 buffered: Vec::new(),
             };
-            decide(InodeId(1), &std::array::from_fn(|slot| (slot < 5).then(|| promise(slot))), FORGETFUL_MAX)
+            decide(InodeId(1), &std::array::from_fn(|slot| (slot < 5).then(|| promise(slot))))
         };
         assert_eq!(verdict(true), None);
         assert!(verdict(false).is_some_and(|verdict| verdict.drops));

@@ -32,7 +32,11 @@ pub fn agreed(replica_states: &[ReplicaState]) -> Option<Agreed> {
             replica_states.iter().filter(|replica_state| is_in_sync(replica_state, version)).count();
         let committed = in_sync >= WRITE_QUORUM
             || replica_states.iter().any(|replica_state| replica_state.committed == version);
+        // Such a server is about to dispute the inode, unless its copy is a stale one of an inode that has been erased.
+        let is_passed =
+            |other: &ReplicaState| !other.partial && other.committed > version && version != Version::ZERO;
         (in_sync >= READ_QUORUM
+            && !replica_states.iter().any(is_passed)
             && (committed
                 || unless_planted!(
                     candidate.recovery_entry,
@@ -41,4 +45,19 @@ pub fn agreed(replica_states: &[ReplicaState]) -> Option<Agreed> {
                 )))
         .then_some(Agreed { version, committed })
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn five_grants_do_not_outvote_a_later_commit() {
+        let at = |seq| {
+            let version = Version { seq, ..Version::ZERO };
+            ReplicaState { committed: version, last: version, ..ReplicaState::default() }
+        };
+        assert!(agreed(&[2, 2, 2, 2, 2, 1].map(at)).is_some());
+        assert_eq!(agreed(&[2, 2, 2, 2, 2, 3].map(at)), None);
+    }
 }

@@ -85,6 +85,14 @@ impl Sessions {
         self.working(set) < SET_SIZE && !self[set.server(0)].is_rolled_back
     }
 
+    /// Whether a server has a commit of an inode that the others lack. To use theirs might be to pass over an acknowledged write.
+    pub(crate) fn is_disputed(&self, inode: InodeId) -> bool {
+        inode
+            .set()
+            .servers()
+            .any(|server| self[server].disputed.contains(&inode) && !self[server].is_rolled_back)
+    }
+
     pub(crate) fn is_mending(&self, set: SetId) -> bool {
         self.answering(set).any(|session| session.admission == Admission::Mending)
     }

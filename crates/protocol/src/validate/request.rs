@@ -14,7 +14,7 @@ use crate::ledger::PAGE_RECEIPTS_MAX;
 use crate::message::{
     BulkFetch, Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Request, Want,
 };
-use crate::query::{BUCKETS, INSPECT_MAX, Query, bucket_of};
+use crate::query::{BUCKETS, DISPUTED_MAX, INSPECT_MAX, Query, bucket_of};
 use crate::read_lease::Part;
 use crate::reference::{Change, Flags, Notice};
 use crate::relay::{Offer, Question, Subject};
@@ -80,7 +80,7 @@ impl Validator {
                 .is("a surrendered lease", surrender.client)
                 .and_then(|()| ensure(server.set() == self.set, "a peer is of another set")),
             // A server's credential lies on a machine that all can reach, and no server needs these.
-            Request::Query(_, Query::Salvage(..) | Query::Evict(_)) => sender
+            Request::Query(_, Query::Salvage(..) | Query::GiveUp(_) | Query::Evict(_)) => sender
                 .needs(Role::Admin)
                 .and_then(|()| ensure(sender.role == Role::Admin, "a server may neither salvage nor evict")),
             Request::Query(_, asked) => sender.needs(asked.role()).and_then(|()| query(self.set, asked)),
@@ -271,6 +271,7 @@ fn query(set: SetId, query: &Query) -> Checked {
         | Query::Surrender(_)
         | Query::Salvage(..) => Ok(()),
         Query::Arrears(debts) => count("the number of debts", debts.len(), PAGE_RECEIPTS_MAX),
+        Query::GiveUp(inodes) => count("the number of inodes", inodes.len(), DISPUTED_MAX),
         Query::Greet(said) => greeting(said),
         Query::Compare(digests) => {
             ensure(digests.len() == BUCKETS, "a comparison lacks a digest for each bucket")

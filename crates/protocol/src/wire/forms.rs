@@ -114,6 +114,7 @@ forms! {
         6 Inode(0 inode: InodeId, 1 reply: InodeReply), 7 Answer(0 serial: u64, 1 answer: Answer),
         8 Renewal(0 lease: Lease), 9 Receiving, 10 Lineage(0 lineage: Box<Lineage>), 11 Lagging(0 peer: Option<ServerId>),
         30 Stints(0 slot: u16, 1 stints: Vec<Stint>), 16 Referenced(0 serial: u64), 20 Admission(0 admission: Admission),
+        31 Disputed(0 inodes: Set<InodeId>),
     }
     enum Participation for message::Participation { 0 Voting, 1 Starting, 2 LostData }
     struct Space for message::Space {
@@ -148,7 +149,7 @@ forms! {
         7 Copy(0 inode: InodeId, 1 version: Version, 2 want: Want), 8 RecoveryEntry(0 inode: InodeId),
         9 Report(0 usage: Box<Usage>), 10 Activity, 11 Claims(0 inode: InodeId), 12 Evict(0 client: ClientId),
         20 Testimony, 21 Ledger(0 from: (ClientId, u16)), 22 Debts(0 page: DebtsOf), 23 Arrears(0 debts: Vec<OpId>),
-        24 Stints { 0 slot: u16, 1 back_from: u32 },
+        24 Stints { 0 slot: u16, 1 back_from: u32 }, 31 GiveUp(0 disputed: Set<InodeId>),
         13 Superblock, 14 Holdings(0 scope: Scope), 15 Probe(0 padding: Blob), 16 Surrender(0 surrender: Surrender),
     }
     struct Scope for inventory::Scope { 0 buckets: Vec<u16>, 1 from: Option<InodeId> }
@@ -181,7 +182,7 @@ forms! {
         9 inodes: u64, 10 files: u64, 11 sessions: u64, 12 space: Space, 13 salvage: Option<Step>,
         14 repairable: u64, 15 short_of_grants: u64, 16 ruined: u64, 17 beyond_repair: Vec<InodeId>, 18 forgotten: u64,
         19 sync_seconds: u64, 24 admission: Admission, 25 awaited_set: Option<SetId>,
-        #[default] 30 set_aside: Vec<InodeId>,
+        #[default] 30 set_aside: Vec<InodeId>, #[default] 31 unreached: Vec<ServerId>, 32 obstacle: Option<String>,
     }
 
     struct VolumeId(u64) for id::VolumeId;
@@ -298,7 +299,7 @@ forms! {
         9 Interrupted { 0 inode: InodeId, 1 down: Vec<ServerId> }, 10 Damaged(0 inode: InodeId),
         11 Silent(0 server: ServerId), 12 Rejected { 0 server: ServerId, 1 reason: String },
         13 RolledBack { 0 set: SetId, 1 servers: Vec<ServerId> },
-        16 Mending(0 set: SetId), 17 Unadmitted(0 set: SetId),
+        16 Mending(0 set: SetId), 17 Unadmitted(0 set: SetId), 31 Disputed(0 inode: InodeId),
     }
 }
 

@@ -64,9 +64,8 @@ impl Healer {
 
     /// A writer can make a debt up, so a set that only lacks one is mended while it goes on serving.
     async fn is_mend_due(&self) -> bool {
-        let is_admitted = || self.local().peering().admission() == Admission::Admitted;
-        is_admitted() && self.has_unmended_losses().await && is_admitted()
-            || self.local().peering().may_mend()
+        let may_begin = || self.local().peering().may_mend_while_serving();
+        may_begin() && self.has_unmended_losses().await && may_begin() || self.local().peering().may_mend()
     }
 
     /// Returns whether the mend has finished.

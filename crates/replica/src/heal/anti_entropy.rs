@@ -16,11 +16,11 @@ use sixfold_protocol::inventory::{Cursor, Page, Scope};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::salvage::Step;
 use sixfold_protocol::timing::rest_after;
-use sixfold_protocol::{InodeId, SET_SIZE, ServerId, Version};
+use sixfold_protocol::{BootId, FORGETFUL_MAX, InodeId, SET_SIZE, ServerId, Version};
 
 use super::backlog::REPAIRS_MAX;
-use super::disputes::review_asides;
-use super::repair::{Found, has_no_trace, may_be_committed};
+use super::disputes::{end_disputes, review_asides};
+use super::repair::{Found, has_no_trace, is_contradicted, may_be_committed};
 use super::{Healer, Result, RetryReason};
 use crate::peering::{Peering, WITNESSES_MIN};
 use crate::sync_point::SyncPoint;
@@ -69,7 +69,12 @@ impl Healer {
         loop {
             self.local().backlog().begin_pass();
             let occasion = Occasion::of(self.local().peering());
+            let mut runs = self.local().peering().runs();
             let result = self.pass(occasion).await;
+            // A server that has just started hears of its peers only during its first pass.
+            if result.is_ok() && runs == [None; SET_SIZE] {
+                runs = self.local().peering().runs();
+            }
             self.end_pass(occasion, &result);
             failing_since = failing_since.or(Some(self.now())).filter(|_| result.is_err());
             let rest = failing_since.map_or(ANTI_ENTROPY_EVERY, |since| {
@@ -78,7 +83,11 @@ impl Healer {
             for _ in 0..rest.div_duration_f32(ANTI_ENTROPY_POLL) as u32 {
                 self.peers.sleep(ANTI_ENTROPY_POLL).await;
                 let local = &mut self.local();
-                if local.backlog().is_pass_requested() || Occasion::of(local.peering()) != occasion {
+                let has_new_peers = have_several_started(runs, local.peering().runs());
+                if has_new_peers
+                    || local.backlog().is_pass_requested()
+                    || Occasion::of(local.peering()) != occasion
+                {
                     failing_since = None;
                     break;
                 }
@@ -88,8 +97,14 @@ impl Healer {
 
     fn end_pass(&self, occasion: Occasion, result: &Result<Vec<ServerId>>) {
         let local = &mut self.local();
+        if occasion.is_salvage && result.is_ok() {
+            local.unless_failed(end_disputes);
+        }
         local.unless_failed(review_asides);
         local.backlog().end_pass(result.is_ok());
+        let subject =
+            local.backlog().failed_on.take().map_or("the list of inodes".into(), |it| format!("inode {it}"));
+        local.backlog().obstacle = result.as_ref().err().map(|reason| format!("{subject}: {reason}"));
         if matches!(result, Err(RetryReason::TooFewSources)) {
             local.backlog().forget_passes();
         }
@@ -151,7 +166,14 @@ impl Healer {
         while let Some(scope) = cursor.scope() {
             let (mut ours, mut theirs) = self.pages(scope, differing, occasion).await?;
             cursor.advance(theirs.iter_mut().chain([&mut ours]));
-            was_ahead |= is_ahead(&ours, &theirs);
+            // Peers that have just started list their inodes before they vote, so this comes before their first reader.
+            for (&inode, &ours) in &ours.inodes {
+                let theirs = states_of(inode, &theirs);
+                was_ahead |= !may_be_committed(ours.last, &theirs);
+                if !occasion.is_salvage && is_contradicted(ours, &theirs) {
+                    self.local().backlog().disputes.note_in_place(inode, true);
+                }
+            }
             tally.buckets_left = cursor.buckets_left();
             self.mend_all(targets(&ours, &theirs, occasion), occasion, true, &mut tally).await;
         }
@@ -176,7 +198,10 @@ impl Healer {
                 Ok(()) => {}
                 Err(RetryReason::Disputed) => tally.disputed.push(inode),
                 Err(RetryReason::Unsettled) if may_wait => _ = tally.unsettled.insert(inode, target),
-                Err(reason) => _ = tally.failure.get_or_insert(reason),
+                Err(reason) => {
+                    tally.failure.get_or_insert(reason);
+                    self.local().backlog().failed_on.get_or_insert(inode);
+                }
             }
             let has_repaired = self.local().stats().repaired_inodes > tally.repaired_before;
             self.local().backlog().note_buckets_left(if has_repaired { tally.buckets_left } else { 0 });
@@ -262,23 +287,22 @@ fn may_catch_up_in_dispute(peering: &Peering) -> bool {
     peering.are_all_peers_intact() && peering.loss().is_some_and(|loss| loss != Loss::Diverged)
 }
 
-fn is_ahead(ours: &Page, theirs: &[Page]) -> bool {
-    ours.inodes.iter().any(|(inode, ours)| {
-        let theirs =
-            Vec::from_iter(theirs.iter().map(|page| page.inodes.get(inode).copied().unwrap_or_default()));
-        !may_be_committed(ours.last, &theirs)
-    })
+/// So many peers may have gone back together, unnoticed.
+fn have_several_started(then: [Option<BootId>; SET_SIZE], now: [Option<BootId>; SET_SIZE]) -> bool {
+    then.iter().zip(now).filter(|(then, now)| *then != now).count() > FORGETFUL_MAX
+}
+
+fn states_of(inode: InodeId, pages: &[Page]) -> Vec<ReplicaState> {
+    pages.iter().map(|page| page.inodes.get(&inode).copied().unwrap_or_default()).collect()
 }
 
 /// The inodes of these pages that may need repair.
 fn targets(ours: &Page, theirs: &[Page], occasion: Occasion) -> Targets {
     let inodes =
         BTreeSet::from_iter(theirs.iter().chain([ours]).flat_map(|page| page.inodes.keys().copied()));
-    let replica_state = |page: &Page, inode| page.inodes.get(&inode).copied().unwrap_or_default();
     let mut targets = BTreeMap::new();
     for inode in inodes {
-        let theirs = Vec::from_iter(theirs.iter().map(|page| replica_state(page, inode)));
-        let ours = replica_state(ours, inode);
+        let (ours, theirs) = (ours.inodes.get(&inode).copied().unwrap_or_default(), states_of(inode, theirs));
         let ends = theirs.iter().map(|theirs| theirs.last);
         let newest = ends
             .filter(|&end| occasion.is_salvage || may_be_committed(end, &theirs))

@@ -13,6 +13,7 @@ use sixfold_protocol::timing::rest_after;
 use sixfold_protocol::{InodeId, Instant};
 use sixfold_store::Store;
 
+use super::disputes::Disputes;
 use super::progress::Progress;
 use super::ruins::Ruins;
 use crate::sync_point::SyncPoint;
@@ -73,23 +74,32 @@ pub(crate) struct Backlog {
     damaged: BTreeMap<InodeId, RangeSet<u64>>,
     /// Damaged inodes that all five peers together could not rebuild. Each anti-entropy pass gives them one more try.
     unrepairable: BTreeSet<InodeId>,
+    /// Those of them whose next try `sixfold heal` waits for, since a folder may have come back.
+    retried: BTreeSet<InodeId>,
     /// Those of them that the log has yet to name, and whether a task is naming them.
     unnamed: BTreeSet<InodeId>,
     is_naming: bool,
     /// The copies that the last anti-entropy pass left alone, although the peers show that they should not be here.
     disputed: Vec<InodeId>,
-    /// The inodes that have been repaired, and whose [disputes](super::disputes) are open.
-    set_aside: Vec<InodeId>,
+    pub(crate) disputes: Disputes,
     ruins: Ruins,
     two_new_disks_since: Option<Instant>,
     /// When a copy was last put in quarantine, or else when the server started.
     quarantined_at: Instant,
+    /// An operator has given up all that is in quarantine, and nothing has come there since.
+    is_quarantine_given_up: bool,
     /// How many buckets the running anti-entropy pass has left, if it has had to repair anything.
     buckets_left: usize,
     /// The numbers of the last anti-entropy pass that was requested, that began, and that finished.
     requested: u64,
     begun: u64,
     finished: u64,
+    /// That of the last one that has got through all inodes.
+    retried_after: u64,
+    /// Why the last one did not finish.
+    pub(crate) obstacle: Option<String>,
+    /// The first inode on which the running one has failed.
+    pub(super) failed_on: Option<InodeId>,
     /// While the store probes its disk, no later pass is reported as finished.
     pub(crate) last_pass_before_probe: u64,
     /// How many of the home's leased inodes may lack a grant. The home sets this from its own thread.
@@ -172,6 +182,7 @@ impl Backlog {
     }
 
     pub(super) fn note_repairable(&mut self, inode: InodeId, is_repairable: bool) {
+        self.retried.remove(&inode);
         if is_repairable {
             self.unrepairable.remove(&inode);
             self.unnamed.remove(&inode);
@@ -241,7 +252,7 @@ impl Backlog {
 
     fn want_if_unfinished(&mut self, inode: InodeId) {
         let is_repairable = self.damaged.contains_key(&inode) && !self.unrepairable.contains(&inode);
-        if self.behind.contains_key(&inode) || is_repairable {
+        if self.behind.contains_key(&inode) || is_repairable || self.retried.contains(&inode) {
             self.want(inode, false);
         }
     }
@@ -265,6 +276,7 @@ impl Backlog {
 
     /// Notes that an inode will be whole once `point` is synced.
     pub(super) fn note_whole(&mut self, inode: InodeId, point: SyncPoint) {
+        self.disputes.note_in_place(inode, false);
         if self.behind.remove(&inode).is_some() {
             self.syncing.push(point);
         }
@@ -303,6 +315,9 @@ impl Backlog {
             self.ruins.note_pass();
         }
         self.buckets_left = 0;
+        if has_got_through && self.requested > std::mem::replace(&mut self.retried_after, self.begun) {
+            self.retried.clone_from(&self.unrepairable);
+        }
         self.unrepairable.clone().into_iter().for_each(|inode| self.want(inode, false));
     }
 
@@ -312,6 +327,7 @@ impl Backlog {
     }
 
     pub(super) fn note_disputed(&mut self, disputed: Vec<InodeId>) {
+        self.disputes.note_pass(&disputed.iter().copied().collect());
         let inodes = disputed.len();
         if inodes > std::mem::replace(&mut self.disputed, disputed).len() {
             tracing::error!(
@@ -325,15 +341,19 @@ impl Backlog {
         self.disputed.len() as u64
     }
 
-    /// The aside of a dispute that has closed begins its time of quarantine.
-    pub(super) fn note_set_aside(&mut self, open: Vec<InodeId>, now: Instant) {
-        if open != self.set_aside {
-            (self.set_aside, self.quarantined_at) = (open, now);
-        }
+    /// Takes an operator's word that the asides of these disputed inodes may be erased, and all that is in quarantine.
+    pub(crate) fn give_up(&mut self, disputed: &BTreeSet<InodeId>) {
+        tracing::warn!(
+            disputed = disputed.len(),
+            "giving up what is kept aside, as an administrator has asked"
+        );
+        self.disputes.give_up(disputed);
+        self.is_quarantine_given_up = true;
+        self.request_pass();
     }
 
-    pub(crate) fn set_aside(&self) -> &[InodeId] {
-        &self.set_aside
+    pub(super) fn is_quarantine_given_up(&self) -> bool {
+        self.is_quarantine_given_up
     }
 
     /// Whether an inode is being repaired, or is known to need that.
@@ -367,7 +387,7 @@ impl Backlog {
     }
 
     pub(super) fn note_quarantine(&mut self, now: Instant) {
-        self.quarantined_at = now;
+        (self.quarantined_at, self.is_quarantine_given_up) = (now, false);
     }
 
     /// At least how long every quarantined copy has been kept.
@@ -382,7 +402,8 @@ impl Backlog {
     pub(crate) fn count_repairable(&self) -> u64 {
         let is_hopeless =
             |inode: &InodeId| self.damaged.contains_key(inode) && !self.unrepairable.contains(inode);
-        let hopeless = self.unrepairable.len() + self.ruins.iter().filter(is_hopeless).count();
+        let hopeless =
+            self.unrepairable.len() - self.retried.len() + self.ruins.iter().filter(is_hopeless).count();
         self.damaged.len().saturating_sub(hopeless) as u64
     }
 

@@ -27,6 +27,17 @@ const STEP: u64 = 128;
 /// How often a repair checks whether the store has saved its list of damage.
 const SUPERBLOCK_POLL: Duration = Duration::from_millis(20);
 
+/// Who must have answered before a stripe is left without its fragment.
+#[derive(Clone, Copy)]
+enum Awaits {
+    /// In a salvage, any peer may be waiting for this store.
+    Nobody,
+    /// Otherwise a store that has lost data may be.
+    IntactPeers,
+    /// Nobody waits for a copy that is whole. Only then is a stripe called lost, since any peer may have its fourth fragment.
+    AllPeers,
+}
+
 /// Copies one inode's differences from the `sources`, which have its `target` version or a later one.
 pub(super) struct Copier<'a> {
     healer: &'a Healer,
@@ -35,8 +46,8 @@ pub(super) struct Copier<'a> {
     sources: Vec<ServerId>,
     /// The newest version that any source has read from.
     horizon: Version,
-    /// In a salvage, a source that does not answer is not waited for.
     is_salvage: bool,
+    awaits: Awaits,
     /// Whether the target is known to be committed, and so on five servers without this one.
     is_committed: bool,
     /// The stripes that have got a version and no fragment.
@@ -63,6 +74,7 @@ impl<'a> Copier<'a> {
             sources,
             horizon: target,
             is_salvage: false,
+            awaits: Awaits::IntactPeers,
             is_committed: false,
             lost: RangeSet::new(),
             relay: None,
@@ -71,7 +83,7 @@ impl<'a> Copier<'a> {
     }
 
     pub(super) fn salvaging(self, is_salvage: bool) -> Self {
-        Self { is_salvage, ..self }
+        Self { is_salvage, awaits: if is_salvage { Awaits::Nobody } else { self.awaits }, ..self }
     }
 
     pub(super) fn committed(self, is_committed: bool) -> Self {
@@ -166,6 +178,7 @@ impl<'a> Copier<'a> {
     /// Replaces damaged fragments by ones of the same version. A stripe that has been written since is left alone.
     pub(super) async fn repair_fragments(mut self, stripes: Range<u64>) -> Result<()> {
         let inode = self.inode;
+        self.awaits = Awaits::AllPeers;
         let ours = self.own_versions(stripes).await?;
         let wanted = ours.iter().map(|(stripes, _)| stripes.clone()).collect();
         let mut is_whole = true;
@@ -312,17 +325,16 @@ impl<'a> Copier<'a> {
         }
     }
 
-    /// A store that has lost data is not waited for, since it may be waiting for this one. If it has a fourth fragment, the
-    /// stripe is rebuilt later.
+    /// Whether a stripe that these answers cannot decode may be stored as damaged.
     fn has_heard_all(&self, fragment_ranges: &[Option<FragmentRange>; SET_SIZE]) -> bool {
         let has_answered = |peer: ServerId| fragment_ranges[self.inode.fragment_index(peer.slot())].is_some();
         let local = self.healer.local();
-        self.is_salvage
-            || self
-                .healer
-                .others()
-                .into_iter()
-                .all(|it| has_answered(it) || local.peering().has_lost_data(it))
+        let is_awaited = |peer| match self.awaits {
+            Awaits::Nobody => false,
+            Awaits::IntactPeers => !local.peering().has_lost_data(peer),
+            Awaits::AllPeers => true,
+        };
+        self.healer.others().into_iter().all(|peer| has_answered(peer) || !is_awaited(peer))
     }
 
     async fn rebuild_from_sources(&mut self, stripes: Range<u64>, wanted: &RangeSet<u64>) -> Result<Patch> {

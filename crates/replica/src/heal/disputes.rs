@@ -1,34 +1,93 @@
-//! Keeping a commit that the peers lack, without keeping this server out of its inode's quorums.
+//! Keeping a commit that the peers lack, until an operator has decided about it.
 //!
 //! Such a commit is a faulty writer's lie, or else the last trace of a write that the peers have lost unnoticed, and the
-//! disks may not show which. The peers go on without it either way. So the server copies all that it has of the inode to
-//! an [`Aside`], and is then repaired like any other.
+//! disks may not show which. So the server **disputes** the inode: it tells its clients, the homes among them, and they
+//! run no call on it. It also copies all that it has of the inode to an [`Aside`], and is then repaired like any other.
 //!
-//! The dispute is **open** until the inode is next changed or deleted. For so long it is reported, the aside is never
-//! erased, and a salvage puts it back. Afterwards the aside lasts as a copy in quarantine does. At any time it supplies
-//! this server's fragment of a stripe that the peers cannot decode, as they cannot when three right folders return.
+//! The dispute is **open** until a salvage ends it, or an operator gives the aside up. A salvage also sets aside the versions
+//! that it rejects. No aside is erased unasked. At any time it supplies this server's fragment of a stripe that the peers
+//! cannot decode, as they cannot when three right folders return.
+
+use std::collections::BTreeSet;
 
 use sixfold_protocol::entry::{FragmentRange, ReplicaState};
 use sixfold_protocol::item::Key;
-use sixfold_protocol::{FRAGMENT, InodeId, Version};
+use sixfold_protocol::level::Level;
+use sixfold_protocol::query::DISPUTED_MAX;
+use sixfold_protocol::salvage::{Plan, Role};
+use sixfold_protocol::{FRAGMENT, InodeId, SET_SIZE, Version};
 use sixfold_store::{Aside, Patch, WalRecord};
 
 use super::copy::{lost_stripes, steps};
-use super::quarantine::may_erase_quarantined;
 use super::repair::has_no_trace;
 use super::{Healer, Result, RetryReason};
 use crate::invariants;
 use crate::node::Local;
 
-/// Beyond this many, the peers are more likely to be wrong than a writer is, so the store keeps its copies in place.
-const ASIDES_MAX: usize = 1000;
+/// A store keeps the list of its asides in memory. Beyond this many, a disputed copy stays in place.
+const ASIDES_MAX: usize = DISPUTED_MAX / 2;
+
+/// The inodes on which clients must run no call.
+#[derive(Default)]
+pub(crate) struct Disputes {
+    /// Those whose commit is in an aside.
+    set_aside: BTreeSet<InodeId>,
+    /// Those whose commit is still in place, since no repair has moved it or proved it false.
+    in_place: BTreeSet<InodeId>,
+    /// Those whose asides an operator has given up, until they are erased.
+    given_up: BTreeSet<InodeId>,
+    has_news: bool,
+}
+
+impl Disputes {
+    pub(crate) fn all(&self) -> BTreeSet<InodeId> {
+        &self.set_aside | &self.in_place
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.set_aside.is_empty() && self.in_place.is_empty()
+    }
+
+    pub(crate) fn set_aside(&self) -> &BTreeSet<InodeId> {
+        &self.set_aside
+    }
+
+    /// Gives all the inodes, if they have changed since this last did.
+    pub(crate) fn poll_news(&mut self) -> Option<BTreeSet<InodeId>> {
+        std::mem::take(&mut self.has_news).then(|| self.all())
+    }
+
+    pub(super) fn note_in_place(&mut self, inode: InodeId, is_disputed: bool) {
+        self.has_news |= match is_disputed {
+            true => self.in_place.len() < DISPUTED_MAX - ASIDES_MAX && self.in_place.insert(inode),
+            false => self.in_place.remove(&inode),
+        };
+    }
+
+    /// Takes the copies that a pass through all inodes has left in place.
+    pub(super) fn note_pass(&mut self, left: &BTreeSet<InodeId>) {
+        (&self.in_place - left).into_iter().for_each(|inode| self.note_in_place(inode, false));
+    }
+
+    pub(super) fn give_up(&mut self, inodes: &BTreeSet<InodeId>) {
+        self.given_up = &self.set_aside & inodes;
+    }
+}
 
 impl Healer {
-    /// Moves the copy, which stands at `ours`, out of the way of a repair to the peers' version.
-    pub(super) async fn set_aside(&self, aside: Aside, ours: ReplicaState) -> Result<()> {
-        let inode = aside.inode;
-        let id = self.with_local(|local| begin_aside(local, aside))?.ok_or(RetryReason::Disputed)?;
-        self.copy_within_store(inode, ours, id).await?;
+    /// Moves the copy, which stands at `ours`, out of the way of a repair to the peers' version. It stays while anything
+    /// else suggests that the peers have the wrong folders, or a second copy would crowd the disk.
+    pub(super) async fn set_aside(
+        &self,
+        inode: InodeId,
+        ours: ReplicaState,
+        replaced_by: Version,
+    ) -> Result<()> {
+        let is_set_intact =
+            self.with_local(|it| Ok(it.peering().are_all_peers_intact() && it.peering().loss().is_none()))?;
+        if !is_set_intact || !self.copy_aside(Aside { inode, replaced_by, outvoted_by: None }, ours).await? {
+            return Err(RetryReason::Disputed);
+        }
         tracing::error!(%inode, version = ?ours.committed, "keeping aside a commit that the peers lack; see `sixfold status`");
         self.while_at(inode, ours, |local| {
             local.drop_buffer(inode);
@@ -37,30 +96,59 @@ impl Healer {
         })
     }
 
-    /// For a salvage, puts back each aside that no store has written past. Nothing else may have its names and attributes.
-    pub(super) async fn put_asides_back(&self) -> Result<()> {
+    /// Keeps a copy that the salvage of this `plan` is about to overwrite, if there is room.
+    pub(super) async fn keep_outvoted(&self, inode: InodeId, plan: Plan) -> Result<()> {
+        let (ours, level) = self.with_local(|local| Ok((local.copy(inode)?.replica_state, local.level())))?;
+        if level >= Level::THIRD && ours.committed != Version::ZERO {
+            let outvoted_by = Some(plan.roles.map(|role| role != Role::Rejected));
+            self.copy_aside(Aside { inode, replaced_by: Version::ZERO, outvoted_by }, ours).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns false if the copy is partial, or there is no room for a second.
+    async fn copy_aside(&self, aside: Aside, ours: ReplicaState) -> Result<bool> {
+        let Some(id) = self.with_local(|local| begin_aside(local, aside))? else { return Ok(false) };
+        self.copy_within_store(aside.inode, ours, id).await.map(|()| true)
+    }
+
+    /// For a salvage that keeps this store, puts back the asides that its `plan` calls for. Nothing else may have their names
+    /// and attributes.
+    pub(super) async fn put_asides_back(&self, plan: Plan) -> Result<()> {
         let asides = self.local().store().asides().clone();
         for (id, aside) in asides {
             self.claim(aside.inode).await;
-            let outcome = self.put_back(id, aside).await;
+            let outcome = self.put_back(id, aside, plan).await;
             self.local().backlog().unclaim(aside.inode);
             outcome?;
         }
         Ok(())
     }
 
-    async fn put_back(&self, id: InodeId, aside: Aside) -> Result<()> {
+    /// A rejected version comes back if all the stores that outvoted it are rejected in their turn. A disputed one does
+    /// unless another kept store has written past it, or has deleted the inode.
+    async fn is_called_for(&self, aside: Aside, plan: Plan) -> Result<bool> {
+        let is_kept = |slot: usize| plan.roles[slot] != Role::Rejected;
+        if let Some(outvoted_by) = aside.outvoted_by {
+            return Ok(!(0..SET_SIZE).any(|slot| outvoted_by[slot] && is_kept(slot)));
+        }
+        let is_erased = has_no_trace(&self.with_local(|local| Ok(local.copy(aside.inode)?.replica_state))?);
+        let views = self.inspect_for_salvage(aside.inode).await?;
+        let mut kept = views.iter().filter(|(peer, _)| is_kept(peer.slot()));
+        Ok(is_open(aside) && !kept.any(|(_, view)| is_erased || view.replica_state.last > aside.replaced_by))
+    }
+
+    async fn put_back(&self, id: InodeId, aside: Aside, plan: Plan) -> Result<()> {
         let inode = aside.inode;
-        let views = self.inspect_for_salvage(inode).await?;
         let (kept, ours) =
             self.with_local(|local| Ok((local.copy(id)?.replica_state, local.copy(inode)?.replica_state)))?;
-        let mut all = views.iter().map(|(_, view)| view.replica_state).chain([ours]);
-        if all.any(|copy| copy.last > aside.replaced_by)
-            || !self.with_local(|local| is_open(local, id, aside))?
-        {
+        if kept.committed == Version::ZERO || !self.is_called_for(aside, plan).await? {
             return Ok(());
         }
-        tracing::warn!(%inode, version = ?kept.committed, "putting a disputed commit back");
+        if ours.committed > aside.replaced_by && ours.committed != kept.committed {
+            self.keep_outvoted(inode, plan).await?;
+        }
+        tracing::warn!(%inode, version = ?kept.committed, "putting back a version that was kept aside");
         self.while_at(inode, ours, |local| {
             local.drop_buffer(inode);
             let promise = (ours.promised > 0).then_some(WalRecord::Promise(ours.promised));
@@ -68,8 +156,7 @@ impl Healer {
                 [WalRecord::Quarantine, WalRecord::Erase, WalRecord::Partial].into_iter().chain(promise);
             emptying.try_for_each(|record| local.restate(inode, record))
         })?;
-        self.copy_within_store(id, kept, inode).await?;
-        self.with_local(|local| local.log(id, WalRecord::Erase))
+        self.copy_within_store(id, kept, inode).await
     }
 
     /// Fills the empty and partial copy `to` with all of the copy `from`, which must stay `at` that state, and syncs it.
@@ -152,13 +239,11 @@ impl Healer {
     }
 }
 
-/// Returns the id of a new and empty aside, unless the copy has to stay in place. It stays while anything
-/// else suggests that the peers have the wrong folders, or a second copy would crowd the disk.
+/// Returns the id of a new and empty aside.
 fn begin_aside(local: &mut Local, aside: Aside) -> crate::Result<Option<InodeId>> {
     let copy = local.copy(aside.inode)?;
     let (ours, bytes) = (copy.replica_state, copy.metadata.stripes.saturating_mul(FRAGMENT as u64));
-    let peering = local.peering();
-    if ours.partial || !peering.are_all_peers_intact() || peering.loss().is_some() {
+    if ours.partial {
         return Ok(None);
     }
     // These are left from tries that were cut short.
@@ -182,25 +267,42 @@ fn asides_of(local: &Local, inode: InodeId) -> Vec<InodeId> {
     local.store().asides().iter().filter(|(_, aside)| aside.inode == inode).map(|(id, _)| *id).collect()
 }
 
-/// Whether an aside is complete, and its inode has been neither changed nor deleted since it made way.
-fn is_open(local: &mut Local, id: InodeId, aside: Aside) -> crate::Result<bool> {
-    let is_complete = local.copy(id)?.replica_state.committed != Version::ZERO;
-    let copy = local.copy(aside.inode)?;
-    let is_deleted = copy.is_tombstone() || has_no_trace(&copy.replica_state);
-    Ok(is_complete && !is_deleted && copy.replica_state.committed <= aside.replaced_by)
+fn is_open(aside: Aside) -> bool {
+    aside.replaced_by != Version::ZERO
 }
 
-/// Notes which disputes are open, and erases the other asides once their time is over.
-pub(super) fn review_asides(local: &mut Local) -> crate::Result<()> {
-    let mut open = Vec::new();
+/// At the end of a salvage, erases each aside that has been put back, and ends the disputes that right folders have overtaken.
+pub(super) fn end_disputes(local: &mut Local) -> crate::Result<()> {
     for (id, aside) in local.store().asides().clone() {
-        if is_open(local, id, aside)? {
-            open.push(aside.inode);
-        } else if may_erase_quarantined(local) && !local.backlog().has_work_on(aside.inode) {
+        let (kept, now) = (local.copy(id)?.replica_state.committed, local.copy(aside.inode)?.replica_state);
+        if now.committed == kept && !now.partial {
             local.log(id, WalRecord::Erase)?;
+        } else if is_open(aside) && now.committed > kept.max(aside.replaced_by) {
+            local.log(id, WalRecord::SetAside(Aside { replaced_by: Version::ZERO, ..aside }))?;
         }
     }
-    let now = local.now();
-    local.backlog().note_set_aside(open, now);
+    Ok(())
+}
+
+/// Notes which disputes are open, and erases the asides that an operator has given up, or that were never finished.
+pub(super) fn review_asides(local: &mut Local) -> crate::Result<()> {
+    let (mut open, given_up) = (BTreeSet::new(), std::mem::take(&mut local.backlog().disputes.given_up));
+    for (id, aside) in local.store().asides().clone() {
+        let is_finished = local.copy(id)?.replica_state.committed != Version::ZERO;
+        let is_over = match is_open(aside) {
+            _ if local.peering().salvage().is_some() => false,
+            _ if !is_finished => !local.backlog().has_work_on(aside.inode),
+            true => given_up.contains(&aside.inode),
+            false => local.backlog().is_quarantine_given_up(),
+        };
+        if is_over {
+            local.log(id, WalRecord::Erase)?;
+        } else if is_finished && is_open(aside) {
+            open.insert(aside.inode);
+        }
+    }
+    let disputes = &mut local.backlog().disputes;
+    disputes.has_news |= open != disputes.set_aside;
+    disputes.set_aside = open;
     Ok(())
 }

@@ -37,6 +37,7 @@ use sixfold_protocol::{InodeId, Instant, ServerId, SetId};
 use sixfold_store::Deferred;
 
 pub(crate) use self::backlog::Backlog;
+pub(crate) use self::quarantine::has_copies_that_expire;
 pub use self::unsettled::{Abandoned, Collector};
 use crate::node::{Local, ServerState};
 use crate::sync_point::SyncPoint;
@@ -123,6 +124,7 @@ impl Healer {
         collector: Arc<dyn Collector>,
     ) -> Self {
         let healer = Self { id, node, peers };
+        healer.local().unless_failed(disputes::review_asides);
         healer.spawn(healer.clone().run_anti_entropy());
         healer.spawn(healer.clone().watch_unsettled(collector));
         healer.spawn(healer.clone().erase_tombstones_for_ever());

@@ -3,8 +3,7 @@
 //! A store that has gone back in time holds inodes that its peers have since deleted and forgotten. The only
 //! evidence is that three intact peers lack them, and that evidence is wrong if those three have gone back
 //! unnoticed themselves. So such a copy is put in **quarantine**: it counts for nothing, but stays on the disk.
-//! Repair restores it if the peers turn out to have the inode after all, and so does a salvage. It is erased only
-//! after a day, while all five peers are there and intact. On a full disk four are enough, and it is erased at once.
+//! Repair restores it if the peers turn out to have the inode after all, and so does a salvage.
 //!
 //! On an intact store such a copy shows as partial, since nobody has confirmed the deletion. But any number of stores can
 //! go back in turn, and a salvage can find a deleted inode on four. So many partial copies would leave too few servers to
@@ -15,6 +14,10 @@
 //! in turn have each **forgotten** the same deleted inodes, and those copies would add up to a quorum. So they are no evidence
 //! that an inode exists, and are restored only if it outlives the salvage without them. A salvage that rejects no store
 //! has chosen no side, and so forgets too.
+//!
+//! While the store has a dispute, only an operator has a copy erased. In a set that has ever gone back or been salvaged, the same
+//! goes for all but the forgotten ones, which any old disk has. The rest **expire** after a day, while all five peers are there and
+//! intact. On a full disk four are enough, and they expire at once.
 
 use std::time::Duration;
 
@@ -22,11 +25,12 @@ use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::query::INSPECT_MAX;
 use sixfold_protocol::salvage::Step;
 use sixfold_protocol::{InodeId, Version, is_planted};
-use sixfold_store::WalRecord;
+use sixfold_store::{Store, WalRecord};
 
 use super::repair::{has_no_trace, has_prepared_deletion, is_forgotten};
 use super::{Healer, Result};
 use crate::node::Local;
+use crate::peering::Peering;
 
 /// A store that is not known to have lost data should hold no forgotten inode at all, but for the odd first log
 /// entry that arrived late. Beyond this many in one run, the peers are more likely to be wrong than the store is,
@@ -76,12 +80,31 @@ pub(super) fn restore(local: &mut Local, inode: InodeId) -> crate::Result<()> {
     Ok(())
 }
 
-pub(super) fn may_erase_quarantined(local: &mut Local) -> bool {
+fn may_erase_any(local: &mut Local) -> bool {
     let now = local.now();
     let kept = local.backlog().quarantine_age(now);
     let is_over = kept >= local.store().options().quarantine && local.peering().are_all_peers_intact();
     let needs_room = local.store().space().free_bytes == 0 && local.peering().may_free_what_is_aside();
-    (is_over || needs_room) && local.peering().salvage().is_none()
+    let has_expired = (is_over || needs_room)
+        && has_copies_that_expire(local.store(), local.peering())
+        && local.backlog().disputes.is_empty();
+    (has_expired || local.backlog().is_quarantine_given_up()) && local.peering().salvage().is_none()
+}
+
+/// Whether the peers' lack of an inode surely means that it was deleted. Other sets or an operator may have found otherwise.
+fn has_never_gone_back(peering: &Peering) -> bool {
+    peering.timelines().begun == 0
+}
+
+pub(crate) fn has_copies_that_expire(store: &Store, peering: &Peering) -> bool {
+    let held = store.stats().held;
+    held.forgotten > 0 || held.quarantined > 0 && has_never_gone_back(peering)
+}
+
+fn may_erase(local: &mut Local, inode: InodeId) -> crate::Result<bool> {
+    let expires = has_never_gone_back(local.peering()) || local.is_forgotten(inode)?;
+    let is_due = (expires || local.backlog().is_quarantine_given_up()) && may_erase_any(local);
+    Ok(is_due && local.copy(inode)?.quarantined.is_some())
 }
 
 impl Healer {
@@ -97,8 +120,7 @@ impl Healer {
         loop {
             let read = self.with_local(|local| {
                 let has_any = local.store().stats().held.quarantined > 0;
-                let has_work =
-                    has_any && (local.peering().is_at(Step::Prepare) || may_erase_quarantined(local));
+                let has_work = has_any && (local.peering().is_at(Step::Prepare) || may_erase_any(local));
                 Ok(has_work.then(|| local.store().quarantined_in_index(from, INSPECT_MAX)))
             })?;
             let Some(read) = read else { return Ok(()) };
@@ -119,7 +141,7 @@ impl Healer {
         let views = self.inspect(inodes, |_| false).await;
         self.with_local(|local| {
             for (&inode, views) in inodes.iter().zip(views) {
-                if local.copy(inode)?.quarantined.is_none() || !may_erase_quarantined(local) {
+                if !may_erase(local, inode)? {
                     continue;
                 }
                 if is_forgotten(&views) {

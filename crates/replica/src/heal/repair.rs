@@ -17,7 +17,7 @@ use sixfold_protocol::{
     DATA_FRAGMENTS, FORGETFUL_MAX, InodeId, READ_QUORUM, SET_SIZE, ServerId, Version, WRITE_QUORUM, code,
     unless_planted,
 };
-use sixfold_store::{Aside, Replica, WalRecord};
+use sixfold_store::{Replica, WalRecord};
 
 use super::copy::{Copier, learn_buffered};
 use super::quarantine::{quarantine, restore};
@@ -75,6 +75,16 @@ pub(super) fn may_be_committed<'a>(
     copies: impl IntoIterator<Item = &'a ReplicaState>,
 ) -> bool {
     copies.into_iter().filter(|copy| !copy.partial && copy.last < version).count() <= LACKING_MAX
+}
+
+/// Whether a higher version cannot have been built on what a copy has committed, because it has no more log entries.
+fn has_forked(ours: ReplicaState, theirs: Version) -> bool {
+    !ours.partial && theirs > ours.committed && theirs.seq <= ours.committed.seq
+}
+
+/// Whether so many peers have an inode, and lack the version that is committed here, that it must be disputed.
+pub(super) fn is_contradicted(ours: ReplicaState, theirs: &[ReplicaState]) -> bool {
+    !ours.partial && !may_be_committed(ours.committed, theirs.iter().filter(|copy| !has_no_trace(copy)))
 }
 
 /// What the peers show of one inode.
@@ -209,8 +219,12 @@ impl Healer {
         }
         // A version that is committed here, and that three intact peers lack, was written together with other data
         // folders than theirs, or is a faulty writer's lie. It may be the only copy left, so it is kept unless the lie is proven.
-        if !is_salvage && !may_be_committed(ours.committed, views.iter().map(|(_, view)| &view.replica_state))
+        let has_forked = has_forked(ours, target);
+        if !is_salvage
+            && (has_forked
+                || !may_be_committed(ours.committed, views.iter().map(|(_, view)| &view.replica_state)))
         {
+            self.local().backlog().disputes.note_in_place(inode, true);
             // A repair needs four sources. Until it has them, the copy may be one of too few that have the version before.
             if !four_agree(views) || self.local().peering().salvage().is_some() {
                 return Err(RetryReason::Disputed);
@@ -218,7 +232,7 @@ impl Healer {
             if !self.with_local(|local| discard_if_false(local, inode, ours.committed, views))? {
                 let ends = whole(views).map(|(_, view)| view.replica_state.last);
                 let replaced_by = ends.filter(|end| *end < ours.committed).fold(target, Version::max);
-                self.set_aside(Aside { inode, replaced_by }, ours).await?;
+                self.set_aside(inode, ours, replaced_by).await?;
             }
         }
         if !self.with_local(|local| is_behind(local, inode, target))? {

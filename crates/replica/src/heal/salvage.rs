@@ -36,12 +36,14 @@ impl Healer {
 
     /// The task that ends quarantines does most of this step.
     async fn end_preparing(&self, plan: Plan) -> Result<()> {
+        let now = self.now();
+        self.local().backlog().note_quarantine(now);
         let held = self.local().store().stats().held;
         if held.quarantined > held.forgotten {
             return Ok(());
         }
         if plan.roles[self.id.slot()] != Role::Rejected {
-            self.put_asides_back().await?;
+            self.put_asides_back(plan).await?;
         }
         self.end_step(Step::Prepare, Step::Prepared, plan).await
     }
@@ -69,6 +71,9 @@ impl Healer {
                 let copy = |slot: usize| pages[slot].inodes.get(&inode).copied().unwrap_or_default();
                 let mut copies = Copies(std::array::from_fn(|slot| (plan.roles[slot], copy(slot))));
                 self.with_local(|local| restore_if_needed(local, inode, &mut copies, slot))?;
+                if copies.fate(slot) == Fate::Discarded {
+                    self.keep_outvoted(inode, plan).await?;
+                }
                 changed += u64::from(self.with_local(|local| settle_copy(local, inode, &copies, slot))?);
             }
         }

@@ -49,6 +49,11 @@ impl ServerState {
             }
             Query::Salvage(plan) if self.peering.agree_to(plan) => Answer::Done,
             Query::Salvage(_) => Answer::Unable,
+            Query::GiveUp(_) if self.peering.salvage().is_some() => Answer::Unable,
+            Query::GiveUp(disputed) => {
+                self.shard.backlog.give_up(&disputed);
+                Answer::Done
+            }
             Query::Testimony => {
                 // The asker relies on a new timeline being kept, which is logged under the counter's id.
                 shown = SyncPoint::of(&self.store, &[InodeId::counter(self.peering.id().set())]);

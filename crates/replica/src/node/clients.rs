@@ -1,10 +1,11 @@
 //! The beginning and the end of sessions, which concern the shard and the limits too.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::admission::Admission;
-use sixfold_protocol::level::Stage;
+use sixfold_protocol::level::{Level, Stage};
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Hello, InodeReply, Lease, Reply};
 use sixfold_protocol::query::Answer;
@@ -62,7 +63,18 @@ impl ServerState {
             if self.findings.reported.is_some() {
                 self.outbox.reply(link, Reply::Lagging(self.findings.reported));
             }
+            let disputed = self.shard.backlog.disputes.all();
+            if !disputed.is_empty() {
+                self.send_disputed(link, &disputed);
+            }
             self.outbox.reply(link, Reply::Welcome);
+        }
+    }
+
+    /// The calls of an earlier release are refused by the homes.
+    pub(super) fn send_disputed(&mut self, link: LinkId, disputed: &BTreeSet<InodeId>) {
+        if self.sessions.hello(link).is_some_and(|hello| hello.levels.newest >= Level::THIRD) {
+            self.outbox.reply(link, Reply::Disputed(disputed.clone()));
         }
     }
 

@@ -14,6 +14,7 @@ use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::inventory;
 use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::ledger::LedgerPage;
+use sixfold_protocol::level::Level;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::InodeReply;
 use sixfold_protocol::metadata::AdvisoryLockId;
@@ -47,6 +48,10 @@ impl<'a> Local<'a> {
 
     pub(crate) fn now(&self) -> Instant {
         self.0.now
+    }
+
+    pub(crate) fn level(&self) -> Level {
+        self.0.stage.level
     }
 
     pub(crate) fn backlog(&mut self) -> &mut Backlog {

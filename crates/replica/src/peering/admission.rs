@@ -3,7 +3,7 @@
 //! Each server compares its own store with the marks that other sets show it, and greets its peers with its
 //! [`Standing`]. Two stores that fall short begin a new timeline, and three that are clear admit the set.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sixfold_protocol::admission::{Admission, Marks, Standing, Testimony, Timelines, Word};
@@ -33,6 +33,8 @@ pub(super) struct Inquiry {
     standing: Standing,
     started_at: Option<Instant>,
     sets: usize,
+    /// Sets that the server has learnt of since it started, and that have yet to clear it. Its peers' admission may not cover them.
+    unheard: BTreeSet<SetId>,
     findings: BTreeMap<ServerId, Finding>,
     predates_marks: bool,
 }
@@ -61,10 +63,14 @@ impl Peering {
     pub(crate) fn admission(&self) -> Admission {
         match self.inquiry.standing {
             _ if self.timelines().is_mend_due() => Admission::Mending,
-            _ if self.inquiry.is_admitted => Admission::Admitted,
+            _ if self.is_admitted() => Admission::Admitted,
             Standing::Short(_) => Admission::Suspect,
             _ => Admission::Unsure,
         }
+    }
+
+    fn is_admitted(&self) -> bool {
+        self.inquiry.is_admitted && self.inquiry.unheard.is_empty()
     }
 
     pub(crate) fn timelines(&self) -> Timelines {
@@ -79,7 +85,11 @@ impl Peering {
     pub(crate) fn note_sets(&mut self, sets: usize) -> Vec<SetId> {
         let known = self.inquiry.sets;
         self.inquiry.sets = known.max(sets);
-        (known..sets).map(|set| SetId(set as u16)).filter(|set| *set != self.id.set()).collect()
+        let news = Vec::from_iter(self.other_sets().filter(|set| usize::from(set.0) >= known));
+        if known > 0 {
+            self.inquiry.unheard.extend(&news);
+        }
+        news
     }
 
     fn other_sets(&self) -> impl Iterator<Item = SetId> {
@@ -106,11 +116,13 @@ impl Peering {
                     |finding: &&Finding| finding.is_decided && finding.timeline == self.timelines().begun;
                 self.findings_of(*set).filter(knows).count() < WRITE_QUORUM
             }
-            Admission::Unsure | Admission::Suspect => {
-                self.findings_of(*set).filter(|it| it.is_intact && !self.accuses(it)).count() < WITNESSES_MIN
-            }
+            Admission::Unsure | Admission::Suspect => !self.is_cleared_by(*set),
         };
         self.other_sets().find(is_awaited)
+    }
+
+    fn is_cleared_by(&self, set: SetId) -> bool {
+        self.findings_of(set).filter(|it| it.is_intact && !self.accuses(it)).count() >= WITNESSES_MIN
     }
 
     pub(crate) fn is_own_store_intact(&self) -> bool {
@@ -184,6 +196,11 @@ impl Peering {
 
     /// Decides anew what this store's standing is, and what the standings of all add up to.
     pub(crate) fn review_admission(&mut self, now: Instant) {
+        if self.was_left_behind() {
+            return;
+        }
+        self.inquiry.unheard =
+            self.inquiry.unheard.iter().copied().filter(|set| !self.is_cleared_by(*set)).collect();
         let knows_sets = now - *self.inquiry.started_at.get_or_insert(now) >= SETS_KNOWN_AFTER;
         let Inquiry { predates_marks, is_admitted, sets, .. } = self.inquiry;
         if predates_marks && !is_admitted && knows_sets && sets > 1 && self.timelines().begun == 0 {
@@ -227,7 +244,7 @@ impl Peering {
 
     /// A writer can make hearsay up, and must not be able to stop a running set, or to prolong a mend.
     fn accuses(&self, finding: &Finding) -> bool {
-        let heeds_hearsay = !self.inquiry.is_admitted && !self.timelines().is_mend_due();
+        let heeds_hearsay = !self.is_admitted() && !self.timelines().is_mend_due();
         finding.lacks_word || finding.lacks_hearsay && heeds_hearsay
     }
 
@@ -250,7 +267,7 @@ impl Peering {
             Some(timeline) if self.is_own_store_intact() => Standing::Short(timeline),
             _ if self.timelines().is_mend_due() && self.inquiry.is_mending_here => Standing::Mends,
             _ if self.timelines().is_mend_due() => Standing::Unchecked,
-            _ if self.inquiry.is_admitted => Standing::Admitted,
+            _ if self.is_admitted() => Standing::Admitted,
             None if knows_sets && self.loss().is_none() && (is_new || self.awaited_set().is_none()) => {
                 Standing::Clear
             }
@@ -269,6 +286,12 @@ impl Peering {
             && !self.is_salvage_due()
             && !greetings.into_iter().any(is_busy)
             && self.awaited_set().is_none()
+    }
+
+    /// A set that has surely gone back is mended first. It makes its lost moves again, where this one would doubt them.
+    pub(crate) fn may_mend_while_serving(&self) -> bool {
+        let is_mending = |set| self.findings_of(set).filter(|it| it.is_mending).count() >= WITNESSES_MIN;
+        self.admission() == Admission::Admitted && !self.other_sets().any(is_mending)
     }
 
     /// Notes that this server begins the mend. Returns all the sets that are known to have gone back.
@@ -314,6 +337,39 @@ mod tests {
         assert!(!peering.may_mend());
         peering.take_step(Step::Done, plan);
         assert!(peering.may_mend());
+    }
+
+    #[test]
+    fn a_set_that_took_itself_for_the_only_one_is_unsure_once_it_learns_of_another() {
+        let mut peering = Peering::new(ServerId(0), BootId(1), Superblock::default());
+        let admissions = [1, 2].map(|sets| {
+            peering.note_sets(sets);
+            peering.review_admission(Instant(0));
+            peering.review_admission(Instant(0) + SETS_KNOWN_AFTER);
+            (peering.admission(), peering.awaited_set())
+        });
+        assert_eq!(admissions, [(Admission::Admitted, None), (Admission::Unsure, Some(SetId(1)))]);
+    }
+
+    #[test]
+    fn a_set_that_serves_leaves_the_first_mend_to_one_that_has_gone_back() {
+        let mut peering = Peering::new(ServerId(0), BootId(1), Superblock::default());
+        peering.note_sets(2);
+        peering.inquiry.is_admitted = true;
+        for is_mending in [true, false] {
+            let finding = || Finding {
+                occasion: (0, 0),
+                timeline: 0,
+                own_timeline: 1,
+                is_intact: true,
+                is_decided: true,
+                is_mending,
+                lacks_word: false,
+                lacks_hearsay: false,
+            };
+            peering.inquiry.findings = SetId(1).servers().map(|server| (server, finding())).collect();
+            assert_eq!(peering.may_mend_while_serving(), !is_mending);
+        }
     }
 
     #[test]

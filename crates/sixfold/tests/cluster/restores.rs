@@ -6,11 +6,12 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
+use sixfold_cluster::Volume;
 use sixfold_protocol::timing::OPEN_REF_LEASE;
 use sixfold_protocol::{InodeId, SetId};
 
-use crate::support::{Cluster, Node, Ran, eventually};
+use crate::support::{Cluster, Node, PROGRAM, Ran, eventually};
 
 /// A cluster with a directory on each of its two sets.
 fn two_sets() -> (Cluster, [PathBuf; 2]) {
@@ -158,4 +159,27 @@ fn a_mount_that_has_slept_through_a_backup_and_its_restore_removes_no_old_name()
         fs::remove_file(there.join("file")).expect_err("it was removed").kind() == ErrorKind::NotFound
     });
     assert_eq!(fs::read_to_string(here.join("file")).unwrap(), "text");
+}
+
+#[test]
+fn a_server_whose_data_is_restored_still_knows_of_a_set_that_was_added_since() {
+    let cluster = Cluster::up("--sets 1 --mounts 0");
+    let (own_file, kept) = (cluster.dir.join("etc/volume.toml"), cluster.data(0).join("sixfold-volume.toml"));
+    Ran::new(Command::new("install").args(["-D", "-m", "644"]).args([&cluster.volume_file(), &own_file]))
+        .succeeded();
+    let absent = Vec::from_iter((1..=6).map(|port| format!("{}:{port}", cluster.host)));
+    cluster.tool(&format!("volume add-set {}", absent.join(" "))).succeeded();
+    // It first hears from its peers, and then starts alone, on a folder that has no description.
+    for stopped in [0..1, 1..6] {
+        cluster.kill(stopped.map(Node::Server));
+        _ = fs::remove_file(&kept);
+        let mut server = Command::new("timeout");
+        server.args(["120", PROGRAM, "server", "--volume"]).arg(&own_file).arg("--data").arg(cluster.data(0));
+        let mut server = server.arg("--credential").arg(cluster.credential("server-0")).spawn().unwrap();
+        eventually("the server knows both sets", || {
+            Volume::load(&kept).is_ok_and(|volume| volume.sets() == 2)
+        });
+        kill_process(Pid::from_child(&server), Signal::TERM).unwrap();
+        server.wait().unwrap();
+    }
 }

@@ -220,6 +220,65 @@ fn a_file_on_a_third_set_outlasts_the_removal_of_an_old_name_of_its_directory() 
 }
 
 #[test]
+fn a_file_that_was_removed_beneath_an_old_name_outlasts_a_mend_without_room() {
+    on_cases(4, |seed| {
+        let (mut scene, frozen) = Scene::moved(seed, Kind::Directory);
+        let cuts = scene.part_sets();
+        scene.revert(frozen);
+        if seed % 2 == 0 {
+            scene.make_up_for_the_loss();
+        }
+        scene.remove_old_name();
+        scene.farm.fill_set(0);
+        scene.farm.world.network.unblock(&cuts);
+        scene.farm.pass(60 * SECOND);
+        servers_of(0).for_each(|server| scene.farm.world.drive(server).fix());
+        scene.check_is_mended()
+    });
+}
+
+/// The file is on the second set, and still lists its old name when that comes back and is removed or renamed.
+#[test]
+fn a_file_outlasts_an_old_name_that_comes_back_while_its_move_is_unresolved() {
+    on_cases(8, |seed| {
+        let (mut scene, frozen, ()) = Scene::with_snapshot(seed, Kind::File, |scene| {
+            let Scene { old, new, .. } = *scene;
+            scene.file = scene.farm.make(async move |client| {
+                let file = create(&client, new, "draft", Kind::File).await?;
+                client.append(file, LINE).await?;
+                client.rename(new, "draft".into(), old, "it".into(), Rename::Replace).await.map(|()| file)
+            });
+            scene.moved = scene.file;
+        });
+        scene.farm.world.tamper(scene.mover, |request| {
+            if let Request::Inode(inode, InodeRequest::Forward(forward)) = request
+                && ops::Request::decode(&forward.op).is_ok_and(|it| matches!(it.op, Op::Resolve(_)))
+            {
+                *request = Request::Inode(*inode, InodeRequest::CatchUp);
+            }
+        });
+        let _renamed = scene.begin_move();
+        scene.farm.pass(100 * MILLISECOND);
+        scene.farm.world.stop(scene.mover, Stop::PowerCut);
+        let cuts = scene.part_sets();
+        scene.revert(frozen);
+        if seed % 2 == 0 {
+            let (mount, old) = (scene.farm.mount(), scene.old);
+            _ = scene.farm.attempt(mount, async move |client| {
+                client.rename(old, "it".into(), old, "twin".into(), Rename::Replace).await?;
+                client.sleep(seed as u32 * SECOND).await;
+                client.unlink(old, "twin".into()).await
+            });
+        } else {
+            scene.remove_old_name();
+        }
+        scene.farm.pass(20 * SECOND);
+        scene.farm.world.network.unblock(&cuts);
+        scene.check_is_mended()
+    });
+}
+
+#[test]
 fn a_file_that_was_linked_into_a_directory_outlasts_the_removal_of_an_old_name_of_that() {
     let (mut scene, frozen, ()) = Scene::with_snapshot(0, Kind::Directory, |scene| {
         let Scene { new, moved, .. } = *scene;

@@ -161,6 +161,28 @@ async fn plant(client: &Client, inode: InodeId, edit: Edit) -> Result<()> {
     client.apply(inode, Vote { decides: Some(Vec::new()), ..Vote::new(intent) }).await.map(drop)
 }
 
+/// One makes the entry again. The other takes the file's set to have gone back too, and so names it in `/lost+found`.
+#[test]
+fn two_mends_at_once_give_a_file_one_name() {
+    on_cases(40, |seed| {
+        let (mut farm, file) = (Farm::of_sets(seed, 2), InodeId::new(77, SetId(0), false));
+        let (dir, admins) = (farm.make_dirs()[1], [farm.admin(), farm.admin()]);
+        farm.call(admins[0], async move |client| {
+            let attrs = Attrs::new(Kind::File, 0o644, client.wall());
+            let pointer = Some(Pointer::to(dir, &"lost".into(), DirEntry::new(file, Kind::File)));
+            let birth = Birth { attrs, target: Bytes::new(), pointer, lists: Default::default() };
+            plant(&client, file, birth.into()).await
+        });
+        farm.pass(SECOND);
+        farm.start(admins[0], async |client| tree::mend(&client, &[SetId(0), SetId(1)]).await.is_ok());
+        farm.pass(seed as u32 * MILLISECOND / 2);
+        farm.start(admins[1], async |client| tree::mend(&client, &[SetId(1)]).await.is_ok());
+        farm.pass(5 * SECOND);
+        let found = farm.attempt(admins[0], super::restores::names)?.remove(&file).unwrap_or_default();
+        if found.len() == 1 { Ok(()) } else { Err(format!("the file has the names {found:?}")) }
+    });
+}
+
 /// Any writer can call for such a mend. And the set may be one that the mending server has yet to hear of.
 #[test]
 fn a_mend_across_sets_leaves_a_name_on_an_unknown_set_alone() {

@@ -12,6 +12,7 @@ mod hard_waits;
 mod holes;
 mod hostile_writers;
 mod inode_numbers;
+mod last_copies;
 mod limping;
 mod lock_moves;
 mod mends;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use sixfold_disk::Snapshot;
 use sixfold_fs::inode::{Attrs, InodeState, Kind, Life};
 use sixfold_fs::ops::SetAttrs;
-use sixfold_fs::{Client, Error, Locking};
+use sixfold_fs::{Client, Error, Locking, LogError};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::message::Participation;
@@ -131,12 +131,29 @@ impl Farm {
         self.pass(10 * SECOND);
     }
 
+    /// What `sixfold heal --give-up` asks of the servers.
+    pub(super) fn give_up(&mut self) {
+        let admin = self.admin();
+        for slot in 0..SET_SIZE {
+            let query = Query::GiveUp(self.world.server(slot).health().set_aside.into_iter().collect());
+            let answer =
+                self.answer(admin, async move |client| client.ask(SetId(0).server(slot), query).await);
+            assert_eq!(answer, Ok(Answer::Done));
+        }
+        self.pass(3 * SECOND);
+    }
+
     /// What `sixfold heal --salvage` asks of the servers if all their folders are right.
     fn salvage(&mut self) {
         self.salvage_with(Plan::for_right_folders);
     }
 
     pub(super) fn salvage_with(&mut self, plan: impl FnOnce(&[Greeting; SET_SIZE]) -> Plan) {
+        self.begin_salvage(plan);
+        self.pass(60 * SECOND);
+    }
+
+    pub(super) fn begin_salvage(&mut self, plan: impl FnOnce(&[Greeting; SET_SIZE]) -> Plan) {
         let admin = self.admin();
         let ask = |farm: &mut Self, slot: usize, query| {
             farm.call(admin, async move |client| Ok(client.ask(SetId(0).server(slot), query).await)).0
@@ -149,7 +166,6 @@ impl Farm {
         for slot in 0..SET_SIZE {
             assert_eq!(ask(self, slot, Query::Salvage(plan)), Ok(Answer::Done));
         }
-        self.pass(60 * SECOND);
     }
 }
 
@@ -274,7 +290,7 @@ fn a_false_commit_is_repaired_although_three_peers_restart_before_it_is_noticed(
 }
 
 #[test]
-fn a_false_commit_is_repaired_although_its_server_restarts_with_three_peers() {
+fn a_false_commit_whose_server_restarts_with_three_peers_is_disputed_until_it_is_given_up() {
     let mut farm = Farm::new(0);
     farm.plant(2, 5..SET_SIZE);
     farm.plant(1, 0..5);
@@ -282,6 +298,10 @@ fn a_false_commit_is_repaired_although_its_server_restarts_with_three_peers() {
     farm.restart(2..SET_SIZE);
     farm.pass(20 * SECOND);
     farm.await_health().unwrap();
+    let reader = farm.mount();
+    let refusal = farm.answer(reader, async |client| client.stat(ruined()).await.err());
+    assert_eq!(refusal, Some(LogError::Disputed(ruined()).into()));
+    farm.give_up();
     farm.world.stop(0, Stop::Crash);
     let writer = farm.mounts(1)[0];
     assert_eq!(farm.call(writer, async |client| client.append(ruined(), LINE).await).0, 0);
@@ -318,6 +338,17 @@ fn lose_two_disks_under_load(farm: &mut Farm, down: Option<NodeId>) -> Vec<(Inod
     sizes
 }
 
+/// An entry that is left on two stores was acknowledged if a third has gone back, so an operator must decide about it.
+fn salvage_if_undecided(farm: &mut Farm) -> bool {
+    farm.pass(60 * SECOND);
+    let is_undecided =
+        farm.world.server(0).health().loss.is_some() && farm.of_homes().recoveries_undecided > 0;
+    if is_undecided {
+        farm.salvage();
+    }
+    is_undecided
+}
+
 fn has_all_that_is_left(health: &Health) -> bool {
     Health { behind: health.behind - health.unrepairable, ..health.clone() }.is_in_sync()
 }
@@ -344,7 +375,7 @@ fn is_short_of_fragments(farm: &mut Farm, file: InodeId) -> bool {
 /// A third server had been down, so the last writes are left on three stores. Their files stay damaged, and no
 /// server is in sync, until the lost folders turn up.
 #[test]
-fn two_disks_that_are_lost_with_writes_that_a_third_has_missed_are_rebuilt_with_no_salvage() {
+fn two_disks_that_are_lost_with_writes_that_a_third_has_missed_are_rebuilt_and_erase_nothing() {
     // A small file is read whole or not at all.
     const SOUND: usize = 128 << 10;
     on_cases(6, |seed| {
@@ -359,6 +390,7 @@ fn two_disks_that_are_lost_with_writes_that_a_third_has_missed_are_rebuilt_with_
         let sizes = lose_power_under_load(&mut farm, Some(5));
         let lost = [0, 1].map(|server| farm.world.drive(server).disk.snapshot());
         start_with_two_new_disks(&mut farm);
+        let is_salvaged = salvage_if_undecided(&mut farm);
         farm.await_all(has_all_that_is_left)?;
 
         let mount = farm.mount();
@@ -378,6 +410,10 @@ fn two_disks_that_are_lost_with_writes_that_a_third_has_missed_are_rebuilt_with_
             farm.world.stop(server, Stop::PowerCut);
             farm.world.drive(server).disk.restore(folder);
             farm.world.start(server);
+        }
+        if is_salvaged {
+            farm.pass(5 * SECOND);
+            farm.salvage_with(|greetings| Plan::keeping(&[2, 3, 4, 5], greetings));
         }
         farm.await_health()?;
         assert_eq!(read(&mut farm, mixed, 0)?, [vec![2; STRIPE], vec![1; SOUND]].concat());
@@ -425,19 +461,20 @@ fn a_write_that_all_servers_have_prepared_is_not_recovered_because_two_start_a_l
 }
 
 #[test]
-fn two_disks_that_are_lost_under_load_are_rebuilt_with_no_salvage() {
+fn two_disks_that_are_lost_under_load_are_rebuilt_with_every_acknowledged_byte() {
     let waiting = AtomicU64::new(0);
     on_cases(24, |seed| {
         let mut farm = Farm::new(seed);
         let sizes = lose_two_disks_under_load(&mut farm, None);
         if let Err(waits) = farm.await_health() {
-            // About one set in thirty has a commit on only three stores.
-            assert!(waiting.fetch_add(1, Ordering::Relaxed) < 4, "too many sets wait: {waits}");
-            return sizes
-                .iter()
-                .any(|(file, _)| is_short_of_fragments(&mut farm, *file))
-                .then_some(())
-                .ok_or(waits);
+            if sizes.iter().any(|(file, _)| is_short_of_fragments(&mut farm, *file)) {
+                // About one set in thirty has a commit on only three stores.
+                assert!(waiting.fetch_add(1, Ordering::Relaxed) < 4, "too many sets wait: {waits}");
+                return Ok(());
+            }
+            println!("case {seed} waits for a salvage");
+            salvage_if_undecided(&mut farm);
+            farm.await_health()?;
         }
         let mount = farm.mount();
         sizes.into_iter().try_for_each(|(file, size)| {
@@ -488,34 +525,6 @@ fn a_salvage_soon_after_five_restores_brings_no_deleted_file_back() {
     let reader = farm.mounts(1)[0];
     let stat = farm.attempt(reader, async move |client| client.stat(file).await);
     assert!(stat.is_err(), "the deleted file is back, without a name: {stat:?}");
-}
-
-/// A salvage keeps a backup that lacks a file. One right folder then returns alone, and forgets the file. Three more follow.
-#[test]
-fn a_salvage_takes_fragments_from_a_forgotten_copy_of_a_file_that_it_keeps() {
-    let mut farm = Farm::new(0);
-    farm.make(async |client| create(&client, InodeId::ROOT, "older", Kind::File).await);
-    let put_in = |farm: &mut Farm, folders: &[Snapshot], servers: Range<usize>| {
-        for server in servers.clone() {
-            farm.world.stop(server, Stop::PowerCut);
-            farm.world.drive(server).disk.restore(&folders[server]);
-        }
-        servers.for_each(|server| farm.world.start(server));
-        farm.pass(8 * SECOND);
-    };
-    let (old, file) = (farm.folders(), farm.make_file());
-    farm.make(async move |client| client.write(file, 0, vec![7; 1 << 16].into()).await);
-    let right = farm.folders();
-    put_in(&mut farm, &old, 0..5);
-    farm.salvage_with(|greetings| Plan::keeping(&[0, 1, 2, 3, 4], greetings));
-    put_in(&mut farm, &vec![Snapshot::default(); SET_SIZE], 5..SET_SIZE);
-    put_in(&mut farm, &right, 0..1);
-    assert_eq!(farm.world.server(0).health().forgotten, 1);
-
-    put_in(&mut farm, &right, 1..4);
-    farm.salvage_with(|greetings| Plan::keeping(&[1, 2, 3], greetings));
-    let reader = farm.mounts(1)[0];
-    assert!(farm.call(reader, async move |client| client.read(file, 0, 1 << 16).await).0 == vec![7; 1 << 16]);
 }
 
 /// The superblock can list the damage of one file, but not that of forty.

@@ -66,6 +66,15 @@ impl Farm {
         before
     }
 
+    /// Leaves a set enough room to remove names, but none to make any.
+    pub(super) fn fill_set(&mut self, set: usize) {
+        for server in servers_of(set) {
+            let drive = self.world.drive(server);
+            drive.leave_only(drive.disk.used_bytes(|_| true) / 11);
+        }
+        self.pass(SECOND / 2);
+    }
+
     fn admissions(&self, set: usize) -> Vec<Admission> {
         servers_of(set).map(|server| self.world.server(server).health().admission).collect()
     }
@@ -282,6 +291,23 @@ fn a_set_that_cannot_ask_the_other_serves_data_and_removes_no_name() {
     });
 }
 
+#[test]
+#[ignore = "known issue: forgotten-set"]
+fn a_moved_file_outlasts_its_old_name_on_machines_that_have_forgotten_the_other_set() {
+    let mut farm = Farm::of_sets(0, 2);
+    let (file, backup, dir) = (farm.make_file(), farm.copy_folders(0), farm.make_dirs()[1]);
+    farm.make(async move |client| {
+        client.rename(ROOT, "file".into(), dir, "file".into(), Rename::Replace).await
+    });
+    farm.cut_power(1);
+    servers_of(0).for_each(|server| farm.world.describe_sets(server, 1));
+    farm.start_on(0, &backup);
+    let mount = farm.mount();
+    _ = farm.attempt(mount, async |client| client.unlink(ROOT, "file".into()).await);
+    farm.pass(30 * SECOND);
+    farm.attempt(mount, async move |client| client.stat(file).await).expect("the moved file is gone");
+}
+
 /// The set of the new name loses it without a restart. The snapshot is a second world that has taken the same course.
 #[test]
 fn a_running_set_that_is_reverted_with_its_memory_is_mended() {
@@ -304,15 +330,29 @@ fn a_set_that_is_full_is_mended_and_admitted() {
     let mut scene = Move::made(0);
     scene.farm.start_on(1, &scene.backup);
     scene.farm.pass(SECOND);
-    for server in servers_of(1) {
-        let drive = scene.farm.world.drive(server);
-        drive.leave_only(drive.disk.used_bytes(|_| true) / 11);
-    }
-    scene.farm.pass(SECOND / 2);
+    scene.farm.fill_set(1);
     let space = scene.farm.world.server(SET_SIZE).health().space;
     assert!(space.spare_bytes == 0 && !space.exhausted, "{space:?}");
     assert_eq!(scene.farm.await_admission(1), Ok(true));
     scene.check_file_outlasts_its_old_name().unwrap();
+}
+
+/// A file's directory is lost with set 1, and `/lost+found` belongs on set 0.
+#[test]
+fn a_name_for_which_a_mend_has_no_room_is_made_when_room_comes() {
+    let mut farm = Farm::of_sets(0, 2);
+    let (file, backup, dir) = (farm.make_file(), farm.copy_folders(1), farm.make_dirs()[1]);
+    farm.make(async move |client| {
+        client.rename(ROOT, "file".into(), dir, "file".into(), Rename::Replace).await
+    });
+    farm.fill_set(0);
+    farm.start_on(1, &backup);
+    assert_eq!(farm.await_admission(1), Ok(true));
+    let mount = farm.mount();
+    assert!(!farm.call(mount, names).0.contains_key(&file), "there was room");
+    servers_of(0).for_each(|server| farm.world.drive(server).fix());
+    farm.pass(30 * SECOND);
+    assert!(farm.call(mount, names).0.contains_key(&file), "the file has no name");
 }
 
 #[test]

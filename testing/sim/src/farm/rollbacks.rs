@@ -154,7 +154,6 @@ fn a_true_commit_is_kept_by_the_one_server_that_has_not_lost_it() {
 }
 
 #[test]
-#[ignore = "known issue: write-kept-aside"]
 fn nobody_reads_past_a_true_commit_that_one_server_still_has() {
     let mut writer = with_a_true_commit_on_one_server();
     writer.mount = writer.farm.mount();

@@ -185,6 +185,12 @@ impl World {
         &mut self.nodes[server].limits
     }
 
+    /// Gives a node a volume file with so many sets, for its next start.
+    #[cfg(test)]
+    pub(crate) fn describe_sets(&mut self, node: NodeId, sets: usize) {
+        self.nodes[node].config.sets = sets;
+    }
+
     pub(crate) fn drive(&mut self, server: NodeId) -> &mut Drive {
         &mut self.nodes[server].drive
     }

@@ -447,6 +447,16 @@ fn cluster_salvaged_on_the_wrong_side() -> (Cluster, InodeId) {
 }
 
 #[test]
+fn what_a_salvage_has_rejected_stays_until_an_operator_gives_it_up() {
+    let (cluster, _) = cluster_salvaged_on_the_wrong_side();
+    let is_kept = || String::from_utf8_lossy(&cluster.tool("status").output.stdout).contains("--give-up 0");
+    cluster.tool("heal --give-up 0").failed_with(&["would be erased", "nothing has been changed", "--force"]);
+    assert!(is_kept());
+    cluster.tool("heal --give-up 0 --force --wait 120").succeeded();
+    eventually("the quarantine is empty", || !is_kept());
+}
+
+#[test]
 fn files_show_again_after_a_salvage_is_taken_back_at_the_second_try() {
     let (cluster, lost) = cluster_salvaged_on_the_wrong_side();
     cluster.tool("heal --salvage 0 --keep 0,1,2,3 --force --wait 0");
@@ -466,11 +476,7 @@ fn a_salvage_of_the_wrong_side_can_be_taken_back_with_no_change_of_folders() {
     }
     cluster.tool("heal --salvage 0 --keep 0,1,2,3 --force --wait 120").succeeded();
     assert!(is_there(&cluster, lost), "a file that has come back still shows as deleted");
-    cluster.tool("fsck --repair").succeeded();
-    cluster.crash_and_remount(0);
-    let found = fs::read_dir(cluster.path(0, "lost+found")).expect("nothing has come back");
-    let found = Vec::from_iter(found.map(|entry| fs::read(entry.unwrap().path()).unwrap()));
-    assert!((0..FILES).all(|seed| found.contains(&noise(seed, 30_000))));
+    assert_files(&cluster, &["old", "new"]);
 }
 
 #[test]

@@ -41,6 +41,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use sixfold_protocol::generation::Generation;
 use sixfold_protocol::histogram::Histogram;
 use sixfold_protocol::level::{Levels, Stage};
 use sixfold_protocol::machine::{Action, LinkId};
@@ -254,6 +255,16 @@ impl ReplicaServer {
     /// Its state, as `sixfold status` shows it.
     pub fn health(&self) -> Health {
         self.node.lock().health()
+    }
+
+    /// The last generation that its store has synced, if it is admitted.
+    pub fn admitted_generation(&self) -> Option<Generation> {
+        node::Local::lock(&self.node).peering().admitted_generation()
+    }
+
+    /// Takes such a generation from an earlier run. A store that lacks it has been restored, and serves no mount until it is admitted.
+    pub fn compare_with(&mut self, earlier: Generation) {
+        self.node.lock().compare_with(earlier);
     }
 
     /// Starts a sync, unless one was asked for lately, so that its health will show a hung disk even while

@@ -33,6 +33,11 @@ impl KeptVolumes {
         Self { beside_store: data.join(KEPT_VOLUME), elsewhere: spare.map(|folder| folder.join(name)) }
     }
 
+    /// The place for the note of the store's [last generation](crate::last_generation).
+    pub(crate) fn generation_file(&self) -> Option<PathBuf> {
+        self.elsewhere.as_ref().map(|file| file.with_extension("generation"))
+    }
+
     /// Uses a copy that is newer than the description in `access`, or has a revocation which that lacks. If the copies
     /// are lost or damaged, the other servers supply them again.
     pub fn update(&self, access: &Access) -> Access {

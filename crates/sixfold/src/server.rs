@@ -43,8 +43,8 @@ pub(crate) struct Args {
     /// The folder for all that this server stores.
     #[arg(long, value_name = "FOLDER")]
     data: PathBuf,
-    /// A folder that is not restored with the data, for a second copy of the volume's newest description. With
-    /// --credential, the default is that of the volume file.
+    /// A folder that is not restored with the data, for the volume's newest description and a note of how far the store
+    /// has come. With --credential, the default is that of the volume file.
     #[arg(long, value_name = "FOLDER")]
     spare_folder: Option<PathBuf>,
     /// Make a store if the folder is empty. Without this an empty folder is refused, since it may be a mount point

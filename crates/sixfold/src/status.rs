@@ -152,7 +152,7 @@ impl Set {
             _ if up().filter(|health| health.loss.is_some()).count() > SET_SIZE - READ_QUORUM => {
                 Condition::Stopped
             }
-            _ if up().filter(|it| it.admission == Admission::Mending).count() >= WRITE_QUORUM => {
+            _ if up().filter(|it| !it.admission.serves_mounts()).count() >= WRITE_QUORUM => {
                 Condition::Mending
             }
             _ if complete < READ_QUORUM => Condition::Unavailable,

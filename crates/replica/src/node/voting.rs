@@ -1,7 +1,7 @@
 //! [`Peering`](crate::peering::Peering) decides whether the server votes. The consequences for clients follow here.
 
 use sixfold_protocol::admission::{Marks, Testimony};
-use sixfold_protocol::generation::{Greeting, Lineage};
+use sixfold_protocol::generation::{Generation, Greeting, Lineage};
 use sixfold_protocol::ledger::LedgerPage;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Hello, Reply};
@@ -108,6 +108,10 @@ impl ServerState {
             marks.timeline = believable(marks.timeline, self.store.ledger().marks(*set).timeline);
         }
         self.store.log(InodeId::counter(self.peering.id().set()), WalRecord::Note(page))
+    }
+
+    pub(crate) fn compare_with(&mut self, earlier: Generation) {
+        self.peering.compare_with(earlier);
     }
 
     pub(super) fn review_voting(&mut self) {

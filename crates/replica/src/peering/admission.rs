@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use sixfold_protocol::admission::{Admission, Marks, Standing, Testimony, Timelines, Word};
 use sixfold_protocol::audit::Accounts;
-use sixfold_protocol::generation::{Greeting, Synced};
+use sixfold_protocol::generation::{Generation, Greeting, Synced};
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{FORGETFUL_MAX, Instant, SET_SIZE, ServerId, SetId, WRITE_QUORUM, is_planted};
 use sixfold_store::Store;
@@ -37,6 +37,8 @@ pub(super) struct Inquiry {
     unheard: BTreeSet<SetId>,
     findings: BTreeMap<ServerId, Finding>,
     predates_marks: bool,
+    /// A generation of an earlier run, from outside the data folder.
+    earlier: Option<Generation>,
 }
 
 /// What one server's last testimony says of this store.
@@ -65,8 +67,22 @@ impl Peering {
             _ if self.timelines().is_mend_due() => Admission::Mending,
             _ if self.is_admitted() => Admission::Admitted,
             Standing::Short(_) => Admission::Suspect,
+            _ if self.is_restored() => Admission::Suspect,
             _ => Admission::Unsure,
         }
+    }
+
+    pub(crate) fn admitted_generation(&self) -> Option<Generation> {
+        self.synced.latest().filter(|_| self.admission() == Admission::Admitted && self.loss().is_none())
+    }
+
+    pub(crate) fn compare_with(&mut self, earlier: Generation) {
+        self.inquiry.earlier = Some(earlier);
+    }
+
+    /// A store whose peers know of its loss has gone back without them, which repair sees to.
+    fn is_restored(&self) -> bool {
+        self.loss().is_none() && self.inquiry.earlier.is_some_and(|earlier| !self.synced.includes(earlier))
     }
 
     fn is_admitted(&self) -> bool {

@@ -4,9 +4,10 @@ use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Child, Command};
+use std::time::Duration;
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use sixfold_cluster::Volume;
 use sixfold_protocol::timing::OPEN_REF_LEASE;
 use sixfold_protocol::{InodeId, SetId};
@@ -173,13 +174,61 @@ fn a_server_whose_data_is_restored_still_knows_of_a_set_that_was_added_since() {
     for stopped in [0..1, 1..6] {
         cluster.kill(stopped.map(Node::Server));
         _ = fs::remove_file(&kept);
-        let mut server = Command::new("timeout");
-        server.args(["120", PROGRAM, "server", "--volume"]).arg(&own_file).arg("--data").arg(cluster.data(0));
-        let mut server = server.arg("--credential").arg(cluster.credential("server-0")).spawn().unwrap();
+        let _server = Installed::start(&cluster, 0, &own_file);
         eventually("the server knows both sets", || {
             Volume::load(&kept).is_ok_and(|volume| volume.sets() == 2)
         });
-        kill_process(Pid::from_child(&server), Signal::TERM).unwrap();
-        server.wait().unwrap();
     }
+}
+
+/// A server that is started as on a machine of its own.
+struct Installed(Child);
+
+impl Installed {
+    fn start(cluster: &Cluster, server: usize, volume_file: &Path) -> Self {
+        let mut command = Command::new(PROGRAM);
+        command.args(["server", "--volume"]).arg(volume_file).arg("--data").arg(cluster.data(server));
+        Self(
+            command.arg("--credential").arg(cluster.credential(&format!("server-{server}"))).spawn().unwrap(),
+        )
+    }
+}
+
+impl Drop for Installed {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn a_restored_set_serves_nobody_while_the_other_is_down_although_one_that_has_lost_power_does() {
+    let (cluster, [old, new]) = two_sets();
+    let start =
+        || Vec::from_iter((0..6).map(|server| Installed::start(&cluster, server, &cluster.volume_file())));
+    let await_condition = |condition: &str| {
+        eventually(condition, || {
+            String::from_utf8_lossy(&cluster.tool("status").output.stdout).contains(condition)
+        });
+    };
+    fs::write(old.join("out"), "frame 1").unwrap();
+    cluster.kill((0..6).map(Node::Server));
+    for folder in (0..6).map(|server| cluster.data(server)) {
+        Ran::new(Command::new("cp").arg("-a").args([&folder, &folder.with_extension("backup")])).succeeded();
+    }
+    let servers = start();
+    cluster.tool("heal --wait 120").succeeded();
+    fs::rename(old.join("out"), new.join("frame")).unwrap();
+    // By then each server has noted a generation of this run.
+    std::thread::sleep(Duration::from_secs(6));
+    cluster.kill((6..12).map(Node::Server));
+    drop(servers);
+    let servers = start();
+    await_condition("set 0: unsure");
+    drop(servers);
+    for folder in (0..6).map(|server| cluster.data(server)) {
+        fs::remove_dir_all(&folder).unwrap();
+        fs::rename(folder.with_extension("backup"), folder).unwrap();
+    }
+    let _servers = start();
+    await_condition("set 0: mending");
 }

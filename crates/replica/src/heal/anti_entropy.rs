@@ -29,6 +29,8 @@ use crate::sync_point::SyncPoint;
 const ANTI_ENTROPY_EVERY: Duration = Duration::from_secs(10);
 /// How often anti-entropy checks whether it may go on.
 const ANTI_ENTROPY_POLL: Duration = Duration::from_millis(100);
+/// The shortest rest after a pass that has failed.
+const REST_MIN: Duration = Duration::from_millis(500);
 /// How long a pass waits for prepared entries to be committed or dropped. That outlasts a dead holder.
 const SETTLE_WITHIN: Duration = Duration::from_secs(10);
 
@@ -72,18 +74,18 @@ impl Healer {
             let mut runs = self.local().peering().runs();
             let result = self.pass(occasion).await;
             // A server that has just started hears of its peers only during its first pass.
-            if result.is_ok() && runs == [None; SET_SIZE] {
-                runs = self.local().peering().runs();
+            if result.is_ok() {
+                let heard = self.local().peering().runs();
+                runs = std::array::from_fn(|slot| runs[slot].or(heard[slot]));
             }
             self.end_pass(occasion, &result);
             failing_since = failing_since.or(Some(self.now())).filter(|_| result.is_err());
-            let rest = failing_since.map_or(ANTI_ENTROPY_EVERY, |since| {
-                rest_after(self.now() - since).max(5 * ANTI_ENTROPY_POLL)
-            });
+            let rest = failing_since
+                .map_or(ANTI_ENTROPY_EVERY, |since| rest_after(self.now() - since).max(REST_MIN));
             for _ in 0..rest.div_duration_f32(ANTI_ENTROPY_POLL) as u32 {
                 self.peers.sleep(ANTI_ENTROPY_POLL).await;
                 let local = &mut self.local();
-                let has_new_peers = have_several_started(runs, local.peering().runs());
+                let has_new_peers = rest > REST_MIN && have_several_started(runs, local.peering().runs());
                 if has_new_peers
                     || local.backlog().is_pass_requested()
                     || Occasion::of(local.peering()) != occasion

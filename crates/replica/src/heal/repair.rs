@@ -229,7 +229,9 @@ impl Healer {
             if !four_agree(views) || self.local().peering().salvage().is_some() {
                 return Err(RetryReason::Disputed);
             }
-            if !self.with_local(|local| discard_if_false(local, inode, ours.committed, views))? {
+            // The fifth peer may have the third alibi, and so spare an operator.
+            let all = self.inspect(&[inode], |_| false).await.concat();
+            if !self.with_local(|local| discard_if_false(local, inode, ours.committed, &all))? {
                 let ends = whole(views).map(|(_, view)| view.replica_state.last);
                 let replaced_by = ends.filter(|end| *end < ours.committed).fold(target, Version::max);
                 self.set_aside(inode, ours, replaced_by).await?;

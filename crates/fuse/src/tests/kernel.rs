@@ -100,6 +100,11 @@ impl SimKernel {
         self.copy.lock().starved_until = self.client.now() + time;
     }
 
+    /// As if so much work on other files came first.
+    pub(super) fn delay_notifications(&self, time: Duration) {
+        self.copy.lock().notified_at = self.client.now() + time;
+    }
+
     /// What `FIONREAD` goes by. This sends no request.
     pub(super) fn size(&self) -> u64 {
         self.copy.lock().size

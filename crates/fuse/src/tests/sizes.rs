@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use sixfold_fs::ops::SetAttrs;
+
 use super::{Machine, ROUNDS, Studio, on_seeds, resize, succeed, write_at};
 use crate::failure::Result;
 
@@ -241,4 +243,30 @@ fn no_append_is_refused_beside_truncations_and_faults() {
 #[ignore = "known issue: refused-append"]
 fn nor_is_one_whose_file_got_o_append_from_fcntl() {
     append_beside_truncations_and_faults(libc::O_RDWR);
+}
+
+/// `access` and `chdir` ask for the attributes, and then go by the kernel's copy. The end of a write voids that reply.
+#[test]
+#[ignore = "known issue: permissions-by-timer"]
+fn a_check_goes_by_no_old_mode_although_refreshes_are_held_up() {
+    let mut studio = Studio::new(0, 100, &[libc::O_WRONLY; 2]);
+    let checker = studio.machines[1].clone();
+    checker.kernel.starve_refreshes(Duration::from_secs(5));
+    studio.on(0, async |machine| {
+        machine.kernel.set_attrs(SetAttrs { mode: Some(0o600), ..SetAttrs::default() }).await
+    });
+    let kernel = checker.kernel.clone();
+    let check = studio.stage.start(checker.host, async move { kernel.stat().await.map(|_| kernel.mode()) });
+    studio.on(1, async |machine| write_at(&machine, 0, 1).await);
+    assert_eq!(succeed(studio.stage.finish(check)), 0o600, "the check has used the old mode");
+}
+
+#[test]
+#[ignore = "known issue: racing-appenders"]
+fn an_append_that_overlaps_nothing_gets_its_position_after_a_race() {
+    let mut studio = Studio::new(0, 0, &[APPENDS; 3]);
+    for _ in 0..ROUNDS {
+        studio.everywhere(1, async |machine, _| append(machine).await.map(drop));
+    }
+    assert_eq!(studio.on(0, append), 3 * u64::from(ROUNDS) + 1, "the position is wrong");
 }

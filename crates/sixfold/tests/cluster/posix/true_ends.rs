@@ -65,18 +65,28 @@ fn a_file_follows_another_machine_while_the_roots_set_is_down() {
     assert_eq!(send_from(&here, 19_999), Ok(1));
 }
 
-#[test]
-fn another_machines_truncation_spares_what_is_in_a_pipe() {
+fn assert_a_pipe_is_spared(truncating_mount: usize) {
     let cluster = Cluster::up("--sets 1");
     fs::write(cluster.path(1, "file"), "12345678").unwrap();
     let (file, (mut out, into)) = (File::open(cluster.path(0, "file")).unwrap(), std::io::pipe().unwrap());
     // SAFETY: the call is given no pointer.
     assert_eq!(unsafe { libc::splice(file.as_raw_fd(), null_mut(), into.as_raw_fd(), null_mut(), 8, 0) }, 8);
     sleep(sixfold_protocol::timing::COVER_USED_FOR);
-    File::options().write(true).open(cluster.path(1, "file")).unwrap().set_len(4).unwrap();
+    File::options().write(true).open(cluster.path(truncating_mount, "file")).unwrap().set_len(4).unwrap();
     let mut piped = [0; 8];
     out.read_exact(&mut piped).unwrap();
-    assert_eq!(&piped, b"12345678");
+    assert_eq!(&piped, b"12345678", "the pipe has zeroes");
+}
+
+#[test]
+fn another_machines_truncation_spares_what_is_in_a_pipe() {
+    assert_a_pipe_is_spared(1);
+}
+
+#[test]
+#[ignore = "known issue: cut-zeroes-a-pipe"]
+fn this_machines_truncation_spares_what_is_in_a_pipe() {
+    assert_a_pipe_is_spared(0);
 }
 
 #[test]

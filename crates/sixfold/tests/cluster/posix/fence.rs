@@ -72,6 +72,7 @@ fn no_read_on_a_paused_mount_ends_at_an_old_size() {
         let (cluster, interfaces) = (four_bytes(), Interface::all());
         let file = open_and_read(&cluster.path(0, "file"));
         sleep(age);
+        interfaces.iter().for_each(|interface| assert_eq!(interface.read(&file, &mut [0; 4], 0), Ok(4)));
         let counts =
             after_a_missed_append(&cluster, 1 + interfaces.len(), |index| match interfaces.get(index) {
                 Some(interface) => interface.read(&file, &mut [0; 4], 4),
@@ -133,6 +134,8 @@ fn no_append_lands_in_room_that_was_made_during_a_gap() {
         let cluster = four_bytes();
         let [here, there] = [0, 1].map(|mount| open(&cluster, mount));
         let append = || interface.write(&here, b"+", 0, libc::RWF_APPEND);
+        // A ring's first call polls the mount before it reads the size.
+        assert_eq!(interface.write(&here, &[1; 4096], 0, 0), Ok(4096));
         cluster.pause(Node::Client(0));
         there.set_len(1 << 16).unwrap();
         thread::scope(|scope| {

@@ -7,7 +7,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::Command;
 use std::ptr::null_mut;
 use std::thread::{self, sleep};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustix::fs::{Advice, fadvise};
 use rustix::process::Signal;
@@ -16,7 +16,7 @@ use sixfold_protocol::{InodeId, SetId};
 use super::mappings::map;
 use super::notices::send_from;
 use super::open_named;
-use crate::support::{Cluster, Node, Ran, eventually};
+use crate::support::{Cluster, Node, Ran};
 
 /// Makes a folder on that set, and gives its name.
 pub(super) fn folder_on(cluster: &Cluster, set: u16) -> String {
@@ -134,19 +134,22 @@ finally:
     Ran::new(Command::new("python3").args(["-c", script]).current_dir(&cluster.dir)).succeeded();
 }
 
+/// The mount is paused, so that the notice comes while the page is locked.
 #[test]
 fn a_prefetch_through_a_write_only_descriptor_holds_up_no_raise() {
     let cluster = Cluster::up("--sets 1");
-    let [here, mut there] = [0, 1]
-        .map(|mount| File::options().append(true).create(true).open(cluster.path(mount, "log")).unwrap());
-    let until = Instant::now() + Duration::from_secs(3);
-    let prefetches = thread::spawn(move || {
-        while Instant::now() < until {
-            fadvise(&here, 0, None, Advice::WillNeed).unwrap();
-        }
-    });
-    while Instant::now() < until {
-        there.write_all(b"line").unwrap();
+    for name in ["a", "b", "c"] {
+        fs::write(cluster.path(1, name), "old.").unwrap();
+        let [here, there] =
+            [0, 1].map(|mount| File::options().write(true).open(cluster.path(mount, name)).unwrap());
+        sleep(sixfold_protocol::timing::COVER_USED_FOR);
+        cluster.pause(Node::Client(0));
+        thread::scope(|scope| {
+            scope.spawn(|| there.write_all_at(b"new.", 4).unwrap());
+            scope.spawn(|| fadvise(&here, 0, None, Advice::WillNeed).unwrap());
+            sleep(Duration::from_secs(1));
+            cluster.signal(Node::Client(0), Signal::CONT);
+        });
+        assert_eq!(here.metadata().unwrap().len(), 8);
     }
-    eventually("the prefetches end", || prefetches.is_finished());
 }

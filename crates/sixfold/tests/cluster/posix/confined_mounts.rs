@@ -10,7 +10,8 @@ use rustix::io::Errno;
 
 use super::extra_mount::ExtraMount;
 use super::{errno, may_switch_user, shell};
-use crate::support::{Cluster, sixfold};
+use crate::restores::{make_dir, two_sets_with};
+use crate::support::{Cluster, Node, sixfold};
 
 const FAILS: &str = r#"fails() { if "$@" 2>/dev/null; then echo "$* has worked" >&2; exit 1; fi; }"#;
 
@@ -121,4 +122,18 @@ fn only_a_folder_that_is_named_outright_can_be_mounted() {
         sixfold(&format!("mount --subfolder {folder} --volume {{}} {{}}"), &[&cluster.volume_file(), &at])
             .failed_with(&[folder, "no symlink"]);
     }
+}
+
+#[test]
+#[ignore = "known issue: subfolder-escape"]
+fn nor_can_it_go_on_while_the_set_of_a_folder_above_is_down() {
+    let (cluster, [show, archive]) = two_sets_with("--mounts 1");
+    let shot = make_dir(&show, 1);
+    let inner = make_dir(&make_dir(&shot, 0), 0);
+    let mount = ExtraMount::start(&cluster, &["--subfolder", show.file_name().unwrap().to_str().unwrap()]);
+    let held = File::open(mount.path.join(inner.strip_prefix(&show).unwrap())).unwrap();
+    fs::rename(shot, archive.join("shot")).unwrap();
+    cluster.kill((6..12).map(Node::Server));
+    let written = fs::write(format!("/proc/self/fd/{}/frame", held.as_raw_fd()), "");
+    assert!(written.is_err(), "a file was made outside the mounted folder");
 }

@@ -50,8 +50,8 @@ and `FIONREAD` has only 32 bits. So both cases are now one state, with one set o
   to repeat the call. Both were wrong: an `O_APPEND` write had been promised never to need repeating. `EIO` for every such append was
   no cure either, since a stall of one second must fail no call.
 - `utimensat` and `setxattr` ask for attributes while they have the inode's lock. That answer waited for a raise, and the raise for a barrier
-  behind the same lock, until 10 s were over. After 50 ms the mount now looks at the call. A hidden caller can still wait so.
-  No test guards this. A mix of such calls on three mounts stalled once in 45 s before, and never in 180 s after.
+  behind the same lock, until 10 s were over. After 50 ms the mount now looks at the call. [A hidden caller](../bugs/mount/hidden-utimensat.md) still waited so.
+  A mix of such calls on three mounts stalled once in 45 s before, and never in 180 s after.
 
 ## What it costs
 

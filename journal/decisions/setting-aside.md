@@ -39,6 +39,9 @@ bytes are lost or only out of reach. The same goes for rot that btrfs or ZFS fin
 
 A bug that leaves a senseless row stops each server that reads the row, until the bug is fixed. That is an outage, but the data is still there.
 
+Neither counts as an open bug. One stopped server is a fault that the set serves through, and its disk needs an operator in any case. No input is known that leaves a senseless row.
+If one did, it would be beyond the fault budget, where the rule is to stop and keep everything.
+
 ## A wrong guess
 
 We first left `EINVAL` off the list for opening. The test that flips bits found a table whose offsets are used before they are checked, so that a seek fails with it.

@@ -45,6 +45,8 @@ pub(crate) struct PageCache {
     outages: Mutex<HashMap<SetId, (Instant, Instant)>>,
     /// The nodes whose pages may be out of date, while those are being dropped.
     outdated: Mutex<HashSet<INodeNo>>,
+    /// When each page-in that is under way began, the oldest first.
+    page_ins: Mutex<Vec<Instant>>,
     helpers: Helpers,
     loans: Arc<Mutex<Loans>>,
 }

@@ -34,5 +34,6 @@ Only an abort fails requests that nobody has read (`fuse_abort_conn`), both noti
 | A keeper that leaves the control group | It takes root on the host, dies with a container anyway, and evades its supervisor |
 
 **Tests.** In `lifetime`: `a_mount_ends_even_while_it_waits_for_a_page_that_it_has_yet_to_read` and `a_mount_ends_even_if_its_fd_keeper_is_killed_with_it`.
-`a_mount_that_is_killed_with_its_fd_keeper_waits_for_no_read_that_it_never_saw` passes, now that the kernel [holds no read back](../file-locks/late-release.md). No test shows a read that is queued just as the mount dies.
-The test after it is expected to fail, as the known issue `killed-keeper`: with no keeper [to hold them open](../../decisions/dead-relays.md), calls fail while they can still land.
+`a_mount_that_is_killed_with_its_fd_keeper_waits_for_no_read_that_it_never_saw` passes, now that the kernel [holds no read back](../file-locks/late-release.md).
+`a_mount_ends_if_it_is_killed_with_its_fd_keeper_while_a_mapped_file_grows` is expected to fail, as the known issue `killed-keeper-hang`. On our Linux 7.3 a drop of pages can be killed, so only a raise shows it. The table above rules out four cures, which is no proof that there is none.
+With no keeper [to hold them open](../../decisions/dead-relays.md), calls also fail while they can still land.

@@ -15,6 +15,7 @@ use crate::mount::Mount;
 
 /// A refresh gets this long to finish, or else to join the queue for the lock.
 const QUEUED_WITHIN: Duration = Duration::from_millis(50);
+const SLOW_AFTER: Duration = Duration::from_millis(50);
 
 /// Must live until its call is answered.
 pub(crate) struct LockedCall<'a> {
@@ -40,6 +41,14 @@ impl Mount {
     pub(crate) fn count_locked_call(self: &Arc<Self>, node: INodeNo) -> LockedCall<'_> {
         self.change_copy(node, |copy| copy.locked_calls += 1);
         LockedCall { mount: self, node }
+    }
+
+    /// Runs beside a `GETATTR`, and never returns. If that is slow, it may be waiting for something that needs its caller's lock.
+    pub(super) async fn count_if_locked<T>(self: &Arc<Self>, node: INodeNo, thread: u32) -> T {
+        self.client.sleep(SLOW_AFTER).await;
+        let has_lock = Box::pin(self.is_checked_under_lock(node, thread)).await;
+        let _locked = has_lock.then(|| self.begin_locked_call(node));
+        std::future::pending().await
     }
 
     /// Gives the kernel a notice's permissions, or leaves the refresh queued behind a locked call. An `fchmod`

@@ -5,11 +5,13 @@
 //! goes on with the old copy. So before it replies, the mount makes sure that the kernel's copy of the size, the
 //! permissions and the link count will not mislead that call.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use fuser::{Errno, FileAttr, INodeNo};
+use futures::future::select;
 use sixfold_fs::identity::Permissions;
 use sixfold_fs::inode::{Attrs, Kind};
 use sixfold_fs::ops::StatToRead;
@@ -17,7 +19,6 @@ use sixfold_fs::{Error, Found};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::reference::Flags;
 
-use super::resize::FIT_MAX;
 use super::size::Caller;
 use super::{CUT_WAIT_MAX, NodeCopy};
 use crate::attrs::file_attr;
@@ -113,7 +114,8 @@ impl Mount {
             (created > 0).then_some(copy.attrs)
         });
         self.with_copy(node, |copy| copy.seeks += u32::from(is_for_seek));
-        let read = self.read_attrs(inode, node, thread, is_for_seek).await;
+        let read = pin!(self.read_attrs(inode, node, thread, is_for_seek));
+        let read = select(read, pin!(self.count_if_locked(node, thread))).await.factor_first().0;
         self.with_copy(node, |copy| copy.seeks = copy.seeks.saturating_sub(is_for_seek.into()));
         match (read, created.flatten()) {
             (Err(Failure::Volume(Error::Gone(_))), Some(attrs)) => {
@@ -163,19 +165,13 @@ impl Mount {
             self.give_permissions(inode, node).await;
         }
         if attrs.kind == Kind::File {
-            self.give_size_for_stat(node, attrs.size, thread, is_for_seek).await?;
+            self.give_size_for_stat(node, attrs.size, is_for_seek).await?;
         }
         Ok(self.discardable_reply(node, inode, &attrs, began))
     }
 
     /// While another thread extends the file, Linux 7.3 shows `stat` the smaller of the reply and its own size.
-    async fn give_size_for_stat(
-        self: &Arc<Self>,
-        node: INodeNo,
-        size: u64,
-        thread: u32,
-        is_for_seek: bool,
-    ) -> Result<()> {
+    async fn give_size_for_stat(self: &Arc<Self>, node: INodeNo, size: u64, is_for_seek: bool) -> Result<()> {
         self.with_copy(node, |copy| {
             copy.note_shown(size);
             if is_for_seek {
@@ -185,11 +181,7 @@ impl Mount {
         let has_size = |copy: &NodeCopy| copy.size.least >= size.min(copy.goal());
         if is_for_seek {
             self.await_goal(node).await?;
-        } else if !self.await_copy(node, FIT_MAX, has_size).await {
-            // The raise may be waiting for a barrier, and that for this very call.
-            let has_lock =
-                self.call_behind(node, thread).await.is_some_and(|call| call.is_checked_under_lock());
-            let _locked = has_lock.then(|| self.begin_locked_call(node));
+        } else {
             self.need_copy(node, has_size).await?;
         }
         Ok(())

@@ -101,6 +101,8 @@ pub(super) struct WriteCall {
     pub(super) is_open_ended: bool,
     /// It may have more, and ends without them unless its piece ends at a stripe's edge.
     is_cut_short: bool,
+    /// It is a loop device's, say, which would take a short answer for a full one. Its buffers never fault.
+    is_kernels: bool,
 }
 
 /// Where the bytes after the present piece are.
@@ -155,6 +157,39 @@ impl LongWrites {
             through == handle && rest.iter().zip(data).all(|(a, b)| a == b)
         };
         self.in_doubt.lock().extract_if(.., goes_on).next().map_or(Ok(()), |_| Err(Errno::EIO.into()))
+    }
+
+    fn series_of(&self, burst: &Arc<Burst>) -> Vec<Arc<Series>> {
+        let sequels = self.sequels.lock();
+        sequels
+            .values()
+            .map(|(_, series)| series)
+            .filter(|it| Arc::ptr_eq(&it.burst, burst))
+            .cloned()
+            .collect()
+    }
+
+    /// Whether a burst's calls wait for nothing but their next pieces, if they have any.
+    pub(super) fn is_idle(&self, burst: &Arc<Burst>) -> bool {
+        self.series_of(burst).iter().all(|series| series.turn.try_lock().is_ok())
+    }
+
+    /// Takes the cover from such calls, and gives those that must end short for that. A forecast has left no tear.
+    pub(super) fn stop(&self, burst: &Arc<Burst>) -> Vec<Arc<Series>> {
+        let stop = |series: &Arc<Series>| {
+            let Ok(mut turn) = series.turn.try_lock() else { return false };
+            let may_be_torn = turn.cover.take().is_some()
+                && !turn.call.as_ref().is_some_and(|it| it.has_forecast() || it.is_kernels);
+            if may_be_torn {
+                turn.outcome = Some(Ok(0));
+            }
+            may_be_torn
+        };
+        self.series_of(burst).into_iter().filter(stop).collect()
+    }
+
+    pub(super) fn forget_series(&self, ended: &[Arc<Series>]) {
+        self.sequels.lock().retain(|_, (_, series)| !ended.iter().any(|it| Arc::ptr_eq(it, series)));
     }
 
     /// Forgets the calls of a burst that has ended.
@@ -265,6 +300,7 @@ impl Mount {
             landed_end: offset,
             is_open_ended: true,
             is_cut_short: false,
+            is_kernels: false,
         };
         call.join(length);
         let (is_asynchronous, mut may_be_later_call) = (behaviour().is_asynchronous(), false);
@@ -304,6 +340,7 @@ impl Mount {
         if behaviour().is_asynchronous() {
             self.kernel.drain().await;
         }
+        call.is_kernels = writer.is_some_and(|writer| writer.is_kernels);
         let counted = writer.filter(|_| behaviour().counts_writes);
         let is_short = call.whole.last().is_some_and(|bytes| bytes.end == end);
         if let Some(extent) =
@@ -328,8 +365,7 @@ impl Mount {
                 return call.rest = Rest::Forecast(forecast);
             }
         }
-        // A loop device would take a short answer for a full one.
-        if !is_short && !writer.is_some_and(|writer| writer.is_kernels) {
+        if !is_short && !call.is_kernels {
             (call.bytes.end, call.is_open_ended, call.is_cut_short) =
                 (end - beyond_edge, beyond_edge == 0, true);
         }

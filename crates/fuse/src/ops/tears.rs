@@ -8,6 +8,7 @@
 //! are whole calls. They form a **burst**, and share one cover. Readers get their turn between two bursts.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
@@ -19,6 +20,9 @@ use crate::failure::Result;
 use crate::kernel::Goal;
 use crate::mount::Mount;
 use crate::pages::Hold;
+
+/// How often a cover is checked for being a part of a circle of waits.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// What the reads and writes that are under way on one node share.
 #[derive(Default)]
@@ -42,7 +46,7 @@ pub(super) struct Burst {
 
 /// Nobody reads the file while this lives.
 pub(super) struct Cover {
-    _lease: Hold,
+    lease: Hold,
     _reads: OwnedRwLockWriteGuard<()>,
 }
 
@@ -81,10 +85,31 @@ impl Mount {
             return Ok(cover);
         }
         let _reads = burst.traffic.reads.clone().write_owned().await;
-        let cover = Arc::new(Cover { _lease: self.hold_page_lease(file.node).await?, _reads });
+        let cover = Arc::new(Cover { lease: self.hold_page_lease(file.node).await?, _reads });
         *shared = Arc::downgrade(&cover);
         self.client.spawn(self.clone().find_end(file, burst.clone(), shared.clone()));
+        self.client.spawn(self.clone().break_circles(file.node, Arc::downgrade(burst), shared.clone()));
         Ok(cover)
+    }
+
+    /// A write has the inode's lock while it faults on its buffer. That page-in may wait for another machine's cover, whose
+    /// end waits in the same way for this one. So if all that seems to be so, the burst's calls end where they are.
+    async fn break_circles(self: Arc<Self>, node: INodeNo, burst: Weak<Burst>, cover: Weak<Cover>) {
+        let mut stuck_after = None;
+        loop {
+            self.client.sleep(LOOK_EVERY).await;
+            let is_wanted = cover.upgrade().map(|cover| cover.lease.is_recalled());
+            let (Some(burst), Some(is_wanted)) = (burst.upgrade(), is_wanted) else { return };
+            let is_stuck =
+                is_wanted && self.longest_page_in() >= LOOK_EVERY && self.long_writes.is_idle(&burst);
+            let pieces = burst.pieces().filter(|_| is_stuck);
+            if std::mem::replace(&mut stuck_after, pieces) == pieces && pieces.is_some() {
+                let stopped = self.long_writes.stop(&burst);
+                self.kernel.barrier(node).await;
+                self.kernel.drain().await;
+                self.long_writes.forget_series(&stopped);
+            }
+        }
     }
 
     /// A barrier shows the end only if no piece has come meanwhile, since nothing tells which side of it a piece was on.

@@ -14,6 +14,7 @@ use super::pieces::{Piece, Series, Turn};
 use super::spliced_copies::SplicedCopy;
 use crate::caller::Requester;
 use crate::failure::Result;
+use crate::kernel::behaviour;
 use crate::mount::Mount;
 use crate::notices::{Extender, Landing};
 
@@ -31,6 +32,10 @@ impl Mount {
             let _locked = self.count_locked_call(piece.to.node);
             let turn = &mut *series.turn.lock().await;
             if let Some(outcome) = turn.outcome {
+                // A call that waits for each answer sends no piece after this one.
+                if !behaviour().is_asynchronous() {
+                    self.long_writes.end(&piece, &series, true);
+                }
                 return Ok(outcome?);
             }
             let written = match self.check_spliced(&mut piece).await {

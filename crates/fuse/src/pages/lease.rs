@@ -66,6 +66,12 @@ impl Pages {
     }
 }
 
+impl Hold {
+    pub(crate) fn is_recalled(&self) -> bool {
+        self.pages.look(|state| state.is_recalled)
+    }
+}
+
 impl Drop for Hold {
     fn drop(&mut self) {
         self.pages.update(|state| {

@@ -80,9 +80,19 @@ impl Mount {
         });
         let (served, hurried) = (pin!(self.serve(&pages, &asked)), pin!(self.serve_for_cut(&pages, &asked)));
         let answer = Lock::Page.is_held_by(select(served, hurried));
-        let mut data = self.with_locked_pages(from.node, &asked, answer).await.factor_first().0?;
+        let began = self.client.now();
+        self.page_cache.page_ins.lock().push(began);
+        let answer = self.with_locked_pages(from.node, &asked, answer).await.factor_first().0;
+        self.page_cache.page_ins.lock().extract_if(.., |other| *other == began).next();
+        let mut data = answer?;
         data.truncate(length as usize);
         Ok(data)
+    }
+
+    /// For how long any page-in has been waiting.
+    pub(crate) fn longest_page_in(&self) -> Duration {
+        let oldest = self.page_cache.page_ins.lock().first().copied();
+        oldest.map_or(Duration::ZERO, |began| self.client.now() - began)
     }
 
     /// These pages are dropped again before the notice is confirmed, so they need only not take a store.

@@ -32,3 +32,10 @@ and waits out the quarantine. The stripe gave an error throughout, and came back
 - **`salvage-overwrites`.** An entry is on two of three complete stores. It was acknowledged if the three old stores had it, and nothing shows whether they did. To drop it would hide a loss, so the salvage keeps it,
   and its stripes give errors. That choice cannot be avoided. The old stores could keep the earlier fragments aside, which we have not built, since no command could choose them afterwards.
 - **`unnoticed-restore`.** A set that is reverted with its memory is in a state in which it rightly served before. It learns better only from another set, so each lookup would have to ask one, and one set's outage would stop all.
+
+## Leads that we did not trace
+
+A first version began one more pass at each start, which shifted the simulator's timing. Two tests then failed, and pass again without that pass. Both look like older races.
+
+- In `a_mount_that_misses_a_server_forwards_writes_while_a_disk_is_full`, one case of 24 had a call of 3.1 s.
+- In `a_backup_that_is_restored_again_and_again_passes_every_lost_id_that_has_a_name`, a new file's number was not above a lost one's.

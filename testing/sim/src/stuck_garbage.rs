@@ -154,6 +154,8 @@ fn intents_whose_decider_answers_late_are_not_resolved_by_all_servers_at_once() 
     const INODES: u64 = 200;
     on_cases(8, |seed| {
         let (mut pair, decider) = (Pair::new(seed), attackers(0));
+        // The odd copies would be disputed, and not repaired, until a pass has given all five peers their alibis.
+        pair.farm.pass(Duration::from_secs(10));
         pair.ruin(decider);
         let state = linked(intents(1, decider, &Move(InodeId::ROOT).into()));
         (1..=INODES).for_each(|number| pair.plant(attackers(number), 1, 0..SET_SIZE, &state));

@@ -46,6 +46,7 @@ pub(crate) struct Mount {
     pub(crate) long_writes: LongWrites,
     pub(crate) spliced_copies: SplicedCopies,
     pub(crate) rings: Rings,
+    pub(crate) uses: crate::notices::Uses,
 
     // The page cache.
     pub(crate) page_cache: PageCache,
@@ -80,6 +81,7 @@ impl Mount {
             long_writes: LongWrites::default(),
             spliced_copies: SplicedCopies::default(),
             rings: Rings::default(),
+            uses: Default::default(),
 
             fence: Fence::new(&client, kernel.clone()),
             client,

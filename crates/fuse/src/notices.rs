@@ -16,6 +16,7 @@ mod permissions;
 mod replies;
 mod resize;
 mod size;
+mod uses;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -34,6 +35,7 @@ pub(crate) use self::intentions::{Landing, Truncation};
 pub(crate) use self::locked_calls::LockedCall;
 pub(crate) use self::opens::{Following, claim_of};
 pub(crate) use self::resize::Extender;
+pub(crate) use self::uses::Uses;
 use crate::mount::Mount;
 
 /// An unlock may be waiting for the machine that asks. After this long that machine is told that the file is in use.
@@ -156,14 +158,13 @@ impl Mount {
     /// A machine that has been silent can overwrite a running program, or have its own overwritten. The program must
     /// not go on with a mix of old and new pages, so this follows the read of each. Returns whether it may go on.
     async fn check_program(self: &Arc<Self>, node: INodeNo) -> sixfold_fs::Result<bool> {
-        let if_running = |NodeCopy { opens, .. }: &mut NodeCopy| {
-            (opens.runners > 0 && opens.writers + opens.appenders == 0).then_some(opens.writers_seen)
-        };
-        let Some(Some(before)) = self.with_copy(node, if_running) else { return Ok(true) };
+        if self.with_copy(node, |copy| copy.opens.runners > 0) != Some(true) {
+            return Ok(true);
+        }
         let inode = self.nodes.inode(node);
         let attrs = self.client.stat(inode).await?;
         self.with_copy(node, |copy| {
-            copy.running = copy.running.or((if_running(copy) == Some(before)).then_some(attrs.revision))
+            copy.running = copy.running.or((copy.opens.runners > 0).then_some(attrs.revision))
         });
         Ok(self.compare_program(inode, node, &attrs))
     }

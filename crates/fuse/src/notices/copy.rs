@@ -86,8 +86,6 @@ pub(super) struct Opens {
     pub(super) writers: i32,
     pub(super) appenders: i32,
     pub(super) runners: i32,
-    /// Counts the opens and closes of those that write or append.
-    pub(super) writers_seen: u64,
 }
 
 impl NodeCopy {

@@ -15,6 +15,7 @@ use sixfold_protocol::reference::Flags;
 
 use super::NodeCopy;
 use super::size::Creator;
+use super::uses::Use;
 use crate::failure::Result;
 use crate::mount::Mount;
 use crate::ops::OPEN_TO_RUN;
@@ -29,6 +30,7 @@ pub(crate) struct Following {
     pub(crate) node: INodeNo,
     flags: OpenFlags,
     _reference: Option<Reference>,
+    _use: Option<Use>,
     creator: Option<Arc<Creator>>,
     pub(crate) pages: Option<PageUser>,
 }
@@ -64,18 +66,24 @@ pub(crate) fn claim_of(flags: OpenFlags) -> Flags {
 }
 
 impl Mount {
-    /// Refuses to write a file that another machine is running, and to run one that another is writing. The
-    /// kernel does so for this machine. A file that has never been executable needs no question.
+    /// Refuses to write a file that any machine is running, and to run one that any is writing.
+    /// A file that has never been executable needs no question.
     pub(crate) async fn claim(
         &self,
         inode: InodeId,
         attrs: &Attrs,
         flag: Flags,
-    ) -> Result<Option<Reference>> {
+    ) -> Result<Option<(Reference, Use)>> {
         if flag.is_empty() || !attrs.may_be_running() {
             return Ok(None);
         }
-        Ok(Some(self.client.claim(inode, flag).await?.ok_or(Errno::ETXTBSY)?))
+        let reference = self.client.claim(inode, flag).await?.ok_or(Errno::ETXTBSY)?;
+        let mut own = self.uses.try_add(inode, flag);
+        if own.is_none() {
+            Box::pin(self.heed_question(inode)).await;
+            own = self.uses.try_add(inode, flag);
+        }
+        Ok(Some((reference, own.ok_or(Errno::ETXTBSY)?)))
     }
 
     /// Must come before an `open` is answered. It counts once the node has [caught up](Self::catch_up_size).
@@ -89,7 +97,8 @@ impl Mount {
         wanted.set(Flags::BOUND, flags.acc_mode() == OpenAccMode::O_RDWR && flags.0 & libc::O_APPEND != 0);
         let _reference = (!inode.is_directory()).then(|| self.client.refer(inode, wanted));
         self.count_open(node, flags, 1);
-        Following { mount: self.clone(), node, flags, _reference, creator: None, pages: None }
+        let _use = (!claim_of(flags).is_empty()).then(|| self.uses.add(inode, claim_of(flags)));
+        Following { mount: self.clone(), node, flags, _reference, _use, creator: None, pages: None }
     }
 
     fn count_open(self: &Arc<Self>, node: INodeNo, flags: OpenFlags, change: i32) {
@@ -98,10 +107,6 @@ impl Mount {
             if flags.0 & OPEN_TO_RUN != 0 {
                 opens.runners += change;
                 running.take_if(|_| opens.runners == 0);
-            }
-            // While the node has a writer, the kernel refuses every start. It does so only after the start's own `open`.
-            if mode != OpenAccMode::O_RDONLY {
-                (*running, opens.writers_seen) = (None, opens.writers_seen + 1);
             }
             opens.all += change;
             opens.readers += change * i32::from(mode != OpenAccMode::O_WRONLY);

@@ -45,3 +45,11 @@ fn refused_writers_do_not_keep_a_third_machine_from_starting_the_program() {
     running.wait().unwrap();
     assert_eq!(refusals, 0, "starts are refused");
 }
+
+#[test]
+fn one_machine_may_write_a_program_exactly_while_it_does_not_run_it() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let script =
+        "for round in {1..50}; do cp /bin/sh .; ./sh -c '! cp /bin/true sh; exit $?' 2> /dev/null; done";
+    shell(&cluster.path(0, ""), script);
+}

@@ -296,6 +296,11 @@ impl Health {
         self.counts_for_writes() && self.loss.is_none()
     }
 
+    /// Whether it and the peers that it reaches are enough to read.
+    pub fn reaches_quorum(&self) -> bool {
+        self.unreached.len() <= crate::SET_SIZE - crate::READ_QUORUM
+    }
+
     /// Whether its disk has no room for new data, or so little that the store's own upkeep can take it at any moment.
     pub fn is_full(&self) -> bool {
         self.space.free_bytes < FULL_BYTES_MAX.min(self.space.total_bytes / FULL_SHARE)

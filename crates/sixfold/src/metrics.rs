@@ -131,7 +131,11 @@ impl Page {
         labelled.register("server_info", "Which server this is, and of which set", ConstGauge::new(1));
         for (name, help, value) in [
             ("in_sync", "Whether it has caught up with its peers", health.is_in_sync().into()),
-            ("working", "Whether it votes, and its disk answers", health.counts_for_writes().into()),
+            (
+                "working",
+                "Whether it votes, reaches three peers, and its disk answers",
+                (health.counts_for_writes() && health.reaches_quorum()).into(),
+            ),
             (
                 "admitted",
                 "Whether it knows that its set needs no mend",

@@ -41,11 +41,15 @@ const REGION_BLOCKS: u64 = 32;
 const REGION_STRANDED_MAX: u64 = 2 * BLOCK;
 /// A step of the scrub reads this much time's share of bytes.
 const SCRUB_STEP: Duration = Duration::from_millis(100);
+/// Only a checkpoint saves the scrub's place, so an idle store makes one after this many steps, which take a minute.
+const UNSAVED_STEPS_MAX: u32 = 600;
 
 #[derive(Default)]
 pub(crate) struct Scrubber {
     /// The key of the next row; empty between passes.
     cursor: Vec<u8>,
+    /// The steps of this pass since a checkpoint last took the cursor.
+    unsaved_steps: u32,
     next: Instant,
     running: bool,
     /// Whether a checkpoint has finished since the step began, which may have outdated what it read.
@@ -82,8 +86,13 @@ impl Scrubber {
         Self { cursor, ..Self::default() }
     }
 
-    pub(crate) fn cursor(&self) -> &[u8] {
-        &self.cursor
+    pub(crate) fn needs_checkpoint(&self) -> bool {
+        self.unsaved_steps >= UNSAVED_STEPS_MAX
+    }
+
+    pub(crate) fn cursor_to_save(&mut self) -> Vec<u8> {
+        self.unsaved_steps = 0;
+        self.cursor.clone()
     }
 
     pub(crate) fn poll_step(&mut self, now: Instant, guard: ReadGuard, options: &Options) -> Option<Step> {
@@ -108,8 +117,9 @@ impl Scrubber {
     /// Returns the spans to move.
     pub(crate) fn handle_step(&mut self, step: Step, options: &Options) -> Vec<(InodeId, FragmentRange)> {
         (self.running, self.cursor) = (false, step.cursor);
+        self.unsaved_steps = self.unsaved_steps.saturating_add(1);
         if self.cursor.is_empty() {
-            self.next = self.next + options.scrub_rest;
+            (self.next, self.unsaved_steps) = (self.next + options.scrub_rest, 0);
         }
         let count: usize = step.to_move.iter().map(|(_, fragment_range)| fragment_range.extents.len()).sum();
         if self.overtaken || count < MOVED_SPANS_MIN { Vec::new() } else { step.to_move }

@@ -530,8 +530,9 @@ impl Store {
     /// Lets time pass. Call it about every 100 ms.
     pub fn tick(&mut self, now: Instant) {
         self.capacity.measure(&self.storage);
-        let has_changes =
-            self.memtables.active().deltas().len() > 0 || self.replicas.tombstones().has_fresh();
+        let has_changes = self.memtables.active().deltas().len() > 0
+            || self.replicas.tombstones().has_fresh()
+            || self.scrubber.needs_checkpoint();
         // Whoever deletes a large file expects its space soon, also on a server that is never idle.
         let frees_much =
             self.memtables.active().deleted_stripes() >= self.options.much_deleted_bytes() / FRAGMENT as u64;
@@ -659,7 +660,7 @@ impl Store {
             stranded_bytes: self.repacker.stranded_bytes(),
             counts: self.replicas.counts(),
             queued_tombstones: tombstones.rows.clone(),
-            scrub_cursor: self.scrubber.cursor().to_vec(),
+            scrub_cursor: self.scrubber.cursor_to_save(),
             wal_secret: Some(self.wal.secret()),
             carried_holes: Vec::new(),
             carried_inodes: Vec::new(),

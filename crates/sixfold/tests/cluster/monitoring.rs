@@ -138,7 +138,6 @@ fn hung_disks_raise_alerts_although_nobody_writes() {
 
 /// The alerts count these figures, so two such halves hide a set that can be neither read nor written.
 #[test]
-#[ignore = "known issue: metrics-miss-servers-that-are-cut-off"]
 fn a_server_that_hears_only_two_peers_does_not_say_that_it_works() {
     let cluster = Cluster::up(&format!("--sets 1 --mounts 0 --metrics-port {FIRST_PORT}"));
     let says_it_works = || scrape(&cluster, FIRST_PORT).contains("\nsixfold_server_working 1");

@@ -304,6 +304,27 @@ fn the_scrub_finds_bad_fragments_and_a_patch_repairs_them() {
     assert_eq!(joined(&read(&mut open(&disk), FILE, 0..100)), fragments(0..100, 1));
 }
 
+/// A pass takes over three minutes, and the store restarts every 70 s.
+#[test]
+fn the_scrub_of_an_idle_store_goes_on_after_a_restart() {
+    let (disk, mut store, mut now) = new();
+    (1..=2000).for_each(|seq| sync(&mut store, FILE, WalRecord::Learn(write(seq, 2 * seq..2 * seq + 1))));
+    rest(&mut store, &mut now);
+    drop(store);
+    (0..60).for_each(|seed| _ = disk.flip_bits_in(seed, is_extent_store));
+    let furthest_rot = [(); 2].map(|()| {
+        let options = Options { scrub_bytes_per_second: 10 << 10, ..Options::tiny() };
+        let mut store = Store::open(disk.clone(), IDENTITY, options).unwrap();
+        for _ in 0..700 {
+            now = now + std::time::Duration::from_millis(100);
+            store.tick(now);
+            run_jobs(&mut store);
+        }
+        std::iter::from_fn(|| store.poll_damaged()).map(|(_, stripes)| stripes.start).max().unwrap()
+    });
+    assert!(furthest_rot[0] < furthest_rot[1], "both runs have found the same rot: {furthest_rot:?}");
+}
+
 #[test]
 fn a_read_keeps_its_fragments_when_the_file_is_deleted() {
     let (disk, mut store, mut now) = new();

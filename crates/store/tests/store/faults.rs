@@ -311,7 +311,7 @@ fn the_scrub_of_an_idle_store_goes_on_after_a_restart() {
     (1..=2000).for_each(|seq| sync(&mut store, FILE, WalRecord::Learn(write(seq, 2 * seq..2 * seq + 1))));
     rest(&mut store, &mut now);
     drop(store);
-    (0..60).for_each(|seed| _ = disk.flip_bits_in(seed, is_extent_store));
+    (0..60).for_each(|seed| disk.flip_bits_in(seed, is_extent_store));
     let furthest_rot = [(); 2].map(|()| {
         let options = Options { scrub_bytes_per_second: 10 << 10, ..Options::tiny() };
         let mut store = Store::open(disk.clone(), IDENTITY, options).unwrap();

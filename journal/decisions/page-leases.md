@@ -38,6 +38,7 @@ parked read. That is two commits, and it works for a read-only mount.
 an `fsync` by the mount's own thread, and 64 drops side by side. Neither ends while the servers are away, so a machine
 that was cut off would have kept pages that it had no lease on. With early answers, a recall of 32 MiB took 0.54 s, where
 `msync` took 0.27 s. The price is that `munmap` during a recall can return before the commit. `msync` and `close` do not.
+That [lost data](../bugs/mount/munmap-returns-before-the-commit.md), so now only a machine that is out of touch answers early.
 
 ## The model
 

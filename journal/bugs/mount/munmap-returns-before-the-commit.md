@@ -15,7 +15,7 @@ after `munmap` had returned, and 14 to 15 MiB were gone, in five of five turns.
 **A design that we dropped.** `munmap` waits for every page of the file that is being written back. So the mount could keep one write-back unanswered, and answer
 the others early. But `sendfile` could still read that one page after the lease had lapsed, and the order of two requests does not prove which began first.
 
-**Cost.** A hand-over with two or three dirty pages takes a commit or two more. Where the mount cannot open the file, it takes one for every eight pages.
+**Cost.** A recall of 32 MiB took 0.34 s in one run of a debug build, where `msync` took 0.28 s. A hand-over with two or three dirty pages takes a commit or two more. Where the mount cannot open the file, it takes one for every eight pages.
 
 **What is left.** On a mount that is cut off, `munmap` still returns with its stores only in the mount's memory. See [that entry](unsaved-stores-dropped.md).
 

@@ -10,6 +10,8 @@ unmaps, which waits for the write-back. So the servers could not start until the
 and changes of that file fail with the outage's error, and the log says to keep the mount running. The kernel's release of the file stays unanswered,
 so that it cannot forget the node, and let a new one's write overtake the stores.
 
+**A wrong turn.** At first a fault or a truncation still waited for that lease's recall, which now has no limit. They fail with the other calls.
+
 **Cost.** The mount's memory holds those pages for as long as the outage lasts. No more can be faulted in meanwhile.
 
 **What is left.** Stores are still lost if the set is full, if their mount dies before the servers are back, or if it is silent for 7 s while another machine

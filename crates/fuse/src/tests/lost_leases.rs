@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use fuser::INodeNo;
 use futures::future::try_join_all;
+use sixfold_fs::inode::{FILE_LOCKS_MAX, FileLock, FileLockOwner};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::reference::Flags;
 
@@ -137,6 +138,21 @@ fn no_writer_of_sealed_memory_stores_without_a_sealed_lease() {
     studio.stage.start_servers(0..2);
     studio.stage.pass(Duration::from_secs(10));
     assert!(studio.on(0, async move |it| it.kernel.touch(0, |_| 1).await.map(|_| it.mount.is_sealed(node))));
+}
+
+#[test]
+#[ignore = "known issue: no-room-for-a-page-lease"]
+fn a_file_with_all_the_owners_of_locks_that_it_may_have_can_be_mapped() {
+    let mut studio = Studio::new(0, 100, &[libc::O_RDWR; 2]);
+    let file = studio.file;
+    for token in 0..FILE_LOCKS_MAX as u64 {
+        studio.on(0, async move |Machine { mount, .. }| {
+            let owner = FileLockOwner { client: mount.client.id(), token, flock: false };
+            let lock = FileLock { owner, bytes: token..token + 1, exclusive: true, pid: 0, serial: 0 };
+            Ok(mount.client.try_file_lock(file, lock).await?)
+        });
+    }
+    assert!(studio.on(1, async |it| Ok(it.kernel.touch(0, |byte| byte).await.is_ok())), "a load has failed");
 }
 
 fn load_with_two_servers_down(flags: i32) {

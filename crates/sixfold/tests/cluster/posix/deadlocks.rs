@@ -12,7 +12,7 @@ use rustix::mount::{UnmountFlags, unmount};
 
 use super::mappings::{contents, map, shared_file};
 use super::stale_ends::BlindMount;
-use super::{may_switch_user, open, together};
+use super::{may_switch_user, together};
 use crate::support::{Cluster, noise};
 
 /// No signal ends a call that hangs, so this aborts the first mount and the blind one if `work` takes too long.
@@ -100,19 +100,39 @@ fn a_hidden_write_succeeds_where_a_copy_has_ended_short() {
 }
 
 /// A write has its inode's lock while it waits for its process's address space, which a fault on the other mount may have.
-#[test]
-fn a_process_that_maps_writes_and_truncates_on_two_mounts_goes_on() {
-    let (cluster, began) = (shared_file(&[0; 8192]).0, Instant::now());
+/// Gives the time of the slowest call.
+fn map_write_and_truncate(cluster: &Cluster, files: [File; 2]) -> Duration {
+    let (began, slowest) = (Instant::now(), std::sync::Mutex::new(Duration::ZERO));
     let work = |index: usize| {
-        let file = open(&cluster, index / 3);
+        let file = &files[index / 3];
         for turn in (0..).take_while(|_| began.elapsed() < Duration::from_secs(8)) {
+            let called = Instant::now();
             match index % 3 {
                 // SAFETY: no truncation cuts this byte off.
-                0 => (unsafe { MmapOptions::new().len(1).map_mut(&file) }).unwrap()[0] = 1,
+                0 => (unsafe { MmapOptions::new().len(1).map_mut(file) }).unwrap()[0] = 1,
                 1 => file.write_all_at(&MmapOptions::new().len(1).map_anon().unwrap(), 5000).unwrap(),
                 _ => file.set_len(8192 + turn * 3571 % 9000).unwrap(),
             }
+            let slowest = &mut *slowest.lock().unwrap();
+            *slowest = called.elapsed().max(*slowest);
         }
     };
-    within_a_minute(&cluster, || _ = together(6, work));
+    within_a_minute(cluster, || _ = together(6, work));
+    slowest.into_inner().unwrap()
+}
+
+#[test]
+fn a_process_that_maps_writes_and_truncates_on_two_mounts_goes_on() {
+    let (cluster, here, there) = shared_file(&[0; 8192]);
+    map_write_and_truncate(&cluster, [here, there]);
+}
+
+#[test]
+#[ignore = "known issue: hidden-truncation-keeps-its-lease"]
+fn so_does_one_that_is_hidden_with_no_long_wait() {
+    let (cluster, _, there) = shared_file(&[0; 8192]);
+    let blind = BlindMount::new(&cluster);
+    let here = File::options().read(true).write(true).open(blind.0.join("file")).unwrap();
+    let slowest = map_write_and_truncate(&cluster, [here, there]);
+    assert!(slowest < Duration::from_secs(1), "a call has waited {slowest:?}");
 }

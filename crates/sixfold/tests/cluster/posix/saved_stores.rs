@@ -57,7 +57,10 @@ fn a_stat_on_any_machine_allows_for_unsaved_stores_and_leaves_their_pages() {
     for mount in [0, 1] {
         let seen = fs::metadata(cluster.path(mount, "file")).unwrap();
         assert!(seen.blocks() > 0, "mount {mount} takes the file for a hole");
-        assert_eq!(saved_stripes(&cluster, seen.ino()), 0, "the stat has had the page written back");
+        let mut state = 0;
+        // SAFETY: there is a byte for the one page.
+        assert_eq!(unsafe { libc::mincore(page.as_mut_ptr().cast(), 1, &mut state) }, 0);
+        assert_eq!(state & 1, 1, "the stat has dropped the page");
     }
 }
 

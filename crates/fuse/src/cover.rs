@@ -30,6 +30,7 @@ pub struct Site {
     /// Whether a cover or another dead mount has been seen there.
     was_shut: bool,
     cover: Option<Top>,
+    leaves_cover: bool,
 }
 
 impl Site {
@@ -38,7 +39,7 @@ impl Site {
         let refused = |cause| MountError::Refused { at: at.into(), cause };
         // A slash at the end would have a dead mount asked whether it is a directory.
         let path = at.components().as_path().canonicalize().map_err(refused)?;
-        let mut site = Self { path, was_shut: false, cover: None };
+        let mut site = Self { path, was_shut: false, cover: None, leaves_cover: false };
         site.look();
         if !site.was_shut && !at.metadata().map_err(refused)?.is_dir() {
             return Err(MountError::NotDirectory { at: at.into() });
@@ -56,9 +57,9 @@ impl Site {
         Ok(())
     }
 
-    /// Leaves the cover for the next mount.
-    pub fn leave_shut(mut self) {
-        self.cover = None;
+    /// Has any cover outlast this, for the next mount to replace.
+    pub fn leave_shut(&mut self) {
+        self.leaves_cover = true;
     }
 
     /// Whether the directory is shut now.
@@ -86,7 +87,7 @@ impl Site {
 
 impl Drop for Site {
     fn drop(&mut self) {
-        let Some(cover) = self.cover.take() else { return };
+        let Some(cover) = self.cover.take().filter(|_| !self.leaves_cover) else { return };
         let _turn = self.take_turn();
         let is_in_place = Top::at(&self.path).and_then(|top| top.device()) == cover.device();
         drop(cover);

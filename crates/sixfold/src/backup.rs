@@ -21,7 +21,7 @@ use crate::process::say;
 use crate::setup::AdminDir;
 use crate::words::quoted;
 
-/// An empty file that marks a cluster's folder as one that `close` may delete.
+/// Marks a cluster's folder as one that `close` may delete, and has the numbers of the servers that `open` has copied.
 const MARK: &str = "opened-backup";
 
 #[derive(clap::Subcommand)]
@@ -143,7 +143,7 @@ fn open(opening: &Opening) -> Result<()> {
     let closing = format!("{} backup close --dir {}", program(), quoted(dir));
     ensure!(!mark.exists(), "a backup is open there already; name another --dir, or run `{closing}`");
     ensure!(fs::read_dir(dir)?.next().is_none(), "{} is not empty; name another --dir", dir.display());
-    fs::write(mark, "")?;
+    fs::write(mark, String::from_iter(backup.folders.keys().map(|server| format!("{}\n", server.0))))?;
     let mount = backup.start(&cluster, opening).or_else(|error| {
         cluster.down()?;
         Err(error.context(format!("the backup did not open; `{closing}` deletes its copies and logs")))
@@ -160,7 +160,12 @@ fn close(cluster: &Cluster) -> Result<()> {
     let mark = cluster.dir().join(MARK);
     ensure!(mark.exists(), "no backup is open in {}", cluster.dir().display());
     cluster.down()?;
-    cluster.delete()?;
+    let mut copied = Vec::from_iter(fs::read_to_string(&mark)?.lines().flat_map(str::parse).map(ServerId));
+    // Release 0.2.0 left the mark empty.
+    if copied.is_empty() {
+        copied.extend(cluster.volume().iter().flat_map(Volume::servers));
+    }
+    cluster.delete(&copied)?;
     Ok(fs::remove_file(mark)?)
 }
 

@@ -117,6 +117,16 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     ask_for_priority(args.nice);
     end_parked_connection();
     let mut site = Site::new(&args.at);
+    let cover = |site: &mut Site| {
+        if let Err(error) = site.cover() {
+            tracing::warn!(%error, "cannot keep programs out of {} until the servers answer", args.at.display());
+        }
+    };
+    // A mount that somebody sees fail leaves nothing. One that would wait for ever has nobody watching.
+    if args.stay_in_place && args.wait_for_servers == Some(u32::MAX) {
+        site.iter_mut().for_each(cover);
+        site.iter_mut().for_each(Site::leave_shut);
+    }
     let ((report, reached), (end, ended)) = (mpsc::channel(), mpsc::channel());
     let (stopped, signalled) = (report.clone(), end.clone());
     on_termination(move || {
@@ -126,22 +136,14 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let (metrics, at, own_args) = (args.metrics.listen()?, args.at.display(), args.clone());
     thread::Builder::new().name("connect".into()).spawn(move || drop(report.send(connect(&own_args))))?;
     let outcome = reached.recv_timeout(COVER_AFTER).or_else(|_| {
-        if let Ok(Err(error)) = site.as_mut().map(Site::cover) {
-            tracing::warn!(%error, "cannot keep programs out of {at} until the servers answer");
-        }
+        site.iter_mut().for_each(cover);
         reached.recv()
     })?;
-    let (access, connection, top) = match outcome {
-        Ok(connected) => connected,
-        Err(error) => {
-            // A mount that somebody sees fail leaves nothing. One that would wait for ever has nobody watching.
-            let is_unattended = ended.try_recv().is_ok() || args.wait_for_servers == Some(u32::MAX);
-            if let Some(site) = site.ok().filter(|_| args.stay_in_place && is_unattended) {
-                site.leave_shut();
-            }
-            return Err(error);
+    let (access, connection, top) = outcome.inspect_err(|_| {
+        if args.stay_in_place && ended.try_recv().is_ok() {
+            site.iter_mut().for_each(Site::leave_shut);
         }
-    };
+    })?;
     let site = site.inspect_err(|_| connection.close())?;
     connection.client().on_idle(allocator::return_free_pages);
 

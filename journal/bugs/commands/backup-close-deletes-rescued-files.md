@@ -7,6 +7,7 @@
 **Cause.** `cp` merged it with the folder that has the mount's log, and `close` removed its four folders whole.
 
 **Fix.** It removes each file that `open` has made, and then only the folders that are empty. One subfolder for all of it would have moved the documented mount point.
+Our first version took any number under `server` for a copy, and another model lost a rescued `server/2024/data` to that. `open` now lists its copies in its mark.
 
 **Cost.** None.
 

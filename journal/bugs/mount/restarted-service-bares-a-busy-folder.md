@@ -22,7 +22,7 @@ wait for the servers. So once it is ready it starts `sixfold-mounted@.target`, w
 `systemd-analyze verify` accepts the units. They have not run under a real systemd.
 
 **What another model found in the fix.** A service that was restarted while it still waited for its servers took its cover off, and 27 frames went to the local disk.
-It now leaves the cover, as it does when it fails (`the_service_keeps_its_folder_shut_if_it_is_stopped_while_it_waits`). A first mount still
+It now leaves the cover, as it does when it fails (`the_service_keeps_its_folder_shut_if_it_is_stopped_while_it_waits`). A third model found that a service which fails at once laid none, so the service now covers first (`the_service_keeps_its_folder_shut_if_it_fails_at_once`). Any other mount still
 covers a bare folder only after half a second. Covering at once would leave a second mount under every volume before Linux 6.5, and that folder was bare a moment earlier anyway.
 
 One older test demanded the lazy unmount. It now demands that the process ends, and that a busy mount stays and an idle one goes.

@@ -203,14 +203,14 @@ impl Cluster {
 
     /// Deletes what [`up_to_read`](Self::up_to_read) needs and makes, once the cluster is down. Links are not
     /// followed, and whatever else has been put beside those files stays.
-    pub(crate) fn delete(&self) -> Result<()> {
-        let count = self.count("server").next_multiple_of(SET_SIZE);
-        let servers = (0..count).map(|index| Role::Server(ServerId(index as u16)));
+    pub(crate) fn delete(&self, copied: &[ServerId]) -> Result<()> {
+        let copies = || copied.iter().map(|server| self.server(server.0.into()));
+        let servers = copied.iter().flat_map(|server| server.set().servers()).map(Role::Server);
         let names = servers.chain([Role::Admin, Role::Client, Role::ReadOnly]).map(|role| role.to_string());
         let credentials =
             names.chain([AUTHORITY.into()]).map(|name| credential_path(&self.volume_file(), &name));
-        let nodes = Vec::from_iter(self.servers().into_iter().chain([self.client(0)]));
-        let made = (self.servers().into_iter().map(|server| server.subject().into()))
+        let nodes = Vec::from_iter(copies().chain([self.client(0)]));
+        let made = (copies().map(|server| server.subject().into()))
             .chain(nodes.iter().flat_map(|node| ["pid", "log"].map(|name| node.folder().join(name))))
             .chain(credentials)
             .chain([self.volume_file(), self.read_only_file()]);

@@ -142,9 +142,10 @@ fn a_backup_opens_beside_the_live_volume_and_changes_neither() {
 fn closing_a_backup_spares_what_was_copied_out_under_its_own_folders_names() {
     let (cluster, copies) = backed_up(1);
     let opened = Opened::new(cluster.dir.join("opened"), &[], &copies[..4]);
-    let rescued =
-        ["client", "server", "credentials", "mnt"].map(|name| opened.0.join(name).join("rescued.pem"));
+    let rescued = ["client", "server/2024/data", "credentials", "mnt"]
+        .map(|name| opened.0.join(name).join("rescued.pem"));
     for path in &rescued {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
         fs::copy(opened.0.join("mnt/0/0/frame"), path).unwrap();
     }
     drop(opened);

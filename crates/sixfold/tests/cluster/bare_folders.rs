@@ -13,7 +13,7 @@ use sixfold_protocol::{InodeId, SET_SIZE};
 
 use crate::lifetime::{mount_command, start_mount, stop_mount};
 use crate::posix::may_switch_user;
-use crate::support::{Cluster, Node, eventually};
+use crate::support::{Cluster, Node, Ran, eventually};
 
 /// Returns once the mount has said that it waits.
 fn begin_waiting(command: &mut Command) -> Child {
@@ -80,6 +80,17 @@ fn the_service_keeps_its_folder_shut_if_it_is_stopped_while_it_waits() {
     eventually("the folder is covered", || mounts_on(&at) == 1);
     kill_process(Pid::from_child(&mount), Signal::TERM).unwrap();
     mount.wait().unwrap();
+    assert_shut(&at);
+    sixfold_fuse::clear_dead_mount(&at).unwrap();
+}
+
+#[test]
+fn the_service_keeps_its_folder_shut_if_it_fails_at_once() {
+    let cluster = Cluster::planned();
+    let at = cluster.dir.join("studio");
+    let mut service = mount_command(&cluster, &at);
+    service.arg("--stay-in-place").env("SIXFOLD_WAIT_FOR_SERVERS", u32::MAX.to_string());
+    Ran::new(&mut service).failed_with(&["volume.toml"]);
     assert_shut(&at);
     sixfold_fuse::clear_dead_mount(&at).unwrap();
 }

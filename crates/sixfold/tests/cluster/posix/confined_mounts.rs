@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::os::unix::net::{UnixListener, UnixStream};
+use std::time::{Duration, Instant};
 
 use rustix::fs::Access;
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
@@ -136,4 +137,50 @@ fn nor_can_it_go_on_while_the_set_of_a_folder_above_is_down() {
     cluster.kill((6..12).map(Node::Server));
     let written = fs::write(format!("/proc/self/fd/{}/frame", held.as_raw_fd()), "");
     assert!(written.is_err(), "a file was made outside the mounted folder");
+}
+
+#[test]
+#[ignore = "known issue: subfolder-crawls-while-another-set-is-down"]
+fn a_job_on_a_sound_set_keeps_its_pace_while_the_set_of_a_folder_above_is_down() {
+    let (cluster, [show, _]) = two_sets_with("--mounts 1");
+    let shot = make_dir(&show, 1);
+    let frame = (0..4).fold(shot.clone(), |dir, _| make_dir(&dir, 1)).join("frame");
+    fs::write(&frame, "pixels").unwrap();
+    let mount = ExtraMount::start(&cluster, &["--subfolder", show.file_name().unwrap().to_str().unwrap()]);
+    let held = File::open(mount.path.join(shot.file_name().unwrap())).unwrap();
+    let path = format!("/proc/self/fd/{}/{}", held.as_raw_fd(), frame.strip_prefix(&shot).unwrap().display());
+    let time_read = |_| {
+        let began = Instant::now();
+        assert_eq!(fs::read(&path).unwrap(), b"pixels");
+        began.elapsed()
+    };
+    time_read(0);
+    cluster.kill((0..6).map(Node::Server));
+    std::thread::sleep(Duration::from_secs(10));
+    let least = (0..3).map(time_read).min().unwrap();
+    assert!(least < Duration::from_secs(1), "each read took {least:?} or more");
+}
+
+const OVERLAY: &str = "mkdir seen above; mount -t tmpfs none above; mkdir above/{upper,work}
+    mount -t overlay none -o lowerdir=$lower,upperdir=above/upper,workdir=above/work seen
+    top=$PWD; trap 'umount -l $top/{seen,above}' EXIT; cd seen; as_5='setpriv --reuid 5 --regid 5 --clear-groups'";
+
+#[test]
+#[ignore = "known issue: overlay-refuses-what-is-allowed"]
+fn an_owner_is_told_that_it_may_write_through_an_overlay_on_a_mount_that_squashes_root() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let mount = ExtraMount::start(&cluster, &["--root-squash"]);
+    shell(&cluster.path(0, ""), "touch own; chown 5:5 own; chmod 644 own");
+    let ask = format!("lower={}; {OVERLAY}; $as_5 test -w own || echo refused", mount.path.display());
+    assert_eq!(shell(&cluster.dir, &ask), "", "a false refusal");
+}
+
+#[test]
+#[ignore = "known issue: overlay-refuses-what-is-allowed"]
+fn a_reader_through_an_overlay_is_not_refused_while_another_users_entry_changes() {
+    let cluster = Cluster::up("--sets 1");
+    shell(&cluster.path(0, ""), "touch lib; chown 7:7 lib; chmod 640 lib; setfacl -m u:5:r lib");
+    let race = "for user in {100..300}; do setfacl --set u::rw,u:5:r,u:$user:r,g::r,o::- ../mnt/1/lib; done &
+        $as_5 sh -c 'while [ -e /proc/$0/fd ]; do true < lib || { echo refused; break; }; done' $! & wait";
+    assert_eq!(shell(&cluster.dir, &format!("lower=mnt/0; {OVERLAY}; {race}")), "", "a false refusal");
 }

@@ -106,19 +106,30 @@ impl Step {
 struct Opened {
     path: PathBuf,
     file: File,
+    /// Without `O_RDWR`, a mount serves its pages under shared leases.
+    may_store: bool,
+    readable: File,
     direct: File,
     appended: File,
     mapping: MmapRaw,
 }
 
 impl Opened {
-    fn new(path: &Path) -> Result<Self> {
+    fn new(path: &Path, may_store: bool) -> Result<Self> {
         let open = |reads, writes, flags| {
             File::options().read(reads).write(writes).custom_flags(flags).open(path).map_err(errno)
         };
-        let file = open(true, true, 0)?;
+        let (file, readable) = (open(may_store, true, 0)?, open(true, may_store, 0)?);
         let (direct, appended) = (open(true, false, libc::O_DIRECT)?, open(false, true, libc::O_APPEND)?);
-        Ok(Self { path: path.into(), mapping: map(&file)?, file, direct, appended })
+        Ok(Self {
+            path: path.into(),
+            mapping: map(&readable, may_store)?,
+            file,
+            may_store,
+            readable,
+            direct,
+            appended,
+        })
     }
 }
 
@@ -129,14 +140,15 @@ pub(super) struct Caller {
 }
 
 impl Caller {
-    pub(super) fn new(paths: &[PathBuf]) -> Result<Self> {
-        let files = paths.iter().map(|path| Opened::new(path)).collect::<Result<_>>()?;
+    pub(super) fn new(mix: &Mix, paths: &[PathBuf]) -> Result<Self> {
+        let may_store = mix.calls.contains(&Call::Store) || mix.calls.contains(&Call::ReadIntoMapping);
+        let files = paths.iter().map(|path| Opened::new(path, may_store)).collect::<Result<_>>()?;
         Ok(Self { files, buffer: vec![1; LONG], sink: File::create("/dev/null").unwrap() })
     }
 
     pub(super) fn take(&mut self, step: Step) -> Result<()> {
         let Step { call, through, length, other, .. } = step;
-        let (Opened { path, file, direct, appended, mapping }, offset) =
+        let (Opened { path, file, may_store, readable, direct, appended, mapping }, offset) =
             (&self.files[step.file], step.offset as u64);
         let (source, buffer) = (&self.files[other.0], &mut self.buffer[..length]);
         // SAFETY: the range is mapped, and only the kernel gets to see it.
@@ -161,7 +173,7 @@ impl Caller {
             Call::Remap => {}
             Call::Msync => mapping.flush().map_err(errno)?,
             Call::Prefetch => mapping.advise(Advice::WillNeed).map_err(errno)?,
-            Call::Read => _ = read(file, buffer)?,
+            Call::Read => _ = read(readable, buffer)?,
             Call::ReadIntoMapping => _ = read(direct, mapped())?,
             Call::Write => _ = write(file, buffer)?,
             Call::WriteFromMapping => _ = write(file, mapped())?,
@@ -179,9 +191,9 @@ impl Caller {
             Call::Seek => _ = fs::seek(file, [SeekFrom::End(0), SeekFrom::Hole(offset)][length % 2])?,
             Call::Copy => {
                 let (mut from, mut to) = (other.1 as u64, offset + (other.1 + length) as u64);
-                fs::copy_file_range(&source.file, Some(&mut from), file, Some(&mut to), length)?;
+                fs::copy_file_range(&source.readable, Some(&mut from), file, Some(&mut to), length)?;
             }
-            Call::Sendfile => _ = fs::sendfile(&self.sink, file, Some(&mut { offset }), length)?,
+            Call::Sendfile => _ = fs::sendfile(&self.sink, readable, Some(&mut { offset }), length)?,
             Call::Stat => _ = fs::fstat(file)?,
             Call::Touch => {
                 let time = Timespec { tv_sec: offset as i64, tv_nsec: 0 };
@@ -194,18 +206,19 @@ impl Caller {
                 fs::flock(file, FlockOperation::NonBlockingLockExclusive)?;
                 fs::flock(file, FlockOperation::Unlock)?;
             }
-            Call::Reopen => self.files[step.file] = Opened::new(path)?,
+            Call::Reopen => self.files[step.file] = Opened::new(path, *may_store)?,
         }
         if IS_PATCHED.take() || call == Call::Remap {
             let opened = &mut self.files[step.file];
-            opened.mapping = map(&opened.file)?;
+            opened.mapping = map(&opened.readable, opened.may_store)?;
         }
         Ok(())
     }
 }
 
-fn map(file: &File) -> Result<MmapRaw> {
-    MmapOptions::new().len(MAPPED).map_raw(file.as_raw_fd()).map_err(errno)
+fn map(file: &File, may_store: bool) -> Result<MmapRaw> {
+    let map = if may_store { MmapOptions::map_raw } else { MmapOptions::map_raw_read_only };
+    map(MmapOptions::new().len(MAPPED), file.as_raw_fd()).map_err(errno)
 }
 
 #[expect(clippy::needless_pass_by_value, reason = "it is for `map_err`")]

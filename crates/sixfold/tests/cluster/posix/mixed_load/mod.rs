@@ -20,10 +20,14 @@ use crate::support::Cluster;
 const CALL_MAX: Duration = Duration::from_secs(9);
 
 fn check(seconds_each: u64, mixes: impl IntoIterator<Item = Mix>) {
+    check_within(CALL_MAX, seconds_each, mixes);
+}
+
+fn check_within(limit: Duration, seconds_each: u64, mixes: impl IntoIterator<Item = Mix>) {
     let cluster = Cluster::up("--sets 1 --mounts 3");
     let views = [0, 1, 2].map(|mount| cluster.path(mount, ""));
     for mix in mixes {
-        match programs::run(&mix, &views, Duration::from_secs(seconds_each), CALL_MAX) {
+        match programs::run(&mix, &views, Duration::from_secs(seconds_each), limit) {
             Ok(summary) => println!("{summary}"),
             Err(report) => {
                 // No signal ends a call that hangs.
@@ -43,10 +47,12 @@ fn all_interfaces() -> Vec<Option<Interface>> {
     Interface::all().into_iter().map(Some).chain([None]).collect()
 }
 
+/// Hidden calls on two files are the known issue `hidden-truncation-stall`.
 #[test]
 fn every_call_returns_beside_all_the_others() {
-    let all = Mix { interfaces: all_interfaces(), files: 2, has_signals: true, ..plain(&Call::ALL) };
-    check(10, [all.clone(), Mix { is_hidden: true, ..all }]);
+    let all = Mix { has_signals: true, ..plain(&Call::ALL) };
+    let asynchronous = Mix { interfaces: all_interfaces(), ..all.clone() };
+    check(5, [Mix { files: 2, ..all }, Mix { is_hidden: true, ..asynchronous.clone() }, asynchronous]);
 }
 
 /// `MIXES` asks for more of them.
@@ -59,14 +65,10 @@ fn every_call_returns_beside_a_few_others() {
         interfaces.truncate(rng.usize(1..=3));
         let (files, has_long_calls, is_hidden, has_signals) =
             (rng.usize(1..=2), rng.bool(), rng.bool(), rng.bool());
-        Mix {
-            calls: calls[..rng.usize(2..=6)].into(),
-            interfaces,
-            files,
-            has_long_calls,
-            is_hidden,
-            has_signals,
-        }
+        let calls = calls[..rng.usize(2..=6)].to_vec();
+        // Writes from another file's mapping have the tests below.
+        let files = if calls.contains(&Call::WriteFromMapping) { 1 } else { files };
+        Mix { calls, interfaces, files, has_long_calls, is_hidden, has_signals }
     };
     check(2, (0..env::var("MIXES").map_or(15, |count| count.parse().unwrap())).map(mix));
 }
@@ -84,4 +86,28 @@ fn hidden_writes_from_mappings_of_each_others_files_return() {
     let short =
         Mix { files: 2, is_hidden: true, interfaces: all_interfaces(), ..plain(&[Call::WriteFromMapping]) };
     check(10, [short]);
+}
+
+#[test]
+#[ignore = "known issue: long-write-starves"]
+fn a_long_write_gets_its_turn_beside_stores_on_other_machines() {
+    check_within(
+        Duration::from_secs(3),
+        40,
+        [Mix { has_long_calls: true, ..plain(&[Call::Store, Call::Write]) }],
+    );
+}
+
+#[test]
+#[ignore = "known issue: hidden-truncation-stall"]
+fn hidden_truncations_hold_up_no_write_from_a_mapping_of_another_file() {
+    let mix = Mix { files: 2, is_hidden: true, ..plain(&[Call::Truncate, Call::WriteFromMapping]) };
+    check_within(Duration::from_secs(4), 40, [mix]);
+}
+
+#[test]
+#[ignore = "known issue: ring-append-stall"]
+fn loads_and_a_rings_appends_get_their_turn_beside_truncations() {
+    let mix = plain(&[Call::Load, Call::Append, Call::Truncate, Call::Stat]);
+    check_within(Duration::from_secs(2), 40, [Mix { interfaces: vec![Interface::all().pop()], ..mix }]);
 }

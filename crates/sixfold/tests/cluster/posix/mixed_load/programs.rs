@@ -96,7 +96,7 @@ impl Program<'_> {
 
     fn work(&self, slot: &Slot) -> Result<(), Errno> {
         slot.began.store(self.now(), SeqCst);
-        let (mut caller, mut rng) = (Caller::new(self.paths)?, Rng::with_seed(self.now()));
+        let (mut caller, mut rng) = (Caller::new(self.mix, self.paths)?, Rng::with_seed(self.now()));
         slot.thread.store(rustix::thread::gettid().as_raw_nonzero().get(), SeqCst);
         while !slot.must_stop.load(SeqCst) {
             let (seed, began) = (rng.u64(..), self.now());

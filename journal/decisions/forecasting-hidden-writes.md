@@ -20,7 +20,7 @@ Before it answers, the mount must therefore have the next bytes, or answer short
 | Read requests with `splice`, and count the pipe's buffers to see whether one is full | Not built. It takes a pipe of over 256 buffers, which only root gets, and our own reader of the device |
 | Hold a page's lock, so that the call cannot return after its last piece | Not built. Only new kernels wait there, and an append has no page |
 | Require a limit of 2304 | Right for every caller, with short answers for long pieces. Linux has the setting only from 6.13, and a container cannot set it |
-| Read the rest from the ring's entry | **Chosen,** with short answers where that fails |
+| Read the rest from the ring's entry | **Chosen,** with the lease alone where that fails |
 
 ## The decision
 
@@ -30,15 +30,20 @@ Before it answers, the mount must therefore have the next bytes, or answer short
    The registers serve 32-bit programs and stacked file systems, with no table of their calls. It commits the piece with the rest of the call, or of the stripe.
 3. **That is only a forecast.** A program may change an entry or a list as soon as it has submitted them. So readers stay out until the next piece has confirmed the bytes,
    or they have been corrected. Our first design matched by contents alone, and would have added a longer call's bytes to an append of exactly 256 buffers. The length rules that out.
-4. **With no forecast, a piece of over 1020 KiB is answered short,** at a stripe's edge. A kernel thread's is not, because a loop device takes a short write for a full one.
+4. **With no forecast, each piece is committed under the lease,** as before.
+
+## Short answers, built and taken out
+
+For a while a piece of over 1020 KiB with no forecast was answered short, at a stripe's edge. That ended its tears: none in 16 files, against 11. But a model that tried to break it got short counts
+from plain programs with no fault: one whose buffer held a live counter, and one whose ring also wrote to a local disk. The second had other appends inside 39 of 40 records. A program that ignores the count
+loses the rest, which is worse than a tear at a crash.
 
 ## The cost
 
 Each hidden write of 256 bytes or more reads two files of `/proc`. One in several pieces also reads the process's `maps` and rings for each piece, and the piece once more.
-A program that the mount may not trace, and that ignores `write`'s count, loses the rest of a long write. We measured no rates.
+In one run each on a loaded machine, a ring's append of 4 MiB took 41 ms in a debug build, and 38 ms in release 0.2.0.
 
 ## What stays
 
-With the limit at 2304, no piece is both short and possibly cut, and a crash tears a stripe only between a wrong forecast and its correction.
-At 256, a list of over 128 buffers with no forecast is still committed piece by piece under the lease. That is `torn-unreadable-list`.
+A crash tears a stripe between a wrong forecast and its correction, or if there is no forecast. That is `torn-unforecast-write`. With the limit at 2304 it takes a write of over 1 MiB.
 It includes a ring's `O_DIRECT` write that starts at the end of its thread's plain `write` of exactly a piece's length, and a joined asynchronous list of over 1 MiB.

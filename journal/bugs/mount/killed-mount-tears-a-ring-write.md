@@ -6,8 +6,8 @@ Programs overwrote files through `io_uring`, and their mount was killed. In up t
 
 **Cause.** Each piece of such a call was committed by itself.
 
-**Fix.** The mount [reads the rest from the ring](../../decisions/forecasting-hidden-writes.md), or ends a long call at a stripe's edge. That page has the wrong turns, and the case that stays.
+**Fix.** The mount [reads the rest from the ring](../../decisions/forecasting-hidden-writes.md). That page has the wrong turns, and the case that stays.
 
 **Cost.** See there.
 
-**Tests.** The three that begin with `a_mount_that_dies_during` and are not marked, and `a_list_that_is_used_again_after_its_submission_lends_the_write_no_bytes`.
+**Tests.** Those that begin with `a_mount_that_dies_during` and are not marked, and `a_list_that_is_used_again_after_its_submission_lends_the_write_no_bytes`.

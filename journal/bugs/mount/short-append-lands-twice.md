@@ -6,7 +6,7 @@ Two servers were paused during an append of 32 MiB. `write` returned a short cou
 
 **Cause.** A part of the call had an unknown outcome, and landed. Once a call has written anything, the kernel drops its error and returns the count.
 
-**Fix.** The mount remembers how that part begins. The next write through the same open file that begins so gets the `EIO`, once. It goes by the bytes, since the program may go on from another thread.
+**Fix.** The mount remembers how that part begins. Every write through the same open file that begins so gets the `EIO`. At first only one did, but Node's `appendFileSync` dropped that error and wrote the bytes again. It goes by the bytes, since the program may go on from another thread.
 
 **Cost.** That write fails also if the part has not landed.
 

@@ -8,8 +8,7 @@
 //! - With `FUSE_ASYNC_DIO`, an asynchronous call sends all its pieces at once, and may return. The mount joins those.
 //! - A call that `/proc` does not show gets a [forecast](crate::quirks::Writer), which is compared with the pieces as they come.
 //!
-//! Where it can do none of these, it ends a long call short, at a stripe's edge. A short piece may be a whole call, which must be
-//! atomic. After such a piece, and while a forecast is unchecked, the mount [keeps readers out](super::tears).
+//! Where it can do none of these, and while a forecast is unchecked, it [keeps readers out](super::tears).
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -99,8 +98,6 @@ pub(super) struct WriteCall {
     pub(super) landed_end: u64,
     /// The call may have more bytes than are known.
     pub(super) is_open_ended: bool,
-    /// It may have more, and ends without them unless its piece ends at a stripe's edge.
-    is_cut_short: bool,
     /// It is a loop device's, say, which would take a short answer for a full one. Its buffers never fault.
     is_kernels: bool,
 }
@@ -151,12 +148,12 @@ impl LongWrites {
         self.in_doubt.lock().push((handle, Bytes::copy_from_slice(&rest[..rest.len().min(STRIPE)])));
     }
 
-    /// Fails, once, the write that goes on with such bytes.
+    /// Fails every write that goes on with such bytes. A library may drop one error, as the kernel does.
     pub(super) fn report_doubt(&self, Piece { handle, data, .. }: &Piece) -> Result<()> {
-        let goes_on = |(through, rest): &mut (FileHandle, Bytes)| {
+        let goes_on = |(through, rest): &(FileHandle, Bytes)| {
             through == handle && rest.iter().zip(data).all(|(a, b)| a == b)
         };
-        self.in_doubt.lock().extract_if(.., goes_on).next().map_or(Ok(()), |_| Err(Errno::EIO.into()))
+        if self.in_doubt.lock().iter().any(goes_on) { Err(Errno::EIO.into()) } else { Ok(()) }
     }
 
     fn series_of(&self, burst: &Arc<Burst>) -> Vec<Arc<Series>> {
@@ -206,7 +203,7 @@ impl WriteCall {
 
     /// Whether a commit up to this offset must stop at a stripe's edge, wherever it lands.
     pub(super) fn needs_edge(&self, end: u64) -> bool {
-        end < self.bytes.end || self.is_cut_short || self.is_open_ended && self.has_forecast()
+        end < self.bytes.end || self.is_open_ended && self.has_forecast()
     }
 
     pub(super) fn may_go_on_from(&self, offset: u64) -> bool {
@@ -299,7 +296,6 @@ impl Mount {
             committed: offset,
             landed_end: offset,
             is_open_ended: true,
-            is_cut_short: false,
             is_kernels: false,
         };
         call.join(length);
@@ -332,7 +328,7 @@ impl Mount {
 
     /// Decides how a call goes on whose known bytes end with this piece, and whose thread waits for the answer.
     async fn follow_hidden(&self, call: &mut WriteCall, piece: &Piece) {
-        let (thread, end, beyond_edge) = (piece.thread, piece.end(), piece.end() % STRIPE as u64);
+        let (thread, end) = (piece.thread, piece.end());
         if !call.is_open_ended {
             return;
         }
@@ -342,7 +338,6 @@ impl Mount {
         }
         call.is_kernels = writer.is_some_and(|writer| writer.is_kernels);
         let counted = writer.filter(|_| behaviour().counts_writes);
-        let is_short = call.whole.last().is_some_and(|bytes| bytes.end == end);
         if let Some(extent) =
             counted.and_then(|writer| self.long_writes.tallies.extent(writer, piece.data.len()))
         {
@@ -362,12 +357,8 @@ impl Mount {
                 self.read_memory(move || extent.forecast(thread, offset, &data, wanted)).await
             {
                 (call.bytes.end, call.is_open_ended) = (end + wanted, wanted < extent.after);
-                return call.rest = Rest::Forecast(forecast);
+                call.rest = Rest::Forecast(forecast);
             }
-        }
-        if !is_short && !call.is_kernels {
-            (call.bytes.end, call.is_open_ended, call.is_cut_short) =
-                (end - beyond_edge, beyond_edge == 0, true);
         }
     }
 

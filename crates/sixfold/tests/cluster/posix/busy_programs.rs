@@ -53,3 +53,15 @@ fn one_machine_may_write_a_program_exactly_while_it_does_not_run_it() {
         "for round in {1..50}; do cp /bin/sh .; ./sh -c '! cp /bin/true sh; exit $?' 2> /dev/null; done";
     shell(&cluster.path(0, ""), script);
 }
+
+#[test]
+#[ignore = "known issue: refused-start-blocks-writers"]
+fn refused_starts_do_not_keep_a_third_machine_from_writing_the_program() {
+    let cluster = Cluster::up("--sets 1 --mounts 3");
+    shell(&cluster.path(0, ""), "cp /bin/sh .");
+    let open = |mount| File::options().write(true).open(cluster.path(mount, "sh"));
+    let _held = open(0).unwrap();
+    let start = || Command::new(cluster.path(1, "sh")).status().err().map(|error| error.kind());
+    let refusals = beside_refusals(start, || (0..300).filter(|_| open(2).is_err()).count());
+    assert_eq!(refusals, 0, "writers are refused");
+}

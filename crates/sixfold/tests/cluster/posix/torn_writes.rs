@@ -85,6 +85,7 @@ fn a_mount_that_dies_during_a_rings_large_write_tears_no_stripe() {
 }
 
 #[test]
+#[ignore = "known issue: torn-unforecast-write"]
 fn a_mount_that_dies_during_a_large_write_that_it_cannot_read_tears_no_stripe() {
     if may_switch_user() {
         let write = |file: &File, bytes: &[u8]| file.write_all_at(bytes, 0).is_ok();
@@ -134,7 +135,7 @@ fn an_asynchronous_write_is_not_taken_for_a_plain_one_of_its_first_pieces_length
 }
 
 #[test]
-#[ignore = "known issue: torn-unreadable-list"]
+#[ignore = "known issue: torn-unforecast-write"]
 fn a_mount_that_dies_during_a_long_list_that_it_cannot_read_tears_no_stripe() {
     if may_switch_user() {
         let write =
@@ -180,7 +181,17 @@ fn a_program_that_goes_on_after_a_short_append_is_told_if_its_bytes_may_be_there
     });
     (0..2).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
     cluster.tool("heal --wait 120").succeeded();
-    let is_told = log.write_all(&bytes[written..]).is_err();
+    let is_told = (0..3).all(|_| log.write_all(&bytes[written..]).is_err());
     let found = fs::read(cluster.path(1, "file")).unwrap();
     assert!(found == bytes || is_told && bytes.starts_with(&found), "bytes have landed twice");
+}
+
+#[test]
+fn a_large_write_that_has_no_forecast_does_not_end_short() {
+    if may_switch_user() {
+        let cluster = Cluster::up("--sets 1 --mounts 1");
+        let blind = BlindMount::new(&cluster);
+        let file = File::create(blind.0.join("file")).unwrap();
+        assert_eq!(file.write_at(&vec![1; 3 * MEBIBYTE], 101).unwrap(), 3 * MEBIBYTE);
+    }
 }

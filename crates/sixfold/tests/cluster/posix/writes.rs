@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{IoSlice, Seek, SeekFrom, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -384,7 +385,28 @@ fn an_asynchronous_write_is_not_taken_for_the_append_that_its_thread_goes_on_to(
 
 #[test]
 fn a_ring_moves_the_position_or_is_refused() {
-    in_both_modes(|cluster, _, file| use_the_position_through_a_ring(cluster, file));
+    if !Interface::all().contains(&Interface::Ring) {
+        return;
+    }
+    in_both_modes(|cluster, path, file| {
+        let has_warned =
+            path != cluster.path(0, "file") || cluster.log(Node::Client(0)).contains("position unmoved");
+        assert_eq!(use_the_position_through_a_ring(cluster, file), has_warned);
+    });
+}
+
+#[test]
+#[ignore = "known issue: old-ring-entry"]
+fn a_rings_old_entry_for_another_file_gets_no_call_refused() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let mount = BlindMount::asynchronous(&cluster);
+    fs::write(mount.0.join("file"), "abc").unwrap();
+    let (local, file) = (File::open("/bin/sh").unwrap(), File::open(mount.0.join("file")).unwrap());
+    _ = read_around(&local, &mut [0; 9], u64::MAX, || {
+        // SAFETY: both descriptors are open, and the second keeps its one owner.
+        unsafe { libc::dup2(file.as_raw_fd(), local.as_raw_fd()) };
+        assert_eq!(Interface::Ring.read(&local, &mut [0; 2], 0), Ok(2), "a call with an offset is refused");
+    });
 }
 
 #[test]
@@ -404,10 +426,8 @@ fn a_ring_that_the_mount_cannot_read_moves_the_position_or_is_refused() {
     );
 }
 
-fn use_the_position_through_a_ring(cluster: &Cluster, mut file: File) {
-    if !Interface::all().contains(&Interface::Ring) {
-        return;
-    }
+/// Returns whether that is refused.
+fn use_the_position_through_a_ring(cluster: &Cluster, mut file: File) -> bool {
     let mut buffer = [0; 2];
     assert_eq!(Interface::Ring.write(&file, b"abcdefg", 0, 0), Ok(7));
     let [first, second] = [b"12", b"34"].map(|bytes| Interface::Ring.write(&file, bytes, u64::MAX, 0));
@@ -419,4 +439,5 @@ fn use_the_position_through_a_ring(cluster: &Cluster, mut file: File) {
         seen == ([Ok(2); 3], b"1234efg".into(), *b"ef", 6) || seen == refused,
         "the position has stayed: {seen:?}"
     );
+    seen == refused
 }

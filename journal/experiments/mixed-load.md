@@ -17,7 +17,7 @@ So most runs draw two to six kinds, and whether they are hidden, long or interru
 
 ## What is open
 
-**`hidden-truncation-stall`.** A truncation keeps its lease until a barrier has passed. A write that is ahead of that barrier faults on another file, whose lease another machine keeps in the same way.
+**`hidden-truncation-keeps-its-lease`.** A truncation keeps its lease until a barrier has passed. A write that is ahead of that barrier faults on another file, whose lease another machine keeps in the same way.
 `/proc` shows the end of a plain truncation. For a hidden one [only the limit of 5 s](../bugs/mount/barrier-behind-a-fault.md) breaks the circle. Its thread's stack in the kernel might show its end too.
 
 **`ring-append-stall`.** On release 0.2.0, a page-in under a shared lease waited 7.8 s while the other two machines' appends and truncations went on. Its machine's appends and truncations waited as long, beside a closing gate.

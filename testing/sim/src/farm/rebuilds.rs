@@ -462,6 +462,16 @@ fn a_write_that_all_servers_have_prepared_is_not_recovered_because_two_start_a_l
 
 #[test]
 fn two_disks_that_are_lost_under_load_are_rebuilt_with_every_acknowledged_byte() {
+    rebuild_two_disks_that_are_lost_under_load(true);
+}
+
+#[test]
+#[ignore = "known issue: two-new-disks-wait"]
+fn two_disks_that_are_lost_under_load_are_rebuilt_with_no_salvage() {
+    rebuild_two_disks_that_are_lost_under_load(false);
+}
+
+fn rebuild_two_disks_that_are_lost_under_load(may_salvage: bool) {
     let waiting = AtomicU64::new(0);
     on_cases(24, |seed| {
         let mut farm = Farm::new(seed);
@@ -472,8 +482,9 @@ fn two_disks_that_are_lost_under_load_are_rebuilt_with_every_acknowledged_byte()
                 assert!(waiting.fetch_add(1, Ordering::Relaxed) < 4, "too many sets wait: {waits}");
                 return Ok(());
             }
-            println!("case {seed} waits for a salvage");
-            salvage_if_undecided(&mut farm);
+            if !(may_salvage && salvage_if_undecided(&mut farm)) {
+                return Err(waits);
+            }
             farm.await_health()?;
         }
         let mount = farm.mount();

@@ -11,3 +11,5 @@
 **Cost.** A large idle store writes a small checkpoint each minute.
 
 **Test.** `the_scrub_of_an_idle_store_goes_on_after_a_restart`.
+
+**What is left.** The first case restarts its server every 10 s, and so still fails. A first save after two seconds, with intervals that double, would end that.

@@ -304,9 +304,19 @@ fn the_scrub_finds_bad_fragments_and_a_patch_repairs_them() {
     assert_eq!(joined(&read(&mut open(&disk), FILE, 0..100)), fragments(0..100, 1));
 }
 
-/// A pass takes over three minutes, and the store restarts every 70 s.
 #[test]
 fn the_scrub_of_an_idle_store_goes_on_after_a_restart() {
+    scrub_in_two_runs_of(70);
+}
+
+#[test]
+#[ignore = "known issue: idle-scrub-forgets-its-place"]
+fn the_scrub_of_an_idle_store_goes_on_after_a_short_run() {
+    scrub_in_two_runs_of(30);
+}
+
+/// A pass takes over three minutes.
+fn scrub_in_two_runs_of(seconds: u32) {
     let (disk, mut store, mut now) = new();
     (1..=2000).for_each(|seq| sync(&mut store, FILE, WalRecord::Learn(write(seq, 2 * seq..2 * seq + 1))));
     rest(&mut store, &mut now);
@@ -315,7 +325,7 @@ fn the_scrub_of_an_idle_store_goes_on_after_a_restart() {
     let furthest_rot = [(); 2].map(|()| {
         let options = Options { scrub_bytes_per_second: 10 << 10, ..Options::tiny() };
         let mut store = Store::open(disk.clone(), IDENTITY, options).unwrap();
-        for _ in 0..700 {
+        for _ in 0..10 * seconds {
             now = now + std::time::Duration::from_millis(100);
             store.tick(now);
             run_jobs(&mut store);

@@ -104,9 +104,8 @@ impl Mount {
         let give_size = async {
             let is_heeded = |copy: &NodeCopy| {
                 let (size, goal) = (&copy.size, copy.goal());
-                // A size that is too large only makes the kernel ask.
-                let is_put_off = size.has_given_up()
-                    || copy.is_held_up() && (size.failures > 0 || copy.lookalike().is_none());
+                // A refresh fails while an `unlink` here waits for this very notice. It is tried again afterwards.
+                let is_put_off = size.failures > 0 || copy.is_held_up() && copy.lookalike().is_none();
                 copy.opens.all == 0
                     || size.least >= goal && is_put_off
                     || size.is(goal) && !copy.has_old_ends()

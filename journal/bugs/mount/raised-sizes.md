@@ -19,4 +19,5 @@
 
 **Changed tests.** Several tests demanded the raised size itself, or waited for it. They now demand that no read ends early, or wait until every vouch is over.
 Two of them also lost their leave to repeat a refused call. The test that an ordinary user can mount became one that such a mount is refused.
-The random histories no longer excuse `EINTR` for an append after a pause. They repeat a copy once after `EAGAIN`, as the manual tells programs to.
+The random histories no longer excuse `EINTR` for an append after a pause. A model that checked these changes found that the simulated tests no longer
+cover loads beyond an old end, which is now the known issue `short-cut-kills-a-mapper`.

@@ -30,13 +30,13 @@ impl Marks {
     pub(crate) const READERS_MAX: usize = 64;
 
     pub(crate) fn new() -> io::Result<Self> {
-        // A full queue would let reads through.
+        // A full queue would let reads through, and an open that waited for a reader's own lease would hold up all others.
         let limits = libc::FAN_UNLIMITED_QUEUE | libc::FAN_UNLIMITED_MARKS;
         let flags =
             libc::FAN_CLASS_PRE_CONTENT | libc::FAN_REPORT_TID | libc::FAN_NONBLOCK | libc::FAN_CLOEXEC;
         // SAFETY: the call takes no pointer, and a descriptor that it returns has no other owner.
         let marks = unsafe {
-            match libc::fanotify_init(flags | limits, libc::O_RDONLY as u32) {
+            match libc::fanotify_init(flags | limits, (libc::O_RDONLY | libc::O_NONBLOCK) as u32) {
                 -1 => return Err(io::Error::last_os_error()),
                 group => Self(OwnedFd::from_raw_fd(group)),
             }

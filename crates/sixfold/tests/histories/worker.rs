@@ -554,8 +554,7 @@ fn store(file: &OwnedFd, offset: u8, byte: u8) -> Result<Outcome> {
 fn copy(file: &OwnedFd, offset: u8) -> Result<Outcome> {
     fs::fcntl_setfl(file, OFlags::empty())?;
     fs::fstat(file)?;
-    let copy = || fs::copy_file_range(file, Some(&mut COPIED.into()), file, Some(&mut offset.into()), 1);
-    let copied = copy().or_else(|errno| if errno == Errno::AGAIN { copy() } else { Err(errno) })?;
+    let copied = fs::copy_file_range(file, Some(&mut COPIED.into()), file, Some(&mut offset.into()), 1)?;
     Ok(if copied == 0 { Outcome::Byte(None) } else { Outcome::Done })
 }
 

@@ -295,3 +295,48 @@ fn a_mount_that_cannot_have_a_fence_is_refused() {
     ]);
     Ran::new(command.current_dir(&cluster.dir)).failed_with(&["only root can mount"]);
 }
+
+#[test]
+fn a_reader_with_a_lease_holds_up_no_other() {
+    let cluster = four_bytes();
+    let script = "import fcntl, os, signal; signal.signal(signal.SIGIO, signal.SIG_IGN); own = os.open('own', os.O_RDWR | os.O_CREAT); \
+        fcntl.fcntl(own, fcntl.F_SETLEASE, fcntl.F_WRLCK); print(flush=True); os.read(own, 1)";
+    let read = format!(
+        "{{ python3 -c \"{script}\" || true; }} | {{ read -r || true; sleep 0.3; timeout 30 cat file; }}"
+    );
+    assert_eq!(shell(&cluster.path(0, ""), &read), "old.");
+}
+
+#[test]
+fn a_handled_signal_fails_no_read_at_the_fence_of_a_hard_mount() {
+    let cluster = Cluster::up("--sets 1 --mounts 1 --hard");
+    let script = "import os, signal, time; signal.signal(signal.SIGALRM, lambda *_: 0); file = os.open('mnt/0/file', os.O_CREAT); \
+        print(flush=True); time.sleep(2.5); signal.setitimer(0, 0.3); os.sendfile(os.memfd_create('sink'), file, 0, 1)";
+    let outage = "read -r; kill -STOP $(cat server/*/pid); sleep 6; kill -CONT $(cat server/*/pid)";
+    shell(&cluster.dir, &format!("python3 -c \"{script}\" | {{ {outage}; }}"));
+}
+
+#[test]
+#[ignore = "known issue: short-cut-kills-a-mapper"]
+fn a_load_waits_for_an_end_that_its_mount_has_missed() {
+    let cluster = Cluster::up("--sets 1");
+    File::create(cluster.path(1, "file")).unwrap();
+    // SAFETY: only the kernel touches the page.
+    let mapping =
+        unsafe { memmap2::MmapOptions::new().len(8).map(&File::open(cluster.path(0, "file")).unwrap()) }
+            .unwrap();
+    let loaded = after_a_missed_append(&cluster, 1, |_| mapping.advise(Advice::PopulateRead).is_ok());
+    assert_eq!(loaded, [true], "a load would get SIGBUS");
+}
+
+#[test]
+#[ignore = "known issue: refusals-after-a-gap"]
+fn neither_a_copy_nor_a_lock_is_refused_for_an_end_that_its_mount_has_missed() {
+    let cluster = four_bytes();
+    let (file, target) = (open(&cluster, 0), open_named(&cluster, 0, "copy"));
+    let outcomes = after_a_missed_append(&cluster, 2, |index| match index {
+        0 => copy_file_range(&file, Some(&mut 4), &target, None, 100).map(drop),
+        _ => lock(&file, libc::F_WRLCK, libc::SEEK_END, -6),
+    });
+    assert_eq!(outcomes, [Ok(()); 2], "a call is refused");
+}

@@ -153,3 +153,22 @@ fn a_prefetch_through_a_write_only_descriptor_holds_up_no_raise() {
         assert_eq!(here.metadata().unwrap().len(), 8);
     }
 }
+
+#[test]
+fn a_kernel_takes_a_smaller_size_although_its_file_is_being_unlinked() {
+    let cluster = Cluster::up("--sets 1");
+    let [here, there] = [0, 1].map(|mount| open_named(&cluster, mount, "file"));
+    let [path, link] = ["file", "link"].map(|name| cluster.path(0, name));
+    thread::scope(|scope| {
+        let truncations = scope.spawn(|| {
+            for size in (0..600).rev() {
+                there.set_len(size).unwrap();
+                assert_eq!(send_from(&here, 0).or_else(|_| send_from(&here, 0)), Ok(size as usize));
+                assert_eq!((&here).seek(SeekFrom::End(0)).unwrap(), size);
+            }
+        });
+        while !truncations.is_finished() {
+            fs::hard_link(&path, &link).and_then(|()| fs::remove_file(&link)).unwrap();
+        }
+    });
+}

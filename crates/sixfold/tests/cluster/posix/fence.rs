@@ -340,3 +340,77 @@ fn neither_a_copy_nor_a_lock_is_refused_for_an_end_that_its_mount_has_missed() {
     });
     assert_eq!(outcomes, [Ok(()); 2], "a call is refused");
 }
+
+#[test]
+#[ignore = "known issue: lease-holders-read-is-refused"]
+fn the_holder_of_a_write_lease_can_read() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let script = "import fcntl, os, signal; signal.signal(signal.SIGIO, signal.SIG_IGN); own = os.open('own', os.O_RDWR | os.O_CREAT); \
+        fcntl.fcntl(own, fcntl.F_SETLEASE, fcntl.F_WRLCK); os.read(own, 1)";
+    shell(&cluster.path(0, ""), &format!("python3 -c \"{script}\""));
+}
+
+#[test]
+#[ignore = "known issue: hidden-calls-use-an-old-end"]
+fn a_hidden_copy_does_not_stop_at_an_old_end() {
+    let cluster = four_bytes();
+    let mut command = Command::new("setpriv");
+    command
+        .args(["--bounding-set", "-sys_ptrace", "sh", "-c", r#"echo $$ > "$0"; exec "$@""#])
+        .arg(cluster.dir.join("pid"));
+    let blind = super::stale_ends::BlindMount::under(command, &cluster, "blind");
+    let mount =
+        Pid::from_raw(fs::read_to_string(cluster.dir.join("pid")).unwrap().trim().parse().unwrap()).unwrap();
+    let (file, target) =
+        (File::open(blind.0.join("file")).unwrap(), File::create(blind.0.join("copy")).unwrap());
+    kill_process(mount, Signal::STOP).unwrap();
+    sleep(sixfold_protocol::timing::LEASE_MAX);
+    open(&cluster, 1).write_all_at(b"new.", 4).unwrap();
+    thread::scope(|scope| {
+        let copy = scope.spawn(|| copy_file_range(&file, Some(&mut 4), &target, None, 100));
+        sleep(3 * A_WHILE);
+        kill_process(mount, Signal::CONT).unwrap();
+        assert_ne!(copy.join().unwrap(), Ok(0), "the copy has ended early");
+    });
+}
+
+#[test]
+#[ignore = "known issue: jammed-fence"]
+fn any_number_of_reads_can_wait_for_one_set_beside_a_read_of_another() {
+    let cluster = Cluster::up("--sets 2 --mounts 1 --hard");
+    let [stuck, sound] =
+        [0, 1].map(|set| open_named(&cluster, 0, &format!("{}/file", folder_on(&cluster, set))));
+    let (_out, sink) = std::io::pipe().unwrap();
+    lose_touch(&cluster);
+    thread::scope(|scope| {
+        (0..1200).for_each(|_| _ = scope.spawn(|| rustix::fs::sendfile(&sink, &stuck, Some(&mut 0), 1)));
+        sleep(OUTAGE_GRACE);
+        let read = scope.spawn(|| sound.read_at(&mut [0], 0));
+        sleep(OUTAGE_GRACE);
+        let has_returned = read.is_finished();
+        resume_servers(&cluster);
+        assert!(has_returned, "a read of a sound set has waited");
+    });
+}
+
+#[test]
+#[ignore = "known issue: busy-mapper-keeps-old-pages"]
+fn a_paused_mount_keeps_no_page_however_many_faults_wait() {
+    const STEP: usize = 1 << 19;
+    let cluster = Cluster::up("--sets 1");
+    let (writer, starts) = (open(&cluster, 1), (0..128 * STEP).step_by(STEP));
+    writer.set_len(128 * STEP as u64).unwrap();
+    // SAFETY: any bytes will do.
+    let mapping = &unsafe { Mmap::map(&File::open(cluster.path(0, "file")).unwrap()) }.unwrap();
+    let loaded = Vec::from_iter(starts.clone().map(|start| &mapping[start + 66 * 4096]));
+    assert!(loaded.iter().all(|byte| **byte == 0));
+    cluster.pause(Node::Client(0));
+    thread::scope(|scope| {
+        starts.for_each(|start| {
+            _ = scope.spawn(move || mapping.advise_range(Advice::PopulateRead, start + 36 * 4096, 1))
+        });
+        let is_kept = writer.write_all_at(&[1], 0).map(|()| mapping.iter().step_by(4096).any(is_cached));
+        cluster.signal(Node::Client(0), Signal::CONT);
+        assert!(!is_kept.unwrap(), "a page is kept");
+    });
+}

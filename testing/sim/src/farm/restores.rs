@@ -308,6 +308,29 @@ fn a_moved_file_outlasts_its_old_name_on_machines_that_have_forgotten_the_other_
     farm.attempt(mount, async move |client| client.stat(file).await).expect("the moved file is gone");
 }
 
+#[test]
+fn a_directory_that_was_disputed_is_mended_before_it_is_used() {
+    let mut farm = Farm::of_sets(0, 2);
+    let (file, dir) = (farm.make_file(), farm.make_dirs()[1]);
+    let cuts = crate::harness::both_ways((0..5).map(|peer| (5, peer)));
+    farm.world.network.block(&cuts);
+    let (backup, mount) = (farm.copy_folders(0), farm.world.add_node(None, Locking::PerOp));
+    farm.call(mount, async move |it| {
+        it.rename(ROOT, "file".into(), dir, "file".into(), Rename::Replace).await
+    });
+    farm.pass(5 * SECOND);
+    farm.world.stop(mount, Stop::Crash);
+    farm.cut_power(0);
+    farm.world.network.unblock(&cuts);
+    farm.start_on(0, &backup[..5].to_vec());
+    farm.pass(40 * SECOND);
+    assert!(farm.world.server(5).health().set_aside.contains(&ROOT));
+    farm.give_up();
+    farm.await_admission(0).unwrap();
+    let mount = farm.mount();
+    assert_eq!(farm.call(mount, names).0[&file], [(dir, "file".into())]);
+}
+
 /// The set of the new name loses it without a restart. The snapshot is a second world that has taken the same course.
 #[test]
 fn a_running_set_that_is_reverted_with_its_memory_is_mended() {

@@ -57,7 +57,7 @@ impl Linux {
         Self {
             path: mount_point.path.clone(),
             device: mount_point.device,
-            notifiers: ["raiser", "dropper", "notifier"].map(notifiers),
+            notifiers: ["notifier"; 3].map(notifiers),
             channel,
             watch,
             refresher: Refresher::new(mount_point, top, connection.clone()),

@@ -184,3 +184,13 @@ fn a_reader_through_an_overlay_is_not_refused_while_another_users_entry_changes(
         $as_5 sh -c 'while [ -e /proc/$0/fd ]; do true < lib || { echo refused; break; }; done' $! & wait";
     assert_eq!(shell(&cluster.dir, &format!("lower=mnt/0; {OVERLAY}; {race}")), "", "a false refusal");
 }
+
+#[test]
+#[ignore = "known issue: copy-up-drops-trusted-attributes"]
+fn an_overlay_copies_trusted_attributes_up_for_a_root_without_its_powers() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    shell(&cluster.path(0, ""), "mkdir -p dir/child; setfattr -n trusted.tag -v 1 dir");
+    let steps =
+        "setpriv --bounding-set=-sys_admin rmdir dir/child; getfattr -n trusted.tag dir >&2 || echo gone";
+    assert_eq!(shell(&cluster.dir, &format!("lower=mnt/0; {OVERLAY}; {steps}")), "", "the attribute");
+}

@@ -28,6 +28,7 @@ mod mappings;
 mod mixed_load;
 mod moves;
 mod notices;
+mod other_sets;
 mod outages;
 mod page_leases;
 mod permissions;

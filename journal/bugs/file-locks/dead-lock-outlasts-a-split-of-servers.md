@@ -25,3 +25,6 @@ Asking after every refusal needs no field in the pong, but adds six messages to 
 Deleted files' space comes back only after the split.
 
 **Tests.** `a_dead_mounts_lock_or_page_lease_is_free_within_10_s_although_the_set_is_split`, which fails with the planted bug `leave-silent-holders-to-split-servers`, and `a_mount_that_two_servers_hear_keeps_its_lock_in_a_split_set`.
+
+**What another model found in the fix.** During an upgrade, servers of 0.2.0 ended the session of a mount that asked them, and its calls got `EIO`. A mount now
+asks only from level 3 on. That condition has no test, since no test runs the old program.

@@ -14,7 +14,7 @@ Each has an entry in [bugs/](../bugs) or among [the known issues](../../docs/kno
 | 58e3671b | Fixes to access, and level 3 | 8 | 5 |
 | f1e67288 | The fence | 10 | 9 |
 | 68486943 | Fixes to disputes, restores and garbage collection | 5 | 3 |
-| e383574f | The second fixes to stores, locks and moves | 6 | 3 |
+| e383574f | The second fixes to stores, locks and moves | 7 | 4 |
 
 **Random loads found almost nothing.** Nearly every find came from reading the code behind a promise, and then staging one case.
 
@@ -24,6 +24,7 @@ last four checks have had no check of their own.
 
 The checks also read each test that a fix had changed. They found weaker replacements in `guarded_changes.rs`, `guarded_mappings.rs`, `rebuilds.rs`,
 `true_ends.rs`, the test of ring positions and the random histories. A right test that a fix breaks should become an expected failure, and not be rewritten.
+The tests in `rebuilds.rs` are still weaker, and d4a709bb raised the limit of the test of `sendfile` from a lost stripe from 130 s to 180 s.
 
 A volume of the real 0.2.0 was upgraded to 58e3671b by the guide, under load and with one server put back: 4,469 rounds had no error, and `fsck` was clean.
 

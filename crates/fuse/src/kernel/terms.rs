@@ -11,9 +11,9 @@ use super::probes::{Behaviour, behaviour};
 
 /// Reads and writes bypass the page cache, which nothing expires and which splits writes at page edges.
 /// Mapped files and `sendfile` do use it, and only the end of a [lease](crate::pages) need empty it.
-pub(crate) const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO
-    .union(FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES)
-    .union(FopenFlags::FOPEN_KEEP_CACHE);
+///
+/// Parallel direct writes stay off. An `mmap` would wait for them with its process's memory locked, which they need.
+pub(crate) const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO.union(FopenFlags::FOPEN_KEEP_CACHE);
 
 /// Without these the promises would not hold. Linux has had them all since 5.2.
 const NEEDED: InitFlags = InitFlags::FUSE_EXPLICIT_INVAL_DATA

@@ -2,7 +2,7 @@
 
 **Found by** CI, in one of two runs of a test that a model had written for another deadlock. The guard's stacks gave the cause.
 
-**How it showed.** The test's threads stayed in state D, and outlived both `SIGKILL` and the end of the mount.
+**How it showed.** The test's threads stayed in state D for five minutes, until the guard killed their process.
 
 **Cause.** With `FOPEN_PARALLEL_DIRECT_WRITES`, a file's first shared `mmap` waits in `fuse_file_cached_io_open` until the parallel writes are over. It holds
 its process's `mmap_lock` meanwhile. A write of that process whose buffer is not resident needs that lock to pin it. No request is under way, so the mount

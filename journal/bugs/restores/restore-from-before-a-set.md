@@ -13,3 +13,6 @@
 **Test.** `a_server_whose_data_is_restored_still_knows_of_a_set_that_was_added_since` and `a_set_that_took_itself_for_the_only_one_is_unsure_once_it_learns_of_another`.
 
 **What is left** is `forgotten-set`. If the whole machines go back, and the other set is down, every byte in reach is as it would be after a power cut in a volume of one set, which must go on removing files. A delay before deleting would only move the loss, and would keep every such volume's space.
+
+The restored set now serves nobody until the other is back, so the script that first showed this can no longer mount it. With that refusal allowed,
+it read the moved file whole at e383574f, also after a `heal`.

@@ -101,7 +101,7 @@ fn a_hidden_write_succeeds_where_a_copy_has_ended_short() {
 
 /// A write has its inode's lock while it waits for its process's address space, which a fault on the other mount may have.
 /// Gives the time of the slowest call.
-fn map_write_and_truncate(cluster: &Cluster, files: [File; 2]) -> Duration {
+fn map_write_and_truncate(cluster: &Cluster, files: [File; 2], first_is_hidden: bool) -> Duration {
     let (began, slowest) = (Instant::now(), std::sync::Mutex::new(Duration::ZERO));
     let work = |index: usize| {
         let file = &files[index / 3];
@@ -111,7 +111,15 @@ fn map_write_and_truncate(cluster: &Cluster, files: [File; 2]) -> Duration {
                 // SAFETY: no truncation cuts this byte off.
                 0 => (unsafe { MmapOptions::new().len(1).map_mut(file) }).unwrap()[0] = 1,
                 1 => file.write_all_at(&MmapOptions::new().len(1).map_anon().unwrap(), 5000).unwrap(),
-                _ => file.set_len(8192 + turn * 3571 % 9000).unwrap(),
+                _ => {
+                    // The guarantees have a hidden caller repeat a truncation that another machine's overtakes.
+                    while let Err(error) = file.set_len(8192 + turn * 3571 % 9000) {
+                        assert!(
+                            first_is_hidden && index < 3 && error.raw_os_error() == Some(libc::ESTALE),
+                            "{error}"
+                        );
+                    }
+                }
             }
             let slowest = &mut *slowest.lock().unwrap();
             *slowest = called.elapsed().max(*slowest);
@@ -124,7 +132,7 @@ fn map_write_and_truncate(cluster: &Cluster, files: [File; 2]) -> Duration {
 #[test]
 fn a_process_that_maps_writes_and_truncates_on_two_mounts_goes_on() {
     let (cluster, here, there) = shared_file(&[0; 8192]);
-    map_write_and_truncate(&cluster, [here, there]);
+    map_write_and_truncate(&cluster, [here, there], false);
 }
 
 #[test]
@@ -133,6 +141,6 @@ fn so_does_one_that_is_hidden_with_no_long_wait() {
     let (cluster, _, there) = shared_file(&[0; 8192]);
     let blind = BlindMount::new(&cluster);
     let here = File::options().read(true).write(true).open(blind.0.join("file")).unwrap();
-    let slowest = map_write_and_truncate(&cluster, [here, there]);
+    let slowest = map_write_and_truncate(&cluster, [here, there], true);
     assert!(slowest < Duration::from_secs(1), "a call has waited {slowest:?}");
 }

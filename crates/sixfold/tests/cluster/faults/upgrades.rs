@@ -1,4 +1,5 @@
-//! From one level to the next. The old release is this program, told to speak only the level before its own.
+//! From one level to the next. The old release is the program that `SIXFOLD_LAST_RELEASE` names. Without that variable it
+//! is this program, told to speak only the level before its own.
 
 use std::fs;
 use std::process::Command;
@@ -17,13 +18,19 @@ const OLD: Level = Level(Level::NEWEST.0 - 1);
 const NEW: Level = Level::NEWEST;
 
 fn dev_as(release: Level, cluster: &Cluster, line: &str) -> Ran {
-    if release == NEW { cluster.dev(line) } else { dev_speaking_only(release, cluster, line) }
+    match std::env::var_os("SIXFOLD_LAST_RELEASE") {
+        _ if release == NEW => cluster.dev(line),
+        Some(program) => dev_by(&mut Command::new(program), cluster, line),
+        None => dev_speaking_only(release, cluster, line),
+    }
 }
 
 fn dev_speaking_only(level: Level, cluster: &Cluster, line: &str) -> Ran {
-    let mut dev = Command::new(PROGRAM);
-    dev.env("SIXFOLD_ONLY_LEVEL", level.to_string()).arg("dev").args(line.split(' '));
-    Ran::new(dev.arg("--dir").arg(&cluster.dir))
+    dev_by(Command::new(PROGRAM).env("SIXFOLD_ONLY_LEVEL", level.to_string()), cluster, line)
+}
+
+fn dev_by(program: &mut Command, cluster: &Cluster, line: &str) -> Ran {
+    Ran::new(program.arg("dev").args(line.split(' ')).arg("--dir").arg(&cluster.dir))
 }
 
 fn old_cluster(mounts: usize) -> Cluster {

@@ -100,6 +100,9 @@ pub(crate) struct Args {
     // made by hand. The service and `mount -t sixfold` turn it on. See journal/bugs/mount/restarted-service-bares-a-busy-folder.md.
     #[arg(long)]
     stay_in_place: bool,
+    /// Leave the caller's session once the mount works. Until then, an automounter lets no other process group near the directory.
+    #[arg(long, hide = true)]
+    detach: bool,
     /// Its priority, as for `nice`, if it has the right. Programs wait for it, so it should run ahead of them.
     #[arg(long, value_name = "N", default_value_t = MOUNT_NICENESS, allow_negative_numbers = true)]
     #[arg(value_parser = clap::value_parser!(i32).range(-20..20))]
@@ -109,6 +112,11 @@ pub(crate) struct Args {
     /// The directory to mount on.
     #[arg(value_name = "MOUNT")]
     at: PathBuf,
+}
+
+enum End {
+    Signal(i32),
+    Session(std::io::Result<()>),
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
@@ -129,8 +137,8 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     }
     let ((report, reached), (end, ended)) = (mpsc::channel(), mpsc::channel());
     let (stopped, signalled) = (report.clone(), end.clone());
-    on_termination(move || {
-        _ = signalled.send(None);
+    on_termination(move |signal| {
+        _ = signalled.send(End::Signal(signal));
         _ = stopped.send(Err(anyhow!("stopped while waiting for the servers")));
     })?;
     let (metrics, at, own_args) = (args.metrics.listen()?, args.at.display(), args.clone());
@@ -174,20 +182,32 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     }
     _ = sd_notify::notify(&[NotifyState::Ready]);
     let unmounter = mounted.unmounter();
-    thread::Builder::new().name("session".into()).spawn(move || end.send(Some(mounted.wait())))?;
+    thread::Builder::new().name("session".into()).spawn(move || end.send(End::Session(mounted.wait())))?;
     tracing::info!(%at, volume = %access.volume().id(), client = %connection.client().id(), locking = %args.locking, "mounted");
+    if args.detach {
+        // Only a group's leader cannot, and its caller's signals do not reach it anyway.
+        _ = rustix::process::setsid();
+    }
     say(format_args!("Mounted at {at}."));
 
     // After a signal, the mount does not wait for open files to be closed. A write is committed before it
     // returns, so only mappings have anything left to save.
-    let outcome = ended
-        .recv()?
-        .unwrap_or_else(|| leave(args, &unmounter).inspect(|()| drop(ended.recv_timeout(TIDY_WITHIN))));
+    let (outcome, signal) = match ended.recv()? {
+        End::Session(outcome) => (outcome, None),
+        End::Signal(signal) => {
+            (leave(args, &unmounter).inspect(|()| drop(ended.recv_timeout(TIDY_WITHIN))), Some(signal))
+        }
+    };
     unmounter.end_mappings(SAVE_WITHIN);
     // `close` would drop the tasks, and so fail their system calls at once. A forwarded write could then be reported as
     // failed while it was still on its way to a home, and take effect afterwards.
     connection.leave();
-    outcome.with_context(|| format!("the mount at {at} did not end cleanly"))
+    outcome.with_context(|| format!("the mount at {at} did not end cleanly"))?;
+    // A service must come back after a stray signal, but not after `umount`.
+    if let Some(signal) = signal.filter(|_| args.stay_in_place) {
+        signal_hook::low_level::emulate_default_handler(signal)?;
+    }
+    Ok(())
 }
 
 /// Unmounts only if no program is likely to go on by path, and so to write to the local disk.

@@ -27,8 +27,8 @@ const ROOTS_LOG: &str = "/var/log/sixfold-mount.log";
 /// The flags that the kernel enforces and that are not the default, each with its option for `sixfold mount`.
 const FLAGS: [(&str, &str); 4] =
     [("ro", "--read-only"), ("noexec", "--noexec"), ("suid", "--allow-suid"), ("dev", "--allow-dev")];
-/// Such a mount is meant to last until `umount`, whatever signal its process gets.
-const STAY: &str = "--stay-in-place";
+/// Such a mount is meant to last until `umount`, whatever signal its process or its caller gets.
+const LASTING: [&str; 2] = ["--stay-in-place", "--detach"];
 
 /// Mounts a Sixfold volume for mount(8).
 #[derive(Parser)]
@@ -170,7 +170,8 @@ fn running_on(directory: &Path) -> Vec<BTreeSet<OsString>> {
             && rest.contains(&directory.as_os_str())
             && namespace(&process) == namespace("/proc/self".as_ref());
         let is_fixed = |word: &&&OsStr| {
-            **word != directory && **word != STAY && FLAGS.iter().all(|(_, flag)| **word != *flag)
+            **word != directory
+                && FLAGS.iter().map(|(_, flag)| flag).chain(&LASTING).all(|flag| **word != *flag)
         };
         is_it.then(|| rest.iter().filter(is_fixed).map(OsString::from).collect())
     };
@@ -204,7 +205,7 @@ fn start(directory: &Path, wanted: &Wanted) -> Result<()> {
     let mut log = open_log()?;
     let logged_before = log.seek(SeekFrom::End(0))?;
     let mut command = Command::new(std::env::current_exe()?);
-    command.arg0("sixfold").args(["mount", STAY]).args(&wanted.arguments);
+    command.arg0("sixfold").arg("mount").args(LASTING).args(&wanted.arguments);
     command.args(
         FLAGS.iter().filter(|(flag, _)| wanted.flags().any(|it| it == *flag)).map(|(_, option)| option),
     );
@@ -216,8 +217,6 @@ fn start(directory: &Path, wanted: &Wanted) -> Result<()> {
     {
         command.env(crate::mount::PATIENCE_VARIABLE, u32::MAX.to_string());
     }
-    // SAFETY: this is one system call, which neither allocates nor locks.
-    unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
     // A mount prints one line when it is ready, and nothing if it fails.
     let output =
         command.spawn().context("cannot start `sixfold mount`")?.stdout.expect("the output is piped");

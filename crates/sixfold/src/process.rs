@@ -47,12 +47,13 @@ pub(crate) fn confirm(question: &str, advice: &str) -> Result<()> {
 }
 
 /// Calls `stop` on another thread at SIGTERM or SIGINT.
-pub(crate) fn on_termination(stop: impl FnOnce() + Send + 'static) -> Result<()> {
+pub(crate) fn on_termination(stop: impl FnOnce(i32) + Send + 'static) -> Result<()> {
     let mut signals = Signals::new([SIGTERM, SIGINT]).context("cannot listen for signals")?;
     thread::Builder::new().name("signals".into()).spawn(move || {
-        let signal = signals.forever().next();
-        tracing::info!(signal, "stopping");
-        stop();
+        if let Some(signal) = signals.forever().next() {
+            tracing::info!(signal, "stopping");
+            stop(signal);
+        }
     })?;
     Ok(())
 }

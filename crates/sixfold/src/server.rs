@@ -117,7 +117,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     _ = outlast_predecessor(|| Ok(FolderDisk::identify(&args.data)?));
 
     let (started, running) = mpsc::channel();
-    on_termination(move || stop(&running))?;
+    on_termination(move |_| stop(&running))?;
     let ready = |probe: Probe| {
         _ = started.send(probe.clone());
         metrics.serve(move || {

@@ -65,7 +65,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
 
     let (end, ended) = mpsc::channel();
     let interrupted = end.clone();
-    on_termination(move || drop(interrupted.send(Err(anyhow!("interrupted")))))?;
+    on_termination(move |_| drop(interrupted.send(Err(anyhow!("interrupted")))))?;
     let cluster = Arc::new(OwnCluster::create(cluster)?);
     let (measured, wants_floor) = (cluster.clone(), floor.is_none());
     // On another thread, so that this one can remove the cluster at Ctrl-C.

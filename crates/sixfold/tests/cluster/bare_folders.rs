@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::thread;
@@ -46,7 +47,9 @@ fn restart(is_busy: bool, flag: Option<&str>) {
     let at = cluster.dir.join("studio");
     let mut mount = start_mount(mount_command(&cluster, &at).args(flag));
     let log = Some(File::create(at.join("log")).unwrap()).filter(|_| is_busy);
-    stop_mount(&mut mount);
+    kill_process(Pid::from_child(&mount), Signal::TERM).unwrap();
+    let ended = mount.wait().unwrap();
+    assert!(if flag.is_some() { ended.signal() == Some(libc::SIGTERM) } else { ended.success() }, "{ended}");
     assert_shut(&at);
     drop(log);
 
@@ -69,6 +72,22 @@ fn the_service_keeps_its_folder_shut_through_a_restart_even_if_nothing_is_open()
     let unit = include_str!("../../../../packaging/sixfold-mount@.service");
     let command = unit.lines().find(|line| line.starts_with("ExecStart=")).unwrap();
     restart(false, command.split(' ').find(|word| word.starts_with("--")));
+}
+
+/// systemd takes these signals and a status of 0 for a clean end, after which `Restart=on-failure` does nothing.
+#[test]
+fn the_service_ends_in_a_way_that_restarts_it_whoever_sends_the_signal() {
+    let unit = include_str!("../../../../packaging/sixfold-mount@.service");
+    let restarting = unit.lines().find_map(|line| line.strip_prefix("RestartForceExitStatus=")).unwrap_or("");
+    let cluster = Cluster::up("--sets 1 --mounts 0");
+    let at = cluster.dir.join("studio");
+    for (signal, name) in [(Signal::TERM, "SIGTERM"), (Signal::INT, "SIGINT"), (Signal::HUP, "SIGHUP")] {
+        let mut mount = start_mount(mount_command(&cluster, &at).arg("--stay-in-place"));
+        kill_process(Pid::from_child(&mount), signal).unwrap();
+        assert_eq!(mount.wait().unwrap().signal(), Some(signal.as_raw()));
+        assert!(restarting.contains(name), "{name}");
+    }
+    sixfold_fuse::clear_dead_mount(&at).unwrap();
 }
 
 #[test]

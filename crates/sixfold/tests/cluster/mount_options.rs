@@ -103,3 +103,24 @@ fn a_log_that_is_a_link_is_refused() {
         stat --format='%a %s' more/log/victim"#;
     assert_eq!(run("defaults", steps), "no no 644 7\n");
 }
+
+/// An automounter lets only its own process group near the folder, until `mount` has returned.
+#[test]
+fn a_mount_stays_in_its_callers_process_group_until_it_works() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let pids = (0..6).map(|server| format!(" {}", cluster.pid(Node::Server(server)).unwrap().as_raw_pid()));
+    let steps = r#"
+        is_in_my_group() { pgrep --pgroup 0 --full "^sixfold mount .*$PWD/at" >/dev/null; }
+        umount at
+        kill -STOP $servers
+        mount "$PWD/at" &
+        until grep -q " $PWD/at " /proc/mounts; do sleep 0.1; done
+        works is_in_my_group
+        kill -CONT $servers
+        wait $!
+        works is_in_my_group"#;
+    assert_eq!(
+        run_on(&cluster, "defaults", &format!("servers='{}'{steps}", String::from_iter(pids))),
+        "yes no "
+    );
+}

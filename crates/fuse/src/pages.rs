@@ -125,6 +125,10 @@ impl Pages {
     fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         let result = change(&mut state);
+        // Without a lease, no notice would say that these bytes are old.
+        if state.shared.is_none() && state.exclusive.is_none() {
+            state.ahead = None;
+        }
         let (end, bytes, is_shared) =
             (state.served.last().map(|run| run.end), state.served.bytes, state.exclusive.is_none());
         drop(state);

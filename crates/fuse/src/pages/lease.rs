@@ -206,7 +206,7 @@ impl Mount {
         pages.update(|state| {
             assert!(state.holds == 0 || lease.is_lost(), "a hold has outlasted its lease");
             (state.exclusive, state.is_recalled, state.is_doubted) = (None, false, false);
-            state.leases_ending += 1;
+            (state.leases_ending, state.epoch) = (state.leases_ending + 1, state.epoch + 1);
         });
         // A page-in may ask for the next lease meanwhile. That request waits at the leader, behind those of others.
         let began = self.client.now();

@@ -75,6 +75,24 @@ fn a_file_lock_brings_the_size_even_just_after_a_stat() {
 }
 
 #[test]
+fn what_a_mount_has_read_ahead_ends_with_its_lease() {
+    const PIECE: usize = 64 << 10;
+    let (cluster, writer, mapper) = shared_file(&vec![b'a'; 32 * PIECE]);
+    // SAFETY: any bytes will do, and the file never shrinks.
+    let map = unsafe { memmap2::Mmap::map(&File::open(cluster.path(1, "file")).unwrap()) }.unwrap();
+    let read = |piece: usize| {
+        map.advise_range(memmap2::Advice::WillNeed, piece * PIECE, PIECE).unwrap();
+        char::from(map[piece * PIECE])
+    };
+    assert_eq!(String::from_iter((0..10).map(read)), "a".repeat(10));
+    drop(mapper);
+    // The lease must end by itself. A recall would bring a notice.
+    thread::sleep(Duration::from_secs(1));
+    writer.write_all_at(&vec![b'b'; 32 * PIECE], 0).unwrap();
+    assert_eq!(String::from_iter((10..32).map(read)), "b".repeat(22));
+}
+
+#[test]
 fn a_write_back_leaves_another_machines_write_to_the_same_page() {
     let (cluster, here, there) = shared_file(b"........");
     let mut map = map(&here);

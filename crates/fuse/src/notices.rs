@@ -66,8 +66,8 @@ impl Mount {
         let (inode, nodes) = (notice.inode, nodes.into_iter());
         match notice.news {
             News::Changed { value: None, .. } => {}
-            News::Changed { concerns, is_race, .. } => {
-                join_all(nodes.map(|node| self.heed_change(inode, node, concerns, is_race))).await;
+            News::Changed { concerns, .. } => {
+                join_all(nodes.map(|node| self.heed_change(inode, node, concerns))).await;
             }
             News::Announced(Flags::PLACE) => {
                 _ = join_all(nodes.map(|node| self.follow_if_moved(inode, node))).await
@@ -86,7 +86,7 @@ impl Mount {
     }
 
     /// This must wait neither for the inode's leader, nor for a call here that may be waiting for it.
-    async fn heed_change(self: &Arc<Self>, inode: InodeId, node: INodeNo, concerns: Flags, is_race: bool) {
+    async fn heed_change(self: &Arc<Self>, inode: InodeId, node: INodeNo, concerns: Flags) {
         // The last page is filled up with zeroes, which a larger size would show.
         if concerns.contains(Flags::PAGES) {
             // Once a page is dropped, its next page-in would hold up a cut that has yet to reach it.
@@ -96,9 +96,6 @@ impl Mount {
             .await;
             self.with_copy(node, |copy| copy.cut_page = None);
             self.recall_shared_pages(node).await;
-        }
-        if is_race {
-            self.join_race(inode, node);
         }
         self.change_copy(node, |copy| copy.recalls = copy.recalls.saturating_sub(1));
         let give_size = async {

@@ -24,8 +24,6 @@ pub enum News<Value = Metadata> {
         concerns: Flags,
         /// The inode after the change.
         value: Value,
-        /// Appends by several clients are under way at once.
-        is_race: bool,
     },
     /// Another client waits until the holders of this flag have heeded its announcement.
     Announced(Flags),
@@ -105,7 +103,7 @@ impl Notices {
         &mut self,
         sessions: &mut Sessions,
         (server, sender, inode): (ServerId, ClientId, InodeId),
-        Notice { serial, change, value, is_race, .. }: Notice,
+        Notice { serial, change, value, .. }: Notice,
         (heard, seen): (Option<&mut Heard>, Option<u64>),
         vouched_until: Instant,
     ) {
@@ -113,7 +111,7 @@ impl Notices {
         let (heard, concerns) = (heard.unwrap_or(&mut unreferenced), change.concerns);
         let number = if let Some((version, value)) = value {
             if version > heard.newest.0 && Some(version.seq) > seen {
-                let number = self.deliver(inode, News::Changed { concerns, value, is_race });
+                let number = self.deliver(inode, News::Changed { concerns, value });
                 heard.newest = (version, self.expect(number, false, Some(vouched_until)));
             }
             heard.newest.1

@@ -95,9 +95,9 @@ impl Client {
         let client = self.clone();
         self.news().map(move |(inode, number, news)| {
             let news = match news {
-                News::Changed { concerns, value, is_race } => {
+                News::Changed { concerns, value } => {
                     let value = InodeState::load(inode, &value).attrs().map(Attrs::shown);
-                    News::Changed { concerns, value, is_race }
+                    News::Changed { concerns, value }
                 }
                 News::Announced(flag) => News::Announced(flag),
                 News::OutOfTouch => News::OutOfTouch,

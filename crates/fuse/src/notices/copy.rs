@@ -8,8 +8,8 @@ use futures::channel::oneshot;
 use sixfold_fs::Reference;
 use sixfold_fs::identity::Permissions;
 use sixfold_fs::inode::{Attrs, Kind};
-use sixfold_protocol::reference::{Flags, bound};
-use sixfold_protocol::{FILE_BYTES_MAX, InodeId, WallTime};
+use sixfold_protocol::reference::Flags;
+use sixfold_protocol::{InodeId, WallTime};
 
 use super::gaps::Lag;
 use super::gate::Gate;
@@ -56,24 +56,20 @@ pub(crate) struct NodeCopy {
     pub(super) waiters: Vec<oneshot::Sender<()>>,
 
     pub(super) opens: Opens,
-    /// For a file's every size, or for the attributes of a directory or a special file.
+    /// For the attributes of a directory or a special file.
     pub(super) reference: Option<Reference>,
     /// How many notices the leader is waiting for.
     pub(super) heeding: u32,
     /// For how many of those, and for how many gaps, the cached pages have yet to be dropped. No raise may come before that.
     pub(super) recalls: u32,
     pub(super) lag: Lag,
-    /// When appends by several machines overlapped, unless the file has been quiet since.
-    pub(super) race: Option<Instant>,
-    /// How many callers of `lseek` are waiting for their answer.
-    pub(super) seeks: u32,
     /// The revision of the contents that is running as a program here.
     pub(super) running: Option<u32>,
     /// An append has come, perhaps through a file that was not opened for that.
     pub(super) has_appended: bool,
     /// When the kernel's size may last have been [`AHEAD`], and what it was then.
     pub(super) was_ahead: Option<(Instant, u64)>,
-    /// When it may last have been old because of a gap or a race.
+    /// When it may last have been old because of a gap.
     pub(super) unfollowed_at: Option<Instant>,
     pub(super) gate: Gate,
 }
@@ -115,8 +111,6 @@ impl NodeCopy {
             heeding: 0,
             recalls: 0,
             lag: Lag::default(),
-            race: None,
-            seeks: 0,
             running: None,
             has_appended: false,
             was_ahead: None,
@@ -127,20 +121,6 @@ impl NodeCopy {
 
     pub(crate) fn generation(&self) -> u32 {
         self.attrs.generation
-    }
-
-    /// Whether the node is open, and its machine is not just one of several that race to append.
-    pub(super) fn needs_every_size(&self) -> bool {
-        self.opens.all > if self.race.is_some() { self.opens.appenders } else { 0 }
-    }
-
-    /// A race would take a reader's size ahead, and `lseek` uses that size at some time after its answer.
-    pub(super) fn may_join_race(&self) -> bool {
-        self.race.is_none() && (self.opens.readers == 0 || self.seeks == 0 && !self.size.has_seeker())
-    }
-
-    pub(super) fn goes_by_bound(&self) -> bool {
-        self.opens.readers > 0 && !self.needs_every_size()
     }
 
     pub(super) fn is_far_ahead(&self, size: u64) -> bool {
@@ -156,14 +136,7 @@ impl NodeCopy {
 
     /// The size that the kernel should have.
     pub(super) fn goal(&self) -> u64 {
-        let size = self.attrs.size;
-        if self.goes_by_bound() {
-            // Each append here takes the size a little further ahead, and to take it back would cost a refresh.
-            let near = bound(size)..=bound(bound(size) + 1);
-            (if near.contains(&self.size.most) { self.size.most } else { bound(size) }).min(FILE_BYTES_MAX)
-        } else {
-            size
-        }
+        self.attrs.size
     }
 
     /// Takes what a read that `began` then has found, as far as nothing newer is known.

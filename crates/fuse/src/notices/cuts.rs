@@ -103,7 +103,7 @@ impl Mount {
     ) -> bool {
         let (inode, end) = (self.nodes.inode(node), pages.start + data.len() as u64);
         let is_short = end < pages.end;
-        if self.follow_every_size(node).await || !self.check_program(node).await.unwrap_or(false) {
+        if !self.check_program(node).await.unwrap_or(false) {
             return false;
         }
         // An exclusive lease can be taken before the mount has caught up with the notices that it has missed.
@@ -177,7 +177,7 @@ impl NodeCopy {
     pub(super) fn lookalike(&self) -> Option<u64> {
         let excess = self.size.most.saturating_sub(self.attrs.size);
         let size = self.attrs.size.saturating_add(excess.next_multiple_of(AHEAD));
-        let is_followed = self.needs_every_size() && self.size.creators.is_empty();
+        let is_followed = self.opens.all > 0 && self.size.creators.is_empty();
         (is_followed && excess > 0 && self.size.least < size && size <= FILE_BYTES_MAX).then_some(size)
     }
 

@@ -168,7 +168,7 @@ impl NodeCopy {
         if self.lag.is_out_of_touch {
             self.begin_lag(mount);
         }
-        if self.is_unfollowed() {
+        if self.lag.is_after_gap {
             self.unfollowed_at = Some(Instant::now());
         }
         let has_caught_up = !self.lag.is_out_of_touch && self.recalls == 0 && self.size.least >= self.goal();

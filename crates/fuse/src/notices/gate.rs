@@ -69,7 +69,7 @@ impl NodeCopy {
         }
         let closes = self.gate == Gate::Open && self.has_appenders() && !self.suits_appends() && {
             // An append that has raced with a truncation takes the size back up to its own old end.
-            let is_overshot = self.race.is_none() && self.size.writers_end() > Some(self.goal());
+            let is_overshot = self.size.writers_end() > Some(self.goal());
             is_overshot || self.is_fenced_by_gap() || self.disguise().is_some()
         };
         if closes {

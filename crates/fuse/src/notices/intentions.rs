@@ -190,12 +190,8 @@ impl Mount {
 }
 
 impl NodeCopy {
-    /// Whether the kernel may lack sizes that others have been shown.
-    pub(super) fn is_unfollowed(&self) -> bool {
-        self.lag.is_after_gap || self.race.is_some()
-    }
-
+    /// Whether a call may have found a size that others knew to be old.
     fn was_lately_unfollowed(&self) -> bool {
-        self.is_unfollowed() || self.unfollowed_at.is_some_and(|at| at.elapsed() < REQUEST_DELAY_MAX)
+        self.lag.is_after_gap || self.unfollowed_at.is_some_and(|at| at.elapsed() < REQUEST_DELAY_MAX)
     }
 }

@@ -1,11 +1,6 @@
 //! The references that open files need.
-//!
-//! Once two machines' appends have overlapped, no mount can give either the right position. So a machine that
-//! only appends then stops hearing of sizes, which would cost each append a message for every appender. It
-//! starts again when the file has been quiet, or when a program needs the exact size.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use fuser::{Errno, INodeNo, OpenAccMode, OpenFlags};
 use sixfold_fs::Reference;
@@ -20,9 +15,6 @@ use crate::failure::Result;
 use crate::mount::Mount;
 use crate::ops::OPEN_TO_RUN;
 use crate::pages::PageUser;
-
-/// A race is over when the size has stayed the same for this long. That is found within twice the time.
-const QUIET_FOR: Duration = Duration::from_secs(4);
 
 /// While this lives, the kernel's copy of a node follows other machines' changes.
 pub(crate) struct Following {
@@ -94,7 +86,7 @@ impl Mount {
         flags: OpenFlags,
     ) -> Following {
         let mut wanted = Flags::ATTRIBUTES | claim_of(flags);
-        wanted.set(Flags::BOUND, flags.acc_mode() == OpenAccMode::O_RDWR && flags.0 & libc::O_APPEND != 0);
+        wanted.set(Flags::SIZE, self.with_copy(node, |copy| copy.attrs.kind) == Some(Kind::File));
         let _reference = (!inode.is_directory()).then(|| self.client.refer(inode, wanted));
         self.count_open(node, flags, 1);
         let _use = (!claim_of(flags).is_empty()).then(|| self.uses.add(inode, claim_of(flags)));
@@ -103,7 +95,7 @@ impl Mount {
 
     fn count_open(self: &Arc<Self>, node: INodeNo, flags: OpenFlags, change: i32) {
         let (mode, appends) = (flags.acc_mode(), flags.0 & libc::O_APPEND != 0);
-        self.change_needs(node, |NodeCopy { opens, running, has_appended, .. }| {
+        self.change_copy(node, |NodeCopy { opens, running, has_appended, .. }| {
             if flags.0 & OPEN_TO_RUN != 0 {
                 opens.runners += change;
                 running.take_if(|_| opens.runners == 0);
@@ -116,18 +108,6 @@ impl Mount {
                 *has_appended = false;
             }
         });
-    }
-
-    /// Makes a change, and then takes or drops the reference for a file's every size.
-    fn change_needs<T>(self: &Arc<Self>, node: INodeNo, work: impl FnOnce(&mut NodeCopy) -> T) -> Option<T> {
-        let inode = self.nodes.inode(node);
-        self.change_copy(node, |copy| {
-            let result = work(copy);
-            if copy.attrs.kind == Kind::File && copy.needs_every_size() != copy.reference.is_some() {
-                copy.reference = copy.needs_every_size().then(|| self.client.refer(inode, Flags::SIZE));
-            }
-            result
-        })
     }
 
     /// Waits until the kernel has the size and permissions from which the notices count.
@@ -148,51 +128,5 @@ impl Mount {
     /// The holder of pages looks after its own flag.
     pub(super) fn is_sure(&self, inode: InodeId) -> bool {
         self.client.is_sure(inode, self.client.reference_flags(inode) - Flags::PAGES)
-    }
-
-    /// Notes that appends by several machines have overlapped.
-    pub(super) fn join_race(self: &Arc<Self>, inode: InodeId, node: INodeNo) {
-        if self.with_copy(node, |copy| copy.may_join_race()) != Some(true) || self.may_have_pages(node) {
-            return;
-        }
-        let (this, began) = (self.clone(), Instant::now());
-        self.change_needs(node, |copy| copy.race = Some(began));
-        self.client.spawn(async move {
-            let look = || {
-                this.with_copy(node, |it| (it.race == Some(began)).then_some((it.attrs.size, it.opens.all)))?
-            };
-            while let Some((before, _)) = look() {
-                this.client.sleep(QUIET_FOR).await;
-                if look().is_some_and(|(_, opens)| opens > 0) {
-                    this.read_again(inode, node).await;
-                }
-                if look().is_some_and(|(size, _)| size == before) {
-                    this.leave_race(node).await;
-                }
-            }
-        });
-    }
-
-    /// Gives the kernel a file's every size again. A caller that needs the size must go on to wait for it.
-    pub(crate) async fn leave_race(self: &Arc<Self>, node: INodeNo) {
-        self.follow_every_size(node).await;
-    }
-
-    /// The same. Returns whether the node was racing.
-    pub(super) async fn follow_every_size(self: &Arc<Self>, node: INodeNo) -> bool {
-        let Some(Some(was_racing)) =
-            self.with_copy(node, |copy| copy.race.map(|_| copy.opens.all > 0 && !copy.needs_every_size()))
-        else {
-            return false;
-        };
-        let inode = self.nodes.inode(node);
-        // The kernel's size stays ahead until the notices have begun.
-        let reference = was_racing.then(|| self.client.refer(inode, Flags::SIZE));
-        if reference.is_some() {
-            // A failure leaves the reference to be reviewed.
-            _ = self.catch_up_size(inode, node).await;
-        }
-        self.change_needs(node, |copy| copy.race = None);
-        was_racing
     }
 }

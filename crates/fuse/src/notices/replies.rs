@@ -113,10 +113,8 @@ impl Mount {
             let created = copy.size.creators.extract_if(.., |creator| creator.thread == thread).count();
             (created > 0).then_some(copy.attrs)
         });
-        self.with_copy(node, |copy| copy.seeks += u32::from(is_for_seek));
         let read = pin!(self.read_attrs(inode, node, thread, is_for_seek));
         let read = select(read, pin!(self.count_if_locked(node, thread))).await.factor_first().0;
-        self.with_copy(node, |copy| copy.seeks = copy.seeks.saturating_sub(is_for_seek.into()));
         match (read, created.flatten()) {
             (Err(Failure::Volume(Error::Gone(_))), Some(attrs)) => {
                 Ok(file_attr(inode, &Attrs { links: 0, ..attrs }))
@@ -136,9 +134,6 @@ impl Mount {
         thread: u32,
         is_for_seek: bool,
     ) -> Result<FileAttr> {
-        if is_for_seek && self.with_copy(node, |copy| copy.opens.readers > 0) == Some(true) {
-            self.leave_race(node).await;
-        }
         // Of an inode that others keep changing, the mount asks only for what the call uses.
         let call = if is_for_seek { None } else { self.call_if_changing(inode, thread).await };
         let _locked =

@@ -255,9 +255,8 @@ impl Mount {
             self.drop_tail(node, end.max(kernel_end)).await;
         };
         clear_the_way().await;
-        let is_known = self.with_copy(node, |copy| {
-            copy.learn_from_write(end, began) && (end >= kernel_end || copy.goes_by_bound())
-        }) != Some(false);
+        let is_known = self.with_copy(node, |copy| copy.learn_from_write(end, began) && end >= kernel_end)
+            != Some(false);
         if !is_known {
             // The read may wait for a notice of a smaller size, which a noted writer would hold up.
             self.read_again(inode, node).await;

@@ -307,7 +307,6 @@ impl FileLocks {
     async fn prepare_use(&self, lock: &SetLock) -> Result<()> {
         let SetLock { inode, node, handle, owner, kind, .. } = *lock;
         self.mount.check_alive(node)?;
-        self.mount.leave_race(node).await;
         self.mount.catch_up_size(inode, node).await?;
         self.mount.handles.note_caught_up(handle);
         self.unless_given_up(self.mount.await_current_pages()).await?;

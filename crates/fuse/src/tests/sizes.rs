@@ -209,7 +209,7 @@ fn a_fault_by_a_racing_appender_takes_no_second() {
     for _ in 0..ROUNDS {
         studio.everywhere(1, async |machine, _| append(machine).await.map(drop));
     }
-    assert!(studio.machines[0].kernel.size() > 3 * u64::from(ROUNDS), "the appends have not raced");
+    assert_eq!(studio.machines[0].kernel.size(), 3 * u64::from(ROUNDS));
     let began = studio.stage.now();
     assert_eq!(studio.on(0, async |machine| machine.kernel.touch(0, |byte| byte).await), 1);
     assert!(studio.stage.now() - began < Duration::from_secs(1));
@@ -262,7 +262,6 @@ fn a_check_goes_by_no_old_mode_although_refreshes_are_held_up() {
 }
 
 #[test]
-#[ignore = "known issue: racing-appenders"]
 fn an_append_that_overlaps_nothing_gets_its_position_after_a_race() {
     let mut studio = Studio::new(0, 0, &[APPENDS; 3]);
     for _ in 0..ROUNDS {

@@ -166,7 +166,7 @@ pub(super) fn raced_logs(cluster: &Cluster) -> [File; 3] {
         |mount| File::options().read(mount < 2).append(true).create(true).open(cluster.path(mount, "log"));
     let logs = [0, 1, 2].map(|mount| open(mount).unwrap());
     together(3, |mount| (0..200).for_each(|_| (&logs[mount]).write_all(b"line").unwrap()));
-    assert!(kernel_size(&logs[0]) > 2400, "the appends have not raced");
+    assert_eq!(logs.each_ref().map(kernel_size), [2400; 3]);
     logs
 }
 
@@ -188,24 +188,13 @@ fn no_read_by_a_racing_appender_ends_early() {
 }
 
 #[test]
-fn a_racing_append_costs_no_refresh_of_the_kernels_size() {
-    let cluster = Cluster::up("--sets 1 --mounts 3");
-    let [mut log, _, _] = raced_logs(&cluster);
-    let before = kernel_size(&log);
-    log.write_all(b"line").unwrap();
-    sleep(Duration::from_millis(200));
-    assert_eq!(kernel_size(&log), before + 4);
-}
-
-#[test]
-fn an_appender_gets_exact_positions_again_under_a_lock_or_once_the_file_is_quiet() {
+fn an_appender_gets_exact_positions_as_soon_as_a_race_is_over() {
     let cluster = Cluster::up("--sets 1 --mounts 3");
     let logs = raced_logs(&cluster);
     let append = |mut log: &File| log.write_all(b"line").and_then(|()| log.stream_position()).unwrap();
-    append(&logs[2]);
+    assert_eq!(append(&logs[2]), 2404);
     logs[0].lock().unwrap();
     assert_eq!(append(&logs[0]), 2408);
-    sleep(Duration::from_millis(10_500));
     assert_eq!([2, 1, 2].map(|mount| append(&logs[mount])), [2412, 2416, 2420]);
     (&logs[1]).rewind().unwrap();
     assert_eq!(ioctl_fionread(&logs[1]), Ok(2420));

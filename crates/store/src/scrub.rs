@@ -41,14 +41,19 @@ const REGION_BLOCKS: u64 = 32;
 const REGION_STRANDED_MAX: u64 = 2 * BLOCK;
 /// A step of the scrub reads this much time's share of bytes.
 const SCRUB_STEP: Duration = Duration::from_millis(100);
-/// Only a checkpoint saves the scrub's place, so an idle store makes one after this many steps, which take a minute.
+/// Only a checkpoint saves the scrub's place. An idle store makes one whenever half of this run's steps are unsaved,
+/// within these bounds: a second and a minute. So short runs get on too, and long ones seldom write.
+const UNSAVED_STEPS_MIN: u32 = 10;
 const UNSAVED_STEPS_MAX: u32 = 600;
 
 #[derive(Default)]
 pub(crate) struct Scrubber {
     /// The key of the next row; empty between passes.
     cursor: Vec<u8>,
-    /// The steps of this pass since a checkpoint last took the cursor.
+    /// Where a restart would resume.
+    saved_cursor: Vec<u8>,
+    /// The steps of this run before a checkpoint last took the cursor, and since.
+    saved_steps: u32,
     unsaved_steps: u32,
     next: Instant,
     running: bool,
@@ -83,15 +88,18 @@ pub(crate) struct Step {
 
 impl Scrubber {
     pub(crate) fn new(cursor: Vec<u8>) -> Self {
-        Self { cursor, ..Self::default() }
+        Self { saved_cursor: cursor.clone(), cursor, ..Self::default() }
     }
 
+    /// The end of a pass is saved too, or runs that are shorter than the rest would only ever repeat its last steps.
     pub(crate) fn needs_checkpoint(&self) -> bool {
-        self.unsaved_steps >= UNSAVED_STEPS_MAX
+        let is_far = self.unsaved_steps >= self.saved_steps.clamp(UNSAVED_STEPS_MIN, UNSAVED_STEPS_MAX);
+        self.cursor != self.saved_cursor && (is_far || self.cursor.is_empty())
     }
 
     pub(crate) fn cursor_to_save(&mut self) -> Vec<u8> {
-        self.unsaved_steps = 0;
+        self.saved_steps = self.saved_steps.saturating_add(std::mem::take(&mut self.unsaved_steps));
+        self.saved_cursor.clone_from(&self.cursor);
         self.cursor.clone()
     }
 

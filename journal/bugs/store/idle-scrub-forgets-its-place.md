@@ -6,10 +6,11 @@
 
 **Cause.** Only a checkpoint saves the scrub's place, and only a change called for a checkpoint.
 
-**Fix.** A minute of scrubbing within one pass calls for one too.
+**Fix.** An idle store makes a checkpoint after a second of scrubbing, and then at intervals that double, up to a minute. It makes one at the end of a pass too.
 
-**Cost.** A large idle store writes a small checkpoint each minute.
+**Wrong turns.** The first fix saved once a minute, so the first case, which restarts every 10 s, still failed. Nor did it save the end of a pass. A server that restarted within the rest
+that follows then read the pass's last part again and again, and never its first.
 
-**Test.** `the_scrub_of_an_idle_store_goes_on_after_a_restart`.
+**Cost.** A large idle store writes seven small checkpoints in its first minute, and then one a minute.
 
-**What is left.** The first case restarts its server every 10 s, and so still fails. A first save after two seconds, with intervals that double, would end that.
+**Tests.** `the_scrub_of_an_idle_store_goes_on_after_a_restart`, `the_scrub_of_an_idle_store_goes_on_after_a_short_run` and `the_scrub_of_an_idle_store_makes_pass_after_pass_however_short_its_runs`.

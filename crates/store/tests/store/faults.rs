@@ -310,29 +310,47 @@ fn the_scrub_of_an_idle_store_goes_on_after_a_restart() {
 }
 
 #[test]
-#[ignore = "known issue: idle-scrub-forgets-its-place"]
 fn the_scrub_of_an_idle_store_goes_on_after_a_short_run() {
     scrub_in_two_runs_of(30);
 }
 
-/// A pass takes over three minutes.
+/// Each of the longer runs could end a pass, but is over before the rest that follows.
+#[test]
+fn the_scrub_of_an_idle_store_makes_pass_after_pass_however_short_its_runs() {
+    let all = rot_found_by_each_run(1, 400).concat();
+    for seconds in [100, 3] {
+        let found = rot_found_by_each_run(1500 / seconds, seconds).concat();
+        for stripe in &all {
+            let times = found.iter().filter(|it| *it == stripe).count();
+            assert!(times >= 3, "runs of {seconds} s have read stripe {stripe} {times} times");
+        }
+    }
+}
+
 fn scrub_in_two_runs_of(seconds: u32) {
+    let furthest_rot =
+        Vec::from_iter(rot_found_by_each_run(2, seconds).into_iter().map(|it| it.into_iter().max().unwrap()));
+    assert!(furthest_rot[0] < furthest_rot[1], "both runs have found the same rot: {furthest_rot:?}");
+}
+
+/// A pass takes over three minutes, and nothing is repaired.
+fn rot_found_by_each_run(runs: u32, seconds: u32) -> Vec<Vec<u64>> {
     let (disk, mut store, mut now) = new();
     (1..=2000).for_each(|seq| sync(&mut store, FILE, WalRecord::Learn(write(seq, 2 * seq..2 * seq + 1))));
     rest(&mut store, &mut now);
     drop(store);
     (0..60).for_each(|seed| disk.flip_bits_in(seed, is_extent_store));
-    let furthest_rot = [(); 2].map(|()| {
-        let options = Options { scrub_bytes_per_second: 10 << 10, ..Options::tiny() };
+    let scrub_rest = Options::default().scrub_rest;
+    Vec::from_iter((0..runs).map(|_| {
+        let options = Options { scrub_bytes_per_second: 10 << 10, scrub_rest, ..Options::tiny() };
         let mut store = Store::open(disk.clone(), IDENTITY, options).unwrap();
         for _ in 0..10 * seconds {
             now = now + std::time::Duration::from_millis(100);
             store.tick(now);
             run_jobs(&mut store);
         }
-        std::iter::from_fn(|| store.poll_damaged()).map(|(_, stripes)| stripes.start).max().unwrap()
-    });
-    assert!(furthest_rot[0] < furthest_rot[1], "both runs have found the same rot: {furthest_rot:?}");
+        std::iter::from_fn(|| store.poll_damaged()).map(|(_, stripes)| stripes.start).collect()
+    }))
 }
 
 #[test]

@@ -25,7 +25,7 @@ mod sweep;
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use sixfold_protocol::{InodeId, SetId};
+use sixfold_protocol::{InodeId, READ_QUORUM, SET_SIZE, SetId};
 
 pub use self::report::{Event, Fault, Problem, Report, Totals, path_of};
 use self::sieve::Sieve;
@@ -44,6 +44,11 @@ pub type Listener<'a> = &'a (dyn Fn(Event) + Sync);
 
 /// Finds the volume's problems, and changes nothing. It needs every server.
 pub async fn check(client: &Client, listener: Listener<'_>) -> Result<Report> {
+    Walk::run_on(SET_SIZE, client, Goal::Check, listener).await
+}
+
+/// Like [`check`], but any four servers of each set will do.
+pub async fn check_readable(client: &Client, listener: Listener<'_>) -> Result<Report> {
     Walk::run(client, Goal::Check, listener).await
 }
 
@@ -114,6 +119,8 @@ enum Goal<'a> {
 struct Walk<'a> {
     client: &'a Client,
     goal: Goal<'a>,
+    /// How many servers of a set must answer.
+    servers_min: usize,
     listener: Listener<'a>,
     sieve: Mutex<Sieve>,
     report: Mutex<Report>,
@@ -122,9 +129,19 @@ struct Walk<'a> {
 }
 
 impl<'a> Walk<'a> {
+    /// Four servers will do, since five have whatever is committed.
     async fn run(client: &'a Client, goal: Goal<'a>, listener: Listener<'a>) -> Result<Report> {
+        Self::run_on(READ_QUORUM, client, goal, listener).await
+    }
+
+    async fn run_on(
+        servers_min: usize,
+        client: &'a Client,
+        goal: Goal<'a>,
+        listener: Listener<'a>,
+    ) -> Result<Report> {
         let (sieve, report, inherited, twice_named) = Default::default();
-        let walk = Self { client, goal, listener, sieve, report, inherited, twice_named };
+        let walk = Self { client, goal, servers_min, listener, sieve, report, inherited, twice_named };
         walk.sweep().await?;
         let has_suspects = walk.sieve.lock().has_suspects();
         if has_suspects {

@@ -99,7 +99,8 @@ impl ServerState {
         let stage = stage.joined_with(Stage::at(store.level()));
         let peering = Peering::new(id, boot, store.superblock().clone())
             .begin_at(store.next_batch())
-            .predating_marks(predates_marks);
+            .predating_marks(predates_marks)
+            .of_backup(store.options().is_backup);
         Self {
             clock,
             now,

@@ -4,6 +4,10 @@
 //! the stores demand, but an authority of its own. So no node of it can complete a handshake with a node of
 //! the live volume.
 
+mod align;
+mod folder;
+mod review;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::{Ipv4Addr, TcpListener};
@@ -11,14 +15,17 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use sixfold_cluster::Volume;
+use sixfold_cluster::{Access, Volume, spoken_levels};
+use sixfold_protocol::access::Role;
 use sixfold_protocol::{READ_QUORUM, SET_SIZE, ServerId, SetId, VolumeId};
-use sixfold_store::FolderDisk;
+use sixfold_store::{FolderDisk, Options};
 
+use self::review::{Review, await_readable};
 use crate::advice::program;
 use crate::dev::Cluster;
 use crate::process::say;
 use crate::setup::AdminDir;
+use crate::survey::Survey;
 use crate::words::quoted;
 
 /// Marks a cluster's folder as one that `close` may delete, and has the numbers of the servers that `open` has copied.
@@ -111,8 +118,8 @@ impl Backup {
         Ok(Self { volume, sets, folders })
     }
 
-    /// Returns the mount point.
-    fn start(&self, cluster: &Cluster, opening: &Opening) -> Result<PathBuf> {
+    /// Returns the mount point, once every set can be read.
+    fn start(&self, cluster: &Cluster, opening: &Opening) -> Result<(PathBuf, Review, Survey)> {
         for (&server, folder) in &self.folders {
             let data = cluster.data_folder(server);
             fs::create_dir_all(data.with_file_name(""))?;
@@ -128,8 +135,13 @@ impl Backup {
         let addresses =
             free_addresses(usize::from(self.sets) * SET_SIZE).context("cannot find free ports")?;
         AdminDir::create(&cluster.volume_file(), Volume::new(self.volume, &addresses)?)?;
-        let flag = if opening.replay_old_wal { Some("--replay-old-wal") } else { None };
-        cluster.up_to_read(&Vec::from_iter(self.folders.keys().copied()), flag)
+        let (replay_old_wal, level_max) = (opening.replay_old_wal, spoken_levels().newest);
+        let review =
+            Review::prepare(self, cluster, Options { replay_old_wal, level_max, ..Options::default() })?;
+        cluster.start_on_backup(&Vec::from_iter(self.folders.keys().copied()))?;
+        let survey = Survey::start(&Access::load(&cluster.volume_file(), Role::Admin)?)?;
+        await_readable(&survey, self)?;
+        Ok((cluster.remount(0)?, review, survey))
     }
 }
 
@@ -144,12 +156,15 @@ fn open(opening: &Opening) -> Result<()> {
     ensure!(!mark.exists(), "a backup is open there already; name another --dir, or run `{closing}`");
     ensure!(fs::read_dir(dir)?.next().is_none(), "{} is not empty; name another --dir", dir.display());
     fs::write(mark, String::from_iter(backup.folders.keys().map(|server| format!("{}\n", server.0))))?;
-    let mount = backup.start(&cluster, opening).or_else(|error| {
+    let (mount, review, survey) = backup.start(&cluster, opening).or_else(|error| {
         cluster.down()?;
         Err(error.context(format!("the backup did not open; `{closing}` deletes its copies and logs")))
     })?;
     say(format_args!("The backup of volume {} is mounted at {}, read-only.", backup.volume, mount.display()));
     say(format_args!("It ends with set {}. Any files on later sets cannot be read.", backup.sets - 1));
+    say("Going through its names. You can copy files meanwhile, and Ctrl-C leaves it open.");
+    drop(cluster);
+    review.finish(&survey).context("the backup is open, but not all of it could be checked")?;
     say(format_args!("Next: copy out what you need, and run `{closing}`."));
     Ok(())
 }

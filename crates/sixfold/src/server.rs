@@ -60,6 +60,10 @@ pub(crate) struct Args {
     // Turn it on for one start, if the old program is gone. See journal/decisions/old-stores.md.
     #[arg(long)]
     replay_old_wal: bool,
+    // Gains a set that serves although it is older than the others. Off because a live set could then lose files. Only
+    // `backup open` turns it on. See journal/decisions/opening-backups.md.
+    #[arg(long, hide = true)]
+    opened_backup: bool,
     /// Listen here, if this server's address in the volume file leads here but cannot be listened on.
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
@@ -135,7 +139,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         FormatAs::New => Format::New,
     });
     let (replay_old_wal, level_max) = (args.replay_old_wal, sixfold_cluster::spoken_levels().newest);
-    let options = Options { replay_old_wal, level_max, ..Options::default() };
+    let options = Options { replay_old_wal, level_max, is_backup: args.opened_backup, ..Options::default() };
     let Err(error) = sixfold_server::serve(
         &access,
         server,

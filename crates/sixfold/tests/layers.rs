@@ -23,7 +23,7 @@ const LAYERS: &[(&str, &str)] = &[
     ("fuse", "cluster fs protocol transport"),
     ("server", "cluster fs log protocol replica store transport"),
     // Only the program uses anything in testing/: the load generator, for `sixfold bench`.
-    ("sixfold", "bench cluster fs fuse protocol server store transport"),
+    ("sixfold", "bench cluster fs fuse log protocol server store transport"),
 ];
 
 fn short_name(package: &Value) -> &str {

@@ -37,6 +37,8 @@ pub struct Options {
     pub quarantine: Duration,
     /// Replays a WAL of format 7, in which a user can have forged batches. Otherwise such a store is refused.
     pub replay_old_wal: bool,
+    /// The store is a copy that is only read. Its server asks no other set whether it has gone back, and deletes no file.
+    pub is_backup: bool,
     /// The highest level that the server speaks. A store that holds a later one is refused.
     pub level_max: Level,
 }
@@ -57,6 +59,7 @@ impl Default for Options {
             scrub_rest: Duration::from_secs(600),
             quarantine: Duration::from_hours(24),
             replay_old_wal: false,
+            is_backup: false,
             level_max: Level::NEWEST,
         }
     }
@@ -104,6 +107,7 @@ impl Options {
             scrub_rest: Duration::from_secs(5),
             quarantine: Duration::from_secs(20),
             replay_old_wal: false,
+            is_backup: false,
             level_max: Level::NEWEST,
         }
     }

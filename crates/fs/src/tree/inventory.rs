@@ -6,9 +6,9 @@ use futures::future::join_all;
 use sixfold_protocol::inventory::Cursor;
 use sixfold_protocol::query::{Answer, INSPECT_MAX, Inspected, Query};
 use sixfold_protocol::timing::{LEASE_MAX, RECONNECT_AFTER};
-use sixfold_protocol::{InodeId, READ_QUORUM, SET_SIZE, ServerId, SetId};
+use sixfold_protocol::{InodeId, SET_SIZE, ServerId, SetId};
 
-use super::{Event, Goal, Walk};
+use super::{Event, Walk};
 use crate::ops::{List, Listed};
 use crate::{Error, LogError, Result};
 
@@ -86,7 +86,6 @@ impl Walk<'_> {
         }
     }
 
-    /// A check needs all six servers. For anything else four will do, since five have whatever is committed.
     async fn ask_set<T>(
         &self,
         set: SetId,
@@ -94,7 +93,7 @@ impl Walk<'_> {
         pick: fn(Answer) -> Option<T>,
     ) -> Result<Vec<(ServerId, T)>> {
         let (client, began) = (self.client, self.client.now());
-        let needed = if self.goal == Goal::Check { SET_SIZE } else { READ_QUORUM };
+        let needed = self.servers_min;
         loop {
             // A dead server would cost a timeout for each page.
             let mut down =

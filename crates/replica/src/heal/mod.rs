@@ -130,8 +130,10 @@ impl Healer {
         healer.spawn(healer.clone().erase_tombstones_for_ever());
         healer.spawn(healer.clone().end_quarantines_for_ever());
         healer.spawn(healer.clone().salvage_when_asked());
-        healer.spawn(healer.clone().follow_sets());
-        healer.spawn(healer.clone().mend_when_due());
+        if !healer.local().store().options().is_backup {
+            healer.spawn(healer.clone().follow_sets());
+            healer.spawn(healer.clone().mend_when_due());
+        }
         healer
     }
 

@@ -275,6 +275,7 @@ impl<'a> Local<'a> {
     /// No name that was removed before this time was one that a set had back through a loss that is yet to be mended.
     pub(crate) fn removals_stand_through(&self) -> Instant {
         match self.0.audit.all_paid_through() {
+            _ if self.store().options().is_backup => Instant(0),
             alone @ Instant(u64::MAX) => alone,
             time if self.peering().admission() == Admission::Admitted => time,
             _ => Instant(0),

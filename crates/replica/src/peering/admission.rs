@@ -37,6 +37,7 @@ pub(super) struct Inquiry {
     unheard: BTreeSet<SetId>,
     findings: BTreeMap<ServerId, Finding>,
     predates_marks: bool,
+    is_backup: bool,
     /// A generation of an earlier run, from outside the data folder.
     earlier: Option<Generation>,
 }
@@ -62,8 +63,14 @@ impl Peering {
         self
     }
 
+    pub(crate) fn of_backup(mut self, is_backup: bool) -> Self {
+        self.inquiry.is_backup = is_backup;
+        self
+    }
+
     pub(crate) fn admission(&self) -> Admission {
         match self.inquiry.standing {
+            _ if self.inquiry.is_backup => Admission::Admitted,
             _ if self.timelines().is_mend_due() => Admission::Mending,
             _ if self.is_admitted() => Admission::Admitted,
             Standing::Short(_) => Admission::Suspect,

@@ -158,13 +158,10 @@ impl Cluster {
         started.map(|()| clients.iter().map(|client| client.subject().into()).collect())
     }
 
-    /// Starts only these servers, whose folders must hold stores, and one read-only mount. Returns its mount
-    /// point.
-    pub(crate) fn up_to_read(&self, servers: &[ServerId], flag: Option<&'static str>) -> Result<PathBuf> {
-        self.start_on(servers, |_| flag)?;
-        Survey::start(&Access::load(&self.volume_file(), Role::Admin)?)?.health_within(START_PATIENCE);
-        fs::write(self.read_only_file(), "").context("cannot note that the mounts are read-only")?;
-        self.remount(0)
+    /// Starts only these servers, whose folders must hold copied stores. Any mount will be read-only.
+    pub(crate) fn start_on_backup(&self, servers: &[ServerId]) -> Result<()> {
+        self.start_on(servers, |_| Some("--opened-backup"))?;
+        fs::write(self.read_only_file(), "").context("cannot note that the mounts are read-only")
     }
 
     /// Starts the servers that are not running, and returns how many were started.
@@ -201,7 +198,7 @@ impl Cluster {
         self.stop(|_| true)
     }
 
-    /// Deletes what [`up_to_read`](Self::up_to_read) needs and makes, once the cluster is down. Links are not
+    /// Deletes what an opened backup needs and makes, once the cluster is down. Links are not
     /// followed, and whatever else has been put beside those files stays.
     pub(crate) fn delete(&self, copied: &[ServerId]) -> Result<()> {
         let copies = || copied.iter().map(|server| self.server(server.0.into()));

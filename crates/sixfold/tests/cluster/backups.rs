@@ -2,10 +2,15 @@
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
 
+use rustix::process::Signal;
 use sixfold_protocol::{InodeId, SetId};
 
 use crate::support::{BASE_PORT, Cluster, Node, PROGRAM, Ran, eventually, noise, sixfold};
@@ -159,18 +164,119 @@ fn closing_a_backup_spares_what_was_copied_out_under_its_own_folders_names() {
 fn backed_up_in_turn() -> (Cluster, Vec<PathBuf>) {
     let (cluster, mut copies) = backed_up(2);
     (0..SHOTS).for_each(|shot| fs::create_dir(cluster.path(0, &format!("later-{shot}"))).unwrap());
-    std::thread::sleep(std::time::Duration::from_secs(5));
+    thread::sleep(Duration::from_secs(5));
     cluster.dev("down").succeeded();
     (6..12).for_each(|server| copies[server] = cluster.data(server));
     (cluster, copies)
 }
 
 #[test]
-#[ignore = "known issue: backup-needs-a-mend"]
 fn four_folders_of_each_set_open_although_the_sets_were_copied_in_turn() {
     let (cluster, copies) = backed_up_in_turn();
-    Opened::new(cluster.dir.join("opened"), &[], &[&copies[..4], &copies[6..10]].concat())
-        .assert_has_old_shots();
+    let (_opened, mount, _) = open_telling(&cluster, &[&copies[..4], &copies[6..10]].concat());
+    for shot in 0..SHOTS {
+        let frame = mount.join(format!("{shot}/frame"));
+        let is_early = InodeId(frame.metadata().unwrap().ino()).set() == SetId(0);
+        assert!(fs::read(frame).unwrap() == if is_early { noise(shot, 100_000) } else { b"newer".into() });
+    }
+}
+
+/// Copies these servers' folders as they are now, into the places of `copies`.
+fn copy_now(cluster: &Cluster, servers: Range<usize>, copies: &[PathBuf]) {
+    servers.clone().for_each(|server| cluster.pause(Node::Server(server)));
+    for server in servers.clone() {
+        _ = fs::remove_dir_all(&copies[server]);
+        Ran::new(Command::new("cp").arg("-a").arg(cluster.data(server)).arg(&copies[server])).succeeded();
+    }
+    servers.for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+}
+
+/// Also gives what the command has said.
+fn open_telling(cluster: &Cluster, folders: &[PathBuf]) -> (Opened, PathBuf, String) {
+    let dir = cluster.dir.join("opened");
+    let (ran, opened) = (open(&dir, &[], folders), Opened(dir.clone()));
+    (opened, dir.join("mnt/0"), ran.succeeded())
+}
+
+#[test]
+fn a_file_that_moved_between_the_copies_of_two_sets_gets_its_name_or_is_named_as_missing() {
+    let (cluster, [early, late]) = crate::restores::two_sets_with("--mounts 1");
+    let copies = Vec::from_iter((0..12).map(|server| cluster.dir.join(format!("copy-{server}"))));
+    fs::write(late.join("frame"), "text").unwrap();
+    cluster.tool("heal --wait 60").succeeded();
+    copy_now(&cluster, 0..6, &copies);
+    fs::rename(late.join("frame"), early.join("frame")).unwrap();
+    let inode = early.join("frame").metadata().unwrap().ino();
+    // By then the sets have asked each other how far they are.
+    thread::sleep(Duration::from_secs(5));
+    fs::write(late.join("other"), "").unwrap();
+    thread::sleep(Duration::from_secs(5));
+    copy_now(&cluster, 6..12, &copies);
+
+    let (opened, _, said) = open_telling(&cluster, &copies[2..10]);
+    assert!(said.contains(&format!("inode {inode} has no name")) && said.contains("not whole"), "{said}");
+    drop(opened);
+    let (_opened, mount, said) = open_telling(&cluster, &copies);
+    let read = fs::read_to_string(mount.join(early.file_name().unwrap()).join("frame"));
+    assert!(read.is_ok_and(|text| text == "text") && said.contains("every file"), "{said}");
+}
+
+#[test]
+fn folders_from_two_moments_give_what_four_of_them_have_and_name_the_rest() {
+    let (cluster, copies) = backed_up(1);
+    fs::write(cluster.path(0, "0/note"), "").unwrap();
+    cluster.tool("heal --wait 60").succeeded();
+    for later in [5..6, 4..5] {
+        copy_now(&cluster, later, &copies);
+        let (opened, _, said) = open_telling(&cluster, &copies);
+        opened.assert_has_old_shots();
+        assert!(said.contains("every file"), "{said}");
+    }
+    copy_now(&cluster, 3..4, &copies);
+    let (_opened, mount, said) = open_telling(&cluster, &copies);
+    assert_eq!(said.matches("cannot be read in full").count() as u64, SHOTS, "{said}");
+    assert!((0..SHOTS).all(|shot| said.contains(&format!("\n/{shot}/frame (inode"))), "{said}");
+    assert_eq!(fs::read_dir(mount.join("0")).unwrap().count(), 2);
+}
+
+#[test]
+fn four_folders_from_under_load_give_every_file_that_they_do_not_name() {
+    let (cluster, copies) = backed_up(1);
+    let is_done = AtomicBool::new(false);
+    thread::scope(|scope| {
+        for shot in 0..SHOTS {
+            let (dir, is_done) = (cluster.path(0, &shot.to_string()), &is_done);
+            scope.spawn(move || {
+                while !is_done.load(Ordering::Relaxed) {
+                    _ = fs::write(dir.join("new"), noise(shot, 9000))
+                        .and_then(|()| fs::rename(dir.join("new"), dir.join("saved")));
+                }
+            });
+        }
+        // As when a loop stops the servers: the others go on for a moment without the first.
+        thread::sleep(Duration::from_secs(2));
+        cluster.kill([Node::Server(0)]);
+        thread::sleep(Duration::from_secs(3));
+        copy_now(&cluster, 1..6, &copies);
+        is_done.store(true, Ordering::Relaxed);
+    });
+    for folders in [&copies[2..], &[&[cluster.data(0)], &copies[1..4]].concat()] {
+        let (_opened, mount, said) = open_telling(&cluster, folders);
+        for shot in 0..SHOTS {
+            assert_eq!(fs::read(mount.join(format!("{shot}/frame"))).unwrap(), b"newer");
+            let names_it = |line: &str| {
+                line.starts_with(&format!("/{shot}/saved "))
+                    || line.starts_with(&format!("/{shot} ")) && line.contains("\"saved\"")
+            };
+            if said.lines().any(names_it) {
+                continue;
+            }
+            match fs::read(mount.join(format!("{shot}/saved"))) {
+                Ok(bytes) => assert!(bytes == noise(shot, 9000)),
+                Err(error) => assert_eq!(error.kind(), ErrorKind::NotFound, "{shot}: {said}"),
+            }
+        }
+    }
 }
 
 #[test]

@@ -1,0 +1,119 @@
+//! One copied data folder, opened in this process while no server runs on it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use rangemap::{RangeMap, RangeSet};
+use sixfold_protocol::entry::{Extent, FragmentRange};
+use sixfold_protocol::generation::Superblock;
+use sixfold_protocol::item::{Key, Page};
+use sixfold_protocol::{InodeId, ServerId};
+use sixfold_store::{FolderDisk, Identity, Options, Patch, Replica, Store, WalRecord};
+
+pub(super) struct Folder {
+    pub server: ServerId,
+    pub store: Store,
+}
+
+impl Folder {
+    pub(super) fn open(path: &Path, identity: Identity, options: Options) -> Result<Self> {
+        let store = Store::open(FolderDisk::open_formatted(path)?, identity, options)?;
+        Ok(Self { server: identity.server, store })
+    }
+
+    /// Syncs all that has been logged. The store also forgets its peers, or it would stop those that were copied before it.
+    pub(super) fn close(mut self) -> Result<()> {
+        self.sync()?;
+        let superblock = Superblock { peers: Default::default(), ..self.store.superblock().clone() };
+        self.store.write_superblock(&superblock);
+        self.sync()
+    }
+
+    pub(super) fn sync(&mut self) -> Result<()> {
+        while let Some(job) = self.store.poll_job() {
+            self.store.handle_done(job.run())?;
+        }
+        while self.store.poll_synced().is_some() {}
+        ensure!(self.store.positions().next().is_none(), "the disk is full");
+        Ok(())
+    }
+
+    pub(super) fn log(&mut self, inode: InodeId, record: WalRecord) -> Result<()> {
+        Ok(self.store.log(inode, record)?)
+    }
+
+    pub(super) fn copy(&mut self, inode: InodeId) -> Result<Replica> {
+        Ok(self.store.replica(inode)?.clone())
+    }
+
+    /// Takes the version that `source` has committed. Stripes that this folder has no fragment of are stored as damaged.
+    pub(super) fn follow(&mut self, source: &mut Self, inode: InodeId) -> Result<()> {
+        let (ours, theirs, mut wanted) = (self.copy(inode)?, source.copy(inode)?, source.versions(inode)?);
+        let mut prepared = ours.superseded.iter().chain(&ours.prepared).map(|entry| entry.version);
+        if let Some(shown) = prepared.rfind(|ours| wanted.iter().any(|(_, it)| *it == ours.stripe_version()))
+        {
+            self.log(inode, WalRecord::Committed(shown))?;
+        }
+        self.log(inode, WalRecord::Restore)?;
+        self.log(inode, WalRecord::Discard)?;
+
+        let mut keys = Key::all();
+        while keys.start < keys.end {
+            let (ours, theirs) = (self.items(inode, keys.clone())?, source.items(inode, keys.clone())?);
+            keys.start = ours.end.min(theirs.end);
+            let mut items = BTreeMap::from_iter(ours.items.into_iter().map(|(key, _)| (key, None)));
+            items.extend(theirs.items.into_iter().map(|(key, value)| (key, Some(value))));
+            items.retain(|key, _| *key < keys.start);
+            self.log(inode, WalRecord::Patch(Patch { items, ..Patch::default() }))?;
+        }
+
+        let mut surplus = self.versions(inode)?;
+        for (stripes, version) in wanted.clone() {
+            for (same, _) in surplus.overlapping(&stripes).filter(|(_, ours)| **ours == version) {
+                wanted.remove(same.start.max(stripes.start)..same.end.min(stripes.end));
+            }
+            surplus.remove(stripes);
+        }
+        let extents = wanted.into_iter().map(|(stripes, version)| Extent { stripes, version }).collect();
+        let fragment_range = FragmentRange { extents, ..FragmentRange::default() };
+        let holes = surplus.into_iter().map(|(stripes, _)| stripes).collect();
+        self.log(inode, WalRecord::Patch(Patch { holes, fragment_range, ..Patch::default() }))?;
+        self.log(inode, WalRecord::Whole(theirs.replica_state.committed, theirs.metadata))
+    }
+
+    /// The committed version of each stripe that is no hole.
+    pub(super) fn versions(&mut self, inode: InodeId) -> Result<RangeMap<u64, u64>> {
+        let (mut versions, mut from) = (RangeMap::new(), 0);
+        let at = self.copy(inode)?.replica_state.committed;
+        while from < u64::MAX
+            && let Some(read) = self.store.extents(inode, at, from..u64::MAX)?
+        {
+            let (extents, end) = read.load()?;
+            let extents = extents.into_iter().filter(|extent| !extent.stripes.is_empty());
+            versions.extend(extents.map(|extent| (extent.stripes, extent.version)));
+            from = end;
+        }
+        Ok(versions)
+    }
+
+    /// Those of `stripes` of which it can read a fragment of that `version`.
+    pub(super) fn readable(
+        &mut self,
+        inode: InodeId,
+        stripes: Range<u64>,
+        version: u64,
+    ) -> Result<RangeSet<u64>> {
+        let at = self.copy(inode)?.replica_state.committed;
+        let Some(read) = self.store.fragments(inode, at, stripes)? else { return Ok(RangeSet::new()) };
+        let found = read.load()?;
+        let good = found.fragments.spans().flatten().filter(|stripe| found.version(*stripe) == Some(version));
+        Ok(good.map(|stripe| stripe..stripe + 1).collect())
+    }
+
+    fn items(&mut self, inode: InodeId, keys: Range<Key>) -> Result<Page> {
+        let at = self.copy(inode)?.replica_state.committed;
+        Ok(self.store.items(inode, at, keys)?.context("a copy has been written off")?.load()?)
+    }
+}

@@ -1,0 +1,192 @@
+//! Finding out what a backup lacks: first from its folders, and then from its tree.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use sixfold_fs::Client;
+use sixfold_fs::ops::{List, Listed};
+use sixfold_fs::tree::{self, Event, Fault, Problem};
+use sixfold_protocol::admission::Marks;
+use sixfold_protocol::query::Health;
+use sixfold_protocol::{FORGETFUL_MAX, InodeId, READ_QUORUM, SetId, WRITE_QUORUM};
+use sixfold_store::{Identity, Options};
+
+use super::Backup;
+use super::align::{Lack, align};
+use super::folder::Folder;
+use crate::dev::Cluster;
+use crate::process::{Progress, say};
+use crate::survey::{POLL_EVERY, Survey};
+use crate::words::{name_servers, printable, size};
+
+const START_PATIENCE: Duration = Duration::from_secs(60);
+
+/// What the folders have shown.
+#[derive(Default)]
+pub(super) struct Review {
+    lacks: BTreeMap<InodeId, Lack>,
+    /// The sets that were copied before another.
+    earlier: BTreeSet<SetId>,
+    /// Some set is missing, or has too few folders for a change.
+    is_short: bool,
+}
+
+impl Review {
+    /// Makes the cluster's folders fit to be served, a set at a time.
+    pub(super) fn prepare(backup: &Backup, cluster: &Cluster, options: Options) -> Result<Self> {
+        let (mut review, mut progress) = (Self::default(), Progress::start());
+        let open = |set: SetId| -> Result<Vec<Folder>> {
+            let named = backup.folders.iter().filter(|(server, _)| server.set() == set);
+            Result::from_iter(named.map(|(&server, name)| {
+                Folder::open(
+                    &cluster.data_folder(server),
+                    Identity { volume: backup.volume, server },
+                    options,
+                )
+                .with_context(|| format!("cannot open {}", name.display()))
+            }))
+        };
+        let (sets, mut marks) = (|| (0..backup.sets).map(SetId), Vec::new());
+        for set in sets() {
+            let mut folders = open(set)?;
+            folders.retain(|folder| {
+                let (loss, name) = (folder.store.superblock().loss, backup.folders[&folder.server].display());
+                loss.inspect(|loss| eprintln!("sixfold: warning: {name} does not count, because {loss}"))
+                    .is_none()
+            });
+            let count = folders.len();
+            ensure!(
+                count >= READ_QUORUM,
+                "{count} folders of set {set} count, and reading takes {READ_QUORUM}"
+            );
+            ensure!(
+                folders.iter().all(|it| it.store.superblock().salvage_under_way().is_none()),
+                "set {set} was copied in the middle of a salvage"
+            );
+            review.lacks.append(&mut align(&mut folders, &mut progress)?);
+            for ledger in folders.iter().map(|folder| folder.store.ledger()) {
+                marks.extend(sets().filter(|other| *other != set).map(|other| (other, ledger.marks(other))));
+                review.is_short |=
+                    count < WRITE_QUORUM || ledger.marks(SetId(backup.sets)) != Marks::default();
+            }
+            folders.into_iter().try_for_each(Folder::close)?;
+        }
+        for set in sets().filter(|_| backup.sets > 1 && !review.is_short) {
+            let marks = Vec::from_iter(marks.iter().filter(|(of, _)| *of == set).map(|(_, marks)| *marks));
+            if open(set)?.iter().filter(|folder| falls_short(folder, &marks)).count() > FORGETFUL_MAX {
+                review.earlier.insert(set);
+            }
+        }
+        Ok(review)
+    }
+
+    /// Mends the names if the sets disagree about them, and names all that cannot be read.
+    pub(super) fn finish(self, survey: &Survey) -> Result<()> {
+        survey.run(async move |client| self.go_through_tree(&client).await)
+    }
+
+    async fn go_through_tree(self, client: &Client) -> Result<()> {
+        let mut count = 0;
+        for (path, inode) in paths_of(client, &self.lacks).await {
+            let words = match &self.lacks[&inode] {
+                Lack::Bytes(bytes) => format!(
+                    "cannot be read in full: {} of it is on fewer than four of these folders",
+                    size(*bytes)
+                ),
+                Lack::LastWrite => "may lack its last write, which too few of these folders have".into(),
+            };
+            say(format_args!("{path} (inode {inode}) {words}"));
+            count += 1;
+        }
+        let progress = Mutex::new(Progress::start());
+        let listener = |event: Event| match event {
+            Event::Mended { .. } => say(event),
+            Event::Progress { .. } => {
+                progress.lock().expect("telling never panics").tell(|| event.to_string())
+            }
+        };
+        let matters = |problem: &&Problem| problem.kind <= Fault::Unreadable;
+        let mut report = tree::check_readable(client, &listener).await?;
+        if report.problems.iter().any(|problem| matters(&problem)) {
+            say(
+                "The names disagree, as they do if a set is missing or the folders are from different moments.",
+            );
+            if client.sets() > 1 && !self.is_short {
+                report = tree::mend_telling(client, &Vec::from_iter(self.earlier), &listener).await?;
+            }
+        }
+        for Problem { inode, detail, .. } in
+            report.problems.iter().filter(matters).cloned().collect::<Vec<_>>()
+        {
+            tell(client, inode, &detail).await;
+            count += 1;
+        }
+        if report.more_problems > 0 && report.problems.iter().all(|problem| matters(&problem)) {
+            say(format_args!("Up to {} more are not listed.", report.more_problems));
+        }
+        say(match count {
+            0 => "The folders have every file that the backup names.".into(),
+            _ => {
+                format!("The backup is not whole: see the {count} lines above. More of its folders may help.")
+            }
+        });
+        Ok(())
+    }
+}
+
+/// Returns once the mount could read from every set.
+pub(super) fn await_readable(survey: &Survey, backup: &Backup) -> Result<()> {
+    let (servers, began) = (Vec::from_iter(backup.folders.keys().copied()), Instant::now());
+    loop {
+        let is_ready = |health: &Health| health.counts_for_reads() || health.loss.is_some();
+        let heard = servers.iter().zip(survey.health_of(&servers));
+        let late = Vec::from_iter(heard.filter(|(_, it)| !it.as_ref().is_ok_and(is_ready)).map(|it| *it.0));
+        if late.is_empty() {
+            return Ok(());
+        }
+        ensure!(began.elapsed() < START_PATIENCE, "nothing can be read from {}", name_servers(late));
+        thread::sleep(POLL_EVERY);
+    }
+}
+
+/// Whether another set has heard of more from this folder's server than the folder has.
+fn falls_short(Folder { server, store }: &Folder, marks: &[Marks]) -> bool {
+    let timeline = store.superblock().timelines.begun;
+    marks.iter().any(|marks| {
+        let word = marks.words[server.slot()].filter(|_| marks.timeline == timeline).map(|word| word.synced);
+        let reached = |boot| store.end_of_run(boot).ok().flatten().map(|end| end.batches);
+        marks.timeline > timeline || word.is_some_and(|word| reached(word.boot) < Some(word.batches))
+    })
+}
+
+/// Searches from the top, since an inode does not list a name from before format 10, or from a rename that is not resolved.
+/// The check names any directory that cannot be listed.
+async fn paths_of(client: &Client, wanted: &BTreeMap<InodeId, Lack>) -> BTreeSet<(String, InodeId)> {
+    let (mut found, mut seen) = (BTreeSet::new(), BTreeSet::new());
+    let mut pages =
+        Vec::from_iter((!wanted.is_empty()).then(|| (String::new(), InodeId::ROOT, List::AfterPosition(0))));
+    while let Some((above, dir, list)) = pages.pop() {
+        let page = client.apply(dir, list).await.unwrap_or_default();
+        pages.extend(page.last().map(|last| (above.clone(), dir, List::AfterName(last.name.clone()))));
+        for Listed { name, entry, .. } in page {
+            let path = format!("{above}/{}", printable(&String::from_utf8_lossy(&name)));
+            if wanted.contains_key(&entry.inode) {
+                found.insert((path.clone(), entry.inode));
+            }
+            if entry.inode.is_directory() && seen.insert(entry.inode) {
+                pages.push((path, entry.inode, List::AfterPosition(0)));
+            }
+        }
+    }
+    found
+}
+
+async fn tell(client: &Client, inode: InodeId, words: &str) {
+    match tree::path_of(client, inode).await {
+        Some(path) => say(format_args!("{path} (inode {inode}) {words}")),
+        None => say(format_args!("inode {inode} {words}")),
+    }
+}

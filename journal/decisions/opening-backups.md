@@ -1,0 +1,40 @@
+# A backup's folders are made to agree before any server starts
+
+Status: current.
+
+## The problem
+
+`backup open` started ordinary servers on the copies. Those are built to wait whenever an absent peer might know better, and in a backup no peer ever comes. We found five such waits.
+
+| The copies | What the servers waited for |
+|---|---|
+| Sets copied in turn, or from 0.1.0 | A mend, which needs five folders of each set, and minutes or hours |
+| Four folders, of which one stopped a moment early | A fourth source. Meanwhile a busy directory hid its idle files too, although any one folder has all its entries |
+| Four folders, of which two have a half-sent write | A fifth answer, since a server that has restarted may have lost that write with its disk |
+| One or two folders later than the rest | An operator, to decide the dispute |
+| Folders of 0.1.0 from different moments | Three peers that no other remembers as newer |
+
+## The options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Wait for the mend, and show its progress | Ends none of the waits with four folders |
+| Add empty folders up to six, and salvage | Half as much room again and a whole rebuild, to get one file back. A salvage also prefers the newest version to one that can be read |
+| A reader of stores with a mount of its own | A second file system, with its own rules for intents and permissions |
+| A backup mode in repair and recovery | Exceptions in the code on which live data depends most |
+| **Align the stores in the command, and let the servers skip admission** | Chosen |
+
+The command opens one set's stores itself, and compares their inventories. Each inode that differs gets the newest committed version that four folders have, or else the newest of all.
+The rest of its log is settled by the very function that a recovery uses. The stripes that are then on fewer than four folders are counted, so the list of damaged files is exact.
+
+Our first idea for admission was to write a new, mended timeline into each superblock, which needs no flag. But a folder that had been opened in place would then pass for mended if it were ever restored.
+So the servers get a hidden flag, which leaves nothing on disk. With it they delete no file either.
+
+The names are checked once the mount is there, so nobody waits for that. They are mended only if they disagree, every set is there, and each has five folders.
+
+## What it costs
+
+Each store is opened two or three times in place of once, and all its inode rows are read before the mount appears. The command returns only after it has been through all names.
+It exits with 0 if it has named unreadable files, since the backup is open. It reads the data only of files that differ or are known to be damaged, so rot that nobody has met shows when the file is copied.

@@ -36,7 +36,7 @@ need_rust() {
 need_fuse() {
   is_root || has sudo || fail "only root can mount. Run this as root, or install sudo"
   [ -e /dev/fuse ] || as_root modprobe fuse 2>/dev/null ||
-    fail "/dev/fuse is missing. Run 'sudo modprobe fuse', or start the container with --device /dev/fuse --cap-add SYS_ADMIN"
+    fail "/dev/fuse is missing. Run 'sudo modprobe fuse', or start the container with --device /dev/fuse --cap-add SYS_ADMIN --cap-add SYS_PTRACE --cap-add DAC_READ_SEARCH"
 }
 
 need_test_programs() {

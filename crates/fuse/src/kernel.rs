@@ -6,6 +6,7 @@
 mod linux;
 mod marks;
 pub(crate) mod notifications;
+mod privileges;
 mod probes;
 mod refresher;
 mod terms;
@@ -22,8 +23,9 @@ use sixfold_protocol::{InodeId, Instant};
 
 pub(crate) use self::linux::Linux;
 pub(crate) use self::marks::{Marks, Reader};
+pub(crate) use self::privileges::missing_privilege;
 pub(crate) use self::probes::{behaviour, probe};
-pub(crate) use self::refresher::{BY_NUMBER_NAME, Goal, Miss, OPENS_HANDLES, Route};
+pub(crate) use self::refresher::{Goal, Miss, Route};
 pub(crate) use self::terms::{OPEN_FLAGS, REQUEST_PAGES, may_fill_a_request, negotiate, page_bytes};
 use crate::mount_point::Device;
 

@@ -4,9 +4,10 @@
 //! some calls from those without asking the mount. On a local disk that is right, but here another machine may have
 //! changed the file. [`KernelTree`] guards the tree, [`notices`](crate::notices) the attributes, and [`pages`](crate::pages) the page cache.
 
-mod by_number;
 mod hidden_writes;
 mod history;
+#[cfg(target_arch = "x86_64")]
+mod i386;
 mod link_count;
 mod links;
 mod moves;
@@ -21,7 +22,6 @@ mod syscall;
 mod tree;
 mod waking;
 
-pub(crate) use by_number::BY_NUMBER;
 pub(crate) use hidden_writes::{Tallies, Writer};
 pub(crate) use link_count::LinkCount;
 pub(crate) use proc_readers::ProcReaders;

@@ -6,7 +6,6 @@ use std::ffi::OsStr;
 use std::future::ready;
 use std::io;
 use std::ops::Deref;
-use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::{Arc, OnceLock, mpsc};
 
@@ -21,8 +20,7 @@ use crate::fd_keeper::{MAY_PASS, Question};
 use crate::lost_locks::HAS_LOST_LOCK;
 use crate::ops::{Piece, Position, SetLock, WHOLE_FILE, new_inode};
 use crate::order::Lock;
-use crate::quirks::BY_NUMBER;
-use crate::reply::{DirectRead, LastingEntry, PageIn};
+use crate::reply::{DirectRead, PageIn};
 use crate::{attrs, kernel};
 
 /// Takes the requests that the session reads.
@@ -63,12 +61,6 @@ impl Filesystem for Requests {
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let caller = Requester::of(request);
-        if self.mount.is_by_number(dir, name.as_bytes(), caller.thread) {
-            let attrs = self.mount.clone();
-            return self.on_name("lookup", request, (dir, name), LastingEntry(reply), |at| async move {
-                attrs.lookup_by_number(dir, &at.name, caller.thread).await
-            });
-        }
         self.on_name("lookup", request, (dir, name), reply, |at| self.mount.clone().lookup(at, caller));
     }
 
@@ -141,10 +133,6 @@ impl Filesystem for Requests {
     // Attributes.
 
     fn getattr(&self, request: &Request, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
-        if ino == BY_NUMBER {
-            let attr = self.mount.stat_by_number(request.pid());
-            return self.on_inode("stat", request, ino, reply, |_| async { attr });
-        }
         if self.mount.kernel.is_keeper(request.pid()) {
             return self.on_inode("stat", request, ino, reply, |inode| ready(self.mount.keepers_reply(inode, ino)));
         }

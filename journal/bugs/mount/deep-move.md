@@ -18,3 +18,5 @@ We asked what else makes that walk fail, and found three more causes. All but th
 `getcwd` [sends no request](../../decisions/unmarked-requests.md#a-moved-directory), so meanwhile it shows the old place.
 
 **Tests.** `a_working_directory_gets_its_new_parent_however_long_the_path_to_that_is` and the next two in `posix::in_use`.
+
+**Since then** a mount without those powers [is refused](unprivileged-mounts.md), which ends that old place too.

@@ -89,6 +89,6 @@ fn is_plain_read(proc: Option<&File>, thread: u32) -> bool {
     let mut lines = iter::from_fn(line).inspect(|_| thread::yield_now());
     lines
         .find(|line| !line.starts_with("running"))
-        .and_then(|line| Syscall::of_line(&line))
+        .and_then(|line| Syscall::of_line(&line, || read_proc(proc, &format!("{thread}/stack"))))
         .is_some_and(|call| call.is_plain_read())
 }

@@ -5,12 +5,11 @@
 //! old, a `chown` that changes nothing follows: the kernel keeps writers out during a `chown`, and always takes
 //! the reply.
 
-use std::hash::{BuildHasher, RandomState};
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, LazyLock};
-use std::{fs, io, thread};
+use std::{io, thread};
 
 use fuser::INodeNo;
 use futures::channel::oneshot;
@@ -20,7 +19,6 @@ use rustix::fs::{
 };
 use rustix::io::Errno;
 use rustix::mount::{OpenTreeFlags, open_tree};
-use rustix::thread::{CapabilitySet, capabilities};
 use sixfold_cluster::Connection;
 use sixfold_fs::identity::Permissions;
 use sixfold_fs::item::Name;
@@ -41,24 +39,11 @@ const POOLS: [(&str, usize); 5] =
 /// Each try fails only if yet another reply or write overtakes the try.
 const SIZE_TRIES_MAX: usize = 100;
 
-/// Whether the mount may open a node by its handle. That takes a capability which counts only in the first user namespace.
-pub(crate) static OPENS_HANDLES: LazyLock<bool> = LazyLock::new(|| {
-    let is_partial = |map: String| !map.split_whitespace().eq(["0", "0", "4294967295"]);
-    capabilities(None).is_ok_and(|sets| sets.effective.contains(CapabilitySet::DAC_READ_SEARCH))
-        && !fs::read_to_string("/proc/self/uid_map").is_ok_and(is_partial)
-});
-
-/// The name of the hidden directory in which each file's node has its number for a name.
-pub(crate) static BY_NUMBER_NAME: LazyLock<String> =
-    LazyLock::new(|| format!(".sixfold-{:016x}", RandomState::new().hash_one(())));
-
 /// How to reach a node.
 pub(crate) enum Route {
-    /// By its handle, which has this generation, or else through the hidden directory.
+    /// By its handle, which has this generation.
     Number(u32),
-    /// By a directory's present path from the top of the mount.
-    Path(Name),
-    /// Through any program's descriptor.
+    /// Through any program's descriptor, for a mount that is covered or detached.
     Descriptor,
 }
 
@@ -195,9 +180,8 @@ impl Shared {
             };
             top_at(&self.mount_point).or_else(|| searches::tops(self.device).iter().find_map(top_at))
         };
-        let open = |path: &[u8]| walk(&top()?, path).ok();
         let by_handle = |generation| {
-            let top = OPENS_HANDLES.then(top)??;
+            let top = top()?;
             self.pursue(Goal::Reach);
             let top = openat(top, ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty());
             self.pursue(goal.clone());
@@ -205,11 +189,7 @@ impl Shared {
         };
         match route {
             Route::Number(_) if node == INodeNo::ROOT => top(),
-            Route::Number(generation) if inode.is_directory() => by_handle(*generation),
-            Route::Number(generation) => {
-                by_handle(*generation).or_else(|| open(format!("{}/{}", *BY_NUMBER_NAME, node.0).as_bytes()))
-            }
-            Route::Path(path) => open(path),
+            Route::Number(generation) => by_handle(*generation),
             Route::Descriptor => searches::descriptors_of(self.device, [inode.0, node.0])
                 .find_map(|link| openat(CWD, link, flags - OFlags::NOFOLLOW, Mode::empty()).ok()),
         }
@@ -260,7 +240,7 @@ impl Shared {
     }
 }
 
-/// Opens the volume's own file at a path of any length. With root's powers it goes beneath the mounts on the way.
+/// Opens the volume's own file at a path of any length. It goes beneath the mounts on the way.
 fn walk(from: &OwnedFd, path: &[u8]) -> rustix::io::Result<OwnedFd> {
     let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     let step =

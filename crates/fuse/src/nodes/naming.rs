@@ -216,11 +216,6 @@ impl NodeTable {
         }
     }
 
-    /// Counts a lookup of a node by its number, and returns whether there is such a node.
-    pub(crate) fn enter_by_number(&mut self, number: INodeNo) -> bool {
-        self.get_mut(number).map(|node| node.lookups += 1).is_some()
-    }
-
     /// Follows a rename on this machine, after which the kernel moves the node that it had found.
     pub(crate) fn note_rename(&mut self, number: INodeNo, to: &Place) {
         let Some(node) = self.get_mut(number) else { return };

@@ -24,7 +24,7 @@ use super::{CUT_WAIT_MAX, NodeCopy};
 use crate::attrs::file_attr;
 use crate::caller::Requester;
 use crate::failure::{Failure, Result};
-use crate::kernel::{Goal, OPENS_HANDLES};
+use crate::kernel::Goal;
 use crate::mount::Mount;
 use crate::quirks::Syscall;
 
@@ -41,15 +41,12 @@ impl Mount {
         &self,
         node: INodeNo,
         Found { inode, attrs, has_only_permissions, .. }: Found,
-        known: Option<INodeNo>,
         began: Instant,
         thread: u32,
     ) -> FileAttr {
         self.enter_copy(node, &attrs, began, has_only_permissions);
         self.wait_for_remover(node, attrs.links);
-        // A refresh by a directory's path would wait for this very lookup. It is left to the next `GETATTR`.
-        let is_reachable = !inode.is_directory() || known == Some(node) || *OPENS_HANDLES;
-        if is_reachable && !self.kernel.is_own_thread(thread) {
+        if !self.kernel.is_own_thread(thread) {
             self.give_permissions(inode, node).await;
         }
         self.unshown_reply(node, inode, attrs, began)
@@ -207,13 +204,6 @@ impl Mount {
             (attrs, true) => self.noted_reply(node, inode, &attrs, began),
             (attrs, false) => self.discardable_reply(node, inode, &attrs, began),
         })
-    }
-
-    /// The reply to a lookup of a file by its node's number. It counts only if the kernel has just forgotten the node.
-    pub(crate) fn voided_reply(&self, node: INodeNo) -> Option<FileAttr> {
-        let attrs = self.with_copy(node, |copy| copy.attrs)?;
-        self.kernel.void_replies(node);
-        Some(self.unshown_reply(node, self.nodes.inode(node), attrs, Instant::now()))
     }
 
     /// Runs the `change` that a `SETATTR` asks for, and makes the reply.

@@ -16,7 +16,6 @@ use sixfold_protocol::InodeId;
 
 use crate::caller::Requester;
 use crate::failure::Result;
-use crate::kernel::OPENS_HANDLES;
 use crate::mount::Mount;
 use crate::quirks::Syscall;
 
@@ -41,11 +40,10 @@ impl Mount {
             return self.check_keeper(node).and(Err(Errno::EACCES.into()));
         }
         // The refresher must wait for no leader. After `EACCES` the kernel keeps nothing, and goes by the capabilities.
-        let list = match self.kernel.is_own_thread(thread) {
-            true if *OPENS_HANDLES => return Err(Errno::EACCES.into()),
-            true => Some(AccessList { mode: 0o555, grants: None }),
-            false => self.present_list(inode, node, kind, thread).await?,
-        };
+        if self.kernel.is_own_thread(thread) {
+            return Err(Errno::EACCES.into());
+        }
+        let list = self.present_list(inode, node, kind, thread).await?;
         self.kernel.void_replies(node);
         Ok(encode(list.ok_or(Errno::ENODATA)?))
     }

@@ -269,11 +269,7 @@ impl Mount {
     }
 
     /// A directory's present path from the top of the mount, if each step up is answered in time.
-    pub(crate) async fn path_of(&self, dir: InodeId) -> Option<Name> {
-        self.find_path(dir).await.flatten()
-    }
-
-    /// The same, but gives `Some(None)` for a directory that has been moved out of the mounted subfolder, or lies too deep.
+    /// Gives `Some(None)` for a directory that has been moved out of the mounted subfolder, or lies too deep.
     async fn find_path(&self, mut dir: InodeId) -> Option<Option<Name>> {
         let (mut names, mut seen) = (vec![Name::from_static(b".")], HashSet::default());
         while dir != self.nodes.top {

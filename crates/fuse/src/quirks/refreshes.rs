@@ -45,12 +45,6 @@ impl Mount {
             let by = |route| self.kernel.refresh(inode, node, route, goal.clone());
             let mut taken =
                 by(Route::Number(self.with_copy(node, |copy| copy.generation()).unwrap_or(0))).await;
-            if taken == Err(Miss::Unreached)
-                && inode.is_directory()
-                && let Some(path) = self.path_of(inode).await
-            {
-                taken = by(Route::Path(path)).await;
-            }
             if taken == Err(Miss::Unreached) && self.handles.is_open(inode) {
                 taken = by(Route::Descriptor).await;
             }

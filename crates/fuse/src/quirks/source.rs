@@ -29,6 +29,7 @@ pub(crate) struct Transfer {
     pub(crate) count: u64,
     pub(crate) is_vectored: bool,
     pub(crate) flags: i32,
+    pub(crate) is_32_bit: bool,
 }
 
 /// Where a call's buffers are.
@@ -49,12 +50,18 @@ pub(crate) struct Source {
 
 impl Transfer {
     /// The reads or the writes among the `iocb`s of an `io_submit`. This reads memory.
-    pub(crate) fn submitted(thread: u32, list_at: u64, count: u64, opcodes: [u16; 2]) -> Option<Vec<Self>> {
+    pub(crate) fn submitted(
+        thread: u32,
+        list_at: u64,
+        count: u64,
+        opcodes: [u16; 2],
+        is_32_bit: bool,
+    ) -> Option<Vec<Self>> {
         if count > SUBMITTED_MAX || cfg!(target_endian = "big") {
             return None;
         }
         let mut transfers = Vec::new();
-        for request_at in words(thread, list_at, count)? {
+        for request_at in words_of(word_bytes(is_32_bit), thread, list_at, count)? {
             let [_, key, kind, address, count, offset] = words(thread, request_at, 6)?[..] else {
                 return None;
             };
@@ -69,6 +76,7 @@ impl Transfer {
                     count,
                     is_vectored,
                     flags,
+                    is_32_bit,
                 });
             }
         }
@@ -95,8 +103,12 @@ impl Transfer {
 
     /// This reads memory.
     pub(crate) fn source(&self) -> Option<Source> {
-        Buffers { address: self.address, count: self.count, list_word: self.is_vectored.then_some(8) }
-            .source(self.thread)
+        Buffers {
+            address: self.address,
+            count: self.count,
+            list_word: self.is_vectored.then_some(word_bytes(self.is_32_bit)),
+        }
+        .source(self.thread)
     }
 }
 
@@ -180,9 +192,15 @@ pub(super) fn words(thread: u32, address: u64, count: u64) -> Option<Vec<u64>> {
 }
 
 fn words_of(size: usize, thread: u32, address: u64, count: u64) -> Option<Vec<u64>> {
-    let length = size as u64 * count;
-    let bytes = Source::new(thread, &[address, length])?.read(0..length);
-    Some(bytes.get(..length as usize)?.chunks_exact(size).map(number).collect())
+    Some(bytes_at(thread, address, size as u64 * count)?.chunks_exact(size).map(number).collect())
+}
+
+pub(super) fn bytes_at(thread: u32, address: u64, length: u64) -> Option<Vec<u8>> {
+    Some(Source::new(thread, &[address, length])?.read(0..length)).filter(|it| it.len() as u64 == length)
+}
+
+fn word_bytes(is_32_bit: bool) -> usize {
+    if is_32_bit { 4 } else { 8 }
 }
 
 /// A word of four or eight bytes.

@@ -187,11 +187,6 @@ impl KernelTree {
         self.nodes.lock().enter_again(node);
     }
 
-    /// Counts a lookup that gives a file's node none of the volume's names. Fails if the kernel has forgotten the node.
-    pub(super) fn enter_by_number(&self, node: INodeNo) -> bool {
-        self.nodes.lock().enter_by_number(node)
-    }
-
     /// Notes that the kernel has forgotten a node.
     pub(crate) fn forget(&self, node: INodeNo) {
         self.repeats.forget(node);

@@ -78,25 +78,16 @@ fn a_hidden_callers_long_copy_within_a_file_ends() {
     assert!(contents(&cluster) == [&data[..], &[0; 100], &data, &[0]].concat());
 }
 
-/// A call from a stack below 4 GiB is hidden, as a 32-bit program's are.
 #[test]
-#[cfg(target_arch = "x86_64")]
 fn a_hidden_write_succeeds_where_a_copy_has_ended_short() {
-    use std::os::fd::AsRawFd;
     let (cluster, here, _) = shared_file(b"");
     fs::write(cluster.path(0, "source"), vec![1; 2 << 20]).unwrap();
     let (source, mut to) = (File::open(cluster.path(0, "source")).unwrap(), 1);
     while let left @ 1.. = (2 << 20) - to as usize {
         copy_file_range(&source, None, &here, Some(&mut to), left).unwrap();
     }
-    let written: i64;
-    // SAFETY: nothing uses the stack during the call, which only reads its four bytes.
-    unsafe {
-        std::arch::asm!("xchg rsp, r8", "syscall", "xchg rsp, r8", inout("r8") 4096_u64 => _,
-            inout("rax") libc::SYS_pwrite64 => written, in("rdi") i64::from(here.as_raw_fd()),
-            in("rsi") b"text".as_ptr(), in("rdx") 4_u64, in("r10") 1_u64 << 20, out("rcx") _, out("r11") _);
-    }
-    assert_eq!(written, 4);
+    super::hidden_callers::hide_own_calls();
+    assert_eq!(here.write_at(b"text", 1 << 20).unwrap(), 4);
 }
 
 /// A write has its inode's lock while it waits for its process's address space, which a fault on the other mount may have.

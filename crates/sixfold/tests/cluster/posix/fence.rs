@@ -37,7 +37,7 @@ fn resume_servers(cluster: &Cluster) {
 }
 
 /// Pauses mount 0, takes `file` from four bytes to eight elsewhere, and starts so many calls before the mount runs again.
-fn after_a_missed_append<T: Send>(
+pub(super) fn after_a_missed_append<T: Send>(
     cluster: &Cluster,
     count: usize,
     call: impl Fn(usize) -> T + Sync,
@@ -52,7 +52,7 @@ fn after_a_missed_append<T: Send>(
     })
 }
 
-fn four_bytes() -> Cluster {
+pub(super) fn four_bytes() -> Cluster {
     let cluster = Cluster::up("--sets 1");
     fs::write(cluster.path(1, "file"), "old.").unwrap();
     cluster
@@ -100,7 +100,7 @@ fn a_copy_that_has_measured_the_old_size_is_refused_and_can_be_repeated() {
     assert_eq!(after_a_missed_append(&cluster, 1, |it| [copy(it), copy(it)]), [[Err(Errno::AGAIN), Ok(4)]]);
 }
 
-fn lock(file: &File, kind: i32, whence: i32, l_start: i64) -> Result<(), Errno> {
+pub(super) fn lock(file: &File, kind: i32, whence: i32, l_start: i64) -> Result<(), Errno> {
     let lock = libc::flock { l_type: kind as _, l_whence: whence as _, l_start, l_len: 1, l_pid: 0 };
     // SAFETY: the pointer is valid.
     match unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &lock) } {
@@ -354,10 +354,8 @@ fn the_holder_of_a_write_lease_can_read() {
 #[ignore = "known issue: hidden-calls-use-an-old-end"]
 fn a_hidden_copy_does_not_stop_at_an_old_end() {
     let cluster = four_bytes();
-    let mut command = Command::new("setpriv");
-    command
-        .args(["--bounding-set", "-sys_ptrace", "sh", "-c", r#"echo $$ > "$0"; exec "$@""#])
-        .arg(cluster.dir.join("pid"));
+    let mut command = super::unprivileged::blindfolded("sh");
+    command.args(["-c", r#"echo $$ > "$0"; exec "$@""#]).arg(cluster.dir.join("pid"));
     let blind = super::stale_ends::BlindMount::under(command, &cluster, "blind");
     let mount =
         Pid::from_raw(fs::read_to_string(cluster.dir.join("pid")).unwrap().trim().parse().unwrap()).unwrap();

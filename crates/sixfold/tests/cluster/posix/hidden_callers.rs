@@ -13,6 +13,12 @@ use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabiliti
 use super::{may_switch_user, shell};
 use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, unshare};
 
+/// Has `/proc` show no call of this thread, as with a worker of `io_uring`. That lasts until the thread ends.
+pub(super) fn hide_own_calls() {
+    let line = format!("/proc/{}/syscall", rustix::thread::gettid().as_raw_nonzero());
+    rustix::mount::mount_bind("/dev/null", line).unwrap();
+}
+
 /// Mounts the volume on `apart`, until the script ends.
 fn mount_apart() -> String {
     format!(

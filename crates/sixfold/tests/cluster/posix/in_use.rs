@@ -218,7 +218,7 @@ fn a_call_that_makes_a_moved_directorys_name_is_told_that_it_exists() {
 fn a_hidden_call_that_makes_a_moved_directorys_name_is_told_that_it_exists() {
     if may_switch_user() {
         let cluster = cluster("mkdir 0 1; touch 0/file 1/file");
-        assert_a_moved_directory_exists(&cluster, &mount_without("-sys_ptrace", &cluster, "user").0);
+        assert_a_moved_directory_exists(&cluster, &BlindMount::new(&cluster).0);
     }
 }
 
@@ -294,14 +294,14 @@ fn the_mount_goes_on_while_it_searches_the_processes_for_mounts() {
     if !may_switch_user() {
         return;
     }
-    let cluster = cluster("mkdir -p queue/job running");
+    let cluster = cluster("mkdir -p show/{queue/job,running} archive");
     // The search waits for as long as `sleep` has the FIFO open. Other tests' mounts must not see that FIFO.
-    // The mount searches only for a directory that it has not followed, so it may not search the new parent.
+    // The mount searches only for a directory that it has not followed, so that leaves the mounted folder.
     let script = format!(
         "mkdir apart; mkfifo gate
-        setpriv --bounding-set -dac_override,-dac_read_search {PROGRAM} mount --volume volume.toml apart >/dev/null 2>&1 &
+        {PROGRAM} mount --volume volume.toml --subfolder show apart >/dev/null 2>&1 &
         timeout 60 sh -c 'until mountpoint -q apart; do sleep 0.01; done'; trap 'umount -l apart' EXIT
-        test -d apart/queue/job; chmod 0 mnt/1/running; mv mnt/1/queue/job mnt/1/running
+        test -d apart/queue/job; mv mnt/1/show/queue/job mnt/1/archive
         mount --bind gate /proc/1/mountinfo
         test -d apart/queue/job &
         exec 3>gate; umount -l /proc/1/mountinfo; sleep 30 & exec 3>&-
@@ -356,14 +356,14 @@ fn a_directory_that_leaves_a_mounted_folder_frees_its_name_whatever_is_mounted_b
     assert_eq!(repeat_anew(|| rename(path("other/scratch"), path("replaced"))), Ok(()));
 }
 
-/// The mount may not search the inner directory's new parent, so its kernel never learns that this is no loop.
+/// Only a capability lets the mount search the inner directory's new parent, and so teach its kernel that this is no loop.
 #[test]
 fn a_rename_that_looks_like_a_loop_is_not_refused_for_ever() {
     if !may_switch_user() {
         return;
     }
     let cluster = cluster("mkdir -p outer/inner/deep outer/scratch closed; chmod 0 closed");
-    let mount = mount_without("-dac_override,-dac_read_search", &cluster, "user");
+    let mount = mount_without("-dac_override", &cluster, "user");
     let _container = Container::start(&mount.0.join("outer/scratch"));
     let inner = hold(&mount.0.join("outer/inner/deep"));
     shell(&cluster.path(1, ""), "mv outer/inner closed");
@@ -456,18 +456,17 @@ fn a_working_directory_follows_a_move_to_beneath_another_mount() {
 }
 
 #[test]
-fn a_working_directory_is_refused_while_it_lies_where_its_mount_may_not_search() {
+fn a_working_directory_follows_a_move_to_where_no_user_may_search() {
     if !may_switch_user() {
         return;
     }
     let cluster = cluster("mkdir -p queue/job closed/today; touch queue/state; chmod 0 closed");
-    let mount = mount_without("-dac_override,-dac_read_search", &cluster, "user");
+    let mount = mount_without("-dac_override", &cluster, "user");
     let job = hold(&mount.0.join("queue/job"));
     let look = || openat(&job, "../state", OFlags::PATH, Mode::empty()).map(drop);
     shell(&cluster.path(1, ""), "mv queue/job closed/today");
-    assert_eq!(look(), Err(Errno::STALE));
-    shell(&cluster.path(1, ""), "chmod 755 closed");
     assert_eq!(look(), Err(Errno::NOENT));
+    assert!(shown_path(&job).ends_with("closed/today/job"));
 }
 
 #[test]

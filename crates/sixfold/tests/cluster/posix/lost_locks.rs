@@ -212,10 +212,8 @@ fn a_lost_lock_stops_the_stores_into_an_inherited_mapping_on_a_mount_that_may_no
     }
     let cluster = Cluster::up("--sets 1");
     let pid_file = cluster.dir.join("pid");
-    let mut command = Command::new("setpriv");
-    command
-        .args(["--bounding-set", "-sys_ptrace", "sh", "-c", r#"echo $$ > "$0"; exec "$@""#])
-        .arg(&pid_file);
+    let mut command = super::unprivileged::blindfolded("sh");
+    command.args(["-c", r#"echo $$ > "$0"; exec "$@""#]).arg(&pid_file);
     let mount = BlindMount::under(command, &cluster, "user");
     let signal = |name| shell(&cluster.dir, &format!("kill -{name} $(cat pid)"));
     let [data, other, own, lock] = ["data", "other", "own", "lock"].map(|name| {

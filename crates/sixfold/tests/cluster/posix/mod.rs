@@ -16,6 +16,7 @@ mod guarded_mappings;
 mod hidden_callers;
 mod holes;
 mod hot;
+mod i386;
 mod in_use;
 mod killed_keepers;
 mod late_stats;

@@ -4,14 +4,13 @@ use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::process::Command;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::fs::{MemfdFlags, memfd_create, sendfile};
 use rustix::io::{Errno, retry_on_intr};
 
-use super::mappings::{map, shared_file, starved};
+use super::mappings::{map, starved};
 use super::stale_ends::BlindMount;
 use super::{may_switch_user, open, together};
 use crate::support::Cluster;
@@ -79,22 +78,14 @@ fn sendfile_is_not_interrupted_while_another_machine_shortens_the_file() {
     });
 }
 
-/// Like an ordinary user's, these mounts cannot open a file by its handle. So they learn the kernel's size only by a lookup,
-/// which must not wait for the page that is being read.
+/// A look at the kernel's size must not wait for the page that is being read.
 #[test]
-fn truncations_of_a_mapped_file_stall_no_call_on_mounts_without_privilege() {
-    if !may_switch_user() {
-        return;
-    }
-    let (cluster, ..) = shared_file(&[0; 8192]);
-    let mounts = ["a", "b", "c"].map(|name| {
-        let mut command = Command::new("setpriv");
-        command.args(["--bounding-set", "-dac_read_search"]);
-        BlindMount::under(command, &cluster, name)
-    });
+fn truncations_of_a_mapped_file_stall_no_call() {
+    let cluster = Cluster::up("--sets 1 --mounts 3");
+    open(&cluster, 0).write_all_at(&[0; 8192], 0).unwrap();
     let began = Instant::now();
     together(12, |index| {
-        let file = File::options().read(true).write(true).open(mounts[index / 4].0.join("file")).unwrap();
+        let file = open(&cluster, index / 4);
         let mut map = map(&file);
         for round in (0_u64..).take_while(|_| began.elapsed() < Duration::from_secs(10)) {
             let call_began = Instant::now();

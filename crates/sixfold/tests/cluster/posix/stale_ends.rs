@@ -56,7 +56,7 @@ pub(super) struct BlindMount(pub(super) PathBuf);
 
 impl BlindMount {
     pub(super) fn new(cluster: &Cluster) -> Self {
-        super::unprivileged::mount_without("-sys_ptrace", cluster, "blind")
+        Self::under(super::unprivileged::blindfolded("env"), cluster, "blind")
     }
 
     /// A mount that cannot probe its kernel, and so takes `FUSE_ASYNC_DIO` as on an older one.

@@ -11,6 +11,7 @@ use rustix::process::Signal;
 use sixfold_protocol::STRIPE;
 
 use super::stale_ends::BlindMount;
+use super::unprivileged::blindfolded;
 use super::writes::{in_both_modes, overwrite_beside_a_reader};
 use super::{may_switch_user, open, shell, together};
 use crate::asynchronous_io::{Interface, ring_list_around, submit_list_around};
@@ -19,16 +20,15 @@ use crate::support::{Cluster, Node, eventually, noise};
 const MEBIBYTE: usize = 1 << 20;
 const WRITERS: usize = 16;
 
-/// Has threads `write` so many equal bytes to a file each, again and again, and kills their mount. Gives what is left in the files.
+/// Has threads `write` so many equal bytes to a file each, again and again, and kills their mount, which the shell in `command` starts.
+/// Gives what is left in the files.
 fn write_until_killed(
-    mount_flags: &str,
+    mut command: Command,
     length: usize,
     write: impl Fn(&File, &[u8]) -> bool + Sync,
 ) -> Vec<Vec<u8>> {
-    let (cluster, mut command) = (Cluster::up("--sets 1 --mounts 1"), Command::new("sh"));
-    command
-        .args(["-c", &format!(r#"echo $$ > "$0"; exec setpriv {mount_flags} "$@""#)])
-        .arg(cluster.dir.join("pid"));
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    command.args(["-c", r#"echo $$ > "$0"; exec "$@""#]).arg(cluster.dir.join("pid"));
     let (mount, under_way) = (BlindMount::under(command, &cluster, "doomed"), AtomicUsize::new(0));
     together(WRITERS + 1, |thread| {
         if thread == WRITERS {
@@ -70,7 +70,7 @@ fn has_rings() -> bool {
 #[ignore = "known issue: killed-mount-tears-a-ring-write"]
 fn a_mount_that_dies_during_a_rings_long_list_tears_no_stripe() {
     if has_rings() {
-        assert_whole(&write_until_killed("", STRIPE, |file, bytes| {
+        assert_whole(&write_until_killed(Command::new("sh"), STRIPE, |file, bytes| {
             ring_list_around(file, &mut small_buffers(bytes), 0, |_| ()) == Ok(STRIPE)
         }));
     }
@@ -79,7 +79,7 @@ fn a_mount_that_dies_during_a_rings_long_list_tears_no_stripe() {
 #[test]
 fn a_mount_that_dies_during_a_rings_large_write_tears_no_stripe() {
     if has_rings() {
-        assert_whole(&write_until_killed("", 2 * MEBIBYTE, |file, bytes| {
+        assert_whole(&write_until_killed(Command::new("sh"), 2 * MEBIBYTE, |file, bytes| {
             Interface::Ring.write(file, bytes, 0, 0) == Ok(bytes.len())
         }));
     }
@@ -90,7 +90,7 @@ fn a_mount_that_dies_during_a_rings_large_write_tears_no_stripe() {
 fn a_mount_that_dies_during_a_large_write_that_it_cannot_read_tears_no_stripe() {
     if may_switch_user() {
         let write = |file: &File, bytes: &[u8]| file.write_all_at(bytes, 0).is_ok();
-        assert_whole(&write_until_killed("--bounding-set -sys_ptrace", 2 * MEBIBYTE, write));
+        assert_whole(&write_until_killed(blindfolded("sh"), 2 * MEBIBYTE, write));
     }
 }
 
@@ -141,7 +141,7 @@ fn a_mount_that_dies_during_a_long_list_that_it_cannot_read_tears_no_stripe() {
     if may_switch_user() {
         let write =
             |file: &File, bytes: &[u8]| rustix::io::pwritev(file, &small_buffers(bytes), 0) == Ok(STRIPE);
-        assert_whole(&write_until_killed("--bounding-set -sys_ptrace", STRIPE, write));
+        assert_whole(&write_until_killed(blindfolded("sh"), STRIPE, write));
     }
 }
 

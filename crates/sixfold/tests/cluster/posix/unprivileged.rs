@@ -1,5 +1,4 @@
-//! A mount keeps the kernel's copy of an open file current, also if it may not open nodes by their handles, and whatever
-//! has become of the file's path.
+//! A mount needs root's privileges. With them it keeps the kernel's copy of an open file current, whatever has become of its path.
 
 use std::ffi::OsStr;
 use std::fs::{self, File, Permissions};
@@ -16,9 +15,26 @@ use sixfold_protocol::timing::PERMISSION_REFRESH_MAX;
 
 use super::may_switch_user;
 use super::stale_ends::BlindMount;
-use crate::support::{Cluster, eventually};
+use crate::support::{Cluster, PROGRAM, Ran, eventually};
 
-/// A mount that lacks what an ordinary user's lacks, and root's in a container.
+/// A program that a security module, Landlock, keeps from tracing any process but its own children.
+pub(super) fn blindfolded(program: &str) -> Command {
+    let confine = || {
+        // The rules must forbid something, and any rule on files would forbid mounting. This one is against binding a TCP port.
+        let rules = [0_u64, 1];
+        // SAFETY: the kernel only reads the rules.
+        let result = unsafe {
+            let ruleset = libc::syscall(libc::SYS_landlock_create_ruleset, &rules, size_of_val(&rules), 0);
+            libc::syscall(libc::SYS_landlock_restrict_self, ruleset, 0)
+        };
+        if result == 0 { Ok(()) } else { Err(std::io::Error::last_os_error()) }
+    };
+    let mut command = Command::new(program);
+    // SAFETY: the child only makes system calls.
+    unsafe { command.pre_exec(confine) };
+    command
+}
+
 pub(super) fn mount_without(capabilities: &str, cluster: &Cluster, name: &str) -> BlindMount {
     let mut command = Command::new("setpriv");
     command.args(["--bounding-set", capabilities]);
@@ -46,13 +62,25 @@ fn assert_followed(cluster: &Cluster, mount: &Path, name: &OsStr, upset: impl Fn
 }
 
 #[test]
+fn a_mount_that_lacks_a_capability_is_refused() {
+    let cluster = Cluster::up("--sets 1 --mounts 0");
+    fs::create_dir(cluster.dir.join("at")).unwrap();
+    for capability in ["sys_admin", "sys_ptrace", "dac_read_search"] {
+        let mut command = Command::new("timeout");
+        command.args(["20", "setpriv", &format!("--bounding-set=-{capability}"), PROGRAM]);
+        command.args(["mount", "--volume", "volume.toml", "at"]).current_dir(&cluster.dir);
+        Ran::new(&mut command).failed_with(&[&format!("--cap-add {}", capability.to_uppercase())]);
+    }
+}
+
+#[test]
 fn an_open_file_follows_another_machine_whatever_becomes_of_its_name() {
     if !may_switch_user() {
         return;
     }
     let cluster = Cluster::up("--sets 1");
     // The descriptors of this test are out of the mount's sight too.
-    let mount = mount_without("-dac_read_search,-sys_ptrace", &cluster, "user");
+    let mount = BlindMount::new(&cluster);
     let path = |name: &str| cluster.path(1, name);
     let rename = |from, to| fs::rename(path(from), path(to)).unwrap();
     ["above", "dir"].into_iter().for_each(|name| fs::create_dir(path(name)).unwrap());
@@ -88,8 +116,7 @@ fn no_call_waits_for_a_refresh_that_waits_for_it() {
         return;
     }
     let cluster = Cluster::up("--sets 1");
-    let mount = mount_without("-dac_read_search", &cluster, "user");
-    let (here, there) = (|name: &str| mount.0.join(name), |name: &str| cluster.path(1, name));
+    let (here, there) = (|name: &str| cluster.path(0, name), |name: &str| cluster.path(1, name));
     let time = |round: usize| {
         let [old, new] = ["old", "new"].map(|name| format!("{name}-{round}"));
         fs::create_dir(here(&old)).unwrap();

@@ -416,8 +416,8 @@ fn a_ring_that_the_mount_cannot_read_moves_the_position_or_is_refused() {
         return;
     }
     let cluster = Cluster::up("--sets 1");
-    let mut command = std::process::Command::new("setpriv");
-    command.args(["--bounding-set", "-sys_ptrace"]).env("TMPDIR", cluster.dir.join("missing"));
+    let mut command = super::unprivileged::blindfolded("env");
+    command.env("TMPDIR", cluster.dir.join("missing"));
     let mount = BlindMount::under(command, &cluster, "blind");
     fs::write(mount.0.join("file"), "").unwrap();
     use_the_position_through_a_ring(

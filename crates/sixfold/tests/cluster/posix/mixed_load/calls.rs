@@ -62,7 +62,7 @@ pub(super) struct Mix {
     pub(super) interfaces: Vec<Option<Interface>>,
     pub(super) files: usize,
     pub(super) has_long_calls: bool,
-    /// The threads have their stacks where a 32-bit program has, so that the mount cannot tell their calls.
+    /// The mount cannot tell the threads' calls.
     pub(super) is_hidden: bool,
     /// The threads get signals that they handle, and now and then a program is killed and started again.
     pub(super) has_signals: bool,

@@ -12,6 +12,7 @@ use fastrand::Rng;
 use rustix::io::Errno;
 
 use super::calls::{Caller, Mix, Step, patch_page};
+use crate::posix::hidden_callers::hide_own_calls;
 
 const PROGRAMS_PER_MOUNT: usize = 2;
 const THREADS_PER_PROGRAM: usize = 3;
@@ -86,10 +87,13 @@ impl Program<'_> {
         handle(libc::SIGBUS, patch_page);
         handle(libc::SIGUSR1, ignore);
         thread::scope(|scope| {
-            for (index, slot) in self.slots.iter().enumerate() {
+            for slot in self.slots {
                 let work =
                     move || slot.error.store(self.work(slot).err().map_or(0, Errno::raw_os_error), SeqCst);
-                scope.spawn(move || if self.mix.is_hidden { on_low_stack(index, &work) } else { work() });
+                scope.spawn(move || {
+                    self.mix.is_hidden.then(hide_own_calls);
+                    work()
+                });
             }
         });
     }
@@ -188,17 +192,14 @@ impl Drop for Program<'_> {
     }
 }
 
-fn new_memory(near: usize, size: usize, sharing: i32) -> *mut libc::c_void {
-    let (near, rights) = (ptr::without_provenance_mut(near), libc::PROT_READ | libc::PROT_WRITE);
-    // SAFETY: without `MAP_FIXED`, this replaces nothing.
-    let memory = unsafe { libc::mmap(near, size, rights, sharing | libc::MAP_ANONYMOUS, -1, 0) };
-    assert_ne!(memory, libc::MAP_FAILED);
-    memory
-}
-
 fn shared_slots() -> &'static [Slot; THREADS_PER_PROGRAM] {
+    let (size, rights) = (size_of::<[Slot; THREADS_PER_PROGRAM]>(), libc::PROT_READ | libc::PROT_WRITE);
+    // SAFETY: without `MAP_FIXED`, this replaces nothing.
+    let memory =
+        unsafe { libc::mmap(ptr::null_mut(), size, rights, libc::MAP_SHARED | libc::MAP_ANONYMOUS, -1, 0) };
+    assert_ne!(memory, libc::MAP_FAILED);
     // SAFETY: a slot may be all zeroes, and the memory is never unmapped.
-    unsafe { &*new_memory(0, size_of::<[Slot; THREADS_PER_PROGRAM]>(), libc::MAP_SHARED).cast() }
+    unsafe { &*memory.cast() }
 }
 
 fn handle(signal: i32, handler: extern "C" fn(i32, &libc::siginfo_t, usize)) {
@@ -207,24 +208,5 @@ fn handle(signal: i32, handler: extern "C" fn(i32, &libc::siginfo_t, usize)) {
         let action =
             libc::sigaction { sa_sigaction: handler as usize, sa_flags: libc::SA_SIGINFO, ..mem::zeroed() };
         libc::sigaction(signal, &raw const action, ptr::null_mut());
-    }
-}
-
-/// Runs `work` on a thread whose stack is below 4 GiB. Each of a process's needs an `index` of its own.
-fn on_low_stack<F: Fn() + Sync>(index: usize, work: &F) {
-    const SIZE: usize = 1 << 20;
-    extern "C" fn enter<F: Fn()>(work: *mut libc::c_void) -> *mut libc::c_void {
-        // SAFETY: the work outlives the thread.
-        unsafe { (*work.cast::<F>())() };
-        ptr::null_mut()
-    }
-    let stack = new_memory((1 << 30) + 2 * SIZE * index, SIZE, libc::MAP_PRIVATE);
-    // SAFETY: the attributes are set up before they are used, and the stack is the thread's alone.
-    unsafe {
-        let (mut attributes, mut thread, work) = (mem::zeroed(), 0, ptr::from_ref(work).cast_mut().cast());
-        libc::pthread_attr_init(&raw mut attributes);
-        libc::pthread_attr_setstack(&raw mut attributes, stack, SIZE);
-        assert_eq!(libc::pthread_create(&raw mut thread, &raw const attributes, enter::<F>, work), 0);
-        libc::pthread_join(thread, ptr::null_mut());
     }
 }

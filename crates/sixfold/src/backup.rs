@@ -71,6 +71,10 @@ pub(crate) struct Place {
 pub(crate) fn run(command: Command) -> Result<()> {
     match command {
         Command::Open(opening) => open(&opening),
+        Command::Close { place } if fs::read_dir(&place.dir).is_ok_and(|mut it| it.next().is_none()) => {
+            say("No backup is open there.");
+            Ok(())
+        }
         Command::Close { place } => {
             close(&Cluster::open(&place.dir)?)?;
             say("The backup is closed.");
@@ -153,7 +157,10 @@ fn open(opening: &Opening) -> Result<()> {
     let cluster = Cluster::create(dir)?;
     let (dir, mark) = (cluster.dir(), cluster.dir().join(MARK));
     let closing = format!("{} backup close --dir {}", program(), quoted(dir));
-    ensure!(!mark.exists(), "a backup is open there already; name another --dir, or run `{closing}`");
+    ensure!(
+        !mark.exists(),
+        "a backup is open there already, or half open; name another --dir, or run `{closing}`"
+    );
     ensure!(fs::read_dir(dir)?.next().is_none(), "{} is not empty; name another --dir", dir.display());
     fs::write(mark, String::from_iter(backup.folders.keys().map(|server| format!("{}\n", server.0))))?;
     let (mount, review, survey) = backup.start(&cluster, opening).or_else(|error| {

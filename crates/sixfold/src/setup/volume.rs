@@ -71,8 +71,18 @@ pub(crate) fn run(Args { volume: file, command }: Args<Command>) -> Result<()> {
 }
 
 fn create(file: &Path, addresses: &[String]) -> Result<()> {
-    let volume = AdminDir::create(file, Volume::new(VolumeId(random()), addresses)?)?.volume().clone();
-    say(format_args!("Made volume {}.", volume.id()));
+    let is_made = file.exists() && AdminDir::open(file).is_ok_and(|it| it.volume().addresses() == addresses);
+    if !is_made {
+        AdminDir::create(file, Volume::new(VolumeId(random()), addresses)?)?;
+    }
+    let volume = Volume::load(file)?;
+    match is_made {
+        true => say(format_args!(
+            "Kept volume {}, which this folder has already, with these servers.",
+            volume.id()
+        )),
+        false => say(format_args!("Made volume {}.", volume.id())),
+    }
     introduce(file, &volume, volume.servers());
     let client = credential_path(file, Role::Client);
     say(format_args!("Clients need only {}, and the address of any server.", client.display()));
@@ -105,7 +115,9 @@ fn replace(file: &Path, server: ServerId, address: String, consent: Consent) -> 
     let (mut admin_dir, index, role) = (AdminDir::open(file)?, usize::from(server.0), Role::Server(server));
     let held = admin_dir.synchronize()?;
     let old = held.get(index).with_context(|| format!("the volume has no server {server}"))?;
-    ensure!(old.is_err(), "server {server} is still running; stop it first");
+    let is_there = admin_dir.volume().addresses()[index] == address;
+    let hint = if is_there { ". If that is the new one, nothing is left to do" } else { "" };
+    ensure!(old.is_err(), "server {server} is still running; stop it first{hint}");
     let mut addresses = admin_dir.volume().addresses().to_vec();
     addresses[index] = address;
     let mut next = admin_dir.volume().with_addresses(&addresses)?;
@@ -138,6 +150,11 @@ fn replace(file: &Path, server: ServerId, address: String, consent: Consent) -> 
 fn add_set(file: &Path, addresses: &[String], consent: Consent) -> Result<()> {
     let mut admin_dir = AdminDir::open(file)?;
     let (held, sets) = (admin_dir.synchronize()?, admin_dir.open_sets());
+    let mut open = admin_dir.volume().addresses().chunks(SET_SIZE).take(sets.len());
+    if let Some(set @ 1..) = open.position(|theirs| theirs == addresses) {
+        say(format_args!("These servers are set {set} already, and it is open."));
+        return Ok(());
+    }
     // An earlier try may have added the set, and stopped before it had made the credentials.
     let mut waiting = admin_dir.volume().addresses().chunks(SET_SIZE).enumerate().skip(sets.len());
     let begun = waiting.find(|(_, theirs)| *theirs == addresses).map(|(set, _)| set);

@@ -300,6 +300,7 @@ fn four_folders_of_a_set_open_in_place_and_outlast_the_closing() {
     for _ in 0..2 {
         Opened::new(cluster.dir.join("opened"), &["--in-place"], &copies[1..5]).assert_has_old_shots();
     }
+    sixfold("backup close --dir {}", &[&cluster.dir.join("opened")]).succeeded();
     assert_is_unharmed(&cluster);
 }
 

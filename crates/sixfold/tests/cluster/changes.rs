@@ -27,7 +27,8 @@ fn servers_of_a_set_that_share_a_host_are_warned_of() {
     assert!(warnings.contains("servers 3, 4 share the host d"), "{warnings}");
 
     let before = fs::read(place.credential("authority")).unwrap();
-    create().failed_with(&["exists already"]);
+    assert!(create().succeeded().contains("Kept volume"));
+    place.tool("volume create a b c d e f").failed_with(&["exists already"]);
     assert_eq!(fs::read(place.credential("authority")).unwrap(), before);
 }
 

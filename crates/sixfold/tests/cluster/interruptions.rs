@@ -35,13 +35,7 @@ fn interrupt_at_every_step(cluster: &Cluster, mut prepare: impl FnMut() -> Strin
                 break;
             }
             assert!(step < 100, "`{line}` never succeeds");
-            // Only `create` refuses to be repeated once its last step is done, which `check` then shows.
-            let again = cluster.tool(&line);
-            if !(line.contains("create")
-                && String::from_utf8_lossy(&again.output.stderr).contains("volume.toml exists"))
-            {
-                again.succeeded();
-            }
+            cluster.tool(&line).succeeded();
             check();
         }
     }
@@ -136,7 +130,8 @@ fn changing_a_volume_can_be_interrupted_anywhere() {
 fn opening_a_set_can_be_interrupted_once_its_file_is_written() {
     let cluster = Cluster::up("--sets 1 --mounts 0");
     let added = (6..12).map(|server| format!(" {}:{}", cluster.host, BASE_PORT + server));
-    cluster.tool(&format!("volume add-set{}", added.collect::<String>())).succeeded();
+    let add_set = format!("volume add-set{}", added.collect::<String>());
+    cluster.tool(&add_set).succeeded();
     cluster.dev("up --mounts 0").succeeded();
     for step in [1, 2] {
         assert!(is_stopped(
@@ -148,6 +143,8 @@ fn opening_a_set_can_be_interrupted_once_its_file_is_written() {
     }
     cluster.tool("volume open").succeeded();
     assert_eq!(volume(&cluster).open_sets(), 2);
+    assert!(cluster.tool(&add_set).succeeded().contains("set 1 already"));
+    assert_eq!(volume(&cluster).sets(), 2);
     assert_published(&cluster, 12);
 }
 

@@ -3,16 +3,16 @@ groups:
   - name: sixfold
     rules:
       - alert: SixfoldServerDown
-        expr: up{job="sixfold-server"} == 0
+        expr: up{job="sixfold-server"} == 0 or sixfold_server_working == 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "The server at {{ $labels.instance }} is down. One more failure in its set would stop writes."
+          summary: "The server at {{ $labels.instance }} is down or does not work. One more failure in its set would stop writes."
           runbook: A dead server
       - record: set:sixfold_server_working:count
         expr: count by (set) (sixfold_server_info unless on (instance) sixfold_server_working == 0)
       - alert: SixfoldSetCannotWrite
-        # A server that is up does not count if it takes no part, or if its disk hangs. A set with no working server has
+        # A server that is up does not count if it takes no part, or if its disk fails. A set with no working server has
         # no series to count. It shows as six targets more than the other sets explain.
         expr: |
           set:sixfold_server_working:count < 5

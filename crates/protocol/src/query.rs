@@ -272,6 +272,10 @@ pub struct Health {
     pub unreached: Vec<ServerId>,
     /// Why its last anti-entropy pass did not finish, if it did not.
     pub obstacle: Option<String>,
+    /// Its disk gave an error when it was last tested with a read.
+    pub reads_fail: bool,
+    /// Its set was salvaged or restored with another folder in its place, so it does not catch up without a salvage.
+    pub is_left_behind: bool,
 }
 
 impl Health {
@@ -282,12 +286,20 @@ impl Health {
             && self.admission.serves_mounts()
             && self.finished_pass > 0
             && self.behind == 0
-            && !self.disk_hangs()
+            && !self.disk_fails()
     }
 
     /// Whether it can be one of the five that a write needs, if it has room.
     pub fn counts_for_writes(&self) -> bool {
-        self.participation == Participation::Voting && !self.disk_hangs()
+        self.participation == Participation::Voting
+            && self.admission.serves_mounts()
+            && self.reaches_quorum()
+            && !self.disk_fails()
+    }
+
+    /// Whether it can be one of the five that a deletion needs.
+    pub fn takes_changes(&self) -> bool {
+        self.counts_for_writes() && !self.space.exhausted
     }
 
     /// Whether it can be one of the four that any read needs. A store that is being rebuilt votes only on the
@@ -324,6 +336,11 @@ impl Health {
     /// Whether its disk has stopped. The server still answers, but can accept no write.
     pub fn disk_hangs(&self) -> bool {
         self.sync_seconds >= HANGS_AFTER.as_secs()
+    }
+
+    /// Whether its disk hangs, or cannot be read.
+    pub fn disk_fails(&self) -> bool {
+        self.disk_hangs() || self.reads_fail
     }
 
     /// Whether it has any trouble that a salvage could end.

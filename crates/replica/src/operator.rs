@@ -47,6 +47,8 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Hea
         sync_seconds: sync_age.as_secs(),
         unreached: cx.peering.unreached(),
         obstacle: backlog.obstacle.clone(),
+        is_left_behind: cx.peering.was_left_behind(),
+        reads_fail: cx.store.reads_fail(),
         space: cx.room.space(cx.store, cx.now),
     }
 }

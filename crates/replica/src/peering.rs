@@ -587,7 +587,7 @@ impl Peering {
 
     /// Whether the set has been salvaged or restored while another folder stood in this one's place. This one may then have
     /// the last copies of all that the set went on without.
-    fn was_left_behind(&self) -> bool {
+    pub(crate) fn was_left_behind(&self) -> bool {
         let greetings = self.peers.iter().filter_map(|peer| peer.greeting.as_ref());
         self.loss().is_some() && greetings.into_iter().any(|greeting| self.is_left_behind_by(greeting))
     }

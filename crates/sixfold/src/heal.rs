@@ -131,6 +131,9 @@ fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>]) -> String {
                 name_servers(unreached)
             );
         }
+        if health.disk_fails() {
+            line += &format!("; the disk of server {server} hangs or cannot be read");
+        }
         if health.is_full() {
             line += &format!("; server {server} is full, so delete files or make room on its disk");
         }

@@ -133,8 +133,8 @@ impl Page {
             ("in_sync", "Whether it has caught up with its peers", health.is_in_sync().into()),
             (
                 "working",
-                "Whether it votes, reaches three peers, and its disk answers",
-                (health.counts_for_writes() && health.reaches_quorum()).into(),
+                "Whether it votes, serves mounts, reaches three peers, and its disk works",
+                health.takes_changes().into(),
             ),
             (
                 "admitted",

@@ -83,7 +83,7 @@ impl Condition {
                 "A set has gone back in time. Its files cannot be used until its servers have mended their names.",
             ),
             Self::ReadOnly => {
-                ("read-only", "Writes to some files are refused, and their data has no redundant copy.")
+                ("read-only", "Writes to some files are refused, and their data may have no redundant copy.")
             }
             Self::Unavailable => {
                 ("unavailable", "Some files cannot be read until more of their servers return.")
@@ -143,10 +143,8 @@ impl Report {
 impl Set {
     fn new(id: SetId, servers: Vec<Server>) -> Self {
         let up = || servers.iter().filter_map(|server| server.health.as_ref());
-        let (voters, complete) = (
-            up().filter(|it| it.counts_for_writes()).count(),
-            up().filter(|it| it.counts_for_reads()).count(),
-        );
+        let (voters, complete) =
+            (up().filter(|it| it.takes_changes()).count(), up().filter(|it| it.counts_for_reads()).count());
         let condition = match voters {
             _ if up().any(|health| health.salvage.is_some()) => Condition::Mending,
             _ if up().filter(|health| health.loss.is_some()).count() > SET_SIZE - READ_QUORUM => {
@@ -156,7 +154,7 @@ impl Set {
                 Condition::Mending
             }
             _ if complete < READ_QUORUM => Condition::Unavailable,
-            READ_QUORUM => Condition::ReadOnly,
+            ..WRITE_QUORUM => Condition::ReadOnly,
             _ if up().filter(|it| it.awaited_set.is_some()).count() >= SET_SIZE / 2 => Condition::Unsure,
             _ if up().any(|health| health.count_beyond_repair() + health.disputed > 0) => Condition::Damaged,
             _ if up().any(Health::is_full) => Condition::Full,
@@ -177,10 +175,16 @@ impl Set {
     fn advice_on_room(&self) -> Option<String> {
         let (id, nearly_full) = (self.id, self.servers_that(Health::is_nearly_full));
         let crowded = self.servers_that(|it| it.is_full() && it.loss == Some(Loss::Damaged));
+        let exhausted = self.servers_that(|health| health.space.exhausted);
         Some(if !crowded.is_empty() {
             format!(
                 "move any folder sixfold-damaged.N off the disk of {}, where the rebuild has run out of room.",
                 name_servers(crowded)
+            )
+        } else if !exhausted.is_empty() {
+            format!(
+                "remove whatever else fills the disk of {}, where not even a deletion fits.",
+                name_servers(exhausted)
             )
         } else if !self.servers_that(Health::is_full).is_empty() {
             format!("delete some files or add a set, for a server of set {id} is full.")
@@ -247,6 +251,16 @@ impl Set {
                  what it would keep and lose, and asks."
             ));
         }
+        let left_behind = self.servers_that(|health| health.is_left_behind && health.salvage.is_none());
+        if !left_behind.is_empty() {
+            let others = id.servers().filter(|it| !left_behind.contains(it)).map(|it| it.to_string());
+            advice.push(format!(
+                "decide about the folder of {}, which is from before a salvage or a restore, and never catches up by \
+                 itself. To go on with what the set has now, run {}.",
+                name_servers(left_behind.clone()),
+                command(format!("heal --salvage {id} --keep {}", Vec::from_iter(others).join(",")))
+            ));
+        }
         if !self.servers_that(|health| !health.set_aside.is_empty()).is_empty() {
             advice.push(format!(
                 "decide about the disputed files of set {id}, which give errors until then. If any folder has been restored \
@@ -293,17 +307,34 @@ fn advice(sets: &[Set]) -> Vec<String> {
             ));
         }
     }
-    let hung = Vec::from_iter(sets.iter().flat_map(|set| set.servers_that(Health::disk_hangs)));
+    for Server { id, health, .. } in servers() {
+        let is_up = |peer: &ServerId| servers().any(|it| it.id == *peer && it.health.is_some());
+        let unreached = Vec::from_iter(health.iter().flat_map(|it| it.unreached.clone()).filter(is_up));
+        if !unreached.is_empty() {
+            advice.push(format!("check the links from server {id} to {}.", name_servers(unreached)));
+        }
+    }
+    let hung = Vec::from_iter(sets.iter().flat_map(|set| set.servers_that(Health::disk_fails)));
     if !hung.is_empty() {
         advice.push(format!("check the disk of {}. Keep each data folder if you can.", name_servers(hung)));
     }
     if !needs_operator
-        && servers().flat_map(|server| &server.health).any(|it| !it.is_in_sync() && !it.disk_hangs())
+        && servers().flat_map(|server| &server.health).any(|it| !it.is_in_sync() && !it.disk_fails())
     {
         advice.push(format!("let the servers catch up; {} shows their progress.", command("heal")));
     }
     advice.extend(sets.iter().filter_map(Set::advice_on_quarantine));
     advice.extend(sets.iter().filter_map(Set::advice_on_room));
+    let is_full =
+        |set: &Set| set.condition < Condition::ReadOnly && !set.servers_that(Health::is_full).is_empty();
+    if let Some(away) = sets.iter().find(|set| set.condition >= Condition::Mending)
+        && sets.iter().any(is_full)
+    {
+        advice.push(format!(
+            "until set {} is back, deleting frees no room, so truncate the files first.",
+            away.id
+        ));
+    }
     advice
 }
 
@@ -328,6 +359,10 @@ impl fmt::Display for Set {
         {
             write!(f, "\n    until the rebuild ends, one more failure would stop reads too")?;
         }
+        if self.condition == Condition::ReadOnly && self.servers_that(Health::is_in_sync).len() < READ_QUORUM
+        {
+            write!(f, "\n    fewer than four are known to be in sync, so some files may be unreadable too")?;
+        }
         for server in self.servers.iter().filter(|server| !server.in_sync) {
             write!(f, "\n    server {} at {}: ", server.id, server.address)?;
             match &server.health {
@@ -335,6 +370,7 @@ impl fmt::Display for Set {
                 Some(health) if health.disk_hangs() => {
                     write!(f, "its disk hangs: a sync has lasted {} s", health.sync_seconds)?
                 }
+                Some(Health { reads_fail: true, .. }) => write!(f, "its disk cannot be read")?,
                 Some(Health { salvage: Some(_), .. }) => write!(f, "salvaging")?,
                 Some(Health { loss: Some(loss), participation: Participation::Voting, behind, .. }) => {
                     write!(f, "rebuilding, because {loss}; behind on at least {behind} inodes")?
@@ -342,6 +378,9 @@ impl fmt::Display for Set {
                 Some(Health { loss: Some(loss), .. }) => write!(f, "takes no part, because {loss}")?,
                 Some(Health { participation: Participation::Starting, .. }) => {
                     write!(f, "intact, and waiting for three intact peers")?
+                }
+                Some(health) if !health.reaches_quorum() => {
+                    write!(f, "comparing its disk with the others, but reaches fewer than three")?
                 }
                 Some(Health { awaited_set: Some(set), .. }) => write!(f, "waiting to hear from set {set}")?,
                 Some(Health { admission: Admission::Mending, .. }) => write!(f, "waiting for the mend")?,
@@ -491,6 +530,25 @@ mod tests {
             let report = Report::new(&volume, vec![Ok(health); SET_SIZE]);
             assert_eq!((report.condition, report.advice.len()), (expected, advice.iter().len()));
             assert!(advice.is_none_or(|words| report.advice[0].starts_with(words)), "{report}");
+        }
+    }
+
+    #[test]
+    fn servers_that_vote_but_cannot_work_are_not_counted() {
+        let addresses: Vec<_> = (1..=SET_SIZE).map(|port| format!("a:{port}")).collect();
+        let sound = Health { finished_pass: 1, ..Health::default() };
+        let mut exhausted = sound.clone();
+        (exhausted.space.total_bytes, exhausted.space.exhausted) = (1 << 40, true);
+        let cut_off = Health { unreached: [3, 4, 5].map(ServerId).into(), ..Health::default() };
+        for (count, odd, expected, words) in [
+            (2, exhausted, Condition::ReadOnly, "not even a deletion"),
+            (2, Health { admission: Admission::Suspect, ..sound.clone() }, Condition::ReadOnly, "older than"),
+            (3, cut_off, Condition::Unavailable, "links from server 0 to servers 3, 4, 5"),
+        ] {
+            let mut health = vec![Ok(odd); count];
+            health.resize(SET_SIZE, Ok(sound.clone()));
+            let report = Report::new(&Volume::new(VolumeId(1), &addresses).unwrap(), health);
+            assert!(report.condition == expected && report.to_string().contains(words), "{report}");
         }
     }
 

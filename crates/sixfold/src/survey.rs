@@ -204,7 +204,8 @@ impl<'a> AntiEntropyPasses<'a> {
         self.unfinished.clear();
         for (server, health) in (0..).map(ServerId).zip(&health) {
             // A silent server may be restarting, and will then count its passes afresh.
-            if health.is_err() {
+            // A disk that has failed its test gets another.
+            if !health.as_ref().is_ok_and(|health| !health.reads_fail) {
                 self.asked.remove(&server);
             }
             let has_ended = |(health, &goal): (&Health, &u64)| {
@@ -212,6 +213,7 @@ impl<'a> AntiEntropyPasses<'a> {
                     && health.loss.is_none()
                     && health.salvage.is_none()
                     && health.repairable == 0
+                    && !health.reads_fail
                     && health.admission == Admission::Admitted
                     && health.participation == Participation::Voting
             };

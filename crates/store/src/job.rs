@@ -94,7 +94,10 @@ impl StoreWork {
             Self::Punch(punch) => Ok(punch.run(storage.disk())?),
             Self::Scrub(step) | Self::Repack(step) => step.run(storage),
             Self::Verify(step) => step.run(storage),
-            Self::Superblock(superblock) => superblock.write(storage.disk(), storage.seed()),
+            Self::Superblock(superblock) => {
+                storage.test_reads();
+                superblock.write(storage.disk(), storage.seed())
+            }
             Self::Discard => Ok(storage.disk().discard_aside()?),
         }
     }

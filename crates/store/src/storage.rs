@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -12,7 +13,7 @@ use rangemap::RangeSet;
 use sixfold_format::Form;
 use sixfold_protocol::InodeId;
 
-use crate::disk::{Batch, Disk, FileName, Index};
+use crate::disk::{BLOCK, Batch, Blocks, Disk, FileName, Index};
 use crate::error::{Result, StoreError};
 use crate::format::{self, row};
 use crate::span::Span;
@@ -33,6 +34,8 @@ pub(crate) struct Storage {
     disk: Arc<dyn Disk>,
     seed: u64,
     bad_fragments: Mutex<BadFragments>,
+    is_read_test_due: AtomicBool,
+    reads_fail: AtomicBool,
 }
 
 #[derive(Default)]
@@ -43,7 +46,8 @@ struct BadFragments {
 
 impl Storage {
     pub(crate) fn open(disk: Arc<dyn Disk>, seed: u64) -> Result<Self> {
-        Ok(Self { index: disk.open_index()?, disk, seed, bad_fragments: Mutex::default() })
+        let (bad_fragments, is_read_test_due, reads_fail) = Default::default();
+        Ok(Self { index: disk.open_index()?, disk, seed, bad_fragments, is_read_test_due, reads_fail })
     }
 
     pub(crate) fn disk(&self) -> &dyn Disk {
@@ -143,6 +147,24 @@ impl Storage {
 
     pub(crate) fn bad_fragment_count(&self) -> u64 {
         self.bad_fragments.lock().count
+    }
+
+    pub(crate) fn request_read_test(&self) {
+        self.is_read_test_due.store(true, Ordering::Relaxed);
+    }
+
+    /// Reads past the page cache, if that has been requested. A disk that fails only reads seems sound to all else, since
+    /// each fragment that it fails is repaired.
+    pub(crate) fn test_reads(&self) {
+        if self.is_read_test_due.swap(false, Ordering::Relaxed) {
+            let read = Blocks::read(self.disk(), FileName::Identity, BLOCK);
+            let read = read.inspect_err(|error| tracing::error!(%error, "the disk cannot be read"));
+            self.reads_fail.store(read.is_err(), Ordering::Relaxed);
+        }
+    }
+
+    pub(crate) fn reads_fail(&self) -> bool {
+        self.reads_fail.load(Ordering::Relaxed)
     }
 
     /// If the index has found damage, leaves a note that makes the next [`Store::open`](crate::Store::open) start afresh.

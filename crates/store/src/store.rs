@@ -471,9 +471,15 @@ impl Store {
         }
     }
 
-    /// Has the next [superblock](Self::write_superblock) written even if the disk has it already, to see whether the disk still syncs.
+    /// Has the next [superblock](Self::write_superblock) written even if the disk has it already, to see whether the disk still syncs and reads.
     pub fn probe(&mut self) {
         self.superblock.is_probing = true;
+        self.storage.request_read_test();
+    }
+
+    /// Whether the read of the last [`probe`](Self::probe) has failed.
+    pub fn reads_fail(&self) -> bool {
+        self.storage.reads_fail()
     }
 
     /// Whether no write of the superblock has ended since the last [`probe`](Self::probe).

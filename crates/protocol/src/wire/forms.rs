@@ -183,6 +183,7 @@ forms! {
         14 repairable: u64, 15 short_of_grants: u64, 16 ruined: u64, 17 beyond_repair: Vec<InodeId>, 18 forgotten: u64,
         19 sync_seconds: u64, 24 admission: Admission, 25 awaited_set: Option<SetId>,
         #[default] 30 set_aside: Vec<InodeId>, #[default] 31 unreached: Vec<ServerId>, 32 obstacle: Option<String>,
+        40 reads_fail: Sparse<bool>, 41 is_left_behind: Sparse<bool>,
     }
 
     struct VolumeId(u64) for id::VolumeId;

@@ -127,9 +127,14 @@ fn a_write_whose_sync_fails_is_not_acknowledged_and_the_store_is_kept() {
 
 /// Until the tracer is killed. It needs its messages to stay open.
 pub(crate) fn hang_syncs(cluster: &Cluster, server: usize) -> (Child, impl Sized + use<>) {
+    inject(cluster, server, "--inject=fsync,fdatasync:delay_enter=100s")
+}
+
+/// The server's calls meet this fault until the child is killed.
+pub(crate) fn inject(cluster: &Cluster, server: usize, fault: &str) -> (Child, impl Sized + use<>) {
     let pid = cluster.pid(Node::Server(server)).unwrap().as_raw_nonzero().to_string();
-    let hung_sync = ["-f", "--inject=fsync,fdatasync:delay_enter=100s", "--output=/dev/null", "-p", &pid];
-    let mut strace = Command::new("strace").args(hung_sync).stderr(Stdio::piped()).spawn().unwrap();
+    let flags = ["-f", fault, "--output=/dev/null", "-p", &pid];
+    let mut strace = Command::new("strace").args(flags).stderr(Stdio::piped()).spawn().unwrap();
     let mut messages = BufReader::new(strace.stderr.take().unwrap()).lines();
     assert!(messages.next().unwrap().unwrap().contains("attached"));
     (strace, messages)

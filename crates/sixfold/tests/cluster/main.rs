@@ -1,5 +1,6 @@
 //! Tests with real processes, sockets, disks and mounts. `support` starts clusters and hurts them.
 
+mod advice;
 mod appends;
 mod asynchronous_io;
 mod backups;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 
-use crate::disks::hang_syncs;
+use crate::disks::{hang_syncs, inject};
 use crate::posix::may_switch_user;
 use crate::support::{Cluster, Node, Ran, eventually};
 
@@ -134,6 +134,29 @@ fn hung_disks_raise_alerts_although_nobody_writes() {
         strace.kill().and_then(|()| strace.wait()).unwrap();
     }
     eventually("all is well again", is_well);
+}
+
+#[test]
+fn disks_that_fail_only_reads_show_in_status_and_raise_alerts() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up(&format!("--sets 1 --mounts 0 --metrics-port {FIRST_PORT}"));
+    cluster.tool("heal --wait 120").succeeded();
+    let failing = [0, 1, 2].map(|server| inject(&cluster, server, "--inject=pread64:error=EIO"));
+    cluster.tool("status").failed_with(&["is unavailable"]);
+    let prometheus = Prometheus::start(&cluster);
+    eventually("the alerts are raised", || {
+        prometheus.has_data(r#"ALERTS{alertname="SixfoldSetCannotWrite", set="0"}"#)
+            && prometheus.has_data(r#"count(ALERTS{alertname="SixfoldServerDown"}) == 3"#)
+    });
+    for (mut strace, _messages) in failing {
+        strace.kill().and_then(|()| strace.wait()).unwrap();
+    }
+    // A server that happened to read its index has stopped.
+    cluster.dev("start --servers").succeeded();
+    cluster.tool("heal --wait 120").succeeded();
+    cluster.tool("status").succeeded();
 }
 
 /// The alerts count these figures, so two such halves hide a set that can be neither read nor written.

@@ -37,6 +37,8 @@ pub(crate) struct Warden {
     predecessors: Vec<Predecessor>,
     /// The processes that the last look has found.
     named: Vec<u32>,
+    /// Those that have been killed, and may not have closed their files yet. `/proc` no longer shows those.
+    dying: Vec<Holder>,
 }
 
 impl Warden {
@@ -48,7 +50,15 @@ impl Warden {
         kills: bool,
     ) -> io::Result<impl Future<Output = ()>> {
         let (client, predecessors) = (mount.client.clone(), list.predecessors()?);
-        let mut warden = Self { mount: mount.clone(), locks, list, kills, predecessors, named: Vec::new() };
+        let mut warden = Self {
+            mount: mount.clone(),
+            locks,
+            list,
+            kills,
+            predecessors,
+            named: Vec::new(),
+            dying: Vec::new(),
+        };
         warden.search();
         let (alarm, alarms) = mpsc::sync_channel(1);
         thread::Builder::new().name("lost-locks".into()).spawn(move || warden.run(&alarms))?;
@@ -72,7 +82,9 @@ impl Warden {
     }
 
     fn run(mut self, alarms: &mpsc::Receiver<()>) {
-        while !(self.named.is_empty() && self.predecessors.is_empty()) || alarms.recv().is_ok() {
+        while !(self.named.is_empty() && self.dying.is_empty() && self.predecessors.is_empty())
+            || alarms.recv().is_ok()
+        {
             let began = Instant::now();
             self.search();
             let until = began + began.elapsed() * REST_PER_SEARCH;
@@ -99,6 +111,10 @@ impl Warden {
         }
         self.mount.meter.note_lost_locks(holders.iter().map(|holder| self.deal_with(holder)).collect());
         self.named = holders.iter().map(|holder| holder.pid).collect();
+        // Each counts for one search after its exit, since the kernel reports its closes only then.
+        self.dying.retain(|holder| !holder.has_exited() && !self.named.contains(&holder.pid));
+        let kills = self.kills;
+        self.dying.extend(holders.into_iter().filter(|holder| kills && holder.may_be_killed()));
     }
 
     /// Those of the `processes` that must let go.
@@ -107,7 +123,7 @@ impl Warden {
         let mut found = Sought::new(Origin::This, device, self.locks.lost()).holders(processes);
         // Others that merely use the file are left in peace as long as a surer holder is in sight.
         let mut best = HashMap::default();
-        for holder in &found {
+        for holder in found.iter().chain(&self.dying) {
             let evidence = best.entry(holder.inode).or_insert(holder.evidence);
             *evidence = holder.evidence.max(*evidence);
         }
@@ -122,7 +138,7 @@ impl Warden {
     fn deal_with(&self, holder: &Holder) -> LostLock {
         let &Holder { pid, inode, evidence, .. } = holder;
         let (command, path) = (holders::command_of(pid), self.mount.handles.path(inode).to_string());
-        let is_killed = self.kills && evidence > Evidence::StillLocked && holder.kill();
+        let is_killed = self.kills && holder.may_be_killed() && holder.kill();
         if !self.named.contains(&pid) {
             let cure = match evidence {
                 _ if is_killed => "has been killed",

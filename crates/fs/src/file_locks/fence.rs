@@ -10,15 +10,16 @@
 //!
 //! Locks also lapse when this client gives them up. It first [stops](Client::stop_changes) the changes that are under way.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::{Either, join_all, select};
+use futures::{StreamExt, stream};
 use sixfold_log::Permit;
 use sixfold_protocol::timing::{OUTAGE_GRACE, RECHECK_AFTER, WAIT_MAX};
-use sixfold_protocol::{InodeId, Instant, LogError};
+use sixfold_protocol::{InodeId, Instant, LogError, SetId};
 
 use super::{Belief, FileLocks, LockState, Turn};
 use crate::inode::{FileLock, FileLockOwner};
@@ -30,6 +31,9 @@ const FOR_EVER: Instant = Instant(u64::MAX);
 const CLOSE_REPORTED_WITHIN: Duration = Duration::from_millis(100);
 /// The same for an earlier client's lock, whose end takes a search to notice.
 const CLOSE_FOUND_WITHIN: Duration = OUTAGE_GRACE;
+
+/// How many locks one task looks for or renews at once. Thousands would keep the client from its pings.
+const AT_ONCE: usize = 32;
 
 /// While this lives, an owner's locks are in doubt.
 pub(super) struct Stop<'a>(&'a LockState);
@@ -93,12 +97,7 @@ impl Client {
             let inherited = *self.file_locks().inherited.lock();
             let (confirmed, patience) = match inherited {
                 Some(locked) => (Err(Error::FileLockLost(locked)), CLOSE_FOUND_WITHIN),
-                None => {
-                    let doubtful = self.locks_to_look_for();
-                    let found =
-                        join_all(doubtful.iter().map(|(inode, state)| self.find_in_place(*inode, state)));
-                    (found.await.into_iter().collect(), CLOSE_REPORTED_WITHIN)
-                }
+                None => (self.find_all_in_place().await, CLOSE_REPORTED_WITHIN),
             };
             if !matches!(confirmed, Err(Error::FileLockLost(_)))
                 || self.now() - *first_failed_at.get_or_insert(self.now()) >= patience
@@ -107,6 +106,18 @@ impl Client {
             }
             self.sleep(RECHECK_AFTER).await;
         }
+    }
+
+    async fn find_all_in_place(&self) -> Result<()> {
+        for some in self.locks_to_look_for().chunks(AT_ONCE) {
+            // Others may have renewed them by now.
+            let doubtful = some
+                .iter()
+                .filter(|(inode, state)| self.is_read_only() || self.now() >= self.sure_until(*inode, state));
+            let found = join_all(doubtful.map(|(inode, state)| self.find_in_place(*inode, state)));
+            found.await.into_iter().collect::<Result<()>>()?;
+        }
+        Ok(())
     }
 
     /// Must come last before a program is told that it has a lock, since the grant may be old news by then. Fails unless the
@@ -148,14 +159,39 @@ impl Client {
         }
     }
 
-    /// Begins to give new serials to the locks that are in doubt, so that they are not left lapsed for others to take.
+    /// Begins to give new serials to the locks that are in doubt, so that they are not left lapsed for others to take. It does
+    /// the same for those that few servers still vouch for, or one more restart would put them all in doubt at once.
     pub fn renew_file_locks(&self) {
-        for (inode, state) in self.sort_locks(Permit::is_in_time).1 {
-            if !state.is_lost() && self.is_writable(inode.set()) {
-                let client = self.clone();
-                self.spawn(async move { _ = client.try_to_renew(inode, &state).await });
+        let mut due = BTreeMap::<SetId, Vec<_>>::new();
+        for (&inode, states) in self.file_locks().states.lock().iter() {
+            for state in states.iter().filter(|state| self.is_due(inode, state)) {
+                due.entry(inode.set()).or_default().push((inode, state.clone()));
             }
         }
+        due.retain(|set, _| self.file_locks().renewing.lock().insert(*set));
+        for (set, locks) in due {
+            let client = self.clone();
+            self.spawn(async move {
+                let client = &client;
+                let renew = |(inode, state): (_, Arc<LockState>)| async move {
+                    if client.is_due(inode, &state) {
+                        _ = client.try_to_renew(inode, &state).await;
+                    }
+                };
+                // Calls begin at the other end.
+                stream::iter(locks.into_iter().rev()).for_each_concurrent(AT_ONCE, renew).await;
+                client.file_locks().renewing.lock().remove(&set);
+            });
+        }
+    }
+
+    fn is_due(&self, inode: InodeId, state: &LockState) -> bool {
+        let (set, issued) = (inode.set(), state.belief.lock().issued);
+        state.is_relied_on()
+            && !state.is_lost()
+            && (issued < self.well_known_since(set)
+                || !Permit::is_in_time(self.now(), self.sure_until(inode, state)))
+            && self.is_writable(set)
     }
 
     /// The locks that are known to be lost, and have not been let go. Any thread may ask.
@@ -216,8 +252,10 @@ impl Client {
                 return Ok(sure_until);
             }
             // Other locks may come into doubt meanwhile.
-            let confirmed = join_all(doubtful.iter().map(|(inode, state)| self.confirm(*inode, state))).await;
-            confirmed.into_iter().collect::<Result<()>>()?;
+            for some in doubtful.chunks(AT_ONCE) {
+                let confirmed = join_all(some.iter().map(|(inode, state)| self.confirm(*inode, state))).await;
+                confirmed.into_iter().collect::<Result<()>>()?;
+            }
         }
     }
 

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::{fs, io, iter};
 
 use fuser::INodeNo;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::CWD;
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, pidfd_getfd, pidfd_open, pidfd_send_signal};
@@ -82,6 +83,16 @@ pub(super) struct Holder {
 }
 
 impl Holder {
+    pub(super) fn may_be_killed(&self) -> bool {
+        self.evidence > Evidence::StillLocked
+    }
+
+    pub(super) fn has_exited(&self) -> bool {
+        let is_ready =
+            |process| poll(&mut [PollFd::new(process, PollFlags::IN)], Some(&Timespec::default())) != Ok(0);
+        self.process.as_ref().is_none_or(is_ready)
+    }
+
     pub(super) fn kill(&self) -> bool {
         self.process.as_ref().is_some_and(|process| pidfd_send_signal(process, Signal::KILL).is_ok())
     }

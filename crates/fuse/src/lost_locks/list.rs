@@ -43,7 +43,12 @@ pub(crate) struct LockList {
     places: [Vec<File>; 2],
     own: ListName,
     /// Empty until the first lock.
-    copies: Mutex<Vec<Slots<Lock, 8>>>,
+    copies: Mutex<Vec<ListCopy>>,
+}
+
+struct ListCopy {
+    rows: Slots<Lock, 8>,
+    place: File,
 }
 
 /// What a list's name says of its mount.
@@ -109,33 +114,47 @@ impl LockList {
         if copies.is_empty() {
             *copies = self.create()?;
         }
-        if copies.iter().any(|copy| copy.contains(&lock)) {
+        if copies.iter().any(|copy| copy.rows.contains(&lock)) {
             return Ok(());
         }
         let [user, taker, thread, group] = [user, taker, opening.thread, group].map(u64::from);
         let row = [inode.0, node.0, user, taker, is_flock.into(), thread, opening.at, group];
         // A successor takes its byte and then reads the list, so one of the two sees the other.
-        let mut listed = copies.iter_mut().try_for_each(|copy| copy.set(lock, row));
+        let mut listed = self.set_in_all(copies, lock, row);
         if self.has_mount_among(self.own.started_at + 1, 0) && !self.mount_point.is_in_place() {
             listed = Err(io::Error::other("a newer mount has taken this one's place; open the file again"));
         }
-        listed.inspect_err(|_| copies.iter_mut().for_each(|copy| copy.clear(&lock)))
+        listed.inspect_err(|_| copies.iter_mut().for_each(|copy| copy.rows.clear(&lock)))
+    }
+
+    /// A copy that has no room is removed, unless it is the last. A successor would believe an incomplete one.
+    fn set_in_all(&self, copies: &mut Vec<ListCopy>, lock: Lock, row: [u64; 8]) -> io::Result<()> {
+        for index in (0..copies.len()).rev() {
+            if let Err(error) = copies[index].rows.set(lock, row) {
+                if copies.len() == 1 {
+                    return Err(error);
+                }
+                unlinkat(&copies[index].place, &self.own.text, AtFlags::empty())?;
+                copies.remove(index);
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn remove(&self, lock: Lock) {
-        self.copies.lock().iter_mut().for_each(|copy| copy.clear(&lock));
+        self.copies.lock().iter_mut().for_each(|copy| copy.rows.clear(&lock));
     }
 
     /// Removes the list, unless there is a lock on it.
     pub(crate) fn tidy(&self) {
         let copies = &mut *self.copies.lock();
-        if copies.iter().all(Slots::is_empty) {
+        if copies.iter().all(|copy| copy.rows.is_empty()) {
             self.unlink(&self.own);
             copies.clear();
         }
     }
 
-    fn create(&self) -> io::Result<Vec<Slots<Lock, 8>>> {
+    fn create(&self) -> io::Result<Vec<ListCopy>> {
         let create_in = |place: &File| {
             let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
             let file = File::from(openat(place, &self.own.text, flags, Mode::RUSR)?);
@@ -146,7 +165,7 @@ impl LockList {
                 file.write_all_at(&[0; 4096], 0)
             };
             prepare().inspect_err(|_| _ = unlinkat(place, &self.own.text, AtFlags::empty()))?;
-            io::Result::Ok(Slots::new(file))
+            io::Result::Ok(ListCopy { rows: Slots::new(file), place: place.try_clone()? })
         };
         let create_among = |places: &Vec<File>| {
             let none = Err(io::ErrorKind::NotFound.into());

@@ -31,6 +31,16 @@ impl Presence {
 }
 
 impl Sessions {
+    /// See [`Leader::well_known_since`](crate::Leader::well_known_since).
+    pub(crate) fn well_known_since(&self, set: SetId) -> Instant {
+        let mut starts: [Instant; SET_SIZE] = std::array::from_fn(|slot| {
+            let [_, not_missed] = &self[set.server(slot)].presence.0;
+            not_missed.start
+        });
+        starts.sort_unstable();
+        starts[SET_SIZE - ABSENCE_QUORUM]
+    }
+
     /// See [`Leader::present_until`](crate::Leader::present_until).
     pub(crate) fn present_until(&self, set: SetId, since: Instant) -> Instant {
         let ruled_out_until = |(finding, (_, witnesses)): (usize, (Duration, usize))| {

@@ -235,6 +235,25 @@ fn a_dead_mount_soon_loses_its_lock_on_a_file_that_keeps_changing() {
 }
 
 #[test]
+fn servers_that_are_away_in_turn_never_put_a_lock_in_doubt() {
+    let mut farm = Farm::new(0);
+    let (file, mount) = (farm.make_file(), farm.mounts(1)[0]);
+    let _open = farm.client(mount).open(file);
+    assert!(farm.try_lock(mount, file));
+    for server in 0..SET_SIZE {
+        farm.world.stop(server, Stop::Crash);
+        for second in 0..20 {
+            if second == 10 {
+                farm.world.start(server);
+            }
+            farm.pass(SECOND);
+            assert!(farm.answer(mount, async |client| client.may_start_changes()), "beside server {server}");
+            farm.answer(mount, async |client| client.renew_file_locks());
+        }
+    }
+}
+
+#[test]
 #[ignore = "known issue: many-locks-outlast-their-machine"]
 fn a_dead_machines_locks_are_free_in_ten_seconds_however_many_it_had() {
     let mut farm = Farm::slower(0);

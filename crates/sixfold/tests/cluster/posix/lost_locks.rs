@@ -415,6 +415,11 @@ fn a_mount_that_may_kill_ends_just_the_holders_and_works_again() {
     command.args(["-c", r#"echo $$ > "$0"; exec "$@" --kill-on-lost-lock"#]).arg(cluster.dir.join("pid"));
     let mount = BlindMount::under(command, &cluster, "render");
     let [mut first, mut second, mut third, mut fourth] = holders_and_others(&cluster, &mount.0);
+    // A large holder shows no files for a while before it has closed them.
+    assert!(first.succeeds("scene = [b'x' * 65536 + bytes(it % 2) for it in range(65536)]"));
+    assert!(
+        third.succeeds("os.truncate('whole', 1); pages = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)")
+    );
     shell(&cluster.dir, "kill -STOP $(cat pid)");
     take_both_locks(&cluster);
     shell(&cluster.dir, "kill -CONT $(cat pid)");

@@ -24,6 +24,7 @@ mod lock_failures;
 mod locks_in_outages;
 mod lost_creates;
 mod lost_locks;
+mod many_locks;
 mod mapped_mutexes;
 mod mappings;
 mod mixed_load;

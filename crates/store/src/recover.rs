@@ -106,6 +106,9 @@ impl Recovered {
             true if files.contains(&FileName::Damaged) => return damaged("found so while it last ran"),
             true => {}
         }
+        // The last process may have failed to sync these. If a power cut undid them, the store would look damaged.
+        let trusted = files.iter().filter(|file| matches!(file, FileName::Identity | FileName::Superblock));
+        trusted.copied().try_for_each(|file| disk.sync(file))?;
         let storage = Arc::new(Storage::open(disk, identity.seed())?);
         let mark = match storage.get::<format::Mark>(&row::mark())? {
             Some(mark) => mark,

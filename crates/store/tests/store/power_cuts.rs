@@ -22,6 +22,20 @@ fn a_store_whose_formatting_is_cut_short_is_not_damaged() {
 }
 
 #[test]
+fn a_store_whose_syncs_fail_at_one_start_after_another_is_not_damaged_by_a_power_cut() {
+    for (syncs, seed) in (0..10).flat_map(|syncs| (0..16).map(move |seed| (syncs, seed))) {
+        let disk = MemoryDisk::new();
+        drop(open_with(disk.clone(), Options::tiny()));
+        for syncs in [syncs, 0, 0, 0] {
+            disk.fail_syncs_after(syncs);
+            drop(Store::open(disk.clone(), IDENTITY, Options::tiny()));
+        }
+        disk.power_cut(seed);
+        assert_eq!(open_with(disk, Options::tiny()).superblock().loss, None, "after {syncs} syncs");
+    }
+}
+
+#[test]
 fn a_store_that_was_being_set_aside_starts_empty_without_being_formatted_by_hand() {
     let folder = tempfile::tempdir().unwrap();
     drop(open_with(FolderDisk::open(&folder).unwrap(), Options::tiny()));

@@ -49,6 +49,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [loans](decisions/loans.md) | What the kernel may remember | superseded |
 | [lock-queue](decisions/lock-queue.md) | A queue for file locks | current |
 | [loopback](decisions/loopback.md) | A server reaches itself without a socket | current |
+| [losses-in-turn](decisions/losses-in-turn.md) | A set has gone back only if its stores fell short together | current |
 | [lost-lock-is-a-crash](decisions/lost-lock-is-a-crash.md) | A lost file lock is a crash | current |
 | [mending](decisions/mending.md) | Checking and mending in fixed memory | current |
 | [mount-options](decisions/mount-options.md) | What `mount -o` means | current |

@@ -42,7 +42,7 @@ Each of the model's six flaws breaks a promise within seven steps. Two results w
 
 - We first let a running set heed hearsay if its connection to the witness had broken since, to catch reverts with memory. Then a liar and one restart in the other set would stop it.
 - Counts of batches alone are not enough. A restored set that cannot reach the others serves file data, and soon passes the mark. So a position names its run.
-- A mark that is older than two replaced disks looks like a restore of those two. So a word says how often its store had been rebuilt.
+- A mark that is older than two replaced disks looks like a restore of those two. So a word says how often its store had been rebuilt. [That was not enough.](losses-in-turn.md)
 - One witness was first enough to accuse a set, and one peer to lead it into a timeline. Then one stolen server's credential could stop every set. Both now take two.
 - "No move escapes" was wrong at first. A mount that was paused between two votes, through the whole restore, sent its deciding vote after the admission. The file had two names in
   three of eight simulated runs. Heeding hearsay for longer would have handed liars a way to stop the set. So the mount checks: a late deciding vote first reads from the other sets, and

@@ -4,6 +4,7 @@
 //! backup, they disagree, and nothing in that set shows it. So every store keeps [`Marks`] of each other set.
 //! `docs/design/admission.md` has the rules.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
@@ -48,12 +49,31 @@ pub struct Marks {
 }
 
 impl Marks {
+    /// The word and the hearsay about one slot.
+    pub fn of(&self, slot: usize) -> [Option<Synced>; 2] {
+        [self.words[slot].map(|word| word.synced), self.hearsay[slot]]
+    }
+
+    /// How often a slot's store is known to have been rebuilt.
+    pub fn rebuilds(&self, slot: usize) -> u64 {
+        self.words[slot].map_or(0, |word| word.rebuilds)
+    }
+
     /// Adds what another store knows.
     pub fn merge(&mut self, other: &Self) {
         if other.timeline > self.timeline {
             *self = *other;
         } else if other.timeline == self.timeline {
-            raise(&mut self.hearsay, &other.hearsay);
+            // A new disk counts from the start, so hearsay about the old one would outrank all that follows.
+            let mut hearsay = other.hearsay;
+            for (slot, theirs) in hearsay.iter_mut().enumerate() {
+                match self.rebuilds(slot).cmp(&other.rebuilds(slot)) {
+                    Ordering::Less => self.hearsay[slot] = None,
+                    Ordering::Equal => {}
+                    Ordering::Greater => *theirs = None,
+                }
+            }
+            raise(&mut self.hearsay, &hearsay);
             let progress = |word: Option<Word>| word.map(|it| (it.rebuilds, it.synced.batches));
             for (word, other) in self.words.iter_mut().zip(other.words) {
                 if progress(other) > progress(*word) {
@@ -138,4 +158,26 @@ pub struct Testimony {
     pub word: Word,
     /// Where the audits stand.
     pub accounts: Accounts,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::BootId;
+
+    #[test]
+    fn hearsay_about_a_replaced_disk_ends_with_the_new_disks_word() {
+        let [old, new] = [(0, 900), (1, 5)].map(|(rebuilds, batches)| {
+            let synced = Synced { boot: BootId(rebuilds as u32), batches };
+            Marks {
+                timeline: 0,
+                words: [Some(Word { rebuilds, synced }); SET_SIZE],
+                hearsay: [Some(synced); SET_SIZE],
+            }
+        });
+        for (mut ours, theirs) in [(old, new), (new, old)] {
+            ours.merge(&theirs);
+            assert_eq!(ours, new);
+        }
+    }
 }

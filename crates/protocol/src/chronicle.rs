@@ -43,6 +43,28 @@ impl Stint {
     }
 }
 
+/// A time during which one store lacked data.
+#[derive(Clone, Copy)]
+pub struct Spell {
+    /// The store's slot.
+    pub slot: usize,
+    /// The number of its first stint.
+    pub since: u32,
+    /// As in [`Stint::caught_up`].
+    pub until: Option<[u32; SET_SIZE]>,
+}
+
+impl Spell {
+    /// Whether these are two stores, of which neither had caught up before the other's spell began.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.slot != other.slot && !self.precedes(other) && !other.precedes(self)
+    }
+
+    fn precedes(&self, other: &Self) -> bool {
+        self.until.is_some_and(|latest| latest[other.slot] < other.since)
+    }
+}
+
 /// The latest stints of a set's stores.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct Chronicle {

@@ -16,6 +16,7 @@
 
 mod admission;
 mod alibis;
+mod lacks;
 mod proofs;
 mod salvage;
 mod stints;

@@ -97,6 +97,8 @@ pub enum Runs {
     Limps,
     /// Only one in which the volume is upgraded amid faults, which no seed draws.
     Upgrades,
+    /// Only one in which two sets live through many healed mishaps in turn, which no seed draws.
+    Lives,
 }
 
 /// What came of many seeds.
@@ -119,6 +121,7 @@ pub fn simulate(seed: u64, runs: Runs, detail: Detail) -> Report {
         Runs::Waits => run::run_lock_waits,
         Runs::Limps => run::run_limps,
         Runs::Upgrades => run::run_upgrade,
+        Runs::Lives => run::run_long_life,
     };
     catch_unwind(|| run(seed, detail)).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());

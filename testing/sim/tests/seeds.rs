@@ -107,6 +107,13 @@ fn promises_hold_while_the_level_is_raised_amid_faults() {
 }
 
 #[test]
+fn a_long_life_within_the_fault_budget_costs_no_mend_and_hides_no_restore() {
+    let summary = simulate_all(0..100, Runs::Lives, 10);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    assert_reached(&summary, &["disk.empty", "disk.lostextents", "disk.lostsyncs", "disk.rollback"]);
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     REGRESSIONS.concat().into_par_iter().for_each(|seed| {
         assert_eq!(simulate(seed, Runs::Drawn, Detail::Silent).verdict, Ok(()), "seed {seed}");
@@ -114,7 +121,6 @@ fn seeds_that_once_failed_pass() {
 }
 
 #[test]
-#[ignore = "known issue: false-rollback"]
 fn no_mount_refuses_a_set_in_which_only_one_disk_has_lost_syncs() {
     for seed in [2581, 7300236] {
         assert_eq!(simulate(seed, Runs::Drawn, Detail::Silent).verdict, Ok(()), "seed {seed}");

@@ -14,10 +14,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use sixfold_protocol::chronicle::{Chronicle, Stint};
+use sixfold_protocol::chronicle::{Chronicle, Spell, Stint};
 use sixfold_protocol::generation::{Lineage, Loss, Synced};
 use sixfold_protocol::machine::Action;
-use sixfold_protocol::message::{Forwarded, InodeReply, Reply, Request};
+use sixfold_protocol::message::{Forwarded, InodeReply, Participation, Reply, Request};
 use sixfold_protocol::{BootId, Instant, LogError, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
 use super::receipts::Receipts;
@@ -60,15 +60,10 @@ struct Store {
     reverted_peer: Option<usize>,
 }
 
-/// A time during which one store lacked data.
 struct Lack {
-    slot: usize,
-    /// The number of its first stint.
-    since: u32,
+    spell: Spell,
     /// The store has not voted, or the set knew of the loss and allowed for it.
     is_harmless: bool,
-    /// As in [`Stint::caught_up`].
-    until: Option<[u32; SET_SIZE]>,
     /// The client has yet to accept its last stint.
     is_news: bool,
 }
@@ -92,10 +87,13 @@ impl Sessions {
 
     pub(super) fn note_synced(&mut self, server: ServerId, reply: &Reply, now: Instant) {
         let (boot, is_hosted) = (self[server].boot, self.config.host.is_some());
+        let votes = self[server].participation == Participation::Voting;
         let rollbacks = &mut self.rollbacks[usize::from(server.set().0)];
         // A server's own clients go by its peering. Nobody could mount them again.
         rollbacks.is_watching |= matches!(reply, Reply::Inode(..)) && !is_hosted;
         match (reply, boot) {
+            // No answer rests on such a server, and its run may end before any store has a record of it.
+            (Reply::Pong { .. }, _) if !votes => {}
             (
                 &Reply::Pong { batches, .. } | &Reply::Inode(_, InodeReply::Accepted(_, batches, _)),
                 Some(boot),
@@ -222,7 +220,9 @@ impl Rollbacks {
         // A store that still lacks data may yet turn out to have company, or to get its right folder back.
         let lacks = self.lacks(chronicle);
         for (slot, store) in self.stores.iter_mut().enumerate() {
-            if !(self.is_watching && lacks.iter().any(|lack| lack.slot == slot && lack.until.is_none())) {
+            if !(self.is_watching
+                && lacks.iter().any(|lack| lack.spell.slot == slot && lack.spell.until.is_none()))
+            {
                 store.accept(&chronicle.stints[slot]);
             }
         }
@@ -251,26 +251,17 @@ fn remember<T: PartialEq>(memory: &mut Vec<T>, item: T) {
 fn overdrawn(lacks: &[Lack]) -> BTreeSet<usize> {
     let mut slots = BTreeSet::new();
     for lack in lacks {
-        let together =
-            BTreeSet::from_iter(lacks.iter().filter(|other| lack.overlaps(other)).map(|it| it.slot));
+        let together = BTreeSet::from_iter(
+            lacks.iter().map(|it| it.spell).filter(|it| it.overlaps(&lack.spell)).map(|it| it.slot),
+        );
         // A recovery allows for only one store that has forgotten an entry and does not say so. Stores that do say so
         // wait for their right folders, and lose nothing unless a salvage leaves none that had the write.
-        let is_salvaged = lack.is_news && lack.until.is_some() && together.len() + 1 >= WRITE_QUORUM;
+        let is_salvaged = lack.is_news && lack.spell.until.is_some() && together.len() + 1 >= WRITE_QUORUM;
         if is_salvaged || !lack.is_harmless && !together.is_empty() {
-            slots.extend(together.into_iter().chain([lack.slot]));
+            slots.extend(together.into_iter().chain([lack.spell.slot]));
         }
     }
     slots
-}
-
-impl Lack {
-    fn overlaps(&self, other: &Self) -> bool {
-        self.slot != other.slot && !self.precedes(other) && !other.precedes(self)
-    }
-
-    fn precedes(&self, other: &Self) -> bool {
-        self.until.is_some_and(|latest| latest[other.slot] < other.since)
-    }
 }
 
 impl Store {
@@ -350,15 +341,16 @@ impl Store {
             let is_short = missing.is_some() || is_start && stint.resumed_at < batches;
             // A store is old or has diverged only by a peer's word, and that may be about another folder.
             if is_short || matches!(stint.loss, Some(Loss::Empty | Loss::Damaged | Loss::Rejected)) {
-                let lack =
-                    open.get_or_insert(Lack { slot, since, is_harmless: true, until: None, is_news: true });
+                let spell = Spell { slot, since, until: None };
+                let lack = open.get_or_insert(Lack { spell, is_harmless: true, is_news: true });
                 lack.is_harmless &= (stint.loss.is_some() || !stint.has_voted) && since == stint.number;
             } else if is_start && batches > 0 {
                 // The right folder is back, and its stand-in has done no harm.
                 open.take_if(|lack| lack.is_harmless);
             }
             if let Some(lack) = open.take_if(|_| stint.caught_up.is_some()) {
-                lacks.push(Lack { until: stint.caught_up, is_news: index >= first_new, ..lack });
+                let spell = Spell { until: stint.caught_up, ..lack.spell };
+                lacks.push(Lack { spell, is_news: index >= first_new, ..lack });
                 batches = stint.resumed_at;
             }
             if open.is_none() && !stint.is_provisional() {

@@ -96,9 +96,14 @@ impl ServerState {
             let marks = [(from.set(), Marks { timeline, ..Marks::default() })].into();
             self.add_to_ledger(LedgerPage { marks, ..LedgerPage::default() })?;
         }
-        let is_current = said.timeline == self.store.ledger().marks(from.set()).timeline;
-        if is_current && said.is_intact && said.admission.is_decided() {
+        let before = self.store.ledger().marks(from.set());
+        if said.timeline == before.timeline && said.is_intact && said.admission.is_decided() {
             self.store.ledger_mut().take_word(from, said.word);
+            // Otherwise the WAL would bring the hearsay about the old disk back.
+            if said.word.rebuilds > before.rebuilds(from.slot()) && self.store.has_room() {
+                let marks = [(from.set(), self.store.ledger().marks(from.set()))].into();
+                self.add_to_ledger(LedgerPage { marks, ..LedgerPage::default() })?;
+            }
         }
         Ok(())
     }
@@ -116,6 +121,7 @@ impl ServerState {
 
     pub(super) fn review_voting(&mut self) {
         self.review_participation();
+        self.peering.review_accusations(&self.store);
         self.peering.review_admission(self.now);
         let admission = self.peering.admission();
         if admission == std::mem::replace(&mut self.admission, admission) {
@@ -133,7 +139,8 @@ impl ServerState {
 
     fn review_participation(&mut self) {
         let (voted, before) = (self.peering.votes(), self.peering.participation());
-        self.peering.review(self.sessions.has_outlasted_old_leases(self.now));
+        // Other sets keep a voter's position. If its store had no record of that run, it would look restored.
+        self.peering.review(self.sessions.has_outlasted_old_leases(self.now) && self.lineage.is_stored);
         let participation = self.peering.participation();
         if participation == before {
             return;

@@ -46,9 +46,8 @@ pub(super) struct Inquiry {
 struct Finding {
     /// The timeline, and this store's rebuilds, for which it was worked out.
     occasion: (u64, u64),
-    /// The timeline of the marks.
-    timeline: u64,
-    /// That of the witness's own set.
+    marks: Marks,
+    /// The timeline of the witness's own set.
     own_timeline: u64,
     is_intact: bool,
     is_decided: bool,
@@ -135,8 +134,9 @@ impl Peering {
             // Otherwise the folders from before the restore would pass if they came back after the mend. And
             // a store that missed the timeline files new hearsay under the old one, so only one may miss it.
             Admission::Mending => {
-                let knows =
-                    |finding: &&Finding| finding.is_decided && finding.timeline == self.timelines().begun;
+                let knows = |finding: &&Finding| {
+                    finding.is_decided && finding.marks.timeline == self.timelines().begun
+                };
                 self.findings_of(*set).filter(knows).count() < WRITE_QUORUM
             }
             Admission::Unsure | Admission::Suspect => !self.is_cleared_by(*set),
@@ -170,29 +170,50 @@ impl Peering {
     }
 
     pub(crate) fn handle_testimony(&mut self, from: ServerId, said: &Testimony, store: &Store) -> Result<()> {
-        let (Marks { timeline, words, hearsay }, slot) = (said.marks, self.id.slot());
-        let is_rebuilt = words[slot].map_or(0, |word| word.rebuilds) < self.synced.rebuilds();
-        let lacks = |mark: Option<Synced>| -> Result<bool> {
-            let Some(mark) = mark.filter(|_| timeline == self.timelines().begun) else { return Ok(false) };
-            let reached = match mark.boot == self.boot {
-                true => Some(store.synced_batches()),
-                false => store.end_of_run(mark.boot)?.map(|end| end.batches),
-            };
-            // A store that has been rebuilt since the mark has what its peers had, and they speak for it.
-            Ok(reached.map_or(!is_rebuilt, |batches| batches < mark.batches))
-        };
+        let (lacks_word, lacks_hearsay) = self.compare_with_marks(&said.marks, store)?;
         let finding = Finding {
             occasion: self.occasion(),
-            timeline,
+            marks: said.marks,
             own_timeline: said.timeline,
             is_intact: said.is_intact,
             is_decided: said.admission.is_decided(),
             is_mending: said.admission == Admission::Mending,
-            lacks_word: timeline > self.timelines().begun || lacks(words[slot].map(|word| word.synced))?,
-            lacks_hearsay: lacks(hearsay[slot])? && !is_planted!("starting-set-ignores-hearsay"),
+            lacks_word,
+            lacks_hearsay,
         };
         self.inquiry.findings.insert(from, finding);
         Ok(())
+    }
+
+    /// A store may make a loss good after its accusers have fallen silent.
+    pub(crate) fn review_accusations(&mut self, store: &Store) {
+        let mut findings = std::mem::take(&mut self.inquiry.findings);
+        for Finding { marks, lacks_word, lacks_hearsay, .. } in findings.values_mut() {
+            for (lacks, mark) in [lacks_word, lacks_hearsay].into_iter().zip(marks.of(self.id.slot())) {
+                if let Some(mark) = mark.filter(|_| *lacks && marks.timeline == self.timelines().begun) {
+                    *lacks = !self.has_made_good(mark, marks, store);
+                }
+            }
+        }
+        self.inquiry.findings = findings;
+    }
+
+    /// Whether the store falls short of the word, and of the hearsay.
+    fn compare_with_marks(&self, marks: &Marks, store: &Store) -> Result<(bool, bool)> {
+        let (slot, timeline) = (self.id.slot(), self.timelines().begun);
+        let lacks = |mark: Option<Synced>| -> Result<bool> {
+            let Some(mark) = mark.filter(|_| marks.timeline == timeline) else { return Ok(false) };
+            let reached = match mark.boot == self.boot {
+                true => Some(store.synced_batches()),
+                false => store.end_of_run(mark.boot)?.map(|end| end.batches),
+            };
+            Ok(reached < Some(mark.batches) && !self.has_made_good(mark, marks, store))
+        };
+        let [word, hearsay] = marks.of(slot);
+        Ok((
+            marks.timeline > timeline || lacks(word)?,
+            lacks(hearsay)? && !is_planted!("starting-set-ignores-hearsay"),
+        ))
     }
 
     /// Follows two peers into a new timeline, since one may lie. Follows any out of a mend.
@@ -281,7 +302,7 @@ impl Peering {
         // One witness may lie.
         let second_accuser = |set| {
             let accusers = self.findings_of(set).filter(|finding| self.accuses(finding));
-            second_highest(accusers.map(|finding| finding.timeline))
+            second_highest(accusers.map(|finding| finding.marks.timeline))
         };
         // A store that has never run has no name to remove, and a new volume's sets may start one by one.
         let is_new = self.stored_stint.is_none() && self.superblock.history.latest().is_none();
@@ -382,7 +403,7 @@ mod tests {
         for is_mending in [true, false] {
             let finding = || Finding {
                 occasion: (0, 0),
-                timeline: 0,
+                marks: Marks::default(),
                 own_timeline: 1,
                 is_intact: true,
                 is_decided: true,

@@ -83,7 +83,6 @@ fn a_move_that_waits_for_one_set_holds_up_none_on_another() {
 }
 
 #[test]
-#[ignore = "known issue: healed-damage-stops-a-set"]
 fn a_set_whose_damage_was_healed_serves_after_a_restart() {
     let (cluster, [_, dir]) = two_sets_with("--mounts 1");
     fs::write(dir.join("frame"), noise(1, 1 << 20)).unwrap();
@@ -103,7 +102,6 @@ fn a_set_whose_damage_was_healed_serves_after_a_restart() {
 }
 
 #[test]
-#[ignore = "known issue: replaced-disks-stop-a-set"]
 fn a_set_whose_disks_were_replaced_in_turn_is_not_mended() {
     let (cluster, [first, second]) = two_sets_with("--mounts 1 --hard");
     let keep_moving = |mut paths: [PathBuf; 2]| {

@@ -17,6 +17,7 @@ mod flood;
 mod lease_costs;
 mod lease_faults;
 mod lock_queue;
+mod long_life;
 mod overtaken_rename;
 mod recovery;
 #[cfg(test)]
@@ -33,6 +34,7 @@ use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::LEASE_MAX;
 
 use self::bursts::{Cue, Task};
+pub(crate) use self::long_life::run_long_life;
 pub(crate) use self::upgrade::run_upgrade;
 use crate::agenda::Agenda;
 use crate::call::{Call, Ending, Handle, Output, Place};
@@ -214,6 +216,7 @@ impl Run {
         self.check_progress()?;
         self.check_long_outage()?;
         self.check_healing()?;
+        self.check_nothing_was_mended()?;
         self.check_durability()
     }
 

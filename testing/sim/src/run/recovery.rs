@@ -96,6 +96,17 @@ impl Run {
         self.await_tidiness(None)
     }
 
+    /// Within the fault budget no set takes itself for restored, unless a writer has made up the evidence.
+    pub(super) fn check_nothing_was_mended(&self) -> Verdict {
+        let running = (0..self.world.servers()).map(|server| self.world.server(server).stats().replica.mends);
+        let mends = self.world.tally.count("server.mends") + running.sum::<u64>();
+        match self.plan.scenario {
+            Scenario::Attack(role) if role != Role::ReadOnly => Ok(()),
+            _ if mends > 0 => Err("a set that has not gone back was mended".into()),
+            _ => Ok(()),
+        }
+    }
+
     /// With a server still away, the others tidy away all but tombstones, and those cost nothing while they wait.
     pub(super) fn check_long_outage(&mut self) -> Verdict {
         let Some((server, remedies)) = self.outage.take() else { return Ok(()) };

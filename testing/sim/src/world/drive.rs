@@ -5,7 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use sixfold_disk::{MemoryDisk, Snapshot};
 use sixfold_server::{Done, Job, JobQueue};
-use sixfold_store::{Format, Options};
+use sixfold_store::{Disk, FileName, Format, Options};
 
 use super::Stop;
 use crate::agenda::Agenda;
@@ -20,6 +20,8 @@ pub(crate) enum Damage {
     LostSyncs,
     Empty,
     FlippedBits,
+    /// The files of the extent store are gone.
+    LostExtents,
 }
 
 enum Stage {
@@ -163,6 +165,10 @@ impl Drive {
             Some(Damage::FlippedBits) => {
                 self.has_misbehaved = true;
                 self.disk.flip_bits(self.rng.u64(..));
+            }
+            Some(Damage::LostExtents) => {
+                let files = self.disk.files().into_iter().flatten();
+                files.filter(|it| matches!(it, FileName::Segment(_))).for_each(|it| _ = self.disk.remove(it));
             }
             None => {}
         }

@@ -58,13 +58,18 @@ pub(super) fn ring_entries(thread: u32) -> BTreeSet<RingEntry> {
         };
         let (from, to) = addresses.split_once('-')?;
         let (from, to) = (u64::from_str_radix(from, 16).ok()?, u64::from_str_radix(to, 16).ok()?);
-        Some([from, to - from])
+        Source::new(thread, &[from, to - from])
     };
     let maps = fs::read(format!("/proc/{thread}/maps")).unwrap_or_default();
     let maps = String::from_utf8_lossy(&maps);
-    let rings = Vec::from_iter(maps.lines().filter_map(entries_in).take(libc::UIO_MAXIOV as usize).flatten());
-    let entries = Source::new(thread, &rings).map(|rings| rings.read(0..rings.length().min(BYTES_MAX)));
-    entries.unwrap_or_default().as_chunks().0.iter().filter_map(RingEntry::parse).collect()
+    let (mut entries, mut room) = (BTreeSet::new(), BYTES_MAX);
+    // A read stops at the first bad address, and another thread may have unmapped its ring by now.
+    for ring in maps.lines().filter_map(entries_in) {
+        let bytes = ring.read(0..ring.length().min(room));
+        room -= bytes.len() as u64;
+        entries.extend(bytes.as_chunks().0.iter().filter_map(RingEntry::parse));
+    }
+    entries
 }
 
 impl Mount {

@@ -67,7 +67,6 @@ fn has_rings() -> bool {
 }
 
 #[test]
-#[ignore = "known issue: killed-mount-tears-a-ring-write"]
 fn a_mount_that_dies_during_a_rings_long_list_tears_no_stripe() {
     if has_rings() {
         assert_whole(&write_until_killed(Command::new("sh"), STRIPE, |file, bytes| {

@@ -87,6 +87,8 @@ impl Turn {
 /// How far a program's write has come. The offsets are the kernel's, also for an append that lands elsewhere.
 pub(super) struct WriteCall {
     pub(super) landing: Landing,
+    /// The one whose position the call moves, if `/proc` shows that.
+    pub(super) descriptor: Option<u32>,
     /// Those that are known.
     bytes: Range<u64>,
     rest: Rest,
@@ -288,8 +290,10 @@ impl Mount {
         {
             return call;
         }
+        let plain = seen.as_ref().and_then(|seen| seen.write(piece.thread));
         let mut call = WriteCall {
             landing: if is_inside { Landing::AtOffset } else { self.landing(piece, seen.clone()).await },
+            descriptor: plain.filter(|write| write.offset.is_none()).map(|write| write.descriptor),
             bytes: offset..offset,
             rest: Rest::Waiting,
             whole: Vec::new(),
@@ -301,7 +305,6 @@ impl Mount {
         call.join(length);
         let (is_asynchronous, mut may_be_later_call) = (behaviour().is_asynchronous(), false);
         if let Some(seen) = seen.filter(|_| call.is_open_ended) {
-            let plain = seen.write(piece.thread);
             // A splice is many writes in any case.
             if plain.is_some_and(|write| write.is_one_request_of(length as u64))
                 || seen.splices() && !call.whole.is_empty()

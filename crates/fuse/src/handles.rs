@@ -46,6 +46,14 @@ pub(crate) struct Handle {
 pub(crate) struct Opening {
     pub(crate) thread: u32,
     pub(crate) at: u64,
+    /// The thread's process group, or 0.
+    pub(crate) group: u32,
+}
+
+/// Gives 0 for a group outside the PID namespace, which `rustix` does not allow for.
+pub(crate) fn group_of(thread: u32) -> u32 {
+    // SAFETY: the call takes only a number.
+    unsafe { libc::getpgid(thread as i32) }.try_into().unwrap_or(0)
 }
 
 impl Handles {
@@ -62,7 +70,7 @@ impl Handles {
         let handle = Handle {
             inode,
             path: table.paths.of(inode),
-            opening: Opening { thread, at: SystemClock.now().0 },
+            opening: Opening { thread, at: SystemClock.now().0, group: group_of(thread) },
             caught_up_at: Instant::now(),
             append_end: None,
             short_reads: Arc::default(),
@@ -83,6 +91,12 @@ impl Handles {
 
     pub(crate) fn opening(&self, id: FileHandle) -> Opening {
         self.table.lock().open.get(&id).map(|handle| handle.opening).unwrap_or_default()
+    }
+
+    /// Those of a node's open files through which a program could store into a mapping.
+    pub(crate) fn openings_to_map(&self, node: INodeNo) -> Vec<Opening> {
+        let may_map = |handle: &&Handle| handle.following.node == node && handle.following.may_store();
+        self.table.lock().open.values().filter(may_map).map(|handle| handle.opening).collect()
     }
 
     pub(crate) fn take(&self, id: FileHandle) -> Option<Handle> {

@@ -23,7 +23,8 @@ use sixfold_protocol::timing::{CLAIM_RETRY_AFTER, CLAIM_RETRY_FOR, GIVE_UP_AFTER
 
 use super::lock_shares::{Holder, LockShares};
 use super::{Place, shared_memory};
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
+use crate::handles::group_of;
 use crate::lost_locks::{LockList, LockedFile};
 use crate::mount::Mount;
 
@@ -211,7 +212,7 @@ impl FileLocks {
         let through = self.local.lock().owners_through(inode, handle);
         let mut saved = Ok(());
         if through.into_iter().chain([process]).any(|owner| self.client.holds_file_lock(inode, owner)) {
-            saved = Box::pin(self.mount.save_guarded_stores(node, thread)).await;
+            saved = Box::pin(self.mount.save_guarded_stores(node, thread)).await.map_err(unsaved);
         }
         let owners = self.local.lock().extract(inode, |owner, _| *owner == process);
         self.free_all(inode, owners).await?;
@@ -243,7 +244,7 @@ impl FileLocks {
         let bytes = request.bytes.clone();
         if kind == LockType::Unlock {
             HardWait::ignore_interruptions();
-            let saved = self.mount.save_before_unlock(request.node, request.thread).await;
+            let saved = self.mount.save_before_unlock(request.node, request.thread).await.map_err(unsaved);
             return match self.free(inode, owner, bytes).await {
                 Ok(Unlocked::AfterLoss) => Err(Errno::EIO.into()),
                 Ok(_) if !self.client.holds_file_lock(inode, owner) => {
@@ -255,8 +256,9 @@ impl FileLocks {
             };
         }
         if kind == LockType::Read && self.client.bytes_not_locked(inode, owner, &bytes) != [bytes.clone()] {
-            // A downgrade lets readers in. The last unlock reports a failure.
-            _ = self.mount.save_before_unlock(request.node, request.thread).await;
+            // A downgrade lets readers in, so it fails while stores wait for the servers. The last unlock reports a loss.
+            let saved = self.mount.save_before_unlock(request.node, request.thread).await;
+            saved.or_else(|failure| if failure.cluster_error().is_some() { Err(failure) } else { Ok(()) })?;
         }
         if !self.client.are_file_locks_sure() {
             self.unless_given_up(self.client.confirm_read()).await??;
@@ -423,9 +425,7 @@ impl FileLocks {
     }
 
     fn note_owner(&self, &SetLock { inode, node, handle, owner, pid, user, .. }: &SetLock) -> LockedFile {
-        let opening = self.mount.handles.opening(handle);
-        // SAFETY: the call takes only a number. It gives 0 for a group outside the PID namespace, which `rustix` does not allow for.
-        let group = unsafe { libc::getpgid(pid as i32) }.try_into().unwrap_or(0);
+        let (opening, group) = (self.mount.handles.opening(handle), group_of(pid));
         let file = LockedFile { inode, node, user, taker: pid, group, is_flock: owner.flock, opening };
         let local = &mut *self.local.lock();
         local.note(inode, owner, handle);
@@ -512,4 +512,9 @@ impl FileLocks {
         self.return_share_if_unused(inode, owner);
         Ok(result?)
     }
+}
+
+/// An unlock whose stores are not saved frees its lock all the same, which an outage's own error would deny.
+fn unsaved(_: Failure) -> Failure {
+    Errno::EIO.into()
 }

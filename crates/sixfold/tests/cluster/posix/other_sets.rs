@@ -70,17 +70,31 @@ fn gets_on(program: &mut Child) -> bool {
 }
 
 #[test]
-#[ignore = "known issue: unlock-in-an-outage-hides-unsaved-stores"]
 fn an_exit_keeps_its_lock_until_its_stores_are_saved_after_a_short_outage() {
     let scene = Scene::play(&[(&[KEEP_MEMORY, LOCK, STORE], "os._exit(0)")]);
     assert!(!scene.lock_is_free_after(2), "the lock has gone before the stores");
 }
 
 #[test]
-#[ignore = "known issue: unlock-in-an-outage-hides-unsaved-stores"]
+fn an_exit_keeps_its_lock_through_an_outage_that_fails_other_calls() {
+    let scene = Scene::play(&[(&[LOCK, STORE], "os._exit(0)")]);
+    assert!(!scene.lock_is_free_after(70), "the lock has gone before the stores");
+    scene.cluster.dev("start --servers").succeeded();
+    crate::support::eventually("the lock is free", || scene.lock_is_free_after(0));
+}
+
+#[test]
+fn an_exit_does_not_keep_its_lock_for_a_strangers_stores() {
+    let scene = Scene::play(&[(&[LOCK], "os._exit(0)"), (&[STORE], "")]);
+    crate::support::eventually("the lock is free", || scene.lock_is_free_after(0));
+}
+
+#[test]
 fn a_downgrade_fails_if_a_long_outage_keeps_its_stores_unsaved() {
-    let mut scene = Scene::play(&[(&[LOCK, STORE], "fcntl.lockf(lock, fcntl.LOCK_SH); print()")]);
-    assert!(!gets_on(&mut scene.programs[0]), "the lock has gone before the stores");
+    let downgrade = "try: fcntl.lockf(lock, fcntl.LOCK_SH); print()\nfinally: os.close(1); sys.stdin.read()";
+    let mut scene = Scene::play(&[(&[LOCK, STORE], downgrade)]);
+    assert!(!gets_on(&mut scene.programs[0]), "the downgrade has succeeded");
+    assert!(!scene.lock_is_free_after(0), "the lock has gone before the stores");
 }
 
 #[test]

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fuser::{Errno, FileHandle};
 use parking_lot::Mutex;
-use sixfold_protocol::hash::HashMap;
+use sixfold_protocol::hash::{HashMap, HashSet};
 use sixfold_protocol::{IO_BYTES_MAX, STRIPE};
 
 use super::Position;
@@ -51,6 +51,8 @@ pub(crate) struct LongWrites {
     tallies: Tallies,
     /// The first bytes of appends that may have landed, although their calls' counts leave them out.
     in_doubt: Mutex<Vec<(FileHandle, Bytes)>>,
+    /// The open files through which any such write has gone, and none has succeeded since.
+    unsettled: Mutex<HashSet<FileHandle>>,
 }
 
 type Sequel = (u64, Arc<Series>);
@@ -89,6 +91,8 @@ pub(super) struct WriteCall {
     pub(super) landing: Landing,
     /// The one whose position the call moves, if `/proc` shows that.
     pub(super) descriptor: Option<u32>,
+    /// It is one of the many writes of a `splice` or a `sendfile`.
+    pub(super) is_spliced: bool,
     /// Those that are known.
     bytes: Range<u64>,
     rest: Rest,
@@ -142,6 +146,21 @@ impl LongWrites {
     pub(crate) fn forget(&self, handle: FileHandle) {
         self.sequels.lock().retain(|(through, _), _| *through != handle);
         self.in_doubt.lock().retain(|(through, _)| *through != handle);
+        self.unsettled.lock().remove(&handle);
+    }
+
+    /// Notes how a commit has ended. The kernel may drop its error if it `is_later` in its call.
+    pub(super) fn note_commit<T>(&self, handle: FileHandle, result: &sixfold_fs::Result<T>, is_later: bool) {
+        match result {
+            Ok(_) => _ = self.unsettled.lock().remove(&handle),
+            Err(error) if error.is_unknown() && is_later => _ = self.unsettled.lock().insert(handle),
+            Err(_) => {}
+        }
+    }
+
+    /// Whether a program could take a refusal to mean that nothing lies beyond its last count.
+    pub(super) fn is_unsettled(&self, handle: FileHandle) -> bool {
+        self.unsettled.lock().contains(&handle)
     }
 
     /// Once a call has written anything, the kernel drops its error and returns a count. A program then appends the rest, and must be
@@ -294,6 +313,7 @@ impl Mount {
         let mut call = WriteCall {
             landing: if is_inside { Landing::AtOffset } else { self.landing(piece, seen.clone()).await },
             descriptor: plain.filter(|write| write.offset.is_none()).map(|write| write.descriptor),
+            is_spliced: seen.as_ref().is_some_and(Syscall::splices),
             bytes: offset..offset,
             rest: Rest::Waiting,
             whole: Vec::new(),

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use fuser::{Errno, FallocateFlags, FileHandle};
 use sixfold_fs::ops::Allocate;
-use sixfold_fs::{Client, Error, Write};
+use sixfold_fs::{Client, Error, LogError, Write};
 use sixfold_protocol::{IO_BYTES_MAX, InodeId, STRIPE};
 
 use super::Position;
@@ -49,7 +49,13 @@ impl Mount {
             if turn.call.is_none() {
                 self.long_writes.end(&piece, &series, turn.outcome.is_some());
             }
-            written
+            written.map_err(|failure| match failure.cluster_error() {
+                Some(Error::Log(_)) if self.long_writes.is_unsettled(piece.handle) => {
+                    let inode = piece.to.inode;
+                    Error::Log(LogError::Unknown { inode, down: self.client.down(inode.set()) }).into()
+                }
+                _ => failure,
+            })
         }
     }
 
@@ -103,10 +109,9 @@ impl Mount {
             };
             drop(change);
             turn.cover.take_if(|_| !is_torn);
-            if committed.as_ref().is_err_and(Error::is_unknown)
-                && turn.is_append
-                && (is_sequel || call.committed > to.offset)
-            {
+            let is_later = is_sequel || call.committed > to.offset;
+            self.long_writes.note_commit(piece.handle, &committed, is_later || call.is_spliced);
+            if committed.as_ref().is_err_and(Error::is_unknown) && turn.is_append && is_later {
                 self.long_writes.note_doubt(piece.handle, &data);
             }
             match committed {

@@ -187,6 +187,23 @@ fn a_program_that_goes_on_after_a_short_append_is_told_if_its_bytes_may_be_there
 }
 
 #[test]
+fn the_rest_of_a_short_write_is_not_called_refused_if_its_bytes_may_be_there() {
+    let cluster = Cluster::up("--sets 1");
+    let (file, bytes) = (open(&cluster, 0), vec![1; 64 * MEBIBYTE]);
+    let written = std::thread::scope(|scope| {
+        let write = scope.spawn(|| file.write_at(&bytes, 0).unwrap());
+        while file.metadata().unwrap().len() < 2 * MEBIBYTE as u64 {}
+        (4..6).for_each(|server| cluster.pause(Node::Server(server)));
+        write.join().unwrap()
+    });
+    let rest = rustix::io::pwrite(&file, &bytes[written..], written as u64);
+    (4..6).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+    cluster.tool("heal --wait 120").succeeded();
+    let found = fs::read(cluster.path(1, "file")).unwrap().len();
+    assert!(rest == Err(rustix::io::Errno::IO) || found == written, "refused bytes have landed");
+}
+
+#[test]
 fn a_large_write_that_has_no_forecast_does_not_end_short() {
     if may_switch_user() {
         let cluster = Cluster::up("--sets 1 --mounts 1");

@@ -215,6 +215,10 @@ impl Mount {
         pages.update(|state| {
             state.readers += u32::from(mode != OpenAccMode::O_WRONLY);
             state.mappers += u32::from(mode == OpenAccMode::O_RDWR);
+            // A store into a page that the kernel has already needs no page-in.
+            if state.is_used && state.mappers > 0 {
+                self.page_cache.mapped.lock().insert(node);
+            }
         });
         let user = PageUser { mount: self.clone(), node, mode };
         if mode != OpenAccMode::O_WRONLY {

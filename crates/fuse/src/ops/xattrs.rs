@@ -38,6 +38,10 @@ impl Mount {
             return measure(self.access_list(inode, node, kind, caller.thread).await?, room);
         }
         let name = supported(name)?;
+        // The kernel has checked the capability, which overlayfs may have lent to the thread.
+        if name.starts_with(TRUSTED) && !self.squashes_root {
+            return measure(self.client.xattr(inode, name).await?, room);
+        }
         measure(self.act(caller, async |client| client.xattr(inode, name.clone()).await).await?, room)
     }
 
@@ -57,12 +61,12 @@ impl Mount {
         measure(shown.flat_map(|name| name.iter().copied().chain([0])).collect(), room)
     }
 
-    /// Within a call that changes a file, overlayfs is copying the attributes with its mounter's powers.
+    /// Within a call that has not asked for the names, overlayfs is copying the attributes with its mounter's powers.
     async fn may_see_trusted(&self, caller: Requester) -> bool {
         !self.squashes_root
             && (caller.is_administrator()
                 || caller.uid == 0
-                    && Syscall::of(caller.thread, &self.proc).await.is_some_and(|call| call.may_copy_up()))
+                    && Syscall::of(caller.thread, &self.proc).await.is_some_and(|call| !call.lists_xattrs()))
     }
 
     pub(crate) async fn set_xattr(

@@ -186,7 +186,6 @@ fn a_reader_through_an_overlay_is_not_refused_while_another_users_entry_changes(
 }
 
 #[test]
-#[ignore = "known issue: copy-up-drops-trusted-attributes"]
 fn an_overlay_copies_trusted_attributes_up_for_a_root_without_its_powers() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     shell(&cluster.path(0, ""), "mkdir -p dir/child; setfattr -n trusted.tag -v 1 dir");

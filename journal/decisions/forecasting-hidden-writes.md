@@ -38,6 +38,17 @@ For a while a piece of over 1020 KiB with no forecast was answered short, at a s
 from plain programs with no fault: one whose buffer held a live counter, and one whose ring also wrote to a local disk. The second had other appends inside 39 of 40 records. A program that ignores the count
 loses the rest, which is worse than a tear at a crash.
 
+## A second search for a way without forecasts
+
+None of these was built.
+
+| Option | Why not |
+|---|---|
+| Count a request's pages with `splice`, answer a full one short at a stripe's edge, and refuse it if it has no edge | This is exact, and would delete the forecasts and the covers. But at a limit of 256, each ring's write of 1 MiB from `malloc` would end short, a list of 512 small buffers would always fail, and a loop device takes a short answer for a full one |
+| Do so only where the forecast fails | Without the count of pages, that takes in small writes of any ring that also writes to a local disk |
+| Hold the last stripe back, and let the fd keeper finish it after the mount's death | The keeper has no client. And only the last piece may not be held back, which nothing marks |
+| Read the call's buffers in the kernel, with BPF | Exact, but it hooks every FUSE write on the machine, and needs the kernel's own layouts |
+
 ## The cost
 
 Each hidden write of 256 bytes or more reads two files of `/proc`. One in several pieces also reads the process's `maps` and rings for each piece, and the piece once more.

@@ -11,3 +11,12 @@ Programs overwrote files through `io_uring`, and their mount was killed. In up t
 **Cost.** See there.
 
 **Tests.** Those that begin with `a_mount_that_dies_during` and are not marked, and `a_list_that_is_used_again_after_its_submission_lends_the_write_no_bytes`.
+
+## It came back on a busy machine
+
+The test with 16 writers of long lists then tore a stripe in 4 of 9 kills. We first blamed the end of parallel direct writes, which had come just before.
+
+**Cause.** The mount read all of a process's rings in one `process_vm_readv`, which stops at the first bad address. Another thread had unmapped its ring since the look at `maps`,
+so the rings above it went unread, and the write had no forecast.
+
+**Fix.** Each ring is read by itself. The test is `a_mount_that_dies_during_a_rings_long_list_tears_no_stripe`.

@@ -89,7 +89,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [store-heap](decisions/store-heap.md) | The heap: addresses that are never used twice | current |
 | [store-log](decisions/store-log.md) | The log: two files, one frame in flight | current |
 | [store-table](decisions/store-table.md) | The table: an LSM tree that only ever takes whole checkpoints | current |
-| [sweep-time](decisions/sweep-time.md) | A mount asks for the time that it would need to empty its kernel | current |
+| [sweep-time](decisions/sweep-time.md) | A mount keeps only the pages that it can drop in a fixed time | current |
 | [takeover](decisions/takeover.md) | Taking over from a dead holder | current |
 | [tokio](decisions/tokio.md) | The runtime on tokio, and why the hand-made one stays | current |
 | [transactions](decisions/transactions.md) | One transaction protocol | current |

@@ -39,8 +39,8 @@ The raise also took work for each open file, within 50 ms, from a process that m
   which is cheaper to know than each reference's third. So one dead server shuts the fence for a moment, which costs one read its detour.
 - **The keeper asks through the file system.** Each event comes with an open file, and an `ioctl` on that is the question. So there is no second
   channel, and `hard` mounts, logging and errors work as for any request.
-- **The keeper knows only how far each file's pages reach.** We had meant to tell it every run of pages, which would cost a write for each page-in.
-  It splits any drop that takes over 1 ms instead, and so gets past locked pages.
+- **The keeper is told every run of pages.** At first it knew only how far each file's pages reached, which [was not enough](../bugs/mount/gaps-in-the-fence.md).
+  It splits any drop that takes over 1 ms, and so gets past locked pages.
 - **The keeper leaves every mount behind as it starts.** It outlives a dead mount, and would otherwise keep a container's namespace, and so that mount, alive.
 - **The gate stays for gaps.** Without it, an append to a file that is also open to read would lose the right position that it gets today.
 
@@ -62,5 +62,5 @@ The raise also took work for each open file, within 50 ms, from a process that m
 - **`copy_file_range` cuts its length before it waits.** A short count is allowed, and a false zero is refused with `EAGAIN`. That refusal misses a hidden
   caller, and one that loses its processor between those two steps until the size has risen.
 - **A keeper that is stopped with its mount** shuts nothing. One that is killed with it takes the fence along. A paused virtual machine is like the first for a moment.
-- **A paused mount keeps its pages under exclusive leases,** since dropping a pinned page loses data.
+- **A paused mount with stores in about 1,000 pages keeps some pages under exclusive leases,** since each such page holds one of the keeper's threads.
 - If the keeper loses its processor just as it opens the fence, and for long enough that the fence should be shut, a read can slip through before it looks again.

@@ -1,9 +1,9 @@
-# A mount asks for the time that it would need to empty its kernel
+# A mount keeps only the pages that it can drop in a fixed time
 
-Status: current for pages. Sizes take no time since [the fence](fence.md).
+Status: current. Sizes take no time since [the fence](fence.md).
 
-A mount counts the sizes and shared pages that its kernel has. It tells the servers how long it would need to take them back, and
-a notice waits that much longer for it, up to 5 s. A read-only credential gets no time, and keeps at most 1 GiB of pages.
+A notice waits 1.15 s longer for a silent holder that has pages of its file, whatever the credential. A mount keeps at most 2 GiB of shared pages.
+At first each mount reckoned the time that it would need, and asked for up to 5 s. That design comes first below, and then [what replaced it](#a-fixed-time).
 
 ## The problem
 
@@ -52,10 +52,45 @@ We expected a recall to lose stores that take long to save. It does not, since a
 The kernel holds a FUSE mount's programs back as they dirty pages, so a recall of 3 GiB took 1.3 s. With that limit lifted, one of 6 GiB took 48 s, and lost nothing.
 But the call that waited would have got `EIO` after about two minutes. It now waits on while the file's ctime moves.
 
-## What is left
+## What that left
 
-`many-open-files` remains in three cases.
+`many-open-files` remained in three cases.
 
 - A read-only credential that is cut off or killed still has 50 ms, and up to 0.7 s more by luck.
 - Time ends at 5 s, because a dead mount's references end after 6.9 s. The keeper also aborts the connection 3 s after it has begun on its last file.
 - Pages under an exclusive lease have 2 s. The 6 GiB of stores above went at 130 MiB a second. They cannot be limited, since dropping a pinned page loses data.
+
+## A fixed time
+
+A restarted server also [forgot](../bugs/mount/forgotten-sweep-time.md) what it had been asked for. And a mount with few pages asked for nothing, which left its keeper 56 ms.
+
+| Option | Verdict |
+|---|---|
+| 8 s for every holder of pages, with a limit of 4 GiB | A restarted server knows no holder, so every change would wait 9 s after a restart, where 2 are promised. Not built |
+| The same, with the holders' names on disk | A sync before each mount's first page, and a new format. Not built |
+| **1.15 s, with a limit of 2 GiB** | Built. With the vouch that makes 2 s, which a restarted server waits anyway, and which is within what a read-only client may cost a writer |
+
+- A file counts as 512 KiB, and a run of pages as 8 to 72 KiB. At the limit, the heaviest file loses its first 16 MiB. It used to lose all.
+- A reference with `PAGES` no longer rests on a lease, whose end leaves no time for a sweep. So a first page-in takes a round trip more.
+- Drops of pages with stores have threads of their own, since they wait for their set.
+- Below level 3, a mount asks for the fixed time while it has pages. A server still grants what an older mount asks for.
+
+Each case was run once at the limit, on Linux 7.3 with the `dev` profile, on four cores that also ran other tests. Times count from the fault.
+
+| Mapped | Fault | The last page went | The other machine's write returned |
+|---|---|---|---|
+| 2 GiB of one file | Paused | 0.86 s | 2.01 s |
+| The same | Cut off | 1.12 s | 1.73 s |
+| 3,616 small files | Paused | 0.72 s | 1.92 s |
+| The same | Cut off | 0.66 s | 1.85 s |
+
+**The cost.** Any silent holder of a file's pages now delays a change to it for 2.1 s, where one with few pages took 0.95 s and one with many up to 6. That is still `heavy-reader`.
+Every credential now has the slow random loads beyond its limit.
+
+**A wrong turn.** We also let any holder that pings ask for 8 s to confirm a notice. The first run of the mixed load then stalled for 9 s, beside a truncation and page-ins on three mounts.
+We take that for a circle which the server's timer had been breaking. So only announcements get that time. Behind a late notice the fence is shut, as before.
+
+We also gave the keeper's sweep real-time priority, which the two pauses above had. It can start 1,024 threads, which would stop a whole machine, so we took that back.
+
+**What is left.** The limit is slack, and no proof. A mount that runs, but at a small part of its speed, keeps its keeper off and can be late itself.
+Pages under an exclusive lease still have 2 s and no limit.

@@ -120,7 +120,8 @@ impl PageLease {
         }
     }
 
-    fn sure_until(&self) -> Instant {
+    /// When its holder must begin to drop its pages, unless the servers hear from it again.
+    pub fn sure_until(&self) -> Instant {
         let lapses_from = self.client.present_until(self.inode.set(), self.issued);
         Instant(0) + (lapses_from - Instant(0)).saturating_sub(PAGES_DROPPED_WITHIN)
     }

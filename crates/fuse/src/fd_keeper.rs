@@ -20,6 +20,7 @@ mod watch;
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command};
@@ -31,6 +32,8 @@ use std::time::Duration;
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
+use procfs_core::FromRead;
+use procfs_core::process::Stat;
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 
@@ -38,6 +41,7 @@ pub use self::life::{fail_calls_in_time, keep_device};
 pub(crate) use self::readers::{MAY_PASS, Question};
 pub(crate) use self::watch::Watch;
 use crate::mount_point::{MountPoint, control_file};
+use crate::quirks::IS_PROC_OURS;
 use crate::slots::Slots;
 
 /// A program that mounts must call [`keep_device`] when it is run under this name.
@@ -62,26 +66,32 @@ struct Estate {
     watch: Arc<Watch>,
 }
 
-/// The nodes whose pages the keeper may have to drop. The default has no keeper, and keeps nothing.
+/// The pages that the keeper may have to drop. The default has no keeper, and keeps nothing.
 #[derive(Clone, Default)]
-pub(crate) struct LastWill(Option<Arc<Mutex<Slots<INodeNo, 4>>>>);
+pub(crate) struct LastWill(Option<Arc<Mutex<Bequests>>>);
 
-/// The pages of one node.
-#[derive(Clone, Copy, PartialEq)]
+/// By node and first byte.
+type Bequests = Slots<(INodeNo, u64), 4>;
+
+/// A run of pages that have been served.
 pub(crate) struct Bequest {
-    /// None lies beyond this offset.
-    pub(crate) end: u64,
+    pub(crate) node: INodeNo,
+    pub(crate) bytes: Range<u64>,
     /// They are under a shared lease, and so have no stores.
     pub(crate) is_shared: bool,
 }
 
 impl LastWill {
-    pub(crate) fn set(&self, node: INodeNo, pages: Option<Bequest>) {
+    /// This replaces any run with the same start.
+    pub(crate) fn add(&self, Bequest { node, bytes: Range { start, end }, is_shared }: Bequest) {
         let Some(slots) = &self.0 else { return };
-        let Some(Bequest { end, is_shared }) = pages else { return slots.lock().clear(&node) };
-        if let Err(error) = slots.lock().set(node, [node.0, end, is_shared.into(), 0]) {
+        if let Err(error) = slots.lock().set((node, start), [node.0, start, end, is_shared.into()]) {
             tracing::error!(%error, "cannot tell the fd keeper of a file's pages");
         }
+    }
+
+    pub(crate) fn remove(&self, node: INodeNo, start: u64) {
+        self.0.iter().for_each(|slots| slots.lock().clear(&(node, start)));
     }
 }
 
@@ -134,6 +144,7 @@ impl FdKeeper {
 
 impl Estate {
     fn keep_a_keeper(&self, mut keeper: Child, dismissed: &mpsc::Receiver<()>) {
+        let mut dead = Vec::<Child>::new();
         loop {
             match dismissed.recv_timeout(REPLACED_WITHIN) {
                 // After `umount -f`, files can still be open.
@@ -143,10 +154,11 @@ impl Estate {
                 Ok(()) | Err(RecvTimeoutError::Disconnected) => return,
                 Err(RecvTimeoutError::Timeout) => {}
             }
-            if let Ok(Some(status)) = keeper.try_wait() {
-                tracing::warn!(%status, "the fd keeper has ended; starting another");
+            dead.retain_mut(|keeper| matches!(keeper.try_wait(), Ok(None)));
+            if has_died(&mut keeper) {
+                tracing::warn!("the fd keeper has ended; starting another");
                 match self.spawn_keeper(Vec::new()) {
-                    Ok(next) => keeper = next,
+                    Ok(next) => dead.push(std::mem::replace(&mut keeper, next)),
                     Err(error) => {
                         tracing::error!(%error, "cannot start an fd keeper, and reads may wait for one")
                     }
@@ -189,4 +201,11 @@ impl Estate {
         self.watch.keeper.store(keeper.id(), Ordering::Relaxed);
         Ok(keeper)
     }
+}
+
+/// A keeper's threads that wait for the mount outlive a kill, and it has no exit status until they have ended.
+fn has_died(keeper: &mut Child) -> bool {
+    matches!(keeper.try_wait(), Ok(Some(_)))
+        || *IS_PROC_OURS
+            && Stat::from_file(format!("/proc/{}/stat", keeper.id())).is_ok_and(|it| it.state == 'Z')
 }

@@ -42,9 +42,9 @@ pub(crate) trait Kernel: Send + Sync {
     /// Makes the kernel discard the attributes or the access list in its reply to any request that it has sent by now.
     fn void_replies(&self, node: INodeNo);
 
-    /// Drops each page that has any of these bytes, after writing it back if it has stores.
+    /// Drops each page that has any byte of these runs, after writing it back if it has stores.
     /// This waits for those that are being read, and voids replies too.
-    fn drop_pages(&self, node: INodeNo, bytes: Range<u64>) -> BoxFuture<'_, ()>;
+    fn drop_pages(&self, node: INodeNo, runs: Vec<Range<u64>>) -> BoxFuture<'_, ()>;
 
     /// Waits until the write, truncation or `lseek` that has a file's lock has let go of it.
     fn barrier(&self, file: INodeNo) -> BoxFuture<'_, ()>;
@@ -91,6 +91,9 @@ pub(crate) trait Kernel: Send + Sync {
 
     /// Likewise has all pages under shared leases dropped then.
     fn keep_shared_pages_until(&self, time: Instant);
+
+    /// The same for those under exclusive leases.
+    fn keep_exclusive_pages_until(&self, time: Instant);
 
     /// Whether a request comes from the [fd keeper](crate::fd_keeper). It must then wait for nothing.
     fn is_keeper(&self, thread: u32) -> bool;

@@ -102,7 +102,7 @@ impl Mount {
         self.client.spawn(self.meter.clone().report_for_ever(self.client.clone(), self.handles.clone()));
         self.client.spawn(self.clone().heed_notices_for_ever());
         self.client.spawn(self.clone().prune_for_ever());
-        self.client.spawn(self.clone().lower_sweep_time_for_ever());
+        self.client.spawn(self.clone().put_keeper_off_for_ever());
     }
 
     /// Each directory that the kernel knows costs its servers a reference, and only a lack of memory makes the

@@ -31,9 +31,8 @@ use tokio::sync::{Notify, RwLock};
 
 pub(crate) use self::lease::Hold;
 use self::loans::{Loan, Loans, Runs};
-use self::sweep::Helpers;
+use self::sweep::Threads;
 use crate::failure::Result;
-use crate::fd_keeper::Bequest;
 use crate::mount::Mount;
 
 /// What all nodes share.
@@ -47,7 +46,9 @@ pub(crate) struct PageCache {
     outdated: Mutex<HashSet<INodeNo>>,
     /// When each page-in that is under way began, the oldest first.
     page_ins: Mutex<Vec<Instant>>,
-    helpers: Helpers,
+    threads: Threads,
+    /// The exclusive leases, until their pages are gone.
+    leases: Mutex<HashMap<INodeNo, Arc<PageLease>>>,
     loans: Arc<Mutex<Loans>>,
 }
 
@@ -129,10 +130,9 @@ impl Pages {
         if state.shared.is_none() && state.exclusive.is_none() {
             state.ahead = None;
         }
-        let (end, bytes, is_shared) =
-            (state.served.last().map(|run| run.end), state.served.bytes, state.exclusive.is_none());
+        let is_shared = state.exclusive.is_none();
+        self.loan.lock().follow(&mut state.served, is_shared);
         drop(state);
-        self.loan.lock().set(end.map(|end| Bequest { end: end.next_power_of_two(), is_shared }), bytes);
         self.changed.notify_waiters();
         result
     }

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use futures::channel::{mpsc, oneshot};
+use sixfold_protocol::level::Level;
 use sixfold_protocol::message::InodeRequest;
 use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::reference::{Flags, NOTICE_QUORUM, Notice, Notified};
-use sixfold_protocol::timing::OUTAGE_GRACE;
+use sixfold_protocol::timing::{HEEDING_MAX, HELD_UP, LEASE_MAX, OUTAGE_GRACE};
 use sixfold_protocol::{ClientId, InodeId, Instant, OpId, SET_SIZE, ServerId, Version};
 
 use crate::session::Sessions;
@@ -58,10 +59,16 @@ pub(crate) struct Heard {
 }
 
 struct Unheeded {
-    is_question: bool,
+    inode: InodeId,
+    concerns: Flags,
+    /// For an announcement that may need more time, when it came. A change gets none, since the user may be waiting in a circle
+    /// that only the servers can break.
+    heard_at: Option<Instant>,
     /// For a change, until when every server surely waits. A later pong does not put that off.
     due: Option<Instant>,
     owed: Vec<(ServerId, OpId)>,
+    /// For so many of those, no more time is to be asked for.
+    asked: usize,
 }
 
 /// Whether another client still has a flag.
@@ -105,21 +112,24 @@ impl Notices {
         (server, sender, inode): (ServerId, ClientId, InodeId),
         Notice { serial, change, value, .. }: Notice,
         (heard, seen): (Option<&mut Heard>, Option<u64>),
-        vouched_until: Instant,
+        (now, vouched_until): (Instant, Instant),
     ) {
         let (id, mut unreferenced) = (OpId { client: sender, counter: serial }, Heard::default());
         let (heard, concerns) = (heard.unwrap_or(&mut unreferenced), change.concerns);
+        let due = (value.is_some() || concerns.intersects(Flags::COPIES)).then_some(vouched_until);
+        let heard_at = (value.is_none() && concerns.intersects(Flags::OF_ENTRIES)).then_some(now);
+        let unheeded = Unheeded { inode, concerns, heard_at, due, owed: Vec::new(), asked: 0 };
         let number = if let Some((version, value)) = value {
             if version > heard.newest.0 && Some(version.seq) > seen {
                 let number = self.deliver(inode, News::Changed { concerns, value });
-                heard.newest = (version, self.expect(number, false, Some(vouched_until)));
+                heard.newest = (version, self.expect(number, unheeded));
             }
             heard.newest.1
         } else if let Some((_, number)) = heard.announcements.iter().find(|(earlier, _)| *earlier == id) {
             *number
         } else {
             let number = self.deliver(inode, News::Announced(concerns));
-            let number = self.expect(number, concerns != Flags::PLACE, None);
+            let number = self.expect(number, unheeded);
             heard.announcements.truncate(HEARD_MAX - 1);
             heard.announcements.push_front((id, number));
             number
@@ -130,8 +140,8 @@ impl Notices {
         }
     }
 
-    fn expect(&mut self, number: Option<u64>, is_question: bool, due: Option<Instant>) -> u64 {
-        self.unheeded.extend(number.map(|number| (number, Unheeded { is_question, due, owed: Vec::new() })));
+    fn expect(&mut self, number: Option<u64>, unheeded: Unheeded) -> u64 {
+        self.unheeded.extend(number.zip(Some(unheeded)));
         number.unwrap_or(0)
     }
 
@@ -141,7 +151,7 @@ impl Notices {
     }
 
     pub(crate) fn is_question(&self, number: u64) -> bool {
-        self.unheeded.get(&number).is_some_and(|unheeded| unheeded.is_question)
+        self.unheeded.get(&number).is_some_and(|unheeded| !unheeded.concerns.intersects(Flags::FOLLOWS))
     }
 
     pub(crate) fn confirm(&mut self, sessions: &mut Sessions, inode: InodeId, number: u64) {
@@ -160,7 +170,9 @@ impl Notices {
     ) -> oneshot::Receiver<Held> {
         let (done, answer) = oneshot::channel();
         sessions.send_to_all(inode, InodeRequest::Notify(Box::new(notice.clone())));
-        let (serial, answers, until) = (notice.serial, [None; SET_SIZE], now + OUTAGE_GRACE);
+        let may_be_slow = notice.change.concerns.intersects(Flags::OF_ENTRIES);
+        let until = now + if may_be_slow { HEEDING_MAX + LEASE_MAX } else { OUTAGE_GRACE };
+        let (serial, answers) = (notice.serial, [None; SET_SIZE]);
         self.announcements.insert(serial, Announcement { inode, notice, answers, until, done });
         answer
     }
@@ -191,12 +203,30 @@ impl Notices {
         }
     }
 
-    /// Ends the announcements whose servers have gone, and returns the next deadline.
-    pub(crate) fn run(&mut self, now: Instant) -> Option<Instant> {
-        while let Some(oldest) = self.announcements.first_entry().filter(|oldest| now >= oldest.get().until) {
-            oldest.remove().end();
+    /// Does what is due, such as ending the announcements whose servers have gone, and returns when more will be.
+    pub(crate) fn run(&mut self, sessions: &mut Sessions, now: Instant) -> Option<Instant> {
+        self.announcements.extract_if(.., |_, it| now >= it.until).for_each(|(_, over)| over.end());
+        let next = self.ask_for_time(sessions, now);
+        self.announcements.values().map(|it| it.until).chain(next).min()
+    }
+
+    /// Tells the servers which announcements the user is slow to heed. If it has let one run out, it gets no time for that inode's next.
+    fn ask_for_time(&mut self, sessions: &mut Sessions, now: Instant) -> Option<Instant> {
+        (sessions.level() >= Level::THIRD).then_some(())?;
+        let mut stuck = Vec::new();
+        for unheeded in self.unheeded.values_mut() {
+            let Unheeded { inode, heard_at: Some(heard_at), .. } = *unheeded else { continue };
+            if now < heard_at + HELD_UP {
+                return Some(heard_at + HELD_UP);
+            } else if now >= heard_at + HEEDING_MAX {
+                stuck.push(inode);
+            }
+            let asked = std::mem::replace(&mut unheeded.asked, unheeded.owed.len());
+            for &(server, id) in unheeded.owed[asked..].iter().filter(|_| !stuck.contains(&inode)) {
+                sessions.send_about(inode, server.slot(), InodeRequest::Heeding(id));
+            }
         }
-        self.announcements.values().next().map(|oldest| oldest.until)
+        None
     }
 }
 

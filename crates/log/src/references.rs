@@ -19,10 +19,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::channel::oneshot;
+use sixfold_protocol::level::Level;
 use sixfold_protocol::message::Request;
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::reference::{Flags, Notice};
-use sixfold_protocol::timing::{COVER_USED_FOR, UNUSED_FLAGS_MAX};
+use sixfold_protocol::timing::{COVER_USED_FOR, SWEEP_TIME, UNUSED_FLAGS_MAX};
 use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, SetId};
 
 use self::delayed_recalls::DelayedRecalls;
@@ -54,6 +55,7 @@ pub(crate) struct References {
     /// The news of being out of touch that the user has yet to heed.
     unheeded_doubts: BTreeSet<u64>,
     sureness: Sureness,
+    /// What servers of level 2 have been asked for.
     sweep_time: Duration,
     serial: u64,
 }
@@ -201,7 +203,10 @@ impl References {
         self.vouches.send(sessions, server, is_followed.then_some(self.serial), &references);
     }
 
-    pub(crate) fn set_sweep_time(&mut self, sessions: &mut Sessions, time: Duration) {
+    /// A server of level 2 leaves time for a sweep only if it is asked to.
+    fn ask_for_sweep_time(&mut self, sessions: &mut Sessions) {
+        let must_ask = sessions.level() < Level::THIRD && self.vouches.are_for_pages();
+        let time = if must_ask { SWEEP_TIME } else { Duration::ZERO };
         if std::mem::replace(&mut self.sweep_time, time) != time {
             sessions.servers().for_each(|server| sessions.send(server, Request::SweepTime(time)));
         }
@@ -256,6 +261,7 @@ impl References {
         (server, sender, inode): (ServerId, ClientId, InodeId),
         notice: Notice,
         seen: Option<u64>,
+        now: Instant,
     ) {
         if !self.wanted(inode).intersects(notice.change.concerns) {
             self.trim(sessions, [inode], |_| true);
@@ -266,7 +272,7 @@ impl References {
             (server, sender, inode),
             notice,
             (heard, seen),
-            self.vouches.first_end(),
+            (now, self.vouches.first_end()),
         );
     }
 
@@ -330,6 +336,7 @@ impl References {
 
     /// Does what is due, and returns when more will be.
     pub(crate) fn run(&mut self, sessions: &mut Sessions, now: Instant) -> Option<Instant> {
+        self.ask_for_sweep_time(sessions);
         if self.untold.first().is_some_and(|(due, _)| now >= *due) {
             self.tell_due(sessions, now);
         }
@@ -345,7 +352,7 @@ impl References {
         }
         let vouches = self.vouches.run(sessions, self.unheeded_doubts.is_empty(), now);
         let report = self.report_sureness(now);
-        [self.untold.first().map(|(due, _)| *due), vouches, report, self.notices.run(now)]
+        [self.untold.first().map(|(due, _)| *due), vouches, report, self.notices.run(sessions, now)]
             .into_iter()
             .flatten()
             .min()

@@ -66,10 +66,10 @@ pub enum Request {
         /// The number of the latest that is wanted.
         back_from: u32,
     },
-    /// The client counts on no vouch that it has been sent, so no notice need wait for it.
+    /// The client counts on no vouch that it has been sent, so a notice need wait only for its sweep.
     EndVouch,
     /// The client needs this much longer to give up its copies of sizes and pages, once a notice has come or its
-    /// vouch is over.
+    /// vouch is over. It is sent only below level 3, from which on every holder of pages gets the same time.
     SweepTime(Duration),
 }
 
@@ -212,6 +212,8 @@ pub enum InodeRequest {
     Unnoticed(Version, Change),
     /// Confirms the [`InodeReply::Notice`] with this sender and serial.
     Heeded(OpId),
+    /// From level 3 on: the client has that notice, and needs more time for it.
+    Heeding(OpId),
     /// Offers a server that is behind to read for it from peers that it may be unable to reach.
     OfferRelay(Offer),
     /// Passes on the question of an [`InodeReply::Relay`]. The answer is [`InodeReply::Attested`] with this number.

@@ -106,10 +106,14 @@ pub const VOUCH_MARGIN: Duration = millis(50);
 pub const FENCE_SHUTS_AHEAD: Duration = millis(50);
 /// A mount that should have looked at its references this long ago, and has not, loses its pages to its keeper.
 pub const SILENT_HOLDER_MAX: Duration = millis(20);
-/// The most that a holder of many pages may ask for beyond that.
+/// A holder drops all its shared pages within this time, and a notice waits so much longer for one that has some of its file.
+pub const SWEEP_TIME: Duration = LEASE_MAX.saturating_sub(VOUCH_MIN);
+/// The most that a client of level 2 may ask for instead.
 pub const SWEEP_TIME_MAX: Duration = secs(5);
 /// How long a holder that goes on pinging has to confirm a notice, at least.
 pub const NOTICE_PATIENCE: Duration = millis(600);
+/// The same for one that has said that it is heeding the notice.
+pub const HEEDING_MAX: Duration = millis(8250);
 /// How long a reference may rest on a lock or a read lease. Halfway through, the servers are told of it.
 pub const COVER_USED_FOR: Duration = millis(200);
 /// How long a reference keeps flags after their last use, unless a notice comes for them.
@@ -384,6 +388,10 @@ const _: () = {
     );
     // A dead holder's session, and so its references, outlast its sweep.
     assert!(ms(outlasting(VOUCH_MIN)) + ms(SWEEP_TIME_MAX) < ms(OPEN_REF_LEASE));
+    // A server that has restarted, and so knows no holder, waits out their sweeps along with the old leases.
+    assert!(ms(outlasting(VOUCH_MIN)) + ms(SWEEP_TIME) <= ms(outlasting(LEASE_MAX)));
+    // No holder keeps a change waiting for the promised ten seconds.
+    assert!(ms(HEEDING_MAX) + ms(SWEEP_TIME) + ms(REPLICA_TICK) + ms(LEADER_TICK) < 9500);
     // A client that pings as usual stays in touch, and finds out in time if it has gone deaf.
     assert!(ms(PING_GAP_MAX) + ms(HELD_UP) + ms(VOUCH_MARGIN) < ms(VOUCH_MIN));
     // Its fence stays open, and its keeper has as long to drop pages as it has itself.

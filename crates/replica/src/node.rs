@@ -176,7 +176,7 @@ impl ServerState {
             Request::Goodbye => self.forget(link),
             Request::References { serial, references } => self.handle_references(link, serial, references),
             Request::SweepTime(time) => self.sessions.set_sweep_time(link, time),
-            Request::EndVouch => self.sessions.end_vouch(link),
+            Request::EndVouch => self.sessions.end_vouch(link, self.now),
             Request::HeldAdvisoryLocks(held) => {
                 let added = held.serials.len().saturating_sub(self.sessions.count_advisory_locks(link));
                 if self.charge(link, self.sessions.credential(link), Resource::OpenRefs, added) {
@@ -246,6 +246,7 @@ impl ServerState {
             InodeRequest::Unnoticed(version, change) => {
                 self.sessions.references.note_unnoticed(inode, version, change)
             }
+            InodeRequest::Heeding(id) => self.shard.notices.handle_heeding(&context!(self), link, id),
             InodeRequest::Heeded(id) => self.shard.notices.handle_heeded(&mut context!(self), link, id),
             InodeRequest::CatchUp => {
                 self.catch_up(link, inode);

@@ -2,10 +2,10 @@
 //!
 //! The guarantee is that a holder is waited for while any pong that it got before the notice vouches for it.
 //! After that its reference is dropped, and pongs stop vouching until it speaks of its references again. So a
-//! frozen machine holds up one write, however many files it has open. One with many copies is also given the time
-//! that it has asked for, to take those back from its kernel.
+//! frozen machine holds up one write, however many files it has open. One that has pages of the file is
+//! also given the time to drop them. One that says that it is heeding the notice gets much longer, while it pings.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sixfold_protocol::access::CredentialPrefix;
@@ -13,7 +13,7 @@ use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::InodeReply;
 use sixfold_protocol::reference::{Audiences, Change, Flags, Notice, Notified};
-use sixfold_protocol::timing::{HELD_UP, NOTICE_PATIENCE};
+use sixfold_protocol::timing::{HEEDING_MAX, HELD_UP, NOTICE_PATIENCE, SWEEP_TIME, surely_within};
 use sixfold_protocol::{InodeId, Instant, OpId, unless_planted};
 
 use crate::Result;
@@ -29,13 +29,13 @@ const PROMPT_HOLDER: Duration = Duration::from_millis(50);
 const SLOW_HOLDERS_DIVISOR: u32 = 4;
 /// Nobody vouches for a read-only credential that needs this long to make up for its slow answers.
 const DEBT_MAX: Duration = Duration::from_secs(5);
-/// How long a notice waits for a holder that has many pages to drop, unless its credential is read-only.
-const SWEEP_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Notices {
     pending: BTreeMap<OpId, Pending>,
     counts: HashMap<CredentialPrefix, usize>,
+    /// The holders that are awaited, and have asked for more time.
+    heeding: BTreeSet<(LinkId, OpId)>,
     /// For each read-only credential, when it will have made up for its slow answers. A writer is not
     /// limited so, since it could as well keep the inode's lock.
     in_debt_until: HashMap<CredentialPrefix, Instant>,
@@ -77,7 +77,7 @@ impl Notices {
             }
             let is_sweeping = sweepers.binary_search(&link).is_ok() && !is_read_only(cx, link);
             let until = cx.sessions.vouch(link).until;
-            awaited.insert(link, if is_sweeping { until.max(cx.now + SWEEP_PATIENCE) } else { until });
+            awaited.insert(link, if is_sweeping { until.max(cx.now + HEEDING_MAX) } else { until });
         }
         let audiences = cx.sessions.references.audiences(inode);
         let pending = Pending {
@@ -127,6 +127,27 @@ impl Notices {
         pending.awaited.iter().filter(is_late).map(|(link, _)| *link)
     }
 
+    /// A read-only client gets no more time, because it must not be able to stop writers.
+    pub(crate) fn handle_heeding(&mut self, cx: &Context, link: LinkId, id: OpId) {
+        if let Some(pending) = self.pending.get_mut(&id).filter(|_| !is_read_only(cx, link))
+            && let Some(until) = pending.awaited.get_mut(&link)
+        {
+            *until = pending.sent_at + HEEDING_MAX;
+            self.heeding.insert((link, id));
+        }
+    }
+
+    /// No vouch outlasts the time that a holder has asked for. So it finds itself out of touch before it is given up.
+    pub(crate) fn longest_vouch(&mut self, cx: &Context, link: LinkId) -> Duration {
+        if self.is_in_debt(cx, link) {
+            return Duration::ZERO;
+        }
+        let until = |&(link, id): &(LinkId, OpId)| self.pending.get(&id)?.awaited.get(&link);
+        self.heeding.retain(|heeding| until(heeding).is_some());
+        let first = self.heeding.iter().filter(|(holder, _)| *holder == link).filter_map(until).min();
+        first.map_or(Duration::MAX, |until| surely_within(*until - cx.now))
+    }
+
     pub(crate) fn handle_heeded(&mut self, cx: &mut Context, link: LinkId, id: OpId) {
         let Some(pending) = self.pending.get_mut(&id) else { return };
         if pending.awaited.remove(&link).is_some() {
@@ -164,9 +185,10 @@ impl Notices {
     /// A holder in good standing gets a moment even without a vouch, and longer if it goes on pinging.
     fn deadline(&self, cx: &Context, link: LinkId, pending: &Pending, vouched_until: Instant) -> Instant {
         let (vouch, sent_at) = (cx.sessions.vouch(link), pending.sent_at);
-        let copied = cx.sessions.references.flags(link, pending.inode) & Flags::COPIES;
-        let sweep_time =
-            if pending.change.concerns.intersects(copied) { vouch.sweep_time } else { Duration::ZERO };
+        let outdated = cx.sessions.references.flags(link, pending.inode) & pending.change.concerns;
+        let times = [(Flags::PAGES, SWEEP_TIME), (Flags::COPIES, vouch.sweep_time)];
+        let needed = times.into_iter().filter(|(flags, _)| outdated.intersects(*flags));
+        let sweep_time = needed.map(|(_, time)| time).max().unwrap_or_default();
         let deadline = unless_planted!(
             vouch.until.min(vouched_until.max(sent_at + NOTICE_PATIENCE)) + sweep_time,
             "notice-give-up-while-vouching",
@@ -201,7 +223,7 @@ impl Notices {
         if waited > PROMPT_HOLDER && is_read_only(cx, link) {
             let until = self.in_debt_until.entry(cx.sessions.credential(link)).or_default();
             let debt = (*until - cx.now) + (waited - PROMPT_HOLDER) * SLOW_HOLDERS_DIVISOR;
-            *until = cx.now + debt.min(2 * DEBT_MAX);
+            *until = cx.now + debt.min(3 * DEBT_MAX);
         }
     }
 }

@@ -125,7 +125,7 @@ pub(crate) struct Vouch {
     pub(crate) until: Instant,
     /// Pongs do not vouch, because the client has let a notice run out, or has said that it hears nothing.
     pub(crate) has_lapsed: bool,
-    /// How much longer the client needs to give up its copies.
+    /// How much longer a client of level 2 needs to give up its copies.
     pub(crate) sweep_time: Duration,
 }
 
@@ -462,7 +462,8 @@ impl Sessions {
 
     /// Gives for how long a pong that is about to be sent vouches, which is `wanted` or not at all.
     pub(crate) fn vouch_for(&mut self, link: LinkId, wanted: Duration, now: Instant) -> Duration {
-        let Some(Session { vouch, .. }) = self.by_link.get_mut(&link).filter(|it| !it.vouch.has_lapsed)
+        let Some(Session { vouch, .. }) =
+            self.by_link.get_mut(&link).filter(|it| !it.vouch.has_lapsed && !wanted.is_zero())
         else {
             return Duration::ZERO;
         };
@@ -477,10 +478,10 @@ impl Sessions {
     }
 
     /// The client has shown that it counts on none of this session's vouches.
-    pub(crate) fn end_vouch(&mut self, link: LinkId) {
-        self.by_link
-            .entry(link)
-            .and_modify(|it| it.vouch = Vouch { until: Instant(0), has_lapsed: true, ..it.vouch });
+    pub(crate) fn end_vouch(&mut self, link: LinkId, now: Instant) {
+        self.by_link.entry(link).and_modify(|it| {
+            it.vouch = Vouch { until: it.vouch.until.min(now), has_lapsed: true, ..it.vouch }
+        });
     }
 
     /// A read-only client gets no more time, because it must not be able to stop writers.

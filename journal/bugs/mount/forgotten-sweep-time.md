@@ -1,4 +1,4 @@
-# A restarted server forgets the time that it had granted for a sweep
+# A restarted server forgot the time that it had granted for a sweep
 
 **Found by** a model's review of the code. The simulator shows it. Nobody has shown it on real processes.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The [sweep time](../../decisions/sweep-time.md) is kept only in a server's memory. After a start, a server waits 2 s for old leases, which leaves a sweep about 1.2 s.
 
-**Not fixed,** and none of these was built:
+**At first** none of these was built:
 
 | Option | Against it |
 |---|---|
@@ -14,6 +14,7 @@
 | Store the longest time in the superblock, and wait only that | The same whenever some mount has gigabytes mapped, unless changes learn to wait for it. It also changes the format |
 | Limit each mount to what it drops in 1.2 s | Random loads over a larger mapping become hundreds of times slower |
 
-The second is the one to build, with a wait that does not count as an outage.
+**Fix.** We had meant to build the second, and [built the third](../../decisions/sweep-time.md#a-fixed-time). In any real set some mount has pages, so the second would have slowed every restart.
 
-**Test.** `a_write_waits_for_such_a_sweep_although_the_servers_have_restarted`, which is expected to fail.
+**Tests.** `a_mount_keeps_no_more_pages_than_it_can_drop_while_its_servers_restart` has the limit and the restart on real processes.
+`a_write_waits_for_such_a_sweep_although_the_servers_have_restarted` used to ask for 4 s, which no mount can any more. Its sweep now takes the fixed time.

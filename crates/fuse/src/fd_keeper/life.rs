@@ -24,8 +24,8 @@ pub fn keep_device() {
     let numbers = std::env::args().skip(1).filter_map(|number| number.parse().ok());
     // SAFETY: the mount has passed these descriptors on, and nothing else here takes them.
     let mut files = numbers.map(|number: u32| unsafe { OwnedFd::from_raw_fd(number as i32) });
-    let (Some(marks), Some(fence), Some(pages)) = (files.next(), files.next(), files.next()) else { return };
-    let watch: &Watch = Box::leak(Box::new(Watch::of_files([marks, fence, pages])));
+    let Ok(watched) = Vec::from_iter(files.by_ref().take(4)).try_into() else { return };
+    let watch: &Watch = Box::leak(Box::new(Watch::of_files(watched)));
     watch.keeper.store(std::process::id(), Ordering::Relaxed);
     let proc = leave_all_mounts().map(|proc| &*Box::leak(Box::new(proc)));
 
@@ -49,12 +49,14 @@ pub fn keep_device() {
             watch.fence_alarm.wait();
         }
     });
-    thread::spawn(|| {
-        loop {
-            watch.pages_alarm.wait();
-            sweep::drop_pages(|pages| pages.is_shared, || watch.pages_alarm.is_pending());
-        }
-    });
+    for (alarm, is_shared) in [(&watch.shared_alarm, true), (&watch.exclusive_alarm, false)] {
+        thread::spawn(move || {
+            loop {
+                alarm.wait();
+                sweep::drop_pages(|pages| pages.is_shared == is_shared, || alarm.is_pending());
+            }
+        });
+    }
 
     // SAFETY: both pointers are valid.
     unsafe { libc::sigwait(&signals(&[libc::SIGUSR1]), &mut 0) };

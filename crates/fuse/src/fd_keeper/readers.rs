@@ -6,6 +6,7 @@ use std::{io, iter, thread};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sixfold_protocol::{Clock, Instant};
 use sixfold_transport::{Pool, SystemClock};
 
@@ -16,9 +17,7 @@ use crate::quirks::Syscall;
 
 /// The `ioctl`, whose argument is a [`Question`]. It returns when the read may go on.
 pub(crate) const MAY_PASS: u32 = libc::_IOW::<[u64; 2]>(b'6' as u32, 0x80) as u32;
-/// A read of a sound set queues only behind so many of one that is down. A plain `read` keeps no thread.
-const ASKERS_MAX: usize = 1024;
-/// No more threads than this wait at once.
+/// No more threads than this wait at once. Each gets one here, so that no read queues behind those of a set that is down.
 const READERS_MAX: i32 = 1 << 16;
 
 /// Which read waits.
@@ -42,7 +41,10 @@ pub(super) fn fail_those_of_last_keeper(watch: &Watch) {
 }
 
 pub(super) fn serve(watch: &'static Watch, proc: Option<&'static File>) -> ! {
-    let mut askers = Pool::new("asker", ASKERS_MAX, move |(reader, since)| ask(watch, proc, reader, since));
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    let mut askers =
+        Pool::new("asker", READERS_MAX as usize, move |(reader, since)| ask(watch, proc, reader, since));
     let has_readers = |limit| poll(&mut [PollFd::new(&watch.marks.0, PollFlags::IN)], limit) == Ok(1);
     let (mut since, at_once) = (Instant(0), Timespec::default());
     loop {

@@ -1,6 +1,7 @@
 //! Drops the pages of a mount that does not answer.
 //!
-//! A drop stops at a page that is being read, and waits there for the mount. So a drop that is slow is split, and its parts
+//! The will leaves out the pages that are being read. But the kernel may read a page again, or have to write it back, and a drop
+//! waits there for the mount. So a drop that is slow is split, and its parts
 //! are made by other threads. Those that have no such page come to their end.
 
 use std::collections::VecDeque;
@@ -39,7 +40,7 @@ struct Work {
 
 /// Drops those pages in the will that are `wanted`, until the mount `is_back`.
 pub(super) fn drop_pages(wanted: impl Fn(&Bequest) -> bool, is_back: impl Fn() -> bool) {
-    let queue = will().filter(|(_, pages)| wanted(pages)).map(|(node, pages)| (node, 0..pages.end)).collect();
+    let queue = will().filter(wanted).map(|pages| (pages.node, pages.bytes)).collect();
     let (shared, began) = (Arc::new(Mutex::new(Work { queue, ..Work::default() })), Instant::now());
     while began.elapsed() < SWEEP_TIME_MAX && !is_back() {
         let mut work = shared.lock();
@@ -58,14 +59,17 @@ pub(super) fn drop_pages(wanted: impl Fn(&Bequest) -> bool, is_back: impl Fn() -
     shared.lock().queue.clear();
 }
 
-fn will() -> impl Iterator<Item = (INodeNo, Bequest)> {
+fn will() -> impl Iterator<Item = Bequest> {
     static POSITION: Mutex<()> = Mutex::new(());
     let read = || {
         let (_position, mut file) = (POSITION.lock(), File::from(io::stdin().as_fd().try_clone_to_owned()?));
         file.rewind().and_then(|()| read_rows(file))
     };
-    let bequest =
-        |[node, end, is_shared, _]: [u64; 4]| (INodeNo(node), Bequest { end, is_shared: is_shared != 0 });
+    let bequest = |[node, start, end, is_shared]: [u64; 4]| Bequest {
+        node: INodeNo(node),
+        bytes: start..end,
+        is_shared: is_shared != 0,
+    };
     read().unwrap_or_default().into_iter().map(bequest)
 }
 

@@ -1,4 +1,4 @@
-//! What a mount shares with its keeper: the fence's marks, and two alarms that the mount keeps putting off.
+//! What a mount shares with its keeper: the fence's marks, and three alarms that the mount keeps putting off.
 
 use std::fs::File;
 use std::io;
@@ -17,7 +17,9 @@ use crate::kernel::Marks;
 pub(crate) struct Watch {
     pub(crate) marks: Marks,
     pub(crate) fence_alarm: Alarm,
-    pub(crate) pages_alarm: Alarm,
+    /// For the pages under each kind of lease.
+    pub(crate) shared_alarm: Alarm,
+    pub(crate) exclusive_alarm: Alarm,
     /// These two are known only to the mount.
     pub(crate) is_erected: AtomicBool,
     pub(super) keeper: AtomicU32,
@@ -28,16 +30,17 @@ pub(crate) struct Alarm(OwnedFd);
 impl Watch {
     pub(crate) fn new(marks: Marks) -> io::Result<Self> {
         let alarm = || timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC);
-        Ok(Self::of_files([marks.0, alarm()?, alarm()?]))
+        Ok(Self::of_files([marks.0, alarm()?, alarm()?, alarm()?]))
     }
 
-    pub(super) fn of_files([marks, fence, pages]: [OwnedFd; 3]) -> Self {
+    pub(super) fn of_files([marks, alarms @ ..]: [OwnedFd; 4]) -> Self {
         let (is_erected, keeper) = Default::default();
-        Self { marks: Marks(marks), fence_alarm: Alarm(fence), pages_alarm: Alarm(pages), is_erected, keeper }
+        let [fence_alarm, shared_alarm, exclusive_alarm] = alarms.map(Alarm);
+        Self { marks: Marks(marks), fence_alarm, shared_alarm, exclusive_alarm, is_erected, keeper }
     }
 
-    pub(super) fn files(&self) -> [&OwnedFd; 3] {
-        [&self.marks.0, &self.fence_alarm.0, &self.pages_alarm.0]
+    pub(super) fn files(&self) -> [&OwnedFd; 4] {
+        [&self.marks.0, &self.fence_alarm.0, &self.shared_alarm.0, &self.exclusive_alarm.0]
     }
 
     pub(crate) fn is_keeper(&self, thread: u32) -> bool {

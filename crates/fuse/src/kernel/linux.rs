@@ -19,8 +19,8 @@ use super::{Goal, Kernel, KernelCopy, Lane, Miss, Route, notifications};
 use crate::fd_keeper::Watch;
 use crate::mount_point::{Device, MountPoint};
 
-/// For each kind of [`Wait`].
-const NOTIFIERS_MAX: usize = 512;
+/// For each kind of [`Wait`]. Sweeps limit their own drops.
+const NOTIFIERS_MAX: [usize; 3] = [512, usize::MAX, 512];
 const PROC_READERS_MAX: usize = 16;
 
 /// What a notification may wait for. Each can be behind a call that waits for its servers, and must not use up the others' threads.
@@ -53,14 +53,13 @@ impl Linux {
         watch: Arc<Watch>,
     ) -> Self {
         let channel = notifications::open_again(&channel).unwrap_or(channel);
-        let notifiers =
-            |name| Waiters::new(name, NOTIFIERS_MAX, Some(channel.as_raw_fd()), connection.clone());
+        let notifiers = |most| Waiters::new("notifier", most, Some(channel.as_raw_fd()), connection.clone());
         let readers = |name| Waiters::new(name, PROC_READERS_MAX, None, connection.clone());
         Self {
             path: mount_point.path.clone(),
             device: mount_point.device,
-            notifiers: ["notifier"; 3].map(notifiers),
             movers: Movers::new(mount_point.device, connection.clone()),
+            notifiers: NOTIFIERS_MAX.map(notifiers),
             channel,
             watch,
             refresher: Refresher::new(mount_point, top, connection.clone()),
@@ -94,8 +93,10 @@ impl Kernel for Linux {
         _ = notifications::void_replies(self.channel.as_raw_fd(), node);
     }
 
-    fn drop_pages(&self, node: INodeNo, bytes: Range<u64>) -> BoxFuture<'_, ()> {
-        self.notify(Wait::Pages, move |channel| notifications::drop_pages(channel, node, bytes))
+    fn drop_pages(&self, node: INodeNo, runs: Vec<Range<u64>>) -> BoxFuture<'_, ()> {
+        self.notify(Wait::Pages, move |channel| {
+            runs.into_iter().for_each(|bytes| _ = notifications::drop_pages(channel, node, bytes))
+        })
     }
 
     fn barrier(&self, file: INodeNo) -> BoxFuture<'_, ()> {
@@ -146,7 +147,11 @@ impl Kernel for Linux {
     }
 
     fn keep_shared_pages_until(&self, time: Instant) {
-        self.watch.pages_alarm.set(time);
+        self.watch.shared_alarm.set(time);
+    }
+
+    fn keep_exclusive_pages_until(&self, time: Instant) {
+        self.watch.exclusive_alarm.set(time);
     }
 
     fn is_keeper(&self, thread: u32) -> bool {

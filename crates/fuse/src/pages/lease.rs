@@ -10,6 +10,8 @@ use futures::channel::oneshot;
 use futures::future::{Either, join, select};
 use sixfold_fs::ops::Read;
 use sixfold_fs::{Error, HardWait, LogError, PageLease};
+use sixfold_protocol::Instant;
+use sixfold_protocol::timing::PING_GAP_MAX;
 
 use super::{Pages, State};
 use crate::failure::Result;
@@ -180,8 +182,29 @@ impl Mount {
             (state.exclusive, state.epoch) = (Some(lease.clone()), state.epoch + 1);
             state.shared.take()
         }));
+        self.page_cache.leases.lock().insert(pages.node, lease.clone());
+        if self.page_cache.leases.lock().len() == 1 {
+            self.put_keeper_off();
+        }
         self.client.spawn(self.clone().keep_lease(pages.clone(), lease));
         Ok(())
+    }
+
+    /// If the mount stops running, its keeper drops the pages under exclusive leases before any of those can lapse.
+    pub(crate) async fn put_keeper_off_for_ever(self: Arc<Self>) {
+        loop {
+            self.client.sleep(PING_GAP_MAX / 2).await;
+            self.put_keeper_off();
+        }
+    }
+
+    /// The keeper drops no page that the mount would keep. A pong may have lengthened a lease since this last ran.
+    fn put_keeper_off(&self) {
+        let leases = Vec::from_iter(self.page_cache.leases.lock().values().cloned());
+        let first_doubt = leases.iter().map(|lease| lease.sure_until()).min();
+        let until =
+            first_doubt.map_or(Instant(u64::MAX), |doubt| doubt.max(self.client.now()) + PING_GAP_MAX);
+        self.kernel.keep_exclusive_pages_until(until);
     }
 
     async fn keep_lease(self: Arc<Self>, pages: Arc<Pages>, lease: Arc<PageLease>) {
@@ -202,6 +225,7 @@ impl Mount {
                 join(self.sweep_outdated(&pages), emptied).await;
             }
         }
+        self.page_cache.leases.lock().remove(&pages.node);
         pages.until(|state| state.saved == state.arrived).await;
         pages.update(|state| {
             assert!(state.holds == 0 || lease.is_lost(), "a hold has outlasted its lease");

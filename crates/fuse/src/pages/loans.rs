@@ -1,36 +1,37 @@
-//! Counts the pages that the kernel has been **lent**, and tells the fd keeper where they are.
+//! Keeps the pages that the kernel has been **lent** within a limit, and tells the fd keeper where they are.
 //!
-//! A mount that is cut off or killed must take the shared ones back before the servers stop waiting for it. So it asks them
-//! for as much time as it would need. A read-only credential gets none, and lends fewer pages instead.
+//! A mount that is cut off, paused or killed must take all the shared ones back within
+//! [`SWEEP_TIME`](sixfold_protocol::timing::SWEEP_TIME). journal/decisions/sweep-time.md has the measurements.
 
+use std::collections::BTreeSet;
 use std::ops::{Deref, Range};
 use std::sync::Arc;
-use std::time::Duration;
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use sixfold_fs::Client;
 use sixfold_protocol::hash::HashMap;
-use sixfold_protocol::timing::{LEASE_MAX, SWEEP_TIME_MAX, VOUCH_MARGIN};
 
+use super::sweep::PIECE_BYTES;
 use crate::fd_keeper::{Bequest, LastWill};
 use crate::mount::Mount;
 
-/// What it takes to begin a sweep, and to drop pages. journal/decisions/sweep-time.md has the
-/// measurements, on which these leave slack.
-const TIME_PER_STEP: Duration = Duration::from_micros(100);
-const TIME_PER_MIB: Duration = Duration::from_micros(500);
-/// So many pages are dropped within the time that any notice waits.
-const READ_ONLY_BYTES_MAX: u64 = 1 << 30;
-/// The servers count a sweep from its start, so the time must not fall until the sweep that has lowered it is over.
-const ASKED_FOR_AT_LEAST: Duration = SWEEP_TIME_MAX.saturating_add(LEASE_MAX);
+/// The most that a mount's shared pages may weigh. A read-only credential gets no more time for `MANY_PAGES`, and so half of that.
+const WEIGHT_MAX: u64 = 2 << 30;
+/// A page's **weight** is its size. To begin on a file, a piece of a sweep or a run of pages takes as long as to drop so many bytes.
+const FILE_WEIGHT: u64 = 512 << 10;
+const PIECE_WEIGHT: u64 = 64 << 10;
+const RUN_WEIGHT: u64 = 8 << 10;
+/// So much is dropped at once to make room.
+const ROOM_WEIGHT: u64 = 16 << 20;
 
 /// Runs of pages, and how many bytes they have.
 #[derive(Default)]
 pub(super) struct Runs {
     runs: RangeSet<u64>,
     pub(super) bytes: u64,
+    /// Where they have changed since their loan last followed.
+    changes: Vec<Range<u64>>,
 }
 
 impl Deref for Runs {
@@ -44,104 +45,110 @@ impl Deref for Runs {
 impl Runs {
     pub(super) fn insert(&mut self, run: Range<u64>) {
         self.bytes += self.missing_from(&run);
-        self.runs.insert(run);
+        self.runs.insert(run.clone());
+        self.changes.push(run);
     }
 
     pub(super) fn remove(&mut self, run: Range<u64>) {
         self.bytes -= run.end - run.start - self.missing_from(&run);
-        self.runs.remove(run);
+        self.runs.remove(run.clone());
+        self.changes.push(run);
     }
 
     fn missing_from(&self, run: &Range<u64>) -> u64 {
         self.runs.gaps(run).map(|gap| gap.end - gap.start).sum()
     }
-}
 
-/// Those of all nodes.
-#[derive(Default)]
-pub(super) struct Loans {
-    /// The bytes of shared pages, by node and in all.
-    pages: HashMap<INodeNo, u64>,
-    bytes: u64,
-    asked: Duration,
-    /// The most that has been needed since the last chance to ask for less.
-    peak: Duration,
-}
+    fn weight(&self) -> u64 {
+        let Some(last) = self.last() else { return 0 };
+        let runs = self.len() as u64;
+        FILE_WEIGHT + PIECE_WEIGHT * runs.min(last.end / PIECE_BYTES) + RUN_WEIGHT * runs + self.bytes
+    }
 
-impl Loans {
-    /// It doubles, so that the servers are seldom told.
-    fn time_needed(&self) -> Duration {
-        let time = TIME_PER_STEP * self.pages.len() as u32 + TIME_PER_MIB * (self.bytes >> 20) as u32;
-        Duration::from_millis(if time > VOUCH_MARGIN {
-            (time.as_millis() as u64).next_power_of_two()
-        } else {
-            0
+    /// Where the first pages of this weight end, if there are more.
+    fn end_of_first(&self, mut weight: u64) -> Option<u64> {
+        self.iter().find_map(|run| {
+            let end = run.start + weight;
+            weight = weight.saturating_sub(RUN_WEIGHT + (run.end - run.start));
+            (end < run.end).then_some(end)
         })
     }
+}
+
+/// The weights of the shared pages, by node and in all.
+#[derive(Default)]
+pub(super) struct Loans {
+    weights: HashMap<INodeNo, u64>,
+    weight: u64,
 }
 
 /// One node's part.
 pub(super) struct Loan {
     all: Arc<Mutex<Loans>>,
-    client: Client,
     node: INodeNo,
     will: LastWill,
-    pages: Option<Bequest>,
-    bytes: u64,
+    /// The start of each run that the will has.
+    bequeathed: BTreeSet<u64>,
+    is_shared: bool,
+    weight: u64,
 }
 
 impl Loan {
     pub(super) fn new(mount: &Mount, node: INodeNo) -> Self {
-        let (all, client) = (mount.page_cache.loans.clone(), mount.client.clone());
-        Self { all, client, node, will: mount.will.clone(), pages: None, bytes: 0 }
+        let (all, will) = (mount.page_cache.loans.clone(), mount.will.clone());
+        Self { all, node, will, bequeathed: BTreeSet::new(), is_shared: true, weight: 0 }
     }
 
-    pub(super) fn set(&mut self, pages: Option<Bequest>, bytes: u64) {
-        if std::mem::replace(&mut self.pages, pages) != pages {
-            self.will.set(self.node, pages);
+    pub(super) fn follow(&mut self, served: &mut Runs, is_shared: bool) {
+        let has_new_lease = std::mem::replace(&mut self.is_shared, is_shared) != is_shared;
+        for change in
+            std::mem::take(&mut served.changes).into_iter().chain(has_new_lease.then_some(0..u64::MAX))
+        {
+            self.bequeath(served, change.start.saturating_sub(1)..change.end.saturating_add(1));
         }
         // An exclusive lease leaves time of its own for its pages.
-        let bytes = if pages.is_some_and(|pages| pages.is_shared) { bytes } else { 0 };
-        if bytes == self.bytes {
-            return;
+        let weight = if is_shared { served.weight() } else { 0 };
+        if weight != self.weight {
+            let mut all = self.all.lock();
+            all.weight = all.weight + weight - std::mem::replace(&mut self.weight, weight);
+            _ = if weight == 0 {
+                all.weights.remove(&self.node)
+            } else {
+                all.weights.insert(self.node, weight)
+            };
         }
-        let mut all = self.all.lock();
-        all.bytes = all.bytes + bytes - self.bytes;
-        _ = if bytes == 0 { all.pages.remove(&self.node) } else { all.pages.insert(self.node, bytes) };
-        self.bytes = bytes;
-        all.peak = all.peak.max(all.time_needed());
-        if all.peak > all.asked {
-            all.asked = all.peak;
-            self.client.set_sweep_time(all.asked);
+    }
+
+    /// Rewrites the runs that have any of these bytes. The mount may stop at any moment, so no page that stays is ever left out.
+    fn bequeath(&mut self, served: &Runs, bytes: Range<u64>) {
+        let Self { node, is_shared, .. } = *self;
+        for run in served.overlapping(&bytes).collect::<Vec<_>>().into_iter().rev() {
+            self.bequeathed.insert(run.start);
+            self.will.add(Bequest { node, bytes: run.clone(), is_shared });
         }
+        let is_gone = |start: &u64| served.get(start).is_none_or(|run| run.start != *start);
+        self.bequeathed.extract_if(bytes, is_gone).for_each(|start| self.will.remove(node, start));
     }
 }
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        self.set(None, 0);
+        self.follow(&mut Runs::default(), !self.is_shared);
     }
 }
 
 impl Mount {
-    pub(crate) async fn lower_sweep_time_for_ever(self: Arc<Self>) {
-        loop {
-            self.sleep_while_running(ASKED_FOR_AT_LEAST).await;
-            let all = &mut *self.page_cache.loans.lock();
-            (all.asked, all.peak) = (all.peak, all.time_needed());
-            self.client.set_sweep_time(all.asked);
-        }
-    }
-
-    /// Must come before a page-in. With a read-only credential, the node that has most pages loses them at the limit.
+    /// Must come before a page-in. At the limit, the node whose pages weigh most loses its first.
     pub(super) async fn make_room_for_pages(&self) {
-        let largest = {
-            let all = self.page_cache.loans.lock();
-            let is_full = all.bytes >= READ_ONLY_BYTES_MAX && self.client.is_read_only();
-            is_full.then(|| all.pages.iter().map(|(node, bytes)| (*bytes, node.0)).max()).flatten()
+        let most = if self.client.is_read_only() { WEIGHT_MAX / 2 } else { WEIGHT_MAX };
+        let heaviest = {
+            let Loans { weights, weight } = &*self.page_cache.loans.lock();
+            (*weight >= most).then(|| weights.iter().map(|(node, weight)| (*weight, node.0)).max()).flatten()
         };
-        if let Some(pages) = largest.and_then(|(_, node)| self.pages(INodeNo(node))) {
-            Box::pin(self.sweep_all(&pages)).await;
+        let Some(pages) = heaviest.and_then(|(_, node)| self.pages(INodeNo(node))) else { return };
+        match pages.look(|state| state.served.end_of_first(ROOM_WEIGHT)) {
+            Some(end) => Box::pin(self.sweep(&pages, 0..end)).await,
+            None => Box::pin(self.sweep_all(&pages)).await,
         }
     }
 }

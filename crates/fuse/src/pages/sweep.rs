@@ -26,16 +26,24 @@ const SPLICE_GRACE: Duration = Duration::from_millis(1);
 /// A drop writes its pages back one at a time, and waits for each commit. After so many, a flush sends the rest together.
 const SINGLE_WRITE_BACKS_MAX: u64 = 2;
 /// A sweep drops several pieces side by side.
-const PIECE_BYTES: u64 = 1 << 20;
+pub(super) const PIECE_BYTES: u64 = 1 << 20;
 const HELPERS_MAX: usize = 7;
+const DROPS_MAX: usize = 512;
 pub(super) const END: u64 = 1 << 63;
 
-/// The threads that all sweeps together may use, besides one each.
-pub(super) struct Helpers(Semaphore);
+/// The threads that all sweeps together may use.
+pub(super) struct Threads {
+    /// Besides one for each sweep.
+    helpers: Semaphore,
+    /// A drop of pages with stores waits for their set, and must keep no other set's pages from going in time.
+    for_clean: Semaphore,
+    for_stores: Semaphore,
+}
 
-impl Default for Helpers {
+impl Default for Threads {
     fn default() -> Self {
-        Self(Semaphore::new(HELPERS_MAX))
+        let [helpers, for_clean, for_stores] = [HELPERS_MAX, DROPS_MAX / 8, DROPS_MAX].map(Semaphore::new);
+        Self { helpers, for_clean, for_stores }
     }
 }
 
@@ -107,14 +115,16 @@ impl Mount {
             Lock::WriteBacks.is_awaited();
         }
         pages.update(|state| state.sweeps += 1);
-        let split = |Range { start, end }| {
-            (start..end)
-                .step_by(PIECE_BYTES as usize)
-                .map(move |start: u64| start..end.min(start + PIECE_BYTES))
-        };
-        let pieces = Vec::from_iter(runs.into_iter().flat_map(split));
-        let helpers =
-            Vec::from_iter((1..pieces.len()).map_while(|_| self.page_cache.helpers.0.try_acquire().ok()));
+        let mut numbers = Vec::from_iter(
+            runs.iter().flat_map(|run| run.start / PIECE_BYTES..run.end.div_ceil(PIECE_BYTES)),
+        );
+        numbers.dedup();
+        let pieces = numbers
+            .into_iter()
+            .map(|it| bytes.start.max(it * PIECE_BYTES)..bytes.end.min((it + 1) * PIECE_BYTES));
+        let helpers = Vec::from_iter(
+            (1..pieces.len()).map_while(|_| self.page_cache.threads.helpers.try_acquire().ok()),
+        );
         let drops = stream::iter(pieces)
             .for_each_concurrent(1 + helpers.len(), |piece| self.drop_piece(pages, piece));
         select(pin!(drops), pin!(self.hasten_drops(pages))).await;
@@ -137,12 +147,20 @@ impl Mount {
     }
 
     async fn drop_piece(&self, pages: &Pages, piece: Range<u64>) {
-        while let Some(run) = pages.look(|state| state.served_in(&piece).next()) {
-            let is_asked_for = pin!(pages.until(|state| state.served.gaps(&run).next().is_some()));
-            if let Either::Left(_) =
-                select(self.kernel.drop_pages(pages.node, run.clone()), is_asked_for).await
-            {
-                pages.update(|state| state.served.remove(run.clone()));
+        loop {
+            let runs = pages.look(|state| Vec::from_iter(state.served_in(&piece)));
+            if runs.is_empty() {
+                return;
+            }
+            let is_asked_for = pin!(pages.until(|state| !state.served_in(&piece).eq(runs.iter().cloned())));
+            let dropped = async {
+                let Threads { for_clean, for_stores, .. } = &self.page_cache.threads;
+                let may_wait = pages.look(|state| state.may_be_dirty() && !state.is_doubted);
+                let _thread = if may_wait { for_stores } else { for_clean }.acquire().await;
+                self.kernel.drop_pages(pages.node, runs.clone()).await;
+            };
+            if let Either::Left(_) = select(pin!(dropped), is_asked_for).await {
+                pages.update(|state| state.served.remove(piece.clone()));
             }
         }
     }

@@ -480,12 +480,12 @@ impl Kernel for SimKernel {
     }
 
     /// A drop goes on to its end, even if the mount stops waiting for it.
-    fn drop_pages(&self, node: INodeNo, bytes: Range<u64>) -> BoxFuture<'_, ()> {
+    fn drop_pages(&self, node: INodeNo, runs: Vec<Range<u64>>) -> BoxFuture<'_, ()> {
         let (this, (end, ended)) = (self.this.upgrade().expect("it is borrowed"), oneshot::channel());
         self.client.spawn(async move {
             this.notify().await;
             this.wake().await;
-            if this.has(node) {
+            for bytes in runs.into_iter().filter(|_| this.has(node)) {
                 this.trace(format_args!("drops {bytes:?}"));
                 this.void_replies(node);
                 this.invalidate(bytes).await;
@@ -553,6 +553,8 @@ impl Kernel for SimKernel {
     }
 
     /// A simulated mount never stops running.
+    fn keep_exclusive_pages_until(&self, _: sixfold_protocol::Instant) {}
+
     fn keep_shared_pages_until(&self, _: sixfold_protocol::Instant) {}
 
     fn is_keeper(&self, _: u32) -> bool {

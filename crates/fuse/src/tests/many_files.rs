@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use fuser::{INodeNo, OpenFlags};
 use sixfold_protocol::InodeId;
+use sixfold_protocol::timing::{PING_GAP_MAX, SWEEP_TIME, VOUCH_MIN};
 
 use super::{Machine, READ_ONLY_CREDENTIAL, Studio, write_at};
 use crate::caller::Requester;
@@ -97,22 +98,17 @@ fn a_silent_reader_of_many_pages_holds_nobody_up_for_a_second() {
 }
 
 #[test]
-#[ignore = "known issue: many-open-files"]
 fn a_kernel_that_is_cut_off_with_many_pages_and_a_read_only_credential_keeps_none() {
     assert!(!extend_beside_a_silent_reader(READ_ONLY_CREDENTIAL, Others::Mapped).1, "a page is stale");
 }
 
-/// The reader needs 4 s for its pages, and has asked for that.
+/// The reader needs all the time that its limit on pages allows for.
 fn write_beside_a_long_sweep(restarts_servers: bool) {
-    const SWEEP: Duration = Duration::from_secs(4);
     let mut studio = Studio::new(0, 100, &[libc::O_WRONLY, libc::O_RDONLY]);
-    studio.on(1, async |Machine { kernel, mount, .. }| {
-        mount.client.set_sweep_time(SWEEP);
-        kernel.touch(0, |byte| byte).await
-    });
+    studio.on(1, async |Machine { kernel, .. }| kernel.touch(0, |byte| byte).await);
     studio.stage.pass(Duration::from_secs(1));
     let Machine { host, kernel, .. } = studio.machines[1].clone();
-    kernel.delay_notifications(SWEEP);
+    kernel.delay_notifications(SWEEP_TIME + VOUCH_MIN - PING_GAP_MAX);
     studio.stage.cut_off(host, true);
     if restarts_servers {
         studio.stage.stop_servers(0..6);
@@ -128,7 +124,6 @@ fn a_write_waits_for_the_sweep_of_a_mount_that_is_cut_off() {
 }
 
 #[test]
-#[ignore = "known issue: forgotten-sweep-time"]
 fn a_write_waits_for_such_a_sweep_although_the_servers_have_restarted() {
     write_beside_a_long_sweep(true);
 }

@@ -152,7 +152,7 @@ fn inode_request<P: Payloads>(
             return Ok(Verdict::Ignore);
         }
         InodeRequest::Committed(_) | InodeRequest::CatchUp => {}
-        InodeRequest::Heeded(_) => {}
+        InodeRequest::Heeded(_) | InodeRequest::Heeding(_) => {}
         InodeRequest::Notify(sent) => notify::<P>(sender, sent)?,
         InodeRequest::Unnoticed(_, change) => sender.needs(Role::Client).and_then(|()| of_entries(change))?,
         InodeRequest::ReturnLease(returned, _) => part(returned)?,

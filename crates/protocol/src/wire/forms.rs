@@ -53,7 +53,7 @@ forms! {
         9 ReturnLease(0 part: Part, 1 serial: u64),
         22 Notify(0 notice: Box<Notice>), 23 Unnoticed(0 version: Version, 1 change: NoticedChange), 18 Heeded(0 id: OpId),
         19 OfferRelay(0 offer: Offer), 20 Relayed(0 serial: u64, 1 signed: Option<Box<Signed>>),
-        21 Attest(0 serial: u64, 1 question: Box<Question>),
+        21 Attest(0 serial: u64, 1 question: Box<Question>), 40 Heeding(0 id: OpId),
     }
     struct Offer for relay::Offer { 0 grant: GrantId, 1 sources: [bool; 6] }
     struct Question for relay::Question { 0 boot: BootId, 1 serial: u64, 2 subject: Subject }

@@ -1,7 +1,6 @@
 //! The beginning and the end of sessions, which concern the shard and the limits too.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::admission::Admission;
@@ -34,10 +33,10 @@ impl ServerState {
         // may still trust the read leases that it gave under those grants, so its grants stay until their lease ends.
         for earlier in self.sessions.links_of(hello.client) {
             self.close(earlier);
-            // A client with many copies may still be giving them up.
+            self.sessions.end_vouch(earlier, self.now);
+            // It may still be dropping its pages.
             if self.sessions.vouch(earlier).sweep_time.is_zero() {
-                self.sessions.end_vouch(earlier);
-                self.sessions.references.keep_only_of_all(earlier, Flags::KEEPS);
+                self.sessions.references.keep_only_of_all(earlier, Flags::KEEPS | Flags::PAGES);
             }
             if unless_planted!(hello.host.is_none(), "lease-08-free-a-homes-grants-at-its-new-session", true)
             {
@@ -89,10 +88,8 @@ impl ServerState {
         let (disk_time, sync_age) = (self.shard.jobs.disk_time(clock), self.shard.jobs.sync_age(clock));
         let (batches, queue) = (self.store.synced_batches(), self.queue);
         self.told.note(self.sessions.client(link), batches);
-        let mut vouches_for = Duration::ZERO;
-        if !self.shard.notices.is_in_debt(&context!(self), link) {
-            vouches_for = self.sessions.vouch_for(link, vouch_under(queue), self.now);
-        }
+        let wanted = vouch_under(queue).min(self.shard.notices.longest_vouch(&context!(self), link));
+        let vouches_for = self.sessions.vouch_for(link, wanted, self.now);
         let lacks_peers = self.sessions.lacks_peers(self.now);
         let pong = Reply::Pong {
             lease,

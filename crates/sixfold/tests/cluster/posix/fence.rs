@@ -204,7 +204,7 @@ fn one_sets_outage_holds_up_no_read_of_another() {
 }
 
 /// This sends the mount no request.
-fn is_cached(byte: &u8) -> bool {
+pub(super) fn is_cached(byte: &u8) -> bool {
     let (page, mut state) = (std::ptr::from_ref(byte) as usize & !(rustix::param::page_size() - 1), 0);
     // SAFETY: the page is mapped, and there is room for its state.
     assert_eq!(unsafe { libc::mincore(page as _, 1, &mut state) }, 0);
@@ -373,7 +373,6 @@ fn a_hidden_copy_does_not_stop_at_an_old_end() {
 }
 
 #[test]
-#[ignore = "known issue: jammed-fence"]
 fn any_number_of_reads_can_wait_for_one_set_beside_a_read_of_another() {
     let cluster = Cluster::up("--sets 2 --mounts 1 --hard");
     let [stuck, sound] =
@@ -392,7 +391,6 @@ fn any_number_of_reads_can_wait_for_one_set_beside_a_read_of_another() {
 }
 
 #[test]
-#[ignore = "known issue: busy-mapper-keeps-old-pages"]
 fn a_paused_mount_keeps_no_page_however_many_faults_wait() {
     const STEP: usize = 1 << 19;
     let cluster = Cluster::up("--sets 1");
@@ -410,5 +408,24 @@ fn a_paused_mount_keeps_no_page_however_many_faults_wait() {
         let is_kept = writer.write_all_at(&[1], 0).map(|()| mapping.iter().step_by(4096).any(is_cached));
         cluster.signal(Node::Client(0), Signal::CONT);
         assert!(!is_kept.unwrap(), "a page is kept");
+    });
+}
+
+#[test]
+fn a_keeper_is_replaced_although_it_was_killed_while_a_read_waited() {
+    let cluster = Cluster::up("--sets 2 --mounts 1 --hard");
+    let [stuck, sound] =
+        [0, 1].map(|set| open_named(&cluster, 0, &format!("{}/file", folder_on(&cluster, set))));
+    lose_touch(&cluster);
+    thread::scope(|scope| {
+        scope.spawn(|| send_from(&stuck, 0));
+        sleep(A_WHILE);
+        kill_process(keeper_of(&cluster).unwrap(), Signal::KILL).unwrap();
+        sleep(A_WHILE);
+        let read = scope.spawn(|| sound.read_at(&mut [0], 0).unwrap());
+        sleep(OUTAGE_GRACE);
+        let has_returned = read.is_finished();
+        resume_servers(&cluster);
+        assert!(has_returned, "a read of a sound set has waited");
     });
 }

@@ -177,17 +177,20 @@ fn a_store_of_the_old_value_counts_after_a_write_through_a_hard_link() {
     assert_eq!(contents(&cluster), b"a", "the store was dropped");
 }
 
-/// The store needs nothing from the mount, and the writer does not wait for ever for a mount that is paused.
+/// The writer does not wait for ever for a mount that is paused.
 #[test]
-fn a_store_of_the_old_value_is_reported_if_its_mount_has_lost_the_page() {
-    let (cluster, here, there) = shared_file(b"a");
+fn a_store_of_the_old_value_counts_if_its_mount_has_lost_the_page() {
+    let (cluster, here, there) = shared_file(b"aa");
     let mut map = map(&here);
     cluster.pause(Node::Client(0));
-    there.write_all_at(b"B", 0).unwrap();
-    map[0] = b'a';
-    cluster.signal(Node::Client(0), Signal::CONT);
-    assert!(map.flush().is_err(), "the store was dropped");
-    assert_eq!(contents(&cluster), b"B");
+    there.write_all_at(b"BB", 0).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| map[0] = b'a');
+        thread::sleep(Duration::from_millis(300));
+        cluster.signal(Node::Client(0), Signal::CONT);
+    });
+    map.flush().unwrap();
+    assert_eq!(contents(&cluster), b"aB");
 }
 
 /// The mapped file's pages keep leaving the page cache, after the kernel has pinned them.

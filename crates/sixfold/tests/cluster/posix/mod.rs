@@ -45,6 +45,7 @@ mod setters;
 mod stale_copies;
 mod stale_ends;
 mod stalls;
+mod sweeps;
 mod torn_writes;
 mod true_ends;
 mod two_nodes;

@@ -1,0 +1,104 @@
+//! A mount that falls silent has lost its pages before another machine's change returns, however many it has been asked for.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::thread::{self, sleep};
+use std::time::{Duration, Instant};
+
+use memmap2::{Advice, Mmap, MmapOptions};
+use rustix::mount::{UnmountFlags, unmount};
+use rustix::process::Signal;
+
+use super::fence::is_cached;
+use super::mappings::map;
+use super::open;
+use crate::support::{Cluster, Node};
+
+/// Gives a file of zeroes on mount 1, and a mapping of it on mount 0 that has room for one more page.
+fn map_to_read(cluster: &Cluster, size: usize) -> (File, Mmap) {
+    let writer = open(cluster, 1);
+    writer.set_len(size as u64).unwrap();
+    let file = File::open(cluster.path(0, "file")).unwrap();
+    // SAFETY: only the kernel touches the pages.
+    let mapping = unsafe { MmapOptions::new().len(size + 4096).map(&file) }.unwrap();
+    mapping.advise_range(Advice::PopulateRead, 0, size).unwrap();
+    (writer, mapping)
+}
+
+fn cached_bytes(mapping: &[u8]) -> usize {
+    let page = rustix::param::page_size();
+    let mut states = vec![0; mapping.len().div_ceil(page)];
+    // SAFETY: the pages are mapped, and there is room for their states.
+    assert_eq!(unsafe { libc::mincore(mapping.as_ptr() as _, mapping.len(), states.as_mut_ptr()) }, 0);
+    page * states.into_iter().filter(|state| state & 1 == 1).count()
+}
+
+#[test]
+fn a_mount_keeps_no_more_pages_than_it_can_drop_while_its_servers_restart() {
+    let cluster = Cluster::up("--sets 1");
+    let (writer, mapping) = map_to_read(&cluster, 2200 << 20);
+    assert!(cached_bytes(&mapping) <= 2 << 30, "the mount has no limit");
+    cluster.pause(Node::Client(0));
+    cluster.kill((0..6).map(Node::Server));
+    (0..6).for_each(|server| cluster.start_server(server));
+    let left = writer.write_all_at(&[1], 0).map(|()| cached_bytes(&mapping));
+    cluster.signal(Node::Client(0), Signal::CONT);
+    assert_eq!(left.unwrap(), 0, "a page is stale");
+}
+
+#[test]
+fn a_mapper_that_is_paused_for_a_second_can_load_what_was_appended_meanwhile() {
+    let cluster = Cluster::up("--sets 1");
+    let (writer, mapping) = map_to_read(&cluster, 4096);
+    cluster.pause(Node::Client(0));
+    let paused_at = Instant::now();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            writer.write_all_at(&[1], 4096).unwrap();
+            let (took, loaded) = (paused_at.elapsed(), mapping.advise_range(Advice::PopulateRead, 4096, 1));
+            // A busy machine can make the pause longer, which is the known issue `short-cut-kills-a-mapper`.
+            assert!(loaded.is_ok() || took > Duration::from_millis(1100), "a load would get SIGBUS");
+        });
+        sleep(Duration::from_secs(1));
+        cluster.signal(Node::Client(0), Signal::CONT);
+    });
+}
+
+#[test]
+fn a_paused_mount_keeps_no_page_of_a_writable_mapping_once_its_lease_has_ended() {
+    let cluster = Cluster::up("--sets 1");
+    let [here, there] = [0, 1].map(|mount| open(&cluster, mount));
+    here.set_len(1 << 20).unwrap();
+    let mut mapping = map(&here);
+    mapping.advise(Advice::PopulateRead).unwrap();
+    mapping[0] = 1;
+    cluster.pause(Node::Client(0));
+    let left = there.write_all_at(&[2], 1 << 19).map(|()| cached_bytes(&mapping[1 << 16..]));
+    cluster.signal(Node::Client(0), Signal::CONT);
+    assert_eq!(left.unwrap(), 0, "a page is stale");
+    assert!(mapping.flush().is_err() || std::fs::read(cluster.path(1, "file")).unwrap()[0] == 1);
+}
+
+#[test]
+fn stores_outlast_such_a_pause_if_nobody_else_uses_their_file() {
+    let cluster = Cluster::up("--sets 1");
+    let here = open(&cluster, 0);
+    here.set_len(8 << 20).unwrap();
+    let mut mapping = map(&here);
+    mapping.fill(1);
+    cluster.pause(Node::Client(0));
+    sleep(sixfold_protocol::timing::OPEN_REF_LEASE);
+    cluster.signal(Node::Client(0), Signal::CONT);
+    mapping.flush().unwrap();
+    assert!(std::fs::read(cluster.path(1, "file")).unwrap() == vec![1; 8 << 20]);
+}
+
+#[test]
+#[ignore = "known issue: forced-unmount-keeps-old-pages"]
+fn a_forced_unmount_leaves_no_page() {
+    let cluster = Cluster::up("--sets 1");
+    let (writer, mapping) = map_to_read(&cluster, 4096);
+    _ = unmount(cluster.path(0, ""), UnmountFlags::FORCE);
+    writer.write_all_at(&[1], 0).unwrap();
+    assert!(!is_cached(&mapping[0]), "a page is stale");
+}

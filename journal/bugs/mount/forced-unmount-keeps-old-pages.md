@@ -1,0 +1,18 @@
+# After `umount -f`, mappings keep their old bytes
+
+**Found by** a model that checked real mounts against the promises. It is open, and 0.2.0 has it too.
+
+**How it shows.** A read-only mapping gives its old bytes 10 s after another machine has overwritten them. On a killed mount it gets `SIGBUS`.
+
+**Cause.** `umount -f` aborts the connection first, and sends no request (`fuse_umount_begin`). The kernel takes no notification after that, and keeps its pages.
+
+**Not fixed.** These were reasoned through, and none was built:
+
+| The idea | Why not |
+|---|---|
+| Have the keeper sweep once it sees the abort | Its notifications are refused, as we had [found earlier](../../decisions/fence.md#the-options) |
+| Open or map each file again, which empties its cache | An `open` fails after the abort. A descriptor that is kept for the purpose makes every plain `umount` fail |
+| Page out each process's mappings with `process_madvise` | That spares pages which two processes share, or which are locked in memory |
+| Stay alive and keep others from changing those files | Their wait would have no end |
+
+**Test.** `a_forced_unmount_leaves_no_page`, which is expected to fail.

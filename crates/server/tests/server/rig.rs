@@ -107,7 +107,11 @@ impl Rig {
             asked: Vec::new(),
             locks_asked: BTreeSet::new(),
         };
-        rig.pass(2 * LEASE_MAX);
+        // The server votes only once its superblock has a record of this run.
+        for _ in 0..8 {
+            rig.pass(LEASE_MAX / 4);
+            rig.sync();
+        }
         rig
     }
 

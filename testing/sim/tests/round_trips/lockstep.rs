@@ -128,8 +128,10 @@ impl Lockstep {
             delayed_inode: None,
             last_entry_bytes: 0,
         };
-        world.pass(2 * LEASE_MAX);
+        // A server votes only once its superblock has a record of this run, which begins with the greetings.
+        world.pass(LEASE_MAX * 7 / 4);
         world.introduce_servers();
+        world.pass(LEASE_MAX / 4);
         world.file = world.create(NAME);
         world.call(1, async |client, _| client.stat(InodeId::ROOT).await).0.unwrap();
         world.clients[0].advise_lock(world.file);

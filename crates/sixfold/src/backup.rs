@@ -142,9 +142,9 @@ impl Backup {
         let (replay_old_wal, level_max) = (opening.replay_old_wal, spoken_levels().newest);
         let review =
             Review::prepare(self, cluster, Options { replay_old_wal, level_max, ..Options::default() })?;
-        cluster.start_on_backup(&Vec::from_iter(self.folders.keys().copied()))?;
+        cluster.start_on_backup(&review.servers)?;
         let survey = Survey::start(&Access::load(&cluster.volume_file(), Role::Admin)?)?;
-        await_readable(&survey, self)?;
+        await_readable(&survey, &review.servers)?;
         Ok((cluster.remount(0)?, review, survey))
     }
 }

@@ -49,4 +49,4 @@ pub use pipe::messages_received;
 pub use policy::{Cost, Incoming, Outgoing, Policy, Terms};
 pub use pool::Pool;
 pub use runtime::{Runtime, ServerIo};
-pub use system::{SystemClock, random};
+pub use system::{SystemClock, raise_file_limit, random};

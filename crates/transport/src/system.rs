@@ -95,7 +95,7 @@ pub fn random() -> u64 {
 }
 
 /// Lifts the limit on open files as far as allowed: the usual 1,024 is less than a socket for each client.
-pub(crate) fn raise_file_limit() {
+pub fn raise_file_limit() {
     let mut limit = getrlimit(Resource::Nofile);
     limit.current = limit.maximum;
     if let Err(error) = setrlimit(Resource::Nofile, limit) {

@@ -301,6 +301,10 @@ pub(super) fn review_asides(local: &mut Local) -> crate::Result<()> {
             open.insert(aside.inode);
         }
     }
+    // Nobody can decide a dispute in a backup, which shows what its other folders have.
+    if local.store().options().is_backup {
+        open.clear();
+    }
     let disputes = &mut local.backlog().disputes;
     disputes.has_news |= open != disputes.set_aside;
     disputes.set_aside = open;

@@ -11,7 +11,7 @@ use sixfold_fs::ops::{List, Listed};
 use sixfold_fs::tree::{self, Event, Fault, Problem};
 use sixfold_protocol::admission::Marks;
 use sixfold_protocol::query::Health;
-use sixfold_protocol::{FORGETFUL_MAX, InodeId, READ_QUORUM, SetId, WRITE_QUORUM};
+use sixfold_protocol::{FORGETFUL_MAX, InodeId, READ_QUORUM, ServerId, SetId, WRITE_QUORUM};
 use sixfold_store::{Identity, Options};
 
 use super::Backup;
@@ -27,6 +27,8 @@ const START_PATIENCE: Duration = Duration::from_secs(60);
 /// What the folders have shown.
 #[derive(Default)]
 pub(super) struct Review {
+    /// Those whose folders count. No other is started, since it has not been aligned.
+    pub servers: Vec<ServerId>,
     lacks: BTreeMap<InodeId, Lack>,
     /// The sets that were copied before another.
     earlier: BTreeSet<SetId>,
@@ -37,6 +39,8 @@ pub(super) struct Review {
 impl Review {
     /// Makes the cluster's folders fit to be served, a set at a time.
     pub(super) fn prepare(backup: &Backup, cluster: &Cluster, options: Options) -> Result<Self> {
+        // Six indexes may keep more files open than the usual limit allows.
+        sixfold_transport::raise_file_limit();
         let (mut review, mut progress) = (Self::default(), Progress::start());
         let open = |set: SetId| -> Result<Vec<Folder>> {
             let named = backup.folders.iter().filter(|(server, _)| server.set() == set);
@@ -66,6 +70,7 @@ impl Review {
                 folders.iter().all(|it| it.store.superblock().salvage_under_way().is_none()),
                 "set {set} was copied in the middle of a salvage"
             );
+            review.servers.extend(folders.iter().map(|folder| folder.server));
             review.lacks.append(&mut align(&mut folders, &mut progress)?);
             for ledger in folders.iter().map(|folder| folder.store.ledger()) {
                 marks.extend(sets().filter(|other| *other != set).map(|other| (other, ledger.marks(other))));
@@ -119,7 +124,7 @@ impl Review {
             }
         }
         for Problem { inode, detail, .. } in
-            report.problems.iter().filter(matters).cloned().collect::<Vec<_>>()
+            BTreeSet::from_iter(report.problems.iter().filter(matters).cloned())
         {
             tell(client, inode, &detail).await;
             count += 1;
@@ -138,12 +143,13 @@ impl Review {
 }
 
 /// Returns once the mount could read from every set.
-pub(super) fn await_readable(survey: &Survey, backup: &Backup) -> Result<()> {
-    let (servers, began) = (Vec::from_iter(backup.folders.keys().copied()), Instant::now());
+pub(super) fn await_readable(survey: &Survey, servers: &[ServerId]) -> Result<()> {
+    let began = Instant::now();
     loop {
-        let is_ready = |health: &Health| health.counts_for_reads() || health.loss.is_some();
-        let heard = servers.iter().zip(survey.health_of(&servers));
-        let late = Vec::from_iter(heard.filter(|(_, it)| !it.as_ref().is_ok_and(is_ready)).map(|it| *it.0));
+        let heard = servers.iter().zip(survey.health_of(servers));
+        let late = Vec::from_iter(
+            heard.filter(|(_, it)| !it.as_ref().is_ok_and(Health::counts_for_reads)).map(|it| *it.0),
+        );
         if late.is_empty() {
             return Ok(());
         }

@@ -11,7 +11,9 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::process::Signal;
+use sixfold_protocol::generation::Superblock;
 use sixfold_protocol::{InodeId, SetId};
+use sixfold_store::{FolderDisk, Options, Store};
 
 use crate::support::{BASE_PORT, Cluster, Node, PROGRAM, Ran, eventually, noise, sixfold};
 
@@ -237,6 +239,48 @@ fn folders_from_two_moments_give_what_four_of_them_have_and_name_the_rest() {
     assert_eq!(said.matches("cannot be read in full").count() as u64, SHOTS, "{said}");
     assert!((0..SHOTS).all(|shot| said.contains(&format!("\n/{shot}/frame (inode"))), "{said}");
     assert_eq!(fs::read_dir(mount.join("0")).unwrap().count(), 2);
+}
+
+#[test]
+fn a_late_folder_that_is_damaged_keeps_nobody_from_the_rest() {
+    let (cluster, copies) = backed_up(1);
+    fs::write(cluster.path(0, "late"), noise(0, 1 << 20)).unwrap();
+    cluster.tool("heal --wait 60").succeeded();
+    copy_now(&cluster, 5..6, &copies);
+    fs::write(copies[5].join("sixfold-store/superblock"), noise(1, 8192)).unwrap();
+    let (opened, _, said) = open_telling(&cluster, &copies);
+    // By then a server on that folder would have compared it with the others.
+    thread::sleep(Duration::from_secs(3));
+    opened.assert_has_old_shots();
+    assert!(said.contains("every file"), "{said}");
+}
+
+#[test]
+fn a_backup_from_during_a_dispute_shows_what_the_other_folders_have() {
+    let (cluster, copies) = backed_up(1);
+    cluster.tool("heal --wait 60").succeeded();
+    cluster.dev("down").succeeded();
+    for (server, copy) in copies.iter().enumerate().take(5) {
+        fs::remove_dir_all(cluster.data(server))
+            .and_then(|()| fs::rename(copy, cluster.data(server)))
+            .unwrap();
+    }
+    // The sixth does not remember them as newer, as if they had gone back by only a moment.
+    let identity = FolderDisk::identify(&cluster.data(5)).unwrap();
+    let mut store =
+        Store::open(FolderDisk::open(cluster.data(5)).unwrap(), identity, Options::default()).unwrap();
+    store.write_superblock(&Superblock { peers: Default::default(), ..store.superblock().clone() });
+    while let Some(job) = store.poll_job() {
+        store.handle_done(job.run()).unwrap();
+    }
+    drop(store);
+    cluster.dev("start --servers").succeeded();
+    eventually("it keeps a version aside", || {
+        String::from_utf8_lossy(&cluster.tool("status").output.stdout).contains("is disputed")
+    });
+    cluster.dev("down").succeeded();
+    let folders = Vec::from_iter((0..6).map(|server| cluster.data(server)));
+    open_telling(&cluster, &folders).0.assert_has_old_shots();
 }
 
 #[test]

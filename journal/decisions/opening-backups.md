@@ -29,12 +29,15 @@ Only the last was built.
 The command opens one set's stores itself, and compares their inventories. Each inode that differs gets the newest committed version that four folders have, or else the newest of all.
 The rest of its log is settled by the very function that a recovery uses. The stripes that are then on fewer than four folders are counted, so the list of damaged files is exact.
 
-Our first idea for admission was to write a new, mended timeline into each superblock, which needs no flag. But a folder that had been opened in place would then pass for mended if it were ever restored.
-So the servers get a hidden flag, which leaves nothing on disk. With it they delete no file either.
+The servers skip admission by a hidden flag, with which they delete no file either. The mount's flag keeps its file locks apart from those of the live volume, whose id it has.
+
+We first let `--in-place` align the folders themselves, since that flag had always changed them. A model then opened three early folders and a late one, and so destroyed a version that five folders had held.
+To refuse such an alignment would have kept the largest backups shut. So `--in-place` now copies all but the finished segments of the extent store, and links to those.
+No address there is written twice, and a store frees nothing through a link. That also keeps a migration or a mend from changing the backup.
 
 The names are checked once the mount is there, so nobody waits for that. They are mended only if they disagree, every set is there, and each has five folders.
 
 ## What it costs
 
-Each store is opened two or three times in place of once, and all its inode rows are read before the mount appears. The command returns only after it has been through all names.
+Each store is opened two or three times in place of once, and its whole index is read before the mount appears. A folder that fails this is left out. The command returns only after it has been through all names.
 It exits with 0 if it has named unreadable files, since the backup is open. It reads the data only of files that differ or are known to be damaged, so rot that nobody has met shows when the file is copied.

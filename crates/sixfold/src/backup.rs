@@ -9,9 +9,9 @@ mod folder;
 mod review;
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::fs::{self, DirBuilder};
 use std::net::{Ipv4Addr, TcpListener};
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{DirBuilderExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -46,10 +46,10 @@ pub(crate) enum Command {
 pub(crate) struct Opening {
     #[command(flatten)]
     place: Place,
-    /// Run on the folders themselves, which changes them. Otherwise they are copied into --dir first.
-    // Gains the time and room of a copy, where the file system has no reflinks; nothing was measured. Off
-    // because servers replay, migrate and repair their folders. Turn it on for folders that are throwaway
-    // copies already, such as a restore from tape. See journal/decisions/second-claimants.md.
+    /// Read the files' data from the folders themselves, which must then stay. Only the rest is copied into --dir.
+    // Gains most of the time and room of a copy, where the file system has no reflinks; nothing was measured. Off
+    // because the mount then depends on the folders. Turn it on for a large backup. See
+    // journal/decisions/opening-backups.md.
     #[arg(long)]
     in_place: bool,
     /// As for `sixfold server`: take folders of disk format 7 although their WAL is not empty.
@@ -128,7 +128,7 @@ impl Backup {
             let data = cluster.data_folder(server);
             fs::create_dir_all(data.with_file_name(""))?;
             if opening.in_place {
-                symlink(folder, &data)?;
+                copy_thinly(folder, &data).context("where room is short, name another --dir")?;
             } else {
                 copy(folder, &data).context("where room is short, name another --dir, or see --in-place")?;
             }
@@ -189,6 +189,16 @@ fn close(cluster: &Cluster) -> Result<()> {
     }
     cluster.delete(&copied)?;
     Ok(fs::remove_file(mark)?)
+}
+
+/// Aligning and mending drop whatever the other folders lack, so they never run on the backup itself.
+fn copy_thinly(from: &Path, to: &Path) -> Result<()> {
+    for (part, may_link) in FolderDisk::parts(from)? {
+        let (from, to) = (from.join(&part), to.join(&part));
+        DirBuilder::new().recursive(true).mode(0o700).create(to.with_file_name(""))?;
+        if may_link { symlink(from, to)? } else { copy(&from, &to)? }
+    }
+    Ok(())
 }
 
 /// A store's files have large holes, which `cp` keeps. It also shares their blocks where the file system can.

@@ -50,6 +50,10 @@ pub(crate) struct Args {
     /// Mount only this folder of the volume.
     #[arg(long, value_name = "PATH", default_value = "/")]
     subfolder: PathBuf,
+    // Gains locks that are apart from the live volume's. Off because a live mount must know of lost ones. Only `backup open`
+    // turns it on. See journal/decisions/opening-backups.md.
+    #[arg(long, hide = true)]
+    opened_backup: bool,
     /// Have root act as the user and group 65534, and honour nobody's capabilities.
     // Gains safety from root's mistakes on this machine, and no speed. Off because restores and `rsync -a` need root's
     // rights. Turn it on for workstations and render nodes. See journal/decisions/confined-mounts.md.
@@ -164,6 +168,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         set_id: args.allow_suid,
         devices: args.allow_dev,
         kill_on_lost_lock: args.kill_on_lost_lock,
+        is_backup: args.opened_backup,
         hard: args.hard,
     };
     // `fuser` frees a buffer of 16 MiB after its handshake, and then asks for another, zeroed. If the allocator still had

@@ -373,6 +373,11 @@ impl Store {
         self.superblock.notes().is_some_and(|notes| notes.is_unverified || notes.damaged.iter().any(covers))
     }
 
+    /// Reads every row, on the caller's thread, so that any damage to the index shows now.
+    pub fn check_index(&self) -> Result<()> {
+        self.storage.scan(Vec::new()..vec![u8::MAX]).try_for_each(|row| row.map(drop))
+    }
+
     /// Makes the store [unverified](Self::is_unverified), also across restarts, because something has happened to its folder.
     pub fn distrust_fragments(&mut self) {
         self.verifier.begin();

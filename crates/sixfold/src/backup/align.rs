@@ -68,7 +68,7 @@ fn align_inode(folders: &mut [Folder], inode: InodeId, is_damaged: bool) -> Resu
     };
     let version = committed(source);
     let lacking = whole().filter(|&place| copies[place].replica_state.last == Version::ZERO).count();
-    if lacking > SET_SIZE - READ_QUORUM || copies[source].is_tombstone() {
+    if lacking >= READ_QUORUM || copies[source].is_tombstone() {
         return folders.iter_mut().try_for_each(|folder| folder.log(inode, WalRecord::Erase)).map(|()| None);
     }
     for (place, copy) in copies.iter().enumerate().filter(|(place, _)| *place != source) {

@@ -20,6 +20,7 @@ pub(super) struct Folder {
 impl Folder {
     pub(super) fn open(path: &Path, identity: Identity, options: Options) -> Result<Self> {
         let store = Store::open(FolderDisk::open_formatted(path)?, identity, options)?;
+        store.check_index()?;
         Ok(Self { server: identity.server, store })
     }
 

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use sixfold_fs::Client;
 use sixfold_fs::ops::{List, Listed};
 use sixfold_fs::tree::{self, Event, Fault, Problem};
@@ -42,25 +42,23 @@ impl Review {
         // Six indexes may keep more files open than the usual limit allows.
         sixfold_transport::raise_file_limit();
         let (mut review, mut progress) = (Self::default(), Progress::start());
-        let open = |set: SetId| -> Result<Vec<Folder>> {
-            let named = backup.folders.iter().filter(|(server, _)| server.set() == set);
-            Result::from_iter(named.map(|(&server, name)| {
-                Folder::open(
-                    &cluster.data_folder(server),
-                    Identity { volume: backup.volume, server },
-                    options,
-                )
-                .with_context(|| format!("cannot open {}", name.display()))
-            }))
+        let open = |server| {
+            let folder = Folder::open(
+                &cluster.data_folder(server),
+                Identity { volume: backup.volume, server },
+                options,
+            )?;
+            folder.store.superblock().loss.map_or(Ok(folder), |loss| Err(anyhow!("{loss}")))
         };
         let (sets, mut marks) = (|| (0..backup.sets).map(SetId), Vec::new());
         for set in sets() {
-            let mut folders = open(set)?;
-            folders.retain(|folder| {
-                let (loss, name) = (folder.store.superblock().loss, backup.folders[&folder.server].display());
-                loss.inspect(|loss| eprintln!("sixfold: warning: {name} does not count, because {loss}"))
-                    .is_none()
-            });
+            let mut folders = Vec::new();
+            for (&server, name) in backup.folders.iter().filter(|(server, _)| server.set() == set) {
+                match open(server) {
+                    Ok(folder) => folders.push(folder),
+                    Err(error) => eprintln!("sixfold: warning: {} does not count: {error:#}", name.display()),
+                }
+            }
             let count = folders.len();
             ensure!(
                 count >= READ_QUORUM,
@@ -81,7 +79,8 @@ impl Review {
         }
         for set in sets().filter(|_| backup.sets > 1 && !review.is_short) {
             let marks = Vec::from_iter(marks.iter().filter(|(of, _)| *of == set).map(|(_, marks)| *marks));
-            if open(set)?.iter().filter(|folder| falls_short(folder, &marks)).count() > FORGETFUL_MAX {
+            let counted = review.servers.iter().copied().filter(|server| server.set() == set);
+            if counted.flat_map(open).filter(|folder| falls_short(folder, &marks)).count() > FORGETFUL_MAX {
                 review.earlier.insert(set);
             }
         }

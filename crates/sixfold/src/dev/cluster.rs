@@ -5,7 +5,7 @@
 //! credentials/              one for each role and server
 //! locking                   the mode in which it is mounted
 //! new                       exists until the servers of a new volume have all been formatted
-//! read-only                 exists if the mounts are to refuse every change
+//! read-only                 exists if this is an opened backup
 //! hard                      exists if they are to wait through any outage
 //! metrics                   the first address for metrics, if they are wanted
 //! server/I/{pid,log,data}   server I
@@ -245,7 +245,7 @@ impl Cluster {
             command.args(self.metrics_flag(first_place + index));
             command.args(self.hard_file().exists().then_some("--hard"));
             if self.read_only_file().exists() {
-                command.arg("--read-only");
+                command.args(["--read-only", "--opened-backup"]);
             }
         })?;
         Ok(())

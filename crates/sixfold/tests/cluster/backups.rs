@@ -1,9 +1,9 @@
 //! Copies of the servers' folders are started, or opened, beside the live volume.
 
 use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Seek, SeekFrom, Write};
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -226,7 +226,7 @@ fn a_file_that_moved_between_the_copies_of_two_sets_gets_its_name_or_is_named_as
 #[test]
 fn folders_from_two_moments_give_what_four_of_them_have_and_name_the_rest() {
     let (cluster, copies) = backed_up(1);
-    fs::write(cluster.path(0, "0/note"), "").unwrap();
+    fs::create_dir_all(cluster.path(0, "0/archive/2026")).unwrap();
     cluster.tool("heal --wait 60").succeeded();
     for later in [5..6, 4..5] {
         copy_now(&cluster, later, &copies);
@@ -239,6 +239,66 @@ fn folders_from_two_moments_give_what_four_of_them_have_and_name_the_rest() {
     assert_eq!(said.matches("cannot be read in full").count() as u64, SHOTS, "{said}");
     assert!((0..SHOTS).all(|shot| said.contains(&format!("\n/{shot}/frame (inode"))), "{said}");
     assert_eq!(fs::read_dir(mount.join("0")).unwrap().count(), 2);
+    assert!(mount.join("0/archive/2026").is_dir());
+}
+
+/// Each overwrite takes new addresses, so the stores get more segments than are copied.
+#[test]
+fn folders_that_are_opened_in_place_are_not_changed() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let (large, piece) = (cluster.path(0, "large"), noise(0, 1 << 20));
+    fs::write(cluster.path(0, "kept"), &piece).unwrap();
+    fs::write(cluster.path(0, "frame"), &piece).unwrap();
+    let mut file = File::create(&large).unwrap();
+    for _ in 0..2100 {
+        file.write_all_at(&piece, 0).unwrap();
+        file.seek(SeekFrom::End(0)).and_then(|_| file.write_all(&piece[..4096])).unwrap();
+    }
+    cluster.tool("heal --wait 120").succeeded();
+    let copies = Vec::from_iter((0..4).map(|server| cluster.dir.join(format!("copy-{server}"))));
+    copy_now(&cluster, 0..3, &copies);
+    fs::write(cluster.path(0, "frame"), "newer").unwrap();
+    cluster.tool("heal --wait 120").succeeded();
+    copy_now(&cluster, 3..4, &copies);
+    let before = checksums(&copies);
+    let opened = Opened::new(cluster.dir.join("opened"), &["--in-place"], &copies);
+    assert!(fs::read(opened.0.join("mnt/0/kept")).unwrap() == piece);
+    let segment = "sixfold-store/extents-00000000";
+    let read_from = opened.0.join("server/0/data").join(segment).canonicalize().unwrap();
+    assert_eq!(read_from, copies[0].join(segment).canonicalize().unwrap());
+    drop(opened);
+    assert_eq!(checksums(&copies), before);
+}
+
+#[test]
+fn a_folder_with_a_flipped_bit_in_its_index_is_left_out() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    (0..600).for_each(|name| fs::write(cluster.path(0, &name.to_string()), noise(name, 5000)).unwrap());
+    // A start moves all that is in the WAL to the index.
+    for step in ["down", "up --mounts 1", "down"] {
+        cluster.dev(step).succeeded();
+    }
+    let tables = fs::read_dir(cluster.data(2).join("sixfold-store/index/tables")).unwrap();
+    let table = tables.flatten().max_by_key(|it| it.metadata().unwrap().len()).unwrap().path();
+    let (sound, folders) = (fs::read(&table).unwrap(), Vec::from_iter((0..6).map(|it| cluster.data(it))));
+    for quarter in [1, 2] {
+        let mut bytes = sound.clone();
+        bytes[sound.len() / 4 * quarter] ^= 1;
+        fs::write(&table, bytes).unwrap();
+        let (_opened, mount, _) = open_telling(&cluster, &folders);
+        assert!((0..600).all(|name| fs::read(mount.join(name.to_string())).unwrap() == noise(name, 5000)));
+    }
+}
+
+#[test]
+fn a_lock_in_a_closed_backup_does_not_cut_off_the_live_volume() {
+    let (cluster, copies) = backed_up(1);
+    let opened = Opened::new(cluster.dir.join("opened"), &[], &copies);
+    let reader = File::open(opened.0.join("mnt/0/0/frame")).unwrap();
+    reader.lock_shared().unwrap();
+    drop(opened);
+    cluster.crash_and_remount(0);
+    assert_is_unharmed(&cluster);
 }
 
 #[test]

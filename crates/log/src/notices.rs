@@ -234,7 +234,9 @@ impl Announcement {
     fn end(self) {
         let answers = || self.answers.into_iter().flatten();
         let least = if answers().count() < NOTICE_QUORUM { Held::Unknown } else { Held::No };
+        // One holder settles whether a file is in use, but a truncation needs the word of all.
+        let lacks_some = least == Held::Unknown && Flags::OF_ENTRIES.contains(self.notice.change.concerns);
         // A task that has gone away needs no answer.
-        _ = self.done.send(answers().fold(least, Held::max));
+        _ = self.done.send(if lacks_some { least } else { answers().fold(least, Held::max) });
     }
 }

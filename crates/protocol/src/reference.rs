@@ -82,6 +82,11 @@ impl Audiences {
         Self(digests)
     }
 
+    /// The digest for [`Flags::SIZE`].
+    pub fn of_sizes(&self) -> u64 {
+        self.0[Flags::SIZE.0.trailing_zeros() as usize]
+    }
+
     /// Whether everybody here whom `change` concerns is its author, or is among those who have been `told`.
     pub fn are_told(&self, change: &Change, told: &[Self]) -> bool {
         let author = Self::of(change.author.map(|author| (author, change.concerns)));
@@ -129,7 +134,7 @@ pub struct Notice {
     /// Who is to get it.
     pub change: Change,
     /// A version that is decided, and its metadata. An **announcement** has none: it is a client's word to the
-    /// holders of [`Flags::PLACE`], [`Flags::WRITES`] or [`Flags::RUNS`].
+    /// holders of one flag.
     pub value: Option<(Version, Metadata)>,
     /// Appends by several clients are under way at once.
     pub is_race: bool,

@@ -213,8 +213,7 @@ impl Notices {
         };
         self.pending.remove(&id);
         self.counts.entry(id.client.credential()).and_modify(|count| *count -= 1);
-        let is_still_held = !change.concerns.intersects(Flags::FOLLOWS)
-            && others(cx, inode, change).any(|link| cx.sessions.is_present(link, cx.now));
+        let is_still_held = others(cx, inode, change).any(|link| cx.sessions.is_present(link, cx.now));
         let notified = Notified { serial: id.counter, told: audiences, is_still_held, has_given_up };
         cx.outbox.reply_about(sender, inode, InodeReply::Notified(notified));
     }

@@ -15,6 +15,7 @@ and only a sure holder of the lock shows that. To answer without the raise would
 
 **Cost.** A timer for each such request that is not answered at once.
 
-**What is left.** A mount that may not trace its caller cannot read the stack either.
+**Since then.** A mount that may not trace its caller cannot read the stack either. But with [turns](../../decisions/holds.md) no raise follows a cut that is unfinished.
+So a slow hidden call now counts as one that may have the lock, as we had first meant, and no stack is read.
 
 **Test.** `hidden_changes_of_attributes_return_beside_appends_and_truncations`.

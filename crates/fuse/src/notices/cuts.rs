@@ -1,42 +1,19 @@
 //! Fits the kernel's size to the pages that are served, and keeps those pages out of the way of its cuts.
 //!
-//! A cut waits for each locked page, a raise for the cut, the leader for the raise, and a page-in for the leader.
-//! So no cut begins beside a page-in that has yet to get its bytes. If one comes to hold up a cut all the same,
-//! it is answered without the leader.
-//!
-//! A notice whose cut is put off is confirmed with a **lookalike**: a size that is too large by a multiple of 4 GiB.
-//! `FIONREAD` shows no difference, reads ask the mount, and appends wait at the [gate](super::gate).
+//! A cut waits for each locked page, a raise for the cut, the leader for the raise, and a page-in for the leader. A truncation's
+//! [turn](super::turns) breaks that circle, since the file does not grow until its cuts are over. A cut that no notice
+//! asks for, as after a gap, does not begin beside a page-in that has yet to get its bytes.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::INodeNo;
-use sixfold_protocol::FILE_BYTES_MAX;
-use sixfold_protocol::reference::Flags;
 
 use super::NodeCopy;
-use super::copy::AHEAD;
 use super::resize::FIT_MAX;
-use super::size::Step;
 use crate::kernel::page_bytes;
 use crate::mount::Mount;
-
-/// Counts a page-in that has its bytes and waits for the size. One that holds up a cut is dropped in that wait.
-struct Fitting<'a> {
-    mount: &'a Mount,
-    node: INodeNo,
-    is_shared: bool,
-}
-
-impl Drop for Fitting<'_> {
-    fn drop(&mut self) {
-        self.mount.with_copy(self.node, |copy| {
-            copy.page_ins -= 1;
-            copy.exclusive_page_ins -= u32::from(!self.is_shared);
-        });
-    }
-}
 
 impl Mount {
     /// Runs a page-in for these pages.
@@ -54,26 +31,6 @@ impl Mount {
             copy.size.unblock_writer();
         });
         answer
-    }
-
-    /// Returns if a notice is waiting for a cut, and that for these locked pages. For one page it gives the bytes
-    /// from before that notice. More than one are being read ahead, and the kernel can do without them.
-    pub(crate) async fn holds_up_cut(self: &Arc<Self>, node: INodeNo, pages: &Range<u64>) -> Option<Bytes> {
-        let answer = |copy: &NodeCopy| {
-            let size = &copy.size;
-            if !size.is_cutting() || copy.heeding == 0 && size.least >= copy.goal() || size.least >= pages.end
-            {
-                None
-            } else if pages.end - pages.start > page_bytes() {
-                Some(None)
-            } else if size.is(size.least) && !size.awaits_setter() && copy.most_beside(pages) == size.least {
-                copy.bytes_at(pages.start).map(Some)
-            } else {
-                None
-            }
-        };
-        self.until_copy(node, |copy| answer(copy).is_some()).await;
-        self.with_copy(node, |copy| answer(copy)?.inspect(|_| copy.has_cut_page = true))?
     }
 
     pub(crate) fn is_cutting(&self, node: INodeNo) -> bool {
@@ -94,13 +51,7 @@ impl Mount {
     ///
     /// The kernel fills the pages of a read that `is_short` up with zeroes, and shows those as far as its size
     /// goes. And a write-back zeroes a page beyond the kernel's size.
-    pub(crate) async fn fit_size(
-        self: &Arc<Self>,
-        node: INodeNo,
-        pages: &Range<u64>,
-        data: &Bytes,
-        is_shared: bool,
-    ) -> bool {
+    pub(crate) async fn fit_size(self: &Arc<Self>, node: INodeNo, pages: &Range<u64>, data: &Bytes) -> bool {
         let (inode, end) = (self.nodes.inode(node), pages.start + data.len() as u64);
         let is_short = end < pages.end;
         if !self.check_program(node).await.unwrap_or(false) {
@@ -115,16 +66,9 @@ impl Mount {
                 return false;
             }
         }
-        let fitting = self.with_copy(node, |copy| {
+        self.with_copy(node, |copy| {
             copy.page_ins += 1;
-            copy.exclusive_page_ins += u32::from(!is_shared);
             copy.size.overtake_writer();
-            if is_shared && is_short && !data.is_empty() && (copy.size.most > end || copy.size.cuts > 0) {
-                let start = end - end % page_bytes();
-                let last = data.slice((start - pages.start) as usize..);
-                copy.cut_page = Some((start, last, self.client.refer(inode, Flags::PAGES)));
-            }
-            Fitting { mount: self, node, is_shared }
         });
         let is_outdated = |copy: &NodeCopy| is_short && copy.attrs.size > end;
         let fits = |copy @ NodeCopy { size, attrs, .. }: &NodeCopy| {
@@ -133,11 +77,9 @@ impl Mount {
                     || copy.most_beside(pages) <= end && !size.awaits_setter()
                     || size.has_given_up())
         };
-        let is_recalled = |copy: &NodeCopy| is_short && copy.size.most > end && copy.lacks_cut_page(end);
-        self.await_copy(node, FIT_MAX, |copy| fits(copy) || is_outdated(copy) || is_recalled(copy)).await;
-        drop(fitting);
+        self.await_copy(node, FIT_MAX, |copy| fits(copy) || is_outdated(copy)).await;
         let finish = |copy: &mut NodeCopy| {
-            copy.cut_page.take_if(|_| copy.size.cuts == 0);
+            copy.page_ins -= 1;
             copy.has_cut_page |= copy.size.is_cutting() && copy.size.least < end;
             fits(copy) && !is_outdated(copy)
         };
@@ -145,56 +87,33 @@ impl Mount {
     }
 
     pub(super) async fn end_cut(self: &Arc<Self>, node: INodeNo) {
-        self.with_copy(node, |copy| copy.cut_page = None);
         while self.with_copy(node, |copy| std::mem::take(&mut copy.has_cut_page)) == Some(true) {
             self.drop_cut_page(node).await;
         }
-        self.change_copy(node, |copy| {
-            (copy.size.cuts, copy.cut_page) = (copy.size.cuts.saturating_sub(1), None)
-        });
+        self.change_copy(node, |copy| copy.size.cuts = copy.size.cuts.saturating_sub(1));
     }
 }
 
 impl NodeCopy {
-    /// A cut zeroes a cached page in place, also for a pipe that has been given that page. But a page that is dropped first may
-    /// be asked for again and put the cut off, which neither an appender nor a refresh of the permissions can bear.
-    pub(super) fn may_drop_before_cut(&self) -> bool {
-        !self.has_appenders() && self.permissions.has_taken(&self.attrs)
+    /// A cut zeroes a cached page in place, also for a pipe that has been given that page. So the pages are dropped first.
+    pub(super) fn may_cut(&self) -> bool {
+        self.recalls == 0 && (self.page_ins > 0 || !self.is_cut_put_off())
     }
 
-    pub(super) fn would_cut_locked_page(&self) -> bool {
-        self.locked_pages.iter().any(|pages| pages.end > self.goal())
+    fn is_cut_put_off(&self) -> bool {
+        !self.heeds_truncation() && self.locked_pages.iter().any(|pages| pages.end > self.goal())
     }
 
-    /// Whether a smaller size may have to wait for a call or a page, and that for the leader.
-    pub(super) fn is_held_up(&self) -> bool {
-        self.size.is_being_set
-            || self.would_cut_locked_page()
-            || self.has_barrier && !self.locked_pages.is_empty()
-    }
-
-    /// The next lookalike of the file's size, if the kernel's may be too large and none.
-    pub(super) fn lookalike(&self) -> Option<u64> {
-        let excess = self.size.most.saturating_sub(self.attrs.size);
-        let size = self.attrs.size.saturating_add(excess.next_multiple_of(AHEAD));
-        let is_followed = self.opens.all > 0 && self.size.creators.is_empty();
-        (is_followed && excess > 0 && self.size.least < size && size <= FILE_BYTES_MAX).then_some(size)
-    }
-
-    /// That size, if a notice needs it because the true one cannot be given now.
-    pub(super) fn disguise(&self) -> Option<u64> {
-        let can_lower = self.size.is_lowering() || self.step_towards(self.goal()) == Some(Step::Lower);
-        self.lookalike()
-            .filter(|_| self.heeding > 0 && self.size.failures == 0 && self.is_held_up() && !can_lower)
-    }
-
-    /// Whether a cut to `size` meets a page-in that needs bytes which the mount does not have.
-    pub(super) fn lacks_cut_page(&self, size: u64) -> bool {
-        let end = size.next_multiple_of(page_bytes());
-        size < end
-            && self.locked_pages.iter().any(|pages| pages.contains(&size))
-            && self.exclusive_page_ins == 0
-            && self.bytes_at(end - page_bytes()).is_none()
+    /// Whether the kernel has a notice's size, or a larger one that it cannot give up before that notice is confirmed. Without
+    /// a hold, a rival truncation or an `unlink` here may have the inode's lock, and be waiting for the leader.
+    pub(super) fn has_noticed_size(&self, leaves_doubts: bool) -> bool {
+        let (size, goal) = (&self.size, self.goal());
+        let is_locked =
+            size.is_being_set || size.failures > 0 || self.has_barrier && !self.locked_pages.is_empty();
+        let is_put_off = is_locked && !self.is_held() || self.is_cut_put_off() || size.has_given_up();
+        self.opens.all == 0
+            || size.least >= goal && is_put_off
+            || size.is(goal) && (leaves_doubts || !self.has_old_ends())
     }
 
     /// The largest size that the kernel can have while it has these locked pages. A blocked writer has yet to reach
@@ -203,10 +122,5 @@ impl NodeCopy {
         let is_last = pages.end - pages.start <= page_bytes()
             && self.locked_pages.iter().all(|other| other.end <= pages.end);
         self.size.most.max(self.size.blocked_writer.filter(|_| !is_last).unwrap_or(0))
-    }
-
-    fn bytes_at(&self, offset: u64) -> Option<Bytes> {
-        let kept = self.cut_page.as_ref().filter(|(start, ..)| *start == offset);
-        if offset >= self.size.least { Some(Bytes::new()) } else { kept.map(|(_, bytes, _)| bytes.clone()) }
     }
 }

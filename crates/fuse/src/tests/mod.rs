@@ -7,6 +7,7 @@ mod many_files;
 mod programs;
 mod sizes;
 mod tears;
+mod truncations;
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -241,7 +242,6 @@ fn a_read_has_a_write_that_has_raced_with_a_truncation() {
 }
 
 #[test]
-#[ignore = "known issue: raise-behind-cut"]
 fn a_mapping_has_a_write_that_has_raced_with_a_truncation() {
     write_beside_a_truncation(|has_size, _| assert!(has_size, "a load would fail"));
 }

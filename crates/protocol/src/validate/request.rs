@@ -187,7 +187,8 @@ pub(super) fn notice<P: Payloads>(
     Notice { serial: _, change, value, is_race: _, recipient }: &Notice,
 ) -> Checked {
     let Some((_, value)) = value else {
-        let is_known = [Flags::PLACE, Flags::WRITES, Flags::RUNS].contains(&change.concerns);
+        let is_known = [Flags::ATTRIBUTES, Flags::SIZE, Flags::PLACE, Flags::WRITES, Flags::RUNS]
+            .contains(&change.concerns);
         return ensure(is_known, "an announcement is for the wrong flags");
     };
     ensure(recipient.is_none(), "a log entry's notice is for one client")?;

@@ -84,7 +84,6 @@ fn another_machines_truncation_spares_what_is_in_a_pipe() {
 }
 
 #[test]
-#[ignore = "known issue: cut-zeroes-a-pipe"]
 fn this_machines_truncation_spares_what_is_in_a_pipe() {
     assert_a_pipe_is_spared(0);
 }

@@ -75,6 +75,8 @@ struct Unheeded {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Held {
     No,
+    /// Servers that have just restarted know of no runner, but one may have yet to come back to them.
+    Forgotten,
     /// Too few servers have answered.
     Unknown,
     /// It is silent, and may have stopped using the flag.
@@ -178,16 +180,21 @@ impl Notices {
     }
 
     /// Returns whether this answers an announcement, and not a leader's notice.
-    pub(crate) fn handle_notified(&mut self, server: ServerId, notified: &Notified) -> bool {
-        let Some(Announcement { answers, .. }) = self.announcements.get_mut(&notified.serial) else {
+    pub(crate) fn handle_notified(&mut self, server: ServerId, notified: &Notified, now: Instant) -> bool {
+        let Some(Announcement { answers, notice, until, .. }) = self.announcements.get_mut(&notified.serial)
+        else {
             return false;
         };
         answers[server.slot()] = Some(match (notified.is_still_held, notified.has_given_up) {
+            (false, true) if notice.change.concerns == Flags::RUNS => Held::Forgotten,
             (false, _) => Held::No,
             (true, true) => Held::Perhaps,
             (true, false) => Held::Yes,
         });
-        if answers.iter().flatten().count() >= NOTICE_QUORUM
+        if answers.iter().flatten().count() >= NOTICE_QUORUM {
+            *until = (*until).min(now + HELD_UP);
+        }
+        if informed(answers).count() >= NOTICE_QUORUM
             && let Some(announcement) = self.announcements.remove(&notified.serial)
         {
             announcement.end();
@@ -233,10 +240,20 @@ impl Notices {
 impl Announcement {
     fn end(self) {
         let answers = || self.answers.into_iter().flatten();
-        let least = if answers().count() < NOTICE_QUORUM { Held::Unknown } else { Held::No };
+        let least = if answers().count() < NOTICE_QUORUM {
+            Held::Unknown
+        } else if informed(&self.answers).count() < NOTICE_QUORUM {
+            Held::Forgotten
+        } else {
+            Held::No
+        };
         // One holder settles whether a file is in use, but a truncation needs the word of all.
         let lacks_some = least == Held::Unknown && Flags::OF_ENTRIES.contains(self.notice.change.concerns);
         // A task that has gone away needs no answer.
-        _ = self.done.send(if lacks_some { least } else { answers().fold(least, Held::max) });
+        _ = self.done.send(if lacks_some { least } else { informed(&self.answers).fold(least, Held::max) });
     }
+}
+
+fn informed(answers: &[Option<Held>]) -> impl Iterator<Item = Held> {
+    answers.iter().flatten().copied().filter(|held| *held != Held::Forgotten)
 }

@@ -151,7 +151,7 @@ pub struct Notified {
     pub told: Option<Audiences>,
     /// For an announcement, whether any of those clients still has the flag.
     pub is_still_held: bool,
-    /// A holder has let the notice run out.
+    /// A holder has let the notice run out. If nobody still has [`Flags::RUNS`]: one from before a restart may yet come back.
     pub has_given_up: bool,
 }
 

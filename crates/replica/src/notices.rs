@@ -214,6 +214,9 @@ impl Notices {
         self.pending.remove(&id);
         self.counts.entry(id.client.credential()).and_modify(|count| *count -= 1);
         let is_still_held = others(cx, inode, change).any(|link| cx.sessions.is_present(link, cx.now));
+        let finds_no_runner = change.concerns == Flags::RUNS && !is_still_held;
+        let has_given_up =
+            if finds_no_runner { cx.sessions.may_have_forgotten(cx.now) } else { has_given_up };
         let notified = Notified { serial: id.counter, told: audiences, is_still_held, has_given_up };
         cx.outbox.reply_about(sender, inode, InodeReply::Notified(notified));
     }

@@ -68,6 +68,7 @@ pub(crate) struct Sessions {
     volume: VolumeId,
     server: ServerId,
     started_at: Instant,
+    is_first_run: bool,
     /// When the server last ran.
     ran_at: Instant,
     /// When it last heard enough peers for a write, or else when it started.
@@ -165,6 +166,7 @@ impl Sessions {
             volume,
             server,
             started_at,
+            is_first_run: false,
             ran_at: started_at,
             in_touch_at: started_at,
             listens_since: started_at,
@@ -176,6 +178,15 @@ impl Sessions {
             closed,
             lapsed,
         }
+    }
+
+    pub(crate) fn of_first_run(self, is_first_run: bool) -> Self {
+        Self { is_first_run, ..self }
+    }
+
+    /// Whether a client that the last run knew may have been silent for too short a time to have lost its references.
+    pub(crate) fn may_have_forgotten(&self, now: Instant) -> bool {
+        !self.is_first_run && now - self.started_at < OPEN_REF_LEASE
     }
 
     /// Takes a pause of this server out of its clients' silence. Call it whenever the server has read the clock.

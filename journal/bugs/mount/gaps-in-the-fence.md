@@ -23,5 +23,6 @@ We kept the fence, because the raise misplaced writes.
 |---|---|---|
 | `short-cut-kills-a-mapper` | A fault passes no fence, and the kernel refuses one beyond its size | Others now wait 1.15 s longer for a silent holder of pages, which spares it a cut of one second. Only a false size would spare it a longer one |
 | `refusals-after-a-gap` | The kernel uses its size before the call waits | Nothing is known, short of a false size |
-| `hidden-calls-use-an-old-end` | The mount cannot see such a call's arguments, and lets it pass | 32-bit calls [are decoded](unprivileged-mounts.md). Refuse the rest |
-| `lease-holders-read-is-refused` | The kernel opens the file for each event | Refuse to start while leases are enabled |
+| `hidden-calls-use-an-old-end` | The mount cannot see such a call's arguments, and lets it pass | 32-bit calls [are decoded](unprivileged-mounts.md). A security module still hides some. Nothing tells their copies from plain reads, or their locks from others, so a refusal would hit those too |
+| `lease-holders-read-is-refused` | The kernel opens the file for each event | Nothing is known. Linux 7.3 refused a group that would open no file (`FAN_REPORT_FID`, `O_PATH`), and an open that waits would hold the read for 45 s |
+| `signal-spares-a-fenced-read` | fanotify's wait ends only for a kill, and it cannot pass `EINTR` on | Nothing is known. Any other error would fail a call that `SA_RESTART` should repeat |

@@ -74,7 +74,11 @@ impl Client {
             || !self.announce(inode, Flags::RUNS).await
         {
             let reference = self.refer(inode, flag);
-            if let Some(is_unopposed) = self.is_unopposed(inode, flag).await {
+            // The kernel lets go of any other file as soon as it has started its interpreter.
+            let is_program = || async {
+                Box::pin(self.read(inode, 0, 4)).await.map_or(true, |start| *start == *b"\x7fELF")
+            };
+            if let Some(is_unopposed) = self.is_unopposed(inode, flag, is_program).await {
                 return Ok(is_unopposed.then_some(reference));
             }
             drop(reference);

@@ -29,6 +29,7 @@ fn equivalent(number: c_long, first_argument: u64) -> c_long {
         9 => SYS_link,
         10 => SYS_unlink,
         12 => SYS_chdir,
+        14 => SYS_mknod,
         15 => SYS_chmod,
         16 | 198 => SYS_lchown,
         21 => SYS_mount,

@@ -224,8 +224,9 @@ fn write_beside_a_truncation(check: fn(bool, bool)) {
                         0 => kernel.set_attrs(resize(100)).await?,
                         1 => {
                             write_at(&machine, 3000, 1).await?;
-                            let (seen, is_fenced) = (mapper.size(), mapper.is_fenced());
-                            check(seen >= kernel.stat().await?, is_fenced);
+                            let (loaded, read) = (mapper.size(), mapper.end_of_read().await?);
+                            let size = kernel.stat().await?;
+                            check(loaded >= size, read >= size);
                         }
                         _ => _ = kernel.touch(0, |byte| byte).await?,
                     }
@@ -238,7 +239,7 @@ fn write_beside_a_truncation(check: fn(bool, bool)) {
 
 #[test]
 fn a_read_has_a_write_that_has_raced_with_a_truncation() {
-    write_beside_a_truncation(|has_size, is_fenced| assert!(has_size || is_fenced, "a read would end early"));
+    write_beside_a_truncation(|_, is_read| assert!(is_read, "a read would end early"));
 }
 
 #[test]

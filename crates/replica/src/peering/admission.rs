@@ -305,18 +305,24 @@ impl Peering {
             second_highest(accusers.map(|finding| finding.marks.timeline))
         };
         // A store that has never run has no name to remove, and a new volume's sets may start one by one.
-        let is_new = self.stored_stint.is_none() && self.superblock.history.latest().is_none();
         match self.other_sets().filter_map(second_accuser).max() {
             // Until its peers have vouched for it, the store may be old on its own, which repair sees to.
             Some(timeline) if self.is_own_store_intact() => Standing::Short(timeline),
             _ if self.timelines().is_mend_due() && self.inquiry.is_mending_here => Standing::Mends,
             _ if self.timelines().is_mend_due() => Standing::Unchecked,
             _ if self.is_admitted() => Standing::Admitted,
-            None if knows_sets && self.loss().is_none() && (is_new || self.awaited_set().is_none()) => {
+            None if knows_sets
+                && self.loss().is_none()
+                && (self.has_never_run() || self.awaited_set().is_none()) =>
+            {
                 Standing::Clear
             }
             _ => Standing::Unchecked,
         }
+    }
+
+    pub(crate) fn has_never_run(&self) -> bool {
+        self.stored_stint.is_none() && self.superblock.history.latest().is_none()
     }
 
     /// Whether the set is ready to be mended, and no peer is at it.

@@ -116,3 +116,51 @@ fn a_write_waits_longer_only_for_a_holder_of_many_pages() {
         assert_eq!(took >= SWEEP, flags.contains(Flags::MANY_PAGES), "{took:?}");
     }
 }
+
+/// Gives how long each of two announcements takes, and whether the holder had been told by its end that it is out of touch.
+fn announce_to_a_holder_that_needs(time: Duration) -> [(Duration, bool); 2] {
+    let (mut world, (doubt, doubts)) = (Lockstep::new(Locking::Home), mpsc::channel());
+    let holder = world.clients[1].clone();
+    let mut notices = Box::pin(holder.notices());
+    holder.clone().spawn(async move {
+        while let Some(notice) = notices.next().await {
+            let (heeder, doubt) = (holder.clone(), doubt.clone());
+            holder.spawn(async move {
+                match notice.news {
+                    News::Announced(_) => heeder.sleep(time).await,
+                    News::OutOfTouch => _ = doubt.send(()),
+                    _ => {}
+                }
+                drop(notice);
+            });
+        }
+    });
+    let _reference = world.call(1, async move |client, file| {
+        let reference = client.refer(file, Flags::SIZE);
+        reference.stand().await.unwrap();
+        reference
+    });
+    world.round_takes = Duration::from_millis(10);
+    [(); 2].map(|()| {
+        let (took, _) = world.call(0, async |client, file| {
+            let began = client.now();
+            client.announce(file, Flags::SIZE).await;
+            client.now() - began
+        });
+        (took, doubts.try_iter().count() > 0)
+    })
+}
+
+#[test]
+fn an_announcement_waits_for_a_slow_holder_that_goes_on_pinging() {
+    const NEEDED: Duration = Duration::from_secs(7);
+    let waits = announce_to_a_holder_that_needs(NEEDED);
+    assert!(waits.iter().all(|(took, has_doubted)| *took >= NEEDED && !has_doubted), "{waits:?}");
+}
+
+#[test]
+fn a_holder_that_never_confirms_is_out_of_touch_before_it_is_given_up_and_gets_that_time_once() {
+    let [(first, has_doubted), (second, _)] = announce_to_a_holder_that_needs(Duration::from_secs(99));
+    assert!(has_doubted && first < Duration::from_secs(9), "{first:?}");
+    assert!(second < Duration::from_secs(1), "{second:?}");
+}

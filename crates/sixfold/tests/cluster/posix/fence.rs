@@ -429,3 +429,15 @@ fn a_keeper_is_replaced_although_it_was_killed_while_a_read_waited() {
         assert!(has_returned, "a read of a sound set has waited");
     });
 }
+
+#[test]
+#[ignore = "known issue: signal-spares-a-fenced-read"]
+fn a_handled_signal_ends_a_wait_at_the_fence_of_a_hard_mount() {
+    let cluster = Cluster::up("--sets 1 --mounts 1 --hard");
+    let script = "import os, signal, time; signal.signal(signal.SIGALRM, lambda *_: os.mkdir('handled')); \
+        file = os.open('mnt/0/file', os.O_CREAT); print(flush=True); time.sleep(2.5); signal.setitimer(0, 0.3); \
+        os.sendfile(os.memfd_create('sink'), file, 0, 1)";
+    let outage = "read -r; kill -STOP $(cat server/*/pid); sleep 8; test -d handled || echo waits; kill -CONT $(cat server/*/pid)";
+    let said = shell(&cluster.dir, &format!("python3 -c \"{script}\" | {{ {outage}; }}"));
+    assert_eq!(said, "", "the wait goes on");
+}

@@ -22,7 +22,7 @@ use sixfold_protocol::{InodeId, SetId};
 
 use super::extra_mount::ExtraMount;
 use super::stale_ends::BlindMount;
-use super::unprivileged::mount_without;
+use super::unprivileged::{mount_without, mount_without_open_tree};
 use super::{may_switch_user, shell, together};
 use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, unshare};
 
@@ -356,14 +356,15 @@ fn a_directory_that_leaves_a_mounted_folder_frees_its_name_whatever_is_mounted_b
     assert_eq!(repeat_anew(|| rename(path("other/scratch"), path("replaced"))), Ok(()));
 }
 
-/// Only a capability lets the mount search the inner directory's new parent, and so teach its kernel that this is no loop.
+/// The mount is barred from the inner directory's new parent, so its kernel never learns that this is no loop.
 #[test]
 fn a_rename_that_looks_like_a_loop_is_not_refused_for_ever() {
     if !may_switch_user() {
         return;
     }
-    let cluster = cluster("mkdir -p outer/inner/deep outer/scratch closed; chmod 0 closed");
-    let mount = mount_without("-dac_override", &cluster, "user");
+    let cluster = cluster("mkdir -p outer/inner/deep outer/scratch closed");
+    let mount = mount_without_open_tree(&cluster);
+    shell(&mount.0, "mount -t tmpfs none closed");
     let _container = Container::start(&mount.0.join("outer/scratch"));
     let inner = hold(&mount.0.join("outer/inner/deep"));
     shell(&cluster.path(1, ""), "mv outer/inner closed");
@@ -453,6 +454,19 @@ fn a_working_directory_follows_a_move_to_beneath_another_mount() {
     );
     let ran = Ran::new(unshare("--mount timeout 120 bash -ec").arg(script).current_dir(&cluster.dir));
     assert_eq!(ran.succeeded(), "today\n");
+}
+
+#[test]
+fn a_working_directory_is_refused_while_it_lies_where_its_mount_may_not_go() {
+    let cluster = cluster("mkdir -p queue/job closed/today; touch queue/state");
+    let mount = mount_without_open_tree(&cluster);
+    shell(&mount.0, "mount -t tmpfs none closed");
+    let job = hold(&mount.0.join("queue/job"));
+    let look = || openat(&job, "../state", OFlags::PATH, Mode::empty()).map(drop);
+    shell(&cluster.path(1, ""), "mv queue/job closed/today");
+    assert_eq!(look(), Err(Errno::STALE));
+    shell(&mount.0, "umount closed");
+    assert_eq!(look(), Err(Errno::NOENT));
 }
 
 #[test]

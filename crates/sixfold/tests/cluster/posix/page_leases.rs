@@ -186,10 +186,10 @@ fn a_store_that_cannot_be_saved_fails_every_later_call_through_its_file() {
     let (mut page, reader) = (map(&here), File::open(cluster.path(0, "file")).unwrap());
     here.lock().unwrap();
     cluster.pause(Node::Client(0));
+    page[0] = b'a';
     let began = Instant::now();
     there.write_all_at(b"BB", 0).unwrap();
     let waited = began.elapsed();
-    page[0] = b'a';
     cluster.signal(Node::Client(0), Signal::CONT);
     assert!(waited < Duration::from_secs(10), "the write took {waited:?}");
     for _ in 0..3 {

@@ -102,3 +102,17 @@ fn a_forced_unmount_leaves_no_page() {
     writer.write_all_at(&[1], 0).unwrap();
     assert!(!is_cached(&mapping[0]), "a page is stale");
 }
+
+#[test]
+#[ignore = "known issue: many-writable-pages"]
+fn a_paused_mount_keeps_no_page_between_thousands_with_stores() {
+    let cluster = Cluster::up("--sets 1");
+    let [here, there] = [0, 1].map(|mount| open(&cluster, mount));
+    here.set_len(16 << 20).unwrap();
+    let mut mapping = map(&here);
+    mapping.iter_mut().step_by(8192).for_each(|byte| *byte = 1);
+    cluster.pause(Node::Client(0));
+    let is_kept = there.write_all_at(&[2], 0).map(|()| mapping[4096..].iter().step_by(8192).any(is_cached));
+    cluster.signal(Node::Client(0), Signal::CONT);
+    assert!(!is_kept.unwrap(), "a page is stale");
+}

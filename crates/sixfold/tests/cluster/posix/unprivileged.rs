@@ -35,6 +35,27 @@ pub(super) fn blindfolded(program: &str) -> Command {
     command
 }
 
+/// A mount that a filter of calls keeps from going beneath other mounts.
+pub(super) fn mount_without_open_tree(cluster: &Cluster) -> BlindMount {
+    let confine = || {
+        let step = |code: u32, k: u32, jf| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+        let mut steps = [
+            step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0),
+            step(libc::BPF_JMP | libc::BPF_JEQ, libc::SYS_open_tree as u32, 1),
+            step(libc::BPF_RET, libc::SECCOMP_RET_ERRNO | libc::EPERM as u32, 0),
+            step(libc::BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
+        ];
+        let filter = libc::sock_fprog { len: 4, filter: steps.as_mut_ptr() };
+        // SAFETY: the kernel only reads the filter.
+        let result = unsafe { libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, 0, &filter) };
+        if result == 0 { Ok(()) } else { Err(std::io::Error::last_os_error()) }
+    };
+    let mut command = Command::new("env");
+    // SAFETY: the child only makes a system call.
+    unsafe { command.pre_exec(confine) };
+    BlindMount::under(command, cluster, "filtered")
+}
+
 pub(super) fn mount_without(capabilities: &str, cluster: &Cluster, name: &str) -> BlindMount {
     let mut command = Command::new("setpriv");
     command.args(["--bounding-set", capabilities]);
@@ -65,11 +86,15 @@ fn assert_followed(cluster: &Cluster, mount: &Path, name: &OsStr, upset: impl Fn
 fn a_mount_that_lacks_a_capability_is_refused() {
     let cluster = Cluster::up("--sets 1 --mounts 0");
     fs::create_dir(cluster.dir.join("at")).unwrap();
-    for capability in ["sys_admin", "sys_ptrace", "dac_read_search"] {
+    for (capability, words) in [
+        ("sys_admin", "only root can mount"),
+        ("sys_ptrace", "without CAP_SYS_PTRACE"),
+        ("dac_read_search", "without CAP_DAC_READ_SEARCH"),
+    ] {
         let mut command = Command::new("timeout");
         command.args(["20", "setpriv", &format!("--bounding-set=-{capability}"), PROGRAM]);
         command.args(["mount", "--volume", "volume.toml", "at"]).current_dir(&cluster.dir);
-        Ran::new(&mut command).failed_with(&[&format!("--cap-add {}", capability.to_uppercase())]);
+        Ran::new(&mut command).failed_with(&[words, &format!("--cap-add {}", capability.to_uppercase())]);
     }
 }
 

@@ -22,7 +22,7 @@ use sixfold_protocol::{
 };
 
 use crate::cache::Cache;
-use crate::inode::Company;
+use crate::company::Company;
 use crate::session::{Growth, Sessions};
 use crate::{StateMachine, Stop};
 

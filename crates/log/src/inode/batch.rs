@@ -8,10 +8,11 @@ use sixfold_protocol::message::{Forwarded, Want};
 use sixfold_protocol::reference::Change;
 use sixfold_protocol::{InodeId, TermId, Version, unless_planted};
 
+use super::Results;
 use super::queue::Queue;
-use super::{Company, Results};
 use crate::cache::Cache;
 use crate::call::{Call, Caller};
+use crate::company::Company;
 use crate::context::Context;
 use crate::reply_cache::{Tried, run_once};
 use crate::{Object, StateMachine};

@@ -8,7 +8,7 @@ use sixfold_protocol::{ClientId, Instant, SET_SIZE};
 
 /// The remote callers that the leader has answered.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Visits {
+pub(crate) struct Visits {
     last: (ClientId, Instant),
     /// When any client but that one was last answered.
     other_at: Instant,
@@ -18,20 +18,20 @@ pub(super) struct Visits {
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Company {
-    pub(super) visits: Visits,
+    pub(crate) visits: Visits,
     /// By slot, the [digest](Audiences::of_sizes) that the server has last sent.
-    pub(super) audiences: [Option<u64>; SET_SIZE],
+    pub(crate) audiences: [Option<u64>; SET_SIZE],
 }
 
 impl Visits {
-    pub(super) fn note(&mut self, client: ClientId, now: Instant) {
+    pub(crate) fn note(&mut self, client: ClientId, now: Instant) {
         if self.last.0 != client {
             self.other_at = self.last.1;
         }
         self.last = (client, now);
     }
 
-    pub(super) fn cover(&mut self, now: Instant) {
+    pub(crate) fn cover(&mut self, now: Instant) {
         self.covered_to = now;
     }
 }

@@ -17,7 +17,7 @@ use crate::inventory::{Page, Scope};
 use crate::ledger::{Lane, LedgerPage};
 use crate::message::{Data, Participation, Space, Surrender, Want};
 use crate::metadata::{AdvisoryLockId, Metadata};
-use crate::salvage::{Plan, Step};
+use crate::salvage::{Plan, Spare, Step};
 use crate::timing::{HANGS_AFTER, OPEN_REPORTED_WITHIN};
 use crate::{BootId, ClientId, GroupId, InodeId, OpId, ServerId, SetId, Version};
 
@@ -72,8 +72,8 @@ pub enum Query {
     Holdings(Scope),
     /// Gives the server the plan of a salvage, which begins once all six have it.
     Salvage(Plan),
-    /// Has the server erase its versions of these disputed inodes, and all that is now in its quarantine. Only a server
-    /// that speaks the third level is asked.
+    /// Has the server erase its versions of these disputed inodes, and all that is now in its quarantine. A salvage
+    /// allows that only in its last step. Only a server that speaks the third level is asked.
     GiveUp(BTreeSet<InodeId>),
     /// Asks a server of another set for its marks of the sender's set, and for its own word.
     Testimony,
@@ -238,6 +238,11 @@ pub struct Health {
     pub disputed: u64,
     /// Those of them whose newer version it has set aside, in order to follow its peers. Repair leaves the others alone.
     pub set_aside: Vec<InodeId>,
+    /// The inodes that it disputes, and has not been able to set aside.
+    pub in_place: Vec<InodeId>,
+    /// All the versions that it keeps aside, for a salvage's forecast.
+    #[serde(default, skip_serializing)]
+    pub spares: Vec<Spare>,
     /// Inodes whose copies cannot be made to agree. They do not count as behind, and it heals without them.
     pub ruined: u64,
     /// The first [few](NAMED_INODES_MAX) of the inodes that are [beyond repair](Self::count_beyond_repair).

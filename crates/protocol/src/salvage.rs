@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::entry::ReplicaState;
 use crate::generation::{Greeting, Loss, Superblock};
-use crate::{BootId, READ_QUORUM, SET_SIZE, Version, WRITE_QUORUM};
+use crate::{BootId, InodeId, READ_QUORUM, SET_SIZE, Version, WRITE_QUORUM};
 
 /// How far a salvage has come on one server. Between two pieces of work, each waits for all the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -156,6 +156,31 @@ pub enum Fate {
     /// The prepared entries up to this version may have been acknowledged, and are on too few servers for a recovery
     /// to keep them. Once committed, their stripes may be unreadable, which is better than reading as they were before.
     Committed(Version),
+}
+
+/// A second version of an inode that one store keeps aside.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Spare {
+    /// The inode.
+    pub inode: InodeId,
+    /// The version that is kept.
+    pub version: Version,
+    /// By slot, the stores for whose version it has made way.
+    pub outvoted_by: [bool; SET_SIZE],
+    /// It is disputed, and could replace its store's present copy with no loss of a stripe, a file or a later change.
+    pub is_harmless: bool,
+}
+
+impl Spare {
+    /// Whether a salvage puts it back on the store in `slot`. Unless that loses nothing, the operator must have rejected
+    /// all that outvoted it.
+    pub fn comes_back(&self, slot: usize, copies: &Copies) -> bool {
+        let kept = || (0..SET_SIZE).filter(|&slot| copies.0[slot].0 != Role::Rejected);
+        let (role, present) = copies.0[slot];
+        let is_chosen = !kept().any(|slot| self.outvoted_by[slot]);
+        let loses_nothing = self.is_harmless && kept().all(|slot| copies.0[slot].1.last <= present.committed);
+        role != Role::Rejected && (is_chosen || loses_nothing)
+    }
 }
 
 /// The six copies of one inode, by slot. A store that has none, or only a tombstone, has the default state.

@@ -317,7 +317,7 @@ impl ServerState {
         // A full disk gives its quarantine up at the next poll. A writer must wait for that, and not fail.
         if crate::heal::has_copies_that_expire(&self.store, &self.peering)
             && self.shard.backlog.disputes.is_empty()
-            && self.peering.may_free_what_is_aside()
+            && self.peering.may_free_quarantine()
         {
             self.room.expect(self.now);
         }

@@ -3,7 +3,6 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use sixfold_protocol::Version;
 use sixfold_protocol::activity::Activity;
 use sixfold_protocol::level::Levels;
 use sixfold_protocol::query::{Answer, Health};
@@ -16,7 +15,7 @@ use crate::queries::as_many_as_fit;
 
 pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Health {
     let (held, set_aside) = (cx.store.stats().held, backlog.disputes.set_aside());
-    let decided = cx.store.asides().values().filter(|aside| aside.replaced_by == Version::ZERO);
+    let decided = cx.store.asides().values().filter(|aside| !aside.is_disputed);
     Health {
         participation: cx.peering.participation(),
         loss: cx.peering.loss(),
@@ -31,6 +30,8 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Hea
         unrepairable: backlog.count_unrepairable(),
         disputed: backlog.count_disputed() + set_aside.len() as u64,
         set_aside: set_aside.iter().copied().collect(),
+        in_place: backlog.disputes.in_place().iter().copied().collect(),
+        spares: backlog.disputes.spares().to_vec(),
         ruined: backlog.count_ruined(),
         beyond_repair: backlog.beyond_repair(),
         quarantined: held.quarantined + decided.count() as u64,

@@ -306,8 +306,15 @@ impl Peering {
 
     /// Whether a full disk may be rid of what is kept aside. With one server down, the set cannot write without this one.
     /// So four intact peers are enough, if no store at all is known to have lost data.
-    pub(crate) fn may_free_what_is_aside(&self) -> bool {
+    fn may_free_what_is_aside(&self) -> bool {
         self.are_all_peers_intact() || self.count_intact_in_reach() >= READ_QUORUM && self.losses() == 0
+    }
+
+    /// The same for the quarantine, which a store that is catching up may also free. It cannot finish without room, and
+    /// erases only what three intact peers lack.
+    pub(crate) fn may_free_quarantine(&self) -> bool {
+        let is_catching_up = self.loss().is_some() && self.may_catch_up();
+        self.may_free_what_is_aside() || is_catching_up && self.count_intact_in_reach() >= READ_QUORUM
     }
 
     /// Whether healing may change this store. If too few intact stores would be left to read from, the others

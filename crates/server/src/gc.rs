@@ -20,6 +20,7 @@ use sixfold_fs::inode::{InodeState, Life};
 use sixfold_fs::ops::{Hold, LapseFileLocks};
 use sixfold_fs::transaction::{conclude, resolve_abandoned_if};
 use sixfold_log::recovery::is_in_sync;
+use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::query::{Answer, Inspected, Query};
 use sixfold_protocol::timing::{GC_ROUND, GC_STAGGER, SLOW_ENTRY_MAX};
 use sixfold_protocol::{ClientId, InodeId, Instant, OpId, ServerId, WRITE_QUORUM, is_planted};
@@ -200,6 +201,13 @@ impl Collector for GarbageCollector {
 
     fn may_delete(&self, Abandoned { inode, then, now, .. }: &Abandoned) -> bool {
         !now.referenced && stays_nameless(&state(*inode, then), &state(*inode, now))
+    }
+
+    fn may_replace(&self, inode: InodeId, spare: &Metadata, present: &Metadata) -> bool {
+        let lives =
+            [spare, present].map(|metadata| InodeState::decode(inode, metadata).map(|state| state.life));
+        matches!(lives, [Ok(Life::Alive(spare)), Ok(Life::Alive(present))]
+            if spare.links > 0 && spare.ctime >= present.ctime)
     }
 
     fn finish<'a>(&'a self, abandoned: &'a Abandoned, views: &'a [View]) -> BoxFuture<'a, u64> {

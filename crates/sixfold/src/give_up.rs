@@ -3,32 +3,60 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use sixfold_protocol::SetId;
+use anyhow::{Context, Result, bail, ensure};
 use sixfold_protocol::level::Level;
-use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::query::{Answer, Health, Query};
 use sixfold_protocol::timing::LEASE_MAX;
+use sixfold_protocol::{READ_QUORUM, SetId};
 
 use crate::process::confirm;
 use crate::survey::Survey;
 
-/// Returns once all six servers have been told. Gives how long the operator took to answer.
+/// Returns once the servers have been told. Gives how long the operator took to answer.
 pub(crate) fn run(set: SetId, force: bool, survey: &Survey) -> Result<Duration> {
     ensure!(survey.sets().any(|known| known == set), "the volume has no set {set}");
     // A server that has just started is silent at first.
     survey.health_within(2 * LEASE_MAX);
-    let (servers, mut disputed, mut copies) = (Vec::from_iter(set.servers()), BTreeSet::new(), 0);
-    for (server, activity) in servers.iter().zip(survey.activity_of(&servers)) {
-        let refusal = format!("nothing has been changed, because of server {server}");
-        let activity = activity.with_context(|| refusal.clone())?;
-        ensure!(activity.levels.newest >= Level::THIRD, "{refusal}: it runs an earlier release");
-        let health = activity.health;
-        ensure!(health.loss.is_none() && health.salvage.is_none(), "{refusal}: it has yet to catch up");
-        disputed.extend(health.set_aside);
-        copies += health.quarantined;
+    let all = Vec::from_iter(set.servers());
+    let mut heard = Vec::new();
+    for (&server, activity) in all.iter().zip(survey.activity_of(&all)) {
+        match activity {
+            Ok(activity) => heard.push((server, activity)),
+            Err(_) => eprintln!("Server {server} does not answer, and keeps whatever it has aside."),
+        }
     }
-    if disputed.is_empty() && copies == 0 {
-        eprintln!("Set {set} keeps nothing aside.");
+    ensure!(
+        heard.len() >= READ_QUORUM,
+        "nothing has been changed, because too few servers of set {set} answer"
+    );
+    let is_unfinished = |health: &Health| health.loss.is_some() || health.salvage.is_some();
+    let unfinished = heard.iter().find(|(_, it)| is_unfinished(&it.health)).map(|(server, _)| *server);
+    let (mut servers, mut disputed, mut copies, mut refusal) = (Vec::new(), BTreeSet::new(), 0, None);
+    for (server, activity) in heard {
+        let health = activity.health;
+        if health.set_aside.is_empty() && health.in_place.is_empty() && health.quarantined == 0 {
+            continue;
+        }
+        // Until the set is whole, a copy may yet be needed. So only what keeps it from getting there is given up.
+        let is_stuck = is_unfinished(&health) && (health.is_full() || !health.in_place.is_empty());
+        let reason = match unfinished {
+            _ if activity.levels.newest < Level::THIRD => "it runs an earlier release".into(),
+            Some(other) if !is_stuck => format!("server {other} has yet to catch up"),
+            _ => {
+                servers.push(server);
+                disputed.extend(health.set_aside.into_iter().chain(health.in_place));
+                copies += health.quarantined;
+                continue;
+            }
+        };
+        eprintln!("Server {server} keeps what it has aside, because {reason}.");
+        refusal = Some(server);
+    }
+    if servers.is_empty() {
+        if let Some(server) = refusal {
+            bail!("nothing has been changed, because of server {server}");
+        }
+        eprintln!("No server of set {set} that answers keeps anything aside.");
         return Ok(Duration::ZERO);
     }
     for inode in &disputed {

@@ -134,7 +134,12 @@ fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>]) -> String {
         if health.disk_fails() {
             line += &format!("; the disk of server {server} hangs or cannot be read");
         }
-        if health.is_full() {
+        if health.is_full() && health.quarantined > 0 {
+            let give_up = command(format!("heal --give-up {}", server.set()));
+            line += &format!(
+                "; server {server} is full, so enlarge its disk or free its quarantine with {give_up}"
+            );
+        } else if health.is_full() {
             line += &format!("; server {server} is full, so delete files or make room on its disk");
         }
         if let Some(set) = health.awaited_set {

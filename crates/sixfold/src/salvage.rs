@@ -3,16 +3,17 @@
 //! Until the operator has agreed, the servers are only read. They are then given the very [`Plan`] from which the
 //! forecast was made, and refuse it if any of them has restarted since.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use anyhow::{Context, Result, bail, ensure};
+use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::generation::{Greeting, Loss};
 use sixfold_protocol::inventory::Cursor;
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::{Answer, Health, INSPECT_MAX, Inspected, Query};
-use sixfold_protocol::salvage::{Copies, Fate, Plan, Role, Step, picture, sides};
+use sixfold_protocol::salvage::{Copies, Fate, Plan, Role, Spare, Step, picture, sides};
 use sixfold_protocol::{DATA_FRAGMENTS, InodeId, SET_SIZE, ServerId, SetId, Version};
 
 use crate::process::confirm;
@@ -156,9 +157,14 @@ impl Set<'_> {
             writes_off_whole: false,
             losses: Losses::default(),
         };
-        let kept = health.iter().zip(plan.roles).filter(|(_, role)| *role != Role::Rejected);
-        let disputed = BTreeSet::from_iter(kept.flat_map(|(health, _)| &health.set_aside));
-        disputed.into_iter().for_each(|inode| forecast.losses.disputed.add(*inode));
+        let mut spares = BTreeMap::<InodeId, Vec<(usize, Spare)>>::new();
+        for (slot, health) in health.iter().enumerate() {
+            health
+                .spares
+                .iter()
+                .for_each(|spare| spares.entry(spare.inode).or_default().push((slot, *spare)));
+        }
+        let disputed = BTreeSet::from_iter(health.iter().flat_map(|health| &health.set_aside));
         let mut cursor = Cursor::over_all_buckets();
         while let Some(scope) = cursor.scope() {
             let mut held = self.ask(&Query::Holdings(scope), |answer| match answer {
@@ -166,14 +172,38 @@ impl Set<'_> {
                 _ => None,
             })?;
             cursor.advance(&mut held);
-            let copies = |inode| {
+            let present = |inode| {
                 let copy = |slot: usize| held[slot].inodes.get(&inode).copied().unwrap_or_default();
                 Copies(std::array::from_fn(|slot| (plan.roles[slot], copy(slot))))
             };
+            let coming_back = |inode| {
+                let spares = spares.get(&inode).into_iter().flatten();
+                spares.filter(move |(slot, spare)| spare.comes_back(*slot, &present(inode)))
+            };
+            let copies = |inode| {
+                let mut copies = present(inode);
+                for &(slot, Spare { version, .. }) in coming_back(inode) {
+                    copies.0[slot].1 =
+                        ReplicaState { committed: version, last: version, ..Default::default() };
+                }
+                copies
+            };
             let mut inodes = BTreeSet::from_iter(held.iter().flat_map(|page| page.inodes.keys().copied()));
             inodes.remove(&InodeId::counter(self.id));
-            let mut short = Vec::from_iter(inodes);
-            short.retain(|&inode| forecast.add_unless_short(inode, &copies(inode)));
+            let mut short = Vec::new();
+            for inode in inodes {
+                let spare = coming_back(inode).next();
+                // A server of release 0.2.0 lists no spares, and puts a disputed version back without weighing it.
+                if spare.is_some() || disputed.contains(&inode) && !spares.contains_key(&inode) {
+                    forecast.losses.put_back.add(inode);
+                } else if disputed.contains(&inode) {
+                    forecast.losses.left_aside.add(inode);
+                }
+                // A harmless version has the very stripes of the present one.
+                let is_harmless = spare.is_some_and(|(_, spare)| spare.is_harmless);
+                let stripes = if is_harmless { present(inode) } else { copies(inode) };
+                short.extend(forecast.add_unless_short(inode, &copies(inode), &stripes).then_some(inode));
+            }
             for piece in short.chunks(INSPECT_MAX) {
                 let views = self.inspect(piece)?;
                 for (index, &inode) in piece.iter().enumerate() {
@@ -274,8 +304,10 @@ struct Losses {
     written_off: Inodes,
     /// Inodes of which a rejected store has a version that no kept store has.
     discarded: Inodes,
-    /// Inodes of which a kept store has set a newer version aside.
-    disputed: Inodes,
+    /// Inodes of which a kept store puts back a version that it has set aside.
+    put_back: Inodes,
+    /// Disputed inodes of which none does.
+    left_aside: Inodes,
 }
 
 /// A count of inodes, with the first few.
@@ -287,7 +319,7 @@ struct Inodes {
 
 impl Forecast {
     /// Returns true, and leaves the inode to [`add_short`](Self::add_short), if it is a file on too few stores.
-    fn add_unless_short(&mut self, inode: InodeId, copies: &Copies) -> bool {
+    fn add_unless_short(&mut self, inode: InodeId, copies: &Copies, stripes: &Copies) -> bool {
         let holders = copies.0.iter().filter(|(_, copy)| copy.last != Version::ZERO).count();
         if copies.is_gone() {
             self.writes_off_whole |= holders >= DATA_FRAGMENTS;
@@ -298,7 +330,7 @@ impl Forecast {
             self.losses.discarded.add(inode);
         }
         // A directory has no stripes, so one copy of it is enough.
-        let is_short = copies.is_short_of_fragments(self.damaged) && !inode.is_directory();
+        let is_short = stripes.is_short_of_fragments(self.damaged) && !inode.is_directory();
         self.whole += u64::from(!is_short);
         is_short
     }
@@ -344,7 +376,7 @@ impl fmt::Display for Inodes {
 
 impl fmt::Display for Forecast {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Losses { short_of_fragments, written_off, discarded, disputed } = &self.losses;
+        let Losses { short_of_fragments, written_off, discarded, put_back, left_aside } = &self.losses;
         writeln!(f, "A salvage of set {} would use its stores like this:", self.set)?;
         for (role, words) in [
             (Role::Complete, "kept, with nothing missing"),
@@ -402,11 +434,15 @@ impl fmt::Display for Forecast {
             f,
             "Files and directories that are taken for deleted, and go into quarantine: {written_off}."
         )?;
-        if disputed.count > 0 {
+        if put_back.count > 0 {
+            write!(f, "\nFiles and directories that get back a version which was kept aside: {put_back}.")?;
+        }
+        if left_aside.count > 0 {
             write!(
                 f,
-                "\nFiles and directories that get back a version which was kept aside, and may be unreadable where it \
-                 differs: {disputed}. One that a kept store has changed since stays as it is."
+                "\nFiles and directories whose disputed version is not put back, since that could destroy data or a \
+                 later change: {left_aside}. They go on without the disputed change, unless another kept store has it. \
+                 That version goes into quarantine."
             )?;
         }
         if self.plan.roles.contains(&Role::Rejected) {
@@ -414,10 +450,16 @@ impl fmt::Display for Forecast {
                 f,
                 "\nFiles and directories whose other version on the rejected stores is overwritten: {discarded}.\n\
                  At level 3, each store first copies up to 5,000 of them into quarantine, if it has room. A kept store takes \
-                 such copies back if all that outvoted them are rejected now. Copy the folders first, unless you are sure."
+                 such copies back if all that outvoted them are rejected now. Copy the folders first, unless you are sure.\n\
+                 The quarantine keeps its room. If a rejected store's disk fills, the set serves nobody until you enlarge \
+                 that disk, or erase its quarantine with `sixfold heal --give-up {}`.",
+                self.set
             )?;
         } else if written_off.count > 0 {
-            write!(f, "\nNo store is rejected, so their quarantine lasts only a day.")?;
+            write!(
+                f,
+                "\nNo store is rejected, so the quarantine of what is taken for deleted lasts only a day."
+            )?;
         }
         Ok(())
     }

@@ -176,6 +176,7 @@ impl Set {
         let (id, nearly_full) = (self.id, self.servers_that(Health::is_nearly_full));
         let crowded = self.servers_that(|it| it.is_full() && it.loss == Some(Loss::Damaged));
         let exhausted = self.servers_that(|health| health.space.exhausted);
+        let hoarding = self.servers_that(|it| it.is_full() && it.quarantined > 0);
         Some(if !crowded.is_empty() {
             format!(
                 "move any folder sixfold-damaged.N off the disk of {}, where the rebuild has run out of room.",
@@ -185,6 +186,12 @@ impl Set {
             format!(
                 "remove whatever else fills the disk of {}, where not even a deletion fits.",
                 name_servers(exhausted)
+            )
+        } else if !hoarding.is_empty() {
+            format!(
+                "enlarge the full disk of {}, or run {} to erase its copies in quarantine.",
+                name_servers(hoarding),
+                command(format!("heal --give-up {id}"))
             )
         } else if !self.servers_that(Health::is_full).is_empty() {
             format!("delete some files or add a set, for a server of set {id} is full.")
@@ -261,7 +268,7 @@ impl Set {
                 command(format!("heal --salvage {id} --keep {}", Vec::from_iter(others).join(",")))
             ));
         }
-        if !self.servers_that(|health| !health.set_aside.is_empty()).is_empty() {
+        if !self.servers_that(|it| !it.set_aside.is_empty() || !it.in_place.is_empty()).is_empty() {
             advice.push(format!(
                 "decide about the disputed files of set {id}, which give errors until then. If any folder has been restored \
                  or reverted, put the right ones back and run {salvage}. To go on without the disputed changes, run {}.",

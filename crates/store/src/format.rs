@@ -76,7 +76,9 @@ forms! {
         7 Quarantine, 8 Restore, 9 Erase, 10 Discard, 11 WriteOff, 12 Forget,
         20 Note(0 page: LedgerPage), 30 SetAside(0 aside: Aside),
     }
-    struct Aside for record::Aside { 0 inode: InodeId, 1 replaced_by: Version, 2 outvoted_by: Option<[bool; 6]> }
+    struct Aside for record::Aside {
+        0 inode: InodeId, 1 replaced_by: Version, 2 outvoted_by: Option<[bool; 6]>, 3 is_disputed: Sparse<bool>,
+    }
     struct Patch for record::Patch {
         0 items: Map<Key, Option<Blob>>, 1 holes: Vec<Range<u64>>, 2 fragment_range: FragmentRange,
     }

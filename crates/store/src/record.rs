@@ -61,10 +61,12 @@ pub enum WalRecord {
 pub struct Aside {
     /// The inode that it is a copy of.
     pub inode: InodeId,
-    /// The version for which it has made way, or zero once a salvage has decided between them.
+    /// The version for which it has made way, or zero once a salvage has decided. Only release 0.2.0 reads it.
     pub replaced_by: Version,
     /// If a salvage has rejected it: by slot, the stores that were kept. It is set only from the third level on.
     pub outvoted_by: Option<[bool; SET_SIZE]>,
+    /// The inode is refused until an operator has decided. Release 0.2.0 serves past its asides, and never sets this.
+    pub is_disputed: bool,
 }
 
 /// Part of an inode, copied from other servers.

@@ -184,6 +184,10 @@ forms! {
         19 sync_seconds: u64, 24 admission: Admission, 25 awaited_set: Option<SetId>,
         #[default] 30 set_aside: Vec<InodeId>, #[default] 31 unreached: Vec<ServerId>, 32 obstacle: Option<String>,
         40 reads_fail: Sparse<bool>, 41 is_left_behind: Sparse<bool>,
+        #[default] 50 spares: Vec<Spare>, #[default] 51 in_place: Vec<InodeId>,
+    }
+    struct Spare for salvage::Spare {
+        0 inode: InodeId, 1 version: Version, 2 outvoted_by: [bool; 6], 3 is_harmless: bool,
     }
 
     struct VolumeId(u64) for id::VolumeId;

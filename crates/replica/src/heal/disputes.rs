@@ -4,22 +4,23 @@
 //! disks may not show which. So the server **disputes** the inode: it tells its clients, the homes among them, and they
 //! run no call on it. It also copies all that it has of the inode to an [`Aside`], and is then repaired like any other.
 //!
-//! The dispute is **open** until a salvage ends it, or an operator gives the aside up. A salvage also sets aside the versions
-//! that it rejects. No aside is erased unasked. At any time it supplies this server's fragment of a stripe that the peers
+//! The dispute is open for just as long as its aside says so. An operator ends it, by giving the aside up or by any salvage.
+//! A salvage puts the aside back if [`Spare::comes_back`], and otherwise leaves it in quarantine, with the versions that it rejects.
+//! No aside is erased unasked. At any time it supplies this server's fragment of a stripe that the peers
 //! cannot decode, as they cannot when three right folders return.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use rangemap::RangeMap;
 use sixfold_protocol::entry::{FragmentRange, ReplicaState};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::level::Level;
 use sixfold_protocol::query::DISPUTED_MAX;
-use sixfold_protocol::salvage::{Plan, Role};
-use sixfold_protocol::{FRAGMENT, InodeId, SET_SIZE, Version};
+use sixfold_protocol::salvage::{Copies, Plan, Role, Spare};
+use sixfold_protocol::{FRAGMENT, InodeId, Version};
 use sixfold_store::{Aside, Patch, WalRecord};
 
 use super::copy::{lost_stripes, steps};
-use super::repair::has_no_trace;
 use super::{Healer, Result, RetryReason};
 use crate::invariants;
 use crate::node::Local;
@@ -34,8 +35,11 @@ pub(crate) struct Disputes {
     set_aside: BTreeSet<InodeId>,
     /// Those whose commit is still in place, since no repair has moved it or proved it false.
     in_place: BTreeSet<InodeId>,
-    /// Those whose asides an operator has given up, until they are erased.
+    /// Those whose commits an operator has given up, until they are erased.
     given_up: BTreeSet<InodeId>,
+    /// By the id of an aside, the state of its inode with which it was last compared, and whether it was harmless.
+    weighed: BTreeMap<InodeId, (ReplicaState, bool)>,
+    spares: Vec<Spare>,
     has_news: bool,
 }
 
@@ -52,6 +56,14 @@ impl Disputes {
         &self.set_aside
     }
 
+    pub(crate) fn in_place(&self) -> &BTreeSet<InodeId> {
+        &self.in_place
+    }
+
+    pub(crate) fn spares(&self) -> &[Spare] {
+        &self.spares
+    }
+
     /// Gives all the inodes, if they have changed since this last did.
     pub(crate) fn poll_news(&mut self) -> Option<BTreeSet<InodeId>> {
         std::mem::take(&mut self.has_news).then(|| self.all())
@@ -62,6 +74,9 @@ impl Disputes {
             true => self.in_place.len() < DISPUTED_MAX - ASIDES_MAX && self.in_place.insert(inode),
             false => self.in_place.remove(&inode),
         };
+        if !is_disputed && !self.set_aside.contains(&inode) {
+            self.given_up.remove(&inode);
+        }
     }
 
     /// Takes the copies that a pass through all inodes has left in place.
@@ -70,25 +85,28 @@ impl Disputes {
     }
 
     pub(super) fn give_up(&mut self, inodes: &BTreeSet<InodeId>) {
-        self.given_up = &self.set_aside & inodes;
+        self.given_up = &self.all() & inodes;
     }
 }
 
 impl Healer {
     /// Moves the copy, which stands at `ours`, out of the way of a repair to the peers' version. It stays while anything
-    /// else suggests that the peers have the wrong folders, or a second copy would crowd the disk.
+    /// else suggests that the peers have the wrong folders, or a second copy would crowd the disk, unless it has been given up.
     pub(super) async fn set_aside(
         &self,
         inode: InodeId,
         ours: ReplicaState,
         replaced_by: Version,
     ) -> Result<()> {
-        let is_set_intact =
-            self.with_local(|it| Ok(it.peering().are_all_peers_intact() && it.peering().loss().is_none()))?;
-        if !is_set_intact || !self.copy_aside(Aside { inode, replaced_by, outvoted_by: None }, ours).await? {
-            return Err(RetryReason::Disputed);
+        if !self.local().backlog().disputes.given_up.contains(&inode) {
+            let is_set_intact = self
+                .with_local(|it| Ok(it.peering().are_all_peers_intact() && it.peering().loss().is_none()))?;
+            let aside = Aside { inode, replaced_by, outvoted_by: None, is_disputed: true };
+            if !is_set_intact || !self.copy_aside(aside, ours).await? {
+                return Err(RetryReason::Disputed);
+            }
+            tracing::error!(%inode, version = ?ours.committed, "keeping aside a commit that the peers lack; see `sixfold status`");
         }
-        tracing::error!(%inode, version = ?ours.committed, "keeping aside a commit that the peers lack; see `sixfold status`");
         self.while_at(inode, ours, |local| {
             local.drop_buffer(inode);
             local.restate(inode, WalRecord::Discard)?;
@@ -101,7 +119,8 @@ impl Healer {
         let (ours, level) = self.with_local(|local| Ok((local.copy(inode)?.replica_state, local.level())))?;
         if level >= Level::THIRD && ours.committed != Version::ZERO {
             let outvoted_by = Some(plan.roles.map(|role| role != Role::Rejected));
-            self.copy_aside(Aside { inode, replaced_by: Version::ZERO, outvoted_by }, ours).await?;
+            let aside = Aside { inode, replaced_by: Version::ZERO, outvoted_by, is_disputed: false };
+            self.copy_aside(aside, ours).await?;
         }
         Ok(())
     }
@@ -125,27 +144,69 @@ impl Healer {
         Ok(())
     }
 
-    /// A rejected version comes back if all the stores that outvoted it are rejected in their turn. A disputed one does
-    /// unless another kept store has written past it, or has deleted the inode.
-    async fn is_called_for(&self, aside: Aside, plan: Plan) -> Result<bool> {
-        let is_kept = |slot: usize| plan.roles[slot] != Role::Rejected;
-        if let Some(outvoted_by) = aside.outvoted_by {
-            return Ok(!(0..SET_SIZE).any(|slot| outvoted_by[slot] && is_kept(slot)));
-        }
-        let is_erased = has_no_trace(&self.with_local(|local| Ok(local.copy(aside.inode)?.replica_state))?);
+    async fn comes_back(&self, id: InodeId, aside: Aside, plan: Plan) -> Result<bool> {
+        self.weigh(id, aside).await?;
         let views = self.inspect_for_salvage(aside.inode).await?;
-        let mut kept = views.iter().filter(|(peer, _)| is_kept(peer.slot()));
-        Ok(is_open(aside) && !kept.any(|(_, view)| is_erased || view.replica_state.last > aside.replaced_by))
+        self.with_local(|local| {
+            let ours = local.copy(aside.inode)?.replica_state;
+            let mut copies = Copies(plan.roles.map(|role| (role, ours)));
+            views.iter().for_each(|(peer, view)| copies.0[peer.slot()].1 = view.replica_state);
+            Ok(spare(local, id, aside)?.is_some_and(|spare| spare.comes_back(self.id.slot(), &copies)))
+        })
+    }
+
+    /// Works out what a salvage's forecast must know of the disputes.
+    pub(super) async fn weigh_disputes(&self) {
+        let asides = self.local().store().asides().clone();
+        for (id, aside) in asides {
+            // One that has changed meanwhile is weighed after the next pass.
+            _ = self.weigh(id, aside).await;
+        }
+        self.local().unless_failed(review_asides);
+    }
+
+    /// Notes whether an aside [is harmless](Spare::is_harmless). One store's fragments decode nothing, so every stripe in
+    /// which it differs would be lost.
+    async fn weigh(&self, id: InodeId, aside: Aside) -> Result<()> {
+        let inode = aside.inode;
+        if !aside.is_disputed {
+            return Ok(());
+        }
+        let (spare, present) =
+            self.with_local(|local| Ok((local.copy(id)?.clone(), local.copy(inode)?.clone())))?;
+        let (kept, ours) = (spare.replica_state, present.replica_state);
+        let is_known = self.local().backlog().disputes.weighed.get(&id).is_some_and(|(at, _)| *at == ours);
+        if !is_known {
+            let is_harmless = !ours.partial
+                && kept.committed > ours.last
+                && self.collector.may_replace(inode, &spare.metadata, &present.metadata)
+                && self.stripe_versions(id, kept).await? == self.stripe_versions(inode, ours).await?;
+            self.local().backlog().disputes.weighed.insert(id, (ours, is_harmless));
+        }
+        Ok(())
+    }
+
+    async fn stripe_versions(&self, inode: InodeId, at: ReplicaState) -> Result<RangeMap<u64, u64>> {
+        let (mut versions, mut next) = (RangeMap::new(), 0);
+        while next < u64::MAX {
+            let read = self.while_at(inode, at, |local| local.extents(inode, next..u64::MAX))?;
+            let (extents, end) = self.load(read.ok_or(RetryReason::Moved)?).await?;
+            let written = extents.into_iter().filter(|it| !it.stripes.is_empty());
+            versions.extend(written.map(|it| (it.stripes, it.version)));
+            next = end;
+        }
+        Ok(versions)
     }
 
     async fn put_back(&self, id: InodeId, aside: Aside, plan: Plan) -> Result<()> {
         let inode = aside.inode;
         let (kept, ours) =
             self.with_local(|local| Ok((local.copy(id)?.replica_state, local.copy(inode)?.replica_state)))?;
-        if kept.committed == Version::ZERO || !self.is_called_for(aside, plan).await? {
+        if !self.comes_back(id, aside, plan).await? {
             return Ok(());
         }
-        if ours.committed > aside.replaced_by && ours.committed != kept.committed {
+        let is_harmless = self.local().backlog().disputes.weighed.get(&id) == Some(&(ours, true));
+        if !is_harmless && ours.committed != kept.committed {
             self.keep_outvoted(inode, plan).await?;
         }
         tracing::warn!(%inode, version = ?kept.committed, "putting back a version that was kept aside");
@@ -267,18 +328,27 @@ fn asides_of(local: &Local, inode: InodeId) -> Vec<InodeId> {
     local.store().asides().iter().filter(|(_, aside)| aside.inode == inode).map(|(id, _)| *id).collect()
 }
 
-fn is_open(aside: Aside) -> bool {
-    aside.replaced_by != Version::ZERO
+/// Gives `None` for an aside that is not finished.
+fn spare(local: &mut Local, id: InodeId, aside: Aside) -> crate::Result<Option<Spare>> {
+    let (version, ours) = (local.copy(id)?.replica_state.committed, local.copy(aside.inode)?.replica_state);
+    let peers = std::array::from_fn(|slot| slot != local.peering().id().slot());
+    Ok((version != Version::ZERO).then(|| Spare {
+        inode: aside.inode,
+        version,
+        outvoted_by: aside.outvoted_by.unwrap_or(peers),
+        is_harmless: aside.is_disputed && local.backlog().disputes.weighed.get(&id) == Some(&(ours, true)),
+    }))
 }
 
-/// At the end of a salvage, erases each aside that has been put back, and ends the disputes that right folders have overtaken.
+/// A salvage decides every dispute. At its end, this erases each aside that has been put back, and leaves the rest in quarantine.
 pub(super) fn end_disputes(local: &mut Local) -> crate::Result<()> {
     for (id, aside) in local.store().asides().clone() {
         let (kept, now) = (local.copy(id)?.replica_state.committed, local.copy(aside.inode)?.replica_state);
         if now.committed == kept && !now.partial {
             local.log(id, WalRecord::Erase)?;
-        } else if is_open(aside) && now.committed > kept.max(aside.replaced_by) {
-            local.log(id, WalRecord::SetAside(Aside { replaced_by: Version::ZERO, ..aside }))?;
+        } else if aside.is_disputed {
+            let decided = Aside { replaced_by: Version::ZERO, is_disputed: false, ..aside };
+            local.log(id, WalRecord::SetAside(decided))?;
         }
     }
     Ok(())
@@ -286,19 +356,21 @@ pub(super) fn end_disputes(local: &mut Local) -> crate::Result<()> {
 
 /// Notes which disputes are open, and erases the asides that an operator has given up, or that were never finished.
 pub(super) fn review_asides(local: &mut Local) -> crate::Result<()> {
-    let (mut open, given_up) = (BTreeSet::new(), std::mem::take(&mut local.backlog().disputes.given_up));
-    for (id, aside) in local.store().asides().clone() {
-        let is_finished = local.copy(id)?.replica_state.committed != Version::ZERO;
-        let is_over = match is_open(aside) {
-            _ if local.peering().salvage().is_some() => false,
-            _ if !is_finished => !local.backlog().has_work_on(aside.inode),
-            true => given_up.contains(&aside.inode),
+    let (mut open, mut spares) = (BTreeSet::new(), Vec::new());
+    let asides = local.store().asides().clone();
+    for (&id, &aside) in &asides {
+        let spare = spare(local, id, aside)?;
+        let is_over = match aside.is_disputed {
+            _ if local.peering().is_choosing() => false,
+            _ if spare.is_none() => !local.backlog().has_work_on(aside.inode),
+            true => local.backlog().disputes.given_up.contains(&aside.inode),
             false => local.backlog().is_quarantine_given_up(),
         };
         if is_over {
             local.log(id, WalRecord::Erase)?;
-        } else if is_finished && is_open(aside) {
-            open.insert(aside.inode);
+        } else if let Some(spare) = spare {
+            spares.push(spare);
+            open.extend(aside.is_disputed.then_some(aside.inode));
         }
     }
     // Nobody can decide a dispute in a backup, which shows what its other folders have.
@@ -307,6 +379,8 @@ pub(super) fn review_asides(local: &mut Local) -> crate::Result<()> {
     }
     let disputes = &mut local.backlog().disputes;
     disputes.has_news |= open != disputes.set_aside;
-    disputes.set_aside = open;
+    (disputes.set_aside, disputes.spares) = (open, spares);
+    disputes.given_up = &disputes.given_up & &disputes.all();
+    disputes.weighed.retain(|id, _| asides.contains_key(id));
     Ok(())
 }

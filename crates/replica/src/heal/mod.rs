@@ -113,6 +113,7 @@ pub(crate) struct Healer {
     id: ServerId,
     node: Arc<Mutex<ServerState>>,
     peers: Arc<dyn Peers>,
+    collector: Arc<dyn Collector>,
 }
 
 impl Healer {
@@ -123,7 +124,7 @@ impl Healer {
         peers: Arc<dyn Peers>,
         collector: Arc<dyn Collector>,
     ) -> Self {
-        let healer = Self { id, node, peers };
+        let healer = Self { id, node, peers, collector: collector.clone() };
         healer.local().unless_failed(disputes::review_asides);
         healer.spawn(healer.clone().run_anti_entropy());
         healer.spawn(healer.clone().watch_unsettled(collector));

@@ -84,11 +84,12 @@ fn may_erase_any(local: &mut Local) -> bool {
     let now = local.now();
     let kept = local.backlog().quarantine_age(now);
     let is_over = kept >= local.store().options().quarantine && local.peering().are_all_peers_intact();
-    let needs_room = local.store().space().free_bytes == 0 && local.peering().may_free_what_is_aside();
+    let needs_room = local.store().space().free_bytes == 0 && local.peering().may_free_quarantine();
     let has_expired = (is_over || needs_room)
         && has_copies_that_expire(local.store(), local.peering())
-        && local.backlog().disputes.is_empty();
-    (has_expired || local.backlog().is_quarantine_given_up()) && local.peering().salvage().is_none()
+        && local.backlog().disputes.is_empty()
+        && local.peering().salvage().is_none();
+    has_expired || local.backlog().is_quarantine_given_up() && !local.peering().is_choosing()
 }
 
 /// Whether the peers' lack of an inode surely means that it was deleted. Other sets or an operator may have found otherwise.
@@ -144,7 +145,9 @@ impl Healer {
                 if !may_erase(local, inode)? {
                     continue;
                 }
-                if is_forgotten(&views) {
+                // A salvage may have too few voters to confirm what it has itself written off.
+                let is_decided = local.peering().is_at(Step::Run) && local.copy(inode)?.is_written_off();
+                if is_decided || is_forgotten(&views) {
                     local.log(inode, WalRecord::Erase)?;
                 } else {
                     local.backlog().want(inode, false);

@@ -23,7 +23,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, select};
 use futures::{StreamExt, stream};
-use sixfold_protocol::metadata::Life;
+use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::query::{INSPECT_MAX, Inspected};
 use sixfold_protocol::timing::{GC_ROUND, GC_STAGGER};
 use sixfold_protocol::{ClientId, InodeId, Instant, Version, WRITE_QUORUM, unless_planted};
@@ -54,6 +54,10 @@ pub trait Collector: Send + Sync {
 
     /// Whether that work deletes the inode, unless a peer knows it to be open.
     fn may_delete(&self, abandoned: &Abandoned) -> bool;
+
+    /// Whether a copy with the metadata `spare` may take the place of the `present` one: it has a name, and the
+    /// present one was not changed after it.
+    fn may_replace(&self, inode: InodeId, spare: &Metadata, present: &Metadata) -> bool;
 
     /// Finishes that work by ordinary operations, and returns how many succeeded. What fails is found again. This
     /// server's copy is up to date, and `views` has those of at least four peers.

@@ -49,7 +49,7 @@ impl ServerState {
             }
             Query::Salvage(plan) if self.peering.agree_to(plan) => Answer::Done,
             Query::Salvage(_) => Answer::Unable,
-            Query::GiveUp(_) if self.peering.salvage().is_some() => Answer::Unable,
+            Query::GiveUp(_) if self.peering.is_choosing() => Answer::Unable,
             Query::GiveUp(disputed) => {
                 self.shard.backlog.give_up(&disputed);
                 Answer::Done

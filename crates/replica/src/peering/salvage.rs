@@ -21,6 +21,11 @@ impl Peering {
         matches!(self.superblock.salvage, Some((Step::Agreed, plan)) if plan.timeline <= self.timelines().begun)
     }
 
+    /// Whether a salvage is under way that has yet to decide which copies count.
+    pub(crate) fn is_choosing(&self) -> bool {
+        self.salvage().is_some_and(|(step, _)| step < Step::Run)
+    }
+
     pub(crate) fn is_at(&self, step: Step) -> bool {
         self.salvage().is_some_and(|(reached, _)| reached == step)
     }

@@ -112,7 +112,7 @@ fn marks() -> Marks {
 }
 
 fn aside() -> Aside {
-    Aside { inode: InodeId(9), replaced_by: version(2), outvoted_by: None }
+    Aside { inode: InodeId(9), replaced_by: version(2), outvoted_by: None, is_disputed: false }
 }
 
 fn span() -> Span {

@@ -7,6 +7,7 @@ mod audits;
 mod blackouts;
 mod catching_up;
 mod contended_names;
+mod disputes;
 mod failover;
 mod hard_waits;
 mod holes;

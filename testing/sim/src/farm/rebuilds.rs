@@ -135,7 +135,8 @@ impl Farm {
     pub(super) fn give_up(&mut self) {
         let admin = self.admin();
         for slot in 0..SET_SIZE {
-            let query = Query::GiveUp(self.world.server(slot).health().set_aside.into_iter().collect());
+            let health = self.world.server(slot).health();
+            let query = Query::GiveUp(health.set_aside.into_iter().chain(health.in_place).collect());
             let answer =
                 self.answer(admin, async move |client| client.ask(SetId(0).server(slot), query).await);
             assert_eq!(answer, Ok(Answer::Done));

@@ -457,6 +457,24 @@ fn what_a_salvage_has_rejected_stays_until_an_operator_gives_it_up() {
 }
 
 #[test]
+fn the_forecast_of_a_take_back_names_the_later_write_that_it_overwrites() {
+    let cluster = cluster_with_old_copies(&[0, 1, 2]);
+    let inode = fs::metadata(cluster.path(0, "old0")).unwrap().ino();
+    fs::write(cluster.path(0, "old0"), "right").unwrap();
+    cluster.tool("heal --wait 120").succeeded();
+    swap(&cluster, &[0, 1, 2], "right", "old");
+    await_stop(&cluster);
+    cluster.tool("heal --salvage 0 --keep 0,1,2 --force --wait 120").succeeded();
+    cluster.crash_and_remount(0);
+    fs::write(cluster.path(0, "old0"), "later").unwrap();
+    cluster.tool("heal --wait 120").succeeded();
+    let said = cluster.tool("heal --salvage 0 --keep 3,4,5");
+    let said = String::from_utf8_lossy(&said.output.stderr);
+    let line = said.lines().find(|line| line.contains("is overwritten")).expect(&said);
+    assert!(line.split([' ', ',', ')']).any(|word| word == inode.to_string()), "{said}");
+}
+
+#[test]
 fn files_show_again_after_a_salvage_is_taken_back_at_the_second_try() {
     let (cluster, lost) = cluster_salvaged_on_the_wrong_side();
     cluster.tool("heal --salvage 0 --keep 0,1,2,3 --force --wait 0");

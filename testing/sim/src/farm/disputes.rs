@@ -1,0 +1,190 @@
+//! Every way out of a dispute, or out of a disk that is full of quarantine, ends, and destroys nothing that could be read.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use sixfold_disk::Snapshot;
+use sixfold_fs::inode::Kind;
+use sixfold_fs::{Client, Locking, Rename, Result};
+use sixfold_protocol::salvage::Plan;
+use sixfold_protocol::{InodeId, SET_SIZE, STRIPE};
+
+use crate::harness::{Farm, ROOT, SECOND, create};
+use crate::world::{NodeId, Stop};
+
+const OLD: Bytes = Bytes::from_static(&[1; STRIPE]);
+const NEW: Bytes = Bytes::from_static(&[2; STRIPE]);
+const LATER: Bytes = Bytes::from_static(b"later");
+const HOLDER: NodeId = 5;
+
+fn farm_with_file() -> (Farm, InodeId) {
+    let mut farm = Farm::new(0);
+    let file = farm.make_named("file");
+    farm.make(async move |client| client.write(file, 0, OLD).await);
+    (farm, file)
+}
+
+fn stop_all(farm: &mut Farm) {
+    (0..farm.world.nodes()).for_each(|node| farm.world.stop(node, Stop::Crash));
+}
+
+fn start(farm: &mut Farm, servers: Range<NodeId>) {
+    servers.for_each(|server| farm.world.start(server));
+    farm.pass(30 * SECOND);
+}
+
+fn put_in(farm: &mut Farm, folders: &[Snapshot], servers: Range<NodeId>) {
+    stop_all(farm);
+    servers.for_each(|server| farm.world.drive(server).disk.restore(&folders[server]));
+}
+
+/// The later changes bring the news that the earlier ones are committed.
+async fn mark(client: Client, inode: InodeId) -> Result<()> {
+    for _ in 0..6 {
+        client.set_xattr(inode, "user.a".into(), "disputed".into(), None).await?;
+    }
+    Ok(())
+}
+
+/// All disks but the holder's go back unnoticed to before `change`. Leaves the servers stopped.
+fn lose<F>(farm: &mut Farm, change: impl FnOnce(Client) -> F + Send + 'static)
+where
+    F: Future<Output = Result<()>> + Send + 'static,
+{
+    // Each call takes a new epoch, so that the holder's version outranks one that its peers make later.
+    let mount = farm.world.add_node(None, Locking::PerOp);
+    farm.call(mount, async |client| create(&client, ROOT, "first", Kind::File).await);
+    farm.pass(3 * SECOND);
+    let old = farm.folders();
+    farm.call(mount, change);
+    put_in(farm, &old, 0..HOLDER);
+}
+
+fn dispute(farm: &mut Farm) {
+    start(farm, 0..SET_SIZE);
+    assert!(farm.world.server(HOLDER).health().disputed > 0);
+}
+
+fn salvage(farm: &mut Farm) {
+    farm.salvage_with(|greetings| Plan::keeping(&[0, 1, 2, 3, 4, 5], greetings));
+}
+
+fn read(farm: &mut Farm, file: InodeId) -> Result<Option<u8>> {
+    let mount = farm.mount();
+    farm.answer(mount, async move |client| Ok(client.read(file, 0, STRIPE).await?.first().copied()))
+}
+
+#[test]
+fn a_salvage_keeps_what_was_written_before_the_holder_came_to_dispute_it() {
+    let (mut farm, file) = farm_with_file();
+    lose(&mut farm, move |client| mark(client, file));
+    start(&mut farm, 0..HOLDER);
+    farm.make(async move |client| client.write(file, 0, NEW).await);
+    dispute(&mut farm);
+    salvage(&mut farm);
+    assert_eq!(read(&mut farm, file), Ok(Some(NEW[0])));
+}
+
+#[test]
+fn a_salvage_keeps_a_later_attribute_unless_it_keeps_only_the_holder() {
+    let (mut farm, file) = farm_with_file();
+    lose(&mut farm, move |client| mark(client, file));
+    start(&mut farm, 0..HOLDER);
+    farm.make(async move |client| client.set_xattr(file, "user.a".into(), LATER, None).await);
+    dispute(&mut farm);
+    salvage(&mut farm);
+    assert_eq!(farm.make(async move |client| client.xattr(file, "user.a".into()).await), LATER);
+    farm.salvage_with(|greetings| Plan::keeping(&[HOLDER], greetings));
+    assert_eq!(farm.make(async move |client| client.xattr(file, "user.a".into()).await), "disputed");
+}
+
+#[test]
+fn a_salvage_of_a_disputed_save_keeps_the_file_that_it_replaced() {
+    let (mut farm, file) = farm_with_file();
+    lose(&mut farm, async move |client| {
+        let new = create(&client, ROOT, "new", Kind::File).await?;
+        client.write(new, 0, NEW).await?;
+        client.rename(ROOT, "new".into(), ROOT, "file".into(), Rename::Replace).await?;
+        mark(client.clone(), file).await?;
+        mark(client, ROOT).await
+    });
+    dispute(&mut farm);
+    salvage(&mut farm);
+    farm.pass(60 * SECOND);
+    assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
+}
+
+#[test]
+fn a_salvage_ends_a_dispute_that_the_peers_have_written_past() {
+    let (mut farm, file) = farm_with_file();
+    let dir = farm.make(async |client| create(&client, ROOT, "dir", Kind::Directory).await);
+    lose(&mut farm, move |client| mark(client, dir));
+    dispute(&mut farm);
+    stop_all(&mut farm);
+    start(&mut farm, 0..HOLDER);
+    farm.make(async move |client| client.set_xattr(dir, "user.a".into(), LATER, None).await);
+    dispute(&mut farm);
+    salvage(&mut farm);
+    assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
+    assert_eq!(farm.make(async move |client| client.xattr(dir, "user.a".into()).await), LATER);
+}
+
+fn make_large(farm: &mut Farm, name: &'static str) -> InodeId {
+    let file = farm.make_named(name);
+    farm.make(async move |client| {
+        for piece in 0..24 {
+            client.write(file, piece * 1_000_000, vec![OLD[0]; 1_000_000].into()).await?;
+        }
+        Ok(file)
+    })
+}
+
+#[test]
+fn a_dispute_with_no_room_for_a_copy_can_be_given_up() {
+    let mut farm = Farm::new(0);
+    let file = make_large(&mut farm, "large");
+    farm.world.drive(HOLDER).leave_only(8 << 20);
+    lose(&mut farm, move |client| mark(client, file));
+    dispute(&mut farm);
+    assert_eq!(farm.world.server(HOLDER).health().count_ahead(), 1);
+    farm.give_up();
+    assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
+}
+
+/// These servers get folders with a large file that has been deleted, and have no room for the one that has followed it.
+fn with_crowded_old_folders(servers: Range<NodeId>) -> (Farm, InodeId) {
+    let mut farm = Farm::new(0);
+    make_large(&mut farm, "deleted");
+    let old = farm.folders();
+    farm.make(async |client| client.unlink(ROOT, "deleted".into()).await);
+    farm.pass(60 * SECOND);
+    let file = make_large(&mut farm, "large");
+    put_in(&mut farm, &old, servers.clone());
+    servers.for_each(|server| farm.world.drive(server).leave_only(3 << 20));
+    (farm, file)
+}
+
+#[test]
+fn old_disks_free_their_quarantine_to_catch_up_with_four_intact_peers() {
+    for (old, up) in [(0..1, 0..5), (0..2, 0..SET_SIZE)] {
+        let (mut farm, _) = with_crowded_old_folders(old);
+        start(&mut farm, up);
+        farm.pass(30 * SECOND);
+        assert_eq!(farm.world.server(0).health().loss, None);
+        farm.make_named("more");
+    }
+}
+
+#[test]
+fn a_salvage_that_fills_a_rejected_disk_ends_once_its_quarantine_is_given_up() {
+    let (mut farm, file) = with_crowded_old_folders(0..2);
+    // No repair begins before the plan has come.
+    (0..SET_SIZE).for_each(|server| farm.world.start(server));
+    farm.pass(SECOND);
+    farm.salvage_with(|greetings| Plan::keeping(&[2, 3, 4, 5], greetings));
+    let health = farm.world.server(0).health();
+    assert!(health.salvage.is_some() && health.quarantined > 0, "{health:?}");
+    farm.give_up();
+    farm.await_health().unwrap();
+    assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
+}

@@ -70,7 +70,9 @@ A restarted server also [forgot](../bugs/mount/forgotten-sweep-time.md) what it 
 | The same, with the holders' names on disk | A sync before each mount's first page, and a new format. Not built |
 | **1.15 s, with a limit of 2 GiB** | Built. With the vouch that makes 2 s, which a restarted server waits anyway, and which is within what a read-only client may cost a writer |
 
-- A file counts as 512 KiB, and a run of pages as 8 to 72 KiB. At the limit, the heaviest file loses its first 16 MiB. It used to lose all.
+- A file counts as 512 KiB, and a run of pages as 8 to 72 KiB. At the limit, all pages take turns to go, 16 MiB at a time.
+  At first the heaviest file lost its own. A model that tested this found that beside 4,200 small files `bash` never started: one instruction's two page-ins dropped each other's pages.
+  `a_mount_that_is_full_of_small_files_keeps_the_pages_of_a_large_one` guards that.
 - A reference with `PAGES` no longer rests on a lease, whose end leaves no time for a sweep. So a first page-in takes a round trip more.
 - Drops of pages with stores have threads of their own, since they wait for their set.
 - Below level 3, a mount asks for the fixed time while it has pages. A server still grants what an older mount asks for.

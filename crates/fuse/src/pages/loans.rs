@@ -10,9 +10,9 @@ use std::sync::Arc;
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use sixfold_protocol::hash::HashMap;
 
-use super::sweep::PIECE_BYTES;
+use super::Pages;
+use super::sweep::{END, PIECE_BYTES};
 use crate::fd_keeper::{Bequest, LastWill};
 use crate::mount::Mount;
 
@@ -65,21 +65,24 @@ impl Runs {
         FILE_WEIGHT + PIECE_WEIGHT * runs.min(last.end / PIECE_BYTES) + RUN_WEIGHT * runs + self.bytes
     }
 
-    /// Where the first pages of this weight end, if there are more.
-    fn end_of_first(&self, mut weight: u64) -> Option<u64> {
-        self.iter().find_map(|run| {
-            let end = run.start + weight;
-            weight = weight.saturating_sub(RUN_WEIGHT + (run.end - run.start));
+    /// Where the pages of this weight end that come next after an offset, if there are more.
+    fn end_of_next(&self, from: u64, mut weight: u64) -> Option<u64> {
+        self.overlapping(from..END).find_map(|run| {
+            let start = run.start.max(from);
+            let end = start + weight;
+            weight = weight.saturating_sub(RUN_WEIGHT + (run.end - start));
             (end < run.end).then_some(end)
         })
     }
 }
 
-/// The weights of the shared pages, by node and in all.
+/// The nodes that have shared pages, and what all those weigh.
 #[derive(Default)]
 pub(super) struct Loans {
-    weights: HashMap<INodeNo, u64>,
+    nodes: BTreeSet<u64>,
     weight: u64,
+    /// The node and the offset at which room is made next.
+    hand: (u64, u64),
 }
 
 /// One node's part.
@@ -111,11 +114,7 @@ impl Loan {
         if weight != self.weight {
             let mut all = self.all.lock();
             all.weight = all.weight + weight - std::mem::replace(&mut self.weight, weight);
-            _ = if weight == 0 {
-                all.weights.remove(&self.node)
-            } else {
-                all.weights.insert(self.node, weight)
-            };
+            _ = if weight == 0 { all.nodes.remove(&self.node.0) } else { all.nodes.insert(self.node.0) };
         }
     }
 
@@ -138,17 +137,31 @@ impl Drop for Loan {
 }
 
 impl Mount {
-    /// Must come before a page-in. At the limit, the node whose pages weigh most loses its first.
+    /// Must come before a page-in. At the limit, all pages take turns to go. So an instruction that needs several gets them
+    /// together, at the latest on its second try.
     pub(super) async fn make_room_for_pages(&self) {
         let most = if self.client.is_read_only() { WEIGHT_MAX / 2 } else { WEIGHT_MAX };
-        let heaviest = {
-            let Loans { weights, weight } = &*self.page_cache.loans.lock();
-            (*weight >= most).then(|| weights.iter().map(|(node, weight)| (*weight, node.0)).max()).flatten()
-        };
-        let Some(pages) = heaviest.and_then(|(_, node)| self.pages(INodeNo(node))) else { return };
-        match pages.look(|state| state.served.end_of_first(ROOM_WEIGHT)) {
-            Some(end) => Box::pin(self.sweep(&pages, 0..end)).await,
-            None => Box::pin(self.sweep_all(&pages)).await,
+        let is_full = || self.page_cache.loans.lock().weight >= most;
+        while is_full()
+            && let Some((pages, bytes)) = self.move_hand()
+        {
+            Box::pin(self.sweep(&pages, bytes)).await;
         }
+    }
+
+    /// Gives what it has passed.
+    fn move_hand(&self) -> Option<(Arc<Pages>, Range<u64>)> {
+        let (node, start) = {
+            let Loans { nodes, hand: (last, offset), .. } = &*self.page_cache.loans.lock();
+            let node = nodes.range(last..).next().or(nodes.first())?;
+            (*node, if node == last { *offset } else { 0 })
+        };
+        self.page_cache.loans.lock().hand = (node.wrapping_add(1), 0);
+        let pages = self.pages(INodeNo(node))?;
+        let end = pages.look(|state| state.served.end_of_next(start, ROOM_WEIGHT));
+        if let Some(end) = end {
+            self.page_cache.loans.lock().hand = (node, end);
+        }
+        Some((pages, start..end.unwrap_or(END)))
     }
 }

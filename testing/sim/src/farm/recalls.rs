@@ -299,7 +299,7 @@ fn a_home_keeps_its_lock_until_a_reader_has_answered_every_recall() {
     let others =
         both_ways((0..SET_SIZE).filter(|&server| server != home_of(file)).map(|server| (reader, server)));
     farm.world.network.block(&others);
-    let _reference = farm.client(reader).refer(file, sixfold_protocol::reference::Flags::PAGES);
+    let _reference = farm.client(reader).refer(file, sixfold_protocol::reference::Flags::SIZE);
     let write = farm.begin(writer, async move |client| client.write(file, 0, vec![1; 1 << 20].into()).await);
     farm.pass(READ_EVERY);
     assert!(write.0.try_recv().is_err(), "the write has passed a reader that still has a copy");

@@ -11,7 +11,7 @@ use rustix::process::Signal;
 
 use super::fence::is_cached;
 use super::mappings::map;
-use super::open;
+use super::{open, together};
 use crate::support::{Cluster, Node};
 
 /// Gives a file of zeroes on mount 1, and a mapping of it on mount 0 that has room for one more page.
@@ -44,6 +44,27 @@ fn a_mount_keeps_no_more_pages_than_it_can_drop_while_its_servers_restart() {
     let left = writer.write_all_at(&[1], 0).map(|()| cached_bytes(&mapping));
     cluster.signal(Node::Client(0), Signal::CONT);
     assert_eq!(left.unwrap(), 0, "a page is stale");
+}
+
+/// One instruction can need two pages at once. A read-only credential reaches its limit sooner.
+#[test]
+fn a_mount_that_is_full_of_small_files_keeps_the_pages_of_a_large_one() {
+    let cluster = Cluster::up("--sets 1");
+    std::fs::copy(cluster.credential("read-only"), cluster.credential("client")).unwrap();
+    cluster.crash_and_remount(0);
+    let map_small = |name: String| {
+        std::fs::write(cluster.path(1, &name), "x").unwrap();
+        // SAFETY: only the kernel touches the page.
+        let mapping = unsafe { Mmap::map(&File::open(cluster.path(0, &name)).unwrap()) }.unwrap();
+        mapping.advise(Advice::PopulateRead).map(|()| mapping).unwrap()
+    };
+    let _small = together(10, |folder| {
+        std::fs::create_dir(cluster.path(1, &folder.to_string())).unwrap();
+        Vec::from_iter((0..210).map(|file| map_small(format!("{folder}/{file}"))))
+    });
+    let (_, large) = map_to_read(&cluster, 4 << 20);
+    large.advise_range(Advice::PopulateRead, 0, 4 << 20).unwrap();
+    assert_eq!(cached_bytes(&large), 4 << 20, "its page-ins drop each other's pages");
 }
 
 #[test]

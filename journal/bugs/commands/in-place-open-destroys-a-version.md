@@ -9,4 +9,6 @@
 | Six folders hid a tree that five gave | A new directory that three lacked was taken for deleted, as live servers do, while its parent got the newer version | It takes four that lack it | `folders_from_two_moments_give_what_four_of_them_have_and_name_the_rest` |
 | A reader's lock in a closed backup cut off the live volume's next mount | A machine's lists of locks go by the volume's id | A backup's list has a name of its own | `a_lock_in_a_closed_backup_does_not_cut_off_the_live_volume` |
 
+That model's load also showed a damaged file that went unlisted, because only the mend gave it a name. The list is now made after the mend. No test of ours stages that.
+
 **Cost.** `--in-place` needs some room in `--dir`.

@@ -28,6 +28,7 @@ We had first looked for a special deletion that a server could accept while behi
 **Cost.** The first change to such a file waits for a superblock. A server that is this full does not replace a rotten fragment until it has room.
 
 **What no server can mend** is a disk that another program fills to its last block. It can store no deletion, so it counts as a server that is down. A file of ballast was not built: a program that is still writing would take its room too.
+Nor was a deletion that goes only into the room which the WAL's files already have. No checkpoint could follow on that disk, so it would free nothing there, and the set still could not write. `status` now calls such a set read-only, and names the disk.
 
 **Tests.** `a_deletion_that_too_few_disks_can_take_gets_enospc_and_changes_nothing`, `an_unlock_waits_for_disks_that_take_nothing` and `a_deletion_rides_out_a_restart_beside_a_disk_that_takes_nothing`, in the simulator.
 For the second fix: `deleting_works_with_a_server_down_after_writes_have_overrun_the_smallest_disk`, `the_file_that_has_overrun_a_disk_can_be_deleted_or_cut_with_another_server_down`

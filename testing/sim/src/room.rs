@@ -383,6 +383,15 @@ fn deleting_works_with_a_server_down_after_another_program_has_filled_a_disk() {
 #[test]
 #[ignore = "known issue: unfreed-space"]
 fn deleting_makes_room_while_another_set_is_down() {
+    make_room_while_another_set_is_down(false);
+}
+
+#[test]
+fn truncating_makes_room_while_another_set_is_down() {
+    make_room_while_another_set_is_down(true);
+}
+
+fn make_room_while_another_set_is_down(truncates: bool) {
     let (mut farm, mount, _) = with_full_set(2);
     leave_room(&mut farm, 0, 1 << 40);
     let next = farm.create(mount, ROOT, "next", new(Kind::File));
@@ -391,6 +400,13 @@ fn deleting_makes_room_while_another_set_is_down() {
     let append = async move |client: Client| client.append(next, vec![7; PIECE].into()).await.map(drop);
     assert_eq!((0..1000).find_map(|_| farm.answer(mount, append).err()), Some(FULL));
     (SET_SIZE..2 * SET_SIZE).for_each(|server| farm.world.stop(server, Stop::Crash));
+    if truncates {
+        let cut = async |client: Client| {
+            let large = client.lookup(ROOT, "large".into()).await?.0;
+            client.set_attrs(large, SetAttrs { size: Some(0), ..SetAttrs::default() }).await
+        };
+        farm.answer(mount, cut).unwrap();
+    }
     farm.answer(mount, async |client| client.unlink(ROOT, "large".into()).await).unwrap();
     farm.pass(60 * SECOND);
     assert_eq!(farm.answer(mount, append), Ok(()), "the deletion has made no room");

@@ -93,18 +93,6 @@ impl Review {
     }
 
     async fn go_through_tree(self, client: &Client) -> Result<()> {
-        let mut count = 0;
-        for (path, inode) in paths_of(client, &self.lacks).await {
-            let words = match &self.lacks[&inode] {
-                Lack::Bytes(bytes) => format!(
-                    "cannot be read in full: {} of it is on fewer than four of these folders",
-                    size(*bytes)
-                ),
-                Lack::LastWrite => "may lack its last write, which too few of these folders have".into(),
-            };
-            say(format_args!("{path} (inode {inode}) {words}"));
-            count += 1;
-        }
         let progress = Mutex::new(Progress::start());
         let listener = |event: Event| match event {
             Event::Mended { .. } => say(event),
@@ -122,6 +110,19 @@ impl Review {
                 report = tree::mend_telling(client, &Vec::from_iter(self.earlier), &listener).await?;
             }
         }
+        // A mend may have given these their names.
+        let mut count = 0;
+        for (path, inode) in paths_of(client, &self.lacks).await {
+            let words = match &self.lacks[&inode] {
+                Lack::Bytes(bytes) => format!(
+                    "cannot be read in full: {} of it is on fewer than four of these folders",
+                    size(*bytes)
+                ),
+                Lack::LastWrite => "may lack its last write, which too few of these folders have".into(),
+            };
+            say(format_args!("{path} (inode {inode}) {words}"));
+            count += 1;
+        }
         for Problem { inode, detail, .. } in
             BTreeSet::from_iter(report.problems.iter().filter(matters).cloned())
         {
@@ -132,10 +133,9 @@ impl Review {
             say(format_args!("Up to {} more are not listed.", report.more_problems));
         }
         say(match count {
-            0 => "The folders have every file that the backup names.".into(),
-            _ => {
-                format!("The backup is not whole: see the {count} lines above. More of its folders may help.")
-            }
+            0 if report.mended > 0 => "After those changes, the folders have every file that has a name.",
+            0 => "The folders have every file that the backup names.",
+            _ => "The backup is not whole: see the lines above. Another choice of its folders may help.",
         });
         Ok(())
     }

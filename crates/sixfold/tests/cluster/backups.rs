@@ -225,16 +225,18 @@ fn a_file_that_moved_between_the_copies_of_two_sets_gets_its_name_or_is_named_as
 
 #[test]
 fn folders_from_two_moments_give_what_four_of_them_have_and_name_the_rest() {
-    let (cluster, copies) = backed_up(1);
+    let (cluster, mut copies) = backed_up(1);
     fs::create_dir_all(cluster.path(0, "0/archive/2026")).unwrap();
-    cluster.tool("heal --wait 60").succeeded();
-    for later in [5..6, 4..5] {
-        copy_now(&cluster, later, &copies);
+    // Until a folder has synced the news of a commit, it has the version before too.
+    cluster.tool("fsck").succeeded();
+    cluster.dev("down").succeeded();
+    for later in [5, 4] {
+        copies[later] = cluster.data(later);
         let (opened, _, said) = open_telling(&cluster, &copies);
         opened.assert_has_old_shots();
         assert!(said.contains("every file"), "{said}");
     }
-    copy_now(&cluster, 3..4, &copies);
+    copies[3] = cluster.data(3);
     let (_opened, mount, said) = open_telling(&cluster, &copies);
     assert_eq!(said.matches("cannot be read in full").count() as u64, SHOTS, "{said}");
     assert!((0..SHOTS).all(|shot| said.contains(&format!("\n/{shot}/frame (inode"))), "{said}");
@@ -346,6 +348,9 @@ fn a_backup_from_during_a_dispute_shows_what_the_other_folders_have() {
 #[test]
 fn four_folders_from_under_load_give_every_file_that_they_do_not_name() {
     let (cluster, copies) = backed_up(1);
+    for shot in 0..SHOTS {
+        fs::write(cluster.path(0, &format!("{shot}/saved")), noise(shot, 9000)).unwrap();
+    }
     let is_done = AtomicBool::new(false);
     thread::scope(|scope| {
         for shot in 0..SHOTS {
@@ -375,10 +380,8 @@ fn four_folders_from_under_load_give_every_file_that_they_do_not_name() {
             if said.lines().any(names_it) {
                 continue;
             }
-            match fs::read(mount.join(format!("{shot}/saved"))) {
-                Ok(bytes) => assert!(bytes == noise(shot, 9000)),
-                Err(error) => assert_eq!(error.kind(), ErrorKind::NotFound, "{shot}: {said}"),
-            }
+            let read = fs::read(mount.join(format!("{shot}/saved")));
+            assert!(read.is_ok_and(|bytes| bytes == noise(shot, 9000)), "{shot}: {said}");
         }
     }
 }

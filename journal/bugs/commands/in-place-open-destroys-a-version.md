@@ -11,4 +11,6 @@
 
 That model's load also showed a damaged file that went unlisted, because only the mend gave it a name. The list is now made after the mend. No test of ours stages that.
 
+On an overloaded machine, one of our own tests then saw the check of the names end at a stall of the servers. It now begins again, as `the_check_of_a_backup_outlasts_a_stall_of_its_servers` shows.
+
 **Cost.** `--in-place` needs some room in `--dir`.

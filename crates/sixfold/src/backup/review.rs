@@ -1,7 +1,7 @@
 //! Finding out what a backup lacks: first from its folders, and then from its tree.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -23,6 +23,8 @@ use crate::survey::{POLL_EVERY, Survey};
 use crate::words::{name_servers, printable, size};
 
 const START_PATIENCE: Duration = Duration::from_secs(60);
+/// All the servers share one machine, so a stall there cuts a walk through the names short.
+const TRIES_MAX: usize = 5;
 
 /// What the folders have shown.
 #[derive(Default)]
@@ -89,10 +91,21 @@ impl Review {
 
     /// Mends the names if the sets disagree about them, and names all that cannot be read.
     pub(super) fn finish(self, survey: &Survey) -> Result<()> {
-        survey.run(async move |client| self.go_through_tree(&client).await)
+        let (review, mut tries) = (Arc::new(self), 1);
+        loop {
+            let shared = review.clone();
+            match survey.run(async move |client| shared.go_through_tree(&client).await) {
+                Err(error) if tries < TRIES_MAX => {
+                    eprintln!("sixfold: warning: beginning again, because {error:#}")
+                }
+                outcome => return outcome,
+            }
+            tries += 1;
+            await_readable(survey, &review.servers)?;
+        }
     }
 
-    async fn go_through_tree(self, client: &Client) -> Result<()> {
+    async fn go_through_tree(&self, client: &Client) -> Result<()> {
         let progress = Mutex::new(Progress::start());
         let listener = |event: Event| match event {
             Event::Mended { .. } => say(event),
@@ -102,12 +115,16 @@ impl Review {
         };
         let matters = |problem: &&Problem| problem.kind <= Fault::Unreadable;
         let mut report = tree::check_readable(client, &listener).await?;
+        // A check passes over what it cannot read, even if a stall was the only reason.
+        if report.problems.iter().any(|problem| problem.kind == Fault::Unreadable) {
+            report = tree::check_readable(client, &listener).await?;
+        }
         if report.problems.iter().any(|problem| matters(&problem)) {
             say(
                 "The names disagree, as they do if a set is missing or the folders are from different moments.",
             );
             if client.sets() > 1 && !self.is_short {
-                report = tree::mend_telling(client, &Vec::from_iter(self.earlier), &listener).await?;
+                report = tree::mend_telling(client, &Vec::from_iter(self.earlier.clone()), &listener).await?;
             }
         }
         // A mend may have given these their names.

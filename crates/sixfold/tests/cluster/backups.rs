@@ -1,7 +1,7 @@
 //! Copies of the servers' folders are started, or opened, beside the live volume.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Seek, SeekFrom, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use sixfold_protocol::generation::Superblock;
 use sixfold_protocol::{InodeId, SetId};
 use sixfold_store::{FolderDisk, Options, Store};
@@ -301,6 +301,25 @@ fn a_lock_in_a_closed_backup_does_not_cut_off_the_live_volume() {
     drop(opened);
     cluster.crash_and_remount(0);
     assert_is_unharmed(&cluster);
+}
+
+#[test]
+fn the_check_of_a_backup_outlasts_a_stall_of_its_servers() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    (0..500).for_each(|name| fs::create_dir(cluster.path(0, &name.to_string())).unwrap());
+    cluster.dev("down").succeeded();
+    let (opened, mut command) = (Opened(cluster.dir.join("opened")), Command::new(PROGRAM));
+    command.args(["backup", "open", "--dir"]).arg(&opened.0).args((0..4).map(|it| cluster.data(it)));
+    let mut opening = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(opening.stdout.take().unwrap()).lines();
+    assert!(lines.next().unwrap().unwrap().contains("is mounted"));
+    let pid = fs::read_to_string(opened.0.join("server/0/pid")).unwrap();
+    let pid = Pid::from_raw(pid.trim().parse().unwrap()).unwrap();
+    kill_process(pid, Signal::STOP).unwrap();
+    thread::sleep(Duration::from_secs(15));
+    kill_process(pid, Signal::CONT).unwrap();
+    let said = String::from_iter(lines.map(Result::unwrap));
+    assert!(opening.wait().unwrap().success() && said.contains("every file"), "{said}");
 }
 
 #[test]

@@ -70,6 +70,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [parent-pointers](decisions/parent-pointers.md) | Inodes list their names | current |
 | [permissions](decisions/permissions.md) | Checking permissions where the operation runs | current |
 | [permits](decisions/permits.md) | Checking permissions on a hot directory | current |
+| [putting-back](decisions/putting-back.md) | When a salvage puts a version back | current |
 | [read-leases](decisions/read-leases.md) | Read leases | current |
 | [readers-locks](decisions/readers-locks.md) | File locks for a read-only credential | current |
 | [receipts](decisions/receipts.md) | Receipts | current |

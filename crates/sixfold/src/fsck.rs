@@ -63,7 +63,8 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     if args.repair {
         checker.mend()?;
     }
-    let found = checker.lasting_problems(Duration::from_secs(args.wait.into()))?;
+    let mut found = checker.lasting_problems(Duration::from_secs(args.wait.into()))?;
+    found.problems.extend(checker.disputes());
     let (clean, totals, more_problems) = (found.problems.is_empty(), found.totals, found.more_problems);
     let problems = checker.survey.run(async move |client| {
         let mut located = Vec::new();
@@ -95,6 +96,16 @@ impl Checker {
             eprintln!("sixfold: warning: inode {inode} {detail}");
         }
         Ok(())
+    }
+
+    /// A check reads a file's state from the servers, and so does not meet the refusal that its users get.
+    fn disputes(&self) -> impl Iterator<Item = Problem> + use<> {
+        let health = self.survey.health().into_iter().flatten();
+        health.flat_map(|it| it.set_aside.into_iter().chain(it.in_place)).map(|inode| Problem {
+            kind: Fault::Unreadable,
+            inode,
+            detail: format!("is disputed; see {}", command("status")),
+        })
     }
 
     fn check(&self) -> Result<tree::Report> {

@@ -110,6 +110,7 @@ fn a_salvage_of_a_disputed_save_keeps_the_file_that_it_replaced() {
     });
     dispute(&mut farm);
     salvage(&mut farm);
+    // By then it would have been collected, if it had no name.
     farm.pass(60 * SECOND);
     assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
 }
@@ -127,6 +128,20 @@ fn a_salvage_ends_a_dispute_that_the_peers_have_written_past() {
     salvage(&mut farm);
     assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
     assert_eq!(farm.make(async move |client| client.xattr(dir, "user.a".into()).await), LATER);
+}
+
+#[test]
+#[ignore = "known issue: forgotten-dispute"]
+fn a_dispute_outlasts_a_restart_without_its_holder() {
+    let (mut farm, file) = farm_with_file();
+    lose(&mut farm, async move |client| {
+        client.write(file, 0, NEW).await?;
+        mark(client, file).await
+    });
+    dispute(&mut farm);
+    stop_all(&mut farm);
+    start(&mut farm, 0..HOLDER);
+    assert!(read(&mut farm, file) != Ok(Some(OLD[0])), "a new mount has read older bytes");
 }
 
 fn make_large(farm: &mut Farm, name: &'static str) -> InodeId {

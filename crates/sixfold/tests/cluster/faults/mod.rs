@@ -3,6 +3,7 @@
 //! Most of these tests run a `load`, which keeps a `history` of its calls on each `subject`, and check
 //! that history at the end.
 
+mod asides;
 mod clients;
 mod folders;
 mod full;

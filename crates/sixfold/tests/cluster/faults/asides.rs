@@ -1,0 +1,47 @@
+//! What a server makes of the asides that it finds in its store.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+
+use sixfold_protocol::metadata::Metadata;
+use sixfold_protocol::{InodeId, Version};
+use sixfold_store::{Aside, FolderDisk, Options, Store, WalRecord};
+
+use crate::support::Cluster;
+
+fn restart_with_aside(cluster: &Cluster, inode: InodeId, is_disputed: bool) {
+    cluster.dev("down").succeeded();
+    let identity = FolderDisk::identify(&cluster.data(0)).unwrap();
+    let mut store =
+        Store::open(FolderDisk::open(cluster.data(0)).unwrap(), identity, Options::default()).unwrap();
+    let replaced_by = store.replica(inode).unwrap().replica_state.last;
+    let aside = Aside { inode, replaced_by, outvoted_by: None, is_disputed };
+    let version = Version { seq: replaced_by.seq + 1, ..replaced_by };
+    for record in [WalRecord::SetAside(aside), WalRecord::Whole(version, Metadata::default())] {
+        store.log(InodeId::END, record).unwrap();
+    }
+    while let Some(job) = store.poll_job() {
+        store.handle_done(job.run()).unwrap();
+    }
+    drop(store);
+    cluster.dev("up");
+}
+
+/// Release 0.2.0 marks none.
+#[test]
+fn only_an_aside_that_is_marked_as_disputed_refuses_its_file_and_fails_a_check() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let file = cluster.path(0, "file");
+    fs::write(&file, "data").unwrap();
+    let inode = InodeId(fs::metadata(&file).unwrap().ino());
+    cluster.tool("heal --wait 120").succeeded();
+
+    restart_with_aside(&cluster, inode, false);
+    cluster.tool("heal --wait 120").succeeded();
+    assert_eq!(fs::read(&file).unwrap(), b"data");
+
+    restart_with_aside(&cluster, inode, true);
+    cluster.tool("heal --wait 120").failed_with(&["disputed"]);
+    assert!(fs::read(&file).is_err());
+    cluster.tool("fsck").failed_with(&["is disputed"]);
+}

@@ -1,0 +1,25 @@
+# When a salvage puts a version back
+
+Status: current.
+
+## The problem
+
+A salvage put a [disputed version](disputed-commits.md) back unless the peers had written past the version that they had when the dispute arose.
+That [destroyed a later write](../bugs/restores/salvage-destroys-a-later-write.md) and [deleted a file](../bugs/restores/salvage-deletes-a-saved-file.md).
+We had overlooked that one store's fragments decode nothing. So putting a version back gains names and attributes, and can only lose stripes.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Tell from the versions whether the peers' is an ancestor | Not built. A version does not name its ancestors, and peers that have gone back use the same epochs again |
+| Never put a disputed version back | Not built. It would drop attributes and names that cost nothing to keep |
+| Put it back, and have every peer keep its own aside | Not built. A readable file would still give `EIO` until a second salvage |
+| **Compare the two copies, and put it back only if nothing is lost** | The holder has both. They must have the same stripes, and the aside a name and no earlier `ctime` |
+
+An operator can still choose the holder's side, by rejecting its peers. That is the rule by which a salvage is taken back, so `Spare::comes_back` has both, and the forecast uses it too.
+
+## The price
+
+A later change of attributes alone is told by its `ctime`, and so by clocks. Stripes need no clock.
+The holder compares the copies after each pass. A forecast made before that says that the version stays aside, although the salvage may then find it harmless.

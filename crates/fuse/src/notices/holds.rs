@@ -37,7 +37,7 @@ impl Mount {
         let has_failed = matches!(select(sought, needless).await, Either::Left((None, _)));
         self.change_copy(node, |copy| {
             copy.hold.is_sought = false;
-            copy.hold.given_up_in = copy.hold.given_up_in.or(has_failed.then_some(copy.turn.id));
+            has_failed.then(|| copy.give_hold_up())
         });
     }
 
@@ -57,9 +57,9 @@ impl Mount {
         self.change_copy(node, |copy| copy.hold.taken_in = Some(copy.turn.id));
         while !self.await_copy(node, OUTAGE_GRACE, |copy| !copy.wants_hold()).await {
             let is_writable = self.client.is_writable(self.nodes.inode(node).set());
-            self.with_copy(node, |copy| {
+            self.change_copy(node, |copy| {
                 if !is_writable || copy.is_in_gap_with_appenders() {
-                    copy.hold.given_up_in = Some(copy.turn.id);
+                    copy.give_hold_up();
                 }
             });
         }
@@ -86,6 +86,10 @@ impl NodeCopy {
         let seeks = !self.hold.is_sought && !self.is_held() && !self.size.is_being_set && self.wants_hold();
         self.hold.is_sought |= seeks;
         seeks.then(|| Goal::Hold { is_for_gap: self.is_in_gap_with_appenders() })
+    }
+
+    pub(super) fn give_hold_up(&mut self) {
+        self.hold.given_up_in = Some(self.turn.id);
     }
 
     pub(super) fn is_held(&self) -> bool {

@@ -9,7 +9,7 @@ use futures::channel::oneshot;
 use futures::future::{Either, join, select};
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::ops::{BeginTurn, EmptyInTurn, Pass, Phase, SetAttrs, TurnId};
-use sixfold_fs::{ASKS_FOR_CUTS, ASKS_FOR_HOLDS, Client, Conflict, Error};
+use sixfold_fs::{ASKS_FOR_CUTS, ASKS_FOR_HOLDS, Client, Conflict, Error, HardWait};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::{TURN_ABANDONED_AFTER, TURN_ANNOUNCED_EVERY};
@@ -78,7 +78,15 @@ impl Mount {
             self.change_copy(node, |copy| copy.turn.is_awaited = true);
             let ((report, held), (kept, dropped)) = (oneshot::channel(), oneshot::channel());
             self.client.spawn(self.clone().keep_turn(node, begin, report, dropped));
-            let pass = held.await.map_or(Ok(Pass::Plain), |turn| turn.map(Pass::Held))?;
+            let pass = match held.await {
+                Ok(Ok(turn)) => Pass::Held(turn),
+                // Only this task has the hard wait, so its next try sits the outage out.
+                Ok(Err(error)) if HardWait::goes_on() => {
+                    self.wait_out(self.nodes.inode(node), error).await.map(|()| Pass::Plain)?
+                }
+                Ok(Err(error)) => return Err(error),
+                Err(oneshot::Canceled) => Pass::Plain,
+            };
             Ok(Ticket { pass, _kept: Some(kept) })
         };
         let ticket = match select(pin!(taken), pin!(self.until_urgent(node))).await {
@@ -217,7 +225,8 @@ impl Mount {
         let look = |copy: &NodeCopy| copy.minds_turn().then_some((copy.turn.id, copy.turn.signs));
         while let Some(Some(seen)) = self.with_copy(node, |copy| look(copy)) {
             if !self.await_copy(node, TURN_ABANDONED_AFTER, |copy| look(copy) != Some(seen)).await {
-                _ = self.end_turn(node, seen.0).await;
+                let has_failed = self.end_turn(node, seen.0).await.is_err();
+                self.change_copy(node, |copy| has_failed.then(|| copy.give_hold_up()));
             }
         }
         self.with_copy(node, |copy| copy.turn.is_watched = false);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use sixfold_fs::HardWait;
 use sixfold_fs::ops::TurnId;
 
 use super::{Machine, READ_ONLY_CREDENTIAL, ROUNDS, Studio, on_seeds, resize, succeed, write_at};
@@ -184,5 +185,31 @@ fn no_call_starves_beside_truncations_by_machines_that_have_stores() {
             }
             Ok(())
         });
+    });
+}
+
+/// Two or three servers stop at any moment of the turn, for a minute. Every other truncation is on a hard mount.
+#[test]
+fn an_outage_in_a_turn_fails_calls_in_time_unless_their_mount_is_hard() {
+    on_seeds(|seed| {
+        let (mut studio, is_hard) = (Studio::new(seed, 4000, &[libc::O_WRONLY, LOGS]), seed % 2 == 0);
+        let (Machine { host, kernel, mount, .. }, down) =
+            (studio.machines[0].clone(), if seed % 4 < 2 { 0..2 } else { 0..3 });
+        is_hard.then(|| mount.make_hard());
+        let (delay, wait) =
+            (kernel.below(12_000), if is_hard { HardWait::default() } else { HardWait::soft() });
+        let truncation = Box::pin(async move { kernel.set_attrs(resize(10)).await });
+        let truncation = studio.stage.start(host, wait.around(truncation));
+        studio.stage.pass(Duration::from_micros(delay));
+        studio.stage.stop_servers(down.clone());
+        let began = studio.stage.now();
+        assert!(studio.on(1, async |machine| Ok(append(&machine).await.is_err())));
+        assert!(studio.stage.now() - began < Duration::from_secs(25), "an append has hung");
+        studio.stage.pass(Duration::from_secs(60));
+        assert!(is_hard || truncation.try_recv().is_ok(), "the truncation has hung");
+        studio.stage.start_servers(down);
+        is_hard.then(|| succeed(studio.stage.finish(truncation)));
+        studio.stage.pass(Duration::from_secs(10));
+        assert_eq!(studio.on(1, async |machine| append(&machine).await), studio.contents().len() as u64);
     });
 }

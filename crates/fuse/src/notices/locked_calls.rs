@@ -41,9 +41,8 @@ impl Mount {
     /// Runs beside a `GETATTR`, and never returns. If that is slow, it may be waiting for something that needs its caller's lock.
     pub(super) async fn count_if_locked<T>(self: &Arc<Self>, node: INodeNo, thread: u32) -> T {
         self.client.sleep(SLOW_AFTER).await;
-        // No list of such calls has ever been complete.
         let _locked = self.count_locked_call(node);
-        if Box::pin(self.call_behind(node, thread)).await.is_some_and(|call| call.is_checked_under_lock()) {
+        if Box::pin(self.is_checked_under_lock(node, thread)).await {
             self.note_lock_holder(node);
         }
         std::future::pending().await

@@ -212,6 +212,11 @@ impl Mount {
             };
             pause = FIT_MAX.min(2 * pause);
             let Some(caller) = self.with_copy(node, last).flatten() else { continue };
+            let is_cutting =
+                |copy: &mut NodeCopy| copy.size.truncator == Some(caller.0) && copy.size.is_cutting();
+            if self.with_copy(node, is_cutting) == Some(true) && self.has_truncation_returned(node).await {
+                continue;
+            }
             if watched.replace(caller) != Some(caller) {
                 waking = Waking::default();
             }

@@ -7,12 +7,14 @@ use std::time::Duration;
 use fuser::INodeNo;
 use futures::channel::oneshot;
 use futures::future::{Either, join, select};
+use parking_lot::Mutex;
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::ops::{BeginTurn, EmptyInTurn, Pass, Phase, SetAttrs, TurnId};
 use sixfold_fs::{ASKS_FOR_CUTS, ASKS_FOR_HOLDS, Client, Conflict, Error, HardWait};
-use sixfold_protocol::InodeId;
+use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::{TURN_ABANDONED_AFTER, TURN_ANNOUNCED_EVERY};
+use sixfold_protocol::{InodeId, SetId};
 use tokio::sync::Semaphore;
 
 use super::NodeCopy;
@@ -23,12 +25,13 @@ use crate::order::Lock;
 const TURNS_MAX: usize = 16;
 const MAPPINGS_WAIT_MAX: Duration = Duration::from_millis(160);
 
-/// The turns that one mount may have at a time.
-pub(crate) struct Turns(Semaphore);
+/// The turns that one mount may have at a time, by set. Those of one set may be waiting out its outage.
+#[derive(Default)]
+pub(crate) struct Turns(Mutex<HashMap<SetId, Arc<Semaphore>>>);
 
-impl Default for Turns {
-    fn default() -> Self {
-        Self(Semaphore::new(TURNS_MAX))
+impl Turns {
+    fn of(&self, set: SetId) -> Arc<Semaphore> {
+        self.0.lock().entry(set).or_insert_with(|| Semaphore::new(TURNS_MAX).into()).clone()
     }
 }
 
@@ -121,7 +124,8 @@ impl Mount {
     ) {
         let (client, inode) = (&self.client, self.nodes.inode(node));
         // A truncation by path must hear of the turn that it waits for too.
-        let (_reference, _permit) = (client.refer(inode, Flags::ATTRIBUTES), self.turns.0.acquire().await);
+        let (_reference, _permit) =
+            (client.refer(inode, Flags::ATTRIBUTES), self.turns.of(inode.set()).acquire_owned().await);
         let turn = match client.apply(inode, begin).await {
             Ok(turn) => TurnId(turn),
             Err(error) => return drop(report.send(Err(error))),

@@ -68,7 +68,9 @@ impl Mount {
     ) -> Result<u32> {
         let (&Piece { to, drop_set_id, .. }, began) = (piece, Instant::now());
         let (is_sequel, mut earlier) = (turn.call.is_some(), turn.call.take());
-        if !is_sequel {
+        if is_sequel {
+            self.note_sequel(to.node, piece.data.len() as u32);
+        } else {
             self.long_writes.report_doubt(piece)?;
         }
         if let Some((offset, data)) = earlier.as_mut().and_then(|call| call.correction(piece)) {

@@ -213,3 +213,18 @@ fn an_outage_in_a_turn_fails_calls_in_time_unless_their_mount_is_hard() {
         assert_eq!(studio.on(1, async |machine| append(&machine).await), studio.contents().len() as u64);
     });
 }
+
+#[test]
+fn a_truncation_does_not_wait_for_all_of_a_long_write_elsewhere() {
+    let mut studio = Studio::new(0, 1 << 30, &[libc::O_WRONLY; 2]);
+    let Machine { host, kernel, handle, .. } = studio.machines[1].clone();
+    let (pieces, rest) = (vec![vec![1; 1 << 20].into(); 40], Duration::from_millis(50));
+    let write =
+        studio.stage.start(host, async move { kernel.write_pieces(handle, Some(0), pieces, rest).await });
+    studio.stage.pass(2 * rest);
+    let began = studio.stage.now();
+    studio.on(0, async |machine| machine.kernel.set_attrs(resize(1 << 29)).await);
+    assert!(studio.stage.now() - began < Duration::from_secs(1), "the truncation has waited");
+    assert_eq!(studio.machines[1].kernel.size(), 1 << 29);
+    assert_eq!(succeed(studio.stage.finish(write)), 40 << 20);
+}

@@ -29,6 +29,9 @@ and none in 2,840 with holds taken before. That toy had no rivals, pages or fail
 
 - The first model had no pages, and so no reason for the cutting phase.
 - It said that a rival which has been counted as a hold may not fail. An outage must fail it.
+- Below level 3 we let every cut begin at once, and deleted the serving from memory. A model then tried a volume that was not yet upgraded: 109 of 126 loads after a truncation and a write got `SIGBUS`.
+- A write that the leader refuses loses its place, so urgent truncations starved it. It is now refused only once.
+- A `CREATE` with `O_TRUNC` that finds the file truncates it too. It got the leader's refusal as `EIO`.
 - A barrier is a wait for the inode's lock, and so queues behind a hold. One of them had the mount void every reply after an `unlink`, the smaller size among them.
   A hold's arrival now ends whatever such a barrier would have.
 
@@ -41,7 +44,9 @@ and none in 2,840 with holds taken before. That toy had no rivals, pages or fail
 
 ## What is left
 
-**`truncation-with-stores`.** A kernel writes nothing back while its truncation is unanswered (`fuse_set_nowrite`). So its lease cannot end, another machine's append cannot land,
+Three kinds of truncation commit without some kernel's hold. That is `cut-without-a-hold`.
+
+**A truncation with stores.** A kernel writes nothing back while its truncation is unanswered (`fuse_set_nowrite`). So its lease cannot end, another machine's append cannot land,
 and that machine's hold cannot arrive. The truncation goes ahead once a recall has dropped no page for 32 ms, or after 0.16 s in which it may have had stores. An `mmap` writes those back
 with its process's memory locked, and so can keep a write to any other file from ending. The misplaced append then takes its kernel's size too far, and
 the cut that follows is covered by no turn.
@@ -52,8 +57,9 @@ the cut that follows is covered by no turn.
 | Order the append before the truncation, and drop its bytes | Right for that one, but it still takes the size up for those behind it |
 | Fail the truncation, and let the stores out | `ftruncate` is not repeated, and databases make it with stores all the time |
 
-**`rival-truncations`.** A kernel takes no smaller size while a truncation of its own is unanswered (`FUSE_I_SIZE_UNSTABLE`). Of two rivals, each would have to return after the other.
+**Rivals.** A kernel takes no smaller size while a truncation of its own is unanswered (`FUSE_I_SIZE_UNSTABLE`). Of two rivals, each would have to return after the other.
 A size that was too large by a multiple of 4 GiB used to hide that from `FIONREAD`. A fault on the last page waits for the true size, so a rival that has one stops waiting for holds after 0.16 s too.
 
-**Below level 3** there are no turns, and no false sizes either. A cut begins at once, and a notice whose raise is stuck behind it shuts the fence and is confirmed after 0.1 s.
-That code also serves the two cases above, and a cut after a gap. So does the look at a thread's state in `/proc`, which we had hoped to delete.
+**Below level 3** there are no turns, and no false sizes either. A cut waits until its page-ins have their bytes, and its notice is confirmed meanwhile.
+
+A cut that no turn covers can still meet `raise-behind-cut`. So the code that serves a page-in from memory stays, and so does the look at a thread's state in `/proc`. We had hoped to delete both.

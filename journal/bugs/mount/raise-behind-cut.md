@@ -6,4 +6,6 @@
 
 **Fix.** The leader takes no write [until every cut is over](../../decisions/holds.md), and serves page-ins meanwhile. [Five earlier cures](../../decisions/appends-wait.md#what-is-left) all tried to break the circle once it had closed.
 
+**What is left.** A cut [that no turn covers](../../decisions/holds.md#what-is-left) is as it was.
+
 **Tests.** `a_mapping_has_a_write_that_has_raced_with_a_truncation` and `appends_and_mappings_are_right_beside_a_truncation`.

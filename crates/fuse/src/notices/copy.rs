@@ -3,10 +3,12 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::channel::oneshot;
 use sixfold_fs::Reference;
 use sixfold_fs::identity::Permissions;
 use sixfold_fs::inode::{Attrs, Kind};
+use sixfold_fs::ops::Phase;
 use sixfold_protocol::reference::Flags;
 use sixfold_protocol::{InodeId, WallTime};
 
@@ -42,11 +44,14 @@ pub(crate) struct NodeCopy {
     pub(super) locked_calls: u32,
     /// A page has been served that a cut is about to zero.
     pub(super) has_cut_page: bool,
-    /// How many page-ins have their bytes, and are waiting for the size.
+    /// How many page-ins are waiting for the size, and how many of them hold the exclusive lease.
     pub(super) page_ins: u32,
+    pub(super) exclusive_page_ins: u32,
     /// The pages of each unanswered page-in. They are locked, and may be waiting for a notice.
     pub(super) locked_pages: Vec<Range<u64>>,
     pub(super) page_ins_answered: u64,
+    /// The offset and bytes of the page that a cut is about to zero in part, and the reference that keeps them true.
+    pub(super) cut_page: Option<(u64, Bytes, Reference)>,
     pub(super) waiters: Vec<oneshot::Sender<()>>,
 
     pub(super) opens: Opens,
@@ -94,6 +99,8 @@ impl NodeCopy {
             locked_calls: 0,
             has_cut_page: false,
             page_ins: 0,
+            exclusive_page_ins: 0,
+            cut_page: None,
             page_ins_answered: 0,
             locked_pages: Vec::new(),
             waiters: Vec::new(),
@@ -184,8 +191,8 @@ impl NodeCopy {
         self.size.most > self.goal() || self.noticed_at.min(self.cut_at).is_some_and(|at| at.elapsed() < time)
     }
 
-    pub(super) fn heeds_truncation(&self) -> bool {
-        self.heeding > 0 && self.cut_at >= self.noticed_at
+    pub(super) fn heeds_cut_in_turn(&self) -> bool {
+        self.turn.id.phase() == Phase::Cutting && self.heeding > 0 && self.cut_at >= self.noticed_at
     }
 
     pub(super) fn is_noticed_since(&self, began: Instant) -> bool {

@@ -1,19 +1,38 @@
 //! Fits the kernel's size to the pages that are served, and keeps those pages out of the way of its cuts.
 //!
 //! A cut waits for each locked page, a raise for the cut, the leader for the raise, and a page-in for the leader. A truncation's
-//! [turn](super::turns) breaks that circle, since the file does not grow until its cuts are over. A cut that no notice
-//! asks for, as after a gap, does not begin beside a page-in that has yet to get its bytes.
+//! [turn](super::turns) breaks that circle, since the file does not grow until its cuts are over.
+//!
+//! Some cuts have no turn, as after a gap or below level 3. None of those begins beside a page-in that has yet to get its bytes.
+//! If one comes to hold up a cut all the same, it is answered without the leader.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::INodeNo;
+use sixfold_protocol::reference::Flags;
 
 use super::NodeCopy;
 use super::resize::FIT_MAX;
 use crate::kernel::page_bytes;
 use crate::mount::Mount;
+
+/// Counts a page-in that has its bytes and waits for the size. One that holds up a cut is dropped in that wait.
+struct Fitting<'a> {
+    mount: &'a Mount,
+    node: INodeNo,
+    is_shared: bool,
+}
+
+impl Drop for Fitting<'_> {
+    fn drop(&mut self) {
+        self.mount.with_copy(self.node, |copy| {
+            copy.page_ins -= 1;
+            copy.exclusive_page_ins -= u32::from(!self.is_shared);
+        });
+    }
+}
 
 impl Mount {
     /// Runs a page-in for these pages.
@@ -31,6 +50,26 @@ impl Mount {
             copy.size.unblock_writer();
         });
         answer
+    }
+
+    /// Returns if a notice is waiting for a cut, and that for these locked pages. For one page it gives the bytes
+    /// from before that notice. More than one are being read ahead, and the kernel can do without them.
+    pub(crate) async fn holds_up_cut(self: &Arc<Self>, node: INodeNo, pages: &Range<u64>) -> Option<Bytes> {
+        let answer = |copy: &NodeCopy| {
+            let size = &copy.size;
+            if !size.is_cutting() || copy.heeding == 0 && size.least >= copy.goal() || size.least >= pages.end
+            {
+                None
+            } else if pages.end - pages.start > page_bytes() {
+                Some(None)
+            } else if size.is(size.least) && !size.awaits_setter() && copy.most_beside(pages) == size.least {
+                copy.bytes_at(pages.start).map(Some)
+            } else {
+                None
+            }
+        };
+        self.until_copy(node, |copy| answer(copy).is_some()).await;
+        self.with_copy(node, |copy| answer(copy)?.inspect(|_| copy.has_cut_page = true))?
     }
 
     pub(crate) fn is_cutting(&self, node: INodeNo) -> bool {
@@ -51,7 +90,13 @@ impl Mount {
     ///
     /// The kernel fills the pages of a read that `is_short` up with zeroes, and shows those as far as its size
     /// goes. And a write-back zeroes a page beyond the kernel's size.
-    pub(crate) async fn fit_size(self: &Arc<Self>, node: INodeNo, pages: &Range<u64>, data: &Bytes) -> bool {
+    pub(crate) async fn fit_size(
+        self: &Arc<Self>,
+        node: INodeNo,
+        pages: &Range<u64>,
+        data: &Bytes,
+        is_shared: bool,
+    ) -> bool {
         let (inode, end) = (self.nodes.inode(node), pages.start + data.len() as u64);
         let is_short = end < pages.end;
         if !self.check_program(node).await.unwrap_or(false) {
@@ -66,9 +111,16 @@ impl Mount {
                 return false;
             }
         }
-        self.with_copy(node, |copy| {
+        let fitting = self.with_copy(node, |copy| {
             copy.page_ins += 1;
+            copy.exclusive_page_ins += u32::from(!is_shared);
             copy.size.overtake_writer();
+            if is_shared && is_short && !data.is_empty() && (copy.size.most > end || copy.size.cuts > 0) {
+                let start = end - end % page_bytes();
+                let last = data.slice((start - pages.start) as usize..);
+                copy.cut_page = Some((start, last, self.client.refer(inode, Flags::PAGES)));
+            }
+            Fitting { mount: self, node, is_shared }
         });
         let is_outdated = |copy: &NodeCopy| is_short && copy.attrs.size > end;
         let fits = |copy @ NodeCopy { size, attrs, .. }: &NodeCopy| {
@@ -77,9 +129,11 @@ impl Mount {
                     || copy.most_beside(pages) <= end && !size.awaits_setter()
                     || size.has_given_up())
         };
-        self.await_copy(node, FIT_MAX, |copy| fits(copy) || is_outdated(copy)).await;
+        let is_recalled = |copy: &NodeCopy| is_short && copy.size.most > end && copy.lacks_cut_page(end);
+        self.await_copy(node, FIT_MAX, |copy| fits(copy) || is_outdated(copy) || is_recalled(copy)).await;
+        drop(fitting);
         let finish = |copy: &mut NodeCopy| {
-            copy.page_ins -= 1;
+            copy.cut_page.take_if(|_| copy.size.cuts == 0);
             copy.has_cut_page |= copy.size.is_cutting() && copy.size.least < end;
             fits(copy) && !is_outdated(copy)
         };
@@ -87,21 +141,34 @@ impl Mount {
     }
 
     pub(super) async fn end_cut(self: &Arc<Self>, node: INodeNo) {
+        self.with_copy(node, |copy| copy.cut_page = None);
         while self.with_copy(node, |copy| std::mem::take(&mut copy.has_cut_page)) == Some(true) {
             self.drop_cut_page(node).await;
         }
-        self.change_copy(node, |copy| copy.size.cuts = copy.size.cuts.saturating_sub(1));
+        self.change_copy(node, |copy| {
+            (copy.size.cuts, copy.cut_page) = (copy.size.cuts.saturating_sub(1), None)
+        });
     }
 }
 
 impl NodeCopy {
     /// A cut zeroes a cached page in place, also for a pipe that has been given that page. So the pages are dropped first.
     pub(super) fn may_cut(&self) -> bool {
-        self.recalls == 0 && (self.page_ins > 0 || !self.is_cut_put_off())
+        let has_bytes = self.page_ins > 0 && !self.lacks_cut_page(self.goal());
+        self.recalls == 0 && (has_bytes || !self.is_cut_put_off())
     }
 
     fn is_cut_put_off(&self) -> bool {
-        !self.heeds_truncation() && self.locked_pages.iter().any(|pages| pages.end > self.goal())
+        !self.heeds_cut_in_turn() && self.locked_pages.iter().any(|pages| pages.end > self.goal())
+    }
+
+    /// Whether a cut to `size` meets a page-in that needs bytes which the mount does not have.
+    pub(super) fn lacks_cut_page(&self, size: u64) -> bool {
+        let end = size.next_multiple_of(page_bytes());
+        size < end
+            && self.locked_pages.iter().any(|pages| pages.contains(&size))
+            && self.exclusive_page_ins == 0
+            && self.bytes_at(end - page_bytes()).is_none()
     }
 
     /// Whether the kernel has a notice's size, or a larger one that it cannot give up before that notice is confirmed. Without
@@ -110,7 +177,9 @@ impl NodeCopy {
         let (size, goal) = (&self.size, self.goal());
         let is_locked =
             size.is_being_set || size.failures > 0 || self.has_barrier && !self.locked_pages.is_empty();
-        let is_put_off = is_locked && !self.is_held() || self.is_cut_put_off() || size.has_given_up();
+        let is_put_off = is_locked && !self.is_held()
+            || self.is_cut_put_off() && !size.is_lowering()
+            || size.has_given_up();
         self.opens.all == 0
             || size.least >= goal && is_put_off
             || size.is(goal) && (leaves_doubts || !self.has_old_ends())
@@ -122,5 +191,10 @@ impl NodeCopy {
         let is_last = pages.end - pages.start <= page_bytes()
             && self.locked_pages.iter().all(|other| other.end <= pages.end);
         self.size.most.max(self.size.blocked_writer.filter(|_| !is_last).unwrap_or(0))
+    }
+
+    fn bytes_at(&self, offset: u64) -> Option<Bytes> {
+        let kept = self.cut_page.as_ref().filter(|(start, ..)| *start == offset);
+        if offset >= self.size.least { Some(Bytes::new()) } else { kept.map(|(_, bytes, _)| bytes.clone()) }
     }
 }

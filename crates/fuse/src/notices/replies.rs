@@ -191,6 +191,8 @@ impl Mount {
             // If the file has grown again meanwhile, that is left to a raise.
             let lower = copy.goal().min(copy.size.least);
             let (size, lowers) = match copy.size.is_lowering() && !copy.size.is_being_set {
+                // This calls the lowering off.
+                true if !copy.heeds_cut_in_turn() && copy.lacks_cut_page(lower) => (copy.size.most, false),
                 true => (lower, true),
                 // A reply with another size would be voided.
                 false if copy.opens.all > 0 && copy.attrs.kind == Kind::File => (copy.size.most, false),

@@ -1,11 +1,13 @@
 //! Answers a **page-in**, which is a read for the page cache.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::Errno;
+use futures::future::{pending, select};
 use sixfold_fs::ops::{Read, ReadPages};
 use sixfold_fs::{Error, HardWait, LogError, Reference};
 use sixfold_protocol::IO_BYTES_MAX;
@@ -76,10 +78,11 @@ impl Mount {
             state.is_used = true;
             state.served.remove(asked.clone());
         });
-        let answer = Lock::Page.is_held_by(self.serve(&pages, &asked));
+        let (served, hurried) = (pin!(self.serve(&pages, &asked)), pin!(self.serve_for_cut(&pages, &asked)));
+        let answer = Lock::Page.is_held_by(select(served, hurried));
         let began = self.client.now();
         self.page_cache.page_ins.lock().push(began);
-        let answer = self.with_locked_pages(from.node, &asked, answer).await;
+        let answer = self.with_locked_pages(from.node, &asked, answer).await.factor_first().0;
         self.page_cache.page_ins.lock().extract_if(.., |other| *other == began).next();
         let mut data = answer?;
         data.truncate(length as usize);
@@ -90,6 +93,20 @@ impl Mount {
     pub(crate) fn longest_page_in(&self) -> Duration {
         let oldest = self.page_cache.page_ins.lock().first().copied();
         oldest.map_or(Duration::ZERO, |began| self.client.now() - began)
+    }
+
+    /// These pages are dropped again before the notice is confirmed, so they need only not take a store.
+    async fn serve_for_cut(self: &Arc<Self>, pages: &Arc<Pages>, asked: &Range<u64>) -> Result<Bytes> {
+        loop {
+            let data = self.holds_up_cut(pages.node, asked).await.ok_or(Errno::EINTR)?;
+            if !data.is_empty() && (pages.look(|state| state.mappers > 0 || state.death.is_some())) {
+                return pending().await;
+            } else if pages.look(|state| state.sweeps == 0) {
+                self.note_served(pages, asked, &data, None);
+                return Ok(data);
+            }
+            pages.until(|state| state.sweeps == 0).await;
+        }
     }
 
     async fn serve(self: &Arc<Self>, pages: &Arc<Pages>, asked: &Range<u64>) -> Result<Bytes> {
@@ -131,7 +148,7 @@ impl Mount {
             if !pages.look(is_current) {
                 continue;
             }
-            let fits = self.fit_size(node, asked, &data).await;
+            let fits = self.fit_size(node, asked, &data, matches!(lease, Lease::Shared(_))).await;
             let is_sure = lease.is_sure();
             if !pages.look(is_current) || !is_sure && !std::mem::replace(&mut was_unsure, true) {
                 continue;

@@ -78,13 +78,13 @@ fn appends_are_right_beside_rival_truncations() {
 }
 
 #[test]
-#[ignore = "known issue: truncation-with-stores"]
+#[ignore = "known issue: cut-without-a-hold"]
 fn appends_are_right_beside_a_truncation_by_a_machine_that_has_stores() {
     append_beside_truncations(&[libc::O_RDWR, LOGS], 1, true);
 }
 
 #[test]
-#[ignore = "known issue: rival-truncations"]
+#[ignore = "known issue: cut-without-a-hold"]
 fn a_kernel_that_truncates_has_the_size_that_a_rival_has_set() {
     on_seeds(|seed| {
         let mut studio = Studio::new(seed, 1000, &[libc::O_WRONLY; 2]);
@@ -227,4 +227,39 @@ fn a_truncation_does_not_wait_for_all_of_a_long_write_elsewhere() {
     assert!(studio.stage.now() - began < Duration::from_secs(1), "the truncation has waited");
     assert_eq!(studio.machines[1].kernel.size(), 1 << 29);
     assert_eq!(succeed(studio.stage.finish(write)), 40 << 20);
+}
+
+/// A client that takes no turns, like any mount below level 3, cuts the file and writes beyond the cut, beside a busy mapping. The
+/// `check` gets the mapper's size after each of the two.
+fn cut_without_a_turn(check: fn([u64; 2])) {
+    on_seeds(|seed| {
+        let mut studio = Studio::new(seed, 3001, &[libc::O_RDONLY]);
+        let (mapper, file, (host, client)) =
+            (studio.machines[0].clone(), studio.file, studio.stage.add_host());
+        let kernel = mapper.kernel.clone();
+        let _loads = studio.stage.start(mapper.host, async move {
+            while mapper.kernel.touch(0, |byte| byte).await.is_ok() {
+                mapper.kernel.wake().await;
+            }
+        });
+        let rounds = studio.stage.start(host, async move {
+            for _ in 0..ROUNDS {
+                let cut = client.set_attrs(file, resize(100)).await.map(|_| kernel.size())?;
+                check([cut, client.write(file, 3000, vec![1].into()).await.map(|()| kernel.size())?]);
+            }
+            Ok(())
+        });
+        succeed(studio.stage.finish(rounds));
+    });
+}
+
+#[test]
+fn a_mapping_has_a_write_that_follows_a_cut_without_a_turn() {
+    cut_without_a_turn(|[_, written]| assert_eq!(written, 3001, "a load would fail"));
+}
+
+#[test]
+#[ignore = "known issue: cut-without-a-hold"]
+fn a_kernel_has_the_size_of_a_cut_without_a_turn() {
+    cut_without_a_turn(|[cut, _]| assert_eq!(cut, 100, "FIONREAD would be wrong"));
 }

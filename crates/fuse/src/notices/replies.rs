@@ -107,7 +107,7 @@ impl Mount {
             // Each probe has a thread of its own, and no file has an odd count.
             let mark = if self.kernel.goal_of(thread) == Some(Goal::Probe) { thread % 4 * 2 + 1 } else { 0 };
             return self
-                .refresh_reply(node, inode)
+                .refresh_reply(node, inode, thread)
                 .map(|it| FileAttr { blocks: it.blocks + u64::from(mark), ..it });
         }
         let created = self.with_copy(node, |copy| {
@@ -184,13 +184,15 @@ impl Mount {
     }
 
     /// The leader may be waiting for this very refresh, so it is answered from what the mount knows.
-    pub(crate) fn refresh_reply(&self, node: INodeNo, inode: InodeId) -> Result<FileAttr> {
+    pub(crate) fn refresh_reply(&self, node: INodeNo, inode: InodeId, thread: u32) -> Result<FileAttr> {
+        // Whoever takes the smaller size makes the cut, and only this refresher's return is awaited before a raise.
+        let may_lower = self.kernel.goal_of(thread) == Some(Goal::Size);
         let began = Instant::now();
         self.wait_for_remover(node, self.with_copy(node, |copy| copy.attrs.links).unwrap_or(0));
         let lowered = self.with_copy(node, |copy| {
             // If the file has grown again meanwhile, that is left to a raise.
             let lower = copy.goal().min(copy.size.least);
-            let (size, lowers) = match copy.size.is_lowering() && !copy.size.is_being_set {
+            let (size, lowers) = match may_lower && copy.size.is_lowering() && !copy.size.is_being_set {
                 // This calls the lowering off.
                 true if !copy.heeds_cut_in_turn() && copy.lacks_cut_page(lower) => (copy.size.most, false),
                 true => (lower, true),

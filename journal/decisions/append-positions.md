@@ -1,6 +1,6 @@
 # The position after an append
 
-Status: current.
+Status: current. No option is in use, so these positions are known issues.
 
 ## The problem
 
@@ -19,17 +19,15 @@ With forty appenders, 8,757 of 8,793 positions were wrong.
 | Take [holds](holds.md) before each extension | Not built. It costs two more commits for each, and a paused mount gives no hold |
 | Refuse the append, so that it is repeated | `stdio` drops its buffer at `EINTR` |
 | Seek through a copy of the descriptor | The kernel stores its own position afterwards, or else the program looks first |
-| The same, with the caller stopped on its way out of the call | **Chosen** |
+| The same, with the caller stopped on its way out of the call | Built, and taken out |
 
-## The decision
+## Stopping the caller
 
-Before it answers an append that has landed elsewhere, the mount attaches to the caller with `PTRACE_SEIZE` and `PTRACE_INTERRUPT`. The thread stores its position, and stops before
+[The patch](../unfinished/append-positions.patch) has the code. Before it answers an append that has landed elsewhere, the mount attaches to the caller with `PTRACE_SEIZE` and `PTRACE_INTERRUPT`. The thread stores its position, and stops before
 its next instruction. A thread of the mount then seeks through a copy of its descriptor, and detaches. The program gets no signal, and its parent sees no stop.
 
 The seek is a `SEEK_DATA`, because the kernel asks the mount for its result while it holds the position's lock. A `SEEK_SET` could wait for that lock behind
 another thread's append, and then take the position back.
-
-## The cost
 
 Appends of 16 bytes for 6 s, in a debug build, with the whole cluster on four busy cores.
 
@@ -41,7 +39,14 @@ Appends of 16 bytes for 6 s, in a debug build, with the whole cluster on four bu
 While the mount is attached, a debugger cannot attach, and an audit of `ptrace` shows the mount. The seek waits for any other write to the file on that machine.
 An append that lands where the kernel expects pays nothing.
 
-## What stays
+## Why it was taken out
 
-A thread has only one tracer, a ring's call has no thread to stop, and a stacked file system has a position of its own. Those are `untraced-append-position`.
-The cure for all is a kernel whose `WRITE` can be answered with an offset.
+A model that tried to break it found four things, the first three with no fault.
+
+- **It lost data.** A second thread read the appended record, and then moved the shared position. The mount's seek came later, 131 times in 500. With `RWF_APPEND`, that thread's next `write` destroyed 125 of another machine's 1,446 records.
+  A check that the position is still the kernel's own would narrow that.
+- An `execve` in the caller's process took 5 s, in 7 of 20 tries. The attachment waited for it, it for the caller, and the caller for a timer.
+- A traced thread is sent even the signals that it ignores. So `epoll_wait` in another thread got `EINTR` for 23 of 200 children that ended. No tracer can prevent that.
+- A mount that dies between its answer and its seek leaves the kernel's position.
+
+It also did nothing for a ring, a program under a debugger, or a stacked file system. The cure for all is a kernel whose `WRITE` can be answered with an offset.

@@ -58,7 +58,7 @@ The raise also took work for each open file, within 50 ms, from a process that m
 ## What is left
 
 - **Writes are not fenced.** An append that begins on a mount which has missed a new size leaves a position that counts from the old one.
-  The mount [corrects that](append-positions.md) for a caller that it can trace.
+  That is the known issue `append-in-a-gap`, which [we have failed to fix](append-positions.md).
 - **`copy_file_range` cuts its length before it waits.** A short count is allowed, and a false zero is refused with `EAGAIN`. That refusal misses a hidden
   caller, and one that loses its processor between those two steps until the size has risen.
 - **A keeper that is stopped with its mount** shuts nothing. One that is killed with it takes the fence along. A paused virtual machine is like the first for a moment.

@@ -34,8 +34,6 @@ pub(crate) struct Handle {
     opening: Opening,
     /// When the kernel was last given the size on this handle's behalf: as it was opened, or as it took a file lock.
     caught_up_at: Instant,
-    /// Where the last append has ended that moves the position.
-    append_end: Option<u64>,
     short_reads: Arc<ShortReads>,
     _open: Open,
     following: Following,
@@ -72,7 +70,6 @@ impl Handles {
             path: table.paths.of(inode),
             opening: Opening { thread, at: SystemClock.now().0, group: group_of(thread) },
             caught_up_at: Instant::now(),
-            append_end: None,
             short_reads: Arc::default(),
             _open,
             following,
@@ -114,14 +111,6 @@ impl Handles {
 
     pub(crate) fn caught_up_at(&self, id: FileHandle) -> Option<Instant> {
         self.table.lock().open.get(&id).map(|handle| handle.caught_up_at)
-    }
-
-    pub(crate) fn set_append_end(&self, id: FileHandle, end: Option<u64>) {
-        self.table.lock().open.entry(id).and_modify(|handle| handle.append_end = end);
-    }
-
-    pub(crate) fn append_end(&self, id: FileHandle) -> Option<u64> {
-        self.table.lock().open.get(&id)?.append_end
     }
 
     pub(crate) fn short_reads(&self, id: FileHandle) -> Arc<ShortReads> {

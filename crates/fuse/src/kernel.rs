@@ -6,7 +6,6 @@
 mod linux;
 mod marks;
 pub(crate) mod notifications;
-mod positions;
 mod privileges;
 mod probes;
 mod refresher;
@@ -17,7 +16,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 
-use fuser::{FileHandle, INodeNo};
+use fuser::INodeNo;
 use futures::future::BoxFuture;
 use sixfold_fs::identity::Permissions;
 use sixfold_protocol::{InodeId, Instant};
@@ -70,17 +69,6 @@ pub(crate) trait Kernel: Send + Sync {
     /// Whether a request comes from a refresh. It must then never wait for another that needs its locks.
     fn is_own_thread(&self, thread: u32) -> bool {
         self.goal_of(thread).is_some()
-    }
-
-    /// Has a [mover](positions) seek through a waiting thread's descriptor, once that thread's call is over. The request has the
-    /// `handle` for its offset. This does nothing if the mount cannot trace the thread.
-    fn seek_on_return(&self, _thread: u32, _descriptor: u32, _handle: FileHandle) -> BoxFuture<'_, ()> {
-        Box::pin(async {})
-    }
-
-    /// Whether a request comes from a mover. It must then wait for nothing.
-    fn is_mover(&self, _thread: u32) -> bool {
-        false
     }
 
     /// Whether a file that is opened now has the [fence](crate::fence) before it.

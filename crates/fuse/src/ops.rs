@@ -7,7 +7,6 @@ mod lock_shares;
 mod names;
 mod open;
 mod pieces;
-mod positions;
 mod read;
 mod seek;
 mod set_attrs;

@@ -214,13 +214,7 @@ impl Filesystem for Requests {
         }
     }
 
-    fn lseek(&self, request: &Request, ino: INodeNo, handle: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek) {
-        if self.mount.kernel.is_mover(request.pid()) {
-            return match self.mount.position_for_mover(handle, offset) {
-                Ok(position) => reply.offset(position),
-                Err(failure) => reply.error(failure.errno()),
-            };
-        }
+    fn lseek(&self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek) {
         self.on_inode("lseek", request, ino, reply, |inode| {
             self.mount.clone().seek(Position { inode, node: ino, offset }, whence)
         });
@@ -306,9 +300,6 @@ impl Filesystem for Requests {
     }
 
     fn flush(&self, request: &Request, ino: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
-        if self.mount.kernel.is_mover(request.pid()) {
-            return reply.ok();
-        }
         let process = self.locks.owner(owner, false);
         self.on_inode("close", request, ino, reply, |inode| {
             self.locks.clone().flush(inode, ino, process, (handle, request.pid()))

@@ -1,6 +1,6 @@
 # An append left its position at another machine's bytes
 
-This was three known issues: `append-in-a-gap`, `append-position-after-a-pause` and `append-position-beside-a-write`.
+This is three known issues: `append-in-a-gap`, `append-position-after-a-pause` and `append-position-beside-a-write`.
 
 **Found by** a model that checked a record of calls under faults, at e036ebb7.
 
@@ -8,6 +8,6 @@ This was three known issues: `append-in-a-gap`, `append-position-after-a-pause` 
 
 **Cause.** The kernel counts the position from the size that it had when the call began.
 
-**Fix.** The mount [moves the position](../../decisions/append-positions.md) before the program runs again. That page has the other attempts, the cost and what stays.
+**Not fixed.** [One attempt](../../decisions/append-positions.md) made every position exact, and harmed plain programs.
 
 **Tests.** `posix::positions`.

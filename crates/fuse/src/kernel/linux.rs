@@ -6,13 +6,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use fuser::{FileHandle, INodeNo};
+use fuser::INodeNo;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use sixfold_cluster::Connection;
 use sixfold_protocol::{InodeId, Instant};
 
-use super::positions::Movers;
 use super::refresher::Refresher;
 use super::waiters::{Waiters, own_thread};
 use super::{Goal, Kernel, KernelCopy, Lane, Miss, Route, notifications};
@@ -37,7 +36,6 @@ pub(crate) struct Linux {
     /// A notification keeps its descriptor open, so this is one from which no request is read.
     channel: OwnedFd,
     notifiers: [Waiters; 3],
-    movers: Movers,
     refresher: Refresher,
     watch: Arc<Watch>,
     /// By lane.
@@ -58,7 +56,6 @@ impl Linux {
         Self {
             path: mount_point.path.clone(),
             device: mount_point.device,
-            movers: Movers::new(mount_point.device, connection.clone()),
             notifiers: NOTIFIERS_MAX.map(notifiers),
             channel,
             watch,
@@ -125,14 +122,6 @@ impl Kernel for Linux {
 
     fn goal_of(&self, thread: u32) -> Option<Goal> {
         self.refresher.goal_of(thread)
-    }
-
-    fn seek_on_return(&self, thread: u32, descriptor: u32, handle: FileHandle) -> BoxFuture<'_, ()> {
-        self.movers.seek_on_return(thread, descriptor, handle).boxed()
-    }
-
-    fn is_mover(&self, thread: u32) -> bool {
-        self.movers.includes(thread)
     }
 
     fn has_fence(&self) -> bool {

@@ -44,15 +44,6 @@ impl Waiters {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
-        self.begin(|| (work(), ()), drop).await
-    }
-
-    /// The same for work whose second result goes to the `rest`. That runs on the same thread, and nobody waits for it.
-    pub(super) async fn begin<T: Send + 'static, U>(
-        &self,
-        work: impl FnOnce() -> (T, U) + Send + 'static,
-        rest: impl FnOnce(U) + Send + 'static,
-    ) -> Option<T> {
         let (report, reported) = oneshot::channel();
         let (waker, connection, kept) = (self.waker.clone(), self.connection.clone(), self.kept);
         self.pool.lock().submit(Box::new(move || {
@@ -61,12 +52,9 @@ impl Waiters {
                 // Where this fails, a mount that is killed depends on its fd keeper.
                 _ = give_up_descriptors(kept);
             }
-            let (result, left) = (!report.is_canceled()).then(work).unzip();
+            let result = (!report.is_canceled()).then(work);
             // A task that is woken from outside the client would not be run.
             waker.lock().submit(Box::new(move || connection.spawn(async move { _ = report.send(result) })));
-            if let Some(left) = left {
-                rest(left);
-            }
         }));
         reported.await.ok()?
     }

@@ -89,8 +89,6 @@ impl Turn {
 /// How far a program's write has come. The offsets are the kernel's, also for an append that lands elsewhere.
 pub(super) struct WriteCall {
     pub(super) landing: Landing,
-    /// The one whose position the call moves, if `/proc` shows that.
-    pub(super) descriptor: Option<u32>,
     /// It is one of the many writes of a `splice` or a `sendfile`.
     pub(super) is_spliced: bool,
     /// Those that are known.
@@ -309,10 +307,8 @@ impl Mount {
         {
             return call;
         }
-        let plain = seen.as_ref().and_then(|seen| seen.write(piece.thread));
         let mut call = WriteCall {
             landing: if is_inside { Landing::AtOffset } else { self.landing(piece, seen.clone()).await },
-            descriptor: plain.filter(|write| write.offset.is_none()).map(|write| write.descriptor),
             is_spliced: seen.as_ref().is_some_and(Syscall::splices),
             bytes: offset..offset,
             rest: Rest::Waiting,
@@ -325,6 +321,7 @@ impl Mount {
         call.join(length);
         let (is_asynchronous, mut may_be_later_call) = (behaviour().is_asynchronous(), false);
         if let Some(seen) = seen.filter(|_| call.is_open_ended) {
+            let plain = seen.write(piece.thread);
             // A splice is many writes in any case.
             if plain.is_some_and(|write| write.is_one_request_of(length as u64))
                 || seen.splices() && !call.whole.is_empty()

@@ -142,8 +142,6 @@ impl Mount {
         }
         if kernel_end == piece.end() && call.may_go_on_from(kernel_end) {
             turn.call = Some(call);
-        } else if let Some(descriptor) = call.descriptor.filter(|_| call.landing == Landing::AtEnd) {
-            Box::pin(self.leave_position(piece, descriptor, kernel_end, call.landed_end)).await;
         }
         Ok((kernel_end - to.offset) as u32)
     }

@@ -73,9 +73,8 @@ fn on_a_hard_mount_such_an_append_gets_its_position() {
     assert_eq!(append_as_an_outage_ends(true), Ok(101), "the position is wrong");
 }
 
-/// The simulated kernel lets no caller be traced.
 #[test]
-#[ignore = "known issue: untraced-append-position"]
+#[ignore = "known issue: append-in-a-gap"]
 fn an_append_gets_its_position_after_an_extension_that_its_mount_has_missed() {
     let mut studio = Studio::new(0, 100, &[libc::O_WRONLY, libc::O_WRONLY | libc::O_APPEND]);
     let appender = studio.machines[1].clone();

@@ -44,14 +44,6 @@ pub(crate) struct Handle {
 pub(crate) struct Opening {
     pub(crate) thread: u32,
     pub(crate) at: u64,
-    /// The thread's process group, or 0.
-    pub(crate) group: u32,
-}
-
-/// Gives 0 for a group outside the PID namespace, which `rustix` does not allow for.
-pub(crate) fn group_of(thread: u32) -> u32 {
-    // SAFETY: the call takes only a number.
-    unsafe { libc::getpgid(thread as i32) }.try_into().unwrap_or(0)
 }
 
 impl Handles {
@@ -68,7 +60,7 @@ impl Handles {
         let handle = Handle {
             inode,
             path: table.paths.of(inode),
-            opening: Opening { thread, at: SystemClock.now().0, group: group_of(thread) },
+            opening: Opening { thread, at: SystemClock.now().0 },
             caught_up_at: Instant::now(),
             short_reads: Arc::default(),
             _open,
@@ -88,12 +80,6 @@ impl Handles {
 
     pub(crate) fn opening(&self, id: FileHandle) -> Opening {
         self.table.lock().open.get(&id).map(|handle| handle.opening).unwrap_or_default()
-    }
-
-    /// Those of a node's open files through which a program could store into a mapping.
-    pub(crate) fn openings_to_map(&self, node: INodeNo) -> Vec<Opening> {
-        let may_map = |handle: &&Handle| handle.following.node == node && handle.following.may_store();
-        self.table.lock().open.values().filter(may_map).map(|handle| handle.opening).collect()
     }
 
     pub(crate) fn take(&self, id: FileHandle) -> Option<Handle> {

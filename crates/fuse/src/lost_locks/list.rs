@@ -240,7 +240,7 @@ impl LockList {
             taker: taker as u32,
             group: group as u32,
             is_flock: is_flock != 0,
-            opening: Opening { thread: thread as u32, at, group: 0 },
+            opening: Opening { thread: thread as u32, at },
         };
         Sought::new(origin, old.name.device, old.rows().into_iter().map(file))
     }

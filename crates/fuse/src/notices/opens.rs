@@ -28,10 +28,6 @@ pub(crate) struct Following {
 }
 
 impl Following {
-    pub(crate) fn may_store(&self) -> bool {
-        self.flags.acc_mode() == OpenAccMode::O_RDWR
-    }
-
     /// Notes the reply that a `CREATE` will get, which the kernel never discards. Until the thread has woken, the kernel may
     /// not even have the node. The same `open` then goes on to send a `GETATTR`, or releases the file if it has been killed.
     pub(crate) fn note_creator(&mut self, thread: u32, size: u64) {

@@ -24,7 +24,6 @@ use sixfold_protocol::timing::{CLAIM_RETRY_AFTER, CLAIM_RETRY_FOR, GIVE_UP_AFTER
 use super::lock_shares::{Holder, LockShares};
 use super::{Place, shared_memory};
 use crate::failure::{Failure, Result};
-use crate::handles::group_of;
 use crate::lost_locks::{LockList, LockedFile};
 use crate::mount::Mount;
 
@@ -425,7 +424,9 @@ impl FileLocks {
     }
 
     fn note_owner(&self, &SetLock { inode, node, handle, owner, pid, user, .. }: &SetLock) -> LockedFile {
-        let (opening, group) = (self.mount.handles.opening(handle), group_of(pid));
+        let opening = self.mount.handles.opening(handle);
+        // SAFETY: the call takes only a number. It gives 0 for a group outside the PID namespace, which `rustix` does not allow for.
+        let group = unsafe { libc::getpgid(pid as i32) }.try_into().unwrap_or(0);
         let file = LockedFile { inode, node, user, taker: pid, group, is_flock: owner.flock, opening };
         let local = &mut *self.local.lock();
         local.note(inode, owner, handle);

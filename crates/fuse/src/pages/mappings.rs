@@ -2,16 +2,11 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
-use std::iter;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::path::Path;
 
 use fuser::INodeNo;
-use procfs_core::FromRead;
-use procfs_core::process::{Stat, StatFlags};
 
-use crate::handles::{Opening, group_of};
 use crate::mount_point::Device;
 use crate::quirks::IS_PROC_OURS;
 
@@ -118,26 +113,6 @@ impl Mapping {
             file: INodeNo(file.parse().ok()?),
         })
     }
-}
-
-/// Whether a thread whose mappings `/proc` no longer shows may have had one of this open file: its process has opened that, or is a
-/// later fork of the one that has.
-pub(super) fn may_have_mapped(thread: u32, opening: &Opening) -> bool {
-    let has_opener = |pid: u32| Path::new(&format!("/proc/{pid}/task/{}", opening.thread)).exists();
-    // Nothing shows the process of a thread that has ended.
-    if has_opener(thread) || !has_opener(opening.thread) && group_of(thread) == opening.group {
-        return true;
-    }
-    let tick = 1_000_000_000 / rustix::param::clock_ticks_per_second();
-    let forked_from = |pid: &u32| {
-        let stat = Stat::from_read(&*fs::read(format!("/proc/{pid}/stat")).ok()?).ok()?;
-        let is_heir =
-            stat.flags & StatFlags::PF_FORKNOEXEC.bits() != 0 && stat.starttime >= opening.at / tick;
-        is_heir.then_some(stat.ppid as u32)
-    };
-    // That file would wait for an `execve`.
-    let is_exiting = fs::read(format!("/proc/{thread}/statm")).is_ok_and(|sizes| sizes.starts_with(b"0 "));
-    is_exiting && iter::successors(Some(thread), forked_from).any(has_opener)
 }
 
 #[cfg(test)]

@@ -12,7 +12,7 @@ use sixfold_fs::inode::Attrs;
 use sixfold_protocol::hash::HashSet;
 use sixfold_protocol::timing::WAIT_MAX;
 
-use super::mappings::{Mapping, may_have_mapped};
+use super::mappings::Mapping;
 use super::{Pages, State};
 use crate::failure::Result;
 use crate::kernel::Goal;
@@ -76,7 +76,8 @@ impl Mount {
             return Ok(());
         }
         let Some(mappings) = self.read_memory(move || Mapping::all(thread, device)).await.flatten() else {
-            self.save_own_stores(nodes, thread).await;
+            // Any of them may be the thread's, but it must not fail for another program's stores.
+            join_all(nodes.into_iter().map(|node| self.save_unless_refused(node))).await;
             return Ok(());
         };
         let files = HashSet::from_iter(mappings.iter().map(|mapping| self.nodes.inode(mapping.file)));
@@ -89,24 +90,7 @@ impl Mount {
         self.save_each(nodes).await
     }
 
-    /// For a process whose mappings are going. It can be told of no failure, so it waits until its stores are saved or lost.
-    /// Any of these nodes may have some, but an outage holds it up only for those that it has opened or inherited.
-    async fn save_own_stores(&self, nodes: HashSet<INodeNo>, thread: u32) {
-        let save = async |node| {
-            if self.save_unless_refused(node).await {
-                return;
-            }
-            let openings = self.handles.openings_to_map(node);
-            let is_own = move || openings.iter().any(|opening| may_have_mapped(thread, opening));
-            if self.read_memory(is_own).await != Some(false) {
-                _ = self.save_stores(node).await;
-                self.outlast_outage(node).await;
-            }
-        };
-        join_all(nodes.into_iter().map(save)).await;
-    }
-
-    /// Like `save_guarded_stores`, and also for the `locked` node itself. The next holder must find the stores even if this machine dies.
+    /// The same, and also for the `locked` node itself. The next holder must find the stores even if this machine dies.
     pub(crate) async fn save_before_unlock(&self, locked: INodeNo, thread: u32) -> Result<()> {
         let others = self.save_guarded_stores(locked, thread).await;
         if self.is_sealed(locked) { others } else { worst([self.save_stores(locked).await, others]) }

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use fuser::INodeNo;
 use futures::{TryStreamExt, stream};
 use sixfold_fs::ops::WriteBack;
 use sixfold_fs::{Error, HardWait, LogError};
@@ -72,13 +71,6 @@ impl Mount {
             state.death
         });
         death.map_or(Ok(data.len() as u32), |errno| Err(errno.into()))
-    }
-
-    /// Waits until the write-backs so far are committed or lost, unless the servers will never take them.
-    pub(super) async fn outlast_outage(&self, node: INodeNo) {
-        let Some(pages) = self.pages(node) else { return };
-        let arrived = pages.look(|state| state.arrived);
-        pages.until(|state| state.saved >= arrived || state.overdue().is_some_and(Error::is_ruin)).await;
     }
 
     async fn save_all(self: Arc<Self>, pages: Arc<Pages>) {

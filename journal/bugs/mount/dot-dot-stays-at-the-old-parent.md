@@ -14,6 +14,7 @@ and the directory is still away. Likewise, a silent old parent no longer passes 
 
 **What stays.** A try that local programs' locks defeat for 750 ms still counts, and so does one that an outage spoils if it ends just afterwards. That is the known issue `dot-dot-behind-a-lock`.
 To try until it works would hold up every call in the directory while its old parent is busy. We have not built that.
+[A patch](../../unfinished/dot-dot-behind-a-lock.patch) has the mount go on trying by itself, so that `..` is right soon after the lock is free. Its test passes, but nobody has tried to break it.
 
 **Test.** `dot_dot_is_the_new_parent_during_and_after_an_outage_of_a_set_further_up`.
 

@@ -6,7 +6,9 @@
 
 **Cause.** A later piece had failed with its outcome unknown, and the kernel drops such an error in favour of the count. The mount [allowed for that](short-append-lands-twice.md) only in appends.
 
-**Fix.** After such a piece, every write through that open file that the servers do not take gets `EIO`, until one succeeds. The writes of a `splice` or `sendfile` count as pieces too.
+**Fix.** After such a piece, every write to that file that the servers do not take gets `EIO`, until one succeeds. The writes of a `splice` or `sendfile` count as pieces too.
+
+**A wrong turn.** We first kept that by open file. A model that tried to break the fix wrote the rest through a second.
 
 **Cost.** None while the servers answer.
 

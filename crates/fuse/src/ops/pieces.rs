@@ -18,7 +18,7 @@ use bytes::Bytes;
 use fuser::{Errno, FileHandle};
 use parking_lot::Mutex;
 use sixfold_protocol::hash::{HashMap, HashSet};
-use sixfold_protocol::{IO_BYTES_MAX, STRIPE};
+use sixfold_protocol::{IO_BYTES_MAX, InodeId, STRIPE};
 
 use super::Position;
 use super::tears::{Burst, Cover};
@@ -51,8 +51,8 @@ pub(crate) struct LongWrites {
     tallies: Tallies,
     /// The first bytes of appends that may have landed, although their calls' counts leave them out.
     in_doubt: Mutex<Vec<(FileHandle, Bytes)>>,
-    /// The open files through which any such write has gone, and none has succeeded since.
-    unsettled: Mutex<HashSet<FileHandle>>,
+    /// The files that have had any such write, and none since that has succeeded.
+    unsettled: Mutex<HashSet<InodeId>>,
 }
 
 type Sequel = (u64, Arc<Series>);
@@ -144,21 +144,20 @@ impl LongWrites {
     pub(crate) fn forget(&self, handle: FileHandle) {
         self.sequels.lock().retain(|(through, _), _| *through != handle);
         self.in_doubt.lock().retain(|(through, _)| *through != handle);
-        self.unsettled.lock().remove(&handle);
     }
 
     /// Notes how a commit has ended. The kernel may drop its error if it `is_later` in its call.
-    pub(super) fn note_commit<T>(&self, handle: FileHandle, result: &sixfold_fs::Result<T>, is_later: bool) {
+    pub(super) fn note_commit<T>(&self, inode: InodeId, result: &sixfold_fs::Result<T>, is_later: bool) {
         match result {
-            Ok(_) => _ = self.unsettled.lock().remove(&handle),
-            Err(error) if error.is_unknown() && is_later => _ = self.unsettled.lock().insert(handle),
+            Ok(_) => _ = self.unsettled.lock().remove(&inode),
+            Err(error) if error.is_unknown() && is_later => _ = self.unsettled.lock().insert(inode),
             Err(_) => {}
         }
     }
 
     /// Whether a program could take a refusal to mean that nothing lies beyond its last count.
-    pub(super) fn is_unsettled(&self, handle: FileHandle) -> bool {
-        self.unsettled.lock().contains(&handle)
+    pub(super) fn is_unsettled(&self, inode: InodeId) -> bool {
+        self.unsettled.lock().contains(&inode)
     }
 
     /// Once a call has written anything, the kernel drops its error and returns a count. A program then appends the rest, and must be

@@ -50,7 +50,7 @@ impl Mount {
                 self.long_writes.end(&piece, &series, turn.outcome.is_some());
             }
             written.map_err(|failure| match failure.cluster_error() {
-                Some(Error::Log(_)) if self.long_writes.is_unsettled(piece.handle) => {
+                Some(Error::Log(_)) if self.long_writes.is_unsettled(piece.to.inode) => {
                     let inode = piece.to.inode;
                     Error::Log(LogError::Unknown { inode, down: self.client.down(inode.set()) }).into()
                 }
@@ -122,7 +122,7 @@ impl Mount {
             }
             turn.cover.take_if(|_| !is_torn);
             let is_later = is_sequel || call.committed > to.offset;
-            self.long_writes.note_commit(piece.handle, &committed, is_later || call.is_spliced);
+            self.long_writes.note_commit(to.inode, &committed, is_later || call.is_spliced);
             if committed.as_ref().is_err_and(Error::is_unknown) && turn.is_append && is_later {
                 self.long_writes.note_doubt(piece.handle, &data);
             }

@@ -14,7 +14,7 @@ use sixfold_protocol::InodeId;
 use crate::caller::Requester;
 use crate::failure::Result;
 use crate::mount::Mount;
-use crate::quirks::Syscall;
+use crate::quirks::{Syscall, Writer};
 
 const USER: &[u8] = b"user.";
 const TRUSTED: &[u8] = b"trusted.";
@@ -64,9 +64,17 @@ impl Mount {
     /// Within a call that has not asked for the names, overlayfs is copying the attributes with its mounter's powers.
     async fn may_see_trusted(&self, caller: Requester) -> bool {
         !self.squashes_root
-            && (caller.is_administrator()
-                || caller.uid == 0
-                    && Syscall::of(caller.thread, &self.proc).await.is_some_and(|call| !call.lists_xattrs()))
+            && (caller.is_administrator() || caller.uid == 0 && !self.may_be_listing(caller.thread).await)
+    }
+
+    /// A ring has no such call.
+    async fn may_be_listing(&self, thread: u32) -> bool {
+        match Syscall::of(thread, &self.proc).await {
+            Some(call) => call.lists_xattrs(),
+            None => {
+                !self.read_memory(move || Writer::of(thread)).await.flatten().is_some_and(|it| it.is_rings)
+            }
+        }
     }
 
     pub(crate) async fn set_xattr(

@@ -50,6 +50,8 @@ pub(crate) struct Writer {
     pub(crate) write_bytes: Option<u64>,
     /// It works for a loop device, say.
     pub(crate) is_kernels: bool,
+    /// It is a worker of `io_uring`.
+    pub(crate) is_rings: bool,
 }
 
 /// How many of a call's bytes lie before a piece, and how many at most after it.
@@ -71,6 +73,7 @@ impl Writer {
                 .ok()
                 .map(|io| io.write_bytes),
             is_kernels: stat.flags & StatFlags::PF_KTHREAD.bits() != 0,
+            is_rings: stat.flags & libc::PF_IO_WORKER as u32 != 0,
         })
     }
 }
@@ -161,7 +164,13 @@ mod tests {
         let tallies = Tallies::default();
         let piece = |length, write_bytes, started_at| {
             tallies.count(1, length);
-            let writer = Writer { thread: 1, started_at, write_bytes: Some(write_bytes), is_kernels: false };
+            let writer = Writer {
+                thread: 1,
+                started_at,
+                write_bytes: Some(write_bytes),
+                is_kernels: false,
+                is_rings: false,
+            };
             tallies.extent(writer, length).map(|it| (it.before, it.after))
         };
         // Nobody looks at a short write.

@@ -178,6 +178,44 @@ fn a_kernel_has_its_own_extension_once_a_write_elsewhere_up_to_that_end_has_retu
     });
 }
 
+#[test]
+#[ignore = "known issue: append-seen-then-missed"]
+fn a_kernel_has_its_own_append_once_another_machine_has_seen_it() {
+    on_seeds(|seed| {
+        let mut studio = Studio::new(seed, 0, &[APPENDS, libc::O_RDONLY]);
+        let appender = studio.machines[0].clone();
+        for round in 0..ROUNDS {
+            let appended = studio.stage.start(appender.host, append(appender.clone()));
+            studio.stage.pass(Duration::from_micros(appender.kernel.below(2000)));
+            let seen =
+                studio.on(
+                    1,
+                    async move |Machine { kernel, .. }| {
+                        if round % 2 == 0 { kernel.seek_to_end().await } else { kernel.stat().await }
+                    },
+                );
+            assert!(appender.kernel.size() >= seen, "a read would miss the append");
+            succeed(studio.stage.finish(appended));
+        }
+    });
+}
+
+#[test]
+#[ignore = "known issue: silent-holders-add-up"]
+fn machines_that_fall_silent_one_by_one_hold_no_append_up_for_a_second() {
+    let mut studio = Studio::new(0, 0, &[libc::O_WRONLY | libc::O_APPEND; 4]);
+    let [first, second, early, late] = [0, 1, 2, 3].map(|index| studio.machines[index].clone());
+    studio.stage.pass(Duration::from_secs(10));
+    studio.stage.cut_off(early.host, true);
+    let _ahead = studio.stage.start(first.host, append(first));
+    studio.stage.pass(Duration::from_millis(20));
+    let (began, appended) = (studio.stage.now(), studio.stage.start(second.host, append(second)));
+    studio.stage.pass(Duration::from_millis(550));
+    studio.stage.cut_off(late.host, true);
+    succeed(studio.stage.finish(appended));
+    assert!(studio.stage.now() - began < Duration::from_secs(1), "the waits have added up");
+}
+
 /// The first write is answered after the second has taken the inode's lock, so no barrier can show that it is over.
 #[test]
 fn a_truncation_is_not_held_up_by_two_writes_that_overlap_elsewhere() {

@@ -193,3 +193,25 @@ fn an_overlay_copies_trusted_attributes_up_for_a_root_without_its_powers() {
         "setpriv --bounding-set=-sys_admin rmdir dir/child; getfattr -n trusted.tag dir >&2 || echo gone";
     assert_eq!(shell(&cluster.dir, &format!("lower=mnt/0; {OVERLAY}; {steps}")), "", "the attribute");
 }
+
+#[test]
+fn so_it_does_for_an_open_through_a_ring() {
+    const OPEN: &str = "import ctypes, mmap, struct
+libc, parameters, name = ctypes.CDLL(None), (ctypes.c_uint * 30)(), ctypes.create_string_buffer(b'file')
+ring = libc.syscall(425, 1, parameters)
+queue, entries = mmap.mmap(ring, 4096), mmap.mmap(ring, 64, offset=1 << 28)
+entries[:32] = struct.pack('B3xiQQII', 18, -100, 0, ctypes.addressof(name), 0, 1)
+queue[parameters[11]] = 1
+assert libc.syscall(426, ring, 1, 1, 1, None, None) == 1";
+    if !crate::asynchronous_io::Interface::all().contains(&crate::asynchronous_io::Interface::Ring) {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let program = cluster.dir.join("open.py");
+    std::fs::write(&program, OPEN).unwrap();
+    shell(&cluster.path(0, ""), "touch file; setfattr -n trusted.tag -v 1 file");
+    let steps = format!(
+        "setpriv --bounding-set=-sys_admin python3 {program:?} && getfattr -n trusted.tag file >&2 || echo gone"
+    );
+    assert_eq!(shell(&cluster.dir, &format!("lower=mnt/0; {OVERLAY}; {steps}")), "");
+}

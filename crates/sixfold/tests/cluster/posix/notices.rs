@@ -165,8 +165,10 @@ pub(super) fn raced_logs(cluster: &Cluster) -> [File; 3] {
     let open =
         |mount| File::options().read(mount < 2).append(true).create(true).open(cluster.path(mount, "log"));
     let logs = [0, 1, 2].map(|mount| open(mount).unwrap());
-    together(3, |mount| (0..200).for_each(|_| (&logs[mount]).write_all(b"line").unwrap()));
+    together(3, |mount| (0..200).for_each(|_| (&logs[mount]).write_all(&[mount as u8; 4]).unwrap()));
     assert_eq!(logs.each_ref().map(kernel_size), [2400; 3]);
+    let turns = std::fs::read(cluster.path(0, "log")).unwrap().chunk_by(u8::eq).count();
+    assert!(turns > 20, "the appends have not raced");
     logs
 }
 

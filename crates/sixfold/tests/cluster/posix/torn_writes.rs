@@ -186,21 +186,27 @@ fn a_program_that_goes_on_after_a_short_append_is_told_if_its_bytes_may_be_there
     assert!(found == bytes || is_told && bytes.starts_with(&found), "bytes have landed twice");
 }
 
+/// A piece that begins long after the pause is cleanly refused, so there may be several tries.
 #[test]
 fn the_rest_of_a_short_write_is_not_called_refused_if_its_bytes_may_be_there() {
-    let cluster = Cluster::up("--sets 1");
-    let (file, bytes) = (open(&cluster, 0), vec![1; 64 * MEBIBYTE]);
-    let written = std::thread::scope(|scope| {
-        let write = scope.spawn(|| file.write_at(&bytes, 0).unwrap());
-        while file.metadata().unwrap().len() < 2 * MEBIBYTE as u64 {}
-        (4..6).for_each(|server| cluster.pause(Node::Server(server)));
-        write.join().unwrap()
-    });
-    let rest = rustix::io::pwrite(&file, &bytes[written..], written as u64);
-    (4..6).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
-    cluster.tool("heal --wait 120").succeeded();
-    let found = fs::read(cluster.path(1, "file")).unwrap().len();
-    assert!(rest == Err(rustix::io::Errno::IO) || found == written, "refused bytes have landed");
+    let (cluster, bytes) = (Cluster::up("--sets 1"), vec![1; 64 * MEBIBYTE]);
+    let is_left_in_doubt = |name: &str| {
+        let [file, second] = [0; 2].map(|mount| File::create(cluster.path(mount, name)).unwrap());
+        let written = std::thread::scope(|scope| {
+            let write = scope.spawn(|| file.write_at(&bytes, 0).unwrap());
+            while file.metadata().unwrap().len() < 2 * MEBIBYTE as u64 {}
+            (4..6).for_each(|server| cluster.pause(Node::Server(server)));
+            write.join().unwrap()
+        });
+        drop(file);
+        let rest = rustix::io::pwrite(&second, &bytes[written..], written as u64);
+        (4..6).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+        cluster.tool("heal --wait 120").succeeded();
+        let (is_told, found) = (rest == Err(rustix::io::Errno::IO), fs::read(cluster.path(1, name)).unwrap());
+        assert!(is_told || found.len() == written, "refused bytes have landed");
+        is_told
+    };
+    assert!(["1", "2", "3"].into_iter().any(is_left_in_doubt));
 }
 
 #[test]

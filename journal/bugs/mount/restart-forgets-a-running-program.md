@@ -11,7 +11,7 @@
 **A wrong guess.** We meant to have the server hold its answer back. But many data files have an `x` bit, and each would then have waited after every restart.
 So the writer waits only for a file that begins as an ELF file does. The kernel keeps writers from no script.
 
-**Cost.** If three servers of a set have just restarted, opening an existing program or library to write waits for up to 5.5 s.
+**Cost.** If three servers of a set have just restarted, opening an existing program or library to write waits for up to 5.5 s. That is the known issue `restart-stalls-opening-a-binary`.
 
 **Not done.** A start does not wait for a silent writer in the same way, since every start would then wait after a restart. A program that such a writer then changes still gets `SIGBUS`.
 

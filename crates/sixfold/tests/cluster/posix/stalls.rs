@@ -10,7 +10,7 @@ use rustix::fs::{FallocateFlags, XattrFlags, fallocate, fsetxattr};
 
 use super::stale_ends::BlindMount;
 use super::{may_switch_user, shell, together};
-use crate::support::Cluster;
+use crate::support::{Cluster, Node, eventually};
 
 /// Such a wait takes 0.4 s or more. A busy machine can hold up a call as long, so the tests count the stalls.
 fn stalls(call: impl FnOnce()) -> bool {
@@ -91,4 +91,17 @@ fn a_notice_waits_for_no_call_that_has_the_inodes_lock() {
         }
     }
     assert!(stalled_pairs.is_empty(), "these calls have held each other up: {stalled_pairs:?}");
+}
+
+#[test]
+#[ignore = "known issue: restart-stalls-opening-a-binary"]
+fn a_program_that_nobody_runs_can_be_opened_to_write_soon_after_a_restart() {
+    let cluster = Cluster::up("--sets 1");
+    fs::copy("/bin/true", cluster.path(1, "file")).unwrap();
+    cluster.kill((0..6).map(Node::Server));
+    (0..6).for_each(|server| cluster.start_server(server));
+    eventually("the set serves", || fs::write(cluster.path(0, "other"), "x").is_ok());
+    let began = Instant::now();
+    super::open(&cluster, 0);
+    assert!(began.elapsed().as_secs() < 1, "the open has waited");
 }

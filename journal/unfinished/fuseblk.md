@@ -19,3 +19,6 @@ and keeps `sixfold:VOLUME` as its source. Without a loop device it mounts as bef
 2. Have `Mounted::wait` allow for a connection that ends only after `FUSE_DESTROY` is answered.
 3. The type becomes `fuseblk.sixfold`. Add that to `PRUNEFS`, to the mount helper's `findmnt`, and to the changelog.
 4. Leave it out where the kernel offers `FUSE_HAS_SYNCFS`, and run every test that pauses a mount.
+
+**A second look** found no cure for the first row. The keeper cannot answer for a paused mount, since it would take other requests from it too.
+So the patch would make `umount` and the machine's `sync` hang for everybody, to spare programs that trust `syncfs` with a mapping. Nothing more was built.

@@ -49,3 +49,6 @@ These are within the fault budget, and still stop for an operator, because they 
 
 - One store is restored to a diverged copy that is older than the rebuilds of three of its peers.
 - Three disks go back one after another, each unnoticed and each repaired, while their only witness is away.
+
+Both are `sound-set-needs-operator`. The chronicle could clear the first if no three peers have restarted together since the copy. If they have, they may have gone back then, and a rebuild has ended the histories that would show it.
+A stint would have to record the generation from which it resumed. That is not built.

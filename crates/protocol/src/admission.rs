@@ -100,6 +100,19 @@ impl Timelines {
     }
 }
 
+/// What a set's last mend has left to do. Peers pass it on, and the greater wins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+pub struct Leftover {
+    /// Rises with each change.
+    pub serial: u64,
+    /// A set that had no room for some names. The mend is repeated once it has.
+    pub full_set: Option<SetId>,
+    /// The mend was also about names within one set.
+    pub is_whole: bool,
+    /// No other set had gone back too.
+    pub was_alone: bool,
+}
+
 /// What a server has found out about its own store, and tells its peers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 pub enum Standing {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::admission::{Standing, Timelines};
+use crate::admission::{Leftover, Standing, Timelines};
 use crate::chronicle::Chronicle;
 use crate::relay::Signer;
 use crate::salvage::{Plan, Step};
@@ -195,6 +195,8 @@ pub struct Superblock {
     pub stint_signatures: [Option<Bytes>; SET_SIZE],
     /// How often the set has gone back, and has been mended.
     pub timelines: Timelines,
+    /// What the last mend has left to do.
+    pub leftover: Leftover,
     /// The last salvage that an administrator has asked of this store, and how far it has come here.
     pub salvage: Option<(Step, Plan)>,
 }

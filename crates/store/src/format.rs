@@ -140,8 +140,9 @@ forms! {
         0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6], 3 last_pass: Option<Pass>,
         #[default] 4 chronicle: Shared<Chronicle>,
         #[default] 5 matched_runs: [Option<BootId>; 6], #[default] 6 stint_signatures: [Option<Blob>; 6],
-        8 timelines: Sparse<Timelines>, 9 salvage: Option<(Step, Plan)>,
+        8 timelines: Sparse<Timelines>, 9 salvage: Option<(Step, Plan)>, 10 leftover: Sparse<Leftover>,
     }
+    struct Leftover for admission::Leftover { 0 serial: u64, 1 full_set: Option<SetId>, 2 is_whole: bool, 3 was_alone: bool }
     enum Step for salvage::Step { 0 Prepare, 1 Run, 2 Settle, 3 Settled, 4 Agreed, 5 Prepared, 6 Done }
     struct Plan for salvage::Plan { 0 roles: [Role; 6], 1 boots: [BootId; 6], 2 timeline: u64 }
     enum Role for salvage::Role { 0 Complete, 1 Incomplete, 2 Rejected }

@@ -183,11 +183,11 @@ impl NumberedSuperblock {
 
 #[cfg(test)]
 mod tests {
-    use sixfold_protocol::BootId;
-    use sixfold_protocol::admission::Timelines;
+    use sixfold_protocol::admission::{Leftover, Timelines};
     use sixfold_protocol::chronicle::{Chronicle, Stint};
     use sixfold_protocol::generation::{Generation, History, Pass};
     use sixfold_protocol::salvage::{Plan, Role, Step};
+    use sixfold_protocol::{BootId, SetId};
 
     use super::*;
 
@@ -229,6 +229,12 @@ mod tests {
             chronicle,
             stint_signatures,
             timelines: Timelines { begun: u64::MAX, mended: u64::MAX },
+            leftover: Leftover {
+                serial: u64::MAX,
+                full_set: Some(SetId(u16::MAX)),
+                is_whole: true,
+                was_alone: true,
+            },
             salvage: Some((Step::Done, plan)),
         };
         let damaged = vec![(InodeId(u64::MAX), u64::MAX - 1..u64::MAX); Notes::DAMAGED_MAX];

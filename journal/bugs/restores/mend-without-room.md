@@ -8,6 +8,6 @@
 
 **Fix.** A mend fails if it cannot save a removed file, and so no deletion follows. Any other name is made when its set has room. To fail for those too would keep a sound set out of use while another is full.
 
-**Cost.** No space is freed until that file is saved, so the room must come from shortening files. If the mending server restarts before the other names are made, they take `sixfold fsck --repair`, as its log says.
+**Cost.** No space is freed until that file is saved, so the room must come from shortening files. At first [a restart forgot](restart-forgets-a-mend-without-room.md) the other names.
 
 **Test.** `a_file_that_was_removed_beneath_an_old_name_outlasts_a_mend_without_room` and `a_name_for_which_a_mend_has_no_room_is_made_when_room_comes`.

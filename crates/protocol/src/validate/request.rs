@@ -310,6 +310,7 @@ pub(super) fn greeting(
         stint_signatures,
         timelines: _,
         salvage: _,
+        leftover: _,
     } = superblock;
     chronicle(told)?;
     let mut histories = peers.iter().chain([history]);

@@ -246,13 +246,15 @@ forms! {
     enum Loss for generation::Loss { 0 Empty, 1 Old, 2 Damaged, 3 Diverged, 4 Rejected }
     struct Superblock for generation::Superblock {
         0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6], 3 chronicle: Shared<Chronicle>,
-        4 stint_signatures: [Option<Blob>; 6], 5 timelines: Timelines, 6 salvage: Option<(Step, Plan)>;
+        4 stint_signatures: [Option<Blob>; 6], 5 timelines: Timelines, 6 salvage: Option<(Step, Plan)>,
+        7 leftover: Sparse<Leftover>;
         without last_pass, matched_runs
     }
     struct Greeting for generation::Greeting {
         0 boot: BootId, 1 votes: bool, 2 superblock: Superblock, 3 batches: u64, 4 standing: Standing,
         5 evicted: Sparse<Vec<ClientId>>,
     }
+    struct Leftover for admission::Leftover { 0 serial: u64, 1 full_set: Option<SetId>, 2 is_whole: bool, 3 was_alone: bool }
     struct Timelines for admission::Timelines { 0 begun: u64, 1 mended: u64 }
     struct Word for admission::Word { 0 rebuilds: u64, 1 synced: Synced }
     struct Marks for admission::Marks { 0 timeline: u64, 1 words: [Option<Word>; 6], 2 hearsay: [Option<Synced>; 6] }

@@ -3,10 +3,10 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{Either, select};
-use sixfold_protocol::admission::Admission;
+use futures::future::{Either, join_all, select};
+use sixfold_protocol::admission::{Admission, Leftover};
 use sixfold_protocol::query::{Answer, Query};
-use sixfold_protocol::{SET_SIZE, ServerId, SetId};
+use sixfold_protocol::{SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
 use super::Healer;
 
@@ -16,6 +16,8 @@ const POLL: Duration = Duration::from_millis(100);
 const SETS_EACH_SECOND: usize = 8;
 /// Each server leaves the mend this long to the slot before it. Two at once would only waste work.
 const TURN: Duration = Duration::from_millis(500);
+/// How often a server looks for the room that a mend has lacked.
+const ROOM_POLL: Duration = Duration::from_secs(10);
 
 impl Healer {
     /// Watches every server of the other sets, as the volume gains them.
@@ -49,13 +51,19 @@ impl Healer {
     }
 
     pub(super) async fn mend_when_due(self) {
+        let mut look_for_room_at = self.now();
         loop {
             self.peers.sleep(POLL).await;
-            if !self.local().peering().may_mend() && self.local().audit().lost.is_empty() {
+            let looks_for_room =
+                self.local().peering().leftover().full_set.is_some() && self.now() >= look_for_room_at;
+            if looks_for_room {
+                look_for_room_at = self.now() + ROOM_POLL;
+            } else if !self.local().peering().may_mend() && self.local().audit().lost.is_empty() {
                 continue;
             }
             self.peers.sleep(self.id.slot() as u32 * TURN).await;
-            if self.is_mend_due().await && !self.mend_set().await {
+            let is_due = self.is_mend_due().await || looks_for_room && self.may_finish_mend().await;
+            if is_due && !self.mend_set().await {
                 // A peer may reach what this server cannot.
                 self.peers.sleep(SET_SIZE as u32 * TURN).await;
             }
@@ -68,27 +76,57 @@ impl Healer {
         may_begin() && self.has_unmended_losses().await && may_begin() || self.local().peering().may_mend()
     }
 
+    /// Nobody can delete anything in a set that is being mended, so the names for which there is no room are made later.
+    async fn may_finish_mend(&self) -> bool {
+        let full_set = self.local().peering().leftover().full_set;
+        let Some(set) = full_set.filter(|set| usize::from(set.0) < self.peers.sets()) else { return false };
+        let health = join_all(set.servers().map(|server| self.peers.ask(server, Query::Health))).await;
+        let peers = self.ask_each(&self.others(), Query::Arrears(Vec::new())).await;
+        health.iter().filter(|it| matches!(it, Some(Answer::Health(it)) if !it.is_full())).count()
+            >= WRITE_QUORUM
+            && !peers.iter().any(|it| matches!(it, (_, Answer::Arrears(it)) if it.is_mending))
+            && self.local().peering().may_mend_while_serving()
+    }
+
     /// Returns whether the mend has finished.
     async fn mend_set(&self) -> bool {
         let timelines = self.local().peering().timelines();
-        let gone_back = self.local().begin_mend();
+        let mut gone_back = self.local().begin_mend();
         let lost = Vec::from_iter(self.local().audit().lost.clone());
-        match timelines.is_mend_due() {
-            true => {
+        let last = self.local().peering().leftover();
+        let unfinished = last.full_set.map(|_| last);
+        let is_whole = timelines.is_mend_due() || unfinished.is_some_and(|it| it.is_whole);
+        // A name is made again only if its inode's set is known not to have gone back too.
+        if unfinished.is_some_and(|it| !it.was_alone) && lost.is_empty() && !timelines.is_mend_due() {
+            gone_back.clear();
+        }
+        let was_alone = gone_back.len() == 1;
+        match lost.first() {
+            _ if timelines.is_mend_due() => {
                 tracing::warn!(?gone_back, "mending the names; this set serves no mount until that is done")
             }
-            false => tracing::error!(
-                write = ?lost.first(),
-                "mending the names, because this set lacks a write on which another set rests"
-            ),
+            Some(write) => {
+                tracing::error!(
+                    ?write,
+                    "mending the names, because this set lacks a write on which another set rests"
+                )
+            }
+            None => tracing::info!("making the names for which the last mend had no room"),
         }
         let overtaken = pin!(async {
             while self.local().peering().timelines() == timelines {
                 self.peers.sleep(POLL).await;
             }
         });
-        let is_mended = match select(self.peers.mend(gone_back, timelines.is_mend_due()), overtaken).await {
-            Either::Left((Ok(()), _)) => true,
+        let is_mended = match select(self.peers.mend(gone_back, is_whole), overtaken).await {
+            Either::Left((Ok(full_set), _)) => {
+                full_set.inspect(
+                    |set| tracing::error!(%set, "some files get their names only when this set has room"),
+                );
+                let serial = last.serial.saturating_add(1);
+                self.local().note_leftover(Leftover { serial, full_set, is_whole, was_alone });
+                true
+            }
             Either::Left((Err(error), _)) => {
                 tracing::warn!(error, "the mend was cut short, and will begin again");
                 false

@@ -82,8 +82,12 @@ pub trait Peers: Send + Sync {
     fn sets(&self) -> usize;
 
     /// Makes all sets agree again after these have gone back in time. An error says why that was cut short.
-    /// Unless the mend `is_whole`, each set is taken to agree with itself.
-    fn mend(&self, gone_back: Vec<SetId>, is_whole: bool) -> BoxFuture<'_, std::result::Result<(), String>>;
+    /// Unless the mend `is_whole`, each set is taken to agree with itself. Gives a set that had no room for some name.
+    fn mend(
+        &self,
+        gone_back: Vec<SetId>,
+        is_whole: bool,
+    ) -> BoxFuture<'_, std::result::Result<Option<SetId>, String>>;
 }
 
 /// Why a piece of healing has to be tried again later.
@@ -95,6 +99,8 @@ enum RetryReason {
     Moved,
     #[error("an entry that the peers have prepared is neither committed nor dropped")]
     Unsettled,
+    #[error("its last change may have been acknowledged, and only a lost disk can tell")]
+    Undecided,
     #[error("too few fragments are left to rebuild a stripe")]
     Unrepairable,
     #[error("this server has more than its peers, and leaves that alone")]

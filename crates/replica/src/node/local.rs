@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use futures::channel::oneshot::Receiver;
 use parking_lot::{Mutex, MutexGuard};
-use sixfold_protocol::admission::{Admission, Testimony};
+use sixfold_protocol::admission::{Admission, Leftover, Testimony};
 use sixfold_protocol::entry::FragmentRange;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::inventory;
@@ -297,6 +297,10 @@ impl<'a> Local<'a> {
     pub(crate) fn begin_mend(&mut self) -> Vec<SetId> {
         self.0.stats.mends += 1;
         self.0.peering.begin_mend()
+    }
+
+    pub(crate) fn note_leftover(&mut self, leftover: Leftover) {
+        self.0.peering.note_leftover(leftover);
     }
 
     pub(crate) fn end_mend(&mut self, mended: Option<u64>) {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use sixfold_protocol::admission::{Admission, Marks, Standing, Testimony, Timelines, Word};
+use sixfold_protocol::admission::{Admission, Leftover, Marks, Standing, Testimony, Timelines, Word};
 use sixfold_protocol::audit::Accounts;
 use sixfold_protocol::generation::{Generation, Greeting, Synced};
 use sixfold_protocol::timing::LEASE_MAX;
@@ -222,6 +222,9 @@ impl Peering {
         let others = self.peers.iter().enumerate().filter(|(slot, _)| *slot != peer.slot());
         let begun = others.filter_map(|(_, it)| Some(it.greeting.as_ref()?.superblock.timelines.begun));
         self.begin_timeline(theirs.begun.min(begun.max().unwrap_or(0)));
+        let (told, known) = (greeting.superblock.leftover, self.leftover());
+        self.superblock.leftover =
+            known.max(Leftover { serial: believable(told.serial, known.serial), ..told });
         let mended = theirs.mended.min(self.timelines().begun);
         if mended > ours.mended {
             (self.superblock.timelines.mended, self.written_at) = (mended, Instant(0));
@@ -349,6 +352,17 @@ impl Peering {
         self.inquiry.is_mending_here = true;
         let others = self.other_sets().filter(|set| self.findings_of(*set).any(|it| it.is_mending));
         others.chain([self.id.set()]).collect()
+    }
+
+    pub(crate) fn leftover(&self) -> Leftover {
+        self.superblock.leftover
+    }
+
+    pub(crate) fn note_leftover(&mut self, leftover: Leftover) {
+        if leftover.full_set.or(self.leftover().full_set).is_some() {
+            (self.superblock.leftover, self.written_at) = (leftover.max(self.leftover()), Instant(0));
+            self.greet_all();
+        }
     }
 
     /// Notes that this server's mend is over, and has made good the timeline `mended`, if any.

@@ -266,6 +266,7 @@ fn list_superblocks_and_checksums(listing: &mut Listing) {
                 chronicle: chronicle.into(),
                 stint_signatures: [None, Some("seen".into()), None, None, None, None],
                 timelines: Timelines { begun: 2, mended: 1 },
+                leftover: Default::default(),
                 salvage: Some((
                     Step::Prepared,
                     Plan { roles: [Role::Incomplete; 6], boots: [BootId(3); 6], timeline: 2 },

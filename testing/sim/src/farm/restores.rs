@@ -361,8 +361,7 @@ fn a_set_that_is_full_is_mended_and_admitted() {
 }
 
 /// A file's directory is lost with set 1, and `/lost+found` belongs on set 0.
-#[test]
-fn a_name_for_which_a_mend_has_no_room_is_made_when_room_comes() {
+fn make_room_for_a_name_after(meanwhile: impl FnOnce(&mut Farm)) {
     let mut farm = Farm::of_sets(0, 2);
     let (file, backup, dir) = (farm.make_file(), farm.copy_folders(1), farm.make_dirs()[1]);
     farm.make(async move |client| {
@@ -373,9 +372,30 @@ fn a_name_for_which_a_mend_has_no_room_is_made_when_room_comes() {
     assert_eq!(farm.await_admission(1), Ok(true));
     let mount = farm.mount();
     assert!(!farm.call(mount, names).0.contains_key(&file), "there was room");
+    meanwhile(&mut farm);
     servers_of(0).for_each(|server| farm.world.drive(server).fix());
     farm.pass(30 * SECOND);
     assert!(farm.call(mount, names).0.contains_key(&file), "the file has no name");
+    let mends =
+        |farm: &Farm| servers_of(1).map(|it| farm.world.server(it).stats().replica.mends).sum::<u64>();
+    let before = mends(&farm);
+    farm.pass(30 * SECOND);
+    assert_eq!(mends(&farm), before, "the mends go on");
+}
+
+#[test]
+fn a_name_for_which_a_mend_has_no_room_is_made_when_room_comes() {
+    make_room_for_a_name_after(|_| ());
+}
+
+#[test]
+fn a_name_for_which_a_mend_has_no_room_is_made_although_its_servers_have_restarted() {
+    make_room_for_a_name_after(|farm| {
+        farm.pass(SECOND);
+        farm.cut_power(1);
+        farm.world.drive(SET_SIZE).disk.restore(&Snapshot::default());
+        farm.start_set(1);
+    });
 }
 
 #[test]

@@ -144,6 +144,26 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "known issue: sound-set-needs-operator"]
+    fn a_store_that_alone_has_diverged_catches_up_although_three_peers_have_new_disks() {
+        check_calm_runs(4, |run| {
+            run.make_history()?;
+            let earlier = run.world.drive(0).disk.snapshot();
+            let append = run.workload.append(run.workload.shared[0]);
+            run.probe(run.tasks[0].node, append, Service::DELAYED)?;
+            let later = run.swap(vec![(0, earlier)]);
+            run.pass(SETTLING)?;
+            run.run_bursts()?;
+            for peer in 1..4 {
+                run.swap(vec![(peer, Snapshot::default())]);
+                run.pass(SETTLING)?;
+            }
+            run.swap(later);
+            run.check_nobody_has_lost_data()
+        });
+    }
+
+    #[test]
     fn a_store_that_is_found_late_to_have_diverged_does_not_block_the_next_repair() {
         check_calm_runs(40, Run::play_late_witness);
     }

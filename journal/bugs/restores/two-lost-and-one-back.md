@@ -6,8 +6,8 @@
 
 **Cause.** [An earlier fix](../healing/two-lost-disks-wait-for-each-other.md) had a recovery suspect no third store while two had lost data.
 
-**Fix.** That exception is gone. The four disks are the same whether the third never had the entry or has lost it, so the set waits for the lost folders or a salvage. A salvage drops the entry.
+**Fix.** That exception is gone. The four disks are the same whether the third never had the entry or has lost it, so it waits for the lost folders or a salvage. A salvage drops the entry.
 
-**Cost.** After a power cut under load in which two disks are lost, 12 sets of 24 stay read-only until they are salvaged. All acknowledged bytes were then there. If the other four servers keep running, nothing changes.
+**Cost.** After a power cut under load in which two disks are lost, 12 sets of 24 stayed read-only until they were salvaged. [Now only the file waits.](../healing/two-new-disks-wait.md) If the other four servers keep running, nothing changes.
 
-**Test.** `a_write_is_not_dropped_unasked_because_two_disks_are_lost_and_a_third_goes_back`. Two tests had demanded such rebuilds with no salvage. They now salvage if, and only if, a recovery cannot decide, and check the same bytes.
+**Test.** `a_write_is_not_dropped_unasked_because_two_disks_are_lost_and_a_third_goes_back`.

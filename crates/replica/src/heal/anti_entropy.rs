@@ -255,11 +255,17 @@ impl Healer {
             return self.reach(inode, None).await;
         }
         let may_wait = may_wait && !self.local().backlog().ruins().has(inode);
+        let now = self.now();
+        let has_waited = self.local().backlog().has_given_up_two_disks(now);
         match self.reach(inode, target).await {
             Err(RetryReason::Unsettled) if may_wait => Err(RetryReason::Unsettled),
-            Err(reason @ (RetryReason::TooFewSources | RetryReason::Moved | RetryReason::Unsettled)) => {
-                self.pass_over_if_ruined(inode, reason).await
-            }
+            Err(RetryReason::Undecided) if may_wait && !has_waited => Err(RetryReason::Unsettled),
+            Err(
+                reason @ (RetryReason::TooFewSources
+                | RetryReason::Moved
+                | RetryReason::Unsettled
+                | RetryReason::Undecided),
+            ) => self.pass_over_if_ruined(inode, reason).await,
             result => result,
         }
     }

@@ -400,10 +400,7 @@ impl Backlog {
     }
 
     pub(crate) fn count_repairable(&self) -> u64 {
-        let is_hopeless =
-            |inode: &InodeId| self.damaged.contains_key(inode) && !self.unrepairable.contains(inode);
-        let hopeless =
-            self.unrepairable.len() - self.retried.len() + self.ruins.iter().filter(is_hopeless).count();
+        let hopeless = self.unrepairable.len() - self.retried.len() + self.count_damaged_ruins();
         self.damaged.len().saturating_sub(hopeless) as u64
     }
 
@@ -411,11 +408,19 @@ impl Backlog {
         self.unrepairable.len() as u64
     }
 
+    fn count_damaged_ruins(&self) -> usize {
+        self.ruins
+            .iter()
+            .filter(|it| self.damaged.contains_key(it) && !self.unrepairable.contains(it))
+            .count()
+    }
+
     /// At least this many inodes are behind or damaged. Nobody should wait for those that are ruined, so they do not count.
     pub(crate) fn size(&self) -> u64 {
         let behind =
             self.behind.len() - self.ruins.iter().filter(|inode| self.behind.contains_key(inode)).count();
-        (behind + self.syncing.len() + self.damaged.len() + self.buckets_left + self.disputed.len()) as u64
+        let damaged = self.damaged.len() - self.count_damaged_ruins();
+        (behind + self.syncing.len() + damaged + self.buckets_left + self.disputed.len()) as u64
     }
 }
 

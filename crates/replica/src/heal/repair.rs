@@ -237,6 +237,14 @@ impl Healer {
                 self.set_aside(inode, ours, replaced_by).await?;
             }
         }
+        // Two whole copies on new disks would make four that lack the entry.
+        let is_undecided = !is_salvage && ours.last == Version::ZERO && self.is_undecided(None, views, false);
+        if is_undecided && !ours.partial {
+            self.with_local(|local| local.restate(inode, WalRecord::Partial))?;
+        }
+        if is_undecided && target == Version::ZERO {
+            return Err(RetryReason::Undecided);
+        }
         if !self.with_local(|local| is_behind(local, inode, target))? {
             return Ok(Found::InSync);
         }
@@ -264,6 +272,9 @@ impl Healer {
         }
         let copier = Copier::new(self, inode, target, sources).salvaging(*is_salvage).committed(committed);
         let (reached, horizon) = copier.all_that_differs().await?;
+        if is_undecided {
+            return Err(RetryReason::Undecided);
+        }
         self.with_local(|local| finish_repair(local, inode, (target, metadata), reached, horizon))?
             .then_some(Found::InSync)
             .ok_or(RetryReason::Moved)

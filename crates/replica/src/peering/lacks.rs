@@ -35,6 +35,17 @@ impl Peering {
         later.skip_while(has_mark).collect()
     }
 
+    /// Whether the stores of two slots have ever been known to lack data at the same time, and if need be `are_rebuilt`.
+    pub(crate) fn were_lost_together(&self, slots: [usize; 2], are_rebuilt: bool, store: &Store) -> bool {
+        let [ours, theirs] = slots.map(|slot| {
+            let stints = self.all_stints(slot, store);
+            let losses = (0..stints.len()).filter(|&first| stints[first].loss.is_some());
+            let spells = losses.filter_map(|first| spell(slot, &stints[first..]));
+            Vec::from_iter(spells.filter(|it| it.until.is_some() || !are_rebuilt))
+        });
+        ours.iter().any(|lack| theirs.iter().any(|other| other.overlaps(lack)))
+    }
+
     /// Oldest first.
     fn all_stints(&self, slot: usize, store: &Store) -> Vec<Stint> {
         let (annals, chronicle) = (store.ledger().annals(), self.chronicle());

@@ -10,6 +10,7 @@ use sixfold_fs::inode::{Attrs, InodeState, Kind, Life};
 use sixfold_fs::ops::SetAttrs;
 use sixfold_fs::{Client, Error, Locking, LogError};
 use sixfold_protocol::access::Role;
+use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::{Answer, Health, Query};
@@ -339,17 +340,6 @@ fn lose_two_disks_under_load(farm: &mut Farm, down: Option<NodeId>) -> Vec<(Inod
     sizes
 }
 
-/// An entry that is left on two stores was acknowledged if a third has gone back, so an operator must decide about it.
-fn salvage_if_undecided(farm: &mut Farm) -> bool {
-    farm.pass(60 * SECOND);
-    let is_undecided =
-        farm.world.server(0).health().loss.is_some() && farm.of_homes().recoveries_undecided > 0;
-    if is_undecided {
-        farm.salvage();
-    }
-    is_undecided
-}
-
 fn has_all_that_is_left(health: &Health) -> bool {
     Health { behind: health.behind - health.unrepairable, ..health.clone() }.is_in_sync()
 }
@@ -358,10 +348,9 @@ fn has_lines(bytes: &[u8], size: usize) -> bool {
     bytes.len() >= size && bytes.chunks(LINE.len()).all(|line| line == LINE)
 }
 
-/// Whether a file has a committed version of which the four stores that are left have too few fragments.
-fn is_short_of_fragments(farm: &mut Farm, file: InodeId) -> bool {
+fn copies_that_are_left(farm: &mut Farm, file: InodeId) -> [ReplicaState; 4] {
     let admin = farm.admin();
-    let copies = [2, 3, 4, 5].map(|slot| {
+    [2, 3, 4, 5].map(|slot| {
         let inspect = async move |client: Client| {
             Ok(client.ask(SetId(0).server(slot), Query::Inspect(vec![file])).await)
         };
@@ -369,8 +358,21 @@ fn is_short_of_fragments(farm: &mut Farm, file: InodeId) -> bool {
             Ok(Answer::Inspected(copies)) => copies[0].replica_state,
             other => panic!("{other:?}"),
         }
-    });
+    })
+}
+
+/// Whether a file has a committed version of which the four stores that are left have too few fragments.
+fn is_short_of_fragments(farm: &mut Farm, file: InodeId) -> bool {
+    let copies = copies_that_are_left(farm, file);
     copies.iter().any(|one| copies.iter().any(|other| one.last < other.committed))
+}
+
+/// Whether a file is named for an entry that is left on just two stores. That was acknowledged if a third has gone back.
+fn is_undecided(farm: &mut Farm, file: InodeId) -> bool {
+    farm.world.server(0).health().beyond_repair.contains(&file) && {
+        let copies = copies_that_are_left(farm, file);
+        copies.iter().any(|one| copies.iter().filter(|other| other.last >= one.last).count() == 2)
+    }
 }
 
 /// A third server had been down, so the last writes are left on three stores. Their files stay damaged, and no
@@ -391,7 +393,6 @@ fn two_disks_that_are_lost_with_writes_that_a_third_has_missed_are_rebuilt_and_e
         let sizes = lose_power_under_load(&mut farm, Some(5));
         let lost = [0, 1].map(|server| farm.world.drive(server).disk.snapshot());
         start_with_two_new_disks(&mut farm);
-        let is_salvaged = salvage_if_undecided(&mut farm);
         farm.await_all(has_all_that_is_left)?;
 
         let mount = farm.mount();
@@ -404,17 +405,14 @@ fn two_disks_that_are_lost_with_writes_that_a_third_has_missed_are_rebuilt_and_e
             assert!(read(&mut farm, file, 0).is_err(), "three fragments were enough");
             assert!(farm.world.server(0).health().beyond_repair.contains(&file));
             let chmod = SetAttrs { mode: Some(0o600), ..SetAttrs::default() };
-            farm.attempt(mount, async move |client| client.set_attrs(file, chmod).await)?;
+            let changed = farm.attempt(mount, async move |client| client.set_attrs(file, chmod).await);
+            assert_eq!(changed.is_err(), is_undecided(&mut farm, file), "{changed:?}");
         }
 
         for (server, folder) in lost.iter().enumerate().take(1 + seed as usize % 2) {
             farm.world.stop(server, Stop::PowerCut);
             farm.world.drive(server).disk.restore(folder);
             farm.world.start(server);
-        }
-        if is_salvaged {
-            farm.pass(5 * SECOND);
-            farm.salvage_with(|greetings| Plan::keeping(&[2, 3, 4, 5], greetings));
         }
         farm.await_health()?;
         assert_eq!(read(&mut farm, mixed, 0)?, [vec![2; STRIPE], vec![1; SOUND]].concat());
@@ -461,40 +459,49 @@ fn a_write_that_all_servers_have_prepared_is_not_recovered_because_two_start_a_l
     });
 }
 
+/// Only a file whose last write is undecided waits: for one of the lost folders, or else for a salvage.
 #[test]
-fn two_disks_that_are_lost_under_load_are_rebuilt_with_every_acknowledged_byte() {
-    rebuild_two_disks_that_are_lost_under_load(true);
-}
-
-#[test]
-#[ignore = "known issue: two-new-disks-wait"]
 fn two_disks_that_are_lost_under_load_are_rebuilt_with_no_salvage() {
-    rebuild_two_disks_that_are_lost_under_load(false);
-}
-
-fn rebuild_two_disks_that_are_lost_under_load(may_salvage: bool) {
-    let waiting = AtomicU64::new(0);
+    let (waiting, with_undecided) = (AtomicU64::new(0), AtomicU64::new(0));
     on_cases(24, |seed| {
         let mut farm = Farm::new(seed);
-        let sizes = lose_two_disks_under_load(&mut farm, None);
+        let sizes = lose_power_under_load(&mut farm, None);
+        let lost = farm.world.drive(1).disk.snapshot();
+        start_with_two_new_disks(&mut farm);
         if let Err(waits) = farm.await_health() {
-            if sizes.iter().any(|(file, _)| is_short_of_fragments(&mut farm, *file)) {
-                // About one set in thirty has a commit on only three stores.
-                assert!(waiting.fetch_add(1, Ordering::Relaxed) < 4, "too many sets wait: {waits}");
-                return Ok(());
-            }
-            if !(may_salvage && salvage_if_undecided(&mut farm)) {
-                return Err(waits);
-            }
-            farm.await_health()?;
+            // About one set in thirty has a commit on only three stores.
+            assert!(waiting.fetch_add(1, Ordering::Relaxed) < 4, "too many sets wait: {waits}");
+            return sizes
+                .iter()
+                .any(|(file, _)| is_short_of_fragments(&mut farm, *file))
+                .then_some(())
+                .ok_or(waits);
         }
         let mount = farm.mount();
-        sizes.into_iter().try_for_each(|(file, size)| {
+        let check = |farm: &mut Farm, (file, size): (InodeId, usize)| {
             let bytes = farm.attempt(mount, async move |client| client.read(file, 0, 1 << 20).await)?;
-            let is_whole = has_lines(&bytes, size);
-            if is_whole { Ok(()) } else { Err(format!("{file} has lost some of its {size} bytes")) }
-        })
+            assert!(has_lines(&bytes, size), "{file} has lost some of its {size} bytes");
+            farm.attempt(mount, async move |client| client.append(file, LINE).await).map(drop)
+        };
+        let (undecided, sound): (Vec<_>, Vec<_>) =
+            sizes.into_iter().partition(|it| is_undecided(&mut farm, it.0));
+        sound.into_iter().try_for_each(|file| check(&mut farm, file))?;
+        let Some(&first) = undecided.first() else { return Ok(()) };
+        farm.restart(0..SET_SIZE);
+        farm.await_health()?;
+        assert!(is_undecided(&mut farm, first.0) && check(&mut farm, first).is_err());
+        if seed % 2 == 0 {
+            farm.world.stop(1, Stop::PowerCut);
+            farm.world.drive(1).disk.restore(&lost);
+            farm.world.start(1);
+        } else {
+            farm.salvage();
+        }
+        with_undecided.fetch_or(1 << (seed % 2), Ordering::Relaxed);
+        farm.await_all(|health| health.is_in_sync() && health.ruined == 0)?;
+        undecided.into_iter().try_for_each(|file| check(&mut farm, file))
     });
+    assert_eq!(with_undecided.into_inner(), 0b11, "too few sets had an undecided write");
 }
 
 #[test]

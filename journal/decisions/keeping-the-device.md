@@ -24,6 +24,7 @@ The keeper was a shell script. It is now the program itself, since it also has t
 Calls on a FUSE mount wait only while some process has its `/dev/fuse` file. At the last close, `fuse_dev_release` ends each request that has been read, and aborts the connection if no other
 device file is left. No code of the file system runs after `SIGKILL`, and nothing can recall a request that has reached another machine. So if every holder is killed at once, a call fails while its write may still land.
 A second step at the server would not help: the kill can come just after the last step has been sent.
+It could keep a failed write as it is first seen, if a reader could void the first step. That would cost each forwarded change a round trip, and has not been tried.
 
 The same kill can also leave the mount hung. A notification that drops a page waits for that page's lock, and no signal ends the wait. Its thread keeps a device file open meanwhile, so the last close never comes.
 The mount's notifiers have device files of their own, so the requests that were read fail and unlock their pages. But one that is still in the kernel's queue ends only by an abort, and nobody is left to ask for one.

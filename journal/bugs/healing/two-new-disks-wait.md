@@ -12,6 +12,8 @@ One lost folder decides it with no command, and a salvage drops the entry. The c
 **Options.** To drop the entry, as 0.2.0 did, loses that write. To keep it takes fragments that two stores may not have, and could bring back what a reader had found absent.
 To make the copies whole and have only recoveries wait would let four servers answer reads without the entry.
 
+**Wrong turns.** At first the two intact stores that lacked the entry never finished a pass. And two lost folders that came back together waited for the entry, which waited for their votes. Both now pass over the inode.
+
 **Cost.** A file that was being written can still need an operator. No rule can spare it: the four disks are the same whether the write was acknowledged or not.
 
 **Tests.** `two_disks_that_are_lost_under_load_are_rebuilt_with_no_salvage` and `two_disks_that_are_lost_with_writes_that_a_third_has_missed_are_rebuilt_and_erase_nothing` demand the rebuild with no salvage again.

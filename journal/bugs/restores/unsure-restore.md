@@ -15,7 +15,7 @@
 **Test.** `a_restored_set_serves_nobody_while_the_other_is_down_although_one_that_has_lost_power_does`.
 
 **Later.** A restore that lost only the last 2 s passed unnoticed, and so would one after a power cut that took the note. Each generation is now noted within 50 ms, and synced.
-That costs a busy server up to four small syncs a second on the disk of its spare folder. The test is `each_generation_is_noted_promptly`.
+That costs a busy server up to four small syncs a second on the disk of its spare folder. With real servers killed 0.6 s after the move, the restored set had served in 3 runs of 3, and now in none. The test is `each_generation_is_noted_promptly`.
 
 No note can close the gap for whole machines. Every byte in their reach is as it was at the backup, and a power cut at that moment would leave the same. To refuse both would stop every set that restarts while another is down.
 To close the last half second, each write would have to wait for a sync on a second disk.

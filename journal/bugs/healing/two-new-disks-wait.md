@@ -16,4 +16,7 @@ To make the copies whole and have only recoveries wait would let four servers an
 
 **Cost.** A file that was being written can still need an operator. No rule can spare it: the four disks are the same whether the write was acknowledged or not.
 
-**Tests.** `two_disks_that_are_lost_under_load_are_rebuilt_with_no_salvage` and `two_disks_that_are_lost_with_writes_that_a_third_has_missed_are_rebuilt_and_erase_nothing` demand the rebuild with no salvage again.
+**Test.** `two_disks_that_are_lost_under_load_are_rebuilt_with_no_salvage`.
+
+**What is left.** If a third server had missed writes too, 1 case of 6 has not healed after the 60 s that `two_disks_that_are_lost_with_writes_that_a_third_has_missed_are_rebuilt_and_erase_nothing` allows.
+We believe that waits add up: 30 s for the lost disks, and then up to 10 s and a rest in each server's pass, in turn. Dropping one of those waits was not enough. We have not traced it.

@@ -20,6 +20,6 @@ It cannot rest on a lease or a lock, since those keep out only others.
 To hold a raise back until a seeker has woken would cure only the first.
 
 **Why it is not in use.** Nobody has tried to break it. It brings notices to a machine that has a file to itself, also during its own truncations. In one run on an overloaded machine, before truncations took turns,
-`truncations_of_a_mapped_file_stall_no_call` and `a_kernel_takes_a_smaller_size_although_its_file_is_being_unlinked` failed with it, and we have not traced why.
+`truncations_of_a_mapped_file_stall_no_call` and `a_kernel_takes_a_smaller_size_although_its_file_is_being_unlinked` failed with it, and we have not traced why. The first has also failed without it.
 
 **Test.** `a_kernel_has_its_own_append_once_another_machine_has_seen_it`, for the known issue.

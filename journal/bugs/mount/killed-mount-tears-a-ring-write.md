@@ -19,4 +19,6 @@ The test with 16 writers of long lists then tore a stripe in 4 of 9 kills. We fi
 **Cause.** The mount read all of a process's rings in one `process_vm_readv`, which stops at the first bad address. Another thread had unmapped its ring since the look at `maps`,
 so the rings above it went unread, and the write had no forecast.
 
-**Fix.** Each ring is read by itself. The test is `a_mount_that_dies_during_a_rings_long_list_tears_no_stripe`.
+**Fix.** Each ring is read by itself. Side by side on busy cores, that load then tore stripes in none of 40 kills, against 4 of 40.
+
+**Test.** The old one passed 12 times in 12 without the fix, since it needs that race. `nor_does_it_beside_a_ring_that_cannot_be_read` needs none.

@@ -75,6 +75,23 @@ fn a_mount_that_dies_during_a_rings_long_list_tears_no_stripe() {
     }
 }
 
+/// That stands for a ring which another thread has just unmapped. The writers' rings come to lie between its mappings.
+#[test]
+fn nor_does_it_beside_a_ring_that_cannot_be_read() {
+    if has_rings() {
+        // SAFETY: the array is as large as a ring's parameters, and nothing uses the mappings.
+        unsafe {
+            let ring = libc::syscall(libc::SYS_io_uring_setup, 1, [0_u32; 30].as_mut_ptr()) as i32;
+            let map =
+                |_| libc::mmap(std::ptr::null_mut(), 64, libc::PROT_NONE, libc::MAP_SHARED, ring, 1 << 28);
+            for entries in [(); 256].map(map).into_iter().step_by(2) {
+                assert_eq!(libc::munmap(entries, 64), 0);
+            }
+        }
+        a_mount_that_dies_during_a_rings_long_list_tears_no_stripe();
+    }
+}
+
 #[test]
 fn a_mount_that_dies_during_a_rings_large_write_tears_no_stripe() {
     if has_rings() {

@@ -47,8 +47,6 @@ The lone write was slower in all three pairs. At 58e3671b, before the fence, it 
 ## Leads that nobody has followed
 
 - A load beyond the end gave 0 and not `SIGBUS`, 3 ms after another mount's truncation. Another got `SIGBUS` after an extending `truncate` had returned.
-- The test of a killed ring list passed in CI at 58e3671b and 0e2a9558, and failed 4 of 9 runs under load at add14458, where parallel direct writes went off.
-  It is now the known issue `killed-mount-tears-a-ring-write`. Whether that flag or the load matters has not been tried.
 - `linkat` of an open file gave `ESTALE` under load, in two checks.
 - `a_notice_waits_for_no_call_that_has_the_inodes_lock` failed once at a load of 100.
 - When another program fills the disks, a lookup takes 24 to 35 s.

@@ -167,7 +167,7 @@ pub struct Spare {
     pub version: Version,
     /// By slot, the stores for whose version it has made way.
     pub outvoted_by: [bool; SET_SIZE],
-    /// It is disputed, and could replace its store's present copy with no loss of a stripe, a file or a later change.
+    /// It is disputed, and could replace its store's present copy with no loss of a stripe, a name or a later change.
     pub is_harmless: bool,
 }
 

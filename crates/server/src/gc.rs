@@ -204,10 +204,16 @@ impl Collector for GarbageCollector {
     }
 
     fn may_replace(&self, inode: InodeId, spare: &Metadata, present: &Metadata) -> bool {
-        let lives =
-            [spare, present].map(|metadata| InodeState::decode(inode, metadata).map(|state| state.life));
-        matches!(lives, [Ok(Life::Alive(spare)), Ok(Life::Alive(present))]
-            if spare.links > 0 && spare.ctime >= present.ctime)
+        let [Ok(spare), Ok(present)] = [spare, present].map(|it| InodeState::decode(inode, it)) else {
+            return false;
+        };
+        // A change of names spans several inodes, and to put back only some of them can delete a file.
+        let keeps_names = !inode.is_directory()
+            && spare.intents.is_empty()
+            && present.intents.is_empty()
+            && spare.pointers == present.pointers;
+        matches!((spare.life, present.life), (Life::Alive(spare), Life::Alive(present))
+            if keeps_names && spare.links == present.links && spare.ctime >= present.ctime)
     }
 
     fn finish<'a>(&'a self, abandoned: &'a Abandoned, views: &'a [View]) -> BoxFuture<'a, u64> {

@@ -440,7 +440,7 @@ impl fmt::Display for Forecast {
         if left_aside.count > 0 {
             write!(
                 f,
-                "\nFiles and directories whose disputed version is not put back, since that could destroy data or a \
+                "\nFiles and directories whose disputed version is not put back, since that could destroy data, a name or a \
                  later change: {left_aside}. They go on without the disputed change, unless another kept store has it. \
                  That version goes into quarantine."
             )?;

@@ -55,7 +55,7 @@ pub trait Collector: Send + Sync {
     /// Whether that work deletes the inode, unless a peer knows it to be open.
     fn may_delete(&self, abandoned: &Abandoned) -> bool;
 
-    /// Whether a copy with the metadata `spare` may take the place of the `present` one: it has a name, and the
+    /// Whether a copy with the metadata `spare` may take the place of the `present` one: it changes no name, and the
     /// present one was not changed after it.
     fn may_replace(&self, inode: InodeId, spare: &Metadata, present: &Metadata) -> bool;
 

@@ -98,21 +98,58 @@ fn a_salvage_keeps_a_later_attribute_unless_it_keeps_only_the_holder() {
     assert_eq!(farm.make(async move |client| client.xattr(file, "user.a".into()).await), "disputed");
 }
 
-#[test]
-fn a_salvage_of_a_disputed_save_keeps_the_file_that_it_replaced() {
+fn with_disputed_save(marks_old_file: bool) -> (Farm, InodeId) {
     let (mut farm, file) = farm_with_file();
     lose(&mut farm, async move |client| {
         let new = create(&client, ROOT, "new", Kind::File).await?;
         client.write(new, 0, NEW).await?;
         client.rename(ROOT, "new".into(), ROOT, "file".into(), Rename::Replace).await?;
-        mark(client.clone(), file).await?;
+        if marks_old_file {
+            mark(client.clone(), file).await?;
+        }
+        mark(client, ROOT).await
+    });
+    dispute(&mut farm);
+    (farm, file)
+}
+
+fn can_unlink(farm: &mut Farm, name: &'static str) -> bool {
+    let mount = farm.mount();
+    farm.answer(mount, async move |client| client.unlink(ROOT, name.into()).await.is_ok())
+}
+
+#[test]
+fn a_salvage_of_a_disputed_save_keeps_the_file_that_it_replaced() {
+    for marks_old_file in [true, false] {
+        let (mut farm, file) = with_disputed_save(marks_old_file);
+        salvage(&mut farm);
+        // By then it would have been collected, if it had no name.
+        farm.pass(60 * SECOND);
+        assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
+        assert!(can_unlink(&mut farm, "file"));
+    }
+}
+
+#[test]
+#[ignore = "known issue: disputed-names"]
+fn a_second_salvage_that_keeps_only_the_holder_leaves_a_saved_file_its_name() {
+    let (mut farm, _) = with_disputed_save(true);
+    salvage(&mut farm);
+    farm.salvage_with(|greetings| Plan::keeping(&[HOLDER], greetings));
+    assert!(can_unlink(&mut farm, "file"), "the name is gone");
+}
+
+#[test]
+#[ignore = "known issue: disputed-names"]
+fn a_salvage_puts_a_disputed_rename_back() {
+    let (mut farm, _) = farm_with_file();
+    lose(&mut farm, async |client| {
+        client.rename(ROOT, "file".into(), ROOT, "moved".into(), Rename::Replace).await?;
         mark(client, ROOT).await
     });
     dispute(&mut farm);
     salvage(&mut farm);
-    // By then it would have been collected, if it had no name.
-    farm.pass(60 * SECOND);
-    assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
+    assert!(can_unlink(&mut farm, "moved"), "the name is gone");
 }
 
 #[test]

@@ -47,7 +47,7 @@ and none in 2,840 with holds taken before. That toy had no rivals, pages or fail
 Three kinds of truncation commit without some kernel's hold. That is `cut-without-a-hold`.
 
 **A truncation with stores.** A kernel writes nothing back while its truncation is unanswered (`fuse_set_nowrite`). So its lease cannot end, another machine's append cannot land,
-and that machine's hold cannot arrive. The truncation goes ahead once a recall has dropped no page for 32 ms, or after 0.16 s in which it may have had stores. An `mmap` writes those back
+and that machine's hold cannot arrive. The truncation goes ahead once a recall has dropped no page for 32 ms, at once if it has saved stores before, or after 0.16 s in which it may have had stores. An `mmap` writes those back
 with its process's memory locked, and so can keep a write to any other file from ending. The misplaced append then takes its kernel's size too far, and
 the cut that follows is covered by no turn.
 

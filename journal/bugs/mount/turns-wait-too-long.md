@@ -10,6 +10,9 @@ A mount's 16 turns were shared by all sets.
 
 **Fix.** A mount gives its hold up after 8 MiB of such pieces, and takes the size as it does below level 3. Each set has its own 16 turns.
 
+The mixed load then stalled once for 9 s. A write from a mapping had one mount's lock, and its fault was not served while two other mounts' truncations waited for that hold.
+We suspect a lease that was kept for a barrier behind one of those, and have not traced it. A hold or a truncation now stops waiting when a fault or a recall on its mount has lasted 0.3 s.
+
 **Not built.** The next piece could stand in for the hold, and wait unanswered. But an asynchronous piece has no lock, and one that hides a tear has the lease.
 
 **Cost.** An append that is queued behind that long write can count from the old size, which is `untraced-append-position`.

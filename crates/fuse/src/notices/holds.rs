@@ -8,11 +8,13 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use fuser::INodeNo;
+use futures::FutureExt;
 use futures::future::{Either, select};
 use sixfold_fs::ops::{Phase, TurnId};
 use sixfold_protocol::timing::OUTAGE_GRACE;
 
 use super::NodeCopy;
+use super::turns::MAPPINGS_WAIT_MAX;
 use crate::kernel::Goal;
 use crate::mount::Mount;
 
@@ -38,6 +40,17 @@ impl Mount {
             self.refresh_without_limit(self.nodes.inode(node), node, goal).await
         });
         let needless = pin!(self.until_copy(node, |copy| !copy.is_held() && !copy.wants_hold()));
+        // The call ahead of the hold may be in a fault, which waits for a lease. A barrier behind a hold may be what keeps that.
+        let may_be_in_circle = || {
+            let is_faulting = !self.is_held(node) && self.longest_page_in() >= MAPPINGS_WAIT_MAX;
+            self.turn_of(node).phase() != Phase::Quiet
+                && (is_faulting || self.is_held(node) && self.is_lease_recalled(node))
+        };
+        let stuck = pin!(async {
+            self.until_lasting(may_be_in_circle).await;
+            None
+        });
+        let sought = select(sought, stuck).map(|first| first.factor_first().0);
         let has_failed = matches!(select(sought, needless).await, Either::Left((None, _)));
         self.change_copy(node, |copy| {
             (copy.hold.is_sought, copy.hold.bytes_ahead) = (false, 0);

@@ -23,7 +23,7 @@ use crate::order::Lock;
 
 /// Each turn takes a thread on every other mount. If those ran out, two mounts could each spend theirs on turns that wait for the other.
 const TURNS_MAX: usize = 16;
-const MAPPINGS_WAIT_MAX: Duration = Duration::from_millis(160);
+pub(super) const MAPPINGS_WAIT_MAX: Duration = Duration::from_millis(160);
 
 /// The turns that one mount may have at a time, by set. Those of one set may be waiting out its outage.
 #[derive(Default)]
@@ -104,14 +104,20 @@ impl Mount {
     /// Or their process's memory may be locked by an `mmap` that writes those back, or by a fault that needs the smaller size.
     async fn until_urgent(&self, node: INodeNo) {
         let has_fault = |copy: &mut NodeCopy| copy.size.most > copy.goal() && !copy.locked_pages.is_empty();
-        let blocks_mappings = || self.may_be_dirty(node) || self.with_copy(node, has_fault) == Some(true);
-        let blocks_memory = async {
-            let mut has_blocked = false;
-            while !(std::mem::replace(&mut has_blocked, blocks_mappings()) && has_blocked) {
-                self.sleep_while_running(MAPPINGS_WAIT_MAX).await;
-            }
+        let blocks_mappings = || {
+            self.may_be_dirty(node)
+                || self.is_lease_recalled(node)
+                || self.with_copy(node, has_fault) == Some(true)
         };
-        select(pin!(self.until_stores_are_stuck(node)), pin!(blocks_memory)).await;
+        select(pin!(self.until_stores_are_stuck(node)), pin!(self.until_lasting(blocks_mappings))).await;
+    }
+
+    /// Returns once a `sign` of a circle of waits has shown twice in a row.
+    pub(super) async fn until_lasting(&self, sign: impl Fn() -> bool) {
+        let mut has_shown = false;
+        while !(std::mem::replace(&mut has_shown, sign()) && has_shown) {
+            self.sleep_while_running(MAPPINGS_WAIT_MAX).await;
+        }
     }
 
     /// This outlives a truncation that has stopped waiting, since the turn may begin all the same.

@@ -127,7 +127,10 @@ impl Mount {
 
     /// Returns once a recall waits for a write-back, which the kernel keeps back until a truncation here is answered.
     pub(crate) async fn until_stores_are_stuck(&self, node: INodeNo) {
-        self.until_stuck(node, |state| state.is_recalled).await
+        let Ok(pages) = self.pages_or_new(node) else { return };
+        // Machines that take turns at storing would wait for the proof at every truncation.
+        let has_stored = pages.until(|state| state.is_recalled && state.may_be_dirty() && state.arrived > 0);
+        select(pin!(has_stored), pin!(self.until_stuck(node, |state| state.is_recalled))).await;
     }
 
     /// The same for a lease that may soon lapse. The truncation must fail then, or its pages would outlast that.
@@ -144,6 +147,10 @@ impl Mount {
                 return;
             }
         }
+    }
+
+    pub(crate) fn is_lease_recalled(&self, node: INodeNo) -> bool {
+        self.pages(node).is_some_and(|pages| pages.look(|state| state.is_recalled))
     }
 
     pub(crate) fn may_be_dirty(&self, node: INodeNo) -> bool {

@@ -19,7 +19,7 @@ So most runs draw two to six kinds, and whether they are hidden, long or interru
 ## What is open
 
 **`ring-append-stall`.** On release 0.2.0, a page-in under a shared lease waited 7.8 s while the other two machines' appends and truncations went on. Its machine's appends and truncations waited as long, beside a closing gate.
-From the code, each try of such a page-in waits behind the exclusive leases, and a notice then overtakes it. We have not confirmed that. Since then the slowest call in 100 s took 2.3 s, but nothing was done about it.
+From the code, each try of such a page-in waits behind the exclusive leases, and a notice then overtakes it. We have not confirmed that. With [holds](../decisions/holds.md), the slowest call in 80 s on busy cores took 1.25 s. Page-ins can still be overtaken in the same way.
 
 **A write that once hung for a minute** on a page lease did not come again. [That circle](../bugs/mount/barrier-behind-a-fault.md) would explain it.
 

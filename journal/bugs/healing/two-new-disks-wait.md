@@ -13,10 +13,8 @@ One lost folder decides it with no command, and a salvage drops the entry. The c
 To make the copies whole and have only recoveries wait would let four servers answer reads without the entry.
 
 **Wrong turns.** At first the two intact stores that lacked the entry never finished a pass. And two lost folders that came back together waited for the entry, which waited for their votes. Both now pass over the inode.
+One case of six still failed. We took it for slow, and shortened the waits of failed passes, which changed nothing. It was stuck: the second new store wanted a lost stripe from the first, which was intact by then.
 
 **Cost.** A file that was being written can still need an operator. No rule can spare it: the four disks are the same whether the write was acknowledged or not.
 
-**Test.** `two_disks_that_are_lost_under_load_are_rebuilt_with_no_salvage`.
-
-**What is left.** If a third server had missed writes too, 1 case of 6 has not healed after the 60 s that `two_disks_that_are_lost_with_writes_that_a_third_has_missed_are_rebuilt_and_erase_nothing` allows.
-We believe that waits add up: 30 s for the lost disks, and then up to 10 s and a rest in each server's pass, in turn. Dropping one of those waits was not enough. We have not traced it.
+**Tests.** `two_disks_that_are_lost_under_load_are_rebuilt_with_no_salvage` and `two_disks_that_are_lost_with_writes_that_a_third_has_missed_are_rebuilt_and_erase_nothing` demand the rebuild with no salvage again.

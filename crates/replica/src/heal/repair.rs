@@ -271,10 +271,11 @@ impl Healer {
             return Ok(Found::InSync);
         }
         let copier = Copier::new(self, inode, target, sources).salvaging(*is_salvage).committed(committed);
-        let (reached, horizon) = copier.all_that_differs().await?;
-        if is_undecided {
-            return Err(RetryReason::Undecided);
-        }
+        let (reached, horizon) = match copier.all_that_differs().await {
+            // A lost stripe would wait for the other new store's fragment, which a partial copy never gives.
+            Ok(_) | Err(RetryReason::TooFewSources) if is_undecided => return Err(RetryReason::Undecided),
+            copied => copied?,
+        };
         self.with_local(|local| finish_repair(local, inode, (target, metadata), reached, horizon))?
             .then_some(Found::InSync)
             .ok_or(RetryReason::Moved)

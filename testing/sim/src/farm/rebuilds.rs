@@ -378,7 +378,6 @@ fn is_undecided(farm: &mut Farm, file: InodeId) -> bool {
 /// A third server had been down, so the last writes are left on three stores. Their files stay damaged, and no
 /// server is in sync, until the lost folders turn up.
 #[test]
-#[ignore = "known issue: two-new-disks-wait"]
 fn two_disks_that_are_lost_with_writes_that_a_third_has_missed_are_rebuilt_and_erase_nothing() {
     // A small file is read whole or not at all.
     const SOUND: usize = 128 << 10;

@@ -10,6 +10,8 @@
 
 **Options.** The set's counter would be replicated too, but the full set may be this one. To keep the mend due would keep the set from serving, and so from deleting anything.
 
+**A wrong turn.** At first one lying server could so start a whole mend, which gave its junk names in `/lost+found`: seeds 5000313 and 5001112. Now that takes a set that has gone back before.
+
 **Cost.** Until room comes, all six servers ask for it every 10 s. Release 0.2.0 skips the new field, so a set that is put back to it entirely forgets.
 
 **Test.** `a_name_for_which_a_mend_has_no_room_is_made_although_its_servers_have_restarted`.

@@ -223,8 +223,10 @@ impl Peering {
         let begun = others.filter_map(|(_, it)| Some(it.greeting.as_ref()?.superblock.timelines.begun));
         self.begin_timeline(theirs.begun.min(begun.max().unwrap_or(0)));
         let (told, known) = (greeting.superblock.leftover, self.leftover());
+        // One peer may lie, and only a set that has gone back has had a whole mend.
+        let is_whole = told.is_whole && self.timelines().begun > 0;
         self.superblock.leftover =
-            known.max(Leftover { serial: believable(told.serial, known.serial), ..told });
+            known.max(Leftover { serial: believable(told.serial, known.serial), is_whole, ..told });
         let mended = theirs.mended.min(self.timelines().begun);
         if mended > ours.mended {
             (self.superblock.timelines.mended, self.written_at) = (mended, Instant(0));

@@ -17,5 +17,5 @@ With that went the hidden directory in which each node had its number for a name
 The 32-bit calls of other processors stay hidden, since we cannot test them. So do all 32-bit calls on a kernel that shows no stacks.
 A 64-bit program that makes a 32-bit call from high addresses is still taken at its word.
 
-**Tests.** `posix::i386` and `a_mount_that_lacks_a_capability_is_refused`, which all failed before. The starved caller has none.
+**Tests.** `posix::i386` and `a_mount_that_lacks_a_capability_is_refused`. They were not run without the fix, but the finder's scripts failed there. The starved caller has none.
 The tests of hidden callers used to take a capability away or lower the stack. They now confine the mount with Landlock, or cover the thread's file in `/proc`.

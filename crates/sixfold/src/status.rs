@@ -182,7 +182,7 @@ impl Set {
                 "move any folder sixfold-damaged.N off the disk of {}, where the rebuild has run out of room.",
                 name_servers(crowded)
             )
-        } else if !exhausted.is_empty() {
+        } else if !exhausted.is_empty() && hoarding.is_empty() {
             format!(
                 "remove whatever else fills the disk of {}, where not even a deletion fits.",
                 name_servers(exhausted)
@@ -548,6 +548,7 @@ mod tests {
         (exhausted.space.total_bytes, exhausted.space.exhausted) = (1 << 40, true);
         let cut_off = Health { unreached: [3, 4, 5].map(ServerId).into(), ..Health::default() };
         for (count, odd, expected, words) in [
+            (1, Health { quarantined: 1, forgotten: 1, ..exhausted.clone() }, Condition::Full, "--give-up"),
             (2, exhausted, Condition::ReadOnly, "not even a deletion"),
             (2, Health { admission: Admission::Suspect, ..sound.clone() }, Condition::ReadOnly, "older than"),
             (3, cut_off, Condition::Unavailable, "links from server 0 to servers 3, 4, 5"),

@@ -15,6 +15,8 @@
 **Fix.** One rule says whether a server works, for `status` and for `sixfold_server_working`, and it covers all of these. The test of a disk, which `status`, `heal` and each scrape ask for,
 now also reads a block past the page cache. `SixfoldServerDown` fires for a server that is up and does not work, which used to take half an hour to show. `status` names broken links between servers.
 
+**A wrong turn.** The advice for a disk with no room at all first hid that to give up its quarantine, as a model found on real processes. That advice now goes first.
+
 **Cost.** One read for each test, and an optional field in a server's health. A set whose servers are cut off only from each other is called unavailable, although mounts that reach them all may still work.
 
 **What is left.** Nothing can report rot before something has read it, and the scrub of 50 TB takes five weeks.

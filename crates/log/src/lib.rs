@@ -16,7 +16,6 @@ mod admission;
 mod cache;
 mod call;
 mod client;
-mod company;
 mod config;
 mod context;
 mod engine;

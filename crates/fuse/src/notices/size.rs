@@ -32,14 +32,10 @@ pub(super) struct Size {
     pub(super) failures: u32,
     /// A `SETATTR` has come, and has not been answered.
     pub(super) is_being_set: bool,
-    /// The last one was no refresher's.
-    pub(super) is_set_by_program: bool,
     /// The last caller that was answered while it had the inode's lock, until it has surely let go.
     caller: Option<Caller>,
     pub(super) callers: u64,
-    /// How many there had been at the last truncation.
-    pub(super) truncator: Option<u64>,
-    /// The last one's thread, once that has been sent the answer.
+    /// Its thread, once that has been sent the answer.
     pub(super) answered: Option<u32>,
     /// The size that a writer sets once it has dropped its pages, while it waits for one of those.
     pub(super) blocked_writer: Option<u64>,
@@ -88,8 +84,6 @@ impl Size {
             is_being_set,
             caller,
             callers,
-            is_set_by_program: false,
-            truncator: None,
             answered: None,
             blocked_writer: None,
             creators,
@@ -127,6 +121,10 @@ impl Size {
     /// How far a writer that may not have woken takes the size.
     pub(super) fn writers_end(&self) -> Option<u64> {
         if let Some(Caller::Writer { to, .. }) = self.caller { Some(to) } else { None }
+    }
+
+    pub(super) fn has_seeker(&self) -> bool {
+        self.caller == Some(Caller::Seeker)
     }
 
     /// Whether the size may still be above `most`, because a setter has not woken.

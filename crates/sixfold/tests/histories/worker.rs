@@ -345,7 +345,7 @@ impl Worker {
             Call::CopyRange(slot, offset) => return copy(self.fd(*slot), *offset),
             Call::Pread(slot) => {
                 let count = if scale == 1 { FILE_SIZE_MAX } else { HEAD };
-                return self.read(*slot, 0, count, contents);
+                return self.read(*slot, 0, count, |bytes| contents(bytes, true));
             }
             Call::PreadByte(slot, offset) => {
                 return self.read(*slot, *offset, 1, |bytes| Outcome::Byte(bytes.first().copied()));
@@ -558,9 +558,10 @@ fn copy(file: &OwnedFd, offset: u8) -> Result<Outcome> {
     Ok(if copied == 0 { Outcome::Byte(None) } else { Outcome::Done })
 }
 
-fn contents(bytes: &[u8]) -> Outcome {
+/// A read that is not atomic can meet the zeros with which a truncation clears a page.
+fn contents(bytes: &[u8], is_atomic: bool) -> Outcome {
     let (start, tail) = bytes.split_at(HEAD.min(bytes.len()));
-    if tail.iter().any(|&byte| byte != APPENDED) {
+    if tail.iter().any(|&byte| byte != APPENDED && (is_atomic || byte != 0)) {
         return Outcome::Nonsense(format!("bytes that nobody wrote: \"{}\"", bytes.escape_ascii()));
     }
     let mut head = [0; HEAD];
@@ -572,7 +573,7 @@ fn send(file: &OwnedFd) -> Result<Outcome> {
     let copy = File::from(fs::memfd_create("copy", fs::MemfdFlags::empty())?);
     let mut bytes = vec![0; fs::sendfile(&copy, file, Some(&mut 0), FILE_SIZE_MAX)?];
     copy.read_exact_at(&mut bytes, 0).unwrap();
-    Ok(contents(&bytes))
+    Ok(contents(&bytes, false))
 }
 
 fn range_lock(file: &OwnedFd, command: i32, request: &LockRequest) -> Result<libc::flock> {

@@ -579,3 +579,5 @@ Both are mended by [a single rule for diverged stores](../../decisions/diverged-
 
 Seeds 20663 and 43730, at 0db1190. Two servers have lost their data while a third was behind, which is beyond the fault budget. Each call then fails after 20 to 45 s, as it should,
 but the servers' own retries of recovery and repair took the run past 20 million steps. [Those retries now rest](../log/hopeless-retries.md), and the runs end after about 6 million.
+
+Seeds 5000313 and 5001112 showed [a mend that one lying server could start](../restores/restart-forgets-a-mend-without-room.md).

@@ -21,6 +21,9 @@ had made hung strangers. Each was a trick on the kernel, and each fell within a 
 **No check has seen** the repairs that followed these finds, nor 37a89ff8 and b7a5e1bb, which change rebuilds and mends. The same goes for the tests that those changed, and for
 `a_home_keeps_its_lock_until_a_reader_has_answered_every_recall`.
 
+**Many new tests were never run without their fixes,** though the finders' scripts failed there. They are those in `farm::disputes` and `faults::asides`, those of the superblock's sync,
+the spare note and postponed mends, and nearly all for silent holders of pages. The two tests of two new disks in `rebuilds.rs` are still weaker than at e036ebb7.
+
 ## The promises
 
 All 75 scenarios of the recorded check ran on 48f08f17, with seed 107257. They had cores of their own, but shared the machine with builds. None lost data or answered wrongly.

@@ -13,10 +13,11 @@ on real mounts. Delete their entries among the known issues when you apply it.
 **Why it was taken out again.**
 
 - `every_call_returns_beside_all_the_others` stalled for 9 s in CI, and in 1 of 14 runs after a first repair. One mount kept its lease while its own page-in waited.
-  The patch's last change ends a circle that would explain this, and has had few runs.
+  The patch's last change ends a circle that would explain this. With it none of 48 runs stalled, but in one a copy got `EAGAIN`.
 - `truncations_of_a_mapped_file_stall_no_call` passed its limit of 1 s in 3 of 8 runs on busy cores. A write that the leader refuses loses its place in the queue for the lease.
 - One machine stored and truncated, while others appended and used `sendfile`. That sent zeroes in 6 of 55 rounds, and in none of 20 without the patch. The cause is not traced.
   The same load shows `stall-behind-a-cut`: in 6 of those 20, in 1 of 35 before the patch's last change, and in none of 35 with it.
+- It still confirms by timer in `fall_behind`, and gives a hold up after waits of 32 to 300 ms. Most of its new tests have not been seen to fail without it.
 
 The fixes for permissions, for a truncation that keeps old pages, and for zeroes in a pipe need no turns, and could land first.
 

@@ -297,9 +297,12 @@ impl FileLocks {
                     Error::Log(LogError::Unknown { inode, down: self.client.down(inode.set()) }).into()
                 );
             }
-            // Nobody has counted on a lock that is lost before its program hears of it, so the call starts again.
-            if !(is_first && is_lost && is_undone) {
-                return Err(failure);
+            // Nobody has counted on a lock that is lost before its program hears of it, so a wait goes on. Any other call
+            // fails: its grant may have kept others out, which neither a refusal nor a later grant would account for.
+            match interrupt.clone().filter(|_| is_first && is_lost && is_undone) {
+                None => return Err(failure),
+                Some(signal) if signal.clone().now_or_never().is_some() => return Err(Errno::EINTR.into()),
+                Some(_) => {}
             }
         }
     }

@@ -5,11 +5,22 @@ use fuser::{LockOwner, LockType, RequestId};
 use super::*;
 use crate::ops::{FileLocks, SetLock, WHOLE_FILE};
 
+type Call = std::sync::mpsc::Receiver<Result<()>>;
+
 /// Begins a `flock` that waits.
-fn flock(studio: &mut Studio, index: usize, kind: LockType) -> std::sync::mpsc::Receiver<Result<()>> {
+fn flock(studio: &mut Studio, index: usize, kind: LockType) -> Call {
+    begin_flock(studio, index, kind, Some(RequestId(1)))
+}
+
+fn try_flock(studio: &mut Studio, index: usize, kind: LockType) -> std::result::Result<(), Errno> {
+    let call = begin_flock(studio, index, kind, None);
+    studio.stage.finish(call).map_err(|failure| failure.errno())
+}
+
+fn begin_flock(studio: &mut Studio, index: usize, kind: LockType, wait: Option<RequestId>) -> Call {
     let (Machine { host, mount, handle, .. }, inode) = (studio.machines[index].clone(), studio.file);
     let (node, locks) = (mount.handles.node(handle).unwrap(), Arc::new(FileLocks::new(mount, None)));
-    let (owner, wait) = (locks.owner(LockOwner(1), true), Some(RequestId(1)));
+    let owner = locks.owner(LockOwner(1), true);
     let request =
         SetLock { inode, node, handle, owner, bytes: WHOLE_FILE, kind, pid: 0, thread: 0, user: 0, wait };
     studio.stage.start(host, locks.set(request))
@@ -36,6 +47,32 @@ fn a_lock_that_is_lost_before_its_call_returns_is_waited_for_again() {
         let unlock = flock(&mut studio, 1, LockType::Unlock);
         succeed(studio.stage.finish(unlock));
         succeed(studio.stage.finish(ours));
+    });
+    assert!(overtaken.into_inner() > 0, "no pause came between a grant and its answer");
+}
+
+#[test]
+fn a_call_whose_lost_grant_has_kept_another_out_reports_no_plain_refusal() {
+    let overtaken = AtomicU64::new(0);
+    on_seeds(|seed| {
+        let mut studio = Studio::new(seed, 0, &[libc::O_RDWR; 2]);
+        let (host, ours) = (studio.machines[0].host, begin_flock(&mut studio, 0, LockType::Write, None));
+        studio.stage.pass(Duration::from_micros(50 * seed));
+        if ours.try_recv().is_ok() {
+            return;
+        }
+        studio.stage.pause(host, true);
+        studio.stage.pass(Duration::from_millis(100));
+        if try_flock(&mut studio, 1, LockType::Write) != Err(Errno::EAGAIN) {
+            return;
+        }
+        overtaken.fetch_add(1, Ordering::Relaxed);
+        let theirs = flock(&mut studio, 1, LockType::Write);
+        succeed(studio.stage.finish(theirs));
+        studio.stage.pause(host, false);
+        assert_eq!(studio.stage.finish(ours).map_err(|failure| failure.errno()), Err(Errno::EIO));
+        // No program has counted on the lock, so the mount goes on.
+        studio.on(0, async |machine| write_at(&machine, 0, 1).await);
     });
     assert!(overtaken.into_inner() > 0, "no pause came between a grant and its answer");
 }

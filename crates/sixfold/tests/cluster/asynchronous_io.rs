@@ -8,6 +8,7 @@ use std::sync::atomic::{Ordering, fence};
 
 use libc::{c_long, syscall};
 use memmap2::MmapOptions;
+use rustix::event::{EventfdFlags, eventfd};
 use rustix::io::{Errno, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -16,6 +17,8 @@ pub(crate) enum Interface {
     Native,
     /// `io_uring`, which may run it on a worker thread.
     Ring,
+    /// `io_uring`, behind a link. The caller's thread runs it on its way out of a plain read or write of another file.
+    LinkedRing,
 }
 
 /// The arguments of a read or a write.
@@ -53,14 +56,26 @@ impl Interface {
     fn run(self, file: impl AsFd, transfer: Transfer) -> Result<usize> {
         let Transfer { is_write, address, length, offset, flags } = transfer;
         let (fd, address, length) = (file.as_fd().as_raw_fd() as u64, address as u64, length as u64);
-        let (is_write, flags) = (u64::from(is_write), flags as u64);
+        let (opcode, flags) = (u64::from(is_write), flags as u64);
+        let entry = [(22 + opcode) | fd << 32, offset, address, length | flags << 32, 0, 0, 0, 0];
         match self {
-            Self::Native => submit([0, flags << 32, is_write | fd << 32, address, length, offset, 0, 0]),
-            Self::Ring => {
-                enter([(22 + is_write) | fd << 32, offset, address, length | flags << 32, 0, 0, 0, 0])
-            }
+            Self::Native => submit([0, flags << 32, opcode | fd << 32, address, length, offset, 0, 0]),
+            Self::Ring => enter(entry),
+            Self::LinkedRing => enter_behind_a_poll(entry, is_write),
         }
     }
+}
+
+/// Links a request to the poll of a counter, which a plain write or read then makes ready.
+fn enter_behind_a_poll(request: [u64; 8], is_write: bool) -> Result<usize> {
+    const LINKED_POLL: u64 = 6 | 4 << 8;
+    let counter = eventfd(0, EventfdFlags::CLOEXEC)?;
+    let fill = || rustix::io::write(&counter, &(u64::MAX - 1).to_ne_bytes());
+    let event = if is_write { libc::POLLIN } else { fill().map(|_| libc::POLLOUT)? };
+    let poll = [LINKED_POLL | (counter.as_raw_fd() as u64) << 32, 0, 0, (event as u64) << 32, 0, 0, 0, 0];
+    enter_with(0, &[poll, request], || {
+        if is_write { fill() } else { rustix::io::read(&counter, &mut [0; 1 << 16]) }.unwrap();
+    })
 }
 
 /// Writes a list of buffers through `io_submit`.
@@ -101,7 +116,7 @@ pub(crate) fn ring_list_around<'a>(
     meanwhile: impl FnOnce(&mut [io::IoSlice<'a>]),
 ) -> Result<usize> {
     let (fd, list) = (file.as_fd().as_raw_fd() as u64, buffers.as_ptr().expose_provenance() as u64);
-    enter_with(0, [2 | fd << 32, offset, list, buffers.len() as u64, 0, 0, 0, 0], || meanwhile(buffers))
+    enter_with(0, &[[2 | fd << 32, offset, list, buffers.len() as u64, 0, 0, 0, 0]], || meanwhile(buffers))
 }
 
 fn list_request(file: impl AsFd, buffers: &[io::IoSlice], offset: u64) -> [u64; 8] {
@@ -126,7 +141,7 @@ pub(crate) fn read_around(
     const SINGLE_ISSUER_AND_DEFER_TASKRUN: u32 = 3 << 12;
     let (fd, address) = (file.as_fd().as_raw_fd() as u64, buffer.as_mut_ptr().expose_provenance() as u64);
     let request = [22 | fd << 32, offset, address, buffer.len() as u64, 0, 0, 0, 0];
-    enter_with(SINGLE_ISSUER_AND_DEFER_TASKRUN, request, meanwhile)
+    enter_with(SINGLE_ISSUER_AND_DEFER_TASKRUN, &[request], meanwhile)
 }
 
 fn submit(request: [u64; 8]) -> Result<usize> {
@@ -157,43 +172,48 @@ fn submit_all(requests: &[[u64; 8]], meanwhile: impl FnOnce()) -> Result<usize> 
     completed(event[2])
 }
 
-/// Gives a ring of one entry, and its `io_uring_params`.
+/// Gives a ring of two entries, and its `io_uring_params`.
 fn new_ring(flags: u32) -> Result<(File, [u32; 30])> {
     let mut parameters = [0; 30];
     parameters[2] = flags;
     // SAFETY: the array is as large as the parameters, and the descriptor has no other owner.
     unsafe {
-        let ring = checked(syscall(libc::SYS_io_uring_setup, 1, &raw mut parameters))?;
+        let ring = checked(syscall(libc::SYS_io_uring_setup, 2, &raw mut parameters))?;
         Ok((File::from_raw_fd(ring as i32), parameters))
     }
 }
 
 /// Runs an `io_uring_sqe` on a new ring.
 fn enter(request: [u64; 8]) -> Result<usize> {
-    enter_with(0, request, || ())
+    enter_with(0, &[request], || ())
 }
 
-fn enter_with(flags: u32, request: [u64; 8], meanwhile: impl FnOnce()) -> Result<usize> {
+/// Runs one or two, and gives the result of the last to end.
+fn enter_with(flags: u32, entries: &[[u64; 8]], meanwhile: impl FnOnce()) -> Result<usize> {
     const REQUESTS_AT: u64 = 0x1000_0000;
     const WAIT: u32 = 1;
     let (ring, parameters) = new_ring(flags)?;
-    let [submitted_at, completed_at, first_completion_at] =
-        [11, 21, 25].map(|word| parameters[word] as usize);
+    let [submitted_at, order_at, completed_at, first_completion_at] =
+        [11, 16, 21, 25].map(|word| parameters[word] as usize);
     let map = |offset| MmapOptions::new().offset(offset).len(4096).map_raw(&ring).unwrap();
-    let (queues, requests) = (map(0), map(REQUESTS_AT));
+    let (queues, requests, count) = (map(0), map(REQUESTS_AT), entries.len() as u32);
     // SAFETY: the kernel has given these offsets, and the buffer outlives the wait.
     unsafe {
-        requests.as_mut_ptr().cast::<[u64; 8]>().write_volatile(request);
-        queues.as_mut_ptr().add(submitted_at).cast::<u32>().write_volatile(1);
+        for (index, entry) in entries.iter().enumerate() {
+            requests.as_mut_ptr().cast::<[u64; 8]>().add(index).write_volatile(*entry);
+            queues.as_mut_ptr().add(order_at).cast::<u32>().add(index).write_volatile(index as u32);
+        }
+        queues.as_mut_ptr().add(submitted_at).cast::<u32>().write_volatile(count);
         fence(Ordering::SeqCst);
-        checked(syscall(libc::SYS_io_uring_enter, ring.as_raw_fd(), 1, 0, 0, 0_u64, 0_u64))?;
+        checked(syscall(libc::SYS_io_uring_enter, ring.as_raw_fd(), count, 0, 0, 0_u64, 0_u64))?;
         meanwhile();
         // A signal ends the wait.
-        while queues.as_ptr().add(completed_at).cast::<u32>().read_volatile() == 0 {
-            syscall(libc::SYS_io_uring_enter, ring.as_raw_fd(), 0, 1, WAIT, 0_u64, 0_u64);
+        while queues.as_ptr().add(completed_at).cast::<u32>().read_volatile() < count {
+            syscall(libc::SYS_io_uring_enter, ring.as_raw_fd(), 0, count, WAIT, 0_u64, 0_u64);
         }
         fence(Ordering::SeqCst);
-        completed(queues.as_ptr().add(first_completion_at + 8).cast::<i32>().read_volatile().into())
+        let result_at = first_completion_at + 16 * entries.len() - 8;
+        completed(queues.as_ptr().add(result_at).cast::<i32>().read_volatile().into())
     }
 }
 

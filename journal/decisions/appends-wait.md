@@ -1,6 +1,6 @@
 # Appends wait while the kernel's size is false
 
-Status: current, but a mount that is out of touch no longer raises any size. [The fence](fence.md) has replaced that.
+Status: superseded by [holds](holds.md) and [the fence](fence.md). Appends still wait for up to 5 s of a gap.
 
 ## The problem
 

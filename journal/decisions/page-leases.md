@@ -117,7 +117,7 @@ We took that for a limit too, but `FUSE_NOTIFY_RETRIEVE` reads a page and keeps 
 afterwards. `truncate_pagecache` zeroes the rest of the last page in place. So a call that overlaps a truncation can send zeroes
 from the new end to the end of that page, on ext4 too. The second load above saw that in 25 of 3.1 million calls, and no other zero.
 So can a `copy_file_range` that the kernel makes itself. On ext4, 7,147 of 290,529 such copies of one byte gave a zero.
-That does not show that no mount could avoid it, so the copy is the known issue `zeroes-in-a-copy`.
+That did not show that no mount could avoid it, and [ours now does](../bugs/mount/cut-zeroes-a-pipe.md).
 
 **Zeroes after an append.** `filemap_splice_read` takes the old last page, and then reads the size. A thread that found the page
 cached has sent no request, so the mount cannot wait for it. If it loses its processor between the two steps for over 1 ms, it

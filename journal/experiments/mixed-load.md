@@ -10,6 +10,7 @@ The load is `posix/mixed_load` among the cluster's tests. A model wrote it and r
 |---|---|
 | Hidden `utimensat`, `setxattr`, appends and truncations | [A stall of 10 s](../bugs/mount/hidden-utimensat.md), fixed |
 | Hidden writes from mappings, on two files | [A deadlock](../bugs/mount/covers-wait-for-each-other.md), fixed |
+| Hidden truncations and writes from mappings, on two files | [A wait of 5 s](../bugs/mount/hidden-truncation-keeps-its-lease.md), fixed |
 | Stores and long writes | [Starvation](../bugs/log/long-write-starves.md), open |
 
 Each took two to four kinds of call. The mix of all 23 kinds showed none of them in a minute: it makes about 150 calls a second, and few of those meet their partner.
@@ -17,11 +18,8 @@ So most runs draw two to six kinds, and whether they are hidden, long or interru
 
 ## What is open
 
-**`hidden-truncation-keeps-its-lease`.** A truncation keeps its lease until a barrier has passed. A write that is ahead of that barrier faults on another file, whose lease another machine keeps in the same way.
-`/proc` shows the end of a plain truncation. For a hidden one [only the limit of 5 s](../bugs/mount/barrier-behind-a-fault.md) breaks the circle. Its thread's stack in the kernel might show its end too.
-
 **`ring-append-stall`.** On release 0.2.0, a page-in under a shared lease waited 7.8 s while the other two machines' appends and truncations went on. Its machine's appends and truncations waited as long, beside a closing gate.
-From the code, each try of such a page-in waits behind the exclusive leases, and a notice then overtakes it. We have not confirmed that. Since then the slowest call in 100 s took 2.3 s, but nothing was done about it.
+From the code, each try of such a page-in waits behind the exclusive leases, and a notice then overtakes it. We have not confirmed that. With [holds](../decisions/holds.md), the slowest call in 80 s on busy cores took 1.25 s. Page-ins can still be overtaken in the same way.
 
 **A write that once hung for a minute** on a page lease did not come again. [That circle](../bugs/mount/barrier-behind-a-fault.md) would explain it.
 

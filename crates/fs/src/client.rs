@@ -6,6 +6,7 @@ mod lookup;
 mod names;
 mod references;
 mod rename;
+mod turns;
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sixfold_log::{Admission, Config, HardWait, Leader};
 use sixfold_protocol::audit::Debts;
+use sixfold_protocol::level::Level;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::message::Mode;
 use sixfold_protocol::timing::OUTAGE_GRACE;
@@ -26,13 +28,14 @@ pub use self::lookup::Found;
 pub use self::names::{NewInode, Opened};
 pub use self::references::{Notice, Reference};
 pub use self::rename::Rename;
+pub use self::turns::{ASKS_FOR_CUTS, ASKS_FOR_HOLDS};
 use crate::bookmarks::Bookmarks;
 use crate::closes::Closes;
 use crate::file_locks::FileLocks;
 use crate::identity::Identity;
 use crate::listings::Listings;
 use crate::numbers::InodeNumbers;
-use crate::ops::{ContestPageLease, Op, Operation, Output, Request, Stat};
+use crate::ops::{ContestPageLease, Op, Operation, Output, Pass, Request, Stat};
 use crate::retries::Retries;
 use crate::transaction::{self, Coordinator, FarVotes};
 use crate::{Conflict, Error, InodeState, Result, Stats};
@@ -49,6 +52,7 @@ pub struct Client {
     umask: u16,
     is_fenced: bool,
     may_tear: bool,
+    pass: Option<Pass>,
     /// The calls are steps of a larger one, which has been admitted as a whole.
     is_admitted: bool,
     /// The sets on whose answers the calls rest.
@@ -82,6 +86,7 @@ impl Client {
             umask: 0,
             is_fenced: false,
             may_tear: false,
+            pass: None,
             is_admitted: false,
             rests_on,
             debts: Debts::new(),
@@ -98,6 +103,7 @@ impl Client {
             umask: self.umask,
             is_fenced: self.is_fenced,
             may_tear: self.may_tear,
+            pass: self.pass,
             is_admitted: self.is_admitted,
             rests_on: self.rests_on.clone(),
             debts: self.debts.clone(),
@@ -193,6 +199,7 @@ impl Client {
     pub(crate) fn request(&self, op: impl Into<Op>) -> Request {
         let mut request = Request::new(op, self.identity.clone());
         (request.may_pause, request.may_tear) = (!self.is_read_only(), self.may_tear);
+        request.pass = self.pass.filter(|_| request.op.meets_turns() && self.level() >= Level::THIRD);
         request
     }
 

@@ -89,6 +89,10 @@ pub enum Conflict {
     PageLease,
     /// This write may have run, but the inode no longer has its reply.
     Forgotten(OpId),
+    /// A truncation's turn is in the way.
+    Turn(crate::ops::TurnId),
+    /// The change would shrink a file that other mounts [may have open](sixfold_log::Object::company).
+    Company(u64),
 }
 
 impl From<LogError> for Error {

@@ -14,7 +14,7 @@ use sixfold_protocol::{ClientId, InodeId, Instant, OpId, STRIPE, WallTime};
 
 use crate::access_list::Lists;
 pub use crate::numbers::{Count, Numbering};
-use crate::ops::{DecodedLocks, Edit, Lull, PageHolder, Queued};
+use crate::ops::{DecodedLocks, Edit, Lull, PageHolder, Queued, TurnId};
 use crate::pointer::PackedSum;
 
 /// The most ranges that may be locked or waited for on one file. Each lock and unlock looks at them all.
@@ -236,6 +236,8 @@ pub struct Attrs {
     pub revision: u32,
     /// A mount has the exclusive page lease, so these attributes may lack its stores. Only a `stat` says so, and it is never stored.
     pub is_leased: bool,
+    /// How far the truncations have got that other mounts had to prepare for.
+    pub turn: TurnId,
 }
 
 impl Attrs {
@@ -258,6 +260,7 @@ impl Attrs {
             was_executable: false,
             revision: 0,
             is_leased: false,
+            turn: TurnId(0),
         }
     }
 

@@ -52,6 +52,7 @@ pub(crate) struct Mount {
     pub(crate) page_cache: PageCache,
 
     // The kernel's copy of attributes.
+    pub(crate) turns: crate::notices::Turns,
     /// A file system that is stacked on the mount can ask for a directory's attributes within any call.
     pub(crate) may_be_a_layer: AtomicBool,
 }
@@ -65,13 +66,14 @@ impl Mount {
         top: Top,
         squashes_root: bool,
     ) -> Arc<Self> {
-        let client = client.fenced();
+        let client = client.fenced().with_pass(sixfold_fs::ops::Pass::Plain);
         let proc = ProcReaders::new(client.clone(), kernel.clone());
         let nodes = Arc::new(Nodes::new(top.inode));
         let handles = Arc::new(Handles::new(client.clone(), top));
         let tree = Arc::new(KernelTree::new(client.clone(), nodes.clone(), proc.clone(), kernel.clone()));
 
         Arc::new(Self {
+            turns: Default::default(),
             may_be_a_layer: AtomicBool::new(false),
 
             page_cache: PageCache::default(),

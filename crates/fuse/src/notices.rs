@@ -8,7 +8,7 @@ mod copy;
 mod cuts;
 mod ends;
 mod gaps;
-mod gate;
+mod holds;
 mod intentions;
 mod locked_calls;
 mod opens;
@@ -16,6 +16,7 @@ mod permissions;
 mod replies;
 mod resize;
 mod size;
+mod turns;
 mod uses;
 
 use std::pin::pin;
@@ -26,7 +27,7 @@ use fuser::INodeNo;
 use futures::StreamExt;
 use futures::future::{OptionFuture, join, join_all, select};
 use sixfold_fs::inode::Attrs;
-use sixfold_fs::{News, Notice};
+use sixfold_fs::{ASKS_FOR_CUTS, ASKS_FOR_HOLDS, News, Notice};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::reference::Flags;
 
@@ -35,6 +36,7 @@ pub(crate) use self::intentions::{Landing, Truncation};
 pub(crate) use self::locked_calls::LockedCall;
 pub(crate) use self::opens::{Following, claim_of};
 pub(crate) use self::resize::Extender;
+pub(crate) use self::turns::{Ticket, Turns};
 pub(crate) use self::uses::Uses;
 use crate::mount::Mount;
 
@@ -72,6 +74,9 @@ impl Mount {
             News::Announced(Flags::PLACE) => {
                 _ = join_all(nodes.map(|node| self.follow_if_moved(inode, node))).await
             }
+            News::Announced(question @ (ASKS_FOR_HOLDS | ASKS_FOR_CUTS)) => {
+                _ = join_all(nodes.map(|node| self.heed_turn(node, question))).await
+            }
             News::Announced(_) => self.heed_question(inode).await,
             News::OutOfTouch => _ = join_all(nodes.map(|node| self.drop_recalled_pages(node))).await,
             News::Review { after_gap } => {
@@ -99,17 +104,10 @@ impl Mount {
         }
         self.change_copy(node, |copy| copy.recalls = copy.recalls.saturating_sub(1));
         let give_size = async {
-            let is_heeded = |copy: &NodeCopy| {
-                let (size, goal) = (&copy.size, copy.goal());
-                // A refresh fails while an `unlink` here waits for this very notice. It is tried again afterwards.
-                let is_put_off = size.failures > 0 || copy.is_held_up() && copy.lookalike().is_none();
-                copy.opens.all == 0
-                    || size.least >= goal && is_put_off
-                    || size.is(goal) && !copy.has_old_ends()
-            };
-            if !self.await_copy(node, CUT_WAIT_MAX, is_heeded).await {
+            if !self.await_copy(node, CUT_WAIT_MAX, |it| it.has_noticed_size(false)).await {
+                // The barrier may be behind a write that waits for a fault. An old end that stays in doubt only has a hidden call repeated.
                 let is_in_circle = |it: &NodeCopy| it.size.is_cutting() && !it.locked_pages.is_empty();
-                self.until_copy(node, |it| is_heeded(it) || is_in_circle(it)).await;
+                self.until_copy(node, |it| it.has_noticed_size(true) || is_in_circle(it)).await;
                 self.fall_behind(node);
             }
         };
@@ -145,7 +143,7 @@ impl Mount {
     ) {
         self.compare_program(inode, node, attrs);
         self.take_review(inode, node, Some(attrs), began).await;
-        self.give_permissions(inode, node).await;
+        _ = self.give_permissions(inode, node).await;
         if inode.is_directory() {
             self.follow_if_moved(inode, node).await;
         }

@@ -9,6 +9,8 @@ use std::cell::Cell;
 pub(crate) enum Lock {
     /// The kernel's lock on a node. A barrier waits for it.
     Inode,
+    /// A truncation's turn, which waits for other machines' locks on the node, and for their cuts.
+    Turns,
     /// A write's cover, for which reads wait.
     Cover,
     /// The kernel's lock on a page, which a page-in has.

@@ -9,9 +9,11 @@
 
 use std::cell::RefCell;
 use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 
 use futures::FutureExt;
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 
 thread_local!(static CURRENT: RefCell<Option<HardWait>> = const { RefCell::new(None) });
@@ -88,6 +90,18 @@ impl HardWait {
         let note = |is_harmless| Self::current().inspect(|wait| wait.0.lock().is_harmless = is_harmless);
         note(true);
         part.inspect(|_| _ = note(false)).await
+    }
+
+    /// Runs a part of the present task, which is [killed](Self::kill) if the `end` comes first. It need have no wait.
+    pub async fn killed_at<T>(end: impl Future<Output = ()>, part: impl Future<Output = T>) -> T {
+        let wait = Self::current().unwrap_or_else(Self::soft);
+        match select(wait.clone().around(pin!(part)), pin!(end)).await {
+            Either::Left((output, _)) => output,
+            Either::Right((_, part)) => {
+                wait.kill();
+                part.await
+            }
+        }
     }
 
     /// The wait for a call that is made now.

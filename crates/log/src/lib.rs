@@ -16,6 +16,7 @@ mod admission;
 mod cache;
 mod call;
 mod client;
+mod company;
 mod config;
 mod context;
 mod engine;

@@ -247,8 +247,10 @@ impl Announcement {
         } else {
             Held::No
         };
+        // One holder settles whether a file is in use, but a truncation needs the word of all.
+        let lacks_some = least == Held::Unknown && Flags::OF_ENTRIES.contains(self.notice.change.concerns);
         // A task that has gone away needs no answer.
-        _ = self.done.send(informed(&self.answers).fold(least, Held::max));
+        _ = self.done.send(if lacks_some { least } else { informed(&self.answers).fold(least, Held::max) });
     }
 }
 

@@ -22,6 +22,7 @@ use sixfold_protocol::{
 };
 
 use crate::cache::Cache;
+use crate::company::Company;
 use crate::session::{Growth, Sessions};
 use crate::{StateMachine, Stop};
 
@@ -34,6 +35,7 @@ pub struct Object<'a, S> {
     wall: WallTime,
     sessions: &'a Sessions,
     term: Option<TermId>,
+    company: Option<&'a Company>,
     /// The `seq` of the newest log entry that is known to be committed.
     committed: u64,
     cache: &'a mut Cache<S>,
@@ -65,6 +67,7 @@ impl<'a, S: StateMachine> Object<'a, S> {
             wall,
             sessions,
             term: None,
+            company: None,
             may_park: false,
             caller: ClientId::default(),
             woken: Vec::new(),
@@ -76,8 +79,8 @@ impl<'a, S: StateMachine> Object<'a, S> {
         }
     }
 
-    pub(crate) fn in_term(self, term: Option<TermId>) -> Self {
-        Self { term, ..self }
+    pub(crate) fn in_term(self, term: Option<TermId>, company: &'a Company) -> Self {
+        Self { term, company: Some(company), ..self }
     }
 
     /// What the operations since the last call need to have fetched.
@@ -118,6 +121,12 @@ impl<'a, S: StateMachine> Object<'a, S> {
     /// may have heard of it before this one.
     pub fn level(&self) -> Level {
         self.sessions.level().max(self.cache.metadata.tag.level)
+    }
+
+    /// Gives nothing if no client but the caller follows the object's size. Otherwise it gives a number that changes
+    /// whenever another may have begun to.
+    pub fn company(&self) -> Option<u64> {
+        self.company?.of(self.caller)
     }
 
     /// The time of day.

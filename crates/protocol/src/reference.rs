@@ -82,6 +82,11 @@ impl Audiences {
         Self(digests)
     }
 
+    /// The digest for [`Flags::SIZE`].
+    pub fn of_sizes(&self) -> u64 {
+        self.0[Flags::SIZE.0.trailing_zeros() as usize]
+    }
+
     /// Whether everybody here whom `change` concerns is its author, or is among those who have been `told`.
     pub fn are_told(&self, change: &Change, told: &[Self]) -> bool {
         let author = Self::of(change.author.map(|author| (author, change.concerns)));

@@ -118,6 +118,10 @@ pub const HEEDING_MAX: Duration = millis(8250);
 pub const COVER_USED_FOR: Duration = millis(200);
 /// How long a reference keeps flags after their last use, unless a notice comes for them.
 pub const UNUSED_FLAGS_MAX: Duration = secs(2);
+/// How often a mount that has a truncation's turn shows the others that it runs.
+pub const TURN_ANNOUNCED_EVERY: Duration = millis(150);
+/// They end a turn of which they have heard nothing for this long.
+pub const TURN_ABANDONED_AFTER: Duration = millis(500);
 
 /// How long a pong vouches, if pings are queued for so long. Holders that lost touch would add to the overload.
 pub fn vouch_under(queue: Duration) -> Duration {

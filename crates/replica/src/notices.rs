@@ -213,8 +213,7 @@ impl Notices {
         };
         self.pending.remove(&id);
         self.counts.entry(id.client.credential()).and_modify(|count| *count -= 1);
-        let is_still_held = !change.concerns.intersects(Flags::FOLLOWS)
-            && others(cx, inode, change).any(|link| cx.sessions.is_present(link, cx.now));
+        let is_still_held = others(cx, inode, change).any(|link| cx.sessions.is_present(link, cx.now));
         let finds_no_runner = change.concerns == Flags::RUNS && !is_still_held;
         let has_given_up =
             if finds_no_runner { cx.sessions.may_have_forgotten(cx.now) } else { has_given_up };

@@ -24,9 +24,7 @@ These waits no longer end in an answer:
 
 A seek that waited on would be right too. But its caller cannot be killed and has the inode's lock, so any cycle that we have missed would hang the file.
 
-**What is left.** A refresh of permissions or of a link count is still given up after 1 s, and a notice of permissions is confirmed after 50 ms if a call has the
-inode's lock. Those refreshes may need a lock that the waiting caller has, so to wait on would deadlock, and to fail would fail plain calls. We tried
-no fix. That is the known issue `permissions-by-timer`.
+A refresh of the permissions [kept its timer for longer](permissions-by-timer.md).
 
 **Wrong turn.** At first write-backs and notifications had no limit on their threads. We expected short jobs to end as fast as threads can start.
 But a busy machine then ran out of process ids, and a mount on it failed to start a notifier. Each pool has a limit again, so over 512 drops

@@ -12,9 +12,10 @@ before it raised a size, but not before it lowered one.
 **Wrong turn.** At first that held for every file. A busy mapping then faults again between the drop and the cut, the page-in waits for the leader, and
 the cut is put off. In the simulator, at least 4 of 40 seeds confirmed a notice before the kernel had its new mode. Appenders would meet more lookalike sizes.
 
-**What is left.** The cut does not wait if the file is also open to append here, or if its permissions change in the same notice.
-A truncation on the same machine still zeroes the page, as on ext4. The cure for all three is to take the kernel's locks before the commit.
+**The rest.** So at first the cut did not wait if the file was also open to append. With [holds](../../decisions/holds.md) it always does.
+A truncation on the same machine now drops the page that it cuts, too. If that page has stores, the drop waits for the truncation's answer, but has the page's lock by then and so stays ahead of the cut.
+The same zeroes reached `sendfile`, and a `copy_file_range` to another mount. We had listed the first among the kernel's limits, because ext4 has it.
 
-**Cost.** The drop and the cut no longer overlap.
+**Cost.** The drop and the cut no longer overlap. A truncation inside a page with unsaved stores waits 32 ms for the drop to take its lock, since nothing shows that it has.
 
-**Test.** `another_machines_truncation_spares_what_is_in_a_pipe`.
+**Tests.** `another_machines_truncation_spares_what_is_in_a_pipe` and `this_machines_truncation_spares_what_is_in_a_pipe`. The random histories no longer accept such a zero from `sendfile`.

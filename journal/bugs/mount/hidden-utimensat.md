@@ -15,6 +15,8 @@ and only a sure holder of the lock shows that. To answer without the raise would
 
 **Cost.** A timer for each such request that is not answered at once.
 
-**What is left.** A mount that may not trace its caller cannot read the stack either.
+**Since then.** A mount that may not trace its caller cannot read the stack either, and a model found that `utimes` and `setxattrat` were not known by their numbers.
+So every slow request now counts as one that may have the lock, its stack is read whatever its number, and [a probe](hidden-truncation-keeps-its-lease.md) shows that a truncation has finished cutting.
+We first thought that [turns](../../decisions/holds.md) made the last two needless. But a rival's kernel cuts although the file does not shrink, and that model's script stalled for 10 s.
 
 **Test.** `hidden_changes_of_attributes_return_beside_appends_and_truncations`.

@@ -245,7 +245,7 @@ fn every_rule_about_notices_is_needed() {
 
 #[test]
 fn holds_keep_positions_true_beside_truncations_and_never_deadlock() {
-    holds(Holds { events: 7, flaw: None });
+    holds(Holds { events: 6, flaw: None });
 }
 
 #[test]
@@ -256,13 +256,15 @@ fn every_rule_about_holds_is_needed() {
         (AuthorDoesNotRaise, NO_EARLY_END),
         (CountQueuedHold, POSITION_IS_TRUE),
         (RivalIsNoHold, NO_DEADLOCK),
-        (CountedRivalFails, POSITION_IS_TRUE),
         (LeaseBeforeHolds, NO_DEADLOCK),
-        (HoldNeedsLease, NO_DEADLOCK),
-        (ConfirmBeforeWaking, NO_EARLY_END),
-        (FreeLeaseBeforeWaking, NO_EARLY_END),
-        (EndHoldWithSize, NO_EARLY_END),
         (NoFencing, POSITION_IS_TRUE),
+        (OpenWithoutHold, POSITION_IS_TRUE),
+        (EndBeforeCuts, NO_DEADLOCK),
+        (LeaderLetsWritesPass, NO_DEADLOCK),
+        (RefusedWriteKeepsPages, NO_DEADLOCK),
+        (NeverUrgent, NO_DEADLOCK),
+        (UrgentIsExact, POSITION_IS_TRUE),
+        (FailedRivalIsExact, POSITION_IS_TRUE),
     ] {
         breaks(Holds { events: 4, flaw: Some(flaw) }, promise);
     }

@@ -34,6 +34,7 @@ fn attrs(kind: Kind) -> Attrs {
     Attrs {
         was_executable: false,
         is_leased: false,
+        turn: crate::ops::TurnId(0),
         revision: 0,
         kind,
         mode: 1,

@@ -361,14 +361,17 @@ impl Operation for EmptyInTurn {
     }
 
     fn apply(&self, inode: &mut View) -> Step<Attrs> {
-        let Attrs { size, mtime, .. } = inode.file()?;
-        let is_fresh = inode.wall().0.abs_diff(mtime.0) < REFILL_WAIT_MAX.as_nanos();
-        if size == 0 && is_fresh && self.own != Some(mtime) {
+        if is_being_refilled(&inode.file()?, self.own, inode.wall()) {
             refuse(Conflict::Busy)
         } else {
             self.set.apply(inode)
         }
     }
+}
+
+/// Whether a file has just been emptied, and not with the caller's `own` mtime.
+pub(super) fn is_being_refilled(attrs: &Attrs, own: Option<WallTime>, now: WallTime) -> bool {
+    attrs.size == 0 && now.0.abs_diff(attrs.mtime.0) < REFILL_WAIT_MAX.as_nanos() && own != Some(attrs.mtime)
 }
 
 impl SetAttrs {

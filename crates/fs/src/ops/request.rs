@@ -19,6 +19,7 @@ use sixfold_protocol::{InodeId, Instant, OpId, WallTime, unless_planted, wire};
 use super::earlier::Earlier;
 use super::file_lock::check_tokens;
 use super::pages::{note_tear, wait_for_pages};
+use super::turns::{Pass, check_pass, enter, wait_for_refill};
 use super::{Edit, Op, OpForm, Operation, Output, Resolve, Stat, StatPermissions, StatToRead, Step, View};
 use crate::identity::Identity;
 use crate::inode::{InodeState, Intent, Kind};
@@ -46,6 +47,8 @@ pub struct Request {
     pub may_pause: bool,
     /// The write may be only the first part of a program's, so its page lease [hides a tear](super::PageHolder::hides_tear).
     pub may_tear: bool,
+    /// For a mount's change of a file's contents.
+    pub pass: Option<Pass>,
     /// What a change rests on in other sets.
     pub dependencies: Dependencies,
     /// The client's receipts from those sets.
@@ -59,9 +62,9 @@ pub struct Request {
     /// How often a `stat` has had to wait for later intents too.
     #[serde(skip)]
     extra_waits: u32,
-    /// When another client's page lease first held the operation up.
+    /// When another client's page lease or truncation first held the operation up.
     #[serde(skip)]
-    met_pages_at: Option<Instant>,
+    held_up_at: Option<Instant>,
 }
 
 sixfold_format::forms! {
@@ -70,8 +73,8 @@ sixfold_format::forms! {
         3 verdicts: Vec<(wire::forms::OpId, bool)>, 4 may_pause: bool,
         5 dependencies: sixfold_format::Sparse<sixfold_format::Map<wire::forms::SetId, [Option<wire::forms::Synced>; 6]>>,
         6 debts: sixfold_format::Sparse<sixfold_format::Set<(wire::forms::SetId, wire::forms::OpId)>>,
-        20 may_tear: sixfold_format::Sparse<bool>;
-        without is_guarded, earlier, extra_waits, met_pages_at
+        20 may_tear: sixfold_format::Sparse<bool>, 21 pass: Option<forms::Pass>;
+        without is_guarded, earlier, extra_waits, held_up_at
     }
 }
 sixfold_protocol::encoded!(Request => RequestForm);
@@ -87,12 +90,13 @@ impl Request {
             verdicts,
             may_pause,
             may_tear: false,
+            pass: None,
             dependencies,
             debts: Debts::new(),
             is_guarded: false,
             earlier: None,
             extra_waits: 0,
-            met_pages_at: None,
+            held_up_at: None,
         }
     }
 
@@ -114,12 +118,13 @@ impl Request {
             verdicts,
             may_pause: _,
             may_tear: _,
+            pass: _,
             dependencies,
             debts,
             is_guarded: _,
             earlier: _,
             extra_waits: _,
-            met_pages_at: _,
+            held_up_at: _,
         } = self;
         if op.properties().is_write
             && !(op.is_open_to_readers() && dependencies.is_empty() && debts.is_empty())
@@ -151,7 +156,10 @@ impl Request {
 
     fn run(&mut self, object: &mut Object<InodeState>) -> Step<Output> {
         unless_planted!(check_tokens(object, &self.lock_tokens)?, "fence-nobody");
-        wait_for_pages(object, &self.op, &mut self.met_pages_at, self.may_pause)?;
+        // A change that waits here keeps its mount from serving pages, which a cut may need. So the refusal comes first.
+        let next_phase = check_pass(object, &self.op, self.pass)?;
+        wait_for_pages(object, &self.op, &mut self.held_up_at, self.may_pause)?;
+        wait_for_refill(object, &self.op, &mut self.held_up_at)?;
         let state = object.state();
         let must_wait_again = self.op == Op::Stat(Stat)
             && self.earlier.as_ref().is_some_and(|earlier| earlier.may_miscount(state));
@@ -166,9 +174,12 @@ impl Request {
             }
             object.with_notes(|state| state.keep_back(Edit::changes_links));
         }
-        let output = self.op.apply(&mut View::new(object, &self.identity, self.earlier.as_ref()))?;
+        let mut output = self.op.apply(&mut View::new(object, &self.identity, self.earlier.as_ref()))?;
         if self.may_tear && matches!(self.op, Op::Write(_) | Op::WriteAtEnd(_) | Op::AppendToEdge(_)) {
             note_tear(object);
+        }
+        if let (Some(phase), Output::Attrs(attrs)) = (next_phase, &mut output) {
+            attrs.turn = enter(object, phase);
         }
         Ok(output)
     }

@@ -34,8 +34,14 @@ use crate::mount_point::{Device, MountPoint};
 use crate::quirks::searches;
 
 /// The name of each [pool](Goal::pool), and how many threads it may have.
-const POOLS: [(&str, usize); 5] =
-    [("looker", 16), ("resizer", 64), ("gatekeeper", 256), ("flusher", 512), ("refresher", 256)];
+const POOLS: [(&str, usize); 6] = [
+    ("looker", 16),
+    ("resizer", 64),
+    ("holder", 1024),
+    ("gap-holder", 256),
+    ("flusher", 512),
+    ("refresher", 256),
+];
 /// Each try fails only if yet another reply or write overtakes the try.
 const SIZE_TRIES_MAX: usize = 100;
 
@@ -62,12 +68,18 @@ pub(crate) enum Goal {
     Links,
     /// This takes no lock, which a call that is waiting for the refresh may have.
     Size,
+    /// One reply, unless the kernel discards it. This takes no lock either.
+    Reply,
+    /// The same, but the refresh fails if the reply is discarded. The mount marks that by an odd count of blocks.
+    Probe,
     /// Nothing new. The refresh only looks at the kernel's copy, and waits for no page.
     Look,
     /// No store that the mount has yet to be sent. This keeps the pages, and takes no lock on the inode.
     WriteBack,
     /// Nothing new. The refresh has the inode's lock until the mount answers its `chown`.
-    Lock,
+    Hold {
+        is_for_gap: bool,
+    },
     /// The node of the directory at this relative path. A program gets two tries at the locks for that, and the refresher
     /// goes on trying for as long as it is waited for.
     Child(Name),
@@ -80,10 +92,10 @@ impl Goal {
     fn pool(&self) -> usize {
         match self {
             Self::Look | Self::Reach => 0,
-            Self::Size => 1,
-            Self::Lock => 2,
-            Self::WriteBack => 3,
-            Self::Permissions | Self::Links | Self::Child(_) => 4,
+            Self::Size | Self::Reply | Self::Probe => 1,
+            Self::Hold { is_for_gap } => 2 + usize::from(*is_for_gap),
+            Self::WriteBack => 4,
+            Self::Permissions | Self::Links | Self::Child(_) => 5,
         }
     }
 }
@@ -207,7 +219,7 @@ impl Shared {
             let (mode, uid, gid) = (seen.stx_mode & 0o7777, seen.stx_uid, seen.stx_gid);
             Ok::<_, io::Error>((Permissions { inode: job.inode, mode, uid, gid }, seen))
         };
-        let only_looks = matches!(job.goal, Goal::Look | Goal::Lock | Goal::WriteBack);
+        let only_looks = matches!(job.goal, Goal::Look | Goal::Probe | Goal::Hold { .. } | Goal::WriteBack);
         let (present, seen) =
             look(if only_looks { AtFlags::STATX_DONT_SYNC } else { AtFlags::STATX_FORCE_SYNC })?;
         let force = || chownat(&file, "", None, None, AtFlags::EMPTY_PATH);
@@ -223,9 +235,17 @@ impl Shared {
                     size = look(AtFlags::STATX_FORCE_SYNC)?.1.stx_size;
                 }
             }
-            Goal::Look | Goal::Reach => {}
+            Goal::Probe => {
+                let mark = look(AtFlags::STATX_FORCE_SYNC)?.1.stx_blocks;
+                if mark == seen.stx_blocks || mark != look(AtFlags::STATX_DONT_SYNC)?.1.stx_blocks {
+                    return Err(io::ErrorKind::WouldBlock.into());
+                }
+            }
+            Goal::Reply | Goal::Look | Goal::Reach => {}
             Goal::WriteBack => write_back(&file)?,
-            Goal::Lock => _ = force(),
+            Goal::Hold { .. } => {
+                force().or_else(|errno| if errno == Errno::INTR { Ok(()) } else { Err(errno) })?
+            }
             Goal::Child(path) => loop {
                 let stat = |child| statx(child, "", AtFlags::EMPTY_PATH, StatxFlags::BASIC_STATS);
                 match walk(&file, path).and_then(stat) {

@@ -8,17 +8,16 @@ use futures::channel::oneshot;
 use sixfold_fs::Reference;
 use sixfold_fs::identity::Permissions;
 use sixfold_fs::inode::{Attrs, Kind};
+use sixfold_fs::ops::Phase;
 use sixfold_protocol::reference::Flags;
 use sixfold_protocol::{InodeId, WallTime};
 
 use super::gaps::Lag;
-use super::gate::Gate;
+use super::holds::Hold;
 use super::permissions::ToldPermissions;
 use super::size::Size;
+use super::turns::KnownTurn;
 
-/// A kernel whose size is this much too large asks before it ends a read. `FIONREAD` has only 32 bits, and
-/// so shows no difference.
-pub(super) const AHEAD: u64 = 1 << 32;
 /// For how long after its answer a caller of `stat` is taken to be waiting for a processor.
 pub(super) const CALLER_DELAY_MAX: Duration = Duration::from_secs(60);
 
@@ -67,11 +66,10 @@ pub(crate) struct NodeCopy {
     pub(super) running: Option<u32>,
     /// An append has come, perhaps through a file that was not opened for that.
     pub(super) has_appended: bool,
-    /// When the kernel's size may last have been [`AHEAD`], and what it was then.
-    pub(super) was_ahead: Option<(Instant, u64)>,
-    /// When it may last have been old because of a gap.
+    /// When the kernel's size may last have been old because of a gap.
     pub(super) unfollowed_at: Option<Instant>,
-    pub(super) gate: Gate,
+    pub(super) turn: KnownTurn,
+    pub(super) hold: Hold,
 }
 
 /// How many open files a node has, and how many of them read, write at an offset, append or run.
@@ -113,25 +111,14 @@ impl NodeCopy {
             lag: Lag::default(),
             running: None,
             has_appended: false,
-            was_ahead: None,
             unfollowed_at: None,
-            gate: Gate::Open,
+            turn: KnownTurn::new(attrs.turn),
+            hold: Hold::default(),
         }
     }
 
     pub(crate) fn generation(&self) -> u32 {
         self.attrs.generation
-    }
-
-    pub(super) fn is_far_ahead(&self, size: u64) -> bool {
-        size > self.attrs.size + AHEAD / 2
-    }
-
-    /// A large truncation leaves the size far ahead too, for a moment. That counts only after such a raise.
-    pub(super) fn note_if_ahead(&mut self, is_raised: bool) {
-        if self.is_far_ahead(self.size.most) && (is_raised || self.was_ahead.is_some()) {
-            self.was_ahead = Some((Instant::now(), self.size.most));
-        }
     }
 
     /// The size that the kernel should have.
@@ -144,6 +131,7 @@ impl NodeCopy {
     /// A size falls only to one that was read after every finished call had begun. A caller of `stat` may
     /// wake late, and Linux 7.3 shows it no more than the kernel's size while another thread extends the file.
     pub(super) fn learn(&mut self, attrs: &Attrs, began: Instant) {
+        self.turn.learn(attrs.turn);
         let size = self.attrs.size;
         let is_newer = began >= self.as_of && Some(began) > self.changed_at;
         let has_grown = attrs.size > size && (Some(began) > self.cut_at || self.opens.all == 0);
@@ -165,6 +153,7 @@ impl NodeCopy {
     /// Nobody is shown anything newer until a notice has been heeded.
     pub(super) fn learn_from_notice(&mut self, attrs: &Attrs, concerns: Flags) {
         let now = Instant::now();
+        self.turn.learn(attrs.turn);
         self.set_size(attrs.size, now);
         (self.attrs, self.noticed_at) = (*attrs, Some(now));
         (self.heeding, self.recalls) = (self.heeding + 1, self.recalls + 1);
@@ -195,6 +184,15 @@ impl NodeCopy {
         }
         self.changed_at = Some(Instant::now());
         is_uncut
+    }
+
+    /// A kernel takes no smaller size while it is waiting for a truncation of its own.
+    pub(super) fn was_too_large_within(&self, time: Duration) -> bool {
+        self.size.most > self.goal() || self.noticed_at.min(self.cut_at).is_some_and(|at| at.elapsed() < time)
+    }
+
+    pub(super) fn heeds_cut_in_turn(&self) -> bool {
+        self.turn.id.phase() == Phase::Cutting && self.heeding > 0 && self.cut_at >= self.noticed_at
     }
 
     pub(super) fn is_noticed_since(&self, began: Instant) -> bool {

@@ -1,24 +1,20 @@
 //! Fits the kernel's size to the pages that are served, and keeps those pages out of the way of its cuts.
 //!
-//! A cut waits for each locked page, a raise for the cut, the leader for the raise, and a page-in for the leader.
-//! So no cut begins beside a page-in that has yet to get its bytes. If one comes to hold up a cut all the same,
-//! it is answered without the leader.
+//! A cut waits for each locked page, a raise for the cut, the leader for the raise, and a page-in for the leader. A truncation's
+//! [turn](super::turns) breaks that circle, since the file does not grow until its cuts are over.
 //!
-//! A notice whose cut is put off is confirmed with a **lookalike**: a size that is too large by a multiple of 4 GiB.
-//! `FIONREAD` shows no difference, reads ask the mount, and appends wait at the [gate](super::gate).
+//! Some cuts have no turn, as after a gap or below level 3. None of those begins beside a page-in that has yet to get its bytes.
+//! If one comes to hold up a cut all the same, it is answered without the leader.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::INodeNo;
-use sixfold_protocol::FILE_BYTES_MAX;
 use sixfold_protocol::reference::Flags;
 
 use super::NodeCopy;
-use super::copy::AHEAD;
 use super::resize::FIT_MAX;
-use super::size::Step;
 use crate::kernel::page_bytes;
 use crate::mount::Mount;
 
@@ -156,36 +152,14 @@ impl Mount {
 }
 
 impl NodeCopy {
-    /// A cut zeroes a cached page in place, also for a pipe that has been given that page. But a page that is dropped first may
-    /// be asked for again and put the cut off, which neither an appender nor a refresh of the permissions can bear.
-    pub(super) fn may_drop_before_cut(&self) -> bool {
-        !self.has_appenders() && self.permissions.has_taken(&self.attrs)
+    /// A cut zeroes a cached page in place, also for a pipe that has been given that page. So the pages are dropped first.
+    pub(super) fn may_cut(&self) -> bool {
+        let has_bytes = self.page_ins > 0 && !self.lacks_cut_page(self.goal());
+        self.recalls == 0 && (has_bytes || !self.is_cut_put_off())
     }
 
-    pub(super) fn would_cut_locked_page(&self) -> bool {
-        self.locked_pages.iter().any(|pages| pages.end > self.goal())
-    }
-
-    /// Whether a smaller size may have to wait for a call or a page, and that for the leader.
-    pub(super) fn is_held_up(&self) -> bool {
-        self.size.is_being_set
-            || self.would_cut_locked_page()
-            || self.has_barrier && !self.locked_pages.is_empty()
-    }
-
-    /// The next lookalike of the file's size, if the kernel's may be too large and none.
-    pub(super) fn lookalike(&self) -> Option<u64> {
-        let excess = self.size.most.saturating_sub(self.attrs.size);
-        let size = self.attrs.size.saturating_add(excess.next_multiple_of(AHEAD));
-        let is_followed = self.opens.all > 0 && self.size.creators.is_empty();
-        (is_followed && excess > 0 && self.size.least < size && size <= FILE_BYTES_MAX).then_some(size)
-    }
-
-    /// That size, if a notice needs it because the true one cannot be given now.
-    pub(super) fn disguise(&self) -> Option<u64> {
-        let can_lower = self.size.is_lowering() || self.step_towards(self.goal()) == Some(Step::Lower);
-        self.lookalike()
-            .filter(|_| self.heeding > 0 && self.size.failures == 0 && self.is_held_up() && !can_lower)
+    fn is_cut_put_off(&self) -> bool {
+        !self.heeds_cut_in_turn() && self.locked_pages.iter().any(|pages| pages.end > self.goal())
     }
 
     /// Whether a cut to `size` meets a page-in that needs bytes which the mount does not have.
@@ -195,6 +169,20 @@ impl NodeCopy {
             && self.locked_pages.iter().any(|pages| pages.contains(&size))
             && self.exclusive_page_ins == 0
             && self.bytes_at(end - page_bytes()).is_none()
+    }
+
+    /// Whether the kernel has a notice's size, or a larger one that it cannot give up before that notice is confirmed. Without
+    /// a hold, a rival truncation or an `unlink` here may have the inode's lock, and be waiting for the leader.
+    pub(super) fn has_noticed_size(&self, leaves_doubts: bool) -> bool {
+        let (size, goal) = (&self.size, self.goal());
+        let is_locked =
+            size.is_being_set || size.failures > 0 || self.has_barrier && !self.locked_pages.is_empty();
+        let is_put_off = is_locked && !self.is_held()
+            || self.is_cut_put_off() && !size.is_lowering()
+            || size.has_given_up();
+        self.opens.all == 0
+            || size.least >= goal && is_put_off
+            || size.is(goal) && (leaves_doubts || !self.has_old_ends())
     }
 
     /// The largest size that the kernel can have while it has these locked pages. A blocked writer has yet to reach

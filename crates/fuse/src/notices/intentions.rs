@@ -17,7 +17,6 @@ use sixfold_fs::inode::Attrs;
 use sixfold_protocol::{InodeId, WallTime};
 
 use super::NodeCopy;
-use super::copy::AHEAD;
 use crate::failure::{Failure, Result};
 use crate::mount::Mount;
 use crate::ops::Position;
@@ -82,23 +81,6 @@ impl Mount {
         Errno::EINTR.into()
     }
 
-    /// Refuses an append that would leave its file's position far beyond the end. No [gate](super::gate) has kept it
-    /// back, because the mount knew of no appender.
-    ///
-    /// `stdio` drops its buffer at `EINTR`. So a file that was opened to append is never refused.
-    pub(crate) async fn check_append(
-        self: &Arc<Self>,
-        Position { inode, node, offset }: Position,
-        has_o_append: bool,
-    ) -> Result<()> {
-        let is_refused = self.with_copy(node, |copy| {
-            copy.has_appended |= copy.opens.writers > 0;
-            let is_logger = has_o_append && copy.opens.appenders > 0;
-            copy.was_ahead.is_some() && copy.is_far_ahead(offset) && !is_logger
-        });
-        if is_refused == Some(true) { Err(self.correct_end(inode, node).await) } else { Ok(()) }
-    }
-
     /// Refuses a write that may be an append, at an end that the file outgrew while the mount was out of touch. Unlike one that
     /// races with an extension, it cannot count as the earlier of the two.
     pub(crate) async fn check_possible_append(
@@ -128,15 +110,10 @@ impl Mount {
         bytes: Range<u64>,
         thread: u32,
     ) -> Result<Range<u64>> {
-        let doubts = self.with_copy(node, |copy| {
-            copy.note_if_ahead(false);
-            let is_near = |(at, size): (Instant, u64)| {
-                at.elapsed() < REQUEST_DELAY_MAX && (AHEAD..size + AHEAD).contains(&bytes.start)
-            };
-            (copy.was_ahead.is_some_and(is_near), copy.was_lately_unfollowed())
-        });
-        let (was_ahead, was_unfollowed) = doubts.unwrap_or_default();
-        if !was_ahead && !was_unfollowed && self.is_sure(inode) {
+        let doubts = |copy: &mut NodeCopy| {
+            copy.was_lately_unfollowed() || copy.was_too_large_within(REQUEST_DELAY_MAX)
+        };
+        if self.with_copy(node, doubts) != Some(true) && self.is_sure(inode) {
             return Ok(bytes);
         }
         let call = Syscall::of(thread, &self.proc).await;
@@ -149,13 +126,6 @@ impl Mount {
                     .ok_or(Errno::EINVAL)?;
                 let length = if bytes.end == LOCKS_END { LOCKS_END } else { bytes.end - bytes.start };
                 Ok(start..LOCKS_END.min(start + length))
-            }
-            // When the call is repeated, it is no longer in doubt.
-            None if was_ahead => {
-                self.catch_up_size(inode, node).await?;
-                self.client.sleep(REQUEST_DELAY_MAX).await;
-                // The kernel would show `EINTR` to the program as its own `ERESTARTSYS`.
-                Err(Errno::ENOLCK.into())
             }
             _ => Ok(bytes),
         }

@@ -118,7 +118,7 @@ impl Mount {
     ) -> sixfold_fs::Result<()> {
         self.read_for_references(inode, node).await?;
         self.check_program(node).await?;
-        self.give_permissions(inode, node).await;
+        self.give_permissions(inode, node).await?;
         if !inode.is_directory() {
             self.need_copy(node, NodeCopy::is_settled).await?;
         }

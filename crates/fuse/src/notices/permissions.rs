@@ -6,15 +6,18 @@
 //! reply with new permissions waits until a refresh has seen the kernel take them. An `fchmod` asks for nothing
 //! first (`setattr_prepare`), so a notice waits for the same.
 
+use std::pin::pin;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
+use futures::channel::oneshot;
+use futures::future::{Either, select};
 use sixfold_fs::identity::Permissions;
 use sixfold_fs::inode::Attrs;
 use sixfold_protocol::InodeId;
-use sixfold_protocol::timing::PERMISSION_REFRESH_MAX;
 
+use super::NodeCopy;
 use super::copy::CALLER_DELAY_MAX;
 use super::resize::RESIZE_MAX;
 use crate::kernel::Goal;
@@ -22,8 +25,9 @@ use crate::mount::Mount;
 use crate::nodes::Nodes;
 
 const SET_ID_BITS: u16 = 0o6000;
-/// Each try fails only if a move of the size or a drop of pages overtakes it.
-const REFUSAL_TRIES_MAX: usize = 20;
+const RETRY_AFTER: Duration = Duration::from_millis(1);
+/// A kernel that discards so many replies in a row is taking none.
+const DISCARDS_MIN: u32 = 10;
 
 /// What the kernel has been told of one node.
 pub(super) struct ToldPermissions {
@@ -36,14 +40,12 @@ pub(super) struct ToldPermissions {
     taken: Permissions,
     /// It still has those.
     is_sure: bool,
-    /// A `SETATTR` has the node's lock, and waits for a refresh before it fails.
-    pub(super) is_refusing: bool,
 }
 
 impl ToldPermissions {
     /// For a node that is new to the kernel.
     pub(super) fn new(told: Permissions) -> Self {
-        Self { told, changes: 0, replaced_at: None, taken: told, is_sure: true, is_refusing: false }
+        Self { told, changes: 0, replaced_at: None, taken: told, is_sure: true }
     }
 
     /// If the kernel may have other permissions, gives the count of changes so far.
@@ -52,10 +54,6 @@ impl ToldPermissions {
             (self.told, self.changes, self.is_sure) = (told, self.changes + 1, false);
         }
         if self.is_sure { None } else { Some(self.changes) }
-    }
-
-    pub(super) fn has_taken(&self, attrs: &Attrs) -> bool {
-        self.is_sure && self.taken == Permissions::of(self.taken.inode, attrs)
     }
 
     pub(super) fn note_taken(&mut self, taken: Permissions) {
@@ -81,22 +79,86 @@ impl Nodes {
 }
 
 impl Mount {
-    /// Waits until the kernel has taken the newest permissions that the mount knows.
-    pub(crate) async fn give_permissions(&self, inode: InodeId, node: INodeNo) {
-        let told =
-            self.with_copy(node, |copy| copy.permissions.note_told(Permissions::of(inode, &copy.attrs)));
-        if let Some(Some(changes)) = told
-            && let Some(seen) = self.refresh(inode, node, Goal::Permissions).await
-        {
-            self.with_copy(node, |copy| {
-                if (copy.permissions.changes, copy.permissions.told) == (changes, seen.permissions) {
-                    copy.permissions.note_taken(seen.permissions);
-                }
-            });
+    /// Waits until the kernel has taken the newest permissions that the mount knows, and fails if it does not.
+    pub(crate) async fn give_permissions(
+        self: &Arc<Self>,
+        inode: InodeId,
+        node: INodeNo,
+    ) -> sixfold_fs::Result<()> {
+        if self.untaken_permissions(inode, node).is_none() {
+            return Ok(());
+        }
+        let given = Box::pin(self.insist_on_permissions(inode, node, |_, _| false));
+        match select(given, Box::pin(self.sleep_while_running(RESIZE_MAX))).await {
+            Either::Left(_) => Ok(()),
+            Either::Right(_) => Err(self.stuck_copy(node)),
         }
     }
 
-    /// The same for a `SETATTR` that is refused for `attrs`, which a read that `began` then has found. An error
+    /// The same for a notice. The kernel takes no reply during a truncation, an allocation, a copy or an `unlink` here, which may be
+    /// waiting for this very notice. The refresh is then left in the queue for the inode's lock, which an `fchmod` must join too.
+    pub(super) async fn heed_permissions(self: &Arc<Self>, inode: InodeId, node: INodeNo) {
+        // A program's `SETATTR` waits for the leader, and its answer has the newest permissions.
+        let is_locked = |copy: &NodeCopy, discards| {
+            let may_wait = !copy.is_held() && (copy.locked_calls > 0 || !copy.locked_pages.is_empty());
+            copy.size.is_being_set && copy.size.is_set_by_program || may_wait && discards >= DISCARDS_MIN
+        };
+        if self.untaken_permissions(inode, node).is_some() {
+            Box::pin(self.insist_on_permissions(inode, node, is_locked)).await;
+        }
+    }
+
+    /// A `chown` is sure to work, but needs the inode's lock, whose holder may be waiting for this. So plain replies are tried beside it.
+    async fn insist_on_permissions(
+        self: &Arc<Self>,
+        inode: InodeId,
+        node: INodeNo,
+        may_leave: fn(&NodeCopy, u32) -> bool,
+    ) {
+        if self.try_permissions(inode, node, Goal::Reply).await {
+            return;
+        }
+        let (this, (report, forced)) = (self.clone(), oneshot::channel());
+        self.client.spawn(async move {
+            _ = report.send(this.try_permissions(inode, node, Goal::Permissions).await)
+        });
+        let replied = async {
+            let goes_on =
+                |discards: &u32| self.with_copy(node, |copy| may_leave(copy, *discards)) == Some(false);
+            for tries in (1..).take_while(goes_on) {
+                // Every reply is voided while a writer or a step has yet to move the size.
+                self.change_copy(node, |copy| copy.size.overtake_writer());
+                self.client.sleep(RETRY_AFTER * tries.min(DISCARDS_MIN)).await;
+                self.until_copy(node, |copy| !copy.size.is_moving()).await;
+                if self.try_permissions(inode, node, Goal::Reply).await {
+                    return;
+                }
+            }
+        };
+        select(forced, pin!(replied)).await;
+    }
+
+    /// Returns false if the kernel is seen to have other permissions still.
+    async fn try_permissions(&self, inode: InodeId, node: INodeNo, goal: Goal) -> bool {
+        let Some((changes, told)) = self.untaken_permissions(inode, node) else { return true };
+        let Some(seen) = self.refresh_without_limit(inode, node, goal).await else { return true };
+        self.with_copy(node, |copy| {
+            if (copy.permissions.changes, told) == (changes, seen.permissions) {
+                copy.permissions.note_taken(told);
+            }
+        });
+        seen.permissions == told
+    }
+
+    /// The newest permissions and their number, unless the kernel is known to have them.
+    fn untaken_permissions(&self, inode: InodeId, node: INodeNo) -> Option<(u64, Permissions)> {
+        self.with_copy(node, |copy| {
+            let newest = Permissions::of(inode, &copy.attrs);
+            Some((copy.permissions.note_told(newest)?, newest))
+        })?
+    }
+
+    /// Must come before a `SETATTR` is refused for `attrs`, which a read that `began` then has found. An error
     /// carries no attributes, so the kernel would judge a repeat by the old ones too.
     pub(crate) async fn give_permissions_before_refusal(
         self: &Arc<Self>,
@@ -104,25 +166,9 @@ impl Mount {
         node: INodeNo,
         attrs: &Attrs,
         began: Instant,
-    ) {
-        self.with_copy(node, |copy| {
-            copy.learn_permissions(attrs, began);
-            copy.permissions.is_refusing = true;
-        });
-        // The caller has the lock, and only a refresh of the size never falls back on a `chown`.
-        for _ in 0..REFUSAL_TRIES_MAX {
-            // Every reply is voided while the size moves, so one slow move could use up all tries.
-            if !self.await_copy(node, RESIZE_MAX, |copy| !copy.size.is_moving()).await {
-                break;
-            }
-            let refresh = self.refresh_within(PERMISSION_REFRESH_MAX, inode, node, Goal::Size);
-            let Some(seen) = refresh.await else { break };
-            if seen.map(|it| it.permissions.gid) == self.with_copy(node, |copy| copy.attrs.gid) {
-                break;
-            }
-        }
-        self.give_permissions(inode, node).await;
-        self.with_copy(node, |copy| copy.permissions.is_refusing = false);
+    ) -> sixfold_fs::Result<()> {
+        self.with_copy(node, |copy| copy.learn_permissions(attrs, began));
+        self.give_permissions(inode, node).await
     }
 
     /// Whether a check that is under way may have found other permissions than the `present` ones in the kernel's copy.

@@ -38,18 +38,18 @@ impl Mount {
 
     /// The reply to a `LOOKUP` that arrived at `began`. `known` is the directory that the kernel had under the name.
     pub(crate) async fn lookup_reply(
-        &self,
+        self: &Arc<Self>,
         node: INodeNo,
         Found { inode, attrs, has_only_permissions, .. }: Found,
         began: Instant,
         thread: u32,
-    ) -> FileAttr {
+    ) -> Result<FileAttr> {
         self.enter_copy(node, &attrs, began, has_only_permissions);
         self.wait_for_remover(node, attrs.links);
         if !self.kernel.is_own_thread(thread) {
-            self.give_permissions(inode, node).await;
+            self.give_permissions(inode, node).await.inspect_err(|_| self.forget(node, 1))?;
         }
-        self.unshown_reply(node, inode, attrs, began)
+        Ok(self.unshown_reply(node, inode, attrs, began))
     }
 
     /// The reply to a request that has made a name. The kernel checks no permission by this reply.
@@ -101,10 +101,14 @@ impl Mount {
         self.ensure_move(thread, node, None).await?;
         if self.kernel.is_own_thread(thread)
             && (!inode.is_directory()
-                || self.kernel.goal_of(thread) == Some(Goal::Reach)
+                || matches!(self.kernel.goal_of(thread), Some(Goal::Reach | Goal::Reply))
                 || self.with_copy(node, |copy| copy.heeding > 0) == Some(true))
         {
-            return self.refresh_reply(node, inode);
+            // Each probe has a thread of its own, and no file has an odd count.
+            let mark = if self.kernel.goal_of(thread) == Some(Goal::Probe) { thread % 4 * 2 + 1 } else { 0 };
+            return self
+                .refresh_reply(node, inode, thread)
+                .map(|it| FileAttr { blocks: it.blocks + u64::from(mark), ..it });
         }
         let created = self.with_copy(node, |copy| {
             let created = copy.size.creators.extract_if(.., |creator| creator.thread == thread).count();
@@ -154,7 +158,7 @@ impl Mount {
         }
         self.wait_for_remover(node, attrs.links);
         if !self.kernel.is_own_thread(thread) {
-            self.give_permissions(inode, node).await;
+            self.give_permissions(inode, node).await?;
         }
         if attrs.kind == Kind::File {
             self.give_size_for_stat(node, attrs.size, is_for_seek).await?;
@@ -180,18 +184,20 @@ impl Mount {
     }
 
     /// The leader may be waiting for this very refresh, so it is answered from what the mount knows.
-    pub(crate) fn refresh_reply(&self, node: INodeNo, inode: InodeId) -> Result<FileAttr> {
+    pub(crate) fn refresh_reply(&self, node: INodeNo, inode: InodeId, thread: u32) -> Result<FileAttr> {
+        // Whoever takes the smaller size makes the cut, and only this refresher's return is awaited before a raise.
+        let may_lower = self.kernel.goal_of(thread) == Some(Goal::Size);
         let began = Instant::now();
         self.wait_for_remover(node, self.with_copy(node, |copy| copy.attrs.links).unwrap_or(0));
         let lowered = self.with_copy(node, |copy| {
             // If the file has grown again meanwhile, that is left to a raise.
             let lower = copy.goal().min(copy.size.least);
-            let (size, lowers) = match copy.size.is_lowering() && !copy.size.is_being_set {
+            let (size, lowers) = match may_lower && copy.size.is_lowering() && !copy.size.is_being_set {
                 // This calls the lowering off.
-                true if copy.lacks_cut_page(lower) => (copy.size.most, false),
+                true if !copy.heeds_cut_in_turn() && copy.lacks_cut_page(lower) => (copy.size.most, false),
                 true => (lower, true),
-                // No lowering can run before the refusal, and a reply with another size would be voided.
-                false if copy.permissions.is_refusing && copy.opens.all > 0 => (copy.size.most, false),
+                // A reply with another size would be voided.
+                false if copy.opens.all > 0 && copy.attrs.kind == Kind::File => (copy.size.most, false),
                 false => (copy.goal(), false),
             };
             let attrs = Attrs { size, ..copy.attrs };
@@ -214,19 +220,15 @@ impl Mount {
         thread: u32,
         change: impl Future<Output = Result<Attrs>>,
     ) -> Result<FileAttr> {
-        if self.is_gatekeeper(thread) {
-            let _locked = self.begin_locked_call(node);
-            self.await_gate(node).await;
-            return Err(Errno::EINTR.into());
-        }
+        let is_programs = !self.kernel.is_own_thread(thread);
         let noticed = self.with_copy(node, |copy| {
-            copy.size.is_being_set = true;
+            (copy.size.is_being_set, copy.size.is_set_by_program) = (true, is_programs);
             (copy.heeding > 0).then_some(copy.attrs)
         });
         let _locked = self.begin_locked_call(node);
         let began = Instant::now();
         // The refresher's `chown` changes nothing: it only wants a reply that the kernel cannot discard.
-        let changed = match (self.kernel.is_own_thread(thread), noticed.flatten()) {
+        let changed = match (!is_programs, noticed.flatten()) {
             (true, Some(attrs)) => return self.binding_reply(node, inode, attrs, thread).await,
             (true, None) => self.client.stat(inode).await.map_err(Failure::from),
             (false, _) => change.await,
@@ -272,7 +274,11 @@ impl Mount {
             copy.size.note_setter(attrs.size);
             copy.size.answered = Some(thread);
             copy.size.is_being_set = false;
-            copy.permissions.note_taken(Permissions::of(inode, &attrs));
+            copy.permissions.note_told(Permissions::of(inode, &attrs));
+            // A refresher says so itself, once it has woken.
+            if !is_refresh {
+                copy.permissions.note_taken(Permissions::of(inode, &attrs));
+            }
         });
         self.tree.with_link_count(node, |count| count.note_exact(attrs.links));
         Ok(file_attr(inode, &attrs))

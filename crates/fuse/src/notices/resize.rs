@@ -14,7 +14,6 @@ use sixfold_fs::inode::Kind;
 use sixfold_protocol::InodeId;
 
 use super::NodeCopy;
-use super::gate::Gate;
 use super::size::Step;
 use crate::kernel::Goal;
 use crate::mount::Mount;
@@ -50,15 +49,23 @@ impl Mount {
         node: INodeNo,
         work: impl FnOnce(&mut NodeCopy) -> T,
     ) -> Option<T> {
-        let (result, closes_gate, next, waiters) = self.with_copy(node, |copy| {
-            copy.note_if_ahead(false);
+        let (result, hold, watches_turn, next, waiters) = self.with_copy(node, |copy| {
             let result = work(copy);
             copy.follow_lag(self);
-            (result, copy.move_gate(), copy.begin_step(), std::mem::take(&mut copy.waiters))
+            (
+                result,
+                copy.follow_hold(),
+                copy.follow_turn(),
+                copy.begin_step(),
+                std::mem::take(&mut copy.waiters),
+            )
         })?;
         drop(waiters);
-        if closes_gate {
-            self.client.spawn(self.clone().keep_gate(node));
+        if let Some(goal) = hold {
+            self.client.spawn(self.clone().seek_hold(node, goal));
+        }
+        if watches_turn {
+            self.client.spawn(self.clone().watch_turn(node));
         }
         match next {
             Some((Step::AwaitCaller, callers)) => self.client.spawn(self.clone().pass_caller(node, callers)),
@@ -110,19 +117,19 @@ impl Mount {
         node: INodeNo,
         is_ready: impl Fn(&NodeCopy) -> bool,
     ) -> sixfold_fs::Result<()> {
-        if self.await_copy(node, RESIZE_MAX, is_ready).await { Ok(()) } else { Err(self.stuck_size(node)) }
+        if self.await_copy(node, RESIZE_MAX, is_ready).await { Ok(()) } else { Err(self.stuck_copy(node)) }
     }
 
     /// Waits until the kernel's size is the goal.
     pub(super) async fn await_goal(self: &Arc<Self>, node: INodeNo) -> sixfold_fs::Result<()> {
         self.need_copy(node, NodeCopy::is_settled).await?;
         let has_failed = self.with_copy(node, |copy| copy.size.has_given_up() && !copy.size.is(copy.goal()));
-        if has_failed == Some(true) { Err(self.stuck_size(node)) } else { Ok(()) }
+        if has_failed == Some(true) { Err(self.stuck_copy(node)) } else { Ok(()) }
     }
 
-    fn stuck_size(&self, node: INodeNo) -> sixfold_fs::Error {
+    pub(super) fn stuck_copy(&self, node: INodeNo) -> sixfold_fs::Error {
         let inode = self.nodes.inode(node);
-        tracing::error!("the kernel does not take the size of {:?}", self.handles.path(inode));
+        tracing::error!("the kernel does not take the attributes of {:?}", self.handles.path(inode));
         LogError::Stalled(inode).into()
     }
 
@@ -195,14 +202,21 @@ impl Mount {
     /// `/proc` can then show that the last caller has woken. This never returns.
     async fn watch_caller(self: &Arc<Self>, node: INodeNo) {
         let (mut pause, mut watched, mut waking) = (LOOK_AFTER, None, Waking::default());
-        let last = |copy: &mut NodeCopy| {
-            Some((copy.size.callers, copy.size.answered?))
-                .filter(|_| !copy.locked_pages.is_empty() || copy.locked_calls > 0)
-        };
         loop {
             self.client.sleep(pause).await;
+            // A write that waits for its process's memory has sent nothing.
+            let is_slow = pause == FIT_MAX;
+            let last = |copy: &mut NodeCopy| {
+                Some((copy.size.callers, copy.size.answered?))
+                    .filter(|_| is_slow || !copy.locked_pages.is_empty() || copy.locked_calls > 0)
+            };
             pause = FIT_MAX.min(2 * pause);
             let Some(caller) = self.with_copy(node, last).flatten() else { continue };
+            let is_cutting =
+                |copy: &mut NodeCopy| copy.size.truncator == Some(caller.0) && copy.size.is_cutting();
+            if self.with_copy(node, is_cutting) == Some(true) && self.has_truncation_returned(node).await {
+                continue;
+            }
             if watched.replace(caller) != Some(caller) {
                 waking = Waking::default();
             }
@@ -215,6 +229,16 @@ impl Mount {
                 self.change_copy(node, |copy| copy.size.note_woken(progress == Progress::Blocked));
             }
         }
+    }
+
+    /// For the last truncation that has been answered. Any later caller is left in doubt.
+    pub(crate) async fn has_truncation_returned(self: &Arc<Self>, node: INodeNo) -> bool {
+        let caller = self.with_copy(node, |copy| copy.size.truncator);
+        let has_returned = self.refresh(self.nodes.inode(node), node, Goal::Probe).await.is_some();
+        if let Some(Some(callers)) = caller.filter(|_| has_returned) {
+            self.note_unlocked(node, Some(callers));
+        }
+        has_returned
     }
 
     /// Notes a request whose caller has the inode's lock, or has had it since the last was answered.
@@ -261,7 +285,6 @@ impl Mount {
             // The read may wait for a notice of a smaller size, which a noted writer would hold up.
             self.read_again(inode, node).await;
         }
-        self.await_gate(node).await;
         clear_the_way().await;
         self.with_copy(node, |copy| {
             copy.size.note_writer(kernel_end);
@@ -276,8 +299,7 @@ impl Mount {
                 copy.excess = Some(copy.shown());
             }
         });
-        let is_ready =
-            |it: &NodeCopy| it.size.least >= it.goal() && !it.size.is_moving() && it.gate != Gate::Closing;
+        let is_ready = |it: &NodeCopy| it.size.least >= it.goal() && !it.size.is_moving();
         if !self.await_copy(node, FIT_MAX, is_ready).await {
             self.fall_behind(node);
         }
@@ -302,22 +324,14 @@ impl NodeCopy {
         if self.attrs.kind != Kind::File {
             return None;
         }
-        let disguise = self.disguise();
-        // A caller of `lseek` uses the size at some time after its answer.
-        let is_held_back = self.size.has_seeker() && disguise.is_some() && self.locked_calls == 0;
-        let needs_barrier = (is_held_back || self.has_old_ends()) && !self.has_barrier;
-        self.step_towards(disguise.filter(|_| !is_held_back).unwrap_or(self.goal()))
-            .or(needs_barrier.then_some(Step::AwaitCaller))
-    }
-
-    pub(super) fn step_towards(&self, goal: u64) -> Option<Step> {
-        self.size.next_step(goal, self.opens.all > 0, self.page_ins > 0).filter(|step| match *step {
+        let step = self.size.next_step(self.goal(), self.opens.all > 0, self.page_ins > 0);
+        let is_allowed = |step: &Step| match step {
             Step::AwaitCaller => !self.has_barrier,
-            Step::Raise(size) => self.recalls == 0 && (!self.is_far_ahead(size) || self.keeps_appends_out()),
-            Step::Lower if self.recalls > 0 && self.may_drop_before_cut() => false,
-            Step::Lower => self.page_ins > 0 && !self.lacks_cut_page(goal) || !self.would_cut_locked_page(),
+            Step::Raise(_) => self.recalls == 0,
+            Step::Lower => self.may_cut(),
             Step::Look => true,
-        })
+        };
+        step.into_iter().chain(self.has_old_ends().then_some(Step::AwaitCaller)).find(is_allowed)
     }
 
     /// Whether a notice has left a write or a truncation at an earlier size [in doubt](super::intentions).
@@ -333,7 +347,6 @@ impl NodeCopy {
             Step::AwaitCaller => self.has_barrier = true,
             _ => self.size.begin(step),
         }
-        self.note_if_ahead(matches!(step, Step::Raise(_)) && excess.is_none());
         if step == Step::Lower {
             self.size.cuts += 1;
             self.size.note_told(self.goal());

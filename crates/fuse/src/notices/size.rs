@@ -32,10 +32,14 @@ pub(super) struct Size {
     pub(super) failures: u32,
     /// A `SETATTR` has come, and has not been answered.
     pub(super) is_being_set: bool,
+    /// The last one was no refresher's.
+    pub(super) is_set_by_program: bool,
     /// The last caller that was answered while it had the inode's lock, until it has surely let go.
     caller: Option<Caller>,
     pub(super) callers: u64,
-    /// Its thread, once that has been sent the answer.
+    /// How many there had been at the last truncation.
+    pub(super) truncator: Option<u64>,
+    /// The last one's thread, once that has been sent the answer.
     pub(super) answered: Option<u32>,
     /// The size that a writer sets once it has dropped its pages, while it waits for one of those.
     pub(super) blocked_writer: Option<u64>,
@@ -84,6 +88,8 @@ impl Size {
             is_being_set,
             caller,
             callers,
+            is_set_by_program: false,
+            truncator: None,
             answered: None,
             blocked_writer: None,
             creators,
@@ -123,10 +129,6 @@ impl Size {
         if let Some(Caller::Writer { to, .. }) = self.caller { Some(to) } else { None }
     }
 
-    pub(super) fn has_seeker(&self) -> bool {
-        self.caller == Some(Caller::Seeker)
-    }
-
     /// Whether the size may still be above `most`, because a setter has not woken.
     pub(super) fn awaits_setter(&self) -> bool {
         matches!(self.caller, Some(Caller::Setter { size: Some(_), cuts: true }))
@@ -141,8 +143,12 @@ impl Size {
             None
         } else if self.least < goal && floor >= goal && !self.is_cutting() {
             Some(Step::Raise(goal))
-        } else if must_lower && self.least >= goal && ceiling <= goal && may_refresh {
-            // The reply that lowers the size would raise one that is smaller.
+        } else if must_lower
+            && (self.least >= goal || is_paging_in && self.cuts > 0)
+            && ceiling <= goal
+            && may_refresh
+        {
+            // A size that may also be too small is raised first, unless that waits for a cut, and the cut for a page-in.
             Some(Step::Lower)
         } else if is_paging_in && self.awaits_setter() && may_refresh {
             Some(Step::Look)
@@ -312,5 +318,16 @@ mod tests {
         let mut size = Size::new(10);
         size.cuts = 1;
         assert_eq!([20, 5].map(|goal| step(&size, goal)), [None, Some(Step::Lower)]);
+    }
+
+    #[test]
+    fn a_size_that_a_writer_has_taken_too_far_during_a_cut_is_lowered_for_a_page_in() {
+        let mut size = Size::new(100);
+        size.begin(Step::Lower);
+        size.cuts = 1;
+        size.note_writer(110);
+        size.note_unlocked(size.callers);
+        size.end(Some(10));
+        assert_eq!(size.next_step(20, true, true), Some(Step::Lower));
     }
 }

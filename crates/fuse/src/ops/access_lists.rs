@@ -63,7 +63,7 @@ impl Mount {
             && self.may_check_by_other(node, Permissions::of(inode, &access.attrs))
             && Syscall::of(thread, &self.proc).await.is_none_or(|call| !call.reads_xattr());
         // The voiding that follows must not spoil a refresh of the permissions.
-        self.give_permissions(inode, node).await;
+        self.give_permissions(inode, node).await?;
         let plain = AccessList { mode: access.attrs.mode & 0o777, grants: None };
         let list = access.list(kind).or(may_have_mask.then_some(plain));
         if kind == ListKind::Access {

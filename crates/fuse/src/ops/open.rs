@@ -59,6 +59,9 @@ impl Mount {
         let _claim = self.claim(inode, &attrs, claim_of(flags)).await?;
         let mut following = self.follow_open(inode, node, flags);
         self.catch_up_size(inode, node).await?;
+        if flags.acc_mode() != fuser::OpenAccMode::O_RDONLY {
+            self.join_turn(node).await;
+        }
         following.pages = Some(self.open_pages(node, flags).await?);
         Ok((self.handles.open(inode, caller.thread, following), kernel::OPEN_FLAGS))
     }

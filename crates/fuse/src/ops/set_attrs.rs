@@ -4,17 +4,17 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use fuser::{Errno, FileAttr, FileHandle, INodeNo};
-use sixfold_fs::Client;
 use sixfold_fs::inode::Attrs;
-use sixfold_fs::ops::{Allocate, EmptyInTurn, SetAttrs};
+use sixfold_fs::ops::{Allocate, BeginTurn, EmptyInTurn, Pass, Phase, SetAttrs};
+use sixfold_fs::{Client, Conflict, Error, HardWait};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::reference::Flags;
 
 use super::Position;
 use crate::caller::Requester;
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::mount::Mount;
-use crate::notices::Truncation;
+use crate::notices::{Ticket, Truncation};
 use crate::order::Lock;
 
 const SET_GROUP_ID: u16 = 0o2000;
@@ -31,7 +31,11 @@ impl Mount {
         if self.kernel.is_own_thread(caller.thread) {
             self.end_burst(node);
         }
-        let group = self.kernels_group(node);
+        if self.is_holder(caller.thread) {
+            self.keep_hold(node).await;
+            return Err(Errno::EINTR.into());
+        }
+        let (group, mut turn) = (self.kernels_group(node), None);
         // This is how `chown(-1, -1)` comes. The kernel sends the same before a write that must drop the bits too.
         changes.drop_set_id |= changes == SetAttrs::default() && !inode.is_directory();
         let change = async {
@@ -44,36 +48,75 @@ impl Mount {
             if changes.size.is_some() && handle.is_none() {
                 _claim = self.claim(inode, &self.client.permissions(inode).await?, Flags::WRITES).await?;
             }
-            let _change = match changes.size {
-                Some(size) => Some(
-                    self.begin_truncation(node, size, self.may_have_more(node, size), caller.thread).await?,
-                ),
-                // A later write-back of earlier stores would move the time again.
-                None if changes.mtime.is_some() => self.save_stores(node).await.map(|()| None)?,
-                None => None,
-            };
-            if let Some((size, handle)) = changes.size.zip(handle) {
-                let truncation = self.truncation(node, handle, size, caller.thread).await;
-                if truncation != Truncation::Programs {
-                    let at = Position { inode, node, offset: size };
-                    return self.keep_size(at, truncation, caller).await;
+            let attrs = if let Some(offset) = changes.size {
+                let attrs = self.truncate(Position { inode, node, offset }, changes, handle, caller).await?;
+                turn = Some(attrs.turn);
+                attrs
+            } else {
+                if changes.mtime.is_some() {
+                    // A later write-back of earlier stores would move the time again.
+                    self.save_stores(node).await?;
                 }
-            }
-            let set = async |client: Client| match (changes.size, handle) {
-                // This is how `O_TRUNC` comes.
-                (Some(0), None) => {
-                    client
-                        .empty_in_turn(inode, EmptyInTurn { set: changes, own: self.left_empty_at(node) })
-                        .await
-                }
-                _ => client.set_attrs(inode, changes).await,
+                self.act(caller, async |client| client.set_attrs(inode, changes).await).await?
             };
-            let attrs = self.act(caller, set).await?;
             self.note_own_change(node, &attrs);
             Ok(attrs)
         };
-        let lock = if changes.size.is_some() { Lock::WriteBacks } else { Lock::Inode };
-        lock.is_held_by(self.set_attrs_reply(inode, node, caller.thread, change)).await
+        let reply = Lock::Inode.is_held_by(self.set_attrs_reply(inode, node, caller.thread, change));
+        if changes.size.is_none() {
+            return reply.await;
+        }
+        let reply = HardWait::killed_at(self.until_stores_must_go(node), Box::pin(reply)).await;
+        turn.into_iter().for_each(|turn| self.finish_turn(node, turn));
+        reply
+    }
+
+    /// Takes a [turn](sixfold_fs::ops::TurnId) only if the leader asks for one.
+    async fn truncate(
+        self: &Arc<Self>,
+        at @ Position { inode, node, offset: size }: Position,
+        set: SetAttrs,
+        handle: Option<FileHandle>,
+        caller: Requester,
+    ) -> Result<Attrs> {
+        let truncation = match handle {
+            Some(handle) => self.truncation(node, handle, size, caller.thread).await,
+            None => Truncation::Programs,
+        };
+        // This is how `O_TRUNC` comes.
+        let (empties, own) = (size == 0 && handle.is_none(), self.left_empty_at(node));
+        let commit = async |pass| {
+            let _change =
+                self.begin_truncation(node, size, self.may_have_more(node, size), caller.thread).await?;
+            if truncation != Truncation::Programs {
+                return self.keep_size(at, truncation, caller).await;
+            }
+            let set = async |client: Client| match client.with_pass(pass) {
+                client if empties => client.empty_in_turn(inode, EmptyInTurn { set, own }).await,
+                client => client.set_attrs(inode, set).await,
+            };
+            Ok(self.act(caller, set).await?)
+        };
+        let turn = self.turn_of(node);
+        let must_queue = turn.phase() != Phase::Quiet && truncation == Truncation::Programs;
+        let (mut ticket, mut conflict) =
+            (Ticket::from(Pass::Plain), must_queue.then_some(Conflict::Turn(turn)));
+        loop {
+            if let Some(conflict) = conflict {
+                // Other machines' holds may be behind appends that wait for the lease.
+                self.end_edits(node);
+                self.end_burst(node);
+                let last = std::mem::replace(&mut ticket, Pass::Plain.into()).pass;
+                ticket =
+                    Box::pin(self.next_ticket(node, (last, conflict), BeginTurn { empties, own })).await?;
+            }
+            match Lock::WriteBacks.is_held_by(commit(ticket.pass)).await {
+                Err(Failure::Volume(Error::Conflict(met @ (Conflict::Turn(_) | Conflict::Company(_))))) => {
+                    conflict = Some(met)
+                }
+                result => return result.inspect(|attrs| self.learn_turn(node, attrs.turn)),
+            }
+        }
     }
 
     /// Fails if the kernel may have stripped a set-group-id bit because the caller is not in an `old_group`.
@@ -87,7 +130,7 @@ impl Mount {
         let began = Instant::now();
         let attrs = self.client.permissions(inode).await?;
         if attrs.gid != old_group && caller.is_in(attrs.gid) && !caller.is_in(old_group) {
-            self.give_permissions_before_refusal(inode, node, &attrs, began).await;
+            self.give_permissions_before_refusal(inode, node, &attrs, began).await?;
             return Err(Errno::ESTALE.into());
         }
         Ok(())
@@ -105,7 +148,9 @@ impl Mount {
             (Truncation::Unknown, true) => {
                 // A truncation moves the times even if the size stays. On a local disk, so may a write that fails.
                 let nothing = Allocate { bytes: 0..0, zero: true, keep_size: true };
-                self.act(caller, async |client| client.allocate(at.inode, nothing.clone()).await).await?;
+                let touch =
+                    async |it: Client| it.with_pass(Pass::Urgent).allocate(at.inode, nothing.clone()).await;
+                self.act(caller, touch).await?;
                 Ok(self.client.stat(at.inode).await?)
             }
             (Truncation::Unknown, false) => Err(self.correct_end(at.inode, at.node).await),

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use fuser::{Errno, FallocateFlags, FileHandle};
-use sixfold_fs::ops::Allocate;
-use sixfold_fs::{Client, Error, LogError, Write};
+use sixfold_fs::ops::{Allocate, Pass};
+use sixfold_fs::{Client, Conflict, Error, LogError, Write};
 use sixfold_protocol::{IO_BYTES_MAX, InodeId, STRIPE};
 
 use super::Position;
@@ -68,14 +68,18 @@ impl Mount {
     ) -> Result<u32> {
         let (&Piece { to, drop_set_id, .. }, began) = (piece, Instant::now());
         let (is_sequel, mut earlier) = (turn.call.is_some(), turn.call.take());
-        if !is_sequel {
+        if is_sequel {
+            self.note_sequel(to.node, piece.data.len() as u32);
+        } else {
             self.long_writes.report_doubt(piece)?;
         }
         if let Some((offset, data)) = earlier.as_mut().and_then(|call| call.correction(piece)) {
             let corrected: Result<_> = Box::pin(async {
                 let _change = self.begin_write(to.node, Some(offset), data.len() as u64).await?;
                 let write = Write { offset: Some(offset), data, drop_set_id };
-                Ok(self.commit_write((Landing::AtOffset, false), to.inode, write, true, caller).await?)
+                Ok(self
+                    .commit_write((Landing::AtOffset, false, Pass::Urgent), to.inode, write, true, caller)
+                    .await?)
             })
             .await;
             corrected.inspect_err(|_| self.long_writes.note_doubt(piece.handle, &piece.data))?;
@@ -86,11 +90,14 @@ impl Mount {
         }
         turn.is_append = call.landing != Landing::AtOffset;
         if call.landing == Landing::AtEnd && call.committed == to.offset {
-            self.check_append(to, piece.has_o_append).await?;
+            self.note_append(to.node);
         } else if call.landing == Landing::Unknown && call.committed == to.offset {
             Box::pin(self.check_possible_append(to)).await?;
         }
+        let mut pass = Pass::Plain;
         while let Some(mut data) = self.next_part(&mut call, piece, series).await {
+            // A cover that hides a tear cannot be given back for a turn.
+            pass = if turn.cover.is_some() { Pass::Urgent } else { pass };
             let is_torn = match self.hide_tear((piece, series), &call, &mut data, turn).await {
                 Err(_) if call.committed > to.offset => break,
                 is_torn => is_torn?,
@@ -98,16 +105,21 @@ impl Mount {
             let (length, offset) = (data.len() as u64, Some(call.committed));
             let change =
                 self.begin_write(to.node, offset.filter(|_| call.landing != Landing::AtEnd), length).await;
-            let committed = match &change {
+            let mut committed = match &change {
                 Ok(_) => {
                     let write = Write { offset, data: data.clone(), drop_set_id };
-                    let manner = (call.landing, call.needs_edge(call.committed + length));
+                    let manner = (call.landing, call.needs_edge(call.committed + length), pass);
                     self.commit_write(manner, to.inode, write, is_torn, caller).await
                 }
                 Err(_) if call.committed > to.offset => break,
                 Err(dead) => return Err(dead.errno().into()),
             };
             drop(change);
+            if let Err(Error::Conflict(Conflict::Turn(met))) = committed {
+                turn.cover = None;
+                let Err(error) = Box::pin(self.outwait_turn(to.node, met, &mut pass)).await else { continue };
+                committed = Err(error);
+            }
             turn.cover.take_if(|_| !is_torn);
             let is_later = is_sequel || call.committed > to.offset;
             self.long_writes.note_commit(to.inode, &committed, is_later || call.is_spliced);
@@ -119,10 +131,7 @@ impl Mount {
                 Ok(landed) => call.advance(landed),
                 // The call ends short, and counts exactly the bytes that are committed.
                 Err(_) if call.committed > to.offset => break,
-                Err(Error::NotAtEnd) => {
-                    self.check_append(to, piece.has_o_append).await?;
-                    return Err(self.correct_end(to.inode, to.node).await);
-                }
+                Err(Error::NotAtEnd) => return Err(self.correct_end(to.inode, to.node).await),
                 Err(error) => return Err(error.into()),
             }
         }
@@ -140,7 +149,7 @@ impl Mount {
     /// Gives where the bytes lie. An append that `needs_edge` may leave some out.
     async fn commit_write(
         &self,
-        (landing, needs_edge): (Landing, bool),
+        (landing, needs_edge, pass): (Landing, bool, Pass),
         inode: InodeId,
         write: Write,
         is_torn: bool,
@@ -156,8 +165,11 @@ impl Mount {
             };
             start.map(|start| start..start.saturating_add(write.data.len() as u64))
         };
-        let landed =
-            self.act_for_sender(caller, async |client: Client| commit(client.tearing(is_torn)).await).await?;
+        let landed = self
+            .act_for_sender(caller, async |client: Client| {
+                commit(client.tearing(is_torn).with_pass(pass)).await
+            })
+            .await?;
         self.meter.note(|usage| usage.written_bytes += landed.end.saturating_sub(landed.start));
         Ok(landed)
     }
@@ -182,16 +194,22 @@ impl Mount {
             return Ok(0);
         }
         let end = to.offset.saturating_add(length.into());
-        let change = self.begin_copy(to.node, to.offset..end).await.inspect_err(|failure| {
-            if failure.errno() == Errno::EOPNOTSUPP {
-                let copy = SplicedCopy { to: to.offset..to.offset.saturating_add(asked), data: data.clone() };
-                self.spliced_copies.expect((handle, caller.thread), copy);
-            }
-        })?;
-        let write = Write { offset: Some(to.offset), data, drop_set_id: true };
-        let began = Instant::now();
-        let committed = self.commit_write((Landing::AtOffset, false), to.inode, write, false, caller).await;
-        drop(change);
+        let mut pass = Pass::Plain;
+        let (began, committed) = loop {
+            let change = self.begin_copy(to.node, to.offset..end).await.inspect_err(|failure| {
+                if failure.errno() == Errno::EOPNOTSUPP {
+                    let copy =
+                        SplicedCopy { to: to.offset..to.offset.saturating_add(asked), data: data.clone() };
+                    self.spliced_copies.expect((handle, caller.thread), copy);
+                }
+            })?;
+            let write = Write { offset: Some(to.offset), data: data.clone(), drop_set_id: true };
+            let (began, manner) = (Instant::now(), (Landing::AtOffset, false, pass));
+            let committed = self.commit_write(manner, to.inode, write, false, caller).await;
+            drop(change);
+            let Err(Error::Conflict(Conflict::Turn(met))) = committed else { break (began, committed) };
+            Box::pin(self.outwait_turn(to.node, met, &mut pass)).await?;
+        };
         if committed.is_ok() {
             self.note_written(to, end, end, began, caller.thread, Extender::Caller).await;
         }
@@ -215,10 +233,22 @@ impl Mount {
                 .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE),
             keep_size: mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE),
         };
-        let change = self.begin_allocation(from.node, &allocate.bytes, allocate.zero, caller.thread).await?;
-        let began = Instant::now();
-        self.act(caller, async |client| client.allocate(from.inode, allocate.clone()).await).await?;
-        drop(change);
+        let mut pass = Pass::Plain;
+        let began = loop {
+            let change =
+                self.begin_allocation(from.node, &allocate.bytes, allocate.zero, caller.thread).await?;
+            let began = Instant::now();
+            let committed = self
+                .act(caller, async |client| {
+                    client.with_pass(pass).allocate(from.inode, allocate.clone()).await
+                })
+                .await;
+            drop(change);
+            let Err(Error::Conflict(Conflict::Turn(met))) = committed else {
+                break committed.map(|()| began)?;
+            };
+            Box::pin(self.outwait_turn(from.node, met, &mut pass)).await?;
+        };
         if !allocate.keep_size {
             let end = allocate.bytes.end;
             self.note_written(from, end, end, began, caller.thread, Extender::Mount).await;

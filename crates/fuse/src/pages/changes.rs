@@ -23,6 +23,8 @@ use crate::quirks::Syscall;
 
 /// An edit that has not returned after this long is taken to be waiting for a locked page.
 const EDIT_RETURNS_WITHIN: Duration = Duration::from_millis(200);
+/// A drop of clean pages takes microseconds.
+const DROP_STUCK_AFTER: Duration = Duration::from_millis(32);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// How long an edit may be all that keeps a lease from another machine.
 const EDIT_KEEPS_LEASE_FOR: Duration = Duration::from_secs(5);
@@ -90,8 +92,8 @@ impl Mount {
         pages.check_alive().map(|()| change)
     }
 
-    /// Must come before a truncation to `size`, which `may_shrink` the kernel's. This drops no page, because the
-    /// kernel writes none back until it has the answer.
+    /// Must come before a truncation to `size`, which `may_shrink` the kernel's. The kernel zeroes the page
+    /// that it cuts, also for a pipe that has been given it, so that one is dropped first.
     pub(crate) async fn begin_truncation(
         self: &Arc<Self>,
         node: INodeNo,
@@ -101,15 +103,76 @@ impl Mount {
     ) -> Result<Change> {
         let pages = self.pages_or_new(node)?;
         if may_shrink && size > 0 || pages.look(|state| state.is_used) {
-            self.begin_edit(&pages, 0..0, Some(thread)).await?;
+            let epoch = self.begin_edit(&pages, 0..0, Some(thread)).await?;
+            self.client.spawn(self.clone().watch_truncation(pages.clone(), epoch));
         }
         let change = pages.begin_change(&pages.page_read, Lock::PageRead).await;
+        if may_shrink && cuts_a_page(&(0..size)) && pages.look(|state| state.served.contains(&size)) {
+            // A drop that waits for its write-back has the page's lock, and so still comes before the cut.
+            let (this, own) = (self.clone(), pages.clone());
+            self.client.spawn(async move { this.sweep(&own, size - 1..size).await });
+            let dropped = pages.until(|state| !state.served.contains(&size));
+            select(pin!(dropped), pin!(self.until_sweep_is_stuck(&pages))).await;
+        }
         pages.update(|state| {
             if may_shrink && state.is_used {
                 state.tail = Some(state.tail.map_or(size, |tail| tail.min(size)));
             }
         });
-        self.await_stores(node).await.map(|()| change)
+        match select(pin!(self.await_stores(node)), pin!(self.until_stores_must_go(node))).await {
+            Either::Left((saved, _)) => saved.map(|()| change),
+            Either::Right(_) => Err(Errno::EIO.into()),
+        }
+    }
+
+    /// Returns once a recall waits for a write-back, which the kernel keeps back until a truncation here is answered.
+    pub(crate) async fn until_stores_are_stuck(&self, node: INodeNo) {
+        let Ok(pages) = self.pages_or_new(node) else { return };
+        // Machines that take turns at storing would wait for the proof at every truncation.
+        let has_stored = pages.until(|state| state.is_recalled && state.may_be_dirty() && state.arrived > 0);
+        select(pin!(has_stored), pin!(self.until_stuck(node, |state| state.is_recalled))).await;
+    }
+
+    /// The same for a lease that may soon lapse. The truncation must fail then, or its pages would outlast that.
+    pub(crate) async fn until_stores_must_go(&self, node: INodeNo) {
+        self.until_stuck(node, |state| state.is_doubted).await
+    }
+
+    async fn until_stuck(&self, node: INodeNo, matters: fn(&State) -> bool) {
+        let Ok(pages) = self.pages_or_new(node) else { return };
+        loop {
+            pages.until(matters).await;
+            self.until_sweep_is_stuck(&pages).await;
+            if pages.look(matters) {
+                return;
+            }
+        }
+    }
+
+    pub(crate) fn is_lease_recalled(&self, node: INodeNo) -> bool {
+        self.pages(node).is_some_and(|pages| pages.look(|state| state.is_recalled))
+    }
+
+    pub(crate) fn may_be_dirty(&self, node: INodeNo) -> bool {
+        self.pages(node).is_some_and(|pages| pages.look(State::may_be_dirty))
+    }
+
+    /// Nothing else shows that a page has stores.
+    async fn until_sweep_is_stuck(&self, pages: &Pages) {
+        let left = |state: &State| (state.sweeps > 0 && state.may_be_dirty()).then_some(state.served.bytes);
+        loop {
+            pages.until(|state| left(state).is_some()).await;
+            let before = pages.look(left);
+            let progress = pin!(pages.until(|state| left(state) < before));
+            if let Either::Right(_) = select(progress, pin!(self.client.sleep(DROP_STUCK_AFTER))).await {
+                return;
+            }
+        }
+    }
+
+    /// For a call that has the kernel's lock on the node, and has yet to commit anything. No barrier can pass it.
+    pub(crate) fn end_edits(&self, node: INodeNo) {
+        self.pages(node).into_iter().for_each(|pages| pages.end_edit(u64::MAX));
     }
 
     /// Must come before an allocation, which may `zero` its bytes.
@@ -140,13 +203,13 @@ impl Mount {
         self.begin_write(node, Some(bytes.start), bytes.end - bytes.start).await
     }
 
-    /// An edit that zeroes bytes names its thread, and takes the lease if any open file could have the page.
+    /// An edit that zeroes bytes names its thread, and takes the lease if any open file could have the page. Gives its epoch.
     async fn begin_edit(
         self: &Arc<Self>,
         pages: &Arc<Pages>,
         hole: Range<u64>,
         zeroer: Option<u32>,
-    ) -> Result<()> {
+    ) -> Result<u64> {
         // This call has the kernel's lock on the node, so the last one has returned.
         pages.end_edit(u64::MAX);
         let (mut hold, mut caller) = (None, None);
@@ -168,7 +231,20 @@ impl Mount {
                 .await;
             });
         }
-        Ok(())
+        Ok(epoch)
+    }
+
+    /// The kernel discards every reply until a truncation has cut its pages. So this finds its end without a lock, and for any caller.
+    async fn watch_truncation(self: Arc<Self>, pages: Arc<Pages>, epoch: u64) {
+        let is_over =
+            |state: &State| state.edit.as_ref().is_none_or(|edit| edit.epoch != epoch || edit.hold.is_none());
+        while !pages.look(is_over) {
+            pages.until(|state| state.is_recalled || is_over(state)).await;
+            self.client.sleep(LOOK_EVERY).await;
+            if !pages.look(is_over) && self.has_truncation_returned(pages.node).await {
+                pages.end_edit(epoch);
+            }
+        }
     }
 
     /// An edit's barrier may be behind a write, that behind a fault of the same process, and that behind another machine which is

@@ -132,7 +132,7 @@ impl Mount {
     }
 
     /// Pauses before another try, or gives the error back.
-    pub(super) async fn wait_out(&self, inode: InodeId, error: Error) -> sixfold_fs::Result<()> {
+    pub(crate) async fn wait_out(&self, inode: InodeId, error: Error) -> sixfold_fs::Result<()> {
         // A set with no room at all refuses the exclusive lease, even for a load.
         let may_pass = is_outage(&error) || matches!(error, Error::Log(LogError::Full(_)));
         if !may_pass || error.is_ruin() || self.note_outage(inode) || HardWait::is_over() {

@@ -23,8 +23,12 @@ impl Mount {
     }
 
     /// Must come before a reply with this count, which may already lack a link that the kernel will subtract.
+    /// The barrier that ends this may be behind a hold, which shows as much.
     pub(crate) fn wait_for_remover(&self, node: INodeNo, links: u32) {
-        if links > 0 && self.tree.with_link_count(node, |count| count.is_about_to_fall()) == Some(true) {
+        if links > 0
+            && self.tree.with_link_count(node, |count| count.is_about_to_fall()) == Some(true)
+            && !self.is_held(node)
+        {
             self.kernel.void_replies(node);
         }
     }

@@ -22,11 +22,7 @@ impl Mount {
 
     /// Gives the copy that the kernel has afterwards, unless the refresh fails or takes too long.
     pub(crate) async fn refresh(&self, inode: InodeId, node: INodeNo, goal: Goal) -> Option<KernelCopy> {
-        let limit = if matches!(goal, Goal::Permissions | Goal::Links) {
-            PERMISSION_REFRESH_MAX
-        } else {
-            SIZE_REFRESH_MAX
-        };
+        let limit = if goal == Goal::Links { PERMISSION_REFRESH_MAX } else { SIZE_REFRESH_MAX };
         self.refresh_within(limit, inode, node, goal.clone()).await.unwrap_or_else(|| {
             tracing::warn!(%inode, ?goal, "waited {limit:?} for the kernel to take an inode's attributes");
             None
@@ -41,18 +37,24 @@ impl Mount {
         node: INodeNo,
         goal: Goal,
     ) -> Option<Option<KernelCopy>> {
-        let refresh = async {
-            let by = |route| self.kernel.refresh(inode, node, route, goal.clone());
-            let mut taken =
-                by(Route::Number(self.with_copy(node, |copy| copy.generation()).unwrap_or(0))).await;
-            if taken == Err(Miss::Unreached) && self.handles.is_open(inode) {
-                taken = by(Route::Descriptor).await;
-            }
-            taken.ok()
-        };
+        let refresh = self.refresh_without_limit(inode, node, goal);
         let wait = self.sleep_while_running(limit);
         let Either::Left((taken, _)) = select(pin!(refresh), pin!(wait)).await else { return None };
         Some(taken)
+    }
+
+    pub(crate) async fn refresh_without_limit(
+        &self,
+        inode: InodeId,
+        node: INodeNo,
+        goal: Goal,
+    ) -> Option<KernelCopy> {
+        let by = |route| self.kernel.refresh(inode, node, route, goal.clone());
+        let mut taken = by(Route::Number(self.with_copy(node, |copy| copy.generation()).unwrap_or(0))).await;
+        if taken == Err(Miss::Unreached) && self.handles.is_open(inode) {
+            taken = by(Route::Descriptor).await;
+        }
+        taken.ok()
     }
 }
 

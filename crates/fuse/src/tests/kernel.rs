@@ -36,7 +36,7 @@ const PROGRAM: Requester = Requester { uid: 1, gid: 1, thread: 1 << 23 };
 const REFRESHER: Requester = Requester { thread: PROGRAM.thread + 1, ..PROGRAM };
 const NOTIFICATION_TAKES: Duration = Duration::from_micros(70);
 const RAISER: u32 = PROGRAM.thread + 3;
-const GATEKEEPER: Requester = Requester { thread: PROGRAM.thread + 9, ..PROGRAM };
+const HOLDER: Requester = Requester { thread: PROGRAM.thread + 9, ..PROGRAM };
 
 pub(super) struct SimKernel {
     this: Weak<Self>,
@@ -446,9 +446,11 @@ impl SimKernel {
         match goal {
             Goal::Permissions if self.getattr(REFRESHER, false).await?.perm == self.mode() => {}
             Goal::Permissions | Goal::Links => self.setattr(REFRESHER, SetAttrs::default()).await?,
+            Goal::Reply => _ = self.getattr(REFRESHER, false).await?,
+            Goal::Probe if self.copy.lock().is_unstable => return Err(fuser::Errno::EAGAIN.into()),
             Goal::WriteBack => self.msync().await?,
             Goal::Size => while self.getattr(REFRESHER, false).await?.size != self.size() {},
-            Goal::Lock => _ = self.setattr(GATEKEEPER, SetAttrs::default()).await,
+            Goal::Hold { .. } => _ = self.setattr(HOLDER, SetAttrs::default()).await,
             _ => {}
         }
         Ok(())
@@ -539,8 +541,8 @@ impl Kernel for SimKernel {
     }
 
     fn goal_of(&self, thread: u32) -> Option<Goal> {
-        (thread == GATEKEEPER.thread)
-            .then_some(Goal::Lock)
+        (thread == HOLDER.thread)
+            .then_some(Goal::Hold { is_for_gap: false })
             .or((thread == REFRESHER.thread).then_some(Goal::Size))
     }
 

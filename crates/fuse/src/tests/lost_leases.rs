@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use fuser::INodeNo;
 use futures::future::try_join_all;
+use sixfold_fs::HardWait;
 use sixfold_fs::inode::{FILE_LOCKS_MAX, FileLock, FileLockOwner};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::reference::Flags;
 
 use super::{Machine, SEEDS, Studio, resize, succeed, write_at};
 use crate::failure::Result;
+use crate::kernel::page_bytes;
 
 /// Has the first machine repeat an `edit` beside page-ins, and pauses it at any moment while the second writes a 7
 /// at `offset`. All calls must soon go on, and the first machine's page must be the file's.
@@ -248,4 +250,24 @@ fn two_hard_mounts_keep_their_stores_in_a_set_that_can_only_be_read() {
 #[test]
 fn two_soft_mounts_keep_their_stores_in_a_set_that_can_only_be_read() {
     store_in_an_outage(false);
+}
+
+#[test]
+fn a_truncation_that_waits_for_its_servers_keeps_no_page_beyond_the_lease() {
+    for (is_hard, delay) in [(true, 0), (true, 3500), (false, 3500)] {
+        let mut studio = Studio::new(0, 3 * page_bytes(), &[libc::O_RDWR, libc::O_WRONLY]);
+        let Machine { host, kernel, mount, .. } = studio.machines[0].clone();
+        studio.on(0, async |it| {
+            it.kernel.touch(0, |_| 1).await.and(it.kernel.touch(page_bytes(), |byte| byte).await)
+        });
+        studio.stage.cut_off(host, true);
+        studio.stage.pass(Duration::from_millis(delay));
+        let own = kernel.clone();
+        let truncation = Box::pin(async move { own.set_attrs(resize(4 * page_bytes())).await });
+        is_hard.then(|| mount.make_hard());
+        let wait = if is_hard { HardWait::default() } else { HardWait::soft() };
+        let _truncation = studio.stage.start(host, wait.around(truncation));
+        studio.on(1, async |machine| write_at(&machine, page_bytes(), 7).await);
+        assert!(!kernel.has_pages(), "a load would give old bytes");
+    }
 }

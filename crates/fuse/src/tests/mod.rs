@@ -7,6 +7,7 @@ mod many_files;
 mod programs;
 mod sizes;
 mod tears;
+mod truncations;
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -207,20 +208,25 @@ fn no_fault_starves_beside_truncations_by_threads_that_proc_hides() {
     });
 }
 
-/// In each round the file is cut, and a byte is written beyond the cut a moment later.
-fn write_beside_a_truncation(check: fn(bool, bool)) {
+/// In each round the file is cut, and a byte is written beyond the cut a moment later. Below level 3, no cut `has_turn`.
+fn write_beside_a_truncation(has_turn: bool, check: fn(bool, bool)) {
     on_seeds(|seed| {
         let mut studio = Studio::new(seed, 3001, &[libc::O_WRONLY, libc::O_WRONLY, libc::O_RDWR]);
-        let mapper = studio.machines[2].kernel.clone();
+        let (mapper, file, (host, cutter)) =
+            (studio.machines[2].kernel.clone(), studio.file, studio.stage.add_host());
         for _ in 0..ROUNDS {
             studio.on(1, async |machine| write_at(&machine, 3000, 1).await);
+            let cutter = cutter.clone();
+            let cut = (!has_turn)
+                .then(|| studio.stage.start(host, async move { cutter.set_attrs(file, resize(100)).await }));
             studio.everywhere(1, |machine, _| {
                 let mapper = mapper.clone();
                 async move {
                     let (kernel, client) = (&machine.kernel, &machine.mount.client);
                     client.sleep(Duration::from_micros(kernel.below(1 + 3000 * machine.index as u64))).await;
                     match machine.index {
-                        0 => kernel.set_attrs(resize(100)).await?,
+                        0 if has_turn => kernel.set_attrs(resize(100)).await?,
+                        0 => {}
                         1 => {
                             write_at(&machine, 3000, 1).await?;
                             let (loaded, read) = (mapper.size(), mapper.end_of_read().await?);
@@ -232,19 +238,27 @@ fn write_beside_a_truncation(check: fn(bool, bool)) {
                     Ok(())
                 }
             });
+            cut.into_iter().for_each(|cut| _ = studio.stage.finish(cut).unwrap());
         }
     });
 }
 
 #[test]
 fn a_read_has_a_write_that_has_raced_with_a_truncation() {
-    write_beside_a_truncation(|_, is_read| assert!(is_read, "a read would end early"));
+    for has_turn in [false, true] {
+        write_beside_a_truncation(has_turn, |_, is_read| assert!(is_read, "a read would end early"));
+    }
+}
+
+#[test]
+fn a_mapping_has_a_write_that_has_raced_with_a_truncation() {
+    write_beside_a_truncation(true, |has_size, _| assert!(has_size, "a load would fail"));
 }
 
 #[test]
 #[ignore = "known issue: raise-behind-cut"]
-fn a_mapping_has_a_write_that_has_raced_with_a_truncation() {
-    write_beside_a_truncation(|has_size, _| assert!(has_size, "a load would fail"));
+fn so_it_has_if_the_truncation_took_no_turn() {
+    write_beside_a_truncation(false, |has_size, _| assert!(has_size, "a load would fail"));
 }
 
 #[test]

@@ -158,7 +158,6 @@ fn a_busy_appender_finds_its_position_again_after_a_truncation_elsewhere() {
 }
 
 #[test]
-#[ignore = "known issue: queued-appends"]
 fn so_do_appenders_that_queue_for_the_inodes_lock() {
     append_beside_a_truncation(2);
 }
@@ -278,14 +277,12 @@ fn no_append_is_refused_beside_truncations_and_faults() {
 }
 
 #[test]
-#[ignore = "known issue: refused-append"]
 fn nor_is_one_whose_file_got_o_append_from_fcntl() {
     append_beside_truncations_and_faults(libc::O_RDWR);
 }
 
 /// `access` and `chdir` ask for the attributes, and then go by the kernel's copy. The end of a write voids that reply.
 #[test]
-#[ignore = "known issue: permissions-by-timer"]
 fn a_check_goes_by_no_old_mode_although_refreshes_are_held_up() {
     let mut studio = Studio::new(0, 100, &[libc::O_WRONLY; 2]);
     let checker = studio.machines[1].clone();
@@ -306,4 +303,24 @@ fn an_append_that_overlaps_nothing_gets_its_position_after_a_race() {
         studio.everywhere(1, async |machine, _| append(machine).await.map(drop));
     }
     assert_eq!(studio.on(0, append), 3 * u64::from(ROUNDS) + 1, "the position is wrong");
+}
+
+#[test]
+fn changes_of_mode_hold_up_no_append_to_a_mapped_file() {
+    on_seeds(|seed| {
+        Studio::new(seed, 100, &[APPENDS; 3]).everywhere(3, async |machine, thread| {
+            let Machine { kernel, mount, .. } = &machine;
+            for round in 0..ROUNDS / 2 {
+                let (began, mode) = (mount.client.now(), Some(0o600 | u16::from(round)));
+                match thread {
+                    0 => _ = append(machine.clone()).await?,
+                    1 => _ = kernel.touch(0, |byte| byte).await?,
+                    _ => kernel.set_attrs(SetAttrs { mode, ..SetAttrs::default() }).await?,
+                }
+                assert!(mount.client.now() - began < Duration::from_millis(600), "a call has stalled");
+                mount.client.sleep(Duration::from_micros(kernel.below(30_000))).await;
+            }
+            Ok(())
+        });
+    });
 }

@@ -12,6 +12,7 @@ use super::Results;
 use super::queue::Queue;
 use crate::cache::Cache;
 use crate::call::{Call, Caller};
+use crate::company::Company;
 use crate::context::Context;
 use crate::reply_cache::{Tried, run_once};
 use crate::{Object, StateMachine};
@@ -29,6 +30,7 @@ pub(super) struct Limits {
     pub(super) may_write: bool,
     /// The lock term in which they run.
     pub(super) term: Option<TermId>,
+    pub(super) company: Company,
 }
 
 /// What a batch has done. None of its answers may be given before its changes, and all earlier ones, are committed.
@@ -60,8 +62,8 @@ pub(super) fn run<S: StateMachine>(
     own: Caller,
     limits: Limits,
 ) -> Ran<S> {
-    let mut object =
-        Object::new(inode, (cx.now, cx.wall), cx.sessions, committed.seq, cache).in_term(limits.term);
+    let mut object = Object::new(inode, (cx.now, cx.wall), cx.sessions, committed.seq, cache)
+        .in_term(limits.term, &limits.company);
     let (mut results, mut deferrable, mut too_old) = (Vec::new(), Vec::new(), Vec::new());
     let (mut parked, mut bytes, mut is_urgent) = (Vec::new(), 0, false);
     let (mut wants, mut wants_of_reads) = (Vec::new(), Vec::new());

@@ -67,6 +67,7 @@ impl<S: StateMachine> Inode<S> {
             let reads = S::reads(&call.op, &self.cache.state);
             match self.copy(cx, &reads, &call.properties.data) {
                 Some(covered) => {
+                    self.visits.note(client, cx.now);
                     self.give(cx, asked, self.cache.metadata.clone(), covered);
                     call.hand_back(
                         cx,
@@ -101,6 +102,9 @@ impl<S: StateMachine> Inode<S> {
     /// Gives a call its answer. A remote read of an inode that is changing gets leases on the parts that are not.
     pub(super) fn answer(&mut self, cx: &mut Context, call: Call<S>, answer: Answer<S>) {
         let mut named = Vec::new();
+        if !call.is_own() {
+            self.visits.note(call.id.client, cx.now);
+        }
         if let Some(lessee) = call.reader() {
             let reads = S::reads(&call.op, &self.cache.state);
             reads.part.iter().for_each(|part| self.lease_parts(cx, part, lessee));

@@ -60,6 +60,8 @@ pub(super) struct Held {
     /// As of when the server had the term's start, unless that surely needs no notice.
     pub(super) audiences: Option<Box<Audiences>>,
     pub(super) unnoticed: Option<Box<Change>>,
+    /// Who hears of every size, as of the server's last word.
+    pub(super) audience: u64,
 }
 
 impl Grants {
@@ -138,6 +140,7 @@ impl Grants {
                 if version.term == self.request.term =>
             {
                 (held.state.last, held.unnoticed) = (*version, None);
+                held.audience = audiences.unwrap_or_default().of_sizes();
                 if *version == self.start {
                     held.audiences = audiences.map(Box::new);
                 }
@@ -262,6 +265,10 @@ impl Grants {
         let change = (0..SET_SIZE).find_map(|slot| in_sync(slot)?.unnoticed.as_deref().copied());
         let report = |slot| Some(in_sync(slot)?.audiences.as_deref().copied().unwrap_or_default());
         (change.unwrap_or(Change::UNKNOWN), std::array::from_fn(report))
+    }
+
+    pub(super) fn audiences(&self) -> [Option<u64>; SET_SIZE] {
+        std::array::from_fn(|slot| self.get(slot).map(|held| held.audience))
     }
 
     pub(super) fn count_in_sync(&self) -> usize {

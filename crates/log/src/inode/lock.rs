@@ -431,9 +431,10 @@ impl Lock {
 impl Term {
     fn note_grant(&mut self, slot: usize, grant: Grant) {
         let Grant { id, replica_state: state, metadata, waiter, fragments, audiences, unnoticed } = grant;
+        let (audience, unnoticed) = (audiences.unwrap_or_default().of_sizes(), unnoticed.map(Box::new));
         let audiences =
             audiences.filter(|_| state.committed < state.last || metadata.is_recovered).map(Box::new);
-        self.grants.insert(slot, Held { id, state, waiter, audiences, unnoticed: unnoticed.map(Box::new) });
+        self.grants.insert(slot, Held { id, state, waiter, audiences, unnoticed, audience });
         if let (Phase::Asking(asking), false) = (&mut self.phase, state.partial) {
             if asking.metadata.iter().all(|(version, _)| *version != state.last) {
                 asking.metadata.push((state.last, metadata));

@@ -276,10 +276,10 @@ fn a_sendfile_or_a_copy_may_be_interrupted_only_by_a_truncation_elsewhere_and_a_
 }
 
 #[test]
-fn an_append_may_be_refused_only_after_a_truncation_elsewhere() {
+fn an_append_is_never_refused() {
     let after =
         |caller, call| History::new().then(caller, call, Done).then(HERE, Call::Append(FD), Failed(EINTR));
-    after(THERE, Call::Truncate(FD, 0)).is_accepted();
+    after(THERE, Call::Truncate(FD, 0)).is_rejected();
     after(NEIGHBOUR, Call::FallBehind).is_rejected();
     after(NEIGHBOUR, Call::Truncate(FD, 0)).is_rejected();
     after(THERE, Call::FallBehind).is_rejected();

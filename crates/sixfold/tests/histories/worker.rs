@@ -345,7 +345,7 @@ impl Worker {
             Call::CopyRange(slot, offset) => return copy(self.fd(*slot), *offset),
             Call::Pread(slot) => {
                 let count = if scale == 1 { FILE_SIZE_MAX } else { HEAD };
-                return self.read(*slot, 0, count, |bytes| contents(bytes, true));
+                return self.read(*slot, 0, count, contents);
             }
             Call::PreadByte(slot, offset) => {
                 return self.read(*slot, *offset, 1, |bytes| Outcome::Byte(bytes.first().copied()));
@@ -558,10 +558,9 @@ fn copy(file: &OwnedFd, offset: u8) -> Result<Outcome> {
     Ok(if copied == 0 { Outcome::Byte(None) } else { Outcome::Done })
 }
 
-/// A read that is not atomic can meet the zeros with which a truncation clears a page.
-fn contents(bytes: &[u8], is_atomic: bool) -> Outcome {
+fn contents(bytes: &[u8]) -> Outcome {
     let (start, tail) = bytes.split_at(HEAD.min(bytes.len()));
-    if tail.iter().any(|&byte| byte != APPENDED && (is_atomic || byte != 0)) {
+    if tail.iter().any(|&byte| byte != APPENDED) {
         return Outcome::Nonsense(format!("bytes that nobody wrote: \"{}\"", bytes.escape_ascii()));
     }
     let mut head = [0; HEAD];
@@ -573,7 +572,7 @@ fn send(file: &OwnedFd) -> Result<Outcome> {
     let copy = File::from(fs::memfd_create("copy", fs::MemfdFlags::empty())?);
     let mut bytes = vec![0; fs::sendfile(&copy, file, Some(&mut 0), FILE_SIZE_MAX)?];
     copy.read_exact_at(&mut bytes, 0).unwrap();
-    Ok(contents(&bytes, false))
+    Ok(contents(&bytes))
 }
 
 fn range_lock(file: &OwnedFd, command: i32, request: &LockRequest) -> Result<libc::flock> {

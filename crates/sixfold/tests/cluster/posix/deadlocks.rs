@@ -127,7 +127,6 @@ fn a_process_that_maps_writes_and_truncates_on_two_mounts_goes_on() {
 }
 
 #[test]
-#[ignore = "known issue: hidden-truncation-keeps-its-lease"]
 fn so_does_one_that_is_hidden_with_no_long_wait() {
     let (cluster, _, there) = shared_file(&[0; 8192]);
     let blind = BlindMount::new(&cluster);

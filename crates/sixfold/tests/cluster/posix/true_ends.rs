@@ -6,8 +6,9 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::Command;
 use std::ptr::null_mut;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::fs::{Advice, fadvise};
 use rustix::process::Signal;
@@ -84,7 +85,6 @@ fn another_machines_truncation_spares_what_is_in_a_pipe() {
 }
 
 #[test]
-#[ignore = "known issue: cut-zeroes-a-pipe"]
 fn this_machines_truncation_spares_what_is_in_a_pipe() {
     assert_a_pipe_is_spared(0);
 }
@@ -171,4 +171,29 @@ fn a_kernel_takes_a_smaller_size_although_its_file_is_being_unlinked() {
             fs::hard_link(&path, &link).and_then(|()| fs::remove_file(&link)).unwrap();
         }
     });
+}
+
+#[test]
+fn truncations_that_wait_for_one_set_hold_up_none_on_another() {
+    let cluster = Cluster::up("--sets 2");
+    let [near, far] = [0, 1].map(|set| folder_on(&cluster, set));
+    let open = |name: String| [0, 1].map(|mount| open_named(&cluster, mount, &name));
+    let ([sound, _elsewhere], is_over) = (open(format!("{near}/log")), AtomicBool::new(false));
+    let waiting = Vec::from_iter((0..60).map(|number| open(format!("{far}/{number}"))));
+    waiting.iter().map(|[file, _]| file).chain([&sound]).for_each(|file| file.set_len(1 << 20).unwrap());
+    let took = thread::scope(|scope| {
+        for [file, _] in &waiting {
+            let sizes = (0..1 << 20).rev().take_while(|_| !is_over.load(Ordering::Relaxed));
+            scope.spawn(|| sizes.for_each(|size| _ = file.set_len(size)));
+        }
+        sleep(Duration::from_secs(1));
+        [6, 7].into_iter().for_each(|server| cluster.pause(Node::Server(server)));
+        sleep(Duration::from_millis(500));
+        let began = Instant::now();
+        let took = sound.set_len(0).map(|()| began.elapsed());
+        is_over.store(true, Ordering::Relaxed);
+        [6, 7].into_iter().for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+        took.unwrap()
+    });
+    assert!(took < Duration::from_secs(4), "the truncation has waited {took:?}");
 }

@@ -300,11 +300,8 @@ pub(crate) fn racing_stores(record: &Record, history: &[&Record]) -> Vec<(u8, u8
 
 /// Whether a `sendfile` or a copy got `EINTR` because its mount could not give the kernel a smaller size. For that, another
 /// mount must have truncated the file, and this one must be writing or setting attributes, or have tried for half a second.
-///
-/// An append, whose `O_APPEND` comes from `fcntl` here, may meet the known issue `refused-append`. That takes such a
-/// truncation.
 pub(crate) fn is_rightly_interrupted(record: &Record, history: &[&Record]) -> bool {
-    if !matches!(record.call, Call::Sendfile(_) | Call::CopyRange(..) | Call::Append(_))
+    if !matches!(record.call, Call::Sendfile(_) | Call::CopyRange(..))
         || record.outcome != Outcome::Failed(EINTR)
     {
         return false;
@@ -325,9 +322,6 @@ pub(crate) fn is_rightly_interrupted(record: &Record, history: &[&Record]) -> bo
         .iter()
         .filter(|other| other.start <= record.end)
         .partition(|other| other.caller.mount == record.caller.mount);
-    if matches!(record.call, Call::Append(_)) {
-        return elsewhere.into_iter().any(truncates);
-    }
     let is_held_up = here.into_iter().any(|other| record.start <= other.end && holds_up(other));
     elsewhere.into_iter().any(truncates) && (is_held_up || record.end - record.start >= BEHIND_AFTER)
 }
@@ -389,9 +383,7 @@ impl Step<'_> {
             Chgrp(_, gid) => self.chgrp(*gid),
             Truncate(_, size) => self.truncate(self.held()?, *size).and_then(|()| self.succeed()),
             Pwrite(_, offset, byte) => self.write(Some(*offset), self.if_shown(*byte)),
-            Append(_) | CopyRange(..) | Sendfile(_) if self.entry.is_rightly_interrupted => {
-                Err(Stop::Returned)
-            }
+            CopyRange(..) | Sendfile(_) if self.entry.is_rightly_interrupted => Err(Stop::Returned),
             Append(_) => self.write(None, crate::call::APPENDED),
             Store(_, offset, byte) => self.store(*offset, self.if_shown(*byte)),
             CopyRange(_, offset) => self.copy(*offset),

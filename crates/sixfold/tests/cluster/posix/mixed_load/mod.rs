@@ -47,7 +47,6 @@ fn all_interfaces() -> Vec<Option<Interface>> {
     Interface::all().into_iter().map(Some).chain([None]).collect()
 }
 
-/// Hidden calls on two files are the known issue `hidden-truncation-keeps-its-lease`.
 #[test]
 fn every_call_returns_beside_all_the_others() {
     let all = Mix { has_signals: true, ..plain(&Call::ALL) };
@@ -99,7 +98,6 @@ fn a_long_write_gets_its_turn_beside_stores_on_other_machines() {
 }
 
 #[test]
-#[ignore = "known issue: hidden-truncation-keeps-its-lease"]
 fn hidden_truncations_hold_up_no_write_from_a_mapping_of_another_file() {
     let mix = Mix { files: 2, is_hidden: true, ..plain(&[Call::Truncate, Call::WriteFromMapping]) };
     check_within(Duration::from_secs(4), 40, [mix]);

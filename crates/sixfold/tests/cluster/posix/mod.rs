@@ -6,6 +6,7 @@ mod busy_programs;
 mod callers;
 mod confined_mounts;
 mod contents;
+mod cut_logs;
 mod deadlocks;
 mod directories;
 mod exerciser;

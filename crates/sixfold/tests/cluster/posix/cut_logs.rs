@@ -1,0 +1,141 @@
+//! Machines keep shortening and extending a log that never holds a zero, while others look at it through their page caches.
+
+use std::fs::{self, File};
+use std::hint::black_box;
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use memmap2::MmapOptions;
+use rustix::fs::{MemfdFlags, copy_file_range, memfd_create, sendfile};
+use rustix::io::retry_on_intr;
+
+use super::stale_copies::kernel_size;
+use super::{open, open_named, together};
+use crate::support::Cluster;
+
+/// No truncation cuts these bytes off.
+const KEPT: u64 = 100;
+/// The log never gets so long.
+const BEYOND: usize = 1 << 22;
+
+/// A program, which makes a step that is then repeated.
+type Role = for<'a> fn(&'a Cluster) -> Step<'a>;
+type Step<'a> = Box<dyn FnMut() + 'a>;
+
+/// Gives the time of the slowest step.
+fn play(roles: &[Role]) -> Duration {
+    let cluster = Cluster::up("--sets 1 --mounts 3");
+    fs::write(cluster.path(0, "file"), [b'x'; 3000]).unwrap();
+    let began = Instant::now();
+    let slowest = together(roles.len(), |index| {
+        let (mut step, mut slowest) = (roles[index](&cluster), Duration::ZERO);
+        while let stepped = Instant::now()
+            && stepped - began < Duration::from_secs(15)
+        {
+            step();
+            slowest = slowest.max(stepped.elapsed());
+            sleep(Duration::from_micros(fastrand::u64(..2000)));
+        }
+        slowest
+    });
+    println!("{slowest:?}");
+    slowest.into_iter().max().unwrap()
+}
+
+fn shorten(file: &File) {
+    file.set_len(fastrand::u64(KEPT..=file.metadata().unwrap().len())).unwrap();
+}
+
+fn cutter(cluster: &Cluster) -> Step<'_> {
+    let file = File::options().write(true).open(cluster.path(0, "file")).unwrap();
+    Box::new(move || shorten(&file))
+}
+
+fn storing_cutter(cluster: &Cluster) -> Step<'_> {
+    let file = open(cluster, 0);
+    // SAFETY: no truncation cuts these bytes off.
+    let mut kept = unsafe { MmapOptions::new().len(KEPT as usize).map_mut(&file) }.unwrap();
+    Box::new(move || {
+        kept[0] = fastrand::u8(1..);
+        shorten(&file);
+    })
+}
+
+fn appender(cluster: &Cluster) -> Step<'_> {
+    Box::new(|| {
+        let mut file = File::options().append(true).open(cluster.path(1, "file")).unwrap();
+        file.write_all(&vec![b'a'; fastrand::usize(1..3000)]).unwrap();
+    })
+}
+
+fn loader(cluster: &Cluster) -> Step<'_> {
+    let file = File::open(cluster.path(1, "file")).unwrap();
+    // SAFETY: no truncation cuts these bytes off.
+    let kept = unsafe { MmapOptions::new().len(KEPT as usize).map(&file) }.unwrap();
+    Box::new(move || {
+        assert_ne!(black_box(&kept)[0], 0, "a load has given a zero");
+        assert!(kernel_size(&file) < BEYOND as u64, "a 32-bit open would overflow");
+    })
+}
+
+#[track_caller]
+fn assert_no_zeroes(copy: &File, length: usize) {
+    let mut bytes = vec![0; length];
+    copy.read_exact_at(&mut bytes, 0).unwrap();
+    let zeroes = [bytes.iter().position(|byte| *byte == 0), bytes.iter().rposition(|byte| *byte == 0)];
+    assert_eq!(zeroes, [None; 2], "a copy of {length} bytes has zeroes");
+}
+
+fn sender(cluster: &Cluster) -> Step<'_> {
+    Box::new(|| {
+        let file = File::open(cluster.path(2, "file")).unwrap();
+        for _ in 0..fastrand::u8(1..4) {
+            fastrand::bool().then(|| file.metadata().unwrap());
+            let sink = File::from(memfd_create("sink", MemfdFlags::empty()).unwrap());
+            let length = retry_on_intr(|| sendfile(&sink, &file, Some(&mut 0), BEYOND)).unwrap();
+            assert_no_zeroes(&sink, length);
+        }
+    })
+}
+
+fn copier(cluster: &Cluster) -> Step<'_> {
+    let (file, copy) = (File::open(cluster.path(0, "file")).unwrap(), open_named(cluster, 2, "copy"));
+    Box::new(move || {
+        let copied = retry_on_intr(|| copy_file_range(&file, Some(&mut 0), &copy, Some(&mut 0), BEYOND));
+        assert_no_zeroes(&copy, copied.unwrap());
+    })
+}
+
+/// The kernel shortens this copy to nothing by its own size. With a larger size, the two ranges would overlap.
+fn copier_within(cluster: &Cluster) -> Step<'_> {
+    let [from, to] = [true, false]
+        .map(|reads| File::options().read(reads).write(!reads).open(cluster.path(1, "file")).unwrap());
+    Box::new(move || {
+        let mut starts = [BEYOND as u64; 2];
+        let [from_start, to_start] = starts.each_mut().map(Some);
+        assert_eq!(copy_file_range(&from, from_start, &to, to_start, 10), Ok(0), "the copy is refused");
+    })
+}
+
+#[test]
+fn sendfile_neither_stalls_nor_sends_zeroes_beside_a_machine_that_stores_and_truncates() {
+    let slowest = play(&[storing_cutter, appender, loader, sender, sender]);
+    assert!(slowest < Duration::from_secs(3), "a call has stalled for {slowest:?}");
+}
+
+#[test]
+fn a_copy_to_another_mount_has_no_zeroes_beside_truncations() {
+    play(&[cutter, appender, copier]);
+}
+
+#[test]
+fn a_small_file_keeps_a_small_size_beside_truncations_and_loads() {
+    play(&[cutter, appender, loader, loader]);
+}
+
+#[test]
+fn a_copy_within_a_file_is_not_refused_beside_truncations() {
+    play(&[cutter, appender, loader, copier_within]);
+}

@@ -14,7 +14,7 @@ use sixfold_protocol::{ClientId, InodeId, Instant, OpId, STRIPE, WallTime};
 
 use crate::access_list::Lists;
 pub use crate::numbers::{Count, Numbering};
-use crate::ops::{DecodedLocks, Edit, Lull, PageHolder, Queued, TurnId};
+use crate::ops::{DecodedLocks, Edit, Lulls, PageHolder, Queued, TurnId};
 use crate::pointer::PackedSum;
 
 /// The most ranges that may be locked or waited for on one file. Each lock and unlock looks at them all.
@@ -48,9 +48,9 @@ pub struct InodeState {
     /// The `seq` after which this leader last changed the mode, owner, group or lists. It is not stored.
     #[serde(skip)]
     pub permissions_changed_after: Option<u64>,
-    /// The last lull that this leader has granted. It is not stored.
+    /// The lulls that this leader has granted. They are not stored.
     #[serde(skip)]
-    pub lull: Option<Lull>,
+    pub lulls: Option<Box<Lulls>>,
     /// The `seq` at which a read has met a tear that its set could not mend, and since when. It is not stored.
     #[serde(skip)]
     pub tear_met: Option<(u64, Instant)>,

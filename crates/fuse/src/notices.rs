@@ -106,8 +106,7 @@ impl Mount {
         let give_size = async {
             if !self.await_copy(node, CUT_WAIT_MAX, |it| it.has_noticed_size(false)).await {
                 // The barrier may be behind a write that waits for a fault. An old end that stays in doubt only has a hidden call repeated.
-                let is_in_circle = |it: &NodeCopy| it.size.is_cutting() && !it.locked_pages.is_empty();
-                self.until_copy(node, |it| it.has_noticed_size(true) || is_in_circle(it)).await;
+                self.until_copy(node, |it| it.has_noticed_size(true) || it.is_cut_behind_page()).await;
                 self.fall_behind(node);
             }
         };

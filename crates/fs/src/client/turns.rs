@@ -45,11 +45,17 @@ impl Client {
         }
     }
 
-    /// Ends anybody's turn, once its cuts are over. Gives a later id.
-    pub async fn end_turn(&self, inode: InodeId, turn: TurnId) -> Result<TurnId> {
+    /// Waits until the other mounts' cuts in a turn are over.
+    pub async fn await_cuts(&self, inode: InodeId, turn: TurnId) -> Result<()> {
         if turn.phase() == Phase::Cutting {
             self.ask_mounts(inode, ASKS_FOR_CUTS).await?;
         }
+        Ok(())
+    }
+
+    /// Ends anybody's turn, once its cuts are over. Gives a later id.
+    pub async fn end_turn(&self, inode: InodeId, turn: TurnId) -> Result<TurnId> {
+        self.await_cuts(inode, turn).await?;
         self.apply(inode, EndTurn(turn)).await.map(TurnId)
     }
 }

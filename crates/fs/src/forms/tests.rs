@@ -86,7 +86,7 @@ fn states() -> Vec<u8> {
     let state = |life| InodeState {
         page_holder: None,
         extender: None,
-        lull: None,
+        lulls: None,
         tear_met: None,
         life,
         abort_watermark: 1,

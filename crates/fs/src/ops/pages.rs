@@ -14,19 +14,18 @@ use serde::Deserialize;
 use sixfold_log::{Data, Object, Properties, Stop};
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::reference::Flags;
-use sixfold_protocol::timing::{FAILED_ATTEMPTS_MAX, INTENT_PATIENCE, OUTAGE_GRACE, Timeout};
+use sixfold_protocol::timing::{FAILED_ATTEMPTS_MAX, INTENT_PATIENCE, OUTAGE_GRACE};
 use sixfold_protocol::validate::{Checked, Sender, count};
-use sixfold_protocol::{ClientId, IO_BYTES_MAX, Instant, OpId, unless_planted};
+use sixfold_protocol::{IO_BYTES_MAX, Instant, OpId, unless_planted};
 
 use super::file_lock::Table;
+use super::lulls::{note_page_read, wait_for_lulls};
 use super::view::refuse;
 use super::{Op, Operation, Read, Step, View, Write};
 use crate::inode::{FileLock, FileLockOwner, InodeState, LockRecord};
 use crate::{Conflict, validate};
 
 const LEASED_BYTES: Range<u64> = u64::MAX - 2..u64::MAX - 1;
-/// The longest that a reader of pages keeps other clients' changes back, so that its next read is not overtaken.
-const LULL_MAX: Timeout = Timeout::new(30, 4);
 
 /// Who has a file's exclusive page lease. The state repeats this from the lock's record, so that a read or a write
 /// need fetch no item.
@@ -66,17 +65,6 @@ impl FileLock {
     }
 }
 
-/// A moment for which one client keeps others' changes back. Without it, a notice would overtake each of its reads of
-/// a hot file. Only progress rests on this.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Lull {
-    /// Nobody, once it has been ended.
-    client: Option<ClientId>,
-    began: Instant,
-    /// No other lull begins before a later log entry, so that readers cannot starve writers.
-    after_seq: u64,
-}
-
 impl Op {
     /// Whether another client's cached stores must be saved before the operation runs. A new mtime counts, because a
     /// later write-back would move it.
@@ -106,19 +94,14 @@ pub(super) fn wait_for_pages(
     since: &mut Option<Instant>,
     may_write: bool,
 ) -> Step<()> {
-    let (InodeState { page_holder, lull, .. }, caller) = (inode.state(), inode.caller());
-    let (holder, lull, set) = (*page_holder, *lull, inode.id().set());
-    if holder.is_none() && lull.is_none_or(|lull| lull.client.is_none()) || !op.meets_pages() {
+    if !op.meets_pages() {
         return Ok(());
     }
-    let is_write = op.properties().is_write;
-    if let Some(Lull { client: Some(client), began, .. }) = lull
-        && is_write
-        && client != caller
-        && !inode.is_overdue(LULL_MAX, set, began)
-    {
-        return Err(Stop::Blocked(OpId { client, counter: 0 }));
+    let (holder, caller, set) = (inode.state().page_holder, inode.caller(), inode.id().set());
+    if holder.is_none() {
+        return wait_for_lulls(inode, op);
     }
+    let is_write = op.properties().is_write;
     let is_rival = |holder: &PageHolder| holder.token.client != caller || matches!(op, Op::TakePageLease(_));
     let Some(holder) = holder.filter(is_rival) else { return Ok(()) };
     // Nothing can be saved or ended, so the read gets what is committed. That has every acknowledged store.
@@ -275,7 +258,7 @@ impl Operation for ContestPageLease {
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct ReadPages {
     pub read: Read,
-    /// Begin a [`Lull`], which this client's next read of pages ends.
+    /// Keep others' changes back for a [lull](super::Lulls), or until this client reads pages without this.
     pub asks_for_lull: bool,
 }
 
@@ -302,13 +285,7 @@ impl Operation for ReadPages {
         {
             data = [&data[..at as usize], &[0], &data[at as usize + 1..]].concat().into();
         }
-        let own = Lull { client: Some(inode.caller()), began: inode.now(), after_seq: inode.seq() };
-        inode.with_notes(|state| match &mut state.lull {
-            Some(lull) if !self.asks_for_lull && lull.client == own.client => lull.client = None,
-            Some(lull) if lull.after_seq == own.after_seq => {}
-            lull if self.asks_for_lull => *lull = Some(own),
-            _ => {}
-        });
+        note_page_read(inode, self.asks_for_lull);
         Ok(data)
     }
 }

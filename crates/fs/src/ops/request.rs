@@ -18,6 +18,7 @@ use sixfold_protocol::{InodeId, Instant, OpId, WallTime, unless_planted, wire};
 
 use super::earlier::Earlier;
 use super::file_lock::check_tokens;
+use super::lulls::note_try;
 use super::pages::{note_tear, wait_for_pages};
 use super::turns::{Pass, check_pass, enter, wait_for_refill};
 use super::{Edit, Op, OpForm, Operation, Output, Resolve, Stat, StatPermissions, StatToRead, Step, View};
@@ -155,6 +156,12 @@ impl Request {
     }
 
     fn run(&mut self, object: &mut Object<InodeState>) -> Step<Output> {
+        let step = self.try_once(object);
+        note_try(object, &self.op, self.held_up_at.is_some(), &step);
+        step
+    }
+
+    fn try_once(&mut self, object: &mut Object<InodeState>) -> Step<Output> {
         unless_planted!(check_tokens(object, &self.lock_tokens)?, "fence-nobody");
         // A change that waits here keeps its mount from serving pages, which a cut may need. So the refusal comes first.
         let next_phase = check_pass(object, &self.op, self.pass)?;

@@ -58,12 +58,17 @@ pub enum Pass {
     Held(TurnId),
     /// It cannot wait, because others may be waiting for stores that its kernel writes back only after this truncation.
     Urgent,
+    /// Every mount has reported that its cut in this turn is over.
+    AfterCuts(TurnId),
 }
 
 impl Op {
     pub(crate) fn meets_turns(&self) -> bool {
+        self.writes_data() || self.new_size().is_some()
+    }
+
+    pub(super) fn writes_data(&self) -> bool {
         matches!(self, Self::Write(_) | Self::WriteAtEnd(_) | Self::AppendToEdge(_) | Self::Allocate(_))
-            || self.new_size().is_some()
     }
 
     fn new_size(&self) -> Option<u64> {
@@ -86,6 +91,7 @@ pub(super) fn check_pass(inode: &Object<InodeState>, op: &Op, pass: Option<Pass>
         // The turn may have counted this call as its machine's hold.
         (Pass::Urgent, Phase::Holding, _) | (Pass::Urgent, _, Some(_)) => Ok(next),
         (Pass::Urgent, ..) => Ok(None),
+        (Pass::AfterCuts(turn), _, None) if turn == attrs.turn => Ok(None),
         (_, Phase::Cutting, _) => refuse(Conflict::Turn(attrs.turn)),
         (_, Phase::Holding, _) if op.new_size().is_some() => refuse(Conflict::Turn(attrs.turn)),
         (_, _, Some(company)) if pass != Pass::Alone(company) => refuse(Conflict::Company(company)),

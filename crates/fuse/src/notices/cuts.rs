@@ -158,6 +158,11 @@ impl NodeCopy {
         self.recalls == 0 && (has_bytes || !self.is_cut_put_off())
     }
 
+    /// No raise can come until that page-in is answered, which may be waiting for whoever needs the raise.
+    pub(super) fn is_cut_behind_page(&self) -> bool {
+        self.size.is_cutting() && !self.locked_pages.is_empty()
+    }
+
     fn is_cut_put_off(&self) -> bool {
         !self.heeds_cut_in_turn() && self.locked_pages.iter().any(|pages| pages.end > self.goal())
     }

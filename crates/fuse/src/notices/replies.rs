@@ -309,11 +309,13 @@ impl Mount {
     }
 
     /// Voids the reply if something newer is known, or if it could move the size of a file that is open.
+    /// Pages and cuts outlast the last `close`, and the next `open` must not find their zeroes inside the file.
     fn discardable_reply(&self, node: INodeNo, inode: InodeId, attrs: &Attrs, began: Instant) -> FileAttr {
+        let has_pages = self.may_have_pages(node);
         let may_be_taken = self.with_copy(node, |copy| {
             let is_size_right = match copy.opens.all {
                 _ if attrs.kind != Kind::File => true,
-                0 => attrs.size == copy.goal(),
+                0 if !has_pages && copy.size.cuts == 0 => attrs.size == copy.goal(),
                 _ => copy.size.is(attrs.size) && (copy.opens.readers == 0 || !copy.size.awaits_writer()),
             };
             if is_size_right && attrs.kind == Kind::File {

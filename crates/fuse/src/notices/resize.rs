@@ -301,6 +301,7 @@ impl Mount {
         });
         let is_ready = |it: &NodeCopy| it.size.least >= it.goal() && !it.size.is_moving();
         if !self.await_copy(node, FIT_MAX, is_ready).await {
+            self.until_copy(node, |it| is_ready(it) || it.is_cut_behind_page()).await;
             self.fall_behind(node);
         }
         self.with_copy(node, |copy| copy.size.answered = Some(thread));

@@ -201,18 +201,16 @@ impl Mount {
     }
 
     /// For a change that the leader has refused for a `turn`. It must have neither the lease nor a [`Change`](crate::pages), since a cut may need a page.
-    ///
-    /// No later turn gets its hold before the change is over. Urgent truncations need none and could starve it, so its next `pass` is urgent too.
-    pub(crate) async fn outwait_turn(
+    /// Gives the pass for its next try.
+    pub(crate) async fn outwait_cuts(
         self: &Arc<Self>,
         node: INodeNo,
         turn: TurnId,
-        pass: &mut Pass,
-    ) -> sixfold_fs::Result<()> {
-        *pass = Pass::Urgent;
+    ) -> sixfold_fs::Result<Pass> {
         self.end_edits(node);
         self.learn_turn(node, turn);
-        self.end_turn(node, turn).await
+        let elsewhere = self.client.await_cuts(self.nodes.inode(node), turn);
+        join(elsewhere, self.until_copy(node, NodeCopy::is_cut_over)).await.0.map(|()| Pass::AfterCuts(turn))
     }
 
     async fn end_turn(self: &Arc<Self>, node: INodeNo, turn: TurnId) -> sixfold_fs::Result<()> {

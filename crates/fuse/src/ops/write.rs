@@ -117,7 +117,8 @@ impl Mount {
             drop(change);
             if let Err(Error::Conflict(Conflict::Turn(met))) = committed {
                 turn.cover = None;
-                let Err(error) = Box::pin(self.outwait_turn(to.node, met, &mut pass)).await else { continue };
+                let waited = Box::pin(self.outwait_cuts(to.node, met)).await.map(|next| pass = next);
+                let Err(error) = waited else { continue };
                 committed = Err(error);
             }
             turn.cover.take_if(|_| !is_torn);
@@ -208,7 +209,7 @@ impl Mount {
             let committed = self.commit_write(manner, to.inode, write, false, caller).await;
             drop(change);
             let Err(Error::Conflict(Conflict::Turn(met))) = committed else { break (began, committed) };
-            Box::pin(self.outwait_turn(to.node, met, &mut pass)).await?;
+            pass = Box::pin(self.outwait_cuts(to.node, met)).await?;
         };
         if committed.is_ok() {
             self.note_written(to, end, end, began, caller.thread, Extender::Caller).await;
@@ -247,7 +248,7 @@ impl Mount {
             let Err(Error::Conflict(Conflict::Turn(met))) = committed else {
                 break committed.map(|()| began)?;
             };
-            Box::pin(self.outwait_turn(from.node, met, &mut pass)).await?;
+            pass = Box::pin(self.outwait_cuts(from.node, met)).await?;
         };
         if !allocate.keep_size {
             let end = allocate.bytes.end;

@@ -9,10 +9,10 @@ use bytes::Bytes;
 use fuser::Errno;
 use futures::future::{pending, select};
 use sixfold_fs::ops::{Read, ReadPages};
-use sixfold_fs::{Error, HardWait, LogError, Reference};
-use sixfold_protocol::IO_BYTES_MAX;
+use sixfold_fs::{Client, Error, HardWait, LogError, Reference};
 use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::OUTAGE_GRACE;
+use sixfold_protocol::{IO_BYTES_MAX, InodeId};
 
 use super::lease::{Hold, Holder};
 use super::{Pages, State};
@@ -33,11 +33,27 @@ enum Lease {
 }
 
 impl Lease {
+    /// Whether a read asks for a lull, after so many `tries` that came to nothing.
+    fn needs_lull(&self, tries: u32) -> bool {
+        tries > 0 && matches!(self, Self::Shared(_))
+    }
+
     fn is_sure(&self) -> bool {
         match self {
             Self::Shared(reference) => reference.is_sure(),
             Self::Exclusive(hold) => hold.lease.is_sure(),
         }
+    }
+}
+
+/// Other machines' changes wait while this lives, for as long as the leader allows.
+struct Lull<'a>(&'a Client, InodeId);
+
+impl Drop for Lull<'_> {
+    fn drop(&mut self) {
+        let (client, inode, end) =
+            (self.0.clone(), self.1, ReadPages { read: Read(0..0), asks_for_lull: false });
+        self.0.spawn(async move { _ = client.apply(inode, end).await });
     }
 }
 
@@ -111,7 +127,7 @@ impl Mount {
 
     async fn serve(self: &Arc<Self>, pages: &Arc<Pages>, asked: &Range<u64>) -> Result<Bytes> {
         let Pages { inode, node, .. } = **pages;
-        let (mut tries, mut misfits, mut was_unsure) = (0, 0, false);
+        let (mut tries, mut misfits, mut was_unsure, mut lull) = (0, 0, false, None);
         // The kernel does without what it cannot read ahead, and asks again for the one page that it needs.
         let may_fail = asked.end - asked.start > page_bytes();
         if may_fail && self.client.is_out_of_reach(inode.set()) {
@@ -135,6 +151,9 @@ impl Mount {
                     continue;
                 }
             };
+            if lease.needs_lull(tries) {
+                lull.get_or_insert_with(|| Lull(&self.client, inode));
+            }
             tries += 1;
             self.end_outage(inode);
             self.meter.note(|usage| usage.read_bytes += data.len() as u64);
@@ -196,7 +215,7 @@ impl Mount {
     ) -> sixfold_fs::Result<(Lease, u64, Bytes)> {
         let epoch = pages.look(|state| state.epoch);
         pages.await_early_answers().await?;
-        let asks_for_lull = tries % 2 == 1 && matches!(lease, Lease::Shared(_));
+        let asks_for_lull = lease.needs_lull(tries);
         let (version, wanted) = pages.look(|state| ((epoch, state.saved), state.with_read_ahead(&bytes)));
         let is_fit = |ahead: &Ahead| {
             (ahead.version, ahead.offset) == (pages.look(|state| (state.epoch, state.arrived)), bytes.start)

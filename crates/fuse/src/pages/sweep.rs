@@ -67,6 +67,7 @@ impl Mount {
     /// Drops a page that was served before the kernel came to zero the end of it.
     pub(crate) async fn drop_cut_page(&self, node: INodeNo) {
         if let Some(pages) = self.pages(node) {
+            pages.update(|state| state.tail = Some(0));
             self.sweep_all(&pages).await;
         }
     }

@@ -16,9 +16,14 @@ use crate::ops::Position;
 use crate::quirks::Transfer;
 
 impl Mount {
+    /// Whether a read's buffer may be a page of one of this mount's files.
+    pub(crate) fn may_have_mapped_buffers(&self) -> bool {
+        !self.page_cache.mapped.lock().is_empty()
+    }
+
     /// Commits the parts of a read's reply that land in this mount's files, as far as `/proc` shows its buffers.
     pub(crate) async fn save_mapped_parts(&self, from: Position, data: &Bytes, thread: u32) -> Result<()> {
-        if data.is_empty() || self.page_cache.mapped.lock().is_empty() {
+        if data.is_empty() || !self.may_have_mapped_buffers() {
             return Ok(());
         }
         Box::pin(self.find_and_save(from, data.clone(), thread)).await

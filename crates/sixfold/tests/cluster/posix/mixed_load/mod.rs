@@ -73,6 +73,18 @@ fn every_call_returns_beside_a_few_others() {
 }
 
 #[test]
+fn asynchronous_reads_into_a_mapping_return_while_its_pages_are_dropped() {
+    check(
+        15,
+        [Mix {
+            interfaces: all_interfaces(),
+            is_hidden: true,
+            ..plain(&[Call::ReadIntoMapping, Call::Store])
+        }],
+    );
+}
+
+#[test]
 fn hidden_changes_of_attributes_return_beside_appends_and_truncations() {
     check(
         20,

@@ -7,7 +7,7 @@ use sixfold_log::{Object, Stop};
 use sixfold_protocol::timing::Timeout;
 use sixfold_protocol::{ClientId, Instant, OpId};
 
-use super::{Op, Operation, Step};
+use super::{Op, Step};
 use crate::inode::InodeState;
 use crate::{Conflict, Error};
 

@@ -4,16 +4,17 @@ use std::fs::{self, File};
 use std::hint::black_box;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
-use std::thread::sleep;
+use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use memmap2::MmapOptions;
 use rustix::fs::{MemfdFlags, copy_file_range, memfd_create, sendfile};
 use rustix::io::retry_on_intr;
+use rustix::process::Signal;
 
 use super::stale_copies::kernel_size;
 use super::{open, open_named, together};
-use crate::support::Cluster;
+use crate::support::{Cluster, Node};
 
 /// No truncation cuts these bytes off.
 const KEPT: u64 = 100;
@@ -100,14 +101,6 @@ fn sender(cluster: &Cluster) -> Step<'_> {
     })
 }
 
-fn copier(cluster: &Cluster) -> Step<'_> {
-    let (file, copy) = (File::open(cluster.path(0, "file")).unwrap(), open_named(cluster, 2, "copy"));
-    Box::new(move || {
-        let copied = retry_on_intr(|| copy_file_range(&file, Some(&mut 0), &copy, Some(&mut 0), BEYOND));
-        assert_no_zeroes(&copy, copied.unwrap());
-    })
-}
-
 /// The kernel shortens this copy to nothing by its own size. With a larger size, the two ranges would overlap.
 fn copier_within(cluster: &Cluster) -> Step<'_> {
     let [from, to] = [true, false]
@@ -125,9 +118,20 @@ fn sendfile_neither_stalls_nor_sends_zeroes_beside_a_machine_that_stores_and_tru
     assert!(slowest < Duration::from_secs(3), "a call has stalled for {slowest:?}");
 }
 
+/// The target's mount is paused, so that the source's page waits in the kernel's pipe.
 #[test]
-fn a_copy_to_another_mount_has_no_zeroes_beside_truncations() {
-    play(&[cutter, appender, copier]);
+fn a_copy_to_another_mount_has_no_zeroes_beside_a_truncation() {
+    let cluster = Cluster::up("--sets 1");
+    fs::write(cluster.path(0, "file"), [b'x'; 3000]).unwrap();
+    let (file, copy) = (File::open(cluster.path(0, "file")).unwrap(), open_named(&cluster, 1, "copy"));
+    cluster.pause(Node::Client(1));
+    thread::scope(|scope| {
+        let copied = scope.spawn(|| copy_file_range(&file, None, &copy, None, BEYOND).unwrap());
+        sleep(Duration::from_millis(300));
+        cutter(&cluster)();
+        cluster.signal(Node::Client(1), Signal::CONT);
+        assert_no_zeroes(&copy, copied.join().unwrap());
+    });
 }
 
 #[test]

@@ -15,7 +15,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [admission](decisions/admission.md) | A set that has gone back is down until it is mended | current |
 | [alibis](decisions/alibis.md) | Proving a commit false after its witnesses have restarted | current |
 | [append-positions](decisions/append-positions.md) | The position after an append | current |
-| [appends-wait](decisions/appends-wait.md) | Appends wait while the kernel's size is false | current |
+| [appends-wait](decisions/appends-wait.md) | Appends wait while the kernel's size is false | superseded |
 | [audits](decisions/audits.md) | A move leaves its receipts with the other set | current |
 | [bulk-data](decisions/bulk-data.md) | Bulk data: where the time goes | current |
 | [confined-mounts](decisions/confined-mounts.md) | Mounting a subfolder, and squashing root | current |

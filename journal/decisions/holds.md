@@ -30,7 +30,7 @@ and none in 2,840 with holds taken before. That toy had no rivals, pages or fail
 - The first model had no pages, and so no reason for the cutting phase.
 - It said that a rival which has been counted as a hold may not fail. An outage must fail it.
 - Below level 3 we let every cut begin at once, and deleted the serving from memory. A model then tried a volume that was not yet upgraded: 109 of 126 loads after a truncation and a write got `SIGBUS`.
-- A write that the leader refuses loses its place, so urgent truncations starved it. It is now refused only once.
+- A write that the leader refuses loses its place, so urgent truncations starved it. To refuse it only once [let it pass the cuts](../bugs/mount/writes-passed-the-cuts.md).
 - A `CREATE` with `O_TRUNC` that finds the file truncates it too. It got the leader's refusal as `EIO`.
 - A barrier is a wait for the inode's lock, and so queues behind a hold. One of them had the mount void every reply after an `unlink`, the smaller size among them.
   A hold's arrival now ends whatever such a barrier would have.
@@ -44,7 +44,7 @@ and none in 2,840 with holds taken before. That toy had no rivals, pages or fail
 
 ## What is left
 
-Three kinds of truncation commit without some kernel's hold. That is `cut-without-a-hold`.
+Four kinds of truncation commit without some kernel's hold. That is `cut-without-a-hold`.
 
 **A truncation with stores.** A kernel writes nothing back while its truncation is unanswered (`fuse_set_nowrite`). So its lease cannot end, another machine's append cannot land,
 and that machine's hold cannot arrive. The truncation goes ahead once a recall has dropped no page for 32 ms, at once if it has saved stores before, or after 0.16 s in which it may have had stores. An `mmap` writes those back
@@ -59,6 +59,10 @@ the cut that follows is covered by no turn.
 
 **Rivals.** A kernel takes no smaller size while a truncation of its own is unanswered (`FUSE_I_SIZE_UNSTABLE`). Of two rivals, each would have to return after the other.
 A size that was too large by a multiple of 4 GiB used to hide that from `FIONREAD`. A fault on the last page waits for the true size, so a rival that has one stops waiting for holds after 0.16 s too.
+
+**A hold that may be in a circle.** The call ahead of a hold can be in a fault on any file, which sends no sign of the lock that it has. So a mount gives its hold up if a fault or the recall of its lease lasts 0.3 s,
+or after 8 MiB of a long write. That and the waits above are timers which neither end a lease nor fail a call. To fail the truncation in their place would give a plain `ftruncate` an error for another machine's slow fault.
+They cost a position, and never a byte: the notice of the truncation still waits for the kernel's size.
 
 **Below level 3** there are no turns, and no false sizes either. A cut waits until its page-ins have their bytes, and its notice is confirmed meanwhile.
 

@@ -11,7 +11,8 @@ The load is `posix/mixed_load` among the cluster's tests. A model wrote it and r
 | Hidden `utimensat`, `setxattr`, appends and truncations | [A stall of 10 s](../bugs/mount/hidden-utimensat.md), fixed |
 | Hidden writes from mappings, on two files | [A deadlock](../bugs/mount/covers-wait-for-each-other.md), fixed |
 | Hidden truncations and writes from mappings, on two files | [A wait of 5 s](../bugs/mount/hidden-truncation-keeps-its-lease.md), fixed |
-| Stores and long writes | [Starvation](../bugs/log/long-write-starves.md), open |
+| Stores and long writes | [Starvation](../bugs/log/long-write-starves.md), fixed |
+| Asynchronous reads into a mapping, and stores | [A mount that hung](../bugs/mount/reply-waits-for-a-page.md), fixed |
 
 Each took two to four kinds of call. The mix of all 23 kinds showed none of them in a minute: it makes about 150 calls a second, and few of those meet their partner.
 So most runs draw two to six kinds, and whether they are hidden, long or interrupted.

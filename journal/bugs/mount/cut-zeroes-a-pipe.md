@@ -18,4 +18,4 @@ The same zeroes reached `sendfile`, and a `copy_file_range` to another mount. We
 
 **Cost.** The drop and the cut no longer overlap. A truncation inside a page with unsaved stores waits 32 ms for the drop to take its lock, since nothing shows that it has.
 
-**Tests.** `another_machines_truncation_spares_what_is_in_a_pipe` and `this_machines_truncation_spares_what_is_in_a_pipe`. The random histories no longer accept such a zero from `sendfile`.
+**Tests.** `another_machines_truncation_spares_what_is_in_a_pipe`, `this_machines_truncation_spares_what_is_in_a_pipe` and `a_copy_to_another_mount_has_no_zeroes_beside_a_truncation`. The last two were seen to fail without the holds. The random histories no longer accept such a zero from `sendfile`.

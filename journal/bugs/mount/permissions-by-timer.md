@@ -12,4 +12,4 @@ Only the timer ended that circle.
 **What is left.** The kernel takes no reply at all during a truncation, an allocation, a copy or an `unlink`. Beside one of those, a notice is confirmed after ten discarded replies, with the `chown` queued for the lock.
 Every check asks the mount first and waits, except that of `fchmod`, which needs the same lock. A turn for each change of owner would close that too. We have not seen an `fchmod` get ahead.
 
-**Tests.** `a_check_goes_by_no_old_mode_although_refreshes_are_held_up` and `changes_of_mode_hold_up_no_append_to_a_mapped_file`.
+**Tests.** `a_check_goes_by_no_old_mode_although_refreshes_are_held_up` and `changes_of_mode_hold_up_no_append_to_a_mapped_file`. Both were seen to fail without the fix.

@@ -6,4 +6,4 @@
 
 **Fix.** Each mount takes the inode's lock [before the truncation commits](../../decisions/holds.md), so the queued appends land first. That page has the cost, the wrong turns, and the cases that are left.
 
-**Tests.** `so_do_appenders_that_queue_for_the_inodes_lock`, `appends_are_right_beside_rival_truncations` and `a_file_that_is_opened_during_a_truncation_gets_its_positions`.
+**Tests.** `so_do_appenders_that_queue_for_the_inodes_lock`, `appends_are_right_beside_rival_truncations` and `a_file_that_is_opened_during_a_truncation_gets_its_positions`. Each was seen to fail without the fix.

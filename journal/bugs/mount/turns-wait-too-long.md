@@ -15,6 +15,6 @@ We suspect a lease that was kept for a barrier behind one of those, and have not
 
 **Not built.** The next piece could stand in for the hold, and wait unanswered. But an asynchronous piece has no lock, and one that hides a tear has the lease.
 
-**Cost.** An append that is queued behind that long write can count from the old size, which is `untraced-append-position`.
+**Cost.** An append that is queued behind that long write can count from the old size, which is `cut-without-a-hold`.
 
 **Tests.** `a_truncation_does_not_wait_for_all_of_a_long_write_elsewhere` and `truncations_that_wait_for_one_set_hold_up_none_on_another`.

@@ -10,4 +10,4 @@
 
 **Cost.** On a hard mount, that `ftruncate` gets `EINTR` about 5 s into the outage, or `EIO` if it may have landed.
 
-**Test.** `a_truncation_that_waits_for_its_servers_keeps_no_page_beyond_the_lease`.
+**Test.** `a_truncation_that_waits_for_its_servers_keeps_no_page_beyond_the_lease`, which was seen to fail without the fix.

@@ -100,7 +100,6 @@ fn hidden_writes_from_mappings_of_each_others_files_return() {
 }
 
 #[test]
-#[ignore = "known issue: long-write-starves"]
 fn a_long_write_gets_its_turn_beside_stores_on_other_machines() {
     check_within(
         Duration::from_secs(3),

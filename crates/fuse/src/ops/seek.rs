@@ -13,7 +13,7 @@ impl Mount {
     /// Any machine saves its stores first, as for a read. If this one cannot, it counts the pages that may have some as data.
     pub(crate) async fn seek(self: Arc<Self>, from: Position, whence: Whence) -> Result<u64> {
         let wants_data = whence == Whence::Data;
-        let _locked = self.count_locked_call(from.node);
+        let _locked = self.begin_locked_call(from.node);
         let mut spans = Vec::new();
         for node in self.nodes.of(from.inode) {
             if !self.save_unless_refused(node).await {

@@ -8,8 +8,8 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use memmap2::MmapOptions;
-use rustix::fs::{MemfdFlags, copy_file_range, memfd_create, sendfile};
-use rustix::io::retry_on_intr;
+use rustix::fs::{MemfdFlags, SeekFrom, copy_file_range, memfd_create, seek, sendfile};
+use rustix::io::{Errno, retry_on_intr};
 use rustix::process::Signal;
 
 use super::stale_copies::kernel_size;
@@ -52,6 +52,18 @@ fn shorten(file: &File) {
 fn cutter(cluster: &Cluster) -> Step<'_> {
     let file = File::options().write(true).open(cluster.path(0, "file")).unwrap();
     Box::new(move || shorten(&file))
+}
+
+fn emptier<const MOUNT: usize>(cluster: &Cluster) -> Step<'_> {
+    Box::new(|| {
+        sleep(Duration::from_millis(fastrand::u64(..100)));
+        File::options().write(true).open(cluster.path(MOUNT, "file")).unwrap().set_len(0).unwrap();
+    })
+}
+
+fn seeker<const MOUNT: usize>(cluster: &Cluster) -> Step<'_> {
+    let file = File::open(cluster.path(MOUNT, "file")).unwrap();
+    Box::new(move || assert!(matches!(seek(&file, SeekFrom::Data(0)), Ok(0) | Err(Errno::NXIO))))
 }
 
 fn storing_cutter(cluster: &Cluster) -> Step<'_> {
@@ -142,4 +154,10 @@ fn a_small_file_keeps_a_small_size_beside_truncations_and_loads() {
 #[test]
 fn a_copy_within_a_file_is_not_refused_beside_truncations() {
     play(&[cutter, appender, loader, copier_within]);
+}
+
+#[test]
+fn seeks_for_data_stall_no_call_beside_truncations() {
+    let slowest = play(&[emptier::<0>, seeker::<0>, appender, appender, emptier::<2>, seeker::<2>]);
+    assert!(slowest < Duration::from_secs(1), "a call has stalled for {slowest:?}");
 }

@@ -134,3 +134,13 @@ fn so_does_one_that_is_hidden_with_no_long_wait() {
     let slowest = map_write_and_truncate(&cluster, [here, there], true);
     assert!(slowest < Duration::from_secs(1), "a call has waited {slowest:?}");
 }
+
+#[test]
+fn a_long_write_recalls_an_idle_mappers_lease_at_once() {
+    let (_cluster, here, there) = shared_file(&[0; 8192]);
+    for _ in 0..5 {
+        let (_pages, began) = (map(&here), Instant::now());
+        there.write_all_at(&vec![1; 300_000], 0).unwrap();
+        assert!(began.elapsed() < Duration::from_secs(1), "the write has waited");
+    }
+}

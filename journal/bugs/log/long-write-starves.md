@@ -18,3 +18,4 @@ A write that must first fetch a stripe was overtaken at the home too, so it now 
 **Cost.** Such a write's bytes pass through the home.
 
 **Test.** `a_long_write_gets_its_turn_beside_stores_on_other_machines` was the known issue's.
+Another model found that such a write took 1 s even beside an idle mapping, since its recall was only a note at its own client. That is `a_long_write_recalls_an_idle_mappers_lease_at_once`, which was seen to fail without the fix.

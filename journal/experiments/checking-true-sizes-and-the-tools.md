@@ -16,7 +16,7 @@ This goes on from [the first checks](checking-the-first-bug-fixes.md). Each was 
 **Two fixes were undone.** Moving an appender's position by `ptrace` destroyed another machine's records with no fault. Guessing which stores an exiting program
 had made hung strangers. Each was a trick on the kernel, and each fell within a quarter of an hour. Their patches are in [unfinished/](../unfinished).
 
-**No test of the holds ran at level 2,** where every upgraded volume begins. Their worst new bug was there. They were [taken out again](../unfinished/holds.md) for a stall.
+**No test of the holds ran at level 2,** where every upgraded volume begins. Their worst new bug was there. They were [taken out again](../decisions/holds.md) for a stall.
 
 **No check has seen** the repairs that followed these finds, nor 37a89ff8 and b7a5e1bb, which change rebuilds and mends. The same goes for the tests that those changed, and for
 `a_home_keeps_its_lock_until_a_reader_has_answered_every_recall`.

@@ -44,8 +44,8 @@ pub(crate) struct Behaviour {
     pub(crate) moves_position: bool,
     /// A thread's `write_bytes` has a call's length before its first request.
     pub(crate) counts_writes: bool,
-    /// A name stays, with the mounts beneath it, when its lookup fails with `EIO`, or when its directory is moved
-    /// during the lookup. Older kernels spare it only after `EINTR` or `ENOMEM` (`fuse_dentry_revalidate`).
+    /// A name stays, with the mounts beneath it, when its lookup fails with `EIO`.
+    /// Older kernels spare it only after `EINTR` or `ENOMEM` (`fuse_dentry_revalidate`).
     pub(crate) spares_mounts: bool,
 }
 

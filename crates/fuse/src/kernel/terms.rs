@@ -114,7 +114,7 @@ fn lacks(found: Behaviour) -> impl Iterator<Item = &'static str> {
             found.moves_position,
             "io_uring may leave a file's position unmoved, so offset -1 is refused; give each call its offset",
         ),
-        (found.spares_mounts, "a path above a mount gets ENOMEM in an outage, and EINTR once after a move"),
+        (found.spares_mounts, "a path above a mount gets ENOMEM in an outage"),
     ];
     all.into_iter().filter(|(has, _)| !has).map(|(_, lack)| lack)
 }

@@ -21,7 +21,7 @@ use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::{FOLLOW_NOTICE_MAX, THREAD_POLL};
 
 use crate::failure;
-use crate::kernel::{Goal, behaviour};
+use crate::kernel::Goal;
 use crate::mount::Mount;
 use crate::nodes::LEVELS_MAX;
 use crate::ops::Place;
@@ -210,11 +210,11 @@ impl Mount {
             // A wait for the move would be in vain, and would hold up every other.
             let is_in_the_way = self.tree.history.lock().has_rename_lock(thread);
             if is_in_the_way || self.walk_to(dir, FOLLOW_OPEN_MAX).await {
-                let has_left = self.tree.directory_at(place) != Some(node);
-                if !has_left {
+                if self.tree.directory_at(place) == Some(node) {
                     self.tree.follow_next(thread, node);
                 }
-                return if has_left && behaviour().spares_mounts { Ok(()) } else { Err(Errno::EINTR.into()) };
+                // After any other answer, some kernels would detach the mounts even from the directory's new place.
+                return Err(Errno::EINTR.into());
             }
         } else if may_follow && self.tree.is_worked_in(node).await {
             self.tree.follow_next(thread, node);

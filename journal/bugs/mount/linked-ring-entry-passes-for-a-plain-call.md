@@ -13,6 +13,9 @@ A path call has nothing to compare.
 
 **Fix.** Every look at a call reads the thread's stack in the kernel too. Under `task_work_run` the caller counts as hidden. That covers all those places, and the keeper.
 
+**A slip.** A thread that wakes between the two reads shows no stack, and the keeper did not look again. That would explain why a plain read on a killed mount once
+got `EIO` for `ENOTCONN`, in `the_others_carry_on_as_clients_are_killed`. The keeper now waits for it, as the mount does.
+
 **Cost.** A second read from `/proc` for each look, and so for each append. A kernel without `CONFIG_STACKTRACE` shows no stack, and keeps the bug.
 
 **Tests.** `posix::linked_rings`. Both tests failed without the fix.

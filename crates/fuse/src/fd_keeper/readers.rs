@@ -1,8 +1,8 @@
 //! Puts each read that waits at the fence to the mount, as an `ioctl` on its file, and opens the fence when it may.
 
 use std::fs::File;
+use std::io;
 use std::os::fd::{AsFd, AsRawFd};
-use std::{io, iter, thread};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
@@ -86,11 +86,6 @@ fn ask(
 }
 
 fn is_plain_read(proc: Option<&File>, thread: u32) -> bool {
-    let line = || read_proc(proc, &format!("{thread}/syscall"));
-    // It cannot run for long before it has its answer.
-    let mut lines = iter::from_fn(line).inspect(|_| thread::yield_now());
-    lines
-        .find(|line| !line.starts_with("running"))
-        .and_then(|line| Syscall::of_line(&line, || read_proc(proc, &format!("{thread}/stack"))))
+    Syscall::once_asleep(|file| read_proc(proc, &format!("{thread}/{file}")))
         .is_some_and(|call| call.is_plain_read())
 }

@@ -100,6 +100,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [two-lost-disks](decisions/two-lost-disks.md) | Going on after two lost disks and a missed write | current |
 | [unasked-calls](decisions/unasked-calls.md) | Calls that the kernel answers without asking | current |
 | [unmarked-requests](decisions/unmarked-requests.md) | What the kernel's requests leave out | current |
+| [unrecorded-locks](decisions/unrecorded-locks.md) | Shared file locks on four servers | current |
 | [volume-changes](decisions/volume-changes.md) | Commands that check first, and can be run again | current |
 | [who-combines](decisions/who-combines.md) | Who combines: a server, although the holder is quicker on one hot file | current |
 | [write-flags-and-blocks](decisions/write-flags-and-blocks.md) | `RWF_APPEND`, `RWF_NOAPPEND` and `st_blocks` | current |

@@ -1,6 +1,6 @@
 # What one set's outage must cost the others
 
-Status: current. Both costs stay. The options below fell to arguments, and none was built.
+Status: current, but the first two options together [have since ended the first cost](../bugs/restores/unsure-set.md).
 
 ## Removals in a set that is unsure
 

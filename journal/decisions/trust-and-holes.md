@@ -25,7 +25,7 @@ Trusting a credential as far as its role goes is no bug, and nor is what is plai
 ## Open
 
 - **Several credentials can exhaust a server's memory.** A total for each of the four large limits would be simple, but would end honest sessions: a hundred machines with a credential
-  each can pass a small server's total of locks while nearly all its memory is free. It takes one budget in bytes, which the transport, the replica and the home all draw on. Not built.
+  each can pass a small server's total of locks while nearly all its memory is free. It takes one budget in bytes, which the transport, the replica and the home all draw on. Not built, but [the totals since are](../bugs/security/credentials-exhaust-memory.md).
 - [A reader can fill the disks](../bugs/security/reader-fills-servers.md).
 - [A squashed root passes a few checks](../bugs/security/root-squash-leaks.md).
 

@@ -54,7 +54,7 @@ Only the log's change is beyond the noise. 7651a41f still had the holds, and tra
 ## Leads that nobody has followed
 
 - A `pwritev` of 400 buffers from a mapping once returned short, with no fault.
-- `linkat` of an open file that has no links gives `ESTALE`. That may be the earlier lead.
+- `linkat` of an open file that has no links gives `ESTALE`. That may be the earlier lead. [Since then](../bugs/names/racing-names-refused.md) we have found another cause.
 - `mlock` of a mapping once hung after its mount had ended.
 - `F_OFD_GETLK` with `F_UNLCK` shows others' locks, where Linux shows one's own.
 - A ring's lists of buffers are always read as 64-bit.

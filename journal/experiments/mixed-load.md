@@ -20,7 +20,10 @@ So most runs draw two to six kinds, and whether they are hidden, long or interru
 ## What is open
 
 **`ring-append-stall`.** On release 0.2.0, a page-in under a shared lease waited 7.8 s while the other two machines' appends and truncations went on. Its machine's appends and truncations waited as long, beside a closing gate.
-From the code, each try of such a page-in waits behind the exclusive leases, and a notice then overtakes it. We have not confirmed that. With [holds](../decisions/holds.md), the slowest call in 80 s on busy cores took 1.25 s. Page-ins can still be overtaken in the same way.
+A trace showed that [notices overtook each of its tries](../bugs/mount/overtaken-behind-a-lease.md), which is fixed.
+
+What is left under that name takes hidden writes from mappings of two files. In one of ten runs beside truncations, on overloaded cores, two mounts each kept one file's lease for 2.7 s while a page-in waited for the other's.
+Eight runs with a trace did not repeat that. They had recalls that lasted up to 0.6 s, and calls of up to 3.8 s.
 
 **A write that once hung for a minute** on a page lease did not come again. [That circle](../bugs/mount/barrier-behind-a-fault.md) would explain it.
 

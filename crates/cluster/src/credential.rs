@@ -63,15 +63,15 @@ impl Credential {
 
     /// Whether a description bears the signature of this credential's authority.
     pub(crate) fn verifies(&self, volume: &Volume) -> bool {
-        let signature = volume.signature().and_then(from_hexadecimal);
-        signature.is_some_and(|signature| {
-            self.endpoint.is_signed_by_authority(volume.statement().as_bytes(), &signature)
+        volume.is_signed_so_that(|statement, signature| {
+            from_hexadecimal(signature)
+                .is_some_and(|it| self.endpoint.is_signed_by_authority(statement.as_bytes(), &it))
         })
     }
 
     /// Takes a description's signature off, unless it is the authority's.
     pub(crate) fn strip_false_signature(&self, volume: Volume) -> Volume {
-        if self.verifies(&volume) { volume } else { volume.with_signature(None) }
+        if self.verifies(&volume) { volume } else { volume.signed_by(|_| None) }
     }
 
     pub(crate) fn endpoint(&self) -> &Endpoint {
@@ -142,8 +142,10 @@ impl Authority {
 
     /// Signs a description, so that nodes will believe it. The same description always gets the same signature.
     pub fn sign(&self, volume: Volume) -> Volume {
-        let signature = self.issuer.key().sign(volume.statement().as_bytes()).expect("a valid key can sign");
-        volume.with_signature(Some(signature.iter().map(|byte| format!("{byte:02x}")).collect()))
+        volume.signed_by(|statement| {
+            let signature = self.issuer.key().sign(statement.as_bytes()).expect("a valid key can sign");
+            Some(signature.iter().map(|byte| format!("{byte:02x}")).collect())
+        })
     }
 
     fn certify(&self, role: Role, name: String) -> String {

@@ -8,12 +8,13 @@
 //! level = 3
 //! floor = 3
 //! signature = "c41f..."
+//! #3 issued_signature = "7be0..."
 //!
 //! [server_credentials]
 //! 3 = "07b3e1d09a6c4f28"
 //!
-//! [issued]
-//! 9d1e6a0b7c55f2e4 = "farm"
+//! #3 [issued]
+//! #3 9d1e6a0b7c55f2e4 = "farm"
 //! ```
 //!
 //! Every change raises the version, and is signed by the volume's authority. A node goes by the highest
@@ -54,6 +55,8 @@ pub struct Volume {
     stage: Stage,
     /// In hexadecimal. Only a credential can tell whether it is the authority's.
     signature: Option<String>,
+    /// This one covers `issued` too, if that has anything. Release 0.2.0 skips both, and must still be able to verify the rest.
+    issued_signature: Option<String>,
 }
 
 /// Why a description of a volume cannot be used.
@@ -95,10 +98,22 @@ struct Text {
     #[serde(skip_serializing_if = "is_first")]
     floor: Level,
     signature: Option<String>,
+    issued_signature: Option<String>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     server_credentials: BTreeMap<String, String>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     issued: BTreeMap<String, String>,
+}
+
+/// Begins each line of the record of credentials. To release 0.2.0 those are comments, so it reads far enough to say that it is too old.
+const RECORD_MARK: &str = "#3 ";
+
+fn with_record_marked(text: &str) -> String {
+    let mut is_in_table = false;
+    String::from_iter(text.split_inclusive('\n').flat_map(|line| {
+        is_in_table |= line == "[issued]\n";
+        [if is_in_table || line.starts_with("issued_signature =") { RECORD_MARK } else { "" }, line]
+    }))
 }
 
 /// A release from before levels refuses a file that names one.
@@ -111,7 +126,7 @@ sixfold_format::forms! {
         0 id: String, 1 version: u64, 2 sets: Vec<Vec<String>>, 3 waiting_sets: usize, 4 revoked: Vec<String>, 5 insecure: bool,
         6 signature: Option<String>, 7 server_credentials: Map<String, String>,
         8 level: Sparse<wire::forms::Level>, 9 floor: Sparse<wire::forms::Level>,
-        10 issued: Sparse<Map<String, String>>,
+        10 issued: Sparse<Map<String, String>>, 11 issued_signature: Option<String>,
     }
 }
 
@@ -165,6 +180,7 @@ impl Volume {
             insecure,
             stage: Stage::default(),
             signature,
+            issued_signature: None,
         })
     }
 
@@ -177,7 +193,8 @@ impl Volume {
     /// Writes a volume file, and syncs it.
     pub fn save(&self, path: &Path) -> Result<(), VolumeError> {
         let text = toml::to_string_pretty(&Text::from(self.clone())).expect("strings and numbers encode");
-        replace_file(path, &text, 0o644).map_err(|cause| VolumeError::from(cause).in_file(path))
+        replace_file(path, &with_record_marked(&text), 0o644)
+            .map_err(|cause| VolumeError::from(cause).in_file(path))
     }
 
     /// The next version, in which the servers have these addresses. Added sets take no inodes until they are opened.
@@ -201,6 +218,11 @@ impl Volume {
     pub fn with_issued(&self, names: impl IntoIterator<Item = (CredentialId, String)>) -> Option<Self> {
         let issued = BTreeMap::from_iter(names.into_iter().chain(self.issued.clone()));
         (self.records_credentials() && issued != self.issued).then(|| Self { issued, ..self.next() })
+    }
+
+    /// The same version of a volume that is being made, with its first credentials on record.
+    pub fn with_first_issued(self, names: impl IntoIterator<Item = (CredentialId, String)>) -> Self {
+        self.with_issued(names).map(|next| Self { version: self.version, ..next }).unwrap_or(self)
     }
 
     /// The next version, in which these credentials are revoked, and on record under `name` if they had none.
@@ -252,9 +274,10 @@ impl Volume {
 
     /// Whether this is a later description of the same volume. One that closes a set never is, since files may
     /// be there, and nor is one that undoes a revocation or an upgrade, or forgets a credential.
-    /// Signing a description makes it a later one.
+    /// Each of its signatures makes a description a later one.
     pub fn supersedes(&self, other: &Self) -> bool {
-        let rank = |volume: &Self| (volume.version, volume.signature.is_some());
+        let rank =
+            |volume: &Self| (volume.version, volume.signature.is_some(), volume.issued_signature.is_some());
         self.id == other.id
             && rank(self) > rank(other)
             && self.open_sets() >= other.open_sets()
@@ -281,16 +304,32 @@ impl Volume {
         self.signature.is_some()
     }
 
-    pub(crate) fn signature(&self) -> Option<&str> {
-        self.signature.as_deref()
+    /// Whether `verifies` holds for each statement and its signature.
+    pub(crate) fn is_signed_so_that(&self, verifies: impl Fn(&str, &str) -> bool) -> bool {
+        let holds = |statement: Option<String>, signature: &Option<String>| match (statement, signature) {
+            (Some(statement), Some(signature)) => verifies(&statement, signature),
+            (statement, signature) => statement.is_none() && signature.is_none(),
+        };
+        holds(Some(self.statement()), &self.signature)
+            && holds(self.issued_statement(), &self.issued_signature)
     }
 
-    pub(crate) fn with_signature(self, signature: Option<String>) -> Self {
-        Self { signature, ..self }
+    /// The same description, with what `sign` gives for each of its statements.
+    pub(crate) fn signed_by(self, sign: impl Fn(String) -> Option<String>) -> Self {
+        Self {
+            signature: sign(self.statement()),
+            issued_signature: self.issued_statement().and_then(sign),
+            ..self
+        }
+    }
+
+    fn issued_statement(&self) -> Option<String> {
+        let lines = self.issued.iter().map(|(id, name)| format!("\nissued {id} {} {name}", name.len()));
+        (!self.issued.is_empty()).then(|| self.statement() + &String::from_iter(lines))
     }
 
     /// What the authority signs. Signatures outlive releases, so this is neither the file's layout nor the wire's.
-    pub(crate) fn statement(&self) -> String {
+    fn statement(&self) -> String {
         let Self {
             id,
             version,
@@ -298,10 +337,11 @@ impl Volume {
             waiting_sets,
             revoked,
             server_credentials,
-            issued,
+            issued: _,
             insecure,
             stage,
             signature: _,
+            issued_signature: _,
         } = self;
         let mut lines = vec![format!(
             "Sixfold volume {id}, version {version}, waiting {waiting_sets}, insecure {insecure}"
@@ -315,7 +355,6 @@ impl Volume {
         if *stage != Stage::default() {
             lines.push(format!("level {}, floor {}", stage.level, stage.floor));
         }
-        lines.extend(issued.iter().map(|(id, name)| format!("issued {id} {} {name}", name.len())));
         lines.join("\n")
     }
 
@@ -371,11 +410,17 @@ impl Volume {
     }
 
     fn parse(text: &str) -> Result<Self, VolumeError> {
-        toml::from_str::<Text>(text)?.try_into()
+        let lines = text.split_inclusive('\n').map(|line| line.strip_prefix(RECORD_MARK).unwrap_or(line));
+        toml::from_str::<Text>(&String::from_iter(lines))?.try_into()
     }
 
     fn next(&self) -> Self {
-        Self { version: self.version.saturating_add(1), signature: None, ..self.clone() }
+        Self {
+            version: self.version.saturating_add(1),
+            signature: None,
+            issued_signature: None,
+            ..self.clone()
+        }
     }
 }
 
@@ -406,6 +451,7 @@ impl TryFrom<Text> for Volume {
             level,
             floor,
             signature,
+            issued_signature,
             server_credentials,
             issued,
         }: Text,
@@ -437,6 +483,7 @@ impl TryFrom<Text> for Volume {
             insecure,
             stage,
             signature,
+            issued_signature,
             ..volume
         })
     }
@@ -458,6 +505,7 @@ impl From<Volume> for Text {
             server_credentials: volume.server_credentials.iter().map(spell).collect(),
             issued: volume.issued.into_iter().map(|(id, name)| (id.to_string(), name)).collect(),
             signature: volume.signature,
+            issued_signature: volume.issued_signature,
         }
     }
 }
@@ -494,6 +542,23 @@ mod tests {
              address 3 c:1\naddress 3 d:1\naddress 10 10.0.0.1:1\naddress 7 [::1]:1\nrevoked 0000000000000001\n\
              server 3 0000000000000002"
         );
+    }
+
+    /// It skips the fields that it does not know, and must still learn that it is too old.
+    #[test]
+    fn the_release_before_can_verify_a_description_with_a_record_of_credentials() {
+        let authority = crate::Authority::generate(VolumeId(255));
+        let credential = authority.issue_in_memory(sixfold_protocol::access::Role::Client);
+        let plain = Volume::parse(GOOD).unwrap().with_stage(Stage::at(Level::THIRD));
+        let whole = authority.sign(plain.with_issued([(CredentialId(1), "farm".into())]).unwrap());
+        let Text { id, version, sets, level, floor, signature, .. } = whole.clone().into();
+        let seen =
+            Volume::try_from(Text { id, version, sets, level, floor, signature, ..Text::default() }).unwrap();
+        assert!(credential.verifies(&whole) && credential.verifies(&seen));
+        assert!(whole.supersedes(&seen) && !seen.supersedes(&whole));
+        let forged = Volume { issued: [(CredentialId(1), "other".into())].into(), ..whole };
+        assert!(!credential.verifies(&forged));
+        assert!(!credential.verifies(&Volume { issued: forged.issued, ..seen }));
     }
 
     #[test]

@@ -247,6 +247,7 @@ impl Client {
                 }
                 // A set that has just started hears the others within moments, if they are up.
                 Err(Error::Log(LogError::Unadmitted(_))) if waited < OUTAGE_GRACE || HardWait::goes_on() => {
+                    HardWait::meet_outage();
                     self.sleep(ROOM_POLL.end).await;
                     waited += ROOM_POLL.end;
                 }
@@ -282,10 +283,15 @@ impl Client {
             true => Box::pin(self.call_guarded(inode, request)).await,
             false => self.leader.call(inode, request).await,
         };
-        match answer {
+        let answer = match answer {
             Err(Error::Conflict(Conflict::Forgotten(write))) => Box::pin(self.find_reply(inode, write)).await,
             answer => answer,
+        };
+        if answer.as_ref().is_err_and(Error::is_unknown) {
+            // The change may have landed, and its author gets no notice.
+            self.doubt(inode);
         }
+        answer
     }
 
     /// A number that looks random. It comes from the client's id, which is drawn when the client starts.

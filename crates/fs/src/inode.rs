@@ -35,6 +35,8 @@ pub struct InodeState {
     pub file_locks: u32,
     /// How many of those have [lapsed](LockRecord::lapsed_at), if any have.
     pub lapsed_locks: Option<u32>,
+    /// How many exclusive file locks have been granted, from level 3 on.
+    pub exclusive_grants: u64,
     /// Who has the exclusive page lease, which is among those records.
     pub page_holder: Option<PageHolder>,
     /// Who has last extended the file, unless another client has changed its contents since.
@@ -48,6 +50,9 @@ pub struct InodeState {
     /// The `seq` after which this leader last changed the mode, owner, group or lists. It is not stored.
     #[serde(skip)]
     pub permissions_changed_after: Option<u64>,
+    /// The `seq` after which this leader last shortened the file, and to what size. It is not stored.
+    #[serde(skip)]
+    pub last_cut: Option<(u64, u64)>,
     /// The lulls that this leader has granted. They are not stored.
     #[serde(skip)]
     pub lulls: Option<Box<Lulls>>,
@@ -394,6 +399,8 @@ pub struct LockRecord {
     /// When the servers found that its client had fallen silent, or had given the serial up. Locks that have
     /// **lapsed** keep no other client out, but stay their owner's until one asks for them.
     pub lapsed_at: Option<WallTime>,
+    /// A file on which the owner has been waiting for a lock. Only that file's queue says whether it still is.
+    pub waits_at: Option<InodeId>,
 }
 
 /// What has come of a request that waits for a lock.

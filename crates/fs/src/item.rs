@@ -65,6 +65,8 @@ pub enum Family {
     Pointer,
     /// On a set's counter, the replies that other inodes have dropped.
     KeptReply,
+    /// On a set's counter, the tokens of the locks that deleted files still had.
+    KeptToken,
 }
 
 impl Family {

@@ -8,10 +8,12 @@
 //! copies, or whose counter is damaged, deletes and prunes all the same.
 
 use sixfold_log::Leader;
+use sixfold_protocol::level::Level;
 use sixfold_protocol::validate::Sender;
 use sixfold_protocol::{ClientId, InodeId, LogError, OpId};
 
 use crate::identity::Identity;
+use crate::inode::Life;
 use crate::ops::{
     CollectOrphan, FindReply, KeepReplies, ListReplies, Operation, Output, Prune, ReplyPage, Request,
 };
@@ -22,12 +24,16 @@ impl Client {
     pub async fn collect_orphan(
         &self,
         inode: InodeId,
-        was_born: bool,
+        last_seen: &InodeState,
         may_be_waiting: impl Fn(ClientId) -> bool,
     ) -> Result<()> {
         let all = ListReplies { before: u64::MAX, keep: 0, from: None };
         let kept_before = keep_replies(self, inode, all, may_be_waiting).await.ok();
-        self.apply(inode, CollectOrphan { was_born, kept_before }).await
+        let collect = CollectOrphan { was_born: last_seen.life != Life::Unborn, kept_before };
+        match last_seen.file_locks > 0 && self.level() >= Level::THIRD {
+            true => self.collect_with_locks(inode, collect).await,
+            false => self.apply(inode, collect).await,
+        }
     }
 
     /// The outcome of a write that its inode has [forgotten](Conflict::Forgotten).

@@ -31,7 +31,7 @@ impl Client {
     /// Takes the exclusive page lease on a file that is [open](Self::open), once any other holder has given it back.
     /// The byte at the offset `seal` is zeroed if the lease ends without being [given back](PageLease::give_back).
     pub async fn take_page_lease(&self, inode: InodeId, seal: Option<u64>) -> Result<PageLease> {
-        if !self.with_held_locks(|held| held.has_room()) {
+        if !self.with_held_locks(|held| held.has_room_for_lease()) {
             return Err(Error::TooManyFileLocks);
         }
         let token = AdvisoryLockId { client: self.id(), serial: self.with_held_locks(HeldLocks::issue) };

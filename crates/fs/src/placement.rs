@@ -3,20 +3,46 @@
 //! A set is **roomy** if it has at least half the room of the roomiest, so sets that are much alike are used alike. It is
 //! **cramped** if it is nearly full, or one large file could fill it. Only sets that can take a write are compared.
 
+use std::pin::pin;
+
+use futures::future::{Either, select};
 use sixfold_protocol::SetId;
 use sixfold_protocol::message::Space;
+use sixfold_protocol::timing::Timeout;
 
 use crate::Client;
 
 /// A disk is cramped with less than one part in this many left, or less than so many bytes.
 const CRAMPED_SHARE: u64 = 8;
 const CRAMPED_BYTES: u64 = 4 << 30;
+/// How long a create waits for a step on another set than its directory's.
+const FAR_STEP_WITHIN: Timeout = Timeout::new(400, 6);
 
 /// Whether a new inode may go to the `set` of its directory. That makes its name cheaper to use, so it stays
 /// for as long as there is no real need to leave.
 pub(crate) fn may_join(client: &Client, set: SetId) -> bool {
     let must_leave = |space| is_cramped(space) && space.free_bytes < roomy_from(client, true);
     is_fit(client, set) && !client.room(set).is_some_and(must_leave)
+}
+
+/// Runs a `step` towards a new inode on `set`, for a directory on `near`. Gives up if that is slow and `near` would do as well.
+pub(crate) async fn unless_slow<F: Future>(
+    client: &Client,
+    set: SetId,
+    near: SetId,
+    step: F,
+) -> Option<F::Output> {
+    let mut step = pin!(step);
+    if set == near {
+        return Some(step.await);
+    }
+    loop {
+        match select(&mut step, pin!(client.sleep(client.allow(FAR_STEP_WITHIN, set)))).await {
+            Either::Left((done, _)) => return Some(done),
+            Either::Right(_) if may_join(client, near) => return None,
+            Either::Right(_) => {}
+        }
+    }
 }
 
 /// The set for an inode that may go anywhere. One that is not roomy gets a share by its room, and none if it is cramped.

@@ -10,7 +10,7 @@ use sixfold_protocol::InodeId;
 use sixfold_protocol::item::Key;
 
 use crate::InodeState;
-use crate::item::{DirEntry, Family, Name};
+use crate::item::{DirEntry, Family, Name, position_and_name};
 
 /// The ids that `link` draws. Those below are generations, and those above are inherited.
 const DRAWN_IDS: Range<u64> = 1 << u32::BITS..1 << 63;
@@ -76,6 +76,12 @@ impl Pointer {
             stamp.id = DRAWN_IDS.end | xxhash_rust::xxh3::xxh3_64_with_seed(name, dir.0);
         }
         Self { stamp, dir, name: name.clone() }
+    }
+
+    /// If an item of `dir` is an entry, the inode that it names and the pointer that matches it.
+    pub fn for_item(dir: InodeId, key: &Key, value: &[u8]) -> Option<(InodeId, Self)> {
+        let (_, name) = position_and_name(key).filter(|_| Family::DirEntry.keys().contains(key))?;
+        DirEntry::decode(value).map(|entry| (entry.inode, Self::to(dir, &name, entry)))
     }
 
     /// The key of the pointer with this id.

@@ -44,6 +44,8 @@ pub(crate) struct Handle {
 pub(crate) struct Opening {
     pub(crate) thread: u32,
     pub(crate) at: u64,
+    /// The file's access mode. A list of release 0.2.0 has none.
+    pub(crate) access: Option<i32>,
 }
 
 impl Handles {
@@ -60,7 +62,11 @@ impl Handles {
         let handle = Handle {
             inode,
             path: table.paths.of(inode),
-            opening: Opening { thread, at: SystemClock.now().0 },
+            opening: Opening {
+                thread,
+                at: SystemClock.now().0,
+                access: Some(following.flags.0 & libc::O_ACCMODE),
+            },
             caught_up_at: Instant::now(),
             short_reads: Arc::default(),
             _open,

@@ -60,7 +60,7 @@ impl HardRequests {
                 request.wait.kill();
                 request.alive = None;
             }
-            Some(Caller::Interrupted) if request.has_had_signal => request.wait.interrupt(),
+            Some(Caller::Interrupted) if request.has_had_signal => request.wait.interrupt_in_outage(),
             _ => {}
         });
     }

@@ -3,6 +3,7 @@
 //! [`Linux`] is the real thing. Nothing else in the mount holds the device or starts a call that may wait for
 //! the mount itself, so a simulated kernel can take its place.
 
+mod aborted;
 mod linux;
 mod marks;
 pub(crate) mod notifications;
@@ -21,6 +22,7 @@ use futures::future::BoxFuture;
 use sixfold_fs::identity::Permissions;
 use sixfold_protocol::{InodeId, Instant};
 
+pub(crate) use self::aborted::drop_pages_after_abort;
 pub(crate) use self::linux::Linux;
 pub(crate) use self::marks::{Marks, Reader};
 pub(crate) use self::privileges::missing_privilege;

@@ -5,6 +5,7 @@
 
 mod holders;
 mod list;
+mod neighbours;
 
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -19,6 +20,7 @@ use self::holders::{Evidence, Holder, Origin, Sought};
 pub(crate) use self::holders::{HAS_LOST_LOCK, LockedFile};
 pub(crate) use self::list::LockList;
 use self::list::Predecessor;
+pub(crate) use self::neighbours::DeadNeighbours;
 use crate::mount::Mount;
 use crate::ops::FileLocks;
 
@@ -50,6 +52,7 @@ impl Warden {
         kills: bool,
     ) -> io::Result<impl Future<Output = ()>> {
         let (client, predecessors) = (mount.client.clone(), list.predecessors()?);
+        neighbours::watch(Arc::downgrade(&mount), Arc::downgrade(&list))?;
         let mut warden = Self {
             mount: mount.clone(),
             locks,
@@ -155,7 +158,22 @@ impl Warden {
     }
 }
 
+/// Gives nothing for a process that has ended, or that the mount cannot see.
+fn session_of(thread: u32) -> Option<i32> {
+    // SAFETY: the call takes only a number.
+    (thread != 0).then(|| unsafe { libc::getsid(thread as i32) }).filter(|session| *session >= 0)
+}
+
 impl Mount {
+    /// Fails if a lost lock must keep what a thread has found in an inode from it.
+    ///
+    /// No wrong change can follow on a mount that cannot write. So there the lock binds only its own file, and its taker's session.
+    pub(crate) async fn confirm_read(&self, inode: InodeId, thread: u32) -> sixfold_fs::Result<()> {
+        let is_strangers =
+            |taker| session_of(taker).zip(session_of(thread)).is_some_and(|(one, other)| one != other);
+        self.client.confirm_read_under(|locked, taker| locked == inode || !is_strangers(taker)).await
+    }
+
     /// Fails if a lost lock must keep a file's pages from the kernel, and is not let go within `patience`.
     ///
     /// A fault that fails ends its program. So a file that is only read goes on if it has not changed since before the loss, as a

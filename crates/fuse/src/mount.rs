@@ -37,6 +37,7 @@ pub(crate) struct Mount {
     pub(crate) squashes_root: bool,
     /// When every file lock was last seen to stand.
     pub(crate) locks_stood_at: Mutex<Option<Instant>>,
+    pub(crate) dead_neighbours: crate::lost_locks::DeadNeighbours,
     /// Present if calls wait through any outage.
     pub(crate) hard: OnceLock<Arc<HardRequests>>,
 
@@ -50,9 +51,12 @@ pub(crate) struct Mount {
 
     // The page cache.
     pub(crate) page_cache: PageCache,
+    pub(crate) exits: crate::pages::Exits,
 
     // The kernel's copy of attributes.
     pub(crate) turns: crate::notices::Turns,
+    /// How many calls have one file's lock in the kernel, and may be waiting for another set than that file's.
+    pub(crate) spanning_calls: AtomicUsize,
     /// A file system that is stacked on the mount can ask for a directory's attributes within any call.
     pub(crate) may_be_a_layer: AtomicBool,
 }
@@ -74,9 +78,11 @@ impl Mount {
 
         Arc::new(Self {
             turns: Default::default(),
+            spanning_calls: AtomicUsize::new(0),
             may_be_a_layer: AtomicBool::new(false),
 
             page_cache: PageCache::default(),
+            exits: Default::default(),
 
             tree,
             moves_being_announced: AtomicUsize::new(0),
@@ -95,6 +101,7 @@ impl Mount {
             will,
             squashes_root,
             locks_stood_at: Mutex::default(),
+            dead_neighbours: Default::default(),
             hard: OnceLock::new(),
         })
     }

@@ -3,7 +3,7 @@
 //! After `umount -l` a mount lives on until its last file is closed, and a new one usually takes its place. If the old
 //! one then unmounted its path, programs would go on to write to the local disk.
 
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -29,6 +29,12 @@ pub(crate) struct MountPoint {
     channel: OwnedFd,
 }
 
+/// Whether the kernel still sends requests on a channel, and takes notifications from it.
+pub(crate) fn is_connected(channel: BorrowedFd) -> bool {
+    let mut polled = [PollFd::new(&channel, PollFlags::empty())];
+    poll(&mut polled, Some(&Timespec::default())).is_ok() && !polled[0].revents().contains(PollFlags::ERR)
+}
+
 impl MountPoint {
     /// `path` must be absolute, and the volume just mounted there.
     pub(crate) fn new(path: PathBuf, channel: OwnedFd) -> io::Result<Self> {
@@ -37,8 +43,7 @@ impl MountPoint {
 
     /// Whether the kernel still sends this mount its requests.
     pub(crate) fn is_connected(&self) -> bool {
-        let mut polled = [PollFd::new(&self.channel, PollFlags::empty())];
-        poll(&mut polled, Some(&Timespec::default())).is_ok() && !polled[0].revents().contains(PollFlags::ERR)
+        is_connected(self.channel.as_fd())
     }
 
     /// Its top directory as a path, unless something else has taken its place.

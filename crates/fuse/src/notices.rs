@@ -13,19 +13,20 @@ mod intentions;
 mod locked_calls;
 mod opens;
 mod permissions;
+mod questions;
 mod replies;
 mod resize;
+mod second_reads;
 mod size;
 mod turns;
 mod uses;
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
 use futures::StreamExt;
-use futures::future::{OptionFuture, join, join_all, select};
+use futures::future::{join, join_all};
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::{ASKS_FOR_CUTS, ASKS_FOR_HOLDS, News, Notice};
 use sixfold_protocol::InodeId;
@@ -40,8 +41,6 @@ pub(crate) use self::turns::{Ticket, Turns};
 pub(crate) use self::uses::Uses;
 use crate::mount::Mount;
 
-/// An unlock may be waiting for the machine that asks. After this long that machine is told that the file is in use.
-const UNLOCKS_WAIT_MAX: Duration = Duration::from_millis(500);
 /// A cut may be waiting for a page-in, and that for this very notice.
 const CUT_WAIT_MAX: Duration = Duration::from_millis(100);
 
@@ -50,10 +49,14 @@ impl Mount {
         let mut notices = self.client.notices();
         while let Some(notice) = notices.next().await {
             let nodes = self.nodes.of(notice.inode);
-            if let News::Changed { concerns, value: Some(attrs), .. } = &notice.news {
+            if let News::Changed { concerns, value: Some(attrs), seq } = &notice.news {
+                if self.client.seen(notice.inode) >= Some(*seq) {
+                    // It has come late, and an answer has overtaken it on the way here.
+                    continue;
+                }
                 // This keeps the notices in order, among themselves and with the answers to calls.
                 for &node in &nodes {
-                    self.with_copy(node, |copy| copy.learn_from_notice(attrs, *concerns));
+                    self.with_copy(node, |copy| copy.learn_from_notice(attrs, *concerns, *seq));
                 }
             }
             if matches!(notice.news, News::OutOfTouch) {
@@ -77,7 +80,7 @@ impl Mount {
             News::Announced(question @ (ASKS_FOR_HOLDS | ASKS_FOR_CUTS)) => {
                 _ = join_all(nodes.map(|node| self.heed_turn(node, question))).await
             }
-            News::Announced(_) => self.heed_question(inode).await,
+            News::Announced(flag) => self.heed_question(inode, flag).await,
             News::OutOfTouch => _ = join_all(nodes.map(|node| self.drop_recalled_pages(node))).await,
             News::Review { after_gap } => {
                 let began = Instant::now();
@@ -119,14 +122,6 @@ impl Mount {
         }
     }
 
-    /// Another machine asks whether a file is still open here. The kernel reports a close only after it has returned.
-    async fn heed_question(&self, inode: InodeId) {
-        self.kernel.drain().await;
-        // Those closes may be waiting for the same check.
-        OptionFuture::from(self.client.check_clock()).await;
-        select(pin!(self.client.await_unlocks(inode)), pin!(self.client.sleep(UNLOCKS_WAIT_MAX))).await;
-    }
-
     /// Ends one of a copy's `recalls`.
     async fn drop_recalled_pages(self: &Arc<Self>, node: INodeNo) {
         self.recall_shared_pages(node).await;
@@ -141,7 +136,7 @@ impl Mount {
         began: Instant,
     ) {
         self.compare_program(inode, node, attrs);
-        self.take_review(inode, node, Some(attrs), began).await;
+        _ = self.take_review(inode, node, Some(attrs), began).await;
         _ = self.give_permissions(inode, node).await;
         if inode.is_directory() {
             self.follow_if_moved(inode, node).await;

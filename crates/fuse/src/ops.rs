@@ -13,6 +13,7 @@ mod set_attrs;
 mod shared_memory;
 mod spliced_copies;
 mod tears;
+mod unrecorded_locks;
 mod write;
 mod xattrs;
 

@@ -8,6 +8,7 @@
 
 mod buffers;
 mod changes;
+mod exits;
 mod lease;
 mod loans;
 mod mappings;
@@ -29,6 +30,7 @@ use sixfold_protocol::hash::{HashMap, HashSet};
 use sixfold_protocol::{InodeId, Instant, SetId};
 use tokio::sync::{Notify, RwLock};
 
+pub(crate) use self::exits::Exits;
 pub(crate) use self::lease::Hold;
 use self::loans::{Loan, Loans, Runs};
 use self::sweep::Threads;
@@ -40,6 +42,8 @@ use crate::mount::Mount;
 pub(crate) struct PageCache {
     /// The nodes into whose pages a program could be storing.
     mapped: Mutex<HashSet<INodeNo>>,
+    /// The node of each release that waits for stores to be committed.
+    closed_unsaved: Mutex<Vec<INodeNo>>,
     /// When the first and the last of an unbroken series of page-ins and write-backs failed.
     outages: Mutex<HashMap<SetId, (Instant, Instant)>>,
     /// The nodes whose pages may be out of date, while those are being dropped.

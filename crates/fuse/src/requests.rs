@@ -316,6 +316,7 @@ impl Filesystem for Requests {
         self.on_inode("close", request, ino, reply, |inode| async move {
             let released = locks.release(inode, handle).await;
             mount.outlast_stores(ino).await;
+            mount.exits.forget(handle);
             released
         });
     }
@@ -348,7 +349,10 @@ impl Filesystem for Requests {
         let (mount, locks, thread) = (self.mount.clone(), self.locks.clone(), request.pid());
         self.on_inode("fcntl", request, ino, reply, |inode| async move {
             let bytes = mount.meant_range(inode, ino, lock.bytes, thread).await?;
-            locks.test(inode, FileLock { bytes, ..lock }).await
+            match kind {
+                LockType::Unlock => Ok(mount.client.own_file_lock(inode, owner, &bytes)),
+                _ => locks.test(inode, FileLock { bytes, ..lock }).await,
+            }
         });
     }
 

@@ -27,6 +27,7 @@ struct State {
     is_soft: bool,
     is_harmless: bool,
     is_interrupted: bool,
+    is_interrupted_by_outage: bool,
     is_killed: bool,
     ignores_interruptions: bool,
     retries_by_itself: bool,
@@ -54,6 +55,11 @@ impl HardWait {
         self.0.lock().is_interrupted = true;
     }
 
+    /// The same, but only once the task is found to be waiting for servers that are away. No other wait is worth an error.
+    pub fn interrupt_in_outage(&self) {
+        self.0.lock().is_interrupted_by_outage = true;
+    }
+
     /// Has the task give up. What it has begun is whole or absent.
     pub fn kill(&self) {
         self.0.lock().is_killed = true;
@@ -62,6 +68,11 @@ impl HardWait {
     /// Whether the task has been told to stop waiting at any point.
     pub fn has_given_up(&self) -> bool {
         self.0.lock().has_given_up
+    }
+
+    /// Notes that the task that is running waits for servers that are away.
+    pub fn meet_outage() {
+        Self::current().inspect(|wait| wait.note_outage());
     }
 
     /// Whether the task that is running has a hard wait, and is to go on with it.
@@ -111,6 +122,11 @@ impl HardWait {
 
     pub(crate) fn is_hard(&self) -> bool {
         !self.0.lock().is_soft
+    }
+
+    pub(crate) fn note_outage(&self) {
+        let state = &mut *self.0.lock();
+        state.is_interrupted |= state.is_interrupted_by_outage;
     }
 
     pub(crate) fn note_change(&self) {

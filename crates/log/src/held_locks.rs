@@ -31,6 +31,16 @@ impl HeldLocks {
         self.list.serials.len() < HeldAdvisoryLocks::MAX / 2
     }
 
+    /// The same for a page lease, whose refusal would end a program. It may use half of what is kept.
+    pub fn has_room_for_lease(&self) -> bool {
+        self.list.serials.len() < HeldAdvisoryLocks::MAX / 4 * 3
+    }
+
+    /// Whether the list can take no more serials at all.
+    pub fn is_full(&self) -> bool {
+        self.list.serials.len() >= HeldAdvisoryLocks::MAX
+    }
+
     /// A serial for a lock or an unlock. The serial is listed before it reaches any log entry, or a server could
     /// take the new lock for given up.
     pub fn issue(&mut self) -> u64 {

@@ -19,12 +19,15 @@ const HEARD_MAX: usize = 4;
 #[derive(Clone, Debug, PartialEq)]
 pub enum News<Value = Metadata> {
     /// Another client has changed the inode. Nobody is shown that until this has been heeded, so the holder
-    /// must not wait for any call on the inode meanwhile.
+    /// must not wait for any call on the inode meanwhile. But if the servers have given up on the holder, this comes **late,**
+    /// and newer changes bring no news.
     Changed {
         /// The flags for which that matters.
         concerns: Flags,
         /// The inode after the change.
         value: Value,
+        /// That of the change's log entry.
+        seq: u64,
     },
     /// Another client waits until the holders of this flag have heeded its announcement.
     Announced(Flags),
@@ -123,7 +126,7 @@ impl Notices {
         let unheeded = Unheeded { inode, concerns, heard_at, due, owed: Vec::new(), asked: 0 };
         let number = if let Some((version, value)) = value {
             if version > heard.newest.0 && Some(version.seq) > seen {
-                let number = self.deliver(inode, News::Changed { concerns, value });
+                let number = self.deliver(inode, News::Changed { concerns, value, seq: version.seq });
                 heard.newest = (version, self.expect(number, unheeded));
             }
             heard.newest.1

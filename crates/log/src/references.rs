@@ -136,13 +136,21 @@ impl References {
         self.all.get_mut(&inode).map_or(0, |reference| reference.begin_reading(self.serial))
     }
 
-    pub(crate) fn end_reading(&mut self, inode: InodeId, reading: u64, now: Instant) {
+    pub(crate) fn end_reading(&mut self, inode: InodeId, reading: u64, seen: Option<u64>, now: Instant) {
         let Some(reference) = self.all.get_mut(&inode) else { return };
         reference.end_reading(reading);
+        reference.seen = seen;
         if reference.touch == Touch::New {
             reference.touch = Touch::In;
         }
         self.assess(inode, now);
+    }
+
+    pub(crate) fn doubt(&mut self, inode: InodeId, now: Instant) {
+        let Some(reference) = self.all.get_mut(&inode) else { return };
+        reference.forget_reads();
+        self.assess(inode, now);
+        self.report_sureness(now);
     }
 
     /// The flags that the servers have had ever since nobody was found with the flag that they exclude.
@@ -266,6 +274,7 @@ impl References {
         if !self.wanted(inode).intersects(notice.change.concerns) {
             self.trim(sessions, [inode], |_| true);
         }
+        let seen = seen.max(self.all.get(&inode).and_then(|reference| reference.seen));
         let heard = self.all.get_mut(&inode).map(|reference| &mut **reference.heard.get_or_insert_default());
         self.notices.handle_notice(
             sessions,
@@ -278,8 +287,9 @@ impl References {
 
     /// The user has dealt with the news that had this number.
     pub(crate) fn heeded(&mut self, sessions: &mut Sessions, inode: InodeId, number: u64, now: Instant) {
-        // Whoever has asked must not be refused for a flag that only lingers.
+        // Whoever has asked must not be refused for a flag that only lingers, nor miss one that has just been taken.
         if self.notices.is_question(number) {
+            self.tell(sessions, [inode]);
             self.trim(sessions, [inode], |_| true);
         }
         self.notices.confirm(sessions, inode, number);

@@ -115,10 +115,8 @@ pub(crate) struct Session {
     admission: Admission,
     /// Its admission keeps this client out.
     keeps_us_out: bool,
-    /// The inodes that the server disputes. They stay so while it is away.
+    /// The inodes that the server or one of its peers disputes.
     disputed: BTreeSet<InodeId>,
-    /// The session in which it has named them.
-    disputed_in: u64,
     disk_hangs: bool,
     lacks_peers: bool,
     /// For how long its oldest sync had been under way, and the longest that one had lately taken, as the last pong showed.

@@ -113,6 +113,13 @@ pub struct Leftover {
     pub was_alone: bool,
 }
 
+impl Leftover {
+    /// Whether a whole mend is to be repeated.
+    pub fn awaits_whole_mend(self) -> bool {
+        self.is_whole && self.full_set.is_some()
+    }
+}
+
 /// What a server has found out about its own store, and tells its peers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 pub enum Standing {
@@ -136,7 +143,8 @@ pub enum Admission {
     /// Everything.
     #[default]
     Admitted,
-    /// The set cannot tell whether it has gone back, because another is silent. No name is removed or moved.
+    /// The set cannot tell whether it has gone back, because another is silent. No inode is deleted. Unless the server has
+    /// noted how far its store had come, no name is removed or moved.
     Unsure,
     /// Nothing. This store has gone back, and the server has yet to hear whether its peers have too.
     Suspect,

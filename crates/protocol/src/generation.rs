@@ -4,6 +4,7 @@
 //! therefore counts its changes, and each of its peers remembers the newest count that it has been told. A
 //! store whose history lacks a generation that a peer remembers has lost data.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use crate::admission::{Leftover, Standing, Timelines};
 use crate::chronicle::Chronicle;
 use crate::relay::Signer;
 use crate::salvage::{Plan, Step};
-use crate::{BootId, OpId, SET_SIZE, ServerId};
+use crate::{BootId, InodeId, OpId, SET_SIZE, ServerId};
 
 /// One moment in the life of a store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -189,6 +190,8 @@ pub struct Superblock {
     /// By slot, runs of peers that an anti-entropy pass has found not to be behind this store. Whatever three of them lack
     /// has reached the store since. Peers are not told.
     pub matched_runs: [Option<BootId>; SET_SIZE],
+    /// By slot, the peers that remembered a later state of this very folder when it was last found old. Peers are not told.
+    pub outlived_by: [bool; SET_SIZE],
     /// All that the store has heard of its set's restarts and repairs.
     pub chronicle: Arc<Chronicle>,
     /// By slot, that server's signature of its stints in the chronicle.
@@ -232,6 +235,17 @@ pub struct Greeting {
     pub standing: Standing,
     /// The clients that it knows to have been evicted, in order.
     pub evicted: Vec<crate::ClientId>,
+    /// The inodes of which it has a commit that its peers lack.
+    pub disputed: Disputed,
+}
+
+/// The inodes that one server disputes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+pub struct Disputed {
+    /// Those that it knows of.
+    pub inodes: BTreeSet<InodeId>,
+    /// It has compared all its inodes with its peers' in this run, so there are no others.
+    pub is_complete: bool,
 }
 
 impl Greeting {

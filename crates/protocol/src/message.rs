@@ -386,7 +386,7 @@ pub enum Reply {
         queue: Duration,
         /// For this long from the ping, the server waits for the client to confirm any later notice.
         vouches_for: Duration,
-        /// It hears too few of its peers to let a silent client's advisory locks lapse.
+        /// It hears too few of its peers, or has too much garbage to collect, to let a silent client's advisory locks lapse in time.
         lacks_peers: bool,
     },
     /// How full the disk is. Sent after the welcome, and again when it has changed enough to matter.

@@ -72,8 +72,8 @@ pub enum Query {
     Holdings(Scope),
     /// Gives the server the plan of a salvage, which begins once all six have it.
     Salvage(Plan),
-    /// Has the server erase its versions of these disputed inodes, and all that is now in its quarantine. A salvage
-    /// allows that only in its last step. Only a server that speaks the third level is asked.
+    /// Has the server erase its versions of these disputed inodes, and all that is now in its quarantine. Before
+    /// a salvage's last step, it only lets that overwrite what there is no room to keep. Only a server that speaks the third level is asked.
     GiveUp(BTreeSet<InodeId>),
     /// Asks a server of another set for its marks of the sender's set, and for its own word.
     Testimony,
@@ -240,6 +240,10 @@ pub struct Health {
     pub set_aside: Vec<InodeId>,
     /// The inodes that it disputes, and has not been able to set aside.
     pub in_place: Vec<InodeId>,
+    /// The inodes that were disputed by peers which are out of its reach now.
+    pub heard_disputes: Vec<InodeId>,
+    /// A salvage waits, since it must overwrite this inode and has no room to keep a copy.
+    pub unkept: Option<InodeId>,
     /// All the versions that it keeps aside, for a salvage's forecast.
     #[serde(default, skip_serializing)]
     pub spares: Vec<Spare>,
@@ -326,6 +330,11 @@ impl Health {
     /// Whether it is time to delete files or add a set.
     pub fn is_nearly_full(&self) -> bool {
         self.space.free_bytes < self.space.total_bytes / NEARLY_FULL_SHARE
+    }
+
+    /// The inodes that it refuses until an operator has decided, but for those that a peer in its reach disputes.
+    pub fn disputed_inodes(&self) -> impl Iterator<Item = InodeId> {
+        self.set_aside.iter().chain(&self.in_place).chain(&self.heard_disputes).copied()
     }
 
     /// How many of its copies are ahead of its peers', and stay so.

@@ -46,6 +46,12 @@ bitflags::bitflags! {
         const KEEPS = 1 << 7;
         /// May have so many cached pages that it needs longer to heed a notice.
         const MANY_PAGES = 1 << 8;
+        /// Has a shared file lock that the file has no record of, and hears from a client that wants an exclusive one.
+        const SHARES = 1 << 9;
+        /// Is asking for an exclusive file lock, and hears from a client that wants such a shared one.
+        const EXCLUDES = 1 << 10;
+        /// Is still freeing file locks that its programs have let go.
+        const UNLOCKS = 1 << 11;
     }
 }
 
@@ -56,6 +62,12 @@ impl Flags {
     pub const COPIES: Self = Self::SIZE.union(Self::BOUND).union(Self::PAGES);
     /// Those for which a holder follows the inode, and which it loses by not confirming a notice.
     pub const FOLLOWS: Self = Self::OF_ENTRIES.union(Self::PLACE);
+
+    /// The flag that no other client may have beside this one.
+    pub fn rival(self) -> Self {
+        let pairs = [Self::WRITES | Self::RUNS, Self::SHARES | Self::EXCLUDES];
+        pairs.into_iter().find(|pair| pair.contains(self)).unwrap_or_default() - self
+    }
 }
 
 /// A size at or a little beyond `size`, which few appends change.

@@ -103,6 +103,11 @@ impl Plan {
         Self::new(servers.each_ref().map(role), servers)
     }
 
+    /// By slot, the stores that it does not reject.
+    pub fn kept(&self) -> [bool; SET_SIZE] {
+        self.roles.map(|role| role != Role::Rejected)
+    }
+
     fn new(roles: [Role; SET_SIZE], servers: &[Greeting; SET_SIZE]) -> Self {
         let latest = servers.iter().map(|server| server.superblock.timelines.begun).max().unwrap_or(0);
         Self {
@@ -163,7 +168,7 @@ pub enum Fate {
 pub struct Spare {
     /// The inode.
     pub inode: InodeId,
-    /// The version that is kept.
+    /// The version that is kept, or zero if the store did not have the inode.
     pub version: Version,
     /// By slot, the stores for whose version it has made way.
     pub outvoted_by: [bool; SET_SIZE],
@@ -224,13 +229,33 @@ impl Copies {
     /// Whether the version that the salvage keeps is on so few stores that its latest stripes cannot be decoded. The stores
     /// that are `damaged` may lack the fragments of any version, and so do not count.
     pub fn is_short_of_fragments(&self, damaged: [bool; SET_SIZE]) -> bool {
-        let committed = self.kept().map(|copy| copy.committed).max().unwrap_or_default();
-        let version = committed.max(self.acknowledged_on_too_few().unwrap_or_default());
+        let version = self.winner();
         let has_it = |&slot: &usize| {
             let (_, copy) = self.0[slot];
             !damaged[slot] && !copy.partial && copy.last >= version && self.fate(slot) != Fate::Discarded
         };
         (0..SET_SIZE).filter(has_it).count() < READ_QUORUM
+    }
+
+    /// By slot, the holders of the version that the salvage keeps, if that is **doubtful:** no store knows it to be committed,
+    /// or more complete stores lack it than can have missed it. The other version may then be the one that was saved.
+    pub fn doubtful_holders(&self) -> Option<[bool; SET_SIZE]> {
+        let version = self.winner();
+        let lacking = self.whole(|role| role == Role::Complete).filter(|copy| copy.last < version);
+        let is_doubtful =
+            lacking.count() > SET_SIZE - WRITE_QUORUM || self.kept().all(|copy| copy.committed < version);
+        let holds = |(role, copy): (Role, ReplicaState)| role != Role::Rejected && copy.last >= version;
+        (is_doubtful && !self.is_gone()).then(|| self.0.map(holds))
+    }
+
+    /// The version that the salvage keeps.
+    fn winner(&self) -> Version {
+        self.kept().map(|copy| copy.committed).chain(self.acknowledged_on_too_few()).max().unwrap_or_default()
+    }
+
+    /// Whether the salvage takes the copy in one slot further than it has committed.
+    pub fn advances(&self, slot: usize) -> bool {
+        self.0[slot].1.committed < self.winner() && self.fate(slot) != Fate::Discarded
     }
 
     /// The newest version that may have been acknowledged, if a recovery would drop it.
@@ -286,6 +311,7 @@ mod tests {
                 votes: false,
                 standing: Default::default(),
                 evicted: Vec::new(),
+                disputed: Default::default(),
                 superblock: Superblock { loss, history: right.clone(), peers, ..Superblock::default() },
             }
         })

@@ -13,6 +13,7 @@ mod audit;
 mod context;
 mod evictions;
 mod heal;
+mod heard_disputes;
 mod invariants;
 mod jobs;
 mod laggards;
@@ -263,7 +264,7 @@ impl ReplicaServer {
     }
 
     /// Takes such a generation from an earlier run. A store that lacks it has been restored, and serves no mount until it is admitted.
-    pub fn compare_with(&mut self, earlier: Generation) {
+    pub fn compare_with(&self, earlier: Generation) {
         self.node.lock().compare_with(earlier);
     }
 

@@ -44,6 +44,7 @@ pub(crate) use self::local::Local;
 use crate::audit::Audit;
 use crate::context::Outbox;
 use crate::evictions::Evictions;
+use crate::heard_disputes::HeardDisputes;
 use crate::jobs::{Done, Job};
 use crate::laggards::Findings;
 use crate::parked::Waiting;
@@ -75,6 +76,7 @@ pub(crate) struct ServerState {
     told: Told,
     sessions: Sessions,
     pub(crate) evictions: Evictions,
+    heard_disputes: HeardDisputes,
     stage: Stage,
     levels: Levels,
     limits: PeerLimits,
@@ -112,6 +114,7 @@ impl ServerState {
             told: Told::default(),
             sessions: Sessions::new(volume, id, now).of_first_run(peering.has_never_run()),
             peering,
+            heard_disputes: HeardDisputes::stored_in(&store),
             store,
             evictions: Evictions::new(limits.evictions),
             stage,
@@ -338,9 +341,8 @@ impl ServerState {
         self.review_voting();
         self.peering.tick(&mut self.store, self.now);
         self.announce_lineage();
-        if let Some(disputed) = self.shard.backlog.disputes.poll_news() {
-            self.sessions.open_links().into_iter().for_each(|link| self.send_disputed(link, &disputed));
-        }
+        self.announce_disputes();
+        self.heard_disputes.save(&mut self.store, self.now)?;
         for link in self.sessions.waiting() {
             self.welcome_if_ready(link);
         }
@@ -395,7 +397,7 @@ impl ServerState {
     pub(crate) fn health(&mut self) -> Health {
         self.shard.review_damage(&mut context!(self));
         let sync_age = self.shard.jobs.any_sync_age(self.now);
-        operator::health(&context!(self), &self.shard.backlog, sync_age)
+        operator::health(&context!(self), &self.shard.backlog, &self.heard_disputes, sync_age)
     }
 
     pub(crate) fn test_disk(&mut self) {

@@ -213,7 +213,12 @@ impl Notices {
         };
         self.pending.remove(&id);
         self.counts.entry(id.client.credential()).and_modify(|count| *count -= 1);
-        let is_still_held = others(cx, inode, change).any(|link| cx.sessions.is_present(link, cx.now));
+        // A read-only client's file lock holds a writer up only once it is recorded, and so can be ousted.
+        let counts = |link| {
+            cx.sessions.is_present_for(link, sender, cx.now)
+                && !(change.concerns.intersects(Flags::SHARES | Flags::EXCLUDES) && is_read_only(cx, link))
+        };
+        let is_still_held = others(cx, inode, change).any(counts);
         let finds_no_runner = change.concerns == Flags::RUNS && !is_still_held;
         let has_given_up =
             if finds_no_runner { cx.sessions.may_have_forgotten(cx.now) } else { has_given_up };

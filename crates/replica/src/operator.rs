@@ -10,12 +10,14 @@ use sixfold_store::Store;
 
 use crate::context::Context;
 use crate::heal::Backlog;
+use crate::heard_disputes::HeardDisputes;
 use crate::locks::LockTable;
 use crate::queries::as_many_as_fit;
 
-pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Health {
+pub(crate) fn health(cx: &Context, backlog: &Backlog, heard: &HeardDisputes, sync_age: Duration) -> Health {
     let (held, set_aside) = (cx.store.stats().held, backlog.disputes.set_aside());
     let decided = cx.store.asides().values().filter(|aside| !aside.is_disputed);
+    let silent = cx.peering.id().set().servers().filter(|peer| !cx.peering.shows_own_disputes(*peer));
     Health {
         participation: cx.peering.participation(),
         loss: cx.peering.loss(),
@@ -31,6 +33,8 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Hea
         disputed: backlog.count_disputed() + set_aside.len() as u64,
         set_aside: set_aside.iter().copied().collect(),
         in_place: backlog.disputes.in_place().iter().copied().collect(),
+        heard_disputes: silent.flat_map(|peer| heard.of(peer)).collect(),
+        unkept: backlog.disputes.unkept,
         spares: backlog.disputes.spares().to_vec(),
         ruined: backlog.count_ruined(),
         beyond_repair: backlog.beyond_repair(),

@@ -2,9 +2,11 @@
 //!
 //! Limits are for each credential, because a peer can take as many client ids and connections as it likes.
 //! Machines that share a credential share its limits, and the defaults are far above what 600 busy mounts need.
+//! Those that let a credential take gigabytes also [bound all credentials together](Usage::fits).
 
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::hash::HashMap;
+use sixfold_protocol::quota::Usage;
 use sixfold_protocol::unless_planted;
 
 use crate::locks::LockTable;
@@ -129,17 +131,19 @@ pub(crate) struct PeerLimits {
     /// By [`Resource`], what a credential had at the last recount, and all that it has asked for since. There are
     /// 65,536 prefixes at most, and only those of issued credentials can come up.
     used: HashMap<CredentialPrefix, [usize; 3]>,
+    /// The sums of those.
+    all: [usize; 3],
 }
 
 impl PeerLimits {
     pub(crate) fn new(limits: Limits) -> Self {
-        Self { limits, used: HashMap::default() }
+        Self { limits, used: HashMap::default(), all: [0; 3] }
     }
 
     /// Counts more of a resource for a credential, or says why the session that asks for it must end.
     pub(crate) fn charge(
         &mut self,
-        credential: CredentialPrefix,
+        (credential, is_server): (CredentialPrefix, bool),
         resource: Resource,
         count: usize,
         sessions: &Sessions,
@@ -150,24 +154,43 @@ impl PeerLimits {
             Resource::Locks => ("locks", self.limits.locks),
             Resource::OpenRefs => ("open files and file locks", self.limits.open_refs),
         };
-        if *self.used(credential, resource) + count > limit {
+        let limit = unless_planted!(limit, "keep-whatever-a-credential-asks-for", limit * 100);
+        // Sessions are small, and no crowd of clients may cut a server off.
+        let is_exempt = is_server || matches!(resource, Resource::Sessions);
+        let usage = |limits: &mut Self| {
+            let own = *limits.used(credential, resource) + count;
+            Usage {
+                own,
+                all: if is_exempt || count == 0 { own } else { limits.all[resource as usize] + count },
+            }
+        };
+        if !usage(self).fits(limit) {
             self.recount(sessions, locks);
         }
-        let total = *self.used(credential, resource) + count;
-        if total > unless_planted!(limit, "keep-whatever-a-credential-asks-for", limit * 100) {
-            return Err(format!("its credential would have more than {limit} {what} on this server"));
+        match usage(self) {
+            usage if usage.fits(limit) => {
+                self.add(credential, resource, count);
+                Ok(())
+            }
+            usage if usage.own > limit => {
+                Err(format!("its credential would have more than {limit} {what} on this server"))
+            }
+            usage => Err(format!("this server has no memory for more than its {} {what}", usage.all - count)),
         }
-        *self.used(credential, resource) = total;
-        Ok(())
     }
 
     fn recount(&mut self, sessions: &Sessions, locks: &LockTable) {
-        self.used.clear();
+        (self.used, self.all) = Default::default();
         for (link, credential, open_refs) in sessions.accounts() {
-            *self.used(credential, Resource::Sessions) += 1;
-            *self.used(credential, Resource::Locks) += locks.count_for(link);
-            *self.used(credential, Resource::OpenRefs) += open_refs;
+            self.add(credential, Resource::Sessions, 1);
+            self.add(credential, Resource::Locks, locks.count_for(link));
+            self.add(credential, Resource::OpenRefs, open_refs);
         }
+    }
+
+    fn add(&mut self, credential: CredentialPrefix, resource: Resource, count: usize) {
+        *self.used(credential, resource) += count;
+        self.all[resource as usize] += count;
     }
 
     fn used(&mut self, credential: CredentialPrefix, resource: Resource) -> &mut usize {

@@ -138,8 +138,9 @@ impl Peer {
 }
 
 impl Peering {
-    pub(crate) fn new(id: ServerId, boot: BootId, superblock: Superblock) -> Self {
+    pub(crate) fn new(id: ServerId, boot: BootId, mut superblock: Superblock) -> Self {
         if let Some(loss) = superblock.loss {
+            superblock.outlived_by = superblock.outlived_by.map(|it| it && loss == Loss::Old);
             tracing::warn!("this store must catch up with its peers, because {loss}");
         }
         Self {
@@ -293,6 +294,12 @@ impl Peering {
         self.id.set().servers().filter(|&it| it != self.id && !self.peers[it.slot()].is_reachable).collect()
     }
 
+    /// Whether a peer is in reach, and knows all that it disputes.
+    pub(crate) fn shows_own_disputes(&self, peer: ServerId) -> bool {
+        let Peer { greeting, is_reachable, .. } = &self.peers[peer.slot()];
+        *is_reachable && greeting.as_ref().is_some_and(|it| it.disputed.is_complete)
+    }
+
     pub(crate) fn are_all_peers_in_reach(&self) -> bool {
         self.peers.iter().filter(|peer| peer.is_reachable).count() == SET_SIZE - 1
     }
@@ -315,6 +322,12 @@ impl Peering {
     pub(crate) fn may_free_quarantine(&self) -> bool {
         let is_catching_up = self.loss().is_some() && self.may_catch_up();
         self.may_free_what_is_aside() || is_catching_up && self.count_intact_in_reach() >= READ_QUORUM
+    }
+
+    /// Whether a peer has heard the original of this folder go on, after the folder was copied from it. An inode that the
+    /// folder has and the peer lacks was then deleted, or else the original had it in its own quarantine.
+    pub(crate) fn has_outlived(&self, peer: ServerId) -> bool {
+        self.superblock.outlived_by[peer.slot()]
     }
 
     /// Whether healing may change this store. If too few intact stores would be left to read from, the others
@@ -370,6 +383,11 @@ impl Peering {
             known => known.unwrap_or(Loss::Old),
         };
         let is_news = self.superblock.loss != Some(loss);
+        let was_replaced = own.was_replaced(remembered);
+        if is_news || was_replaced {
+            self.superblock.outlived_by = Default::default();
+        }
+        self.superblock.outlived_by[peer.slot()] = loss == Loss::Old && !was_replaced;
         // The folder may be a copy from after its last pass, unless what it lacks branched off before that pass.
         let may_be_later = |pass: &mut Pass| remembered.includes(pass.own);
         self.superblock.last_pass.take_if(may_be_later);
@@ -609,7 +627,7 @@ impl Peering {
         self.peers.iter().filter(|peer| peer.is_reachable && peer.is_intact()).count()
     }
 
-    fn greet_all(&mut self) {
+    pub(crate) fn greet_all(&mut self) {
         self.peers.iter_mut().for_each(|peer| peer.greet_at = Instant(0));
     }
 }
@@ -642,6 +660,7 @@ mod tests {
                     batches: 0,
                     standing: Default::default(),
                     evicted: Vec::new(),
+                    disputed: Default::default(),
                     superblock,
                 },
             );
@@ -671,6 +690,7 @@ mod tests {
             batches: 0,
             standing: Default::default(),
             evicted: Vec::new(),
+            disputed: Default::default(),
             superblock,
         }
     }

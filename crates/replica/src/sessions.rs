@@ -37,6 +37,9 @@ const OPEN_FILES_KNOWN_AFTER: Duration = OPEN_REF_LEASE.saturating_add(outlastin
 /// The longest that a client whose pings lag can hold up an orphan's collection.
 const REPORT_LAG_MAX: Duration = Duration::from_secs(60);
 
+/// Garbage collection gets through this many inodes in a moment.
+const BACKLOG_FROM: usize = 128;
+
 /// The client of each open session. The server's home reads this from its own thread.
 #[derive(Clone, Default)]
 pub struct OpenSessions {
@@ -86,6 +89,10 @@ pub(crate) struct Sessions {
     closed: VecDeque<InodeId>,
     /// See [`Sessions::take_lapsed`].
     lapsed: BTreeSet<ClientId>,
+    /// How many inodes garbage collection is working on.
+    inodes_in_round: usize,
+    /// How many it will get if the clients that were being missed at the last tick stay away.
+    inodes_of_silent_clients: usize,
 }
 
 struct Session {
@@ -141,7 +148,11 @@ enum State {
 impl Session {
     /// Whether the client's open references and advisory locks still count. They outlast its connection and its lease.
     fn is_present(&self, now: Instant) -> bool {
-        now - self.heard_at.max(self.excused_at) < OPEN_REF_LEASE
+        !self.is_unheard(now, now)
+    }
+
+    fn is_unheard(&self, excuses_end: Instant, now: Instant) -> bool {
+        now - self.heard_at.max(self.excused_at.min(excuses_end)) >= OPEN_REF_LEASE
     }
 
     /// A ping that arrives later after the last one than it was sent has been queued, and is news only as of its sending.
@@ -177,6 +188,8 @@ impl Sessions {
             references,
             closed,
             lapsed,
+            inodes_in_round: 0,
+            inodes_of_silent_clients: 0,
         }
     }
 
@@ -368,6 +381,8 @@ impl Sessions {
                 self.lapsed.insert(session.hello.client);
             }
         }
+        let missed = self.by_link.values().filter(|it| now - it.heard_at >= MISSED_AFTER);
+        self.inodes_of_silent_clients = missed.map(|it| it.awaited.len()).sum();
         // The clients inside servers open no files.
         let openers = self.by_link.values().filter(|it| it.hello.host.is_none() && it.is_present(now));
         self.reported_through = openers.map(|session| session.reported_through).min().unwrap_or(now);
@@ -401,6 +416,15 @@ impl Sessions {
     /// Whether this server hears too few peers to collect garbage.
     pub(crate) fn lacks_peers(&self, now: Instant) -> bool {
         now - self.in_touch_at >= PING_GAP_MAX
+    }
+
+    /// Whether garbage collection has, or is about to have, so much to do that a silent client's lock may have to wait its turn.
+    pub(crate) fn has_garbage_backlog(&self) -> bool {
+        self.inodes_in_round + self.closed.len() + self.inodes_of_silent_clients > BACKLOG_FROM
+    }
+
+    pub(crate) fn note_garbage_round(&mut self, inodes: usize) {
+        self.inodes_in_round = inodes;
     }
 
     /// Until when an outage can excuse a client's silence, in an answer to the client on `asker`. A mount that has been
@@ -567,7 +591,7 @@ impl Sessions {
 
     pub(crate) fn is_unheard(&self, client: ClientId, excuses_end: Instant, now: Instant) -> bool {
         let mut own = self.by_link.values().filter(|session| session.hello.client == client);
-        own.all(|it| now - it.heard_at.max(it.excused_at.min(excuses_end)) >= OPEN_REF_LEASE)
+        own.all(|it| it.is_unheard(excuses_end, now))
     }
 
     pub(crate) fn has_given_up(&self, lock: AdvisoryLockId) -> bool {
@@ -581,6 +605,11 @@ impl Sessions {
 
     pub(crate) fn is_present(&self, link: LinkId, now: Instant) -> bool {
         self.by_link.get(&link).is_some_and(|session| session.is_present(now))
+    }
+
+    /// The same without the [excuses](Self::excuses_end) that the client on `asker` has disproved.
+    pub(crate) fn is_present_for(&self, link: LinkId, asker: LinkId, now: Instant) -> bool {
+        self.by_link.get(&link).is_some_and(|it| !it.is_unheard(self.excuses_end(Some(asker), now), now))
     }
 
     /// Has [`poll_closed`](Self::poll_closed) return an inode when a client closes it, gives up one of its advisory `locks`,

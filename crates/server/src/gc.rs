@@ -18,8 +18,10 @@ use futures::future::{BoxFuture, join_all};
 use sixfold_fs::Client;
 use sixfold_fs::inode::{InodeState, Life};
 use sixfold_fs::ops::{Hold, LapseFileLocks};
+use sixfold_fs::pointer::Pointer;
 use sixfold_fs::transaction::{conclude, resolve_abandoned_if};
 use sixfold_log::recovery::is_in_sync;
+use sixfold_protocol::item::Key;
 use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::query::{Answer, Inspected, Query};
 use sixfold_protocol::timing::{GC_ROUND, GC_STAGGER, SLOW_ENTRY_MAX};
@@ -54,12 +56,12 @@ impl GarbageCollector {
 
     /// Has this server's home delete an orphan. The inode's own home is the first to try, and usually holds the lock
     /// already. Taking the lock from it would cost twice as many messages as the deletion.
-    async fn collect_orphan(&self, abandoned: &Abandoned, was_born: bool) -> sixfold_fs::Result<()> {
+    async fn collect_orphan(&self, abandoned: &Abandoned, last_seen: InodeState) -> sixfold_fs::Result<()> {
         let (home, inode, steady) = (self.home.clone(), abandoned.inode, abandoned.steady.clone());
         let has_just_changed = abandoned.then.replica_state.last != abandoned.now.replica_state.last;
         let may_be_waiting = move |client| has_just_changed || !steady.contains(&client);
         let (task, result) =
-            async move { home.collect_orphan(inode, was_born, may_be_waiting).await }.remote_handle();
+            async move { home.collect_orphan(inode, &last_seen, may_be_waiting).await }.remote_handle();
         self.home.spawn(task);
         result.await
     }
@@ -161,8 +163,11 @@ impl GarbageCollector {
         // Or it may have reached none yet, if that client is paused or its link is slow.
         let is_closed = |it: &Inspected| !it.referenced && it.has_all_opens_of(*watched_for);
         if stays_nameless(&before, &after) && is_closed(now) && peers().all(is_closed) {
-            let was_born = after.life != Life::Unborn;
-            steps.extend(self.begin(inode, Step::CollectOrphan, self.collect_orphan(abandoned, was_born)));
+            steps.extend(self.begin(
+                inode,
+                Step::CollectOrphan,
+                self.collect_orphan(abandoned, after.clone()),
+            ));
         }
         // Silence needs witnesses. A client's own word that it has given a lock up needs none.
         let absent = now.locks.iter().filter(|lock| abandoned.is_silent(lock.client, views)).copied();
@@ -208,12 +213,17 @@ impl Collector for GarbageCollector {
             return false;
         };
         // A change of names spans several inodes, and to put back only some of them can delete a file.
-        let keeps_names = !inode.is_directory()
-            && spare.intents.is_empty()
-            && present.intents.is_empty()
-            && spare.pointers == present.pointers;
+        let keeps_names =
+            spare.intents.is_empty() && present.intents.is_empty() && spare.pointers == present.pointers;
+        // A directory's links count its subdirectories too.
+        let names = |links: u32| if inode.is_directory() { links.min(1) } else { links };
         matches!((spare.life, present.life), (Life::Alive(spare), Life::Alive(present))
-            if keeps_names && spare.links == present.links && spare.ctime >= present.ctime)
+            if keeps_names && names(spare.links) == names(present.links) && spare.ctime >= present.ctime)
+    }
+
+    fn link_in(&self, dir: InodeId, key: &Key, value: &[u8]) -> Option<((InodeId, u64), u64)> {
+        let (inode, Pointer { stamp, .. }) = Pointer::for_item(dir, key, value)?;
+        Some(((inode, stamp.id), stamp.renames))
     }
 
     fn finish<'a>(&'a self, abandoned: &'a Abandoned, views: &'a [View]) -> BoxFuture<'a, u64> {

@@ -14,6 +14,7 @@ use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::machine::{Action, Event, LinkId, Machine, Sixfold};
 use sixfold_protocol::message::{Forward, Forwarded, InodeReply, InodeRequest, Reply, Request};
+use sixfold_protocol::quota::Usage;
 use sixfold_protocol::{InodeId, Instant, OpId, SetId, unless_planted, wire};
 use sixfold_replica::{Limits, OpenSessions, ReplicaServer};
 
@@ -31,6 +32,26 @@ const OPERATION_KEPT_FOR: Duration = Duration::from_secs(100);
 /// The inode, credential and weight of a forwarded request.
 type Unanswered = (InodeId, CredentialPrefix, usize);
 
+/// Bytes by credential, and their sum.
+#[derive(Default)]
+struct Weights(HashMap<CredentialPrefix, usize>, usize);
+
+impl Weights {
+    fn with(&self, credential: CredentialPrefix, bytes: usize) -> Usage {
+        Usage { own: self.0.get(&credential).unwrap_or(&0) + bytes, all: self.1 + bytes }
+    }
+
+    fn add(&mut self, credential: CredentialPrefix, bytes: usize) {
+        *self.0.entry(credential).or_default() += bytes;
+        self.1 += bytes;
+    }
+
+    fn remove(&mut self, credential: CredentialPrefix, bytes: usize) {
+        *self.0.entry(credential).or_default() -= bytes;
+        self.1 -= bytes;
+    }
+}
+
 /// A server's home. Its replies go out on that server's links.
 pub struct Home {
     client: Client,
@@ -42,7 +63,7 @@ pub struct Home {
     /// The large operations that came too late, and until when each is kept. Over a slow link every copy would be as late.
     kept: HashMap<(LinkId, InodeId, OpId), (Forward, Instant)>,
     /// Those weights and the sizes of those operations, added up by credential.
-    forward_bytes: HashMap<CredentialPrefix, usize>,
+    forward_bytes: Weights,
     forward_bytes_max: usize,
     sweep_at: Instant,
     is_retired: bool,
@@ -79,7 +100,7 @@ impl Home {
     fn note_answer(&mut self, link: LinkId, serial: u64) {
         let Entry::Occupied(mut forwards) = self.unanswered.entry((link, serial)) else { return };
         if let Some((_, credential, weight)) = forwards.get_mut().pop() {
-            *self.forward_bytes.entry(credential).or_default() -= weight;
+            self.forward_bytes.remove(credential, weight);
         }
         if forwards.get().is_empty() {
             forwards.remove();
@@ -101,7 +122,7 @@ impl Home {
             return self.refuse(link, inode, forward.serial, Forwarded::Declined { in_doubt: false });
         }
         if let Some((Forward { op, .. }, _)) = self.kept.remove(&(link, inode, forward.id)) {
-            *self.forward_bytes.entry(forward.id.client.credential()).or_default() -= op.len();
+            self.forward_bytes.remove(forward.id.client.credential(), op.len());
             forward.op = op;
         }
         if forward.op.is_empty() {
@@ -110,24 +131,25 @@ impl Home {
         let request =
             ops::Request::decode(&forward.op).expect("a forwarded request is validated when it arrives");
         let (credential, weight) = (forward.id.client.credential(), weight(&forward, &request));
-        let used = self.forward_bytes.entry(credential).or_default();
         // Reads that are parked must leave room for the very write that they wait for.
         let limit = self.forward_bytes_max / if request.op.properties().may_park { 2 } else { 1 };
         // A request would wait here for the very peers that know its sender to be revoked, and then run in this server's name.
-        if *used + weight
-            > unless_planted!(limit, "take-forwards-without-limit", self.forward_bytes_max * 100)
-            || !self.sessions.are_vetted()
+        if !self.forward_bytes.with(credential, weight).fits(unless_planted!(
+            limit,
+            "take-forwards-without-limit",
+            self.forward_bytes_max * 100
+        )) || !self.sessions.are_vetted()
             || self.sessions.is_kept_out(link)
         {
             return self.refuse(link, inode, forward.serial, NOT_TAKEN);
         }
         if forward.op.len() >= KEPT_BYTES_MIN && self.client.now() >= forward.start_by {
-            *used += forward.op.len();
+            self.forward_bytes.add(credential, forward.op.len());
             self.refuse(link, inode, forward.serial, Forwarded::Kept);
             self.kept.insert((link, inode, forward.id), (forward, self.client.now() + OPERATION_KEPT_FOR));
             return;
         }
-        *used += weight;
+        self.forward_bytes.add(credential, weight);
         self.unanswered.entry((link, forward.serial)).or_default().push((inode, credential, weight));
         self.client.execute(link, inode, forward, request);
     }
@@ -150,7 +172,7 @@ impl Home {
         let is_open = |link| self.sessions.client(link).is_some();
         let unwanted = self.kept.extract_if(|(link, ..), (_, until)| now >= *until || !is_open(*link));
         for (_, (Forward { id, op, .. }, _)) in unwanted {
-            *self.forward_bytes.entry(id.client.credential()).or_default() -= op.len();
+            self.forward_bytes.remove(id.client.credential(), op.len());
         }
     }
 }

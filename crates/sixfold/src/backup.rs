@@ -171,8 +171,10 @@ fn open(opening: &Opening) -> Result<()> {
     say(format_args!("It ends with set {}. Any files on later sets cannot be read.", backup.sets - 1));
     say("Going through its names. You can copy files meanwhile, and Ctrl-C leaves it open.");
     drop(cluster);
-    review.finish(&survey).context("the backup is open, but not all of it could be checked")?;
+    let is_whole =
+        review.finish(&survey).context("the backup is open, but not all of it could be checked")?;
     say(format_args!("Next: copy out what you need, and run `{closing}`."));
+    ensure!(is_whole, "the backup is open, but not all of it can be read");
     Ok(())
 }
 

@@ -101,7 +101,9 @@ impl Checker {
     /// A check reads a file's state from the servers, and so does not meet the refusal that its users get.
     fn disputes(&self) -> impl Iterator<Item = Problem> + use<> {
         let health = self.survey.health().into_iter().flatten();
-        health.flat_map(|it| it.set_aside.into_iter().chain(it.in_place)).map(|inode| Problem {
+        let inodes =
+            std::collections::BTreeSet::from_iter(health.flat_map(|it| Vec::from_iter(it.disputed_inodes())));
+        inodes.into_iter().map(|inode| Problem {
             kind: Fault::Unreadable,
             inode,
             detail: format!("is disputed; see {}", command("status")),

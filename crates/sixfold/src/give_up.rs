@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use sixfold_protocol::activity::Activity;
 use sixfold_protocol::level::Level;
 use sixfold_protocol::query::{Answer, Health, Query};
 use sixfold_protocol::timing::LEASE_MAX;
-use sixfold_protocol::{READ_QUORUM, SetId};
+use sixfold_protocol::{InodeId, READ_QUORUM, ServerId, SetId};
 
 use crate::process::confirm;
 use crate::survey::Survey;
@@ -29,12 +30,26 @@ pub(crate) fn run(set: SetId, force: bool, survey: &Survey) -> Result<Duration> 
         heard.len() >= READ_QUORUM,
         "nothing has been changed, because too few servers of set {set} answer"
     );
+    if let Some(inode) = heard.iter().find_map(|(_, it)| it.health.unkept) {
+        eprintln!(
+            "The salvage would overwrite a version of inode {inode}, and every further one that there is no room to \
+             keep. No salvage can bring those back afterwards."
+        );
+        let is_new =
+            |(server, it): &(ServerId, Activity)| (it.levels.newest >= Level::THIRD).then_some(*server);
+        return ask_and_tell(
+            &Vec::from_iter(heard.iter().filter_map(is_new)),
+            BTreeSet::new(),
+            force,
+            survey,
+        );
+    }
     let is_unfinished = |health: &Health| health.loss.is_some() || health.salvage.is_some();
     let unfinished = heard.iter().find(|(_, it)| is_unfinished(&it.health)).map(|(server, _)| *server);
     let (mut servers, mut disputed, mut copies, mut refusal) = (Vec::new(), BTreeSet::new(), 0, None);
     for (server, activity) in heard {
         let health = activity.health;
-        if health.set_aside.is_empty() && health.in_place.is_empty() && health.quarantined == 0 {
+        if health.disputed_inodes().next().is_none() && health.quarantined == 0 {
             continue;
         }
         // Until the set is whole, a copy may yet be needed. So only what keeps it from getting there is given up.
@@ -44,7 +59,7 @@ pub(crate) fn run(set: SetId, force: bool, survey: &Survey) -> Result<Duration> 
             Some(other) if !is_stuck => format!("server {other} has yet to catch up"),
             _ => {
                 servers.push(server);
-                disputed.extend(health.set_aside.into_iter().chain(health.in_place));
+                disputed.extend(health.disputed_inodes());
                 copies += health.quarantined;
                 continue;
             }
@@ -65,13 +80,22 @@ pub(crate) fn run(set: SetId, force: bool, survey: &Survey) -> Result<Duration> 
     eprintln!(
         "Copies in quarantine that would be erased: {copies}. No salvage can bring any of this back afterwards."
     );
+    ask_and_tell(&servers, disputed, force, survey)
+}
+
+fn ask_and_tell(
+    servers: &[ServerId],
+    disputed: BTreeSet<InodeId>,
+    force: bool,
+    survey: &Survey,
+) -> Result<Duration> {
     let asked = Instant::now();
     if !force {
         confirm("Give it up?", "Add --force to give it up without being asked")?;
     }
     let waited = asked.elapsed();
     let answers =
-        survey.ask_patiently(&servers, &Query::GiveUp(disputed), |it| (it == Answer::Done).then_some(()));
+        survey.ask_patiently(servers, &Query::GiveUp(disputed), |it| (it == Answer::Done).then_some(()));
     for (server, answer) in servers.iter().zip(answers) {
         answer.with_context(|| format!("server {server} has not been told; run this again"))?;
     }

@@ -134,8 +134,12 @@ fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>]) -> String {
         if health.disk_fails() {
             line += &format!("; the disk of server {server} hangs or cannot be read");
         }
-        if health.is_full() && health.quarantined > 0 {
-            let give_up = command(format!("heal --give-up {}", server.set()));
+        let give_up = command(format!("heal --give-up {}", server.set()));
+        if let Some(inode) = health.unkept {
+            line += &format!(
+                "; server {server} cannot keep its version of inode {inode}, so enlarge its disk, or copy its folder and run {give_up}"
+            );
+        } else if health.is_full() && health.quarantined > 0 {
             line += &format!(
                 "; server {server} is full, so enlarge its disk or free its quarantine with {give_up}"
             );

@@ -35,7 +35,7 @@ const PARKED: [&str; 2] = ["fuse-device", "fuse-abort"];
 pub(crate) struct Args {
     #[command(flatten)]
     access: crate::access::Args,
-    /// How to take locks. Every mode keeps every promise.
+    /// How to take locks: `home`, or the slower `eager` or `per-op`, which are for comparison. Every mode keeps every promise.
     #[arg(long, value_name = "MODE", default_value_t)]
     locking: Locking,
     /// The most memory to use for cached data. An idle mount keeps an eighth of it.
@@ -90,7 +90,7 @@ pub(crate) struct Args {
     // running. See journal/decisions/stopped-clocks.md.
     #[arg(long)]
     trust_clock: bool,
-    /// Have calls wait for as long as too few servers answer, instead of failing after 5 s. A signal ends the wait.
+    /// Have calls wait through any outage, instead of failing after 5 s. A signal ends the wait, as the manual's guarantees say.
     // Gains jobs that outlive any outage. Off because a studio wants changes refused below five servers, and a person is
     // better served by an error than by a window that hangs. Turn it on for render nodes. See journal/decisions/hard-mounts.md.
     #[arg(long)]

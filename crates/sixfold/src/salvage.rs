@@ -28,7 +28,7 @@ const BEGUN_WITHIN: Duration = Duration::from_secs(30);
 #[derive(clap::Args)]
 #[group(skip)]
 pub(crate) struct Args {
-    /// Bring back a set that has stopped because several of its servers have lost data, from what its folders hold now.
+    /// Bring back a set in which several servers have lost data, from what its folders hold now. This also ends its disputes.
     ///
     /// Every file gets the newest version that any of the kept stores has. Parts of it that are on fewer than four
     /// servers are lost, and reading them fails. The command first says what it would keep and lose, and asks. Put back
@@ -193,6 +193,10 @@ impl Set<'_> {
             let mut short = Vec::new();
             for inode in inodes {
                 let spare = coming_back(inode).next();
+                if spare.is_some() && copies(inode).is_gone() {
+                    forecast.losses.written_off.add(inode);
+                    continue;
+                }
                 // A server of release 0.2.0 lists no spares, and puts a disputed version back without weighing it.
                 if spare.is_some() || disputed.contains(&inode) && !spares.contains_key(&inode) {
                     forecast.losses.put_back.add(inode);
@@ -308,6 +312,8 @@ struct Losses {
     put_back: Inodes,
     /// Disputed inodes of which none does.
     left_aside: Inodes,
+    /// By the slots of their holders, the inodes whose newest version may not be the one that was saved.
+    doubtful: BTreeMap<[bool; SET_SIZE], Inodes>,
 }
 
 /// A count of inodes, with the first few.
@@ -328,6 +334,9 @@ impl Forecast {
         }
         if (0..SET_SIZE).any(|slot| copies.fate(slot) == Fate::Discarded) {
             self.losses.discarded.add(inode);
+        }
+        if let Some(holders) = stripes.doubtful_holders() {
+            self.losses.doubtful.entry(holders).or_default().add(inode);
         }
         // A directory has no stripes, so one copy of it is enough.
         let is_short = stripes.is_short_of_fragments(self.damaged) && !inode.is_directory();
@@ -376,7 +385,8 @@ impl fmt::Display for Inodes {
 
 impl fmt::Display for Forecast {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Losses { short_of_fragments, written_off, discarded, put_back, left_aside } = &self.losses;
+        let Losses { short_of_fragments, written_off, discarded, put_back, left_aside, doubtful } =
+            &self.losses;
         writeln!(f, "A salvage of set {} would use its stores like this:", self.set)?;
         for (role, words) in [
             (Role::Complete, "kept, with nothing missing"),
@@ -434,6 +444,16 @@ impl fmt::Display for Forecast {
             f,
             "Files and directories that are taken for deleted, and go into quarantine: {written_off}."
         )?;
+        for (holders, inodes) in doubtful {
+            let (holders, others): (Vec<_>, Vec<_>) = self.set.servers().partition(|it| holders[it.slot()]);
+            write!(
+                f,
+                "\nFiles and directories that get a version which is only on {}, and may never have been saved: {inodes}. \
+                 The version that it replaces goes into quarantine, and a second salvage with --keep {} brings that back.",
+                name_servers(holders),
+                Vec::from_iter(others.iter().map(ServerId::to_string)).join(",")
+            )?;
+        }
         if put_back.count > 0 {
             write!(f, "\nFiles and directories that get back a version which was kept aside: {put_back}.")?;
         }
@@ -449,16 +469,11 @@ impl fmt::Display for Forecast {
             write!(
                 f,
                 "\nFiles and directories whose other version on the rejected stores is overwritten: {discarded}.\n\
-                 At level 3, each store first copies up to 5,000 of them into quarantine, if it has room. A kept store takes \
-                 such copies back if all that outvoted them are rejected now. Copy the folders first, unless you are sure.\n\
+                 Each store first copies them into quarantine. Beyond 5,000, or without room, it waits for you. A kept store \
+                 takes such copies back if all that outvoted them are rejected now. Copy the folders first, unless you are sure.\n\
                  The quarantine keeps its room. If a rejected store's disk fills, the set serves nobody until you enlarge \
                  that disk, or erase its quarantine with `sixfold heal --give-up {}`.",
                 self.set
-            )?;
-        } else if written_off.count > 0 {
-            write!(
-                f,
-                "\nNo store is rejected, so the quarantine of what is taken for deleted lasts only a day."
             )?;
         }
         Ok(())

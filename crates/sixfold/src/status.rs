@@ -76,7 +76,7 @@ impl Condition {
             }
             Self::Unsure => (
                 "unsure",
-                "A set has restarted, and removes or moves no name until the others show that it has lost none.",
+                "A set has restarted, and frees no space until the others show that it has lost nothing. It may refuse to remove or move names.",
             ),
             Self::Mending => (
                 "mending",
@@ -157,6 +157,7 @@ impl Set {
             ..WRITE_QUORUM => Condition::ReadOnly,
             _ if up().filter(|it| it.awaited_set.is_some()).count() >= SET_SIZE / 2 => Condition::Unsure,
             _ if up().any(|health| health.count_beyond_repair() + health.disputed > 0) => Condition::Damaged,
+            _ if up().any(|health| !health.heard_disputes.is_empty()) => Condition::Damaged,
             _ if up().any(Health::is_full) => Condition::Full,
             WRITE_QUORUM => Condition::Degraded,
             _ if servers.iter().all(|server| server.in_sync) => Condition::Healthy,
@@ -206,8 +207,9 @@ impl Set {
     }
 
     fn advice_on_quarantine(&self) -> Option<String> {
-        let holders =
-            self.servers_that(|health| health.quarantined > health.forgotten && health.salvage.is_none());
+        let holders = self.servers_that(|health| {
+            health.quarantined > 0 && health.loss.is_none() && health.salvage.is_none()
+        });
         (!holders.is_empty()).then(|| {
             format!(
                 "if no file or change is missing, run {} to free the room of the copies in quarantine on {}.",
@@ -268,10 +270,19 @@ impl Set {
                 command(format!("heal --salvage {id} --keep {}", Vec::from_iter(others).join(",")))
             ));
         }
-        if !self.servers_that(|it| !it.set_aside.is_empty() || !it.in_place.is_empty()).is_empty() {
+        if !self.servers_that(|it| it.disputed_inodes().next().is_some()).is_empty() {
             advice.push(format!(
                 "decide about the disputed files of set {id}, which give errors until then. If any folder has been restored \
                  or reverted, put the right ones back and run {salvage}. To go on without the disputed changes, run {}.",
+                command(format!("heal --give-up {id}"))
+            ));
+        }
+        let cramped = self.servers_that(|health| health.unkept.is_some());
+        if !cramped.is_empty() {
+            advice.push(format!(
+                "let the salvage of set {id} go on. There is no room on {} for the versions that it replaces, or there are \
+                 over 5,000. Enlarge those disks, or copy their folders and run {}.",
+                name_servers(cramped),
                 command(format!("heal --give-up {id}"))
             ));
         }
@@ -414,8 +425,12 @@ impl fmt::Display for Set {
                 )?;
             }
         }
+        let heard = self.servers.iter().flat_map(|it| &it.health).flat_map(|health| &health.heard_disputes);
+        for inode in BTreeSet::from_iter(heard).into_iter().take(NAMED_INODES_MAX) {
+            write!(f, "\n    inode {inode} is disputed by a server that is out of reach, or has restarted")?;
+        }
         for server in self.servers_that(|health| health.forgotten > 0) {
-            write!(f, "\n    server {server} keeps old copies of deleted files in quarantine for a day")?;
+            write!(f, "\n    server {server} keeps old copies of deleted files in quarantine")?;
         }
         Ok(())
     }

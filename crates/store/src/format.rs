@@ -78,6 +78,7 @@ forms! {
     }
     struct Aside for record::Aside {
         0 inode: InodeId, 1 replaced_by: Version, 2 outvoted_by: Option<[bool; 6]>, 3 is_disputed: Sparse<bool>,
+        4 heard_from: Option<u16>, 5 is_absence: Sparse<bool>,
     }
     struct Patch for record::Patch {
         0 items: Map<Key, Option<Blob>>, 1 holes: Vec<Range<u64>>, 2 fragment_range: FragmentRange,
@@ -141,6 +142,7 @@ forms! {
         #[default] 4 chronicle: Shared<Chronicle>,
         #[default] 5 matched_runs: [Option<BootId>; 6], #[default] 6 stint_signatures: [Option<Blob>; 6],
         8 timelines: Sparse<Timelines>, 9 salvage: Option<(Step, Plan)>, 10 leftover: Sparse<Leftover>,
+        11 outlived_by: Sparse<[bool; 6]>,
     }
     struct Leftover for admission::Leftover { 0 serial: u64, 1 full_set: Option<SetId>, 2 is_whole: bool, 3 was_alone: bool }
     enum Step for salvage::Step { 0 Prepare, 1 Run, 2 Settle, 3 Settled, 4 Agreed, 5 Prepared, 6 Done }

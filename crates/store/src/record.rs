@@ -57,16 +57,20 @@ pub enum WalRecord {
 }
 
 /// A second copy of an inode, which the store keeps under an id of its own and shows in no list.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Aside {
     /// The inode that it is a copy of.
     pub inode: InodeId,
     /// The version for which it has made way, or zero once a salvage has decided. Only release 0.2.0 reads it.
     pub replaced_by: Version,
-    /// If a salvage has rejected it: by slot, the stores that were kept. It is set only from the third level on.
+    /// If a salvage has replaced it: by slot, the stores whose version won. Release 0.2.0 skips this, and lets the aside expire.
     pub outvoted_by: Option<[bool; SET_SIZE]>,
     /// The inode is refused until an operator has decided. Release 0.2.0 serves past its asides, and never sets this.
     pub is_disputed: bool,
+    /// The copy is on the peer in this slot, and this aside stays empty. Release 0.2.0 erases it as unfinished.
+    pub heard_from: Option<u16>,
+    /// The store had no copy until a salvage gave it one. This aside stays empty too.
+    pub is_absence: bool,
 }
 
 /// Part of an inode, copied from other servers.
@@ -176,7 +180,6 @@ impl WalRecord {
     pub(crate) fn level(&self) -> Level {
         match self {
             Self::Whole(_, metadata) => metadata.tag.level,
-            Self::SetAside(Aside { outvoted_by: Some(_), .. }) => Level::THIRD,
             _ => self.entry().map_or(Level::FIRST, |entry| entry.change.metadata.tag.level),
         }
     }

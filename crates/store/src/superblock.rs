@@ -221,6 +221,7 @@ mod tests {
             Chronicle { stints: std::array::from_fn(|_| vec![stint; Chronicle::STINTS_MAX]) }.into();
         let plan = Plan { roles: [Role::Rejected; 6], boots: [largest.boot; 6], timeline: u64::MAX };
         let superblock = Superblock {
+            outlived_by: [true; 6],
             loss: Some(Loss::Old),
             history,
             peers,

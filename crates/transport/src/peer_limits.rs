@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use sixfold_machine::hash::HashMap;
+use sixfold_machine::quota::Usage;
 
 use crate::{Fault, Memory};
 
@@ -25,8 +26,8 @@ pub(crate) fn strangers_max(file_limit: usize) -> usize {
 pub(crate) struct PeerLimits {
     /// The bytes that each account has in buffers. Each connection holds a reference, so references count connections.
     accounts: HashMap<u64, Arc<AtomicUsize>>,
-    /// Every connection holds a reference.
-    connections: Arc<()>,
+    /// The same for all accounts together.
+    all: Arc<AtomicUsize>,
     file_limit: usize,
     buffered_bytes_max: usize,
 }
@@ -34,7 +35,7 @@ pub(crate) struct PeerLimits {
 impl PeerLimits {
     pub(crate) fn new(file_limit: usize, memory: Memory) -> Self {
         let buffered_bytes_max = memory.scale(BUFFERED_BYTES_MAX);
-        Self { accounts: HashMap::default(), connections: Arc::default(), file_limit, buffered_bytes_max }
+        Self { accounts: HashMap::default(), all: Arc::default(), file_limit, buffered_bytes_max }
     }
 
     /// The share of one more connection, unless the account or the server has too many.
@@ -44,14 +45,15 @@ impl PeerLimits {
         if own > own_max {
             return Err(Fault::Refused(format!("its credential has {own_max} connections already")));
         }
-        let is_full = Arc::strong_count(&self.connections) > self.file_limit / 8 * 5;
+        let is_full = Arc::strong_count(&self.all) > self.file_limit / 8 * 5;
         if is_full && !(is_server && own <= SERVER_CONNECTIONS) {
             return Err(Fault::Refused("this server is near its limit on open files".into()));
         }
         Ok(Share {
             total: total.clone(),
             total_max: self.buffered_bytes_max,
-            _counted: self.connections.clone(),
+            all: self.all.clone(),
+            is_server,
             received: 0,
             unsent: 0,
         })
@@ -62,7 +64,9 @@ impl PeerLimits {
 pub(crate) struct Share {
     total: Arc<AtomicUsize>,
     total_max: usize,
-    _counted: Arc<()>,
+    all: Arc<AtomicUsize>,
+    /// No crowd of clients may cut a server off.
+    is_server: bool,
     received: usize,
     unsent: usize,
 }
@@ -82,10 +86,13 @@ impl Share {
     fn update_total(&self, before: usize, now: usize) -> Result<(), Fault> {
         if now < before {
             self.total.fetch_sub(before - now, Ordering::Relaxed);
+            self.all.fetch_sub(before - now, Ordering::Relaxed);
         } else if now > before {
-            let total = self.total.fetch_add(now - before, Ordering::Relaxed) + now - before;
+            let [own, all] = [&self.total, &self.all]
+                .map(|it| it.fetch_add(now - before, Ordering::Relaxed) + now - before);
+            let fits = Usage { own, all: if self.is_server { own } else { all } }.fits(self.total_max);
             // A connection that buffers only its fair share is never dropped for the sake of the others.
-            if total > self.total_max && self.received + self.unsent > self.total_max / CONNECTIONS_MAX {
+            if !fits && self.received + self.unsent > self.total_max / CONNECTIONS_MAX {
                 return Err(Fault::Refused(
                     "its credential has too many bytes in this server's buffers".into(),
                 ));
@@ -97,7 +104,7 @@ impl Share {
 
 impl Drop for Share {
     fn drop(&mut self) {
-        self.total.fetch_sub(self.received + self.unsent, Ordering::Relaxed);
+        _ = self.update_total(self.received + self.unsent, 0);
     }
 }
 
@@ -131,11 +138,22 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "known issue: credentials-exhaust-memory"]
     fn many_credentials_together_cannot_buffer_more_than_a_server_has_memory() {
         let mut limits = PeerLimits::new(usize::MAX, Memory(6 << 30));
         let mut shares = Vec::from_iter((0..13).map(|account| limits.admit(account, false).unwrap()));
         assert!(shares.iter_mut().any(|share| share.set_received(512 << 20).is_err()), "none was refused");
+    }
+
+    #[test]
+    fn credentials_that_take_all_they_can_leave_room_for_modest_ones_and_for_servers() {
+        let mut limits = PeerLimits::new(usize::MAX, Memory(6 << 30));
+        let mut take = |account, is_server, bytes| {
+            let mut share = limits.admit(account, is_server).unwrap();
+            share.set_received(bytes).ok().map(|()| share)
+        };
+        let hogs = Vec::from_iter((0..13).filter_map(|account| take(account, false, 256 << 20)));
+        assert_eq!(hogs.len(), 4);
+        assert!(take(20, false, 8 << 20).is_some() && take(21, true, 512 << 20).is_some());
     }
 
     #[test]

@@ -21,7 +21,8 @@ Asking after every refusal needs no field in the pong, but adds six messages to 
 
 **Cost.** None while the servers hear each other. In a split, each mount that is kept out asks six servers about that file, at most twice a second.
 
-**What is left.** A mount that starts during the split waits 7 s from its start. A read-only mount cannot commit a lapse, so it waits until a writer wants the file.
+**What is left.** A mount that starts during the split waits 7 s from its start. A read-only mount cannot commit a lapse, so it waits until a writer wants the file. That is the known issue `readers-lock-fails-in-a-split-set`.
+It cannot be trusted to lead a log, and no home can write meanwhile. Nor may it pass the lock without a commit, since the holder could come back and go on.
 Deleted files' space comes back only after the split.
 
 **Tests.** `a_dead_mounts_lock_or_page_lease_is_free_within_10_s_although_the_set_is_split`, which fails with the planted bug `leave-silent-holders-to-split-servers`, and `a_mount_that_two_servers_hear_keeps_its_lock_in_a_split_set`.

@@ -13,6 +13,10 @@ does not have FUSE's operations at all. So no request is sent, before the lock o
 
 To refuse a second machine's `open` would keep two machines from listing one directory. `/proc/locks` shows a lock only once it has been granted.
 
+**Another try.** We looked again for any hook between the call and its grant. fanotify has no event for a lock, and a directory's operations still have no entry. There is one: `flock` and `fcntl` first ask the
+security modules, so a BPF program on `file_lock` could refuse. That takes a kernel that was started with that module, and a program that the whole machine runs, which we could not try. So a refusal is not
+shown to be impossible, and this is the known issue `local-locks`.
+
 An independent test by a model found the same for `F_SETLEASE`. The FUSE protocol has no request for it, so the kernel grants a lease from its own count of open files.
 Only the machine can refuse: `generic_add_lease` checks `fs.leases-enable`. The package sets that to 0.
 

@@ -13,6 +13,10 @@ live without the directory. For a socket, `/proc` does show how many descriptors
 
 **Cost.** One more `pwrite` for an owner's first lock and for its last unlock. A dead mount's holder now also stops a new mount of that volume on another directory.
 
+**A mount that was running** now looks for dead mounts' lists once a second. It refuses the changes of a process that has a listed file open on the dead mount, unless that process has locked one of them again here.
+That is no guess, but it misses helpers, and stores into mappings. While a dead mount with locks is still in use, each change costs a look at its caller's descriptors.
+`a_lock_that_is_lost_with_its_mount_stops_its_program_on_a_mount_that_was_running` was expected to fail until then.
+
 **What stays** is the known issue `holder-on-a-running-mount`.
 
 | Tried or weighed | Why not |

@@ -26,4 +26,7 @@ A disk that is always slow is not stuck, since its own past syncs count.
 **A case that this missed.** Once other changes had moved the seeds, case 9 of `a_disk_that_hangs_while_a_mount_misses_a_server_stalls_nothing` got `EIO` after 20 s.
 A mount that fills a directory asks for its next file's lock in advance, with a `Hold`, which cannot be forwarded. The trace showed a create that was tried again at once,
 and so came to an inode whose hold was still waiting for the hung disk. The mount led that birth itself, and never turned to the home.
-It now asks for no lock in advance while it depends on a full or hung disk. A hold that was sent just before the disk hung could still do the same, so `hung-fifth` stays listed for that.
+At first we had it ask for no lock in advance while it depended on a full or hung disk. That missed a hold which was sent just before the disk hung.
+
+A model staged that in `a_disk_that_hangs_while_a_mount_that_misses_a_server_fills_a_directory_stalls_nothing`. With only its syncs hung, the server still granted the lock, and all cases passed. With its reads hung too, 77 of 96 gave `EIO`.
+A hold is now an **optional** call, which fails as soon as its inode's writes turn to the home. That replaces the first rule, and costs nothing.

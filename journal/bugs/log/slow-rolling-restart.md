@@ -34,3 +34,7 @@ So it is for the locks beyond the 4,096 that the home has used last.
 
 **Tests.** `nobody_waits_for_the_lease_of_a_home_that_was_told_to_stop` and `a_home_that_is_told_to_stop_keeps_its_promise_to_a_reader_that_is_cut_off`, in the simulator.
 `a_server_that_is_told_to_stop_hands_its_locks_back`, with real processes.
+
+**Traced once more.** A model's later check had calls of 1.28 s in a rolling restart, and of 1.1 s after a restart of all servers. On four busy cores we had 2.08 s. Every call over 1 s was a change of names.
+No server logged a wait for a stopped home's lease during the restarts, and the slow calls were spread over the whole run, up to 7 s after a start. So this is a want of processors, to which healing adds, and it
+is now listed under `farm-jam`. `a_rolling_restart_of_a_busy_set_stalls_nothing` holds simulated servers that have queues, but keep up, to the 1 s. It was written after [the lease was shortened](lost-home-leaves-no-slack.md), and has never failed.

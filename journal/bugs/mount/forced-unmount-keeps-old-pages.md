@@ -1,12 +1,16 @@
 # After `umount -f`, mappings keep their old bytes
 
-**Found by** a model that checked real mounts against the promises. It is open, and 0.2.0 has it too.
+**Found by** a model that checked real mounts against the promises. It is only narrowed, and 0.2.0 has it too.
 
 **How it shows.** A read-only mapping gives its old bytes 10 s after another machine has overwritten them. On a killed mount it gets `SIGBUS`.
 
 **Cause.** `umount -f` aborts the connection first, and sends no request (`fuse_umount_begin`). The kernel takes no notification after that, and keeps its pages.
 
-**Not fixed.** These were reasoned through, and none was built:
+**Fix, for open files.** Every `mmap` empties a file's cache, with no request. So before it exits, the mount borrows a descriptor from each program that has one, and maps that once.
+It costs a search of `/proc` after an abort that leaves pages, and nothing before.
+At first the mount went on confirming notices meanwhile, since it took a drop that failed for done. Such a drop now waits for the search.
+
+**What is left** is a mapping whose descriptor has been closed. These were reasoned through, and none was built:
 
 | The idea | Why not |
 |---|---|
@@ -15,4 +19,4 @@
 | Page out each process's mappings with `process_madvise` | That spares pages which two processes share, or which are locked in memory |
 | Stay alive and keep others from changing those files | Their wait would have no end |
 
-**Test.** `a_forced_unmount_leaves_no_page`, which is expected to fail.
+**Tests.** `no_page_of_an_open_file_outlasts_a_forced_unmount`, which was seen to fail without the fix, and `a_forced_unmount_leaves_no_page`, which is expected to fail.

@@ -9,4 +9,4 @@ The mount marks that reply with an odd count of blocks, which no file has.
 
 **Cost.** A refresh every 20 ms while such a lease is recalled. Until the next reply, `statx` with `AT_STATX_DONT_SYNC` shows up to seven blocks too many. A hole has no such sign, and still needs `/proc` or the 5 s.
 
-**Tests.** `so_does_one_that_is_hidden_with_no_long_wait` and `hidden_truncations_hold_up_no_write_from_a_mapping_of_another_file`.
+**Test.** `no_hidden_truncation_keeps_its_lease_until_that_is_forfeited`. The known issue's two tests can still fail on busy cores, for `slow-turns-on-busy-cores` and `ring-append-stall`.

@@ -10,4 +10,4 @@ A write runs in the entry that ends the lease only if it needs no fetch, and no 
 
 **Cost.** One more read for an overtaken page-in. A lease can wait 30 ms and a tick for a writer that has gone, or whose cuts need that very lease.
 
-**Test.** `loads_and_a_rings_appends_get_their_turn_beside_truncations`, which was the known issue's.
+**Test.** `loads_and_a_rings_appends_get_their_turn_beside_truncations`, whose slowest call took 0.8 s. On overloaded cores it [still fails](slow-turns-on-busy-cores.md).

@@ -9,6 +9,6 @@
 **What is left.** A cut [that no turn covers](../../decisions/holds.md#what-is-left) is as it was.
 
 **Zeroes beside an `unlink`.** A model also found a mapping that kept zeroes in the page that had been cut and written again, in one round of 150. Any of the mount's refreshers could take the smaller size,
-and so make the cut, but only one's return was awaited before the raise. Now only that one is given it. The same script then found none in 1,340 rounds. The simulated kernel cannot tell refreshers apart, so no test here shows it.
+and so make the cut, but only one's return was awaited before the raise. Now only that one is given it. The same script then found none in 1,340 rounds. `a_mapping_has_a_tail_that_is_cut_and_written_again_beside_unlinks` failed in one of three runs without the holds.
 
 **Tests.** `a_mapping_has_a_write_that_has_raced_with_a_truncation` and `appends_and_mappings_are_right_beside_a_truncation`. Both were seen to fail without the fix.

@@ -16,3 +16,6 @@ So the writer waits only for a file that begins as an ELF file does. The kernel 
 **Not done.** A start does not wait for a silent writer in the same way, since every start would then wait after a restart. A program that such a writer then changes still gets `SIGBUS`.
 
 **Tests.** `a_restart_leaves_a_silent_runner_its_time_to_come_back`, and the next for those who must not wait.
+
+**Weighed against the wait.** A mark in the file that it has been run would spare most writers, but a read-only credential cannot commit one, nor can anybody with four servers up. A stored list of each server's
+mounts would end the wait once all are back. That needs a new row in the store and a sync before each welcome, and we have not built it.

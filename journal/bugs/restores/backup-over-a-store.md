@@ -48,3 +48,5 @@ but now it only has to cover this case. It still misses a copy that leaves out t
 
 **Tests.** `a_backup_without_a_note_of_its_last_commit_is_noticed_over_a_newer_store` passes as it was written. `a_backup_is_noticed_over_a_newer_store_whichever_file_is_left_out`,
 `a_backup_from_during_a_checkpoint_allows_that_checkpoint_and_no_later_one` and `either_slot_of_the_superblock_may_rot_just_after_a_checkpoint` are new. The test of the power cut now demands a changed superblock.
+
+**What is left** is listed again as `overlaid-backup`, and `a_recent_backup_without_its_superblock_is_noticed_or_restored` fails. Such a copy replaces only files that the newer store no longer needs.

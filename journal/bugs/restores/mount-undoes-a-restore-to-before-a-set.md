@@ -10,3 +10,5 @@
 while the other is down, and to the servers the two cases are the same.
 
 **Test.** None, since no code has changed.
+
+**Later.** It is the known issue `mount-brings-a-set-back`, and `a_volume_goes_back_to_before_a_set_was_added_although_a_mount_runs_on` fails.

@@ -19,3 +19,4 @@ Each holder can then use the other's ids, which ends its sessions, and they shar
 **What stays.** A certificate cannot be changed once it is issued. `sixfold upgrade` and `credential list` name any pair from an earlier release, and one of the two must then be issued again.
 
 **Test.** `no_credential_is_issued_with_the_client_ids_of_another`.
+`no_credential_opens_a_session_under_the_id_of_anothers_client` shows what stays, and is expected to fail.

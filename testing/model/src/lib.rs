@@ -11,6 +11,7 @@
 //! - [`names`]: calls on names are atomic, keep the tree a tree, and end.
 //! - [`admission`]: a set that has gone back to a backup is mended before it changes a name.
 //! - [`audit`]: one that has gone back while it ran is mended before any file is deleted.
+//! - [`unrecorded_locks`]: a shared file lock that is taken on four servers keeps a writer out.
 //! - [`pages`]: a mapped file is one memory on all machines, whatever their kernels do meanwhile.
 //! - [`notices`]: a kernel has each change of an open file before anybody is shown that change, or else asks.
 //! - [`holds`]: no append starts from a false end, whoever truncates meanwhile.
@@ -32,3 +33,4 @@ pub mod queue;
 pub mod read_leases;
 pub mod search;
 pub mod set;
+pub mod unrecorded_locks;

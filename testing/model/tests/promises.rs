@@ -110,6 +110,21 @@ fn every_rule_about_leases_is_needed() {
     }
 }
 
+#[test]
+fn no_writer_gets_past_an_unrecorded_lock_and_every_rule_for_that_is_needed() {
+    use sixfold_model::unrecorded_locks::Flaw::*;
+    use sixfold_model::unrecorded_locks::{READER_IS_TOLD, UnrecordedLocks, WRITER_STAYS_OUT};
+    for forgets in [false, true] {
+        holds(UnrecordedLocks { forgets, flaw: None });
+    }
+    for flaw in [WriterOnlyAsks, ThreeAnswers, LooksFirst, DropsFlagFirst] {
+        breaks(UnrecordedLocks { forgets: false, flaw: Some(flaw) }, WRITER_STAYS_OUT);
+    }
+    for flaw in [TrustsFlag, TrustsRecord] {
+        breaks(UnrecordedLocks { forgets: true, flaw: Some(flaw) }, READER_IS_TOLD);
+    }
+}
+
 const ONE_MOUNT: ReadLeases = ReadLeases { mounts: 1, in_flight: 4, faults: Some(2), flaw: None };
 
 #[test]

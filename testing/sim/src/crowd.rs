@@ -5,6 +5,7 @@
 //! program checks its own answers.
 
 mod gates;
+mod jams;
 mod overloads;
 
 use std::sync::mpsc::Receiver;

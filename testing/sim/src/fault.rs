@@ -6,6 +6,7 @@ use fastrand::Rng;
 use sixfold_protocol::SET_SIZE;
 use sixfold_protocol::timing::LEASE_MAX;
 
+use crate::check::Harm;
 use crate::dice::Dice;
 use crate::world::{Damage, Flaw, NodeId, Stop, World};
 
@@ -174,6 +175,15 @@ impl Remedy {
     /// How long a fault lasts: as often less than a round trip's worth of timeouts as over a lease.
     pub(crate) fn delay(rng: &mut Rng) -> Duration {
         if rng.bool() { rng.millis(1..2_000) } else { rng.millis(1_000..9_000) }
+    }
+
+    /// What is missing until it is applied, unless that is a node's process.
+    pub(crate) fn harm(&self) -> Option<Harm> {
+        match self {
+            Self::Start(_) | Self::Resume(_) => None,
+            Self::FixDisk(node) | Self::FixLink(node) => Some(Harm::Node(*node)),
+            Self::Unblock(pairs) => Some(Harm::Links(pairs.clone())),
+        }
     }
 
     pub(crate) fn apply(self, world: &mut World) {

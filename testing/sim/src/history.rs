@@ -9,7 +9,7 @@ use sixfold_fs::ops::{Op, Vote};
 use sixfold_protocol::ClientId;
 
 use crate::call::{Call, Ending, Handle, Observed, Output};
-use crate::check::{self, LockContext, Service};
+use crate::check::{self, Harm, LockContext, Service, Spell};
 use crate::world::{NodeId, World};
 
 /// The promised bound on how late a dead client's change may land, whatever deadline the client gave it.
@@ -43,6 +43,8 @@ pub(crate) struct History {
     clients: BTreeMap<NodeId, ClientId>,
     /// When a client was first stopped or excused.
     struck: BTreeMap<ClientId, Duration>,
+    /// The faults so far, apart from stops and pauses, which the world knows of.
+    pub(crate) spells: Vec<Spell>,
     reporter: Sender<(TaskId, Ending)>,
     endings: Receiver<(TaskId, Ending)>,
 }
@@ -55,6 +57,7 @@ impl History {
             running: BTreeMap::new(),
             clients: BTreeMap::new(),
             struck: BTreeMap::new(),
+            spells: Vec::new(),
             reporter,
             endings,
         }
@@ -83,7 +86,7 @@ impl History {
     /// Excuses the calls of a client that a fault has struck.
     pub(crate) fn excuse(&mut self, node: NodeId) {
         for running in self.running.values_mut().filter(|running| running.caller.node == node) {
-            (running.caller.service, running.caller.referenced) = (Service::BOUNDED, false);
+            (running.caller.service, running.caller.referenced) = (Service::TIED, false);
         }
     }
 
@@ -113,9 +116,15 @@ impl History {
     pub(crate) fn poll(&mut self, world: &mut World) -> Result<Option<(TaskId, &Observed)>, String> {
         let Ok((task, ending)) = self.endings.try_recv() else { return Ok(None) };
         let running = self.running.remove(&task).expect("a call ends once");
-        let mut observed = running.end(running.caller.service.judge(&running.call, ending), world)?;
+        let service = running.owed(&self.spells, world);
+        if service.is_tied {
+            world
+                .tally
+                .add(if service.writes_succeed { "calls.owed_among_faults" } else { "calls.excused" }, 1);
+        }
+        let mut observed = running.end(service, ending, world)?;
         if let Ending::Ok(Output::StatInDoubt { left_out, .. }) = &mut observed.ending {
-            let is_healthy = running.caller.service.writes_succeed;
+            let is_healthy = service.writes_succeed;
             let allowed =
                 if is_healthy { 0 } else { self.unacknowledged_in(observed.call.subject(), running.start) };
             *left_out = allowed.min(*left_out);
@@ -156,7 +165,9 @@ impl History {
 
     /// Checks that no call that is still under way has taken too long already.
     pub(crate) fn check_waits(&self, world: &World) -> Result<(), String> {
-        self.running.values().try_for_each(|running| running.end(Ending::Pending, world).map(drop))
+        self.running.values().try_for_each(|running| {
+            running.end(running.owed(&self.spells, world), Ending::Pending, world).map(drop)
+        })
     }
 
     /// Checks each of the `shared` files by itself, and then everything else together. Unless clients
@@ -190,8 +201,21 @@ impl Running {
         }
     }
 
-    fn end(&self, ending: Ending, world: &World) -> Result<Observed, String> {
+    fn owed(&self, spells: &[Spell], world: &World) -> Service {
         let Caller { node, service, .. } = self.caller;
+        if !service.is_tied {
+            return service;
+        }
+        let absences = Vec::from_iter(world.absences().map(|(node, time)| (Harm::Node(node), time)));
+        service.and(check::owed(
+            spells.iter().chain(&absences),
+            (node, world.servers()),
+            self.start..world.now(),
+        ))
+    }
+
+    fn end(&self, service: Service, ending: Ending, world: &World) -> Result<Observed, String> {
+        let node = self.caller.node;
         let observed = self.observed(ending, world.now());
         service.check(&observed, world.paused(node) - self.paused_before)?;
         Ok(observed)

@@ -164,3 +164,21 @@ fn a_listing_shows_every_name_of_many_that_have_the_same_position() {
         assert!(seen.iter().eq(&names), "{} of {} names were listed", seen.len(), names.len());
     }
 }
+
+#[test]
+#[ignore = "known issue: colliding-offsets"]
+fn an_offset_among_names_that_have_the_same_position_outlasts_many_listings() {
+    let mut farm = Farm::slower(0);
+    let mount = farm.idle_mount();
+    let resumed = farm.answer(mount, async |client| {
+        for name in (0..250).map(colliding_name) {
+            client.create(ROOT, name, new(Kind::File)).await.unwrap();
+        }
+        let offset = client.list(ROOT, 0).await.unwrap()[0].position;
+        for _ in 0..300 {
+            client.list(ROOT, 0).await.unwrap();
+        }
+        client.list(ROOT, offset).await.map(drop)
+    });
+    resumed.expect("the offset is forgotten");
+}

@@ -282,6 +282,22 @@ fn changes_of_names_in_a_row_wait_once_for_stopped_servers_and_go_on_when_those_
 }
 
 #[test]
+#[ignore = "known issue: early-erofs"]
+fn a_change_of_names_that_is_repeated_at_once_waits_for_the_servers_again() {
+    let mut outage = Outage::with_tombstones(0);
+    let node = outage.farm.world.add_node(None, Locking::Home);
+    outage.farm.answer(node, async |client| create_and_open(&client, &"file".into()).await);
+    outage.farm.world.stop(0, Stop::Crash);
+    outage.farm.pass(SECOND);
+    let unlink = async |client: Client| client.unlink(InodeId::ROOT, "file".into()).await;
+    outage.farm.answer(node, unlink).unwrap_err();
+    let repeated = outage.farm.start(node, unlink);
+    outage.farm.pass(SECOND);
+    outage.farm.world.start(0);
+    assert_eq!(outage.farm.wait(repeated, OUTAGE_GRACE), Some(Ok(())), "it has not waited for the server");
+}
+
+#[test]
 fn a_dead_clients_lock_that_somebody_wants_is_freed_in_time_however_many_it_had() {
     let mut outage = Outage::with_tombstones(0);
     let (holder, other) = (outage.farm.world.add_node(None, Locking::Home), outage.add_client());

@@ -328,7 +328,8 @@ impl Scenario {
             Self::LostServerAndConnection => Service::REDIALLED,
             Self::LostHolder | Self::Attack(_) => Service::DELAYED,
             Self::LostPair => Service::READ_ONLY,
-            Self::WrongFolders | Self::LeaseFaults | Self::Storm(_) => Service::BOUNDED,
+            Self::LeaseFaults | Self::Storm(_) => Service::TIED,
+            Self::WrongFolders => Service::BOUNDED,
         }
     }
 

@@ -59,7 +59,7 @@ fn with_full_set(sets: usize) -> (Farm, NodeId, InodeId) {
 }
 
 /// Makes the file `large`, which takes all the room that the first set has for data.
-fn fill(farm: &mut Farm, mount: NodeId) -> InodeId {
+pub(crate) fn fill(farm: &mut Farm, mount: NodeId) -> InodeId {
     let file = farm.create(mount, ROOT, "large", new(Kind::File));
     (0..SET_SIZE).for_each(|server| farm.world.drive(server).leave_only(4 << 20));
     let append = async move |client: Client| client.append(file, vec![7; 64 << 10].into()).await;
@@ -169,9 +169,20 @@ fn directories_favour_the_roomier_set_long_before_files_leave_the_other() {
 
 #[test]
 fn a_write_waits_for_the_room_of_a_nameless_file_that_its_machine_has_just_closed() {
+    write_after_the_close_of_a_nameless_file(false);
+}
+
+#[test]
+#[ignore = "known issue: false-enospc"]
+fn a_write_waits_for_the_room_of_a_nameless_file_that_another_machine_has_just_closed() {
+    write_after_the_close_of_a_nameless_file(true);
+}
+
+fn write_after_the_close_of_a_nameless_file(is_elsewhere: bool) {
     for phase in 0..7 {
         let mut farm = Farm::slower(0);
         let mount = farm.idle_mount();
+        let writer = if is_elsewhere { farm.idle_mount() } else { mount };
         let next = farm.create(mount, ROOT, "next", new(Kind::File));
         let large = fill(&mut farm, mount);
         let open = farm.answer(mount, async move |client| client.open(large));
@@ -179,9 +190,9 @@ fn a_write_waits_for_the_room_of_a_nameless_file_that_its_machine_has_just_close
         farm.pass(20 * SECOND + phase * SECOND / 10);
         let append =
             async move |client: Client| client.append(next, vec![7; 64 << 10].into()).await.map(drop);
-        assert_eq!(farm.answer(mount, append), Err(FULL));
+        assert_eq!(farm.answer(writer, append), Err(FULL));
         drop(open);
-        assert_eq!(farm.answer(mount, append), Ok(()));
+        assert_eq!(farm.answer(writer, append), Ok(()), "the write has not waited for the room");
     }
 }
 

@@ -40,9 +40,21 @@ impl Stage {
         stage
     }
 
+    /// Takes a volume that is still empty back to the first level.
+    pub fn before_upgrade(mut self) -> Self {
+        self.0.begin_upgrade();
+        self.pass(2 * LEASE_MAX);
+        self
+    }
+
     /// Starts a client on a machine of its own.
     pub fn add_host(&mut self) -> (Host, Client) {
-        let node = self.0.add_node(None, Locking::Home);
+        self.add_host_with(Locking::Home)
+    }
+
+    /// The same for one that may take locks itself.
+    pub fn add_host_with(&mut self, locking: Locking) -> (Host, Client) {
+        let node = self.0.add_node(None, locking);
         (Host(node), self.0.client(node).expect("the client has just started"))
     }
 
@@ -104,9 +116,25 @@ impl Stage {
         if is_paused { self.0.pause(node) } else { self.0.resume(node) }
     }
 
+    /// Keeps a client from hearing these servers, or ends that.
+    pub fn deafen(&mut self, Host(node): Host, servers: &[usize], is_deaf: bool) {
+        let links = Vec::from_iter(servers.iter().map(|&server| (server, node)));
+        if is_deaf { self.0.network.block(&links) } else { self.0.network.unblock(&links) }
+    }
+
     /// Cuts a client off from every server, or ends that.
-    pub fn cut_off(&mut self, Host(node): Host, is_cut_off: bool) {
-        let links = Vec::from_iter((0..self.0.servers()).flat_map(|server| [(node, server), (server, node)]));
+    pub fn cut_off(&mut self, host: Host, is_cut_off: bool) {
+        self.cut_off_from(host, 0..self.0.servers(), is_cut_off);
+    }
+
+    /// The same for some of the servers.
+    pub fn cut_off_from(&mut self, Host(node): Host, servers: Range<usize>, is_cut_off: bool) {
+        let links = Vec::from_iter(servers.flat_map(|server| [(node, server), (server, node)]));
         if is_cut_off { self.0.network.block(&links) } else { self.0.network.unblock(&links) }
+    }
+
+    /// Cuts the servers below `boundary` off from the others.
+    pub fn split_servers(&mut self, boundary: usize) {
+        (0..boundary).for_each(|server| self.cut_off_from(Host(server), boundary..self.0.servers(), true));
     }
 }

@@ -439,6 +439,26 @@ fn a_stat_with_four_servers_shows_nothing_that_an_outage_of_the_decider_takes_ba
     assert_eq!(farm.answer(mount, stat), first);
 }
 
+/// The decider has committed, and the directory's own set has too few servers left to store that.
+#[test]
+#[ignore = "known issue: stat-in-doubt"]
+fn a_directory_whose_listing_shows_a_new_name_has_new_times() {
+    let mut farm = Farm::slower_with(0, |plan| Plan { sets: 2, ..plan });
+    let mount = farm.idle_mount();
+    let decider = directory_in(&mut farm, mount, SetId(1));
+    let look = async |client: Client| {
+        (client.list(ROOT, 0).await.unwrap().len(), client.stat(ROOT).await.unwrap().mtime)
+    };
+    let (names, mtime) = farm.answer(mount, look);
+    let intent = leave_intent(&mut farm, mount, "new", decider);
+    (0..2).for_each(|server| farm.world.stop(server, Stop::Crash));
+    let vote = Vote { decides: Some(vec![ROOT]), ..Vote::new(intent) };
+    farm.answer(mount, async move |client| client.apply(decider, vote).await).unwrap();
+    let after = farm.answer(mount, look);
+    assert_eq!(after.0, names + 1);
+    assert!(after.1 > mtime, "the directory has a new name and its old mtime");
+}
+
 /// The rename may have returned, so the old ctime would be a guess too.
 #[test]
 fn a_stat_of_a_file_whose_decider_is_ruined_fails() {

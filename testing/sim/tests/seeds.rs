@@ -30,6 +30,7 @@ const RARE_PATHS: &[&str] = &[
     "calls.denied",
     "calls.fenced",
     "calls.locks_unknown",
+    "calls.owed_among_faults",
     "calls.unknown",
     "calls.unlocked_after_loss",
     "calls.waits_interrupted",

@@ -65,28 +65,41 @@ impl Client {
         Reference { client: self.clone(), inode, flags }
     }
 
-    /// Takes a reference that [writes](Flags::WRITES) or [runs](Flags::RUNS) a file, unless another client does the other.
+    /// Takes a reference with one flag, unless another client has its [rival](Flags::rival).
     pub async fn claim(&self, inode: InodeId, flag: Flags) -> Result<Option<Reference>> {
+        // An undecided claim gives others `ETXTBSY`, so one that is sure to be refused must not be made.
+        let asks_first = flag.intersects(Flags::WRITES | Flags::RUNS) && !self.has_claimed(inode, flag);
+        if asks_first && self.try_claim(inode, flag, || ()).await?.is_none() {
+            return Ok(None);
+        }
+        if self.has_claimed(inode, flag) {
+            return Ok(Some(self.refer(inode, flag)));
+        }
+        let reference = self.try_claim(inode, flag, || self.refer(inode, flag)).await?;
+        Ok(reference.inspect(|_| self.note_claimed(inode, flag)))
+    }
+
+    /// Has something `held` while it asks whether a flag is unopposed, and gives that if so.
+    pub(crate) async fn try_claim<T>(
+        &self,
+        inode: InodeId,
+        flag: Flags,
+        held: impl Fn() -> T,
+    ) -> Result<Option<T>> {
+        // The kernel lets go of any other file as soon as it has started its interpreter.
+        let is_program =
+            || async { Box::pin(self.read(inode, 0, 4)).await.map_or(true, |start| *start == *b"\x7fELF") };
         let mut retries = Retries::default();
-        // To others an undecided claim looks like a writer, so one that is sure to be refused must not be made.
-        while flag != Flags::WRITES
-            || self.has_claimed(inode, flag)
-            || !self.announce(inode, Flags::RUNS).await
-        {
-            let reference = self.refer(inode, flag);
-            // The kernel lets go of any other file as soon as it has started its interpreter.
-            let is_program = || async {
-                Box::pin(self.read(inode, 0, 4)).await.map_or(true, |start| *start == *b"\x7fELF")
-            };
+        loop {
+            let held = held();
             if let Some(is_unopposed) = self.is_unopposed(inode, flag, is_program).await {
-                return Ok(is_unopposed.then_some(reference));
+                return Ok(is_unopposed.then_some(held));
             }
-            drop(reference);
+            drop(held);
             // This waits for the servers, or fails as any call in an outage does.
             self.apply(inode, StatSettled).await?;
             retries.next(self, inode).await?;
         }
-        Ok(None)
     }
 
     /// Reads the attributes from which the notices for an inode's references count. See [`News::Review`].
@@ -99,9 +112,9 @@ impl Client {
         let client = self.clone();
         self.news().map(move |(inode, number, news)| {
             let news = match news {
-                News::Changed { concerns, value } => {
+                News::Changed { concerns, value, seq } => {
                     let value = InodeState::load(inode, &value).attrs().map(Attrs::shown);
-                    News::Changed { concerns, value }
+                    News::Changed { concerns, value, seq }
                 }
                 News::Announced(flag) => News::Announced(flag),
                 News::OutOfTouch => News::OutOfTouch,

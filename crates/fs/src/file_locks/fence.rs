@@ -10,16 +10,17 @@
 //!
 //! Locks also lapse when this client gives them up. It first [stops](Client::stop_changes) the changes that are under way.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::{Either, join_all, select};
 use futures::{StreamExt, stream};
-use sixfold_log::Permit;
-use sixfold_protocol::timing::{OUTAGE_GRACE, RECHECK_AFTER, WAIT_MAX};
-use sixfold_protocol::{InodeId, Instant, LogError, SetId};
+use sixfold_log::{HardWait, Permit};
+use sixfold_protocol::timing::{GIVE_UP_AFTER, OUTAGE_GRACE, RECHECK_AFTER, WAIT_MAX};
+use sixfold_protocol::{InodeId, Instant, LogError, READ_QUORUM, SET_SIZE, SetId};
 
 use super::{Belief, FileLocks, LockState, Turn};
 use crate::inode::{FileLock, FileLockOwner};
@@ -34,6 +35,14 @@ const CLOSE_FOUND_WITHIN: Duration = OUTAGE_GRACE;
 
 /// How many locks one task looks for or renews at once. Thousands would keep the client from its pings.
 const AT_ONCE: usize = 32;
+
+/// The looks for all the locks that may be lost, numbered as they begin.
+#[derive(Default)]
+pub(super) struct Looks {
+    begun: AtomicU64,
+    /// The last that has found each lock in place, or lost. It is held through a look that others may wait for.
+    succeeded: futures::lock::Mutex<u64>,
+}
 
 /// While this lives, an owner's locks are in doubt.
 pub(super) struct Stop<'a>(&'a LockState);
@@ -74,7 +83,12 @@ impl Client {
 
     /// Whether every file lock of this client's is known to stand at this moment. It is cheap to ask.
     pub fn are_file_locks_sure(&self) -> bool {
-        self.file_locks().inherited.lock().is_none() && self.locks_to_look_for().is_empty()
+        self.file_locks().inherited.lock().is_none()
+            && if self.is_read_only() {
+                !self.has_file_locks_in_use()
+            } else {
+                self.locks_to_look_for().is_empty()
+            }
     }
 
     /// Whether they also cannot lapse within the time that a change may take to start.
@@ -82,22 +96,41 @@ impl Client {
         self.file_locks().inherited.lock().is_none() && self.sort_locks(Permit::is_in_time).1.is_empty()
     }
 
-    /// The locks that may have been lost by now. No pong vouches for a read-only client's, since a writer can oust them.
+    /// The locks that may have been lost by now.
     fn locks_to_look_for(&self) -> Vec<(InodeId, Arc<LockState>)> {
-        match self.is_read_only() {
-            true => self.sort_locks(|_, until| until == FOR_EVER).1,
-            false => self.sort_locks(|now, until| now < until).1,
+        if !self.is_read_only() && !self.file_locks().has_unrecorded() {
+            return self.sort_locks(|now, until| now < until).1;
         }
+        let mut all = self.sort_locks(|_, until| until == FOR_EVER).1;
+        all.retain(|(inode, state)| self.may_be_lost(*inode, state));
+        all
+    }
+
+    /// No pong vouches for a read-only client's lock, since a writer can oust it, nor for one that a restart makes a server forget.
+    fn may_be_lost(&self, inode: InodeId, state: &LockState) -> bool {
+        self.is_read_only() || state.is_unrecorded() || self.now() >= self.sure_until(inode, state)
     }
 
     /// Must come between a read and its answer. Fails unless all this client's file locks have stood until now.
     pub async fn confirm_read(&self) -> Result<()> {
+        self.confirm_read_under(|_, _| true).await
+    }
+
+    /// The same, but on a client that cannot write, a lost lock counts only if it `binds` the reader. That is told the locked
+    /// file and the process that took the lock.
+    pub async fn confirm_read_under(&self, binds: impl Fn(InodeId, u32) -> bool) -> Result<()> {
         let mut first_failed_at = None;
         loop {
             let inherited = *self.file_locks().inherited.lock();
             let (confirmed, patience) = match inherited {
                 Some(locked) => (Err(Error::FileLockLost(locked)), CLOSE_FOUND_WITHIN),
-                None => (self.find_all_in_place().await, CLOSE_REPORTED_WITHIN),
+                None => {
+                    let looked = self.share_look().await;
+                    let mut lost = self.lost_states().into_iter();
+                    let lost =
+                        lost.find(|(inode, it)| !self.is_read_only() || binds(*inode, it.belief.lock().pid));
+                    (lost.map_or(looked, |(inode, _)| Err(Error::FileLockLost(inode))), CLOSE_REPORTED_WITHIN)
+                }
             };
             if !matches!(confirmed, Err(Error::FileLockLost(_)))
                 || self.now() - *first_failed_at.get_or_insert(self.now()) >= patience
@@ -108,14 +141,45 @@ impl Client {
         }
     }
 
-    async fn find_all_in_place(&self) -> Result<()> {
+    /// One look serves all the reads that had ended when it began. But in an outage each read waits, and fails, by itself.
+    async fn share_look(&self) -> Result<()> {
+        let Looks { begun, succeeded } = &self.file_locks().looks;
+        let (too_early, mut turn) = (begun.load(Ordering::Relaxed), succeeded.lock());
+        let is_readable = |set| SET_SIZE - self.down(set).len() >= READ_QUORUM;
+        let mut succeeded = loop {
+            if let Either::Left((succeeded, _)) = select(&mut turn, pin!(self.sleep(GIVE_UP_AFTER))).await {
+                break Some(succeeded);
+            }
+            let sets = BTreeSet::from_iter(self.file_locks().states.lock().keys().map(|it| it.set()));
+            if !sets.into_iter().all(is_readable) || HardWait::is_over() {
+                break None;
+            }
+        };
+        drop(turn);
+        if succeeded.as_ref().is_some_and(|number| **number > too_early) {
+            return Ok(());
+        }
+        let number = begun.fetch_add(1, Ordering::Relaxed) + 1;
+        // A look that would have served has failed, so the next is likely to fail too.
+        succeeded.take_if(|_| number > too_early + 1);
+        self.look_for_all().await?;
+        succeeded.iter_mut().for_each(|succeeded| **succeeded = number);
+        Ok(())
+    }
+
+    /// Fails unless each lock is in place, or is known to be lost.
+    async fn look_for_all(&self) -> Result<()> {
+        let look = async |(inode, state): &(InodeId, Arc<LockState>)| {
+            // Others may have renewed it by now.
+            let found = if self.may_be_lost(*inode, state) {
+                self.find_in_place(*inode, state).await
+            } else {
+                Ok(())
+            };
+            if state.is_lost() { Ok(()) } else { found }
+        };
         for some in self.locks_to_look_for().chunks(AT_ONCE) {
-            // Others may have renewed them by now.
-            let doubtful = some
-                .iter()
-                .filter(|(inode, state)| self.is_read_only() || self.now() >= self.sure_until(*inode, state));
-            let found = join_all(doubtful.map(|(inode, state)| self.find_in_place(*inode, state)));
-            found.await.into_iter().collect::<Result<()>>()?;
+            join_all(some.iter().map(look)).await.into_iter().collect::<Result<()>>()?;
         }
         Ok(())
     }
@@ -124,7 +188,7 @@ impl Client {
     /// owner's locks stand, and cannot lapse within the time that a change may take to start.
     pub async fn confirm_grant(&self, inode: InodeId, owner: FileLockOwner) -> Result<()> {
         let Some(state) = self.lock_state(inode, |state| state.owner == owner) else { return Ok(()) };
-        if self.is_read_only() {
+        if self.is_read_only() || state.is_unrecorded() {
             self.find_in_place(inode, &state).await?;
         }
         self.confirm(inode, &state).await
@@ -135,23 +199,27 @@ impl Client {
     async fn find_in_place(&self, inode: InodeId, state: &Arc<LockState>) -> Result<()> {
         let found = if state.is_lost() {
             Err(Error::FileLockLost(inode))
+        } else if state.is_unrecorded() {
+            self.find_unrecorded(inode, state).await
         } else {
             // Only the token matters. But a `stat` can be answered from the cache, with no look at the locks.
             let any = FileLock { owner: state.owner, bytes: 0..1, exclusive: false, pid: 0, serial: 0 };
-            self.apply_with_tokens(inode, TestFileLock(any), vec![state.token()], false).await
+            self.apply_with_tokens(inode, TestFileLock(any), vec![state.token()], false).await.map(drop)
         };
         if let Err(Error::FileLockLost(_)) = found {
             // An unlock may be waiting for its turn behind a renewal.
             drop(state.turn.lock().await);
+            if state.is_relied_on() {
+                Box::pin(self.has_outlived_file(inode, state)).await;
+            }
         }
         match found {
             // The program's own unlock may have overtaken the question.
             _ if !state.is_relied_on() => Ok(()),
-            Ok(_) | Err(Error::Conflict(Conflict::FileLock(_))) => Ok(()),
+            Ok(()) | Err(Error::Conflict(Conflict::FileLock(_))) => Ok(()),
             // No renewal would come upon this loss, since the pongs are in time.
             Err(lost @ Error::FileLockLost(_)) if self.is_read_only() => {
-                state.belief.lock().is_lost = true;
-                self.give_up_file_locks(inode, state);
+                self.lose_file_locks(inode, state);
                 Err(lost)
             }
             Err(Error::Gone(_)) => Err(Error::FileLockLost(inode)),
@@ -189,18 +257,23 @@ impl Client {
         let (set, issued) = (inode.set(), state.belief.lock().issued);
         state.is_relied_on()
             && !state.is_lost()
-            && (issued < self.well_known_since(set)
+            && (state.is_unrecorded()
+                || issued < self.well_known_since(set)
                 || !Permit::is_in_time(self.now(), self.sure_until(inode, state)))
             && self.is_writable(set)
     }
 
     /// The locks that are known to be lost, and have not been let go. Any thread may ask.
     pub fn lost_file_locks(&self) -> Vec<(InodeId, FileLockOwner)> {
+        self.lost_states().into_iter().map(|(inode, state)| (inode, state.owner)).collect()
+    }
+
+    fn lost_states(&self) -> Vec<(InodeId, Arc<LockState>)> {
         let all = self.file_locks().states.lock();
         let states = all.iter().flat_map(|(inode, states)| states.iter().map(move |state| (*inode, state)));
         states
             .filter(|(_, it)| it.is_lost() && it.is_relied_on())
-            .map(|(inode, it)| (inode, it.owner))
+            .map(|(inode, it)| (inode, it.clone()))
             .collect()
     }
 
@@ -337,7 +410,10 @@ impl Client {
         let Belief { serial, issued, is_lost, stops, .. } = *state.belief.lock();
         if !state.is_relied_on() {
             FOR_EVER
-        } else if is_lost || stops > 0 || self.with_held_locks(|held| held.has_dropped(serial)) {
+        } else if is_lost
+            || stops > 0
+            || state.has_record() && self.with_held_locks(|held| held.has_dropped(serial))
+        {
             Instant(0)
         } else {
             self.present_until(inode.set(), issued)
@@ -363,6 +439,7 @@ impl FileLocks {
 impl LockState {
     /// A program that has asked for its last unlock has let go, and may not be waiting for the answer.
     pub(super) fn is_relied_on(&self) -> bool {
-        self.holds_any() && !self.belief.lock().is_ending
+        let belief = self.belief.lock();
+        !belief.bytes.is_empty() && !belief.is_ending && !belief.has_outlived_file
     }
 }

@@ -1,4 +1,4 @@
-//! Letting a silent client's locks lapse while the servers of their set cannot hear each other.
+//! Letting a silent client's locks lapse while the servers of their set cannot hear each other, or have too many to get through.
 //!
 //! That is garbage collection's work, which takes five servers that each hear four peers. Without those, a mount that
 //! reaches five can still write. So a mount that is kept out asks them itself, and goes by the same rule.

@@ -155,7 +155,7 @@ impl Client {
         let is_first = unless_planted!(belief.bytes.is_empty(), "queue-adopt-beside-other-locks", true);
         if is_first {
             (belief.token, belief.serial, belief.issued) = (lock.serial, lock.serial, issued);
-            belief.bytes.insert(lock.bytes.clone());
+            belief.gain(lock);
         }
         is_first
     }

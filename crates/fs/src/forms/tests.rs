@@ -94,10 +94,12 @@ fn states() -> Vec<u8> {
         tx_records: vec![TxRecord { tx: TX, others: vec![INODE] }],
         file_locks: 2,
         lapsed_locks: None,
+        exclusive_grants: 0,
         numbering: None,
         pointers: Default::default(),
         lists: Lists::default(),
         permissions_changed_after: Some(3),
+        last_cut: Some((3, 4)),
         decoded_locks: Default::default(),
         intents_seen_at: Default::default(),
         awaited: Default::default(),
@@ -163,7 +165,7 @@ fn answers() -> Vec<u8> {
 
 #[test]
 fn no_stored_encoding_changes_without_a_new_version_of_the_format() {
-    let record = LockRecord { token: 7, place: Some(8), locks: vec![LOCK], lapsed_at: None };
+    let record = LockRecord { token: 7, place: Some(8), locks: vec![LOCK], lapsed_at: None, waits_at: None };
     let locks = [LOCK.id().key().0.to_vec(), wire::encode(&record)].concat();
     let digests = [&states()[..], &wire::encode(&ENTRY), &answers(), &locks]
         .map(|bytes| format!("{:016x}", xxh3_64(bytes)));
@@ -246,7 +248,8 @@ fn no_encoding_of_a_page_lease_or_a_lapsed_lock_changes_without_a_new_level() {
         lapsed_locks: Some(7),
         ..InodeState::default()
     };
-    let record = LockRecord { token: 7, place: None, locks: vec![LOCK], lapsed_at: Some(WallTime(8)) };
+    let record =
+        LockRecord { token: 7, place: None, locks: vec![LOCK], lapsed_at: Some(WallTime(8)), waits_at: None };
     let answer = encode_answer(&Err(Error::Conflict(Conflict::PageLease))).to_vec();
     let digest = xxh3_64(&[wire::encode(&state), wire::encode(&record), answer].concat());
     assert_eq!(format!("{digest:016x}"), "522c672c35680e19", "add a level before changing this digest");

@@ -196,7 +196,7 @@ impl Operation for Write {
 /// their offset or has a gap there.
 ///
 /// Machines that each write a part of one file fill such gaps. An append that does so has only come before the write that left
-/// the gap, and replaces nothing.
+/// the gap, and replaces nothing. That is no gap which a truncation has made while the write was on its way.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct WriteAtEnd(pub Write);
 
@@ -216,7 +216,9 @@ impl Operation for WriteAtEnd {
         let size = inode.file()?.size;
         let start = self.0.offset.unwrap_or(size);
         let end = start.saturating_add(self.0.data.len() as u64);
-        let may_land = start == size || start < size && is_gap(inode, start..end.min(size), size)?;
+        let is_cut_off = inode.state().last_cut.is_some_and(|(seq, to)| to < start && inode.was_sent_by(seq));
+        let may_land =
+            start == size || start < size && !is_cut_off && is_gap(inode, start..end.min(size), size)?;
         if may_land { self.0.apply(inode) } else { Err(Error::NotAtEnd.into()) }
     }
 }
@@ -315,8 +317,12 @@ impl SetAttrs {
         let mut attrs = inode.attrs()?;
         if let Some(size) = self.size {
             inode.file()?;
+            let shrinks = size < attrs.size;
             attrs = zero(inode, checked_size(size)?..u64::MAX, attrs)?;
             attrs = store_contents(inode, attrs, size);
+            if shrinks {
+                inode.state_mut().last_cut = Some((inode.seq(), size));
+            }
         }
         let time = |time: SetTime| if let SetTime::To(time) = time { time } else { inode.wall() };
         let attrs = Attrs {

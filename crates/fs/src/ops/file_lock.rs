@@ -1,6 +1,8 @@
 //! The advisory locks of `flock` and `fcntl`. They and their waiters are items of the inode, and as durable as data.
 
+mod orphans;
 mod table;
+mod waits;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -13,12 +15,14 @@ use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::unless_planted;
 use sixfold_protocol::validate::{Checked, Sender, count, range};
 
+pub use self::orphans::*;
 pub use self::table::DecodedLocks;
-use self::table::record;
+use self::table::{RECORDS_MAX, record};
 pub(super) use self::table::{Table, check_tokens};
+pub use self::waits::*;
 use super::view::refuse;
 use super::{Edit, Op, Operation, Step, View};
-use crate::inode::{FILE_LOCKS_MAX, FileLock, InodeState, Standing};
+use crate::inode::{FileLock, InodeState, Standing};
 use crate::{Conflict, validate};
 
 impl Op {
@@ -39,7 +43,7 @@ impl Op {
                 is_programs(bytes, true) && AdvisoryLockId { serial: *serial, ..*token }.is_readers()
             }
             Self::ContestFileLock(ContestFileLock(lock)) => is_shared(lock),
-            Self::WithdrawFileLock(_) | Self::RevokeFileLocks(_) => true,
+            Self::WithdrawFileLock(_) | Self::RevokeFileLocks(_) | Self::FindToken(_) => true,
             _ => false,
         }
     }
@@ -70,7 +74,48 @@ impl Operation for TestFileLock {
     }
 
     fn reads(&self, state: &InodeState) -> Reads {
-        Reads { items: (state.file_locks > 0).then(|| Key::family(Key::ADVISORY_LOCKS)), ..Reads::default() }
+        all_records(state)
+    }
+}
+
+fn all_records(state: &InodeState) -> Reads {
+    Reads { items: (state.file_locks > 0).then(|| Key::family(Key::ADVISORY_LOCKS)), ..Reads::default() }
+}
+
+/// Gives [`InodeState::exclusive_grants`], for a shared lock that cannot be recorded.
+///
+/// It fails with [`Conflict::FileLock`] if a lock that is held is in the way of the `wanted` one. It fails with
+/// [`Conflict::Busy`] if one has lapsed, or if a waiter could be handed an exclusive lock.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct CountExclusiveGrants {
+    pub wanted: Option<FileLock>,
+}
+
+impl Operation for CountExclusiveGrants {
+    type Output = u64;
+    const PROPERTIES: Properties = Properties::READ;
+
+    fn validate(&self, _: Sender) -> Checked {
+        self.wanted.iter().try_for_each(validate::file_lock)
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<u64> {
+        inode.attrs()?;
+        if let Some(wanted) = &self.wanted {
+            let table = Table::of(inode)?;
+            if let Some(held) = table.lowest_conflict(wanted) {
+                return refuse(Conflict::FileLock(Box::new(held.clone())));
+            } else if table.lapsed_conflicts(wanted).next().is_some()
+                || table.waiters().any(|it| it.exclusive)
+            {
+                return refuse(Conflict::Busy);
+            }
+        }
+        Ok(inode.state().exclusive_grants)
+    }
+
+    fn reads(&self, state: &InodeState) -> Reads {
+        all_records(state)
     }
 }
 
@@ -262,7 +307,7 @@ impl Operation for LapseFileLocks {
     const PROPERTIES: Properties = Properties::WRITE;
 
     fn validate(&self, sender: Sender) -> Checked {
-        count("the number of file locks that lapse", self.0.len(), FILE_LOCKS_MAX)?;
+        count("the number of file locks that lapse", self.0.len(), RECORDS_MAX)?;
         sender.needs(Role::Client)
     }
 
@@ -284,7 +329,7 @@ impl Operation for RevokeFileLocks {
     const PROPERTIES: Properties = Properties::WRITE;
 
     fn validate(&self, sender: Sender) -> Checked {
-        count("the number of file locks to revoke", self.0.len(), FILE_LOCKS_MAX)?;
+        count("the number of file locks to revoke", self.0.len(), RECORDS_MAX)?;
         self.0.iter().try_for_each(|id| sender.needs(Role::Admin).or_else(|_| validate::own_lock(sender, id)))
     }
 

@@ -83,7 +83,7 @@ impl Operation for KeepReplies {
         if !inode.id().is_counter() {
             return Err(Error::Invalid.into());
         }
-        inode.check_room(Growth::Data)?;
+        inode.check_room(Growth::Slight)?;
         // This asks for all the items that are missing at once.
         let fetched = Vec::from_iter(self.0.iter().map(|reply| last_in_lane(inode, reply.write)));
         fetched.into_iter().try_for_each(|step| step.map(drop))?;

@@ -132,7 +132,15 @@ impl Request {
         {
             sender.needs(Role::Client)?;
         }
-        if inode.is_counter() && !matches!(op, Op::ReserveNumbers(_) | Op::KeepReplies(_) | Op::FindReply(_))
+        if inode.is_counter()
+            && !matches!(
+                op,
+                Op::ReserveNumbers(_)
+                    | Op::KeepReplies(_)
+                    | Op::FindReply(_)
+                    | Op::KeepTokens(_)
+                    | Op::FindToken(_)
+            )
         {
             sender.needs(Role::Admin)?;
         }

@@ -95,7 +95,7 @@ impl Operation for Hold {
     const PROPERTIES: Properties = Properties { may_forward: false, ..Properties::IDEMPOTENT_WRITE };
 
     fn properties(&self) -> Properties {
-        Properties { needs_recovery: self.recover, ..Self::PROPERTIES }
+        Properties { needs_recovery: self.recover, is_optional: !self.recover, ..Self::PROPERTIES }
     }
     no_limits!(recover);
 

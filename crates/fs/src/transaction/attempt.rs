@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 
-use futures::future::{join, join_all, pending, select, try_join_all};
+use futures::FutureExt;
+use futures::future::{OptionFuture, RemoteHandle, join, join_all, pending, select, try_join_all};
 use sixfold_protocol::timing::{INTENT_PATIENCE, RECALL_AHEAD_AFTER};
 use sixfold_protocol::{InodeId, Instant, OpId, TermId, is_planted, unless_planted};
 
@@ -16,7 +17,7 @@ use crate::ops::{
     ResolveNow, SetName, Touch, Turn, Unlink, Vote,
 };
 use crate::pointer::Pointer;
-use crate::{Client, Conflict, Error, Locking, LogError, Result};
+use crate::{Client, Conflict, Error, Locking, LogError, Result, placement};
 
 /// A link never waits once its file has voted. So any victim's vote may wait for a link, even if its transaction has
 /// meanwhile been queued. The same goes for a step of a mend.
@@ -42,6 +43,8 @@ pub(super) struct Attempt<'a> {
     turn: Turn,
     /// The inodes that may have an intent.
     laid: BTreeSet<InodeId>,
+    /// A birth that this attempt has stopped waiting for.
+    slow_birth: Option<RemoteHandle<Result<Ballot>>>,
     began_at: Instant,
 }
 
@@ -70,6 +73,7 @@ impl<'a> Attempt<'a> {
             term: None,
             turn,
             laid,
+            slow_birth: None,
             began_at: client.now(),
         }
     }
@@ -188,11 +192,17 @@ impl<'a> Attempt<'a> {
         if let [_, second] = self.deciders[..] {
             return self.ask_both(second).await;
         }
-        let first = Vec::from_iter(self.parts.keys().copied().filter(|inode| *inode != self.directory()));
-        unless_planted!(
-            self.ask_first(&first).await?,
-            "transaction-11-walk-before-the-moved-directory-has-voted"
-        );
+        let mut first = Vec::from_iter(self.parts.keys().copied().filter(|inode| *inode != self.directory()));
+        match (&self.transaction.arrival, &first[..]) {
+            (Some(Edit::Birth(_)), &[new]) if new.set() != self.directory().set() => {
+                self.ask_far_newcomer(new).await?;
+                first.clear();
+            }
+            _ => unless_planted!(
+                self.ask_first(&first).await?,
+                "transaction-11-walk-before-the-moved-directory-has-voted"
+            ),
+        }
         self.check_moves().await?;
         if is_planted!("transaction-11-walk-before-the-moved-directory-has-voted") {
             self.ask_first(&first).await?;
@@ -272,10 +282,10 @@ impl<'a> Attempt<'a> {
             },
             _ => None,
         };
-        // One vote would hide its name for as long as the other waited for servers.
-        let can_write = |inode: InodeId| client.is_writable(inode.set());
-        let mut second = second
-            .filter(|(inode, _)| client.locking() != Locking::PerOp && can_write(dir) && can_write(*inode));
+        // The directory's vote hides the name until the other's is known, so that must not depend on another set.
+        let mut second = second.filter(|(inode, _)| {
+            client.locking() != Locking::PerOp && inode.set() == dir.set() && client.is_writable(dir.set())
+        });
         if let Some((new, Role::NewInode)) = second {
             self.term = match client.is_ours(new) {
                 true => client.term(new),
@@ -320,6 +330,27 @@ impl<'a> Attempt<'a> {
                 .extend(join_all(group.into_iter().map(async |inode| (inode, self.ask(inode).await))).await);
         }
         answers
+    }
+
+    /// Asks a new inode on another set than its directory's. If that set is slow or fails, the next attempt does without it.
+    async fn ask_far_newcomer(&mut self, new: InodeId) -> Result<()> {
+        let (client, near) = (self.client, self.directory().set());
+        let (voter, vote) = (client.clone(), self.vote_of(new));
+        let (birth, mut answer) = async move { voter.apply(new, vote).await }.remote_handle();
+        client.spawn(birth);
+        let Some(answer) = placement::unless_slow(client, new.set(), near, &mut answer).await else {
+            self.laid.insert(new);
+            self.slow_birth = Some(answer);
+            return Err(Error::Conflict(Conflict::Aborted));
+        };
+        let answer = self.interpret(new, answer);
+        self.note_answer(new, &answer);
+        match answer {
+            Err(Error::Log(_)) if placement::may_join(client, near) => {
+                Err(Error::Conflict(Conflict::Aborted))
+            }
+            answer => answer.map(drop).map_err(Error::nothing_changed),
+        }
     }
 
     /// Asks the sole decider.
@@ -394,13 +425,18 @@ impl<'a> Attempt<'a> {
     }
 
     async fn ask(&self, inode: InodeId) -> Result<Ballot> {
+        let vote = self.vote_of(inode);
+        let client = if vote.decides.is_some() { &self.deciding(inode) } else { self.client };
+        self.interpret(inode, client.apply_under_file_locks(inode, vote).await)
+    }
+
+    fn vote_of(&self, inode: InodeId) -> Vote {
         let (is_directory, edits) = (inode == self.directory(), self.parts[&inode].clone());
-        let (is_victim, is_new) =
-            (matches!(edits[..], [Edit::Unlink(_)]), matches!(edits[..], [Edit::Birth(_)]));
+        let is_new = matches!(edits[..], [Edit::Birth(_)]);
         let others = self.laid.iter().copied().filter(|other| is_directory && *other != inode);
         // Even a link has its call's rank at the directory, where it leaves no intent and must pass its own hold.
         let rank = if is_directory { self.lessons.rank } else { self.rank };
-        let vote = Vote {
+        Vote {
             intent: Intent { rank, ..self.intent(edits) },
             waits_below: self.waits_below(inode),
             decides: self.deciders.iter().any(|decider| decider.inode == inode).then(|| others.collect()),
@@ -411,9 +447,14 @@ impl<'a> Attempt<'a> {
                 term: self.term.filter(|_| is_new),
             },
             turn: if is_directory { self.turn } else { Turn::Pass },
-        };
-        let client = if vote.decides.is_some() { &self.deciding(inode) } else { self.client };
-        match client.apply_under_file_locks(inode, vote).await {
+        }
+    }
+
+    /// What an inode's answer means if the inode is gone.
+    fn interpret(&self, inode: InodeId, answer: Result<Ballot>) -> Result<Ballot> {
+        let edits = &self.parts[&inode][..];
+        let (is_victim, is_new) = (matches!(edits, [Edit::Unlink(_)]), matches!(edits, [Edit::Birth(_)]));
+        match answer {
             // Rule 6. The directory will refuse, unless its entry is left over from a fault.
             Err(Error::Gone(_))
                 if is_victim
@@ -474,9 +515,11 @@ impl<'a> Attempt<'a> {
 
     /// Resolves the intents in the background, and then frees the vote slot unless a record may still be needed. If it is not
     /// known whether the attempt has `committed`, only the deciders can say (rule 4).
-    fn resolve_later(&self, committed: Option<bool>) {
+    fn resolve_later(&mut self, committed: Option<bool>) {
+        let slow_birth = OptionFuture::from(self.slow_birth.take());
         let (client, laid, intent) = (self.marking(), self.laid.clone(), self.intent(Vec::new()));
         self.client.spawn(async move {
+            slow_birth.await;
             let is_resolved = match committed {
                 Some(committed) => {
                     if is_planted!("transaction-05-use-a-slot-again-too-soon") {

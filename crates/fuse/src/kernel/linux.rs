@@ -1,7 +1,7 @@
 //! The running kernel. Each call that may wait for the mount is made on a thread apart.
 
 use std::ops::Range;
-use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -14,9 +14,9 @@ use sixfold_protocol::{InodeId, Instant};
 
 use super::refresher::Refresher;
 use super::waiters::{Waiters, own_thread};
-use super::{Goal, Kernel, KernelCopy, Lane, Miss, Route, notifications};
+use super::{Goal, Kernel, KernelCopy, Lane, Miss, Route, drop_pages_after_abort, notifications};
 use crate::fd_keeper::Watch;
-use crate::mount_point::{Device, MountPoint};
+use crate::mount_point::{Device, MountPoint, is_connected};
 
 /// For each kind of [`Wait`]. Sweeps limit their own drops.
 const NOTIFIERS_MAX: [usize; 3] = [512, usize::MAX, 512];
@@ -91,8 +91,15 @@ impl Kernel for Linux {
     }
 
     fn drop_pages(&self, node: INodeNo, runs: Vec<Range<u64>>) -> BoxFuture<'_, ()> {
+        let device = self.device;
         self.notify(Wait::Pages, move |channel| {
-            runs.into_iter().for_each(|bytes| _ = notifications::drop_pages(channel, node, bytes))
+            for bytes in runs {
+                let has_failed = notifications::drop_pages(channel, node, bytes).is_err();
+                // SAFETY: this thread keeps that descriptor.
+                if has_failed && !is_connected(unsafe { BorrowedFd::borrow_raw(channel) }) {
+                    return drop_pages_after_abort(device);
+                }
+            }
         })
     }
 

@@ -103,12 +103,18 @@ pub(super) struct Sought {
     device: Device,
     /// By each number under which `/proc` may show the file.
     pub(super) files: HashMap<u64, LockedFile>,
+    /// A file may have been locked through several open files.
+    all: HashMap<InodeId, Vec<LockedFile>>,
 }
 
 impl Sought {
     pub(super) fn new(origin: Origin, device: Device, files: impl IntoIterator<Item = LockedFile>) -> Self {
-        let files = files.into_iter().flat_map(|file| [(file.inode.0, file), (file.node.0, file)]).collect();
-        Self { origin, device, files }
+        let mut sought = Self { origin, device, files: HashMap::default(), all: HashMap::default() };
+        for file in files {
+            sought.files.extend([(file.inode.0, file), (file.node.0, file)]);
+            sought.all.entry(file.inode).or_default().push(file);
+        }
+        sought
     }
 
     pub(super) fn holders(&self, processes: &[u32]) -> Vec<Holder> {
@@ -182,7 +188,7 @@ impl Sought {
                 best =
                     best.max(self.files.values().find(is_its).map(|file| (Evidence::InSocket, file.inode)));
             }
-            let Some(file) = self.opened_as(thread, descriptor, &info) else { continue };
+            let Some(file) = self.opened_as(thread, pid, descriptor, &info) else { continue };
             let evidence = match self.origin {
                 Origin::Detached => Evidence::StillLocked,
                 Origin::Dead => Evidence::Open,
@@ -198,11 +204,18 @@ impl Sought {
         Ok(best)
     }
 
-    fn opened_as(&self, thread: u32, descriptor: u32, info: &str) -> Option<&LockedFile> {
+    fn opened_as(&self, thread: u32, pid: u32, descriptor: u32, info: &str) -> Option<&LockedFile> {
         let file = self.files.get(&field(info, "ino:")?.parse().ok()?)?;
         let flags = i32::from_str_radix(field(info, "flags:")?, 8).ok()?;
         let link = format!("/proc/{thread}/fd/{descriptor}");
-        let is_it = flags & libc::O_PATH == 0 && device_of(CWD, &link) == Ok(self.device);
+        // An `fcntl` lock is its process's, whichever of its descriptors remain.
+        let is_like_a_locked_one = |it: &LockedFile| {
+            !it.is_flock && it.taker == pid
+                || it.opening.access.is_none_or(|mode| mode == flags & libc::O_ACCMODE)
+        };
+        let is_it = flags & libc::O_PATH == 0
+            && self.all[&file.inode].iter().any(is_like_a_locked_one)
+            && device_of(CWD, &link) == Ok(self.device);
         (is_it && (self.origin != Origin::Dead || may_be_dead(&link))).then_some(file)
     }
 

@@ -118,7 +118,8 @@ impl LockList {
             return Ok(());
         }
         let [user, taker, thread, group] = [user, taker, opening.thread, group].map(u64::from);
-        let row = [inode.0, node.0, user, taker, is_flock.into(), thread, opening.at, group];
+        let access = opening.access.map_or(0, |mode| mode as u64 + 1);
+        let row = [inode.0, node.0, user, taker, is_flock.into(), thread, opening.at, access << 32 | group];
         // A successor takes its byte and then reads the list, so one of the two sees the other.
         let mut listed = self.set_in_all(copies, lock, row);
         if self.has_mount_among(self.own.started_at + 1, 0) && !self.mount_point.is_in_place() {
@@ -197,7 +198,12 @@ impl LockList {
         let mut found = Vec::<Predecessor>::new();
         for place in self.places.iter().flatten() {
             for entry in Dir::read_from(place)? {
-                let name = entry?.file_name().to_str().ok().and_then(ListName::parse);
+                let name = entry?
+                    .file_name()
+                    .to_str()
+                    .ok()
+                    .and_then(ListName::parse)
+                    .filter(|it| it.text != self.own.text);
                 let Some(old) = name.and_then(|name| Predecessor::open(place, name)) else { continue };
                 let ListName { text, boot, volume, directory, device, .. } = &old.name;
                 // A device number is given out again only when its mount's last file has been closed.
@@ -218,7 +224,7 @@ impl LockList {
     }
 
     /// Only a list's owner can lock it to write, so nobody else can feign that.
-    fn lives(&self, old: &Predecessor) -> bool {
+    pub(super) fn lives(&self, old: &Predecessor) -> bool {
         match old.name.is_locked {
             true => lock_range(&old.file, libc::F_OFD_GETLK, libc::F_RDLCK, 0, 0)
                 .is_ok_and(|it| it != libc::F_UNLCK),
@@ -240,7 +246,11 @@ impl LockList {
             taker: taker as u32,
             group: group as u32,
             is_flock: is_flock != 0,
-            opening: Opening { thread: thread as u32, at },
+            opening: Opening {
+                thread: thread as u32,
+                at,
+                access: (group >> 32).checked_sub(1).map(|it| it as i32),
+            },
         };
         Sought::new(origin, old.name.device, old.rows().into_iter().map(file))
     }

@@ -30,6 +30,11 @@ pub(crate) struct NodeCopy {
     /// When the mount last learned of a truncation.
     cut_at: Option<Instant>,
     noticed_at: Option<Instant>,
+    /// The log entry of the last notice.
+    pub(super) noticed_seq: u64,
+    /// When the last [second read](super::second_reads) began, and how far the writes reach that were answered since. Any
+    /// other change of this machine's ends this.
+    pub(super) second_read: Option<(Instant, u64)>,
     /// The most that a `stat` has lately been told, and when.
     shown: (u64, Instant),
     /// The mtime with which this machine has last left the file empty.
@@ -90,6 +95,8 @@ impl NodeCopy {
             changed_at: None,
             cut_at: None,
             noticed_at: None,
+            noticed_seq: 0,
+            second_read: None,
             shown: (0, as_of),
             left_empty_at: None,
             permissions: ToldPermissions::new(Permissions::of(inode, &attrs)),
@@ -140,6 +147,9 @@ impl NodeCopy {
         }
         if is_newer || has_grown {
             self.set_size(attrs.size, began);
+        } else if let Some((_, end)) = self.second_read.filter(|(at, _)| *at == began && began >= self.as_of)
+        {
+            self.set_size(attrs.size.max(end), began);
         }
     }
 
@@ -150,12 +160,12 @@ impl NodeCopy {
         }
     }
 
-    /// Nobody is shown anything newer until a notice has been heeded.
-    pub(super) fn learn_from_notice(&mut self, attrs: &Attrs, concerns: Flags) {
+    /// Nobody is shown anything newer until a notice has been heeded, unless it is [late](super::second_reads).
+    pub(super) fn learn_from_notice(&mut self, attrs: &Attrs, concerns: Flags, seq: u64) {
         let now = Instant::now();
         self.turn.learn(attrs.turn);
         self.set_size(attrs.size, now);
-        (self.attrs, self.noticed_at) = (*attrs, Some(now));
+        (self.attrs, self.noticed_at, self.noticed_seq) = (*attrs, Some(now), seq);
         (self.heeding, self.recalls) = (self.heeding + 1, self.recalls + 1);
         if concerns.contains(Flags::ATTRIBUTES) {
             self.cut_at = Some(now);
@@ -172,7 +182,7 @@ impl NodeCopy {
         if is_newest {
             self.learn(attrs, began);
         }
-        self.changed_at = Some(Instant::now());
+        (self.changed_at, self.second_read) = (Some(Instant::now()), None);
         is_newest
     }
 
@@ -183,6 +193,7 @@ impl NodeCopy {
             self.set_size(end, self.as_of);
         }
         self.changed_at = Some(Instant::now());
+        self.second_read = self.second_read.map(|(at, furthest)| (at, furthest.max(end)));
         is_uncut
     }
 
@@ -228,7 +239,7 @@ mod tests {
         let is_doubted = [Kind::File, Kind::Directory].map(|kind| {
             let attrs = Attrs { size: 4096, ..Attrs::new(kind, 0o755, WallTime(0)) };
             let mut copy = NodeCopy::new(InodeId::ROOT, attrs, Instant::now());
-            copy.learn_from_notice(&attrs, Flags::OF_ENTRIES);
+            copy.learn_from_notice(&attrs, Flags::OF_ENTRIES, 1);
             !copy.size.is(attrs.size)
         });
         assert_eq!(is_doubted, [true, false]);

@@ -25,7 +25,6 @@ pub(super) struct Lag {
     pub(super) is_out_of_touch: bool,
     /// It has been out of touch, and the kernel has yet to catch up.
     pub(super) is_after_gap: bool,
-    pub(super) size_before_gap: Option<u64>,
     /// When the mount was last told that it is out of touch. No earlier read ends that.
     doubted_at: Option<Instant>,
     /// The least size that the kernel may have had in the latest lag.
@@ -40,9 +39,6 @@ impl Mount {
         self.change_copy(node, |copy| {
             copy.recalls += 1;
             if copy.attrs.kind == Kind::File {
-                if !copy.lag.is_after_gap {
-                    copy.lag.size_before_gap = Some(copy.attrs.size);
-                }
                 (copy.lag.is_out_of_touch, copy.lag.is_after_gap) = (true, true);
                 copy.lag.doubted_at = copy.lag.doubted_at.max(doubted_at);
             }
@@ -68,7 +64,7 @@ impl Mount {
             return Ok(());
         }
         let (began, read) = (Instant::now(), self.client.review(inode).await);
-        Box::pin(self.take_review(inode, node, read.as_ref().ok(), began)).await;
+        Box::pin(self.take_review(inode, node, read.as_ref().ok(), began)).await?;
         read.map(drop)
     }
 
@@ -83,21 +79,28 @@ impl Mount {
         node: INodeNo,
         attrs: Option<&Attrs>,
         began: Instant,
-    ) {
+    ) -> sixfold_fs::Result<()> {
         if !self.is_sure(inode) {
             self.lose_touch(node, None);
             self.drop_recalled_pages(node).await;
         }
-        let Some(attrs) = attrs else { return };
+        let Some(attrs) = attrs else { return Ok(()) };
         if !self.is_in_touch(inode, node) {
             // An exclusive lease may have been lost too.
             self.await_current_pages().await;
         }
+        let is_refused = self.with_copy(node, |copy| {
+            copy.learn(attrs, began);
+            copy.differs_from(attrs)
+        });
+        if is_refused == Some(true) {
+            self.read_second_time(inode, node).await?;
+        }
         let is_sure = self.is_sure(inode);
         self.change_copy(node, |copy| {
-            copy.learn(attrs, began);
-            copy.lag.is_out_of_touch &= !is_sure || Some(began) < copy.lag.doubted_at;
+            copy.lag.is_out_of_touch &= !is_sure || Some(began) < copy.lag.doubted_at
         });
+        Ok(())
     }
 
     /// Returns when a read that waits at the fence would miss no change that had returned before it began.

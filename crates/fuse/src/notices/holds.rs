@@ -6,6 +6,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use fuser::INodeNo;
 use futures::FutureExt;
@@ -40,11 +41,12 @@ impl Mount {
             self.refresh_without_limit(self.nodes.inode(node), node, goal).await
         });
         let needless = pin!(self.until_copy(node, |copy| !copy.is_held() && !copy.wants_hold()));
-        // The call ahead of the hold may be in a fault, which waits for a lease. A barrier behind a hold may be what keeps that.
+        // The call ahead of the hold may wait for another set, or be in a fault that waits for a lease. A barrier behind a hold may be what keeps that.
         let may_be_in_circle = || {
-            let is_faulting = !self.is_held(node) && self.longest_page_in() >= MAPPINGS_WAIT_MAX;
+            let waits_elsewhere = self.longest_page_in() >= MAPPINGS_WAIT_MAX
+                || self.spanning_calls.load(Ordering::Relaxed) > 0;
             self.turn_of(node).phase() != Phase::Quiet
-                && (is_faulting || self.is_held(node) && self.is_lease_recalled(node))
+                && if self.is_held(node) { self.is_lease_recalled(node) } else { waits_elsewhere }
         };
         let stuck = pin!(async {
             self.until_lasting(may_be_in_circle).await;

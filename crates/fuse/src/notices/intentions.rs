@@ -90,13 +90,8 @@ impl Mount {
         if self.is_sure(inode) && self.with_copy(node, |copy| copy.was_lately_unfollowed()) != Some(true) {
             return Ok(());
         }
-        let known = self
-            .with_copy(node, |copy| {
-                if copy.was_lately_unfollowed() { copy.lag.size_before_gap } else { Some(copy.attrs.size) }
-            })
-            .flatten();
         self.read_for_references(inode, node).await?;
-        if known == Some(offset) && self.with_copy(node, |copy| copy.attrs.size) != known {
+        if self.with_copy(node, |copy| copy.attrs.size > offset) == Some(true) {
             return Err(self.correct_end(inode, node).await);
         }
         Ok(())

@@ -20,7 +20,7 @@ use crate::pages::PageUser;
 pub(crate) struct Following {
     mount: Arc<Mount>,
     pub(crate) node: INodeNo,
-    flags: OpenFlags,
+    pub(crate) flags: OpenFlags,
     _reference: Option<Reference>,
     _use: Option<Use>,
     creator: Option<Arc<Creator>>,
@@ -72,7 +72,7 @@ impl Mount {
         let reference = self.client.claim(inode, flag).await?.ok_or(Errno::ETXTBSY)?;
         let mut own = self.uses.try_add(inode, flag);
         if own.is_none() {
-            Box::pin(self.heed_question(inode)).await;
+            Box::pin(self.finish_closes(inode)).await;
             own = self.uses.try_add(inode, flag);
         }
         Ok(Some((reference, own.ok_or(Errno::ETXTBSY)?)))

@@ -168,6 +168,7 @@ impl Mount {
         began: Instant,
     ) -> sixfold_fs::Result<()> {
         self.with_copy(node, |copy| copy.learn_permissions(attrs, began));
+        self.pass_late_notice(inode, node, attrs, began).await?;
         self.give_permissions(inode, node).await
     }
 

@@ -47,6 +47,7 @@ impl Mount {
         self.enter_copy(node, &attrs, began, has_only_permissions);
         self.wait_for_remover(node, attrs.links);
         if !self.kernel.is_own_thread(thread) {
+            self.pass_late_notice(inode, node, &attrs, began).await.inspect_err(|_| self.forget(node, 1))?;
             self.give_permissions(inode, node).await.inspect_err(|_| self.forget(node, 1))?;
         }
         Ok(self.unshown_reply(node, inode, attrs, began))
@@ -158,6 +159,7 @@ impl Mount {
         }
         self.wait_for_remover(node, attrs.links);
         if !self.kernel.is_own_thread(thread) {
+            self.pass_late_notice(inode, node, &attrs, began).await?;
             self.give_permissions(inode, node).await?;
         }
         if attrs.kind == Kind::File {

@@ -8,24 +8,27 @@
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use fuser::{Errno, FileHandle, INodeNo, LockOwner, LockType, RequestId};
-use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::{Either, Shared, join, join_all, select};
+use futures::future::{Either, OptionFuture, Shared, join, join_all, pending, select};
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use sixfold_fs::inode::{FileLock, FileLockOwner};
 use sixfold_fs::{Client, Error, HardWait, LogError, Open, Unlocked};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::{HashMap, HashSet};
-use sixfold_protocol::timing::{CLAIM_RETRY_AFTER, CLAIM_RETRY_FOR, GIVE_UP_AFTER, OUTAGE_GRACE};
+use sixfold_protocol::timing::{
+    CLAIM_RETRY_AFTER, CLAIM_RETRY_FOR, FAILED_ATTEMPTS_MAX, GIVE_UP_AFTER, OUTAGE_GRACE,
+};
 
 use super::lock_shares::{Holder, LockShares};
 use super::{Place, shared_memory};
 use crate::failure::{Failure, Result};
 use crate::lost_locks::{LockList, LockedFile};
 use crate::mount::Mount;
+use crate::quirks::Syscall;
 
 pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
@@ -33,6 +36,9 @@ pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 pub(super) const WHOLE_MOUNT: LockOwner = LockOwner(u64::MAX);
 /// A program's offsets are signed, so none of its locks can meet a claim.
 pub(super) const CLAIMED_BYTES: Range<u64> = u64::MAX - 1..u64::MAX;
+
+/// Most waits end sooner, and so cost no search.
+const DEADLOCK_SOUGHT_AFTER: Duration = Duration::from_secs(1);
 
 /// Is ready once the caller has had a signal.
 type Interrupt = Shared<oneshot::Receiver<()>>;
@@ -118,7 +124,8 @@ impl FileLocks {
 
     pub(crate) async fn test(self: Arc<Self>, inode: InodeId, lock: FileLock) -> Result<Option<FileLock>> {
         let is_local = |lock: &FileLock| lock.owner.client == self.client.id();
-        let conflict = self.past_closes(inode, || self.client.test_file_lock(inode, lock.clone())).await?;
+        self.mount.wait_while(|| self.mount.exits.is_freeing(inode)).await;
+        let conflict = self.past_closes(inode, || self.mount.find_conflict(inode, &lock)).await?;
         // Another machine's process id would name an innocent process here.
         Ok(conflict.map(|lock| if is_local(&lock) { lock } else { FileLock { pid: 0, ..lock } }))
     }
@@ -131,14 +138,33 @@ impl FileLocks {
             (id, interrupt.shared())
         });
         async move {
-            let Some((id, interrupt)) = wait else { return self.change(request, None).await };
-            let result = match self.is_conversion(&request) {
-                true => self.change(request, Some(interrupt)).await,
-                false => self.gain(request, interrupt).await,
+            let (id, interrupt) = wait.unzip();
+            let result = match (self.outwait_exits(&request, interrupt.as_ref()).await, interrupt) {
+                (false, _) if request.kind == LockType::Unlock => Ok(()),
+                (false, None) => Err(Errno::EAGAIN.into()),
+                (false, Some(_)) => Err(Errno::EINTR.into()),
+                (true, Some(interrupt)) if !self.is_conversion(&request) => {
+                    self.gain(request, interrupt).await
+                }
+                (true, interrupt) => self.change(request, interrupt).await,
             };
-            self.local.lock().waits.remove(&id);
+            id.inspect(|id| self.interrupt(*id));
             result
         }
+    }
+
+    /// Lets the locks go that are only kept for an ended program's stores. Returns false if one stays under the caller's own id.
+    async fn outwait_exits(
+        &self,
+        &SetLock { inode, owner, .. }: &SetLock,
+        interrupt: Option<&Interrupt>,
+    ) -> bool {
+        let exits = &self.mount.exits;
+        let waits_on = || interrupt.is_some_and(|it| !has_come(it)) && exits.keeps((inode, owner));
+        self.mount
+            .wait_while(|| exits.is_freeing(inode) || exits.is_saving((inode, owner)) || waits_on())
+            .await;
+        !exits.keeps((inode, owner))
     }
 
     /// Whether the owner holds any of the bytes. A change of their mode cannot be undone, so signals end it only as they do any change.
@@ -207,14 +233,30 @@ impl FileLocks {
         process: FileLockOwner,
         (handle, thread): (FileHandle, u32),
     ) -> Result<()> {
+        if self.mount.handles.opening(handle).access == Some(libc::O_RDWR) {
+            self.mount.exits.note_close(handle, node, process);
+        }
         // A release names no thread, so any close counts that may be the last of a locked open file.
-        let through = self.local.lock().owners_through(inode, handle);
+        let owners = self.local.lock().owners_through(inode, handle).into_iter().chain([process]);
+        let holders =
+            Vec::from_iter(owners.filter(|it| self.client.holds_file_lock(inode, *it)).map(|it| (inode, it)));
         let mut saved = Ok(());
-        if through.into_iter().chain([process]).any(|owner| self.client.holds_file_lock(inode, owner)) {
-            saved = Box::pin(self.mount.save_guarded_stores(node, thread)).await.map_err(unsaved);
+        if !holders.is_empty() {
+            saved = Box::pin(self.mount.save_before_close(node, &holders, (process, thread)))
+                .await
+                .map_err(unsaved);
         }
         let owners = self.local.lock().extract(inode, |owner, _| *owner == process);
-        self.free_all(inode, owners).await?;
+        match owners.first().and_then(|_| self.mount.keep_for_stores((inode, process))) {
+            Some(kept) => {
+                let (this, open) = (self.clone(), self.client.open(inode));
+                self.client.spawn(async move {
+                    kept.outlast_saves().await;
+                    drop((this.free_all(inode, owners).await, open));
+                });
+            }
+            None => self.free_all(inode, owners).await?,
+        }
         self.mount.await_stores(node).await.and(saved)
     }
 
@@ -260,7 +302,7 @@ impl FileLocks {
             saved.or_else(|failure| if failure.cluster_error().is_some() { Err(failure) } else { Ok(()) })?;
         }
         if !self.client.are_file_locks_sure() {
-            self.unless_given_up(self.client.confirm_read()).await??;
+            self.unless_given_up(self.mount.confirm_read(inode, request.thread)).await??;
         }
         let has_room = self.local.lock().shares.has_room_for((inode, owner), user);
         if !has_room {
@@ -301,7 +343,7 @@ impl FileLocks {
             // fails: its grant may have kept others out, which neither a refusal nor a later grant would account for.
             match interrupt.clone().filter(|_| is_first && is_lost && is_undone) {
                 None => return Err(failure),
-                Some(signal) if signal.clone().now_or_never().is_some() => return Err(Errno::EINTR.into()),
+                Some(signal) if has_come(&signal) => return Err(Errno::EINTR.into()),
                 Some(_) => {}
             }
         }
@@ -391,6 +433,7 @@ impl FileLocks {
         let owner = self.owner(WHOLE_MOUNT, false);
         let lock = FileLock { owner, bytes: CLAIMED_BYTES, exclusive: true, pid: 0, serial: 0 };
         let was_asked = self.local.lock().note(inode, owner, handle);
+        let _flag = self.mount.pass_unrecorded_locks(inode, &lock, || None).await?;
         let is_claimed = self.client.try_file_lock(inode, lock).await?.is_none();
         if !is_claimed && !was_asked {
             self.log_refusal(inode);
@@ -405,14 +448,14 @@ impl FileLocks {
 
     /// Takes a lock, and waits for it if there is an `interrupt` to end the wait.
     async fn take(&self, request: &SetLock, interrupt: Option<Interrupt>) -> Result<()> {
-        let SetLock { inode, handle, owner, kind, pid, wait, .. } = *request;
+        let SetLock { inode, owner, kind, pid, wait, .. } = *request;
         let bytes = request.bytes.clone();
         let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid, serial: 0 };
         let _waiting = wait.map(|_| self.mount.meter.note_wait(inode, pid));
         // From here on, a late release of the owner's earlier file leaves its locks alone.
         self.note_owner(request);
         // This always runs to its end. If it were dropped halfway, it might take a lock that nobody frees.
-        let result = self.acquire(inode, handle, lock, interrupt).await;
+        let result = self.acquire(request, lock, interrupt).await;
         // The owner is noted again, because another thread's close may have removed the owner meanwhile.
         let file = self.note_owner(request);
         if result.is_ok()
@@ -446,11 +489,12 @@ impl FileLocks {
 
     async fn acquire(
         &self,
-        inode: InodeId,
-        handle: FileHandle,
+        &SetLock { inode, handle, thread, .. }: &SetLock,
         lock: FileLock,
         interrupt: Option<Interrupt>,
     ) -> Result<()> {
+        let _flag =
+            self.mount.pass_unrecorded_locks(inode, &lock, || interrupt.as_ref().map(has_come)).await?;
         // As on a local disk, a conversion that meets a conflict gives up the old lock, even if it does not wait.
         // Otherwise two readers who both want to write would keep each other out for ever. Two who convert at once meet
         // each other's old locks, and one of them must win, so both then try again.
@@ -460,17 +504,52 @@ impl FileLocks {
             }
             self.free(inode, lock.owner, WHOLE_FILE).await?;
         }
-        let (is_taken, otherwise) = match interrupt {
-            Some(interrupt) => (self.client.wait_for_file_lock(inode, lock, interrupt).await?, Errno::EINTR),
-            None => (self.try_once(inode, handle, lock).await?, Errno::EAGAIN),
+        let Some(interrupt) = interrupt else {
+            return self.try_once(inode, handle, lock).await?.then_some(()).ok_or(Errno::EAGAIN.into());
         };
-        if is_taken { Ok(()) } else { Err(otherwise.into()) }
+        let waited = self.wait_in_queue(inode, &lock, thread, interrupt).map(|taken| taken.map(|()| None));
+        self.mount.lock_on_four_or_by((inode, &lock, true), waited).await.map(drop)
+    }
+
+    async fn wait_in_queue(
+        &self,
+        inode: InodeId,
+        lock: &FileLock,
+        thread: u32,
+        interrupt: Interrupt,
+    ) -> Result<()> {
+        let (alarm, deadlock) = oneshot::channel::<()>();
+        let deadlock = deadlock.shared();
+        // As on Linux, only processes can be in a deadlock. An open file may have any number of users.
+        let watch = Box::pin(async {
+            self.client.sleep(DEADLOCK_SOUGHT_AFTER).await;
+            if !lock.owner.flock
+                && !Syscall::of(thread, &self.mount.proc)
+                    .await
+                    .is_some_and(|it| it.waits_for_an_open_files_lock())
+            {
+                self.client.await_deadlock(inode, lock.owner).await;
+                drop(alarm);
+            }
+            pending().await
+        });
+        let wait =
+            pin!(self.client.wait_for_file_lock(inode, lock.clone(), select(interrupt, deadlock.clone())));
+        match select(wait, watch).await.factor_first() {
+            (Ok(false), _watch) => {
+                Err(if has_come(&deadlock) { Errno::EDEADLK } else { Errno::EINTR }.into())
+            }
+            (taken, _) => Ok(taken.map(drop)?),
+        }
     }
 
     /// Returns whether the lock is taken. Whoever meets a latecomer's lock is a latecomer too.
     async fn try_once(&self, inode: InodeId, handle: FileHandle, lock: FileLock) -> Result<bool> {
         let may_be_lmdbs = shared_memory::may_start_lmdb_table(&lock);
-        let obstacle = self.past_closes(inode, || self.client.try_file_lock(inode, lock.clone())).await?;
+        let commit = || self.client.try_file_lock(inode, lock.clone()).err_into();
+        let obstacle = self
+            .past_closes(inode, || self.mount.lock_on_four_or_by((inode, &lock, false), commit()))
+            .await?;
         if may_be_lmdbs {
             let latecomers = &mut self.local.lock().latecomers;
             latecomers.remove(&handle);
@@ -488,13 +567,17 @@ impl FileLocks {
     /// Gives the lock that an `attempt` meets, unless its holder's `close` has returned. The kernel reports that only later.
     async fn past_closes<F>(&self, inode: InodeId, attempt: impl Fn() -> F) -> Result<Option<FileLock>>
     where
-        F: Future<Output = sixfold_fs::Result<Option<FileLock>>>,
+        F: Future<Output = Result<Option<FileLock>>>,
     {
         let (mut asked, mut met) = (vec![self.client.id()], attempt().await?);
+        let until = self.client.now() + FAILED_ATTEMPTS_MAX;
         while let Some(earlier) = met.take_if(|lock| !asked.contains(&lock.owner.client)) {
-            asked.push(earlier.owner.client);
-            self.client.await_closes(inode, earlier.owner.client).await;
+            let is_unlocking = self.client.await_closes(inode, earlier.owner.client).await;
             met = attempt().await?;
+            if is_unlocking && met.as_ref() == Some(&earlier) && self.client.now() < until {
+                continue;
+            }
+            asked.push(earlier.owner.client);
             // A lock that has taken an exclusive one's place was held during this very call.
             if earlier.exclusive && met.as_ref().is_some_and(|lock| lock.bytes == earlier.bytes) {
                 break;
@@ -505,10 +588,11 @@ impl FileLocks {
 
     /// The unlocks all begin at once, so that none is skipped or kept waiting because another fails.
     async fn free_all(&self, inode: InodeId, owners: Vec<FileLockOwner>) -> Result<()> {
-        join_all(owners.into_iter().map(|owner| self.free(inode, owner, WHOLE_FILE)))
-            .await
-            .into_iter()
-            .try_for_each(|freed| freed.map(drop))
+        let free = async |owner| {
+            OptionFuture::from(self.mount.keep_for_stores((inode, owner)).map(|it| it.outlast_saves())).await;
+            self.free(inode, owner, WHOLE_FILE).await
+        };
+        join_all(owners.into_iter().map(free)).await.into_iter().try_for_each(|freed| freed.map(drop))
     }
 
     async fn free(&self, inode: InodeId, owner: FileLockOwner, bytes: Range<u64>) -> Result<Unlocked> {
@@ -516,6 +600,10 @@ impl FileLocks {
         self.return_share_if_unused(inode, owner);
         Ok(result?)
     }
+}
+
+fn has_come(interrupt: &Interrupt) -> bool {
+    interrupt.clone().now_or_never().is_some()
 }
 
 /// An unlock whose stores are not saved frees its lock all the same, which an outage's own error would deny.

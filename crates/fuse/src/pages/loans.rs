@@ -137,6 +137,12 @@ impl Drop for Loan {
 }
 
 impl Mount {
+    /// Whether the kernel may have a page of any file.
+    pub(crate) fn has_lent_pages(&self) -> bool {
+        let has_shared = self.page_cache.loans.lock().weight > 0;
+        has_shared || !self.page_cache.leases.lock().is_empty()
+    }
+
     /// Must come before a page-in. At the limit, all pages take turns to go. So an instruction that needs several gets them
     /// together, at the latest on its second try.
     pub(super) async fn make_room_for_pages(&self) {

@@ -31,7 +31,9 @@ impl Mount {
     pub(crate) async fn outlast_stores(&self, node: INodeNo) {
         if let Some(pages) = self.pages(node) {
             let answered = pages.look(|state| state.answered_early);
+            self.page_cache.closed_unsaved.lock().push(node);
             pages.until(|state| state.saved >= answered).await;
+            self.page_cache.closed_unsaved.lock().extract_if(.., |it| *it == node).next();
         }
     }
 
@@ -68,18 +70,13 @@ impl Mount {
     }
 
     /// Must come before a thread frees a lock on the `locked` node. Nothing says which files that lock guards, so this
-    /// saves all others that the thread has mapped. Sealed memory would be rebuilt in any case.
-    pub(crate) async fn save_guarded_stores(&self, locked: INodeNo, thread: u32) -> Result<()> {
-        let (mut nodes, device) = (self.page_cache.mapped.lock().clone(), self.kernel.device());
-        nodes.retain(|node| *node != locked && !self.is_sealed(*node));
+    /// saves all others that the thread has mapped. Gives nothing if `/proc` does not show those.
+    pub(super) async fn save_guarded_stores(&self, locked: INodeNo, thread: u32) -> Option<Result<()>> {
+        let (mut nodes, device) = (self.may_be_guarded_by(locked), self.kernel.device());
         if nodes.is_empty() {
-            return Ok(());
+            return Some(Ok(()));
         }
-        let Some(mappings) = self.read_memory(move || Mapping::all(thread, device)).await.flatten() else {
-            // Any of them may be the thread's, but it must not fail for another program's stores.
-            join_all(nodes.into_iter().map(|node| self.save_unless_refused(node))).await;
-            return Ok(());
-        };
+        let mappings = self.read_memory(move || Mapping::all(thread, device)).await.flatten()?;
         let files = HashSet::from_iter(mappings.iter().map(|mapping| self.nodes.inode(mapping.file)));
         nodes.retain(|node| files.contains(&self.nodes.inode(*node)));
         // A program that has opened a file again is done with its dead node.
@@ -87,12 +84,27 @@ impl Mount {
         let live =
             HashSet::from_iter(nodes.iter().copied().filter(is_alive).map(|node| self.nodes.inode(node)));
         nodes.retain(|node| is_alive(node) || !live.contains(&self.nodes.inode(*node)));
-        self.save_each(nodes).await
+        Some(self.save_each(nodes).await)
+    }
+
+    /// The other nodes that are mapped, or have stores on their way. Sealed memory would be rebuilt in any case.
+    pub(super) fn may_be_guarded_by(&self, locked: INodeNo) -> HashSet<INodeNo> {
+        let mut nodes = self.page_cache.mapped.lock().clone();
+        nodes.extend(self.page_cache.closed_unsaved.lock().iter());
+        nodes.retain(|node| *node != locked && !self.is_sealed(*node));
+        nodes
     }
 
     /// The same, and also for the `locked` node itself. The next holder must find the stores even if this machine dies.
     pub(crate) async fn save_before_unlock(&self, locked: INodeNo, thread: u32) -> Result<()> {
-        let others = self.save_guarded_stores(locked, thread).await;
+        let others = match self.save_guarded_stores(locked, thread).await {
+            Some(saved) => saved,
+            // Any of them may be the thread's. But it must not fail for good because another program has lost its stores.
+            None => match self.save_each(self.may_be_guarded_by(locked)).await {
+                Err(failure) if failure.cluster_error().is_some_and(|it| !it.is_ruin()) => Err(failure),
+                _ => Ok(()),
+            },
+        };
         if self.is_sealed(locked) { others } else { worst([self.save_stores(locked).await, others]) }
     }
 
@@ -157,7 +169,7 @@ fn worst(results: impl IntoIterator<Item = Result<()>>) -> Result<()> {
 }
 
 impl State {
-    fn may_have_stores(&self) -> bool {
+    pub(super) fn may_have_stores(&self) -> bool {
         self.may_be_dirty() || self.saved < self.arrived
     }
 

@@ -135,6 +135,7 @@ impl Mount {
     pub(crate) async fn wait_out(&self, inode: InodeId, error: Error) -> sixfold_fs::Result<()> {
         // A set with no room at all refuses the exclusive lease, even for a load.
         let may_pass = is_outage(&error) || matches!(error, Error::Log(LogError::Full(_)));
+        HardWait::meet_outage();
         if !may_pass || error.is_ruin() || self.note_outage(inode) || HardWait::is_over() {
             return Err(error);
         }

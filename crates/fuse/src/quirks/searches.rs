@@ -1,7 +1,7 @@
 //! Finds what no request tells of: the mounts on the volume's files and directories, and the working directories.
 //!
 //! These searches read an entry of every process in `/proc`, so no task may call them. Any user can have as many processes,
-//! descriptors and mounts as it likes, so each search gives up at a time that is set beforehand.
+//! descriptors and mounts as it likes, so each search gives up when it is told to.
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
@@ -23,40 +23,51 @@ const THOROUGH_SEARCH_MAX: Duration = Duration::from_secs(10);
 const TABLE_BYTES_MAX: usize = 64 << 20;
 const TABLE_STEP_BYTES: u64 = 16 << 10;
 
+/// Says whether a search must give up.
+pub(super) type IsLate<'a> = &'a dyn Fn() -> bool;
+
 /// Whether there is a mount at or beneath this path from the top, in any namespace. A search that gives up says that there is.
-pub(super) fn may_exist_at(device: Device, names: &[Name], until: Instant) -> bool {
+pub(super) fn may_exist_at(device: Device, names: &[Name], is_late: IsLate) -> bool {
     let path = Path::new("/").join(OsString::from_vec(names.join(&b'/')));
     let mut namespaces = HashSet::new();
     // Only root is shown the namespaces of other users' processes, but anybody may read their mounts.
     let mut is_new =
         |process: &Path| fs::read_link(process.join("ns/mnt")).map_or(true, |it| namespaces.insert(it));
     list("/proc".as_ref()).any(|process| {
-        Instant::now() >= until
-            || is_new(&process) && table_of(&process, until).is_none_or(|it| has_mount_at(&it, device, &path))
+        is_late()
+            || is_new(&process)
+                && table_of(&process, is_late).is_none_or(|it| has_mount_at(&it, device, &path))
     })
 }
 
 /// Where this mount namespace shows the top of the volume, which may have been moved since it was mounted.
 pub(crate) fn tops(device: Device) -> Vec<PathBuf> {
-    let table = table_of("/proc/self".as_ref(), Instant::now() + THOROUGH_SEARCH_MAX).unwrap_or_default();
+    let began = Instant::now();
+    let table =
+        table_of("/proc/self".as_ref(), &|| began.elapsed() >= THOROUGH_SEARCH_MAX).unwrap_or_default();
     let tops = mounts_in(&table, device).filter(|it| it.is_of_volume && it.root == b"/");
     tops.map(|top| unescape(top.point)).collect()
 }
 
 /// The kernel's number for each program's working directory on the volume, unless the search gives up.
-pub(super) fn working_directories(device: Device, until: Instant) -> Option<HashSet<INodeNo>> {
-    let processes = list("/proc".as_ref()).take_while(|_| Instant::now() < until);
+pub(super) fn working_directories(device: Device, is_late: IsLate) -> Option<HashSet<INodeNo>> {
+    let processes = list("/proc".as_ref()).take_while(|_| !is_late());
     let found = processes.filter_map(|process| number_behind(&process.join("cwd"), device)).collect();
-    (Instant::now() < until).then_some(found)
+    (!is_late()).then_some(found)
 }
 
 /// The links of the programs' descriptors that lead to a file with one of these numbers.
 pub(crate) fn descriptors_of(device: Device, numbers: [u64; 2]) -> impl Iterator<Item = PathBuf> {
+    descriptors(device).filter(move |(_, number)| numbers.contains(&number.0)).map(|(link, _)| link)
+}
+
+/// The links of all those that lead into the volume, each with its file's number.
+pub(crate) fn descriptors(device: Device) -> impl Iterator<Item = (PathBuf, INodeNo)> {
     let until = Instant::now() + THOROUGH_SEARCH_MAX;
     list("/proc".as_ref())
         .flat_map(|process| list(&process.join("fd")))
         .take_while(move |_| Instant::now() < until)
-        .filter(move |link| number_behind(link, device).is_some_and(|number| numbers.contains(&number.0)))
+        .filter_map(move |link| number_behind(&link, device).map(|number| (link, number)))
 }
 
 /// The kernel's number for a file on the volume, which is that of its inode or of its node. This sends no request.
@@ -70,11 +81,11 @@ fn list(dir: &Path) -> impl Iterator<Item = PathBuf> + use<> {
 }
 
 /// The table of a process's mounts, unless that is too long to read. It is empty if the process has gone.
-fn table_of(process: &Path, until: Instant) -> Option<Vec<u8>> {
+fn table_of(process: &Path, is_late: IsLate) -> Option<Vec<u8>> {
     let mut table = Vec::new();
     let Ok(file) = File::open(process.join("mountinfo")) else { return Some(table) };
     while (&file).take(TABLE_STEP_BYTES).read_to_end(&mut table).is_ok_and(|bytes| bytes > 0) {
-        (table.len() < TABLE_BYTES_MAX && Instant::now() < until).then_some(())?;
+        (table.len() < TABLE_BYTES_MAX && !is_late()).then_some(())?;
     }
     Some(table)
 }

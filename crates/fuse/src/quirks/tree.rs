@@ -15,7 +15,7 @@ use super::ProcReaders;
 use super::history::{Context, DueMove, Lookup, RequestHistory, Risk};
 use super::link_count::LinkCount;
 use super::repeats::Repeats;
-use super::searches;
+use super::searches::{self, IsLate};
 use super::syscall::Syscall;
 use crate::failure::{Failure, Result};
 use crate::kernel::{Kernel, Lane, behaviour};
@@ -85,7 +85,9 @@ impl KernelTree {
                 found.may_move = true;
                 false
             }
-            Some((_, from)) => self.plan_move(&mut found, from, (thread, context), is_repeat).await,
+            Some((node, from)) => {
+                self.plan_move(&mut found, (*node, from), (thread, context), is_repeat).await
+            }
             None => false,
         };
 
@@ -112,7 +114,7 @@ impl KernelTree {
     async fn plan_move(
         &self,
         found: &mut Found<'_>,
-        from: &Place,
+        (node, from): (INodeNo, &Place),
         (thread, context): (u32, &Context),
         is_repeat: bool,
     ) -> bool {
@@ -122,10 +124,10 @@ impl KernelTree {
             found.may_keep = !found.is_private && !call.as_ref().is_some_and(Syscall::keeps_no_node);
             return false;
         }
-        // The kernel would drop a node that it has moved already.
+        // The kernel would drop a node that it has moved already. Only for one in use is that worse than `ESTALE`.
         found.may_move = context.source.is_some()
             || call.is_some_and(|call| !call.makes_a_name())
-            || self.nodes.lock().may_have_at(found.inode, found.place);
+            || self.is_in_use(found.inode, Some(node), found.place).await;
         found.is_private |= !found.may_move;
         !found.may_move
     }
@@ -391,19 +393,19 @@ impl KernelTree {
         if self.leads_to(&source.place, source.inode).await? {
             return Ok(false);
         }
-        if !self.is_in_use(target, place).await {
+        if !self.is_in_use(target, self.directory_at(place), place).await {
             return Ok(true);
         }
         let has_stayed = self.nodes.lock().has_kept_name(target, stamp, source.began);
         if has_stayed { Ok(false) } else { Err(Errno::EINTR.into()) }
     }
 
-    /// Whether it would do harm if the kernel dropped this name of an inode.
-    async fn is_in_use(&self, inode: InodeId, place: &Place) -> bool {
+    /// Whether it would do harm if the kernel dropped this name of an inode. `dir` is its node, if it is a directory.
+    async fn is_in_use(&self, inode: InodeId, dir: Option<INodeNo>, place: &Place) -> bool {
         if !self.nodes.lock().may_have_at(inode, place) {
             return false;
         }
-        let is_used = match self.directory_at(place) {
+        let is_used = match dir {
             Some(node) => self.nodes.lock().is_open_directory(node) || self.is_worked_in(node).await,
             None => false,
         };
@@ -452,19 +454,21 @@ impl KernelTree {
     /// Whether something may be mounted at or beneath this name.
     pub(super) async fn has_mount_at(&self, place: &Place) -> bool {
         let path = self.nodes.lock().path_to(place).unwrap_or_default();
-        self.search(move |device, until| searches::may_exist_at(device, &path, until)).await != Some(false)
+        self.search(move |device, is_late| searches::may_exist_at(device, &path, is_late)).await
+            != Some(false)
     }
 
     async fn has_submounts(&self) -> bool {
-        self.search(|device, until| searches::may_exist_at(device, &[], until)).await != Some(false)
+        self.search(|device, is_late| searches::may_exist_at(device, &[], is_late)).await != Some(false)
     }
 
     /// Runs a search of every process in `/proc`, one of which may be waiting for the mount. Gives nothing if it takes too long.
     async fn search<T: Send + 'static>(
         &self,
-        search: impl FnOnce(Device, Instant) -> T + Send + 'static,
+        search: impl FnOnce(Device, IsLate) -> T + Send + 'static,
     ) -> Option<T> {
-        let (device, until) = (self.device()?, Instant::now() + SEARCH_MAX);
-        self.proc.look(Lane::Search, SEARCH_MAX, move || search(device, until)).await
+        // The search goes on for as long as it is awaited. A limit of its own would count a pause of the mount.
+        let (device, (caller, _awaited)) = (self.device()?, futures::channel::oneshot::channel::<()>());
+        self.proc.look(Lane::Search, SEARCH_MAX, move || search(device, &|| caller.is_canceled())).await
     }
 }

@@ -8,22 +8,40 @@ use crate::ops::{FileLocks, SetLock, WHOLE_FILE};
 type Call = std::sync::mpsc::Receiver<Result<()>>;
 
 /// Begins a `flock` that waits.
-fn flock(studio: &mut Studio, index: usize, kind: LockType) -> Call {
+pub(super) fn flock(studio: &mut Studio, index: usize, kind: LockType) -> Call {
     begin_flock(studio, index, kind, Some(RequestId(1)))
 }
 
-fn try_flock(studio: &mut Studio, index: usize, kind: LockType) -> std::result::Result<(), Errno> {
+pub(super) fn try_flock(studio: &mut Studio, index: usize, kind: LockType) -> std::result::Result<(), Errno> {
     let call = begin_flock(studio, index, kind, None);
     studio.stage.finish(call).map_err(|failure| failure.errno())
 }
 
 fn begin_flock(studio: &mut Studio, index: usize, kind: LockType, wait: Option<RequestId>) -> Call {
-    let (Machine { host, mount, handle, .. }, inode) = (studio.machines[index].clone(), studio.file);
-    let (node, locks) = (mount.handles.node(handle).unwrap(), Arc::new(FileLocks::new(mount, None)));
-    let owner = locks.owner(LockOwner(1), true);
-    let request =
-        SetLock { inode, node, handle, owner, bytes: WHOLE_FILE, kind, pid: 0, thread: 0, user: 0, wait };
-    studio.stage.start(host, locks.set(request))
+    let machine = &studio.machines[index];
+    studio.stage.start(machine.host, set_flock(machine, (studio.file, 1), kind, wait))
+}
+
+pub(super) fn set_flock(
+    Machine { mount, handle, .. }: &Machine,
+    (inode, program): (InodeId, u64),
+    kind: LockType,
+    wait: Option<RequestId>,
+) -> impl Future<Output = Result<()>> + use<> {
+    let (node, locks) = (mount.handles.node(*handle).unwrap(), Arc::new(FileLocks::new(mount.clone(), None)));
+    let (owner, handle) = (locks.owner(LockOwner(program), true), *handle);
+    locks.set(SetLock {
+        inode,
+        node,
+        handle,
+        owner,
+        bytes: WHOLE_FILE,
+        kind,
+        pid: 0,
+        thread: 0,
+        user: 0,
+        wait,
+    })
 }
 
 #[test]
@@ -75,4 +93,49 @@ fn a_call_whose_lost_grant_has_kept_another_out_reports_no_plain_refusal() {
         studio.on(0, async |machine| write_at(&machine, 0, 1).await);
     });
     assert!(overtaken.into_inner() > 0, "no pause came between a grant and its answer");
+}
+
+#[test]
+fn a_lock_outlives_its_deleted_file_unless_a_rival_has_had_it() {
+    for (has_rival, flags) in [(false, libc::O_RDONLY), (true, libc::O_RDONLY), (false, READ_ONLY_CREDENTIAL)]
+    {
+        let mut studio = Studio::new(0, 0, &[flags, libc::O_RDWR]);
+        let (file, host) = (studio.file, studio.machines[0].host);
+        assert_eq!(try_flock(&mut studio, 0, LockType::Read), Ok(()));
+        studio.on(1, async |machine| Ok(machine.mount.client.unlink(InodeId::ROOT, NAME).await?));
+        studio.stage.pause(host, true);
+        if has_rival {
+            let theirs = flock(&mut studio, 1, LockType::Write);
+            succeed(studio.stage.finish(theirs));
+            assert_eq!(try_flock(&mut studio, 1, LockType::Unlock), Ok(()));
+        }
+        studio.on(1, async |machine| {
+            machine.kernel.close(machine.handle).await;
+            Ok(())
+        });
+        studio.stage.pass(Duration::from_secs(120));
+        assert!(studio.on(1, async move |machine| Ok(machine.mount.client.stat(file).await.is_err())));
+        studio.stage.pause(host, false);
+        let works = studio.on(0, async |Machine { mount, .. }| {
+            Ok([
+                mount.client.confirm_locks(InodeId::ROOT).await.is_ok(),
+                mount.client.confirm_read().await.is_ok(),
+            ])
+        });
+        assert_eq!(works, [!has_rival; 2], "with the flags {flags:#x}");
+        assert_eq!(try_flock(&mut studio, 0, LockType::Unlock).is_ok(), !has_rival);
+    }
+}
+
+#[test]
+#[ignore = "known issue: readers-lock-fails-in-a-split-set"]
+fn a_read_only_waiter_gets_a_dead_machines_lock_while_the_servers_are_split() {
+    let mut studio = Studio::new(0, 0, &[libc::O_RDWR, READ_ONLY_CREDENTIAL]);
+    assert_eq!(try_flock(&mut studio, 0, LockType::Write), Ok(()));
+    let reader = flock(&mut studio, 1, LockType::Read);
+    studio.stage.pass(Duration::from_secs(10));
+    studio.stage.split_servers(2);
+    studio.stage.cut_off(studio.machines[0].host, true);
+    studio.stage.pass(Duration::from_secs(10));
+    assert!(matches!(reader.try_recv(), Ok(Ok(()))), "the reader has no lock");
 }

@@ -192,9 +192,23 @@ impl SimKernel {
         pieces: Vec<Bytes>,
         rest: Duration,
     ) -> Result<u64> {
+        self.send_pieces((handle, offset.is_none()), offset, pieces, rest).await
+    }
+
+    /// An append by `RWF_APPEND`, whose request looks like that of a plain write.
+    pub(super) async fn append_unmarked(&self, handle: FileHandle, data: Bytes) -> Result<()> {
+        self.send_pieces((handle, false), None, vec![data], Duration::ZERO).await.map(drop)
+    }
+
+    async fn send_pieces(
+        &self,
+        (handle, has_o_append): (FileHandle, bool),
+        offset: Option<u64>,
+        pieces: Vec<Bytes>,
+        rest: Duration,
+    ) -> Result<u64> {
         let _locked = self.inode_lock.lock().await;
-        let mut to = self.at(offset.unwrap_or_else(|| self.size()));
-        let (thread, has_o_append) = (PROGRAM.thread, offset.is_none());
+        let (mut to, thread) = (self.at(offset.unwrap_or_else(|| self.size())), PROGRAM.thread);
         for data in pieces {
             self.invalidate(to.offset..to.offset + data.len() as u64).await;
             self.wake().await;

@@ -143,7 +143,6 @@ fn no_writer_of_sealed_memory_stores_without_a_sealed_lease() {
 }
 
 #[test]
-#[ignore = "known issue: no-room-for-a-page-lease"]
 fn a_file_with_all_the_owners_of_locks_that_it_may_have_can_be_mapped() {
     let mut studio = Studio::new(0, 100, &[libc::O_RDWR; 2]);
     let file = studio.file;
@@ -270,4 +269,15 @@ fn a_truncation_that_waits_for_its_servers_keeps_no_page_beyond_the_lease() {
         studio.on(1, async |machine| write_at(&machine, page_bytes(), 7).await);
         assert!(!kernel.has_pages(), "a load would give old bytes");
     }
+}
+
+#[test]
+fn a_mount_with_all_the_holders_of_locks_that_it_may_have_can_map_a_file() {
+    let mut studio = Studio::new(0, 100, &[libc::O_RDWR]);
+    studio.machines[0].mount.client.with_held_locks(|held| {
+        while held.has_room() {
+            held.issue();
+        }
+    });
+    assert!(studio.on(0, async |it| Ok(it.kernel.touch(0, |byte| byte).await.is_ok())), "a load has failed");
 }

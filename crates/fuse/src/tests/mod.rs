@@ -4,10 +4,12 @@ mod file_locks;
 mod kernel;
 mod lost_leases;
 mod many_files;
+mod missed_changes;
 mod programs;
 mod sizes;
 mod tears;
 mod truncations;
+mod unrecorded_locks;
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -84,8 +86,11 @@ impl Studio {
 
     /// So many `others` are made before the file, with their numbers for names.
     fn after(others: usize, seed: u64, size: u64, flags: &[i32]) -> Self {
+        Self::on_stage(Stage::new(seed), others, seed, size, flags)
+    }
+
+    fn on_stage(mut stage: Stage, others: usize, seed: u64, size: u64, flags: &[i32]) -> Self {
         let _witness = Witness(seed);
-        let mut stage = Stage::new(seed);
         let (maker, client) = stage.add_host();
         let made = stage.start(maker, async move {
             let new = new_inode(Kind::File, 0o666, Owner { uid: 1, gid: 1, supplementary_gid: None });

@@ -47,3 +47,18 @@ fn a_writer_waits_neither_for_a_script_nor_for_two_restarted_servers() {
     assert_eq!(write_after_a_restart("#!/bin/sh", false, 6), (true, false));
     assert_eq!(write_after_a_restart("\x7fELF", false, 2), (true, false));
 }
+
+#[test]
+fn a_dead_machine_keeps_no_program_busy_while_the_servers_are_split() {
+    for (ours, theirs) in [(Flags::WRITES, Flags::RUNS), (Flags::RUNS, Flags::WRITES)] {
+        let mut studio = Studio::new(0, 0, &[libc::O_RDONLY; 2]);
+        let file = studio.file;
+        let _held = studio.on(1, async move |machine| Ok(machine.mount.client.claim(file, theirs).await?));
+        studio.stage.pass(Duration::from_secs(10));
+        studio.stage.split_servers(2);
+        studio.stage.cut_off(studio.machines[1].host, true);
+        studio.stage.pass(Duration::from_secs(9));
+        let claim = studio.on(0, async move |machine| Ok(machine.mount.client.claim(file, ours).await?));
+        assert!(claim.is_some(), "the file is still busy");
+    }
+}

@@ -219,6 +219,19 @@ impl<S: StateMachine> Queue<S> {
             && self.iter().any(Call::is_write)
     }
 
+    /// Marks the writes for the home, and clears their way there.
+    pub(super) fn note_lack_of_fifth(&mut self, cx: &mut Context) {
+        let inode = self.inode;
+        self.offer_each(|mut call| {
+            if call.properties.is_optional {
+                call.answer(cx, Err(LogError::Stalled(inode).into()), None, &[]);
+                return None;
+            }
+            call.lacks_fifth |= call.is_write();
+            Some(call)
+        });
+    }
+
     pub(super) fn note_undecided(&mut self, cx: &Context) {
         let rested = self.undecided.as_ref().map_or(Duration::ZERO, |run| run.rested);
         let (rest, down) = (rest_after(rested).max(BACK_OFF.start), cx.sessions.down(self.inode.set()));
@@ -232,6 +245,15 @@ impl<S: StateMachine> Queue<S> {
             && cx.sessions.misses_server(self.inode.set())
         {
             self.missed_server_at = cx.now;
+            let working = cx.sessions.working(self.inode.set());
+            let keeps_failing =
+                self.recent_failures(cx.now).is_some_and(|run| cx.now - run.start >= FAILED_ATTEMPTS_MAX);
+            // These would fail but for their hard waits.
+            let is_in_outage = |call: &&Call<S>| {
+                working < QUORUMS[call.mode() as usize] || keeps_failing || cx.now >= call.deadline
+            };
+            let calls = self.iter().chain(&self.throttled).filter(is_in_outage);
+            calls.flat_map(|call| &call.hard_wait).for_each(|wait| wait.note_outage());
         }
         self.undecided.take_if(|run| run.down != cx.sessions.down(self.inode.set()));
     }

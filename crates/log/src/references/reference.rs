@@ -29,6 +29,8 @@ pub(super) struct Reference {
     /// The servers that have had those flags since before that read.
     unbroken: Slots,
     readings: Vec<Reading>,
+    /// The newest committed entry that was known at the end of the last read. The cache may forget that.
+    pub(super) seen: Option<u64>,
     pub(super) claimed: Flags,
     pub(super) cover: Option<Cover>,
     pub(super) touch: Touch,
@@ -130,6 +132,12 @@ impl Reference {
         {
             *kept &= flags;
         }
+    }
+
+    /// Only a read that begins later makes the user sure again.
+    pub(super) fn forget_reads(&mut self) {
+        self.read = Flags::empty();
+        self.readings.clear();
     }
 
     /// Forgets what has been read, if a change may have gone unheard since.

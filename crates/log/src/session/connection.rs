@@ -95,9 +95,6 @@ impl Sessions {
             Reply::Inode(..) | Reply::Answer(..) | Reply::Referenced(_) => return Some(reply),
             Reply::Welcome => {
                 (session.state, session.rejected) = (State::Open, None);
-                if session.disputed_in != session.serial {
-                    session.disputed.clear();
-                }
                 self.review_doubts(server.set(), now);
                 self.note_change(server.set(), now);
                 return Some(reply);
@@ -155,7 +152,7 @@ impl Sessions {
                 self.get(server).keeps_us_out = !admission.serves_mounts() && self.config.host.is_none();
                 self.note_change(server.set(), now);
             }
-            Reply::Disputed(inodes) => (session.disputed, session.disputed_in) = (inodes, session.serial),
+            Reply::Disputed(inodes) => session.disputed = inodes,
             Reply::Lagging(peer) => {
                 session.lagging = peer;
                 self.note_change(server.set(), now);
@@ -234,7 +231,6 @@ impl Sessions {
             is_rolled_back,
             releases,
             presence,
-            disputed,
             ..
         } = std::mem::take(self.get(server));
         let serial = serial + 1;
@@ -248,7 +244,6 @@ impl Sessions {
             is_rolled_back,
             releases,
             presence,
-            disputed,
             window: window.for_next_session(),
             gate,
             ..Session::default()

@@ -172,9 +172,11 @@ fn inode_request<P: Payloads>(
     Ok(Verdict::Allow)
 }
 
-/// A reader may ask who writes a program, or has closed a file. It may also repeat a notice, which the server compares with its copy.
+const READERS_QUESTIONS: [Flags; 4] = [Flags::WRITES, Flags::SHARES, Flags::EXCLUDES, Flags::UNLOCKS];
+
+/// A reader may ask who writes a program, or locks a file. It may also repeat a notice, which the server compares with its copy.
 fn notify<P: Payloads>(sender: Sender, sent: &Notice) -> Checked {
-    let is_question = sent.value.is_none() && sent.change.concerns == Flags::WRITES;
+    let is_question = sent.value.is_none() && READERS_QUESTIONS.contains(&sent.change.concerns);
     let is_repeat =
         sent.value.is_some() && sent.change == Change::UNKNOWN && !sent.is_race && sent.recipient.is_none();
     if !(is_question || is_repeat) {
@@ -187,8 +189,8 @@ pub(super) fn notice<P: Payloads>(
     Notice { serial: _, change, value, is_race: _, recipient }: &Notice,
 ) -> Checked {
     let Some((_, value)) = value else {
-        let is_known = [Flags::ATTRIBUTES, Flags::SIZE, Flags::PLACE, Flags::WRITES, Flags::RUNS]
-            .contains(&change.concerns);
+        let is_known = [Flags::ATTRIBUTES, Flags::SIZE, Flags::PLACE, Flags::RUNS].contains(&change.concerns)
+            || READERS_QUESTIONS.contains(&change.concerns);
         return ensure(is_known, "an announcement is for the wrong flags");
     };
     ensure(recipient.is_none(), "a log entry's notice is for one client")?;
@@ -296,8 +298,9 @@ fn query(set: SetId, query: &Query) -> Checked {
 
 /// The server that is greeted checks the signatures, if it comes to rely on them.
 pub(super) fn greeting(
-    Greeting { boot: _, votes: _, batches: _, superblock, standing: _, evicted }: &Greeting,
+    Greeting { boot: _, votes: _, batches: _, superblock, standing: _, evicted, disputed }: &Greeting,
 ) -> Checked {
+    count("the number of disputed inodes", disputed.inodes.len(), DISPUTED_MAX)?;
     count("the number of evicted clients", evicted.len(), Greeting::EVICTED_MAX)?;
     ensure(evicted.is_sorted_by(|a, b| a < b), "evicted clients are out of order, or repeated")?;
     let Superblock {
@@ -311,6 +314,7 @@ pub(super) fn greeting(
         timelines: _,
         salvage: _,
         leftover: _,
+        outlived_by: _,
     } = superblock;
     chronicle(told)?;
     let mut histories = peers.iter().chain([history]);

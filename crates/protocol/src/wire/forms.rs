@@ -185,6 +185,7 @@ forms! {
         #[default] 30 set_aside: Vec<InodeId>, #[default] 31 unreached: Vec<ServerId>, 32 obstacle: Option<String>,
         40 reads_fail: Sparse<bool>, 41 is_left_behind: Sparse<bool>,
         #[default] 50 spares: Vec<Spare>, #[default] 51 in_place: Vec<InodeId>,
+        52 heard_disputes: Sparse<Vec<InodeId>>, 53 unkept: Option<InodeId>,
     }
     struct Spare for salvage::Spare {
         0 inode: InodeId, 1 version: Version, 2 outvoted_by: [bool; 6], 3 is_harmless: bool,
@@ -248,12 +249,13 @@ forms! {
         0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6], 3 chronicle: Shared<Chronicle>,
         4 stint_signatures: [Option<Blob>; 6], 5 timelines: Timelines, 6 salvage: Option<(Step, Plan)>,
         7 leftover: Sparse<Leftover>;
-        without last_pass, matched_runs
+        without last_pass, matched_runs, outlived_by
     }
     struct Greeting for generation::Greeting {
         0 boot: BootId, 1 votes: bool, 2 superblock: Superblock, 3 batches: u64, 4 standing: Standing,
-        5 evicted: Sparse<Vec<ClientId>>,
+        5 evicted: Sparse<Vec<ClientId>>, 6 disputed: Sparse<Disputed>,
     }
+    struct Disputed for generation::Disputed { 0 inodes: Set<InodeId>, 1 is_complete: bool }
     struct Leftover for admission::Leftover { 0 serial: u64, 1 full_set: Option<SetId>, 2 is_whole: bool, 3 was_alone: bool }
     struct Timelines for admission::Timelines { 0 begun: u64, 1 mended: u64 }
     struct Word for admission::Word { 0 rebuilds: u64, 1 synced: Synced }

@@ -10,23 +10,28 @@
 //! cannot decode, as they cannot when three right folders return.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
 
 use rangemap::RangeMap;
 use sixfold_protocol::entry::{FragmentRange, ReplicaState};
-use sixfold_protocol::item::Key;
-use sixfold_protocol::level::Level;
+use sixfold_protocol::generation::Disputed;
+use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::query::DISPUTED_MAX;
-use sixfold_protocol::salvage::{Copies, Plan, Role, Spare};
-use sixfold_protocol::{FRAGMENT, InodeId, Version};
-use sixfold_store::{Aside, Patch, WalRecord};
+use sixfold_protocol::salvage::{Copies, Plan, Spare};
+use sixfold_protocol::{FRAGMENT, InodeId, Instant, SET_SIZE, Version};
+use sixfold_store::{Aside, Patch, Store, WalRecord};
 
 use super::copy::{lost_stripes, steps};
+use super::repair::has_no_trace;
 use super::{Healer, Result, RetryReason};
 use crate::invariants;
 use crate::node::Local;
 
 /// A store keeps the list of its asides in memory. Beyond this many, a disputed copy stays in place.
 const ASIDES_MAX: usize = DISPUTED_MAX / 2;
+/// How often a salvage looks for the room to keep a copy.
+const ROOM_POLL: Duration = Duration::from_secs(1);
 
 /// The inodes on which clients must run no call.
 #[derive(Default)]
@@ -41,6 +46,12 @@ pub(crate) struct Disputes {
     weighed: BTreeMap<InodeId, (ReplicaState, bool)>,
     spares: Vec<Spare>,
     has_news: bool,
+    /// A pass of this run has been through all inodes.
+    is_complete: bool,
+    /// The inode for whose copy a salvage awaits room.
+    pub unkept: Option<InodeId>,
+    /// The salvage that an operator has told to go on without such copies.
+    pub overwrites_for: Option<Plan>,
 }
 
 impl Disputes {
@@ -64,9 +75,13 @@ impl Disputes {
         &self.spares
     }
 
-    /// Gives all the inodes, if they have changed since this last did.
-    pub(crate) fn poll_news(&mut self) -> Option<BTreeSet<InodeId>> {
-        std::mem::take(&mut self.has_news).then(|| self.all())
+    pub(crate) fn for_peers(&self) -> Disputed {
+        Disputed { inodes: self.all(), is_complete: self.is_complete }
+    }
+
+    /// Whether the inodes have changed since this was last asked.
+    pub(crate) fn poll_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
     }
 
     pub(super) fn note_in_place(&mut self, inode: InodeId, is_disputed: bool) {
@@ -81,6 +96,7 @@ impl Disputes {
 
     /// Takes the copies that a pass through all inodes has left in place.
     pub(super) fn note_pass(&mut self, left: &BTreeSet<InodeId>) {
+        self.is_complete = true;
         (&self.in_place - left).into_iter().for_each(|inode| self.note_in_place(inode, false));
     }
 
@@ -101,7 +117,7 @@ impl Healer {
         if !self.local().backlog().disputes.given_up.contains(&inode) {
             let is_set_intact = self
                 .with_local(|it| Ok(it.peering().are_all_peers_intact() && it.peering().loss().is_none()))?;
-            let aside = Aside { inode, replaced_by, outvoted_by: None, is_disputed: true };
+            let aside = Aside { inode, replaced_by, is_disputed: true, ..Aside::default() };
             if !is_set_intact || !self.copy_aside(aside, ours).await? {
                 return Err(RetryReason::Disputed);
             }
@@ -114,15 +130,63 @@ impl Healer {
         })
     }
 
-    /// Keeps a copy that the salvage of this `plan` is about to overwrite, if there is room.
-    pub(super) async fn keep_outvoted(&self, inode: InodeId, plan: Plan) -> Result<()> {
-        let (ours, level) = self.with_local(|local| Ok((local.copy(inode)?.replica_state, local.level())))?;
-        if level >= Level::THIRD && ours.committed != Version::ZERO {
-            let outvoted_by = Some(plan.roles.map(|role| role != Role::Rejected));
-            let aside = Aside { inode, replaced_by: Version::ZERO, outvoted_by, is_disputed: false };
-            self.copy_aside(aside, ours).await?;
+    /// Keeps a copy that the salvage of this `plan` is about to overwrite with the version of the stores `outvoted_by`.
+    /// Without room it waits, until an operator has given such copies up.
+    pub(super) async fn keep_outvoted(
+        &self,
+        inode: InodeId,
+        plan: Plan,
+        outvoted_by: [bool; SET_SIZE],
+    ) -> Result<()> {
+        let aside = Aside { inode, outvoted_by: Some(outvoted_by), ..Aside::default() };
+        let outcome = loop {
+            let ours = self.with_local(|local| Ok(local.copy(inode)?.replica_state))?;
+            if ours.committed == Version::ZERO || ours.partial {
+                break Ok(());
+            }
+            match self.copy_aside(aside, ours).await {
+                Ok(false) | Err(RetryReason::Full) => {}
+                outcome => break outcome.map(drop),
+            }
+            if self.local().backlog().disputes.overwrites_for == Some(plan) {
+                break Ok(());
+            }
+            self.local().backlog().disputes.unkept = Some(inode);
+            self.peers.sleep(ROOM_POLL).await;
+            if self.local().peering().salvage().is_none_or(|(_, followed)| followed != plan) {
+                break Err(RetryReason::Moved);
+            }
+        };
+        self.local().backlog().disputes.unkept = None;
+        outcome
+    }
+
+    /// The inodes of which an aside says that this store lacked them.
+    pub(super) fn absences(&self) -> BTreeSet<InodeId> {
+        self.local().store().asides().values().filter(|it| it.is_absence).map(|it| it.inode).collect()
+    }
+
+    /// Notes that a salvage is about to give this rejected store an inode. If that is taken back, the inode must go again,
+    /// or a mend would let the moves that it knows of win. No data rests on this, so beyond the limit nothing is noted.
+    pub(super) fn keep_absence(
+        &self,
+        inode: InodeId,
+        plan: Plan,
+        absences: &mut BTreeSet<InodeId>,
+    ) -> Result<()> {
+        if absences.len() < ASIDES_MAX && absences.insert(inode) {
+            let aside = Aside { inode, outvoted_by: Some(plan.kept()), is_absence: true, ..Aside::default() };
+            self.with_local(|local| local.add_aside(aside))?;
         }
         Ok(())
+    }
+
+    /// Whether an aside has this version of an inode.
+    pub(super) fn has_aside(&self, inode: InodeId, version: Version) -> Result<bool> {
+        self.with_local(|local| {
+            let mut ids = asides_of(local, inode).into_iter();
+            ids.try_fold(false, |has, id| Ok(has || local.copy(id)?.replica_state.committed == version))
+        })
     }
 
     /// Returns false if the copy is partial, or there is no room for a second.
@@ -134,7 +198,7 @@ impl Healer {
     /// For a salvage that keeps this store, puts back the asides that its `plan` calls for. Nothing else may have their names
     /// and attributes.
     pub(super) async fn put_asides_back(&self, plan: Plan) -> Result<()> {
-        let asides = self.local().store().asides().clone();
+        let asides = own_asides(&self.local());
         for (id, aside) in asides {
             self.claim(aside.inode).await;
             let outcome = self.put_back(id, aside, plan).await;
@@ -157,7 +221,7 @@ impl Healer {
 
     /// Works out what a salvage's forecast must know of the disputes.
     pub(super) async fn weigh_disputes(&self) {
-        let asides = self.local().store().asides().clone();
+        let asides = own_asides(&self.local());
         for (id, aside) in asides {
             // One that has changed meanwhile is weighed after the next pass.
             _ = self.weigh(id, aside).await;
@@ -180,10 +244,43 @@ impl Healer {
             let is_harmless = !ours.partial
                 && kept.committed > ours.last
                 && self.collector.may_replace(inode, &spare.metadata, &present.metadata)
-                && self.stripe_versions(id, kept).await? == self.stripe_versions(inode, ours).await?;
+                && self.stripe_versions(id, kept).await? == self.stripe_versions(inode, ours).await?
+                && self.has_all_links((id, kept), (inode, ours)).await?;
             self.local().backlog().disputes.weighed.insert(id, (ours, is_harmless));
         }
         Ok(())
+    }
+
+    /// Whether an aside has every link that its directory has now, under the same name or a later one. The mend that follows
+    /// a salvage then finishes each rename, and no file can lose its name.
+    async fn has_all_links(
+        &self,
+        spare: (InodeId, ReplicaState),
+        present: (InodeId, ReplicaState),
+    ) -> Result<bool> {
+        let mut missing = BTreeMap::new();
+        for (id, at) in [present, spare] {
+            let mut keys = Key::all();
+            while keys.start < keys.end {
+                let page = self.items_at(id, at, keys.clone()).await?;
+                for (link, renames) in
+                    page.items.iter().filter_map(|(key, value)| self.collector.link_in(present.0, key, value))
+                {
+                    if id == present.0 {
+                        missing.insert(link, renames);
+                    } else if missing.get(&link) <= Some(&renames) {
+                        missing.remove(&link);
+                    }
+                }
+                keys.start = page.end;
+            }
+        }
+        Ok(missing.is_empty())
+    }
+
+    async fn items_at(&self, inode: InodeId, at: ReplicaState, keys: Range<Key>) -> Result<Page> {
+        let read = self.while_at(inode, at, |local| local.items(inode, keys))?;
+        self.load(read.ok_or(RetryReason::Moved)?).await
     }
 
     async fn stripe_versions(&self, inode: InodeId, at: ReplicaState) -> Result<RangeMap<u64, u64>> {
@@ -202,22 +299,22 @@ impl Healer {
         let inode = aside.inode;
         let (kept, ours) =
             self.with_local(|local| Ok((local.copy(id)?.replica_state, local.copy(inode)?.replica_state)))?;
-        if !self.comes_back(id, aside, plan).await? {
+        if aside.is_absence && has_no_trace(&ours) || !self.comes_back(id, aside, plan).await? {
             return Ok(());
         }
         let is_harmless = self.local().backlog().disputes.weighed.get(&id) == Some(&(ours, true));
         if !is_harmless && ours.committed != kept.committed {
-            self.keep_outvoted(inode, plan).await?;
+            self.keep_outvoted(inode, plan, plan.kept()).await?;
         }
         tracing::warn!(%inode, version = ?kept.committed, "putting back a version that was kept aside");
         self.while_at(inode, ours, |local| {
             local.drop_buffer(inode);
             let promise = (ours.promised > 0).then_some(WalRecord::Promise(ours.promised));
-            let mut emptying =
-                [WalRecord::Quarantine, WalRecord::Erase, WalRecord::Partial].into_iter().chain(promise);
-            emptying.try_for_each(|record| local.restate(inode, record))
+            let refilling = [WalRecord::Partial].into_iter().chain(promise).filter(|_| !aside.is_absence);
+            let mut records = [WalRecord::Quarantine, WalRecord::Erase].into_iter().chain(refilling);
+            records.try_for_each(|record| local.restate(inode, record))
         })?;
-        self.copy_within_store(id, kept, inode).await
+        if aside.is_absence { Ok(()) } else { self.copy_within_store(id, kept, inode).await }
     }
 
     /// Fills the empty and partial copy `to` with all of the copy `from`, which must stay `at` that state, and syncs it.
@@ -228,8 +325,7 @@ impl Healer {
         };
         let mut keys = Key::all();
         while keys.start < keys.end {
-            let read = self.while_at(from, at, |local| local.items(from, keys.clone()))?;
-            let page = self.load(read.ok_or(RetryReason::Moved)?).await?;
+            let page = self.items_at(from, at, keys.clone()).await?;
             let items = page.items.into_iter().map(|(key, value)| (key, Some(value))).collect();
             add(Patch { items, ..Patch::default() }).await?;
             keys.start = page.end;
@@ -313,26 +409,41 @@ fn begin_aside(local: &mut Local, aside: Aside) -> crate::Result<Option<InodeId>
             local.log(id, WalRecord::Erase)?;
         }
     }
-    if local.store().asides().len() >= ASIDES_MAX || bytes > local.store().space().free_bytes / 2 {
-        return Ok(None);
-    }
+    let count = local.store().asides().values().filter(|aside| is_copy(aside)).count();
+    let has_room = count < ASIDES_MAX && bytes <= local.store().space().free_bytes / 2;
+    has_room.then(|| local.add_aside(aside)).transpose()
+}
+
+/// Returns the id of the new aside, which is empty.
+pub(crate) fn add_aside(store: &mut Store, aside: Aside, now: Instant) -> crate::Result<InodeId> {
     // No client that follows the rules uses these ids.
-    let mut id = InodeId(InodeId::END.0 | InodeId(local.now().0).scatter() >> 2);
-    while local.copy(id)?.replica_state != ReplicaState::default() {
+    let mut id = InodeId(InodeId::END.0 | InodeId(now.0 ^ aside.inode.0).scatter() >> 2);
+    while store.replica(id)?.replica_state != ReplicaState::default() {
         id.0 += 1;
     }
-    local.log(id, WalRecord::SetAside(aside)).map(|()| Some(id))
+    invariants::append_checked(store, id, WalRecord::SetAside(aside)).map(|()| id)
+}
+
+/// Leaves out those that only note a peer's dispute.
+fn own_asides(local: &Local) -> BTreeMap<InodeId, Aside> {
+    let own = local.store().asides().iter().filter(|(_, aside)| aside.heard_from.is_none());
+    own.map(|(id, aside)| (*id, *aside)).collect()
+}
+
+fn is_copy(aside: &Aside) -> bool {
+    aside.heard_from.is_none() && !aside.is_absence
 }
 
 fn asides_of(local: &Local, inode: InodeId) -> Vec<InodeId> {
-    local.store().asides().iter().filter(|(_, aside)| aside.inode == inode).map(|(id, _)| *id).collect()
+    let is_wanted = |aside: &Aside| aside.inode == inode && is_copy(aside);
+    local.store().asides().iter().filter(|(_, aside)| is_wanted(aside)).map(|(id, _)| *id).collect()
 }
 
 /// Gives `None` for an aside that is not finished.
 fn spare(local: &mut Local, id: InodeId, aside: Aside) -> crate::Result<Option<Spare>> {
     let (version, ours) = (local.copy(id)?.replica_state.committed, local.copy(aside.inode)?.replica_state);
     let peers = std::array::from_fn(|slot| slot != local.peering().id().slot());
-    Ok((version != Version::ZERO).then(|| Spare {
+    Ok((version != Version::ZERO || aside.is_absence).then(|| Spare {
         inode: aside.inode,
         version,
         outvoted_by: aside.outvoted_by.unwrap_or(peers),
@@ -342,7 +453,7 @@ fn spare(local: &mut Local, id: InodeId, aside: Aside) -> crate::Result<Option<S
 
 /// A salvage decides every dispute. At its end, this erases each aside that has been put back, and leaves the rest in quarantine.
 pub(super) fn end_disputes(local: &mut Local) -> crate::Result<()> {
-    for (id, aside) in local.store().asides().clone() {
+    for (id, aside) in own_asides(local) {
         let (kept, now) = (local.copy(id)?.replica_state.committed, local.copy(aside.inode)?.replica_state);
         if now.committed == kept && !now.partial {
             local.log(id, WalRecord::Erase)?;
@@ -357,7 +468,7 @@ pub(super) fn end_disputes(local: &mut Local) -> crate::Result<()> {
 /// Notes which disputes are open, and erases the asides that an operator has given up, or that were never finished.
 pub(super) fn review_asides(local: &mut Local) -> crate::Result<()> {
     let (mut open, mut spares) = (BTreeSet::new(), Vec::new());
-    let asides = local.store().asides().clone();
+    let asides = own_asides(local);
     for (&id, &aside) in &asides {
         let spare = spare(local, id, aside)?;
         let is_over = match aside.is_disputed {

@@ -37,6 +37,7 @@ use sixfold_protocol::{InodeId, Instant, ServerId, SetId};
 use sixfold_store::Deferred;
 
 pub(crate) use self::backlog::Backlog;
+pub(crate) use self::disputes::add_aside;
 pub(crate) use self::quarantine::has_copies_that_expire;
 pub use self::unsettled::{Abandoned, Collector};
 use crate::node::{Local, ServerState};

@@ -13,11 +13,12 @@
 //! A salvage restores all that an earlier one wrote off, since that may have kept the wrong side. But stores that went back
 //! in turn have each **forgotten** the same deleted inodes, and those copies would add up to a quorum. So they are no evidence
 //! that an inode exists, and are restored only if it outlives the salvage without them. A salvage that rejects no store
-//! has chosen no side, and so forgets too.
+//! has chosen no side, and so forgets too, unless the store has a dispute.
 //!
-//! While the store has a dispute, only an operator has a copy erased. In a set that has ever gone back or been salvaged, the same
-//! goes for all but the forgotten ones, which any old disk has. The rest **expire** after a day, while all five peers are there and
-//! intact. On a full disk four are enough, and they expire at once.
+//! Any copy may be the last, so only an operator has it erased. The exception is what an old folder has forgotten on the word of
+//! peers that have [outlived](crate::peering::Peering::has_outlived) it. That **expires** after a day, while all five peers are
+//! there and intact and nothing is disputed. On a full disk four are enough, and it expires at once. Other copies are only
+//! written off at that time.
 
 use std::time::Duration;
 
@@ -30,7 +31,7 @@ use sixfold_store::{Store, WalRecord};
 use super::repair::{has_no_trace, has_prepared_deletion, is_forgotten};
 use super::{Healer, Result};
 use crate::node::Local;
-use crate::peering::Peering;
+use crate::peering::{Peering, WITNESSES_MIN};
 
 /// A store that is not known to have lost data should hold no forgotten inode at all, but for the odd first log
 /// entry that arrived late. Beyond this many in one run, the peers are more likely to be wrong than the store is,
@@ -80,84 +81,109 @@ pub(super) fn restore(local: &mut Local, inode: InodeId) -> crate::Result<()> {
     Ok(())
 }
 
-fn may_erase_any(local: &mut Local) -> bool {
-    let now = local.now();
-    let kept = local.backlog().quarantine_age(now);
-    let is_over = kept >= local.store().options().quarantine && local.peering().are_all_peers_intact();
-    let needs_room = local.store().space().free_bytes == 0 && local.peering().may_free_quarantine();
-    let has_expired = (is_over || needs_room)
-        && has_copies_that_expire(local.store(), local.peering())
-        && local.backlog().disputes.is_empty()
-        && local.peering().salvage().is_none();
-    has_expired || local.backlog().is_quarantine_given_up() && !local.peering().is_choosing()
+/// Why copies may leave the quarantine now.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Grounds {
+    is_salvage: bool,
+    is_given_up: bool,
+    has_expired: bool,
 }
 
-/// Whether the peers' lack of an inode surely means that it was deleted. Other sets or an operator may have found otherwise.
-fn has_never_gone_back(peering: &Peering) -> bool {
-    peering.timelines().begun == 0
+impl Grounds {
+    fn of(local: &mut Local) -> Self {
+        let now = local.now();
+        let kept = local.backlog().quarantine_age(now);
+        let is_over = kept >= local.store().options().quarantine && local.peering().are_all_peers_intact();
+        let needs_room = local.store().space().free_bytes == 0 && local.peering().may_free_quarantine();
+        Self {
+            is_salvage: local.peering().is_at(Step::Prepare),
+            is_given_up: local.backlog().is_quarantine_given_up() && !local.peering().is_choosing(),
+            has_expired: (is_over || needs_room)
+                && local.backlog().disputes.is_empty()
+                && local.peering().salvage().is_none(),
+        }
+    }
 }
 
 pub(crate) fn has_copies_that_expire(store: &Store, peering: &Peering) -> bool {
-    let held = store.stats().held;
-    held.forgotten > 0 || held.quarantined > 0 && has_never_gone_back(peering)
+    let witnesses = peering.id().set().servers().filter(|peer| peering.has_outlived(*peer));
+    store.stats().held.forgotten > 0 && witnesses.count() >= WITNESSES_MIN
 }
 
-fn may_erase(local: &mut Local, inode: InodeId) -> crate::Result<bool> {
-    let expires = has_never_gone_back(local.peering()) || local.is_forgotten(inode)?;
-    let is_due = (expires || local.backlog().is_quarantine_given_up()) && may_erase_any(local);
-    Ok(is_due && local.copy(inode)?.quarantined.is_some())
+/// What is to become of a copy now, if the peers still lack its inode.
+fn due(local: &mut Local, inode: InodeId) -> crate::Result<Option<WalRecord>> {
+    let grounds = Grounds::of(local);
+    let expires = local.is_forgotten(inode)? && has_copies_that_expire(local.store(), local.peering());
+    let copy = local.copy(inode)?;
+    Ok(match copy.quarantined {
+        Some(_) if grounds.is_given_up || grounds.has_expired && expires => Some(WalRecord::Erase),
+        Some(_) if grounds.has_expired && !copy.is_written_off() => Some(WalRecord::WriteOff),
+        _ => None,
+    })
 }
 
 impl Healer {
     pub(super) async fn end_quarantines_for_ever(self) {
-        while self.end_quarantines().await.is_ok() {
+        // Copies may wait for months, so they are not gone through again until something has changed.
+        let mut idle_at = None;
+        loop {
+            let (grounds, held) = {
+                let local = &mut self.local();
+                (Grounds::of(local), local.store().stats().held)
+            };
+            let state = Some((grounds, held.quarantined, held.forgotten));
+            idle_at = idle_at.filter(|_| idle_at == state);
+            if held.quarantined > 0 && grounds != Grounds::default() && idle_at.is_none() {
+                let Ok(had_work) = self.end_quarantines().await else { return };
+                idle_at = state.filter(|_| !had_work);
+            }
             self.peers.sleep(QUARANTINE_POLL).await;
         }
     }
 
-    /// Goes once through the quarantined copies, if they are to be restored or erased.
-    async fn end_quarantines(&self) -> Result<()> {
-        let mut from = InodeId(0);
-        loop {
-            let read = self.with_local(|local| {
-                let has_any = local.store().stats().held.quarantined > 0;
-                let has_work = has_any && (local.peering().is_at(Step::Prepare) || may_erase_any(local));
-                Ok(has_work.then(|| local.store().quarantined_in_index(from, INSPECT_MAX)))
-            })?;
-            let Some(read) = read else { return Ok(()) };
+    /// Goes once through the quarantined copies. Returns whether any was due, or has yet to reach the index.
+    async fn end_quarantines(&self) -> Result<bool> {
+        let (mut next, mut idle) = (Some(0), 0);
+        while let Some(from) = next {
+            let read = self.local().store().quarantined_in_index(InodeId(from), INSPECT_MAX);
             let inodes = self.load(read).await?;
             let restores = self.local().peering().is_at(Step::Prepare);
             if restores {
                 self.with_local(|local| inodes.iter().try_for_each(|&inode| restore(local, inode)))?;
-            } else if !inodes.is_empty() {
-                self.erase_forgotten(&inodes).await?;
+            } else {
+                idle += inodes.len() - self.end_due(&inodes).await?;
             }
             self.wait_until_all_is_synced(&inodes).await?;
-            let Some(next) = inodes.last().and_then(|last| last.0.checked_add(1)) else { return Ok(()) };
-            from = InodeId(next);
+            next = inodes.last().and_then(|last| last.0.checked_add(1));
         }
+        Ok(self.local().store().stats().held.quarantined != idle as u64)
     }
 
-    async fn erase_forgotten(&self, inodes: &[InodeId]) -> Result<()> {
-        let views = self.inspect(inodes, |_| false).await;
+    /// Returns how many of these copies were due.
+    async fn end_due(&self, listed: &[InodeId]) -> Result<usize> {
+        let mut inodes = Vec::new();
+        for &inode in listed {
+            inodes.extend(self.with_local(|local| due(local, inode))?.map(|_| inode));
+        }
+        let views = self.inspect(&inodes, |_| false).await;
         self.with_local(|local| {
-            for (&inode, views) in inodes.iter().zip(views) {
-                if !may_erase(local, inode)? {
-                    continue;
+            for (&inode, mut views) in inodes.iter().zip(views) {
+                let Some(record) = due(local, inode)? else { continue };
+                if matches!(record, WalRecord::Erase) && !Grounds::of(local).is_given_up {
+                    views.retain(|(peer, _)| local.peering().has_outlived(*peer));
                 }
                 // A salvage may have too few voters to confirm what it has itself written off.
                 let is_decided = local.peering().is_at(Step::Run) && local.copy(inode)?.is_written_off();
                 if is_decided || is_forgotten(&views) {
-                    local.log(inode, WalRecord::Erase)?;
+                    local.log(inode, record)?;
                 } else {
                     local.backlog().want(inode, false);
                 }
             }
-            tracing::info!(
-                left = local.store().stats().held.quarantined,
-                "erasing copies whose quarantine is over"
-            );
-            Ok(())
+            if !inodes.is_empty() {
+                tracing::info!(left = local.store().stats().held.quarantined, "clearing the quarantine");
+            }
+            Ok(inodes.len())
         })
     }
 }

@@ -49,9 +49,13 @@ impl ServerState {
             }
             Query::Salvage(plan) if self.peering.agree_to(plan) => Answer::Done,
             Query::Salvage(_) => Answer::Unable,
-            Query::GiveUp(_) if self.peering.is_choosing() => Answer::Unable,
+            Query::GiveUp(_) if self.peering.is_choosing() => {
+                self.shard.backlog.disputes.overwrites_for = self.peering.salvage().map(|(_, plan)| plan);
+                Answer::Done
+            }
             Query::GiveUp(disputed) => {
                 self.shard.backlog.give_up(&disputed);
+                self.heard_disputes.give_up(&disputed);
                 Answer::Done
             }
             Query::Testimony => {

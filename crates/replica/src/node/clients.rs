@@ -7,7 +7,7 @@ use sixfold_protocol::admission::Admission;
 use sixfold_protocol::level::{Level, Stage};
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Hello, InodeReply, Lease, Reply};
-use sixfold_protocol::query::Answer;
+use sixfold_protocol::query::{Answer, DISPUTED_MAX};
 use sixfold_protocol::reference::{Flags, Notice};
 use sixfold_protocol::timing::vouch_under;
 use sixfold_protocol::{ClientId, InodeId, OpId, ServerId, unless_planted};
@@ -62,7 +62,7 @@ impl ServerState {
             if self.findings.reported.is_some() {
                 self.outbox.reply(link, Reply::Lagging(self.findings.reported));
             }
-            let disputed = self.shard.backlog.disputes.all();
+            let disputed = self.all_disputed();
             if !disputed.is_empty() {
                 self.send_disputed(link, &disputed);
             }
@@ -70,8 +70,27 @@ impl ServerState {
         }
     }
 
+    fn all_disputed(&self) -> BTreeSet<InodeId> {
+        let mut all = self.shard.backlog.disputes.all();
+        for inode in self.heard_disputes.all() {
+            all.extend((all.len() < DISPUTED_MAX).then_some(inode));
+        }
+        all
+    }
+
+    pub(super) fn announce_disputes(&mut self) {
+        let has_own_news = self.shard.backlog.disputes.poll_news();
+        if has_own_news {
+            self.peering.greet_all();
+        }
+        if self.heard_disputes.poll_news() || has_own_news {
+            let disputed = self.all_disputed();
+            self.sessions.open_links().into_iter().for_each(|link| self.send_disputed(link, &disputed));
+        }
+    }
+
     /// The calls of an earlier release are refused by the homes.
-    pub(super) fn send_disputed(&mut self, link: LinkId, disputed: &BTreeSet<InodeId>) {
+    fn send_disputed(&mut self, link: LinkId, disputed: &BTreeSet<InodeId>) {
         if self.sessions.hello(link).is_some_and(|hello| hello.levels.newest >= Level::THIRD) {
             self.outbox.reply(link, Reply::Disputed(disputed.clone()));
         }
@@ -90,7 +109,7 @@ impl ServerState {
         self.told.note(self.sessions.client(link), batches);
         let wanted = vouch_under(queue).min(self.shard.notices.longest_vouch(&context!(self), link));
         let vouches_for = self.sessions.vouch_for(link, wanted, self.now);
-        let lacks_peers = self.sessions.lacks_peers(self.now);
+        let lacks_peers = self.sessions.lacks_peers(self.now) || self.sessions.has_garbage_backlog();
         let pong = Reply::Pong {
             lease,
             clock,
@@ -128,7 +147,8 @@ impl ServerState {
         what: Resource,
         count: usize,
     ) -> bool {
-        let charged = self.limits.charge(credential, what, count, &self.sessions, &self.shard.locks);
+        let payer = (credential, self.sessions.host(link).is_some());
+        let charged = self.limits.charge(payer, what, count, &self.sessions, &self.shard.locks);
         charged.map_err(|reason| self.reject(link, reason)).is_ok()
     }
 

@@ -14,7 +14,6 @@ use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::inventory;
 use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::ledger::LedgerPage;
-use sixfold_protocol::level::Level;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::InodeReply;
 use sixfold_protocol::metadata::AdvisoryLockId;
@@ -22,12 +21,12 @@ use sixfold_protocol::query::Inspected;
 use sixfold_protocol::relay::{Finding, Offer, Question, Signed, Subject};
 use sixfold_protocol::salvage::{Plan, Step};
 use sixfold_protocol::{BootId, ClientId, InodeId, Instant, SET_SIZE, ServerId, SetId, Version};
-use sixfold_store::{Deferred, Extents, InventoryRows, Replica, Store, TombstoneBatch, WalRecord};
+use sixfold_store::{Aside, Deferred, Extents, InventoryRows, Replica, Store, TombstoneBatch, WalRecord};
 
 use super::ServerState;
 use crate::acceptor::Buffer;
 use crate::audit::Audit;
-use crate::heal::Backlog;
+use crate::heal::{Backlog, add_aside};
 use crate::laggards::Findings;
 use crate::peering::Peering;
 use crate::surrenders::Surrenders;
@@ -48,10 +47,6 @@ impl<'a> Local<'a> {
 
     pub(crate) fn now(&self) -> Instant {
         self.0.now
-    }
-
-    pub(crate) fn level(&self) -> Level {
-        self.0.stage.level
     }
 
     pub(crate) fn backlog(&mut self) -> &mut Backlog {
@@ -141,6 +136,11 @@ impl<'a> Local<'a> {
             node.shard.locks.note_caught_up(inode);
         }
         node.shard.acceptor.log_before_reply(&mut context!(node), inode, record, None)
+    }
+
+    pub(crate) fn add_aside(&mut self, aside: Aside) -> Result<InodeId> {
+        let now = self.now();
+        add_aside(&mut self.0.store, aside, now)
     }
 
     pub(crate) fn requeue_tombstones(&mut self, batch: TombstoneBatch) {
@@ -354,6 +354,10 @@ impl<'a> Local<'a> {
 
     pub(crate) fn poll_closed(&mut self) -> Option<InodeId> {
         self.0.sessions.poll_closed()
+    }
+
+    pub(crate) fn note_garbage_round(&mut self, inodes: usize) {
+        self.0.sessions.note_garbage_round(inodes);
     }
 
     pub(crate) fn present_clients(&self) -> BTreeSet<ClientId> {

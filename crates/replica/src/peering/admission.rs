@@ -78,8 +78,21 @@ impl Peering {
         }
     }
 
+    /// A store that has all which its server noted outside it has not been restored, unless the whole machine has. So mounts
+    /// may remove names. No inode is deleted before the set is admitted, and a mend can therefore still undo that.
+    pub(crate) fn admission_for_mounts(&self) -> Admission {
+        let is_as_noted = self.inquiry.unheard.is_empty()
+            && self.inquiry.earlier.is_some_and(|it| self.synced.includes(it));
+        match self.admission() {
+            Admission::Unsure if is_as_noted => Admission::Admitted,
+            admission => admission,
+        }
+    }
+
     pub(crate) fn admitted_generation(&self) -> Option<Generation> {
-        self.synced.latest().filter(|_| self.admission() == Admission::Admitted && self.loss().is_none())
+        self.synced
+            .latest()
+            .filter(|_| self.admission_for_mounts() == Admission::Admitted && self.loss().is_none())
     }
 
     pub(crate) fn compare_with(&mut self, earlier: Generation) {
@@ -223,8 +236,13 @@ impl Peering {
         let begun = others.filter_map(|(_, it)| Some(it.greeting.as_ref()?.superblock.timelines.begun));
         self.begin_timeline(theirs.begun.min(begun.max().unwrap_or(0)));
         let (told, known) = (greeting.superblock.leftover, self.leftover());
-        // One peer may lie, and only a set that has gone back has had a whole mend.
-        let is_whole = told.is_whole && self.timelines().begun > 0;
+        // One peer may lie, so another must show that a whole mend has been due.
+        let others =
+            self.peers.iter().enumerate().filter(|(slot, it)| *slot != peer.slot() && it.is_reachable);
+        let mut shown = others.filter_map(|(_, it)| Some(&it.greeting.as_ref()?.superblock));
+        let is_whole = told.is_whole
+            && (known.awaits_whole_mend()
+                || shown.any(|it| it.timelines.is_mend_due() || it.leftover.awaits_whole_mend()));
         self.superblock.leftover =
             known.max(Leftover { serial: believable(told.serial, known.serial), is_whole, ..told });
         let mended = theirs.mended.min(self.timelines().begun);
@@ -403,6 +421,30 @@ mod tests {
         assert!(!peering.may_mend());
         peering.take_step(Step::Done, plan);
         assert!(peering.may_mend());
+    }
+
+    #[test]
+    fn one_peer_cannot_have_a_whole_mend_repeated() {
+        let mended = Superblock { timelines: Timelines { begun: 1, mended: 1 }, ..Superblock::default() };
+        let due = Superblock { timelines: Timelines { begun: 1, mended: 0 }, ..Superblock::default() };
+        let leftover = Leftover { serial: 1, full_set: Some(SetId(0)), is_whole: true, was_alone: true };
+        let unfinished = Superblock { leftover, ..mended.clone() };
+        for (second_word, is_believed) in [(&mended, false), (&unfinished, true), (&due, true)] {
+            let mut peering = Peering::new(ServerId(0), BootId(1), mended.clone());
+            for (peer, said) in [(1, second_word), (2, &unfinished), (2, &unfinished)] {
+                let greeting = Greeting {
+                    boot: BootId(2),
+                    votes: true,
+                    batches: 0,
+                    superblock: said.clone(),
+                    standing: Standing::Admitted,
+                    evicted: Vec::new(),
+                    disputed: Default::default(),
+                };
+                peering.handle_greeting(ServerId(peer), &greeting);
+            }
+            assert_eq!(peering.leftover().is_whole, is_believed);
+        }
     }
 
     #[test]

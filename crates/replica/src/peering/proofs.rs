@@ -38,6 +38,7 @@ impl Peering {
             superblock,
             standing: self.standing(),
             evicted: Vec::new(),
+            disputed: Default::default(),
         }
     }
 

@@ -46,7 +46,7 @@ impl Peering {
     pub(crate) fn take_step(&mut self, step: Step, plan: Plan) {
         tracing::warn!(?step, roles = ?plan.roles, "salvaging, as an administrator has asked");
         (self.superblock.salvage, self.written_at) = (Some((step, plan)), Instant(0));
-        self.superblock.matched_runs = Default::default();
+        (self.superblock.matched_runs, self.superblock.outlived_by) = Default::default();
         match step {
             Step::Prepare => self.begin_timeline(plan.timeline),
             // The store counts for nothing from the step that changes it until the salvage has finished.

@@ -52,6 +52,18 @@ fn is_promised(replies: &Replies) -> bool {
 }
 
 #[test]
+fn many_credentials_together_get_only_so_many_locks_and_leave_some_to_a_modest_one() {
+    let (mut rig, limit) = (rig(), Limits::tiny().locks);
+    for hog in 2..8 {
+        let client = hog * HOSTILE;
+        rig.hello(client, client);
+        (0..limit / 2).for_each(|number| drop(rig.send(client, lock_on(hog as usize * limit + number))));
+    }
+    assert!(rig.server.footprint().locks <= 2 * limit + limit / 8);
+    assert!(granted(&rig.send(HONEST, lock(HONEST))).is_some());
+}
+
+#[test]
 fn nobody_writes_or_gets_a_promise_under_another_sessions_grant() {
     let mut rig = rig();
     let grant = granted(&rig.send(HONEST, lock(HONEST))).unwrap();

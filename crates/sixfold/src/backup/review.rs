@@ -89,8 +89,8 @@ impl Review {
         Ok(review)
     }
 
-    /// Mends the names if the sets disagree about them, and names all that cannot be read.
-    pub(super) fn finish(self, survey: &Survey) -> Result<()> {
+    /// Mends the names if the sets disagree about them, and names all that cannot be read. Returns whether all can.
+    pub(super) fn finish(self, survey: &Survey) -> Result<bool> {
         let (review, mut tries) = (Arc::new(self), 1);
         loop {
             let shared = review.clone();
@@ -105,7 +105,7 @@ impl Review {
         }
     }
 
-    async fn go_through_tree(&self, client: &Client) -> Result<()> {
+    async fn go_through_tree(&self, client: &Client) -> Result<bool> {
         let progress = Mutex::new(Progress::start());
         let listener = |event: Event| match event {
             Event::Mended { .. } => say(event),
@@ -154,7 +154,7 @@ impl Review {
             0 => "The folders have every file that the backup names.",
             _ => "The backup is not whole: see the lines above. Another choice of its folders may help.",
         });
-        Ok(())
+        Ok(count == 0)
     }
 }
 

@@ -55,6 +55,8 @@ impl AdminDir {
         let (folder, authority) = (folder(file), Authority::generate(volume.id()));
         check_file()?;
         trust::make_folder(&folder, 0o700)?;
+        let first = [Role::Admin, Role::Client, Role::ReadOnly].map(|role| (authority.new_id(), role));
+        let volume = volume.with_first_issued(first.map(|(id, role)| (id, role.to_string())));
         let admin_dir =
             Self { file: file.into(), volume: authority.sign(volume), authority, _lock: lock(file)? };
         // Another command may have made a volume while this one waited for the lock.
@@ -66,9 +68,9 @@ impl AdminDir {
         }
         admin_dir.volume.save(&unfinished)?;
         write_secret(&credential_path(file, AUTHORITY), &admin_dir.authority.key())?;
-        let servers = admin_dir.volume.servers().map(Role::Server);
-        for role in [Role::Admin, Role::Client, Role::ReadOnly].into_iter().chain(servers) {
-            write_secret(&credential_path(file, role), &admin_dir.authority.issue(role))?;
+        let servers = admin_dir.volume.servers().map(|it| (admin_dir.authority.new_id(), Role::Server(it)));
+        for (id, role) in first.into_iter().chain(servers) {
+            write_secret(&credential_path(file, role), &admin_dir.authority.issue_as(id, role))?;
         }
         let moved = fs::rename(&unfinished, file).and_then(|()| File::open(folder.join(".."))?.sync_all());
         moved.with_context(|| format!("cannot write {}", file.display()))?;
@@ -114,8 +116,7 @@ impl AdminDir {
         let credential = self.authority.new_id();
         let is_first = !credential_path(&self.file, name).exists() && self.recorded_as(name).is_empty();
         let is_in_reach = held[..SET_SIZE].iter().flatten().count() >= READ_QUORUM;
-        let known = self.principals()?.into_iter().filter(|(_, it)| !matches!(it.role, Role::Server(_)));
-        let names = known.map(|(name, it)| (it.credential, name)).chain([(credential, name.into())]);
+        let names = self.to_record()?.chain([(credential, name.into())]);
         match self.volume.with_issued(names) {
             Some(next) if is_in_reach => {
                 self.adopt(next)?;
@@ -133,6 +134,12 @@ impl AdminDir {
         }
         write_secret(&credential_path(&self.file, name), &self.authority.issue_as(credential, role))?;
         Ok(true)
+    }
+
+    /// The good credentials in the folder that are not servers', each with its name.
+    pub(crate) fn to_record(&self) -> Result<impl Iterator<Item = (CredentialId, String)> + use<>> {
+        let known = self.principals()?.into_iter().filter(|(_, it)| !matches!(it.role, Role::Server(_)));
+        Ok(known.map(|(name, it)| (it.credential, name)))
     }
 
     /// Keeps the authority from giving a new credential the prefix of a good one. Gives how many prefixes are taken.

@@ -59,7 +59,8 @@ pub(crate) fn run(args: &Args) -> Result<()> {
 /// Succeeds once five servers of each open set have `stage` on disk.
 fn hand_out(admin_dir: &mut AdminDir, stage: Stage) -> Result<()> {
     if admin_dir.volume().stage() != stage {
-        admin_dir.adopt(admin_dir.volume().with_stage(stage))?;
+        let next = admin_dir.volume().with_stage(stage);
+        admin_dir.adopt(next.with_issued(admin_dir.to_record()?).unwrap_or(next))?;
     }
     admin_dir.synchronize()?;
     let saved = admin_dir.access()?.saved_on(&Vec::from_iter(admin_dir.volume().servers()));

@@ -193,11 +193,16 @@ fn copy_now(cluster: &Cluster, servers: Range<usize>, copies: &[PathBuf]) {
     servers.for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
 }
 
-/// Also gives what the command has said.
+/// Also gives what the command has said. It must report success if, and only if, it finds the backup whole.
 fn open_telling(cluster: &Cluster, folders: &[PathBuf]) -> (Opened, PathBuf, String) {
     let dir = cluster.dir.join("opened");
     let (ran, opened) = (open(&dir, &[], folders), Opened(dir.clone()));
-    (opened, dir.join("mnt/0"), ran.succeeded())
+    let said = String::from_utf8_lossy(&ran.output.stdout).into_owned();
+    match said.contains("not whole") {
+        true => ran.failed_with(&["is open, but not all of it can be read"]),
+        false => drop(ran.succeeded()),
+    }
+    (opened, dir.join("mnt/0"), said)
 }
 
 #[test]

@@ -142,6 +142,15 @@ fn a_name_that_leads_nowhere_can_be_removed_on_a_mount() {
 }
 
 #[test]
+#[ignore = "known issue: unremovable-names"]
+fn a_hidden_caller_can_remove_a_name_that_leads_nowhere() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    Vandal::new(&cluster).point(InodeId::ROOT, "file", None, Some(InodeId::new(7, SetId(0), false)));
+    crate::posix::hidden_callers::hide_own_calls();
+    fs::remove_file(cluster.path(0, "file")).expect("a removal");
+}
+
+#[test]
 fn a_file_outlasts_a_name_that_it_did_not_count() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     let (file, vandal) = (make(&cluster, "new"), Vandal::new(&cluster));

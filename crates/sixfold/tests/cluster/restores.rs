@@ -224,6 +224,9 @@ fn a_restored_set_serves_nobody_while_the_other_is_down_although_one_that_has_lo
     drop(servers);
     let servers = start();
     await_condition("set 0: unsure");
+    eventually("the set takes a file", || fs::write(old.join("draft"), "frame 2").is_ok());
+    fs::rename(old.join("draft"), old.join("done")).unwrap();
+    fs::remove_file(old.join("done")).unwrap();
     drop(servers);
     for folder in (0..6).map(|server| cluster.data(server)) {
         fs::remove_dir_all(&folder).unwrap();
@@ -231,4 +234,34 @@ fn a_restored_set_serves_nobody_while_the_other_is_down_although_one_that_has_lo
     }
     let _servers = start();
     await_condition("set 0: mending");
+}
+
+#[test]
+#[ignore = "known issue: mount-brings-a-set-back"]
+fn a_volume_goes_back_to_before_a_set_was_added_although_a_mount_runs_on() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let first = fs::read(cluster.volume_file()).unwrap();
+    let absent = Vec::from_iter((1..=6).map(|port| format!("{}:{port}", cluster.host)));
+    cluster.tool(&format!("volume add-set {}", absent.join(" "))).succeeded();
+    eventually("the mount has heard", || cluster.log(Node::Client(0)).contains("the volume has changed"));
+    cluster.kill((0..6).map(Node::Server));
+    let kept = |server| cluster.data(server).join("sixfold-volume.toml");
+    (0..6).for_each(|server| fs::write(kept(server), &first).unwrap());
+    fs::write(cluster.volume_file(), &first).unwrap();
+    cluster.dev("start --servers").succeeded();
+    eventually("the mount writes", || fs::write(cluster.path(0, "file"), "text").is_ok());
+    assert!((0..6).all(|server| Volume::load(&kept(server)).unwrap().sets() == 1), "the set is back");
+}
+
+#[test]
+#[ignore = "known issue: locked-set-stops-others"]
+fn a_mount_writes_to_a_sound_set_while_that_of_its_file_lock_is_down() {
+    let (cluster, [here, there]) = two_sets();
+    let locked = fs::File::create(there.join("locked")).unwrap();
+    locked.lock().unwrap();
+    cluster.kill((6..12).map(Node::Server));
+    std::thread::sleep(OPEN_REF_LEASE);
+    let written = fs::write(here.join("file"), "text");
+    cluster.dev("start --servers").succeeded();
+    written.expect("the sound set is refused");
 }

@@ -30,6 +30,16 @@ fn is_served(holder: &Access) -> bool {
 }
 
 #[test]
+fn a_first_credential_is_revoked_although_its_file_has_been_moved_away() {
+    let cluster = Cluster::up("--sets 1 --mounts 0");
+    let first = holder_of(&cluster, "client");
+    fs::remove_file(cluster.credential("client")).unwrap();
+    cluster.tool("credential issue client").succeeded();
+    cluster.tool("credential revoke client").succeeded();
+    assert!(!is_served(&first));
+}
+
+#[test]
 fn a_restored_folder_revokes_what_has_been_issued_since_its_backup() {
     let cluster = Cluster::up("--sets 1 --mounts 0");
     cluster.tool("credential issue farm").succeeded();

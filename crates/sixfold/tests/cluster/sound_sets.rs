@@ -1,10 +1,10 @@
 //! A set that has lost nothing serves, whatever has become of another.
 
-use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, sleep};
 use std::time::Duration;
+use std::{fs, io};
 
 use crate::disks::hang_syncs;
 use crate::restores::{make_dir, two_sets_with};
@@ -13,7 +13,6 @@ use crate::support::{Node, noise};
 const SECOND: Duration = Duration::from_secs(1);
 
 #[test]
-#[ignore = "known issue: mkdir-picks-a-failing-set"]
 fn mkdir_works_just_after_another_set_has_fallen_silent() {
     let (cluster, [dir, _]) = two_sets_with("--mounts 1");
     sleep(2 * SECOND);
@@ -22,7 +21,6 @@ fn mkdir_works_just_after_another_set_has_fallen_silent() {
 }
 
 #[test]
-#[ignore = "known issue: mkdir-picks-a-failing-set"]
 fn mkdir_works_while_two_disks_of_another_set_hang() {
     let (cluster, [dir, _]) = two_sets_with("--mounts 1");
     let hung = [6, 7].map(|server| hang_syncs(&cluster, server));
@@ -35,16 +33,27 @@ fn mkdir_works_while_two_disks_of_another_set_hang() {
 }
 
 #[test]
-#[ignore = "known issue: listing-fails-while-another-set-is-down"]
 fn a_folder_can_be_listed_although_another_set_went_down_during_a_mkdir_in_it() {
-    let (cluster, [dir, _]) = two_sets_with("--mounts 2");
+    list_after_an_outage_during(|path, _| fs::create_dir(path).and_then(|()| fs::remove_dir(path)));
+    list_after_an_outage_during(|path, _| fs::create_dir(path));
+}
+
+#[test]
+#[ignore = "known issue: listing-fails-while-another-set-is-down"]
+fn a_folder_can_be_listed_although_another_set_went_down_during_a_move_there() {
+    list_after_an_outage_during(|path, far| fs::write(path, "").and_then(|()| fs::rename(path, far)));
+}
+
+/// Repeats a `change` of new names on the first set, until the second is killed. It is also given a name there.
+fn list_after_an_outage_during(change: fn(&Path, &Path) -> io::Result<()>) {
+    let (cluster, [dir, far]) = two_sets_with("--mounts 2");
     let folders = [(); 48].map(|()| make_dir(&dir, 0));
     let is_down = &AtomicBool::new(false);
     thread::scope(|scope| {
-        for folder in &folders {
-            let mut names = (0..).take_while(|_| !is_down.load(Relaxed));
-            scope
-                .spawn(move || names.try_for_each(|name: u32| fs::create_dir(folder.join(name.to_string()))));
+        for (index, folder) in folders.iter().enumerate() {
+            let (mut names, far) =
+                ((0..).take_while(|_| !is_down.load(Relaxed)), far.join(format!("moved-{index}")));
+            scope.spawn(move || names.try_for_each(|name: u32| change(&folder.join(name.to_string()), &far)));
         }
         sleep(SECOND);
         cluster.kill((6..12).map(Node::Server));

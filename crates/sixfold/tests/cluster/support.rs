@@ -13,7 +13,11 @@ use rustix::process::{Pid, Signal, kill_process};
 use sixfold_cluster::Access;
 use sixfold_protocol::access::Role;
 
-pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_sixfold");
+/// The program under test: the one that `SIXFOLD_PROGRAM` names while the tests are compiled, or else that of the same build.
+pub(crate) const PROGRAM: &str = match option_env!("SIXFOLD_PROGRAM") {
+    Some(program) => program,
+    None => env!("CARGO_BIN_EXE_sixfold"),
+};
 pub(crate) const BASE_PORT: u16 = 27400;
 
 /// Runs `sixfold` to its end. `line` is split at spaces, and each `{}` in it stands for the next path.
@@ -74,19 +78,53 @@ pub(crate) enum Node {
 pub(crate) struct Cluster {
     pub(crate) dir: PathBuf,
     pub(crate) host: Ipv4Addr,
-    _seat: Seat,
+    _seat: Option<Seat>,
 }
 
 impl Cluster {
     /// Starts a cluster. `flags` are for `sixfold dev up`, such as "--sets 1 --mounts 3".
     pub(crate) fn up(flags: &str) -> Self {
-        let cluster = Self::planned();
-        cluster.dev(&format!("up --host {} --base-port {BASE_PORT} {flags}", cluster.host)).succeeded();
+        Self::planned().bring_up(flags)
+    }
+
+    /// Starts another volume, which shares this cluster's seat.
+    pub(crate) fn neighbour(&self, flags: &str) -> Self {
+        Self::planned_on(None).bring_up(flags)
+    }
+
+    fn bring_up(self, flags: &str) -> Self {
+        self.dev(&format!("up --host {} --base-port {BASE_PORT} {flags}", self.host)).succeeded();
+        self
+    }
+
+    /// Starts a cluster of one set whose mounts have the options of a render node. Anybody may write to its top directory.
+    pub(crate) fn of_render_nodes(mounts: usize) -> Self {
+        let cluster = Self::up(&format!("--sets 1 --mounts {mounts}"));
+        fs::set_permissions(cluster.path(0, ""), PermissionsExt::from_mode(0o777)).unwrap();
+        for mount in 0..mounts {
+            cluster.signal(Node::Client(mount), Signal::TERM);
+            eventually("the mount ends", || cluster.pid(Node::Client(mount)).is_none());
+            let mut command = Command::new(PROGRAM);
+            command.args([
+                "mount",
+                "--hard",
+                "--kill-on-lost-lock",
+                "--root-squash",
+                "--trust-clock",
+                "--volume",
+            ]);
+            command.arg(cluster.volume_file()).arg(cluster.dir.join(format!("mnt/{mount}")));
+            cluster.start(Node::Client(mount), &mut command);
+        }
         cluster
     }
 
     /// A folder and an address, with nothing running yet.
     pub(crate) fn planned() -> Self {
+        Self::planned_on(Some(Seat::take()))
+    }
+
+    fn planned_on(seat: Option<Seat>) -> Self {
         let host = Ipv4Addr::new(127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
         let dir = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("cluster-{host}"));
         fs::create_dir_all(&dir).unwrap();
@@ -94,7 +132,7 @@ impl Cluster {
         for folder in dir.ancestors().take(2) {
             fs::set_permissions(folder, PermissionsExt::from_mode(0o755)).unwrap();
         }
-        Self { dir, host, _seat: Seat::take() }
+        Self { dir, host, _seat: seat }
     }
 
     /// Runs `sixfold dev` on this cluster, as in `dev("start --servers")`.
@@ -162,15 +200,22 @@ impl Cluster {
     }
 
     /// Starts one server as `dev start` would, and leaves the others down.
-    #[expect(clippy::zombie_processes, reason = "`dev down` stops it by its pid file")]
     pub(crate) fn start_server(&self, server: usize) {
-        let (node, mut command) = (Node::Server(server), Command::new(PROGRAM));
+        let mut command = Command::new(PROGRAM);
         command.args(["server", "--format=replacement", &format!("--id={server}"), "--volume"]);
-        command.arg(self.volume_file()).arg("--data").arg(self.data(server)).stdout(Stdio::piped());
+        self.start(
+            Node::Server(server),
+            command.arg(self.volume_file()).arg("--data").arg(self.data(server)),
+        );
+    }
+
+    #[expect(clippy::zombie_processes, reason = "`dev down` stops it by its pid file")]
+    fn start(&self, node: Node, command: &mut Command) {
         let log = fs::File::options().append(true).open(self.folder(node).join("log")).unwrap();
-        let mut process = command.stderr(log).spawn().unwrap();
+        let mut process = command.stdout(Stdio::piped()).stderr(log).spawn().unwrap();
         fs::write(self.pid_file(node), process.id().to_string()).unwrap();
-        process.stdout.take().unwrap().read_exact(&mut [0]).expect("the server starts");
+        let is_ready = process.stdout.take().unwrap().read_exact(&mut [0]).is_ok();
+        assert!(is_ready, "{node:?} has not started");
     }
 
     /// Replaces a client by one that has seen nothing, with no goodbye from the old one.

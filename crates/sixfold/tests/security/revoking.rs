@@ -267,6 +267,7 @@ fn a_servers_credential_can_neither_evict_nor_salvage() {
         batches: 0,
         standing: Default::default(),
         evicted: Vec::new(),
+        disputed: Default::default(),
         superblock: Default::default(),
     });
     for query in [Query::Evict(ClientId(1)), Query::Salvage(Plan::for_right_folders(&greetings))] {

@@ -112,7 +112,7 @@ fn marks() -> Marks {
 }
 
 fn aside() -> Aside {
-    Aside { inode: InodeId(9), replaced_by: version(2), outvoted_by: None, is_disputed: false }
+    Aside { inode: InodeId(9), replaced_by: version(2), ..Aside::default() }
 }
 
 fn span() -> Span {
@@ -258,6 +258,7 @@ fn list_superblocks_and_checksums(listing: &mut Listing) {
         listing.value::<format::Superblock>(
             "superblock",
             &Superblock {
+                outlived_by: Default::default(),
                 loss: Some(loss),
                 history,
                 peers,

@@ -124,6 +124,41 @@ fn a_backup_is_noticed_over_a_newer_store_whichever_file_is_left_out() {
 }
 
 #[test]
+#[ignore = "known issue: overlaid-backup"]
+fn a_recent_backup_without_its_superblock_is_noticed_or_restored() {
+    for (earlier, is_restarted, rests) in (0..12).map(|case| (case / 4, case & 1 == 1, case & 2 == 2)) {
+        let (folder, mut now) = (filled(), Instant(0));
+        let mut store = open(&folder);
+        (0..earlier).for_each(|count| sync(&mut store, FILE, WalRecord::Learn(write(2 + count, 0..1))));
+        let backup = contents(&folder);
+        if is_restarted {
+            drop(store);
+            store = open(&folder);
+        }
+        sync(&mut store, FILE, WalRecord::Learn(write(2 + earlier, 0..1)));
+        for _ in 0..2 {
+            now = now + sixfold_protocol::timing::ADVANCE_EVERY;
+            store.tick(now);
+            store.write_superblock(&store.superblock().clone());
+            run_jobs(&mut store);
+        }
+        if rests {
+            rest(&mut store, &mut now);
+        }
+        drop(store);
+        for (path, bytes) in backup.iter().filter(|(path, _)| !path.ends_with("superblock")) {
+            fs::write(path, bytes).unwrap();
+        }
+        let mut store = open(&folder);
+        let is_restored = committed(&mut store, FILE) == version(1 + earlier);
+        assert!(
+            store.superblock().loss.is_some() || is_restored,
+            "nothing is restored: {earlier}, {is_restarted}, {rests}"
+        );
+    }
+}
+
+#[test]
 fn a_backup_from_during_a_checkpoint_allows_that_checkpoint_and_no_later_one() {
     for is_noticed in [false, true] {
         let (folder, mut now) = (filled(), Instant(0));

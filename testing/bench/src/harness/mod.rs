@@ -7,6 +7,7 @@ mod load;
 mod machine;
 pub(crate) mod pace;
 pub(crate) mod parts;
+mod sighting;
 pub(crate) mod tally;
 
 use std::path::PathBuf;
@@ -21,6 +22,7 @@ use crate::{Args, Kind, Meter, Stage};
 use crew::{Crew, Job};
 use pace::Schedule;
 use parts::Parts;
+use sighting::Sighting;
 use tally::Tally;
 
 /// How many fixtures a mount makes at a time. Thousands at once would overload the servers, and finish no sooner.
@@ -34,6 +36,7 @@ pub(crate) struct Plan {
     fixtures: Vec<Job<()>>,
     programs: Vec<Planned>,
     audits: Vec<Job<()>>,
+    sightings: Vec<Job<Sighting>>,
 }
 
 struct Planned {
@@ -81,6 +84,11 @@ impl Plan {
     pub(crate) fn audit(&mut self, check: impl FnOnce() -> Result<()> + Send + 'static) {
         self.audits.push(Box::new(check));
     }
+
+    /// Demands that a file which several parts write ends up the same under `root` as in every other part.
+    pub(crate) fn compare(&mut self, root: PathBuf, path: PathBuf) {
+        self.sightings.push(Box::new(move || Sighting::of(&root, path)));
+    }
 }
 
 /// Returns the total in part 0, and a machine's own share in the others.
@@ -121,7 +129,7 @@ fn run_stages(
     plan: Plan,
     meter: Meter,
 ) -> Result<Option<Tally>> {
-    let (Plan { fixtures, programs, mut audits }, patience) = (plan, args.patience());
+    let (Plan { fixtures, programs, mut audits, sightings }, patience) = (plan, args.patience());
     parts.meet()?;
     let look = |root: PathBuf| Box::new(move || Ok(fs::metadata(root).map(drop)?)) as Job<()>;
     Crew::start_with_at_most(FIXTURES_PER_MOUNT, site.roots().iter().cloned().map(look).collect())?
@@ -149,10 +157,13 @@ fn run_stages(
     eprintln!("checking what is left on the volume");
     audits.extend(programs.into_iter().map(|program| Box::new(move || program.audit()) as Job<()>));
     Crew::start_with_at_most(UNTIMED_JOBS_MAX, audits)?.finish(patience).context("after the load")?;
+    tally.sightings =
+        Crew::start_with_at_most(UNTIMED_JOBS_MAX, sightings)?.finish(patience).context("after the load")?;
     // The servers' machines have no audits, and whoever ran them may stop the servers as soon as they return.
     parts.meet()?;
     tally.mounts = site.roots().len().min(args.mounts_needed());
-    parts.add_up(tally).map(Some)
+    let total = parts.add_up(tally)?;
+    sighting::compare(&total.sightings).map(|()| Some(total))
 }
 
 /// Removes the run's directory, with the subtrees two levels down shared out among the mounts.

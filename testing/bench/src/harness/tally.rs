@@ -7,6 +7,7 @@ use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
 use super::machine::CpuTime;
+use super::sighting::Sighting;
 use crate::kind::Kind;
 use crate::programs::Done;
 use crate::{Args, Costs, combine_costs};
@@ -38,6 +39,7 @@ pub(crate) struct Tally {
     pub(crate) cpu: CpuTime,
     pub(crate) costs: Costs,
     pub(crate) mounts: usize,
+    pub(super) sightings: Vec<Sighting>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -107,6 +109,7 @@ impl Tally {
         self.cpu.machine_seconds += other.cpu.machine_seconds;
         self.cpu.generator_seconds += other.cpu.generator_seconds;
         self.mounts += other.mounts;
+        self.sightings.extend(other.sightings);
     }
 
     pub(crate) fn total(&self, wanted: impl Fn(&Kind) -> bool) -> Count {

@@ -44,6 +44,7 @@ pub(crate) trait HotFile: Send + Sync + 'static {
     const WATCHING: Mix;
 
     fn new(spec: Spec) -> Self;
+    fn spec(&self) -> &Spec;
     fn create(&self, root: &Path) -> Result<()>;
     /// No two writers of a file, in any part, may have the same `author`.
     fn writer(self: Arc<Self>, root: PathBuf, author: u32, habit: Habit) -> Result<impl Program + 'static>;

@@ -84,6 +84,10 @@ impl HotFile for Log {
         }
     }
 
+    fn spec(&self) -> &Spec {
+        &self.spec
+    }
+
     fn create(&self, root: &Path) -> Result<()> {
         files::create_deep(&root.join(&self.spec.path), &[])
     }

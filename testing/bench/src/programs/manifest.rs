@@ -90,6 +90,10 @@ impl HotFile for Manifest {
         Self { spec, rows: rows.collect() }
     }
 
+    fn spec(&self) -> &Spec {
+        &self.spec
+    }
+
     fn create(&self, root: &Path) -> Result<()> {
         let rows: Vec<_> = (0..self.rows.len()).map(|row| self.encode(row, 0)).collect();
         files::create_deep(&root.join(&self.spec.path), &rows.concat())

@@ -79,6 +79,7 @@ impl Planner<'_> {
     }
 
     fn audit_hot_file<F: HotFile>(&mut self, file: Arc<F>, writer: View) {
+        self.plan.compare(writer.witness.clone(), file.spec().path.clone());
         self.plan.audit(move || file.audit(writer.witness));
     }
 

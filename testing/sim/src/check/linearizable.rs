@@ -343,8 +343,9 @@ mod tests {
         let (call, unknown) =
             write(0, Ending::Unknown(Error::Log(LogError::Unknown { inode: FILE.inode, down: Vec::new() })));
         assert!(holds(&[&[(call.clone(), unknown.clone())]]));
-        let judged = crate::check::Service::PROMPT.judge(&call, unknown);
-        assert!(!holds(&[&[(call, judged)]]));
+        let (start, end, locks) = Default::default();
+        let observed = Observed { call, ending: unknown, start, end, referenced: false, locks };
+        assert!(crate::check::Service::PROMPT.check(&observed, start).is_err());
     }
 
     #[test]

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use sixfold_fs::{Error, LogError};
 use sixfold_protocol::WRITE_QUORUM;
 
 use crate::call::{Call, Ending, Observed, Output};
@@ -15,32 +14,38 @@ pub(crate) struct Service {
     pub(crate) wait_max: Duration,
     pub(crate) reads_succeed: bool,
     pub(crate) writes_succeed: bool,
+    /// This is only the least that it is owed. The run has noted every fault's [spell](super::Spell), and those that the
+    /// call meets decide the rest.
+    pub(crate) is_tied: bool,
 }
 
 impl Service {
     /// With no fault, or with one server lost.
     pub(crate) const PROMPT: Self =
-        Self { wait_max: Duration::from_secs(1), reads_succeed: true, writes_succeed: true };
+        Self { wait_max: Duration::from_secs(1), reads_succeed: true, writes_succeed: true, is_tied: false };
     /// With a connection lost as well. If that is an idle holder's, it finds out only by its next ping.
     pub(crate) const REDIALLED: Self = Self { wait_max: Duration::from_millis(1500), ..Self::PROMPT };
     /// With a holder lost, whose lease must first run out.
     pub(crate) const DELAYED: Self = Self { wait_max: Duration::from_secs(10), ..Self::PROMPT };
     /// Whatever happens, a call ends.
-    pub(crate) const BOUNDED: Self =
-        Self { wait_max: Duration::from_secs(60), reads_succeed: false, writes_succeed: false };
+    pub(crate) const BOUNDED: Self = Self {
+        wait_max: Duration::from_secs(60),
+        reads_succeed: false,
+        writes_succeed: false,
+        is_tied: false,
+    };
+    /// Among any faults: as much as those leave that the call meets.
+    pub(crate) const TIED: Self = Self { is_tied: true, ..Self::BOUNDED };
     /// With two servers of a set lost.
-    pub(crate) const READ_ONLY: Self = Self { reads_succeed: true, ..Self::BOUNDED };
+    pub(crate) const READ_ONLY: Self = Self { reads_succeed: true, ..Self::TIED };
 
-    /// A retry that finds its inode deleted has no cached reply to go by, so it fails as unknown. Where write
-    /// operations must succeed, that is held to what `Gone` means: the inode had no name, and nothing changed.
-    pub(crate) fn judge(self, call: &Call, ending: Ending) -> Ending {
-        match ending {
-            Ending::Unknown(Error::Log(LogError::Unknown { inode, .. }))
-                if self.writes_succeed && call.handles().iter().any(|handle| handle.inode == inode) =>
-            {
-                Ending::Refused(Error::Gone(inode))
-            }
-            ending => ending,
+    /// All that either of the two owes.
+    pub(crate) fn and(self, other: Self) -> Self {
+        Self {
+            wait_max: self.wait_max.min(other.wait_max),
+            reads_succeed: self.reads_succeed || other.reads_succeed,
+            writes_succeed: self.writes_succeed || other.writes_succeed,
+            is_tied: self.is_tied || other.is_tied,
         }
     }
 
@@ -88,6 +93,7 @@ pub(crate) fn shares_are_fair(turns: &[usize]) -> Result<(), String> {
 
 #[cfg(test)]
 mod tests {
+    use sixfold_fs::{Error, LogError};
     use sixfold_protocol::SetId;
 
     use super::*;

@@ -2,6 +2,7 @@
 
 use std::fmt::Debug;
 use std::sync::mpsc::Receiver;
+use std::time::Duration;
 
 use bytes::Bytes;
 use sixfold_fs::inode::Kind;
@@ -43,8 +44,18 @@ fn disks_that_take_a_second_fail_no_call() {
 /// The pings alone take nearly half of each server's time, and the hellos come all at once.
 #[test]
 fn a_quick_restart_of_all_servers_under_600_clients_fails_no_call() {
+    restart_all_servers_under_600_clients(MILLISECOND / 4);
+}
+
+#[test]
+#[ignore = "known issue: crowd-of-hellos"]
+fn a_restart_under_clients_whose_pings_take_most_of_the_servers_time_fails_no_call() {
+    restart_all_servers_under_600_clients(MILLISECOND / 2);
+}
+
+fn restart_all_servers_under_600_clients(message_time: Duration) {
     let mut crowd = Crowd::new(600, &[Routine::Append]);
-    crowd.slow_down_servers(MILLISECOND / 4);
+    crowd.slow_down_servers(message_time);
     crowd.work(5 * SECOND);
     (0..SET_SIZE).for_each(|server| crowd.farm.world.stop(server, Stop::Crash));
     crowd.work(SECOND / 2);

@@ -9,11 +9,16 @@ use sixfold_protocol::InodeId;
 
 use super::slowest_call::Slowest;
 use super::{Farm, MILLISECOND, SECOND, create, on_cases, slowest};
+use crate::plan::Plan;
 
 /// `replacers` mounts keep renaming new files over one name, and `exchangers` keep exchanging it with names of their own.
 fn contend(cases: u64, replacers: (usize, Locking), exchangers: (usize, Locking)) {
+    contend_on(Farm::new, cases, replacers, exchangers);
+}
+
+fn contend_on(farm: fn(u64) -> Farm, cases: u64, replacers: (usize, Locking), exchangers: (usize, Locking)) {
     on_cases(cases, |seed| {
-        let mut farm = Farm::new(seed);
+        let mut farm = farm(seed);
         let dir = farm.make(async move |client| {
             let dir = create(&client, InodeId::ROOT, "dir", Kind::Directory).await?;
             for name in (0..exchangers.0).map(|it| it.to_string()).chain(["latest".into()]) {
@@ -49,6 +54,12 @@ fn contend(cases: u64, replacers: (usize, Locking), exchangers: (usize, Locking)
 #[test]
 fn twenty_exchangers_among_twenty_replacers_wait_under_a_second() {
     contend(12, (20, Locking::Home), (20, Locking::Home));
+}
+
+#[test]
+fn exchangers_among_replacers_wait_under_a_second_where_round_trips_take_2_ms() {
+    let farm = |seed| Farm::slower_with(seed, |plan| Plan { network_micros: 2000, ..plan });
+    contend_on(farm, 4, (20, Locking::Home), (20, Locking::Home));
 }
 
 #[test]

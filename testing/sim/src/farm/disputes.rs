@@ -131,7 +131,6 @@ fn a_salvage_of_a_disputed_save_keeps_the_file_that_it_replaced() {
 }
 
 #[test]
-#[ignore = "known issue: disputed-names"]
 fn a_second_salvage_that_keeps_only_the_holder_leaves_a_saved_file_its_name() {
     let (mut farm, _) = with_disputed_save(true);
     salvage(&mut farm);
@@ -140,7 +139,6 @@ fn a_second_salvage_that_keeps_only_the_holder_leaves_a_saved_file_its_name() {
 }
 
 #[test]
-#[ignore = "known issue: disputed-names"]
 fn a_salvage_puts_a_disputed_rename_back() {
     let (mut farm, _) = farm_with_file();
     lose(&mut farm, async |client| {
@@ -153,6 +151,44 @@ fn a_salvage_puts_a_disputed_rename_back() {
 }
 
 #[test]
+fn a_salvage_that_has_kept_only_the_holder_of_a_save_can_be_taken_back() {
+    let (mut farm, file) = with_disputed_save(true);
+    salvage(&mut farm);
+    farm.salvage_with(|greetings| Plan::keeping(&[HOLDER], greetings));
+    farm.pass(60 * SECOND);
+    farm.salvage_with(|greetings| Plan::keeping(&[0, 1, 2, 3, 4], greetings));
+    assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
+    assert_eq!(farm.make(async |client| client.lookup(ROOT, "file".into()).await).0, file);
+}
+
+#[test]
+fn a_salvage_puts_a_disputed_move_back_unless_that_would_cost_a_later_name() {
+    for has_later_name in [false, true] {
+        let (mut farm, file) = farm_with_file();
+        let dir = farm.make(async |client| create(&client, ROOT, "dir", Kind::Directory).await);
+        lose(&mut farm, async move |client| {
+            client.rename(ROOT, "file".into(), dir, "file".into(), Rename::Replace).await?;
+            for inode in [ROOT, dir, file] {
+                mark(client.clone(), inode).await?;
+            }
+            Ok(())
+        });
+        if has_later_name {
+            start(&mut farm, 0..HOLDER);
+            farm.make(async move |client| create(&client, dir, "later", Kind::File).await);
+        }
+        dispute(&mut farm);
+        salvage(&mut farm);
+        let mount = farm.mount();
+        let found = [(ROOT, "file"), (dir, "later"), (dir, "file")].map(|(dir, name)| {
+            farm.answer(mount, async move |client| client.lookup(dir, name.into()).await.is_ok())
+        });
+        assert_eq!(found, [has_later_name, has_later_name, !has_later_name]);
+        assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
+    }
+}
+
+#[test]
 fn a_salvage_ends_a_dispute_that_the_peers_have_written_past() {
     let (mut farm, file) = farm_with_file();
     let dir = farm.make(async |client| create(&client, ROOT, "dir", Kind::Directory).await);
@@ -160,6 +196,7 @@ fn a_salvage_ends_a_dispute_that_the_peers_have_written_past() {
     dispute(&mut farm);
     stop_all(&mut farm);
     start(&mut farm, 0..HOLDER);
+    farm.give_up_on(0..HOLDER);
     farm.make(async move |client| client.set_xattr(dir, "user.a".into(), LATER, None).await);
     dispute(&mut farm);
     salvage(&mut farm);
@@ -168,7 +205,6 @@ fn a_salvage_ends_a_dispute_that_the_peers_have_written_past() {
 }
 
 #[test]
-#[ignore = "known issue: forgotten-dispute"]
 fn a_dispute_outlasts_a_restart_without_its_holder() {
     let (mut farm, file) = farm_with_file();
     lose(&mut farm, async move |client| {
@@ -179,6 +215,24 @@ fn a_dispute_outlasts_a_restart_without_its_holder() {
     stop_all(&mut farm);
     start(&mut farm, 0..HOLDER);
     assert!(read(&mut farm, file) != Ok(Some(OLD[0])), "a new mount has read older bytes");
+    assert_eq!(farm.world.server(0).health().heard_disputes, [file]);
+    start(&mut farm, HOLDER..SET_SIZE);
+    farm.give_up();
+    stop_all(&mut farm);
+    start(&mut farm, 0..HOLDER);
+    assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
+}
+
+#[test]
+fn a_dispute_can_be_given_up_while_its_holder_is_down() {
+    let (mut farm, file) = farm_with_file();
+    lose(&mut farm, move |client| mark(client, file));
+    dispute(&mut farm);
+    farm.world.stop(HOLDER, Stop::Crash);
+    farm.pass(20 * SECOND);
+    assert!(read(&mut farm, file).is_err());
+    farm.give_up_on(0..HOLDER);
+    assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
 }
 
 fn make_large(farm: &mut Farm, name: &'static str) -> InodeId {
@@ -201,6 +255,77 @@ fn a_dispute_with_no_room_for_a_copy_can_be_given_up() {
     assert_eq!(farm.world.server(HOLDER).health().count_ahead(), 1);
     farm.give_up();
     assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
+}
+
+#[test]
+fn a_disputed_version_that_is_still_in_place_destroys_no_later_write() {
+    let mut farm = Farm::new(0);
+    let file = make_large(&mut farm, "large");
+    farm.world.drive(HOLDER).leave_only(8 << 20);
+    lose(&mut farm, move |client| mark(client, file));
+    start(&mut farm, 0..HOLDER);
+    farm.make(async move |client| client.write(file, 0, NEW).await);
+    dispute(&mut farm);
+    salvage(&mut farm);
+    farm.world.drive(HOLDER).leave_only(1 << 30);
+    farm.salvage_with(|greetings| Plan::keeping(&[0, 1, 2, 3, 4], greetings));
+    assert_eq!(read(&mut farm, file), Ok(Some(NEW[0])));
+}
+
+#[test]
+fn a_salvage_overwrites_no_version_that_it_cannot_keep_until_that_is_given_up() {
+    for is_given_up in [false, true] {
+        let mut farm = Farm::new(0);
+        let (file, old) = (make_large(&mut farm, "large"), farm.folders());
+        farm.make(async move |client| client.set_xattr(file, "user.a".into(), LATER, None).await);
+        put_in(&mut farm, &old, 0..4);
+        (4..SET_SIZE).for_each(|server| farm.world.drive(server).leave_only(8 << 20));
+        start(&mut farm, 0..SET_SIZE);
+        farm.salvage_with(|greetings| Plan::keeping(&[0, 1, 2, 3], greetings));
+        if is_given_up {
+            assert_eq!(farm.world.server(4).health().unkept, Some(file));
+            farm.give_up();
+        }
+        (4..SET_SIZE).for_each(|server| farm.world.drive(server).leave_only(1 << 30));
+        farm.pass(60 * SECOND);
+        assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
+        farm.salvage_with(|greetings| Plan::keeping(&[4, 5], greetings));
+        let mount = farm.mount();
+        let kept = farm.answer(mount, async move |client| client.xattr(file, "user.a".into()).await);
+        assert_eq!(kept.ok(), (!is_given_up).then_some(LATER));
+    }
+}
+
+#[test]
+fn a_salvage_that_is_taken_back_leaves_nothing_that_only_the_wrong_side_had() {
+    let mut farm = Farm::new(0);
+    let show = farm.make(async |client| create(&client, ROOT, "show", Kind::Directory).await);
+    let right = farm.folders();
+    let other = farm.make(async |client| {
+        let other = create(&client, ROOT, "other", Kind::Directory).await?;
+        client.rename(ROOT, "show".into(), other, "show".into(), Rename::Replace).await.map(|_| other)
+    });
+    put_in(&mut farm, &right, 0..4);
+    start(&mut farm, 0..SET_SIZE);
+    for (kept, parent, count) in [(&[4, 5][..], other, 2), (&[0, 1, 2, 3], ROOT, 1), (&[4, 5], other, 2)] {
+        farm.salvage_with(|greetings| Plan::keeping(kept, greetings));
+        let names = farm.make(super::restores::names);
+        assert!(names[&show] == [(parent, "show".into())] && names.len() == count, "{kept:?}: {names:?}");
+    }
+}
+
+#[test]
+fn a_salvage_can_be_taken_back_before_the_third_level() {
+    let mut farm = Farm::unseeded();
+    farm.world.begin_upgrade();
+    farm.pass(10 * SECOND);
+    let (file, old) = (farm.make_named("file"), farm.folders());
+    farm.make(async move |client| client.set_xattr(file, "user.a".into(), LATER, None).await);
+    put_in(&mut farm, &old, 0..4);
+    start(&mut farm, 0..SET_SIZE);
+    farm.salvage_with(|greetings| Plan::keeping(&[0, 1, 2, 3], greetings));
+    farm.salvage_with(|greetings| Plan::keeping(&[4, 5], greetings));
+    assert_eq!(farm.make(async move |client| client.xattr(file, "user.a".into()).await), LATER);
 }
 
 /// These servers get folders with a large file that has been deleted, and have no room for the one that has followed it.
@@ -238,5 +363,16 @@ fn a_salvage_that_fills_a_rejected_disk_ends_once_its_quarantine_is_given_up() {
     assert!(health.salvage.is_some() && health.quarantined > 0, "{health:?}");
     farm.give_up();
     farm.await_health().unwrap();
+    assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
+}
+
+#[test]
+#[ignore = "known issue: salvage-fills-a-rejected-disk"]
+fn the_servers_finish_a_salvage_that_fills_a_rejected_disk() {
+    let (mut farm, file) = with_crowded_old_folders(0..2);
+    (0..SET_SIZE).for_each(|server| farm.world.start(server));
+    farm.pass(SECOND);
+    farm.salvage_with(|greetings| Plan::keeping(&[2, 3, 4, 5], greetings));
+    farm.await_health().expect("the salvage has not ended");
     assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
 }

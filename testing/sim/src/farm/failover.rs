@@ -52,8 +52,50 @@ fn the_work_of_a_lost_home_moves_within_a_second() {
     println!("crash, power cut, pause, partition: {worst:.1?}");
 }
 
+/// On busy machines a system call can take half a second by itself: it has several steps, and queues in its kernel.
+#[test]
+fn a_lost_home_leaves_a_call_half_of_its_second() {
+    on_cases(60, |case| {
+        let mut farm = Farm::new(case);
+        let (file, mounts) = (farm.make_file(), farm.mounts(4));
+        let writes = Vec::from_iter(mounts.iter().map(|&node| farm.keep_appending(node, MILLISECOND, file)));
+        farm.pass_some_of(SECOND);
+        match case % 3 {
+            0 => farm.world.stop(home_of(file), Stop::Crash),
+            1 => farm.world.stop(home_of(file), Stop::PowerCut),
+            _ => farm.world.pause(home_of(file)),
+        }
+        farm.pass(SECOND);
+        let took = slowest(&writes);
+        (took < SECOND / 2).then_some(()).ok_or(format!("a write took {took:.2?}"))
+    });
+}
+
+#[test]
+#[ignore = "known issue: server-fails-twice"]
+fn a_home_that_is_partly_cut_off_and_then_dies_holds_no_call_up_for_a_second() {
+    on_cases(160, |case| {
+        let mut farm = Farm::new(case);
+        let (file, mount) = (farm.make_file(), farm.mount());
+        let (home, gap) = (home_of(file), case as u32 / 8 * 40 * MILLISECOND);
+        farm.call(mount, async move |client| client.stat(file).await);
+        farm.pass_some_of(SECOND);
+        let peers = (0..SET_SIZE).filter(|peer| *peer != home).flat_map(|peer| [(home, peer), (peer, home)]);
+        farm.world.network.block(&if case & 1 == 0 { vec![(mount, home)] } else { peers.collect() });
+        let change = farm.start(mount, async move |client| match case & 2 {
+            0 => client.append(file, LINE).await.map(drop),
+            _ => create(&client, InodeId::ROOT, "new", Kind::File).await.map(drop),
+        });
+        farm.pass(gap);
+        farm.world.stop(home, if case & 4 == 0 { Stop::Crash } else { Stop::PowerCut });
+        farm.pass(100 * MILLISECOND);
+        farm.world.start(home);
+        farm.wait(change, 900 * MILLISECOND - gap).map(Result::unwrap).ok_or("the waits have added up".into())
+    });
+}
+
 /// Retires a home, and ends its process as soon as it is done or has had a quarter of a second.
-fn stop_gently(farm: &mut Farm, home: NodeId) {
+pub(super) fn stop_gently(farm: &mut Farm, home: NodeId) {
     for _ in 0..25 {
         let is_done = farm.world.server(home).retire_home();
         farm.pass(10 * MILLISECOND);
@@ -271,4 +313,25 @@ fn a_rolling_restart_that_waits_as_heal_does_recalls_nothing_of_a_large_library(
         println!("{stop:?} of {server}: healed after {:.1?}", farm.world.now() - started);
         assert_eq!(farm.of_homes().leases_recalled, 0);
     }
+}
+
+/// After `umount -f`, or the kill of a mount with its fd keeper, the kernel fails the write as soon as the process has gone.
+#[test]
+#[ignore = "known issue: failed-write-lands"]
+fn a_write_that_was_found_absent_after_its_mounts_end_stays_absent() {
+    on_cases(8, |case| {
+        let mut farm = Farm::new(case);
+        let file = farm.make_file();
+        let [writer, reader] = farm.mounts(2)[..] else { unreachable!() };
+        let append = async move |client: Client| client.append(file, LINE).await;
+        let size = async move |client: Client| Ok(client.stat(file).await?.size);
+        farm.call(writer, append);
+        farm.begin(writer, append);
+        farm.pass(Duration::from_micros(1));
+        farm.world.hold_up_last_words(writer, SECOND);
+        farm.world.stop(writer, Stop::Crash);
+        let first = farm.call(reader, size).0;
+        farm.pass(3 * SECOND);
+        (farm.call(reader, size).0 == first).then_some(()).ok_or("the write has landed after all".into())
+    });
 }

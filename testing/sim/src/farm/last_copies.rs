@@ -149,6 +149,8 @@ fn a_change_behind_the_back_of_the_last_holder_does_not_destroy_the_way_back() {
     scene.put_in(&[], 0..0);
     scene.stop_all();
     [0, 1, 2, 3, 5].into_iter().for_each(|server| scene.farm.world.start(server));
+    scene.farm.pass(30 * SECOND);
+    scene.farm.give_up_on([0, 1, 2, 3, 5]);
     scene.write(LATER);
     scene.write(LATER);
     scene.put_in(&[], 0..0);
@@ -179,6 +181,32 @@ fn a_file_that_only_one_intact_store_has_outlasts_its_quarantine() {
     scene.put_in(&right, 0..3);
     scene.keep(&[0, 1, 2]);
     scene.assert_reads(&NEW);
+}
+
+/// The peers have changed its directory so often since that nothing is disputed.
+#[test]
+fn no_copy_of_a_lost_file_expires_or_makes_way_on_a_full_disk() {
+    on_cases(4, |case| {
+        let (is_old, is_full) = (case & 1 == 1, case & 2 == 2);
+        let mut scene = Scene::new(0);
+        let right = scene.leave_new_file_on_server_4();
+        scene.farm.world.drive(4).disk.restore(&scene.old[4]);
+        (0..SET_SIZE).filter(|&it| is_old || it != 4).for_each(|server| scene.farm.world.start(server));
+        ["a", "b", "c"].into_iter().for_each(|name| _ = scene.farm.make_named(name));
+        scene.farm.world.stop(4, Stop::PowerCut);
+        scene.farm.world.drive(4).disk.restore(&right[4]);
+        scene.farm.world.start(4);
+        scene.farm.pass(10 * SECOND);
+        if is_full {
+            scene.farm.world.stop(5, Stop::Crash);
+            scene.farm.world.drive(4).leave_only(0);
+        }
+        scene.farm.pass(60 * SECOND);
+        scene.farm.world.drive(4).leave_only(1 << 30);
+        scene.put_in(&right, 0..3);
+        scene.keep(&[0, 1, 2]);
+        (scene.read() == Ok(NEW)).then_some(()).ok_or("the fourth fragment is gone".into())
+    });
 }
 
 /// One right folder returns alone, and forgets the file. Three more follow.
@@ -291,20 +319,30 @@ fn a_write_outlasts_three_disks_that_go_back_by_a_moment() {
     scene.assert_hides_no_loss();
 }
 
-#[test]
-#[ignore = "known issue: salvage-overwrites"]
-fn a_salvage_keeps_a_stripe_over_which_a_write_was_half_sent() {
-    let mut scene = Scene::new(0);
-    let (mount, file) = (scene.farm.world.add_node(None, Locking::Eager), scene.file);
-    scene.farm.call(mount, async move |client| client.set_xattr(file, "user.a".into(), LINE, None).await);
-    scene.farm.pass(SECOND);
-    scene.farm.world.network.block(&both_ways((0..4).map(|server| (mount, server))));
+/// The servers that it reaches keep `NEW` as a prepared entry. Leaves all stopped.
+fn send_only_to(scene: &mut Scene, mount: NodeId, reached: Range<NodeId>) {
+    let (file, missed) = (scene.file, (0..SET_SIZE).filter(|server| !reached.contains(server)));
+    scene.farm.world.network.block(&both_ways(missed.map(|server| (mount, server))));
     let _cut_short = scene.farm.begin(mount, async move |client| client.write(file, 0, NEW).await);
     scene.farm.pass(10 * MILLISECOND);
     scene.stop_all();
-    scene.put_in(&scene.old.clone(), 0..3);
-    scene.keep(&[0, 1, 2, 3, 4, 5]);
-    scene.assert_reads(&OLD);
+}
+
+/// The three lost disks may have had the write, so only the operator can say that it is to be dropped.
+#[test]
+fn a_salvage_keeps_a_stripe_over_which_a_write_was_half_sent() {
+    for (reached, others) in [(4..6, &[0, 1, 2, 3][..]), (3..6, &[0, 1, 2])] {
+        let mut scene = Scene::new(0);
+        let (mount, file) = (scene.farm.world.add_node(None, Locking::Eager), scene.file);
+        scene.farm.call(mount, async move |it| it.set_xattr(file, "user.a".into(), LINE, None).await);
+        scene.farm.pass(SECOND);
+        send_only_to(&mut scene, mount, reached);
+        scene.put_in(&scene.old.clone(), 0..3);
+        scene.keep(&[0, 1, 2, 3, 4, 5]);
+        scene.assert_hides_no_loss();
+        scene.keep(others);
+        scene.assert_reads(&OLD);
+    }
 }
 
 /// Server 2 has every stripe, but gives no fragment of a file until it has taken the later attribute.

@@ -12,12 +12,14 @@ use sixfold_fs::{Client, Rename, Result};
 use sixfold_protocol::timing::IDLE_AFTER;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
+use super::failover::stop_gently;
 use super::slowest_call::Slowest;
 use super::{Farm, LINE, MILLISECOND, PROMPT, Program, SECOND, both_ways, create, home_of, on_cases};
 use crate::Verdict;
 use crate::dice::Dice;
 use crate::world::{Flaw, NodeId, Stop};
 
+const BUSY: Limp = Limp::Processor(Duration::from_micros(150));
 static MEGABYTE: [u8; 1_000_000] = [7; _];
 
 /// Six mounts that write and read six shared files, and publish files by rename. The load is light.
@@ -281,14 +283,54 @@ fn the_first_writers_of_an_idle_set_wait_under_a_second_for_a_home_that_limps() 
     });
 }
 
-/// All six servers have short queues, and keep up. That is taken for an overload, so the far one keeps its work.
+/// The other servers have short queues, and keep up.
+fn limp_in_a_busy_set_stalls_nothing(limp: Limp) {
+    stalls_nothing(|load, is_on| {
+        load.peers().for_each(|peer| BUSY.set(&mut load.farm, peer, is_on));
+        load.farm.pass(SECOND);
+        limp.set(&mut load.farm, load.victim, is_on);
+    });
+}
+
+#[test]
+fn one_far_server_of_a_busy_set_stalls_nothing() {
+    limp_in_a_busy_set_stalls_nothing(Limp::Link(Flaw::Delay(400 * MILLISECOND)));
+}
+
+#[test]
+fn one_hung_disk_in_a_busy_set_stalls_nothing() {
+    limp_in_a_busy_set_stalls_nothing(Limp::Disk(5 * SECOND));
+}
+
 #[test]
 #[ignore = "known issue: limping-in-a-busy-set"]
-fn one_far_server_of_a_busy_set_stalls_nothing() {
+fn a_server_of_a_busy_set_whose_round_trips_take_200_ms_stalls_nothing() {
+    limp_in_a_busy_set_stalls_nothing(Limp::Link(Flaw::Delay(100 * MILLISECOND)));
+}
+
+#[test]
+fn a_rolling_restart_of_a_busy_set_stalls_nothing() {
+    on_cases(2, |seed| {
+        let mut load = LightLoad::new(seed);
+        (0..SET_SIZE).for_each(|server| BUSY.set(&mut load.farm, server, true));
+        for server in 0..SET_SIZE {
+            load.run(SECOND);
+            stop_gently(&mut load.farm, server);
+            load.farm.world.start(server);
+            load.farm.await_health()?;
+        }
+        load.run(SECOND);
+        load.verdict()
+    });
+}
+
+#[test]
+#[ignore = "known issue: far-fifth"]
+fn a_far_server_stalls_nothing_while_another_is_down() {
     stalls_nothing(|load, is_on| {
-        load.peers().for_each(|peer| Limp::Processor(MILLISECOND * 3 / 20).set(&mut load.farm, peer, is_on));
-        load.farm.pass(SECOND);
-        Limp::Link(Flaw::Delay(400 * MILLISECOND)).set(&mut load.farm, load.victim, is_on);
+        let (dead, limp) = (load.peers().next().unwrap(), Limp::Link(Flaw::Delay(100 * MILLISECOND)));
+        limp.set(&mut load.farm, load.victim, is_on);
+        if is_on { load.farm.world.stop(dead, Stop::Crash) } else { load.farm.world.start(dead) }
     });
 }
 

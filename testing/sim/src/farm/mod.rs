@@ -21,6 +21,7 @@ mod mixes;
 mod notices;
 mod page_leases;
 mod pauses;
+mod peak;
 mod readers_locks;
 mod rebuilds;
 mod recalls;

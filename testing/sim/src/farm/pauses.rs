@@ -254,7 +254,6 @@ fn servers_that_are_away_in_turn_never_put_a_lock_in_doubt() {
 }
 
 #[test]
-#[ignore = "known issue: many-locks-outlast-their-machine"]
 fn a_dead_machines_locks_are_free_in_ten_seconds_however_many_it_had() {
     let mut farm = Farm::slower(0);
     let mounts = farm.mounts(2);
@@ -305,6 +304,27 @@ fn a_machine_whose_clocks_stood_still_sees_what_was_written_meanwhile() {
         }
         farm.world.network.unblock(&cut);
         assert_eq!(farm.attempt(reader, size), Ok(LINE.len()), "seed {seed}");
+    }
+}
+
+/// The home goes on before it hears from its peers again.
+#[test]
+#[ignore = "known issue: server-with-a-stopped-clock"]
+fn a_home_whose_clocks_stood_still_serves_nothing_stale() {
+    for seed in 0..12 {
+        let mut farm = Farm::new(seed);
+        let (file, reader, writer) = (farm.make_file(), farm.mount(), farm.mount());
+        let home = home_of(file);
+        farm.call(reader, async move |client| client.append(file, LINE).await);
+        let cut = both_ways((0..SET_SIZE).chain([writer]).filter(|it| *it != home).map(|it| (home, it)));
+        farm.world.pause(home);
+        farm.world.pause(reader);
+        farm.world.network.block(&cut);
+        farm.call(writer, async move |client| client.append(file, LINE).await);
+        farm.world.thaw(home);
+        farm.world.resume(reader);
+        let size = farm.attempt(reader, async move |client| Ok(client.read(file, 0, 1000).await?.len()));
+        assert_ne!(size, Ok(LINE.len()), "seed {seed}: the read went by an old lease");
     }
 }
 
@@ -494,4 +514,10 @@ fn a_far_mount_moves_a_directory_into_a_busy_tree() {
 fn a_far_mount_moves_a_directory_however_deep_the_tree_and_however_slow_its_votes() {
     move_from_afar::<20>(150);
     move_from_afar::<5>(600);
+}
+
+#[test]
+#[ignore = "known issue: far-directory-move"]
+fn a_mount_that_is_most_of_a_second_away_moves_a_directory_into_a_busy_tree() {
+    move_from_afar::<5>(900);
 }

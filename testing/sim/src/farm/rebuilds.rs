@@ -134,10 +134,14 @@ impl Farm {
 
     /// What `sixfold heal --give-up` asks of the servers.
     pub(super) fn give_up(&mut self) {
+        self.give_up_on(0..SET_SIZE);
+    }
+
+    pub(super) fn give_up_on(&mut self, slots: impl IntoIterator<Item = usize>) {
         let admin = self.admin();
-        for slot in 0..SET_SIZE {
+        for slot in slots {
             let health = self.world.server(slot).health();
-            let query = Query::GiveUp(health.set_aside.into_iter().chain(health.in_place).collect());
+            let query = Query::GiveUp(health.disputed_inodes().collect());
             let answer =
                 self.answer(admin, async move |client| client.ask(SetId(0).server(slot), query).await);
             assert_eq!(answer, Ok(Answer::Done));
@@ -505,6 +509,33 @@ fn two_disks_that_are_lost_under_load_are_rebuilt_with_no_salvage() {
 }
 
 #[test]
+#[ignore = "known issue: undecided-file-needs-a-salvage"]
+fn two_disks_that_are_lost_under_load_leave_no_file_waiting_for_a_salvage() {
+    for seed in 0..24 {
+        let mut farm = Farm::new(seed);
+        let sizes = lose_power_under_load(&mut farm, None);
+        start_with_two_new_disks(&mut farm);
+        if farm.await_health().is_ok() {
+            let waits = sizes.iter().any(|(file, _)| is_undecided(&mut farm, *file));
+            assert!(!waits, "seed {seed}: an undecided file waits");
+        }
+    }
+}
+
+#[test]
+#[ignore = "known issue: two-rebuilds-stall"]
+fn a_new_disk_and_an_old_one_are_rebuilt_although_a_third_has_missed_writes() {
+    let mut farm = Farm::new(0);
+    let old = farm.world.drive(1).disk.snapshot();
+    farm.make_file();
+    lose_power_under_load(&mut farm, Some(5));
+    farm.world.drive(1).disk.restore(&old);
+    farm.replace_disks(0..1);
+    (1..SET_SIZE).for_each(|server| farm.world.start(server));
+    farm.await_all(has_all_that_is_left).unwrap();
+}
+
+#[test]
 fn a_salvage_after_two_disks_are_lost_under_load_ends_the_wait_and_hides_no_loss() {
     on_cases(8, |seed| {
         let mut farm = Farm::new(seed);
@@ -585,15 +616,32 @@ fn files_beyond_repair_are_still_known_after_a_restart_and_until_they_are_delete
     }
 }
 
+fn make_file_with_a_lost_stripe(farm: &mut Farm) -> InodeId {
+    let file = farm.make_file();
+    farm.make(async move |client| client.write(file, 0, LINE).await);
+    farm.replace_disks(0..3);
+    farm.pass(5 * SECOND);
+    farm.salvage();
+    file
+}
+
+#[test]
+#[ignore = "known issue: slow-errors"]
+fn a_read_of_a_lost_stripe_fails_within_a_second_if_all_servers_answer() {
+    let mut farm = Farm::new(0);
+    let file = make_file_with_a_lost_stripe(&mut farm);
+    farm.await_all(has_all_that_is_left).unwrap();
+    let reader = farm.mounts(1)[0];
+    let (read, took) = farm.call(reader, async move |client| Ok(client.read(file, 0, LINE.len()).await));
+    read.unwrap_err();
+    assert!(took < SECOND, "the read took {took:.0?} to fail");
+}
+
 #[test]
 fn disks_are_rebuilt_beside_a_file_that_has_lost_a_stripe() {
     on_cases(4, |seed| {
         let mut farm = Farm::new(seed);
-        let file = farm.make_file();
-        farm.make(async move |client| client.write(file, 0, LINE).await);
-        farm.replace_disks(0..3);
-        farm.pass(5 * SECOND);
-        farm.salvage();
+        let file = make_file_with_a_lost_stripe(&mut farm);
         farm.replace_disks(0..1 + seed as usize % 2);
         farm.await_all(has_all_that_is_left)?;
         assert_eq!(farm.world.server(0).health().beyond_repair, [file]);

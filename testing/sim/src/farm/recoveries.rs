@@ -74,3 +74,31 @@ fn four_servers_can_read_a_file_whose_writer_died_with_the_other_two() {
         (0..first).for_each(|second| is_readable_after_a_power_cut_without(&[first, second]));
     }
 }
+
+/// A write has reached the first few servers when all lose their power. Any four come back that have it, or that lack it.
+#[test]
+fn four_servers_that_agree_can_read_a_file_that_was_being_written_when_all_lost_their_power() {
+    let pairs = (0..SET_SIZE).flat_map(|first| (0..first).map(move |second| [first, second]));
+    let cases = Vec::from_iter(pairs.flat_map(|dead| (1..SET_SIZE).map(move |reached| (dead, reached))));
+    on_cases(cases.len() as u64, |case| {
+        let (dead, reached) = cases[case as usize];
+        let back = Vec::from_iter((0..SET_SIZE).filter(|server| !dead.contains(server)));
+        if !back.iter().all(|server| (*server < reached) == (back[0] < reached)) {
+            return Ok(());
+        }
+        let mut farm = Farm::new(case);
+        let (file, writer) = (farm.make_file(), farm.world.add_node(None, Locking::Eager));
+        let append = async move |client: Client| client.append(file, LINE).await;
+        farm.call(writer, append);
+        farm.pass(2 * SECOND);
+        farm.world.trap = Some(Trap { bait: Bait::LogEntry, spared: reached as u32 });
+        farm.begin(writer, append);
+        farm.pass(PROMPT);
+        (0..SET_SIZE).chain([writer]).for_each(|node| farm.world.stop(node, Stop::PowerCut));
+        back.iter().for_each(|&server| farm.world.start(server));
+        farm.pass(10 * SECOND);
+        let reader = farm.mounts(1)[0];
+        assert_eq!(farm.attempt(reader, async move |client| client.read(file, 0, LINE.len()).await)?, LINE);
+        Ok(())
+    });
+}

@@ -96,6 +96,48 @@ fn a_change_does_not_fail_when_its_inode_is_removed_during_a_long_pause() {
     });
 }
 
+/// A mount is paused in a `chmod`, until its file has been deleted and its home has restarted. Gives the call's answer.
+fn chmod_across_a_deletion(is_made: bool, before_removal: impl FnOnce(&mut Farm)) -> Result<(), Error> {
+    let mut farm = Farm::new(0);
+    let file = farm.make_file();
+    let [changer, remover] = farm.mounts(2)[..] else { unreachable!() };
+    let chmod = |mode| {
+        async move |client: Client| {
+            client.set_attrs(file, SetAttrs { mode, ..SetAttrs::default() }).await.map(drop)
+        }
+    };
+    farm.call(changer, chmod(None));
+    let lost = [if is_made { (home_of(file), changer) } else { (changer, home_of(file)) }];
+    farm.world.network.block(&lost);
+    let answer = farm.start(changer, chmod(Some(0)));
+    farm.pass(PROMPT);
+    farm.world.pause(changer);
+    farm.restart(home_of(file)..home_of(file) + 1);
+    assert_eq!(farm.call(remover, async move |client| client.stat(file).await).0.mode == 0, is_made);
+    before_removal(&mut farm);
+    farm.call(remover, async |client| client.unlink(InodeId::ROOT, "file".into()).await);
+    farm.pass(60 * SECOND);
+    assert_eq!(farm.answer(remover, async move |client| client.stat(file).await), Err(Error::Gone(file)));
+    farm.world.resume(changer);
+    farm.wait(answer, 30 * SECOND).expect("the call ends")
+}
+
+#[test]
+fn a_change_does_not_fail_when_a_full_set_deletes_its_inode_during_a_long_pause() {
+    let fill = |farm: &mut Farm| {
+        let filler = farm.mount();
+        crate::room::fill(farm, filler);
+    };
+    assert_eq!(chmod_across_a_deletion(true, fill), Ok(()));
+}
+
+#[test]
+#[ignore = "known issue: deleted-answer"]
+fn a_change_that_was_never_made_is_told_that_its_inode_has_gone() {
+    let answer = chmod_across_a_deletion(false, |_| ());
+    assert!(matches!(answer, Err(Error::Gone(_))), "a change that was never made gave {answer:?}");
+}
+
 /// Appends to several files are under way when their mount is paused, and every server restarts after their deletion.
 #[test]
 fn each_of_a_paused_mounts_appends_gets_its_own_answer_long_after_its_file_has_gone() {

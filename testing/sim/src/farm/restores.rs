@@ -291,6 +291,57 @@ fn a_set_that_cannot_ask_the_other_serves_data_and_removes_no_name() {
     });
 }
 
+/// The machines go back whole, so their notes agree with their stores, as after a power cut.
+#[test]
+fn a_set_whose_notes_show_no_restore_removes_names_and_deletes_no_moved_file() {
+    on_cases(6, |seed| {
+        let mut scene = Move::backed_up(seed);
+        let noted = Vec::from_iter(
+            servers_of(1).map(|it| scene.farm.world.server(it).admitted_generation().unwrap()),
+        );
+        let mover = scene.farm.mount();
+        scene.make_on(mover);
+        let Move { mut farm, dirs, file, backup } = scene;
+        farm.world.stop(mover, Stop::PowerCut);
+        farm.cut_power(0);
+        farm.start_on(1, &backup);
+        servers_of(1).zip(noted).for_each(|(server, noted)| farm.world.server(server).compare_with(noted));
+        let (new, old) = (dirs[0], dirs[1]);
+        farm.make(async move |client| match seed % 3 {
+            0 => client.unlink(old, "file".into()).await,
+            1 => {
+                client.rename(old, "file".into(), old, "moved".into(), Rename::Replace).await?;
+                client.unlink(old, "moved".into()).await
+            }
+            _ => {
+                create(&client, old, "draft", Kind::File).await?;
+                client.rename(old, "draft".into(), old, "file".into(), Rename::Replace).await.map(drop)
+            }
+        });
+        farm.pass(60 * SECOND);
+        farm.start_set(0);
+        farm.await_admission(1)?;
+        farm.pass(60 * SECOND);
+        let mount = farm.mount();
+        let (found, attrs) =
+            farm.attempt(mount, async move |client| client.lookup(new, "file".into()).await)?;
+        (found == file && attrs.links == 1).then_some(()).ok_or(format!("it has {} links", attrs.links))
+    });
+}
+
+#[test]
+#[ignore = "known issue: old-name-comes-back"]
+fn a_file_that_was_moved_by_a_link_and_an_unlink_has_one_name_after_a_restore() {
+    let Move { mut farm, dirs, file, backup } = Move::backed_up(0);
+    farm.make(async move |client| {
+        client.link(file, dirs[0], "file".into()).await?;
+        client.unlink(dirs[1], "file".into()).await
+    });
+    farm.start_on(1, &backup);
+    farm.await_admission(1).unwrap();
+    assert_eq!(farm.make(names)[&file].len(), 1, "the old name is back");
+}
+
 #[test]
 #[ignore = "known issue: forgotten-set"]
 fn a_moved_file_outlasts_its_old_name_on_machines_that_have_forgotten_the_other_set() {

@@ -152,6 +152,16 @@ fn a_read_only_client_notices_reverted_servers_that_have_lost_its_file_lock() {
 }
 
 #[test]
+#[ignore = "known issue: reader-misses-a-revert"]
+fn a_client_that_has_only_read_notices_reverted_servers_that_have_restarted() {
+    let mut reader = writer_of(0);
+    reader.mount = reader.farm.mount();
+    assert!(!reader.read().unwrap().is_empty());
+    reader.sleep_through(revert_and_restart, SECOND);
+    reader.check_refuses().unwrap();
+}
+
+#[test]
 fn a_writer_hides_no_revert_by_forging_the_receipts_of_another() {
     let mut writer = writer_of(0);
     let forged = OpId { client: writer.farm.client(writer.mount).id(), counter: 1 << 60 };

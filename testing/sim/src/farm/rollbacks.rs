@@ -97,6 +97,17 @@ fn a_writer_notices_three_disks_that_go_back_by_a_moment() {
 }
 
 #[test]
+#[ignore = "known issue: mount-refuses-sound-set"]
+fn a_writer_goes_on_if_its_write_has_outlived_two_disks_that_go_back_by_a_moment() {
+    let mut writer = Writer::new(Locking::Eager, |_| (), SECOND / 100);
+    writer.swap(0..2, 0..SET_SIZE);
+    let own = std::mem::replace(&mut writer.mount, writer.farm.mount());
+    assert_eq!(writer.read(), Ok(NEW));
+    writer.mount = own;
+    writer.check_reads_new().expect("a sound set is refused");
+}
+
+#[test]
 fn a_writer_notices_two_such_disks_beside_a_server_that_was_down_even_if_it_cannot_reach_them() {
     for (locking, cut_off) in [(Locking::Eager, 0..0), (Locking::Home, 0..0), (Locking::Home, 0..2)] {
         let mut writer = Writer::new(locking, |farm| farm.world.stop(5, Stop::PowerCut), Duration::ZERO);

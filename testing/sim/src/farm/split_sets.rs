@@ -40,6 +40,31 @@ fn a_mount_that_reaches_all_six_writes_however_long_two_are_cut_off_from_the_res
     assert!(appended.is_ok(), "a write has failed with six servers in reach: {appended:?}");
 }
 
+#[test]
+#[ignore = "known issue: cut-off-server-stops"]
+fn a_mount_that_reaches_all_six_writes_after_two_that_are_cut_off_have_restarted() {
+    let mut farm = Farm::new(1);
+    let (file, mount) = (farm.make_file(), farm.mount());
+    farm.split_at(2);
+    farm.restart(0..2);
+    farm.pass(30 * SECOND);
+    farm.attempt(mount, async move |client| client.append(file, LINE).await)
+        .expect("six servers are in reach");
+}
+
+#[test]
+#[ignore = "known issue: cut-off-server-stops"]
+fn a_server_that_reaches_three_peers_catches_up() {
+    let mut farm = Farm::new(1);
+    let (file, mount) = (farm.make_file(), farm.mount());
+    farm.world.stop(0, Stop::Crash);
+    farm.call(mount, async move |client| client.append(file, LINE).await);
+    farm.world.network.block(&both_ways([(0, 1), (0, 2)].into_iter()));
+    farm.pass(10 * SECOND);
+    farm.world.start(0);
+    farm.await_health().unwrap();
+}
+
 /// The mount is there from the start, or comes only when all the servers have stopped serving.
 #[test]
 fn a_mount_writes_however_long_five_servers_have_heard_no_peer() {

@@ -106,6 +106,33 @@ fn a_disk_that_hangs_while_a_mount_misses_a_server_stalls_nothing() {
     changes_go_on(Misses::Mount, Disk::Hung, SECOND);
 }
 
+/// The mount asks for the lock of each next file ahead of its create.
+#[test]
+fn a_disk_that_hangs_while_a_mount_that_misses_a_server_fills_a_directory_stalls_nothing() {
+    on_cases(24, |case| {
+        let mut farm = Farm::new(case);
+        let writer = farm.world.add_node(None, [Locking::Home, Locking::Eager][case as usize % 2]);
+        let dir =
+            farm.call(writer, async |client| create(&client, InodeId::ROOT, "dir", Kind::Directory).await).0;
+        let mut servers = dir.group().homes();
+        farm.rng.shuffle(&mut servers);
+        let [missed, bad, ..] = servers;
+        farm.world.network.block(&both_ways([(writer, missed)].into_iter()));
+        farm.pass(4 * SECOND);
+        let creates = farm.repeat(writer, Duration::ZERO, move |client| async move {
+            create(&client, dir, client.new_id().counter.to_string(), Kind::File).await
+        });
+        farm.pass(SECOND / 10);
+        farm.pass_some_of(SECOND / 10);
+        farm.world.drive(bad).slow_down(1000 * SECOND);
+        farm.pass(SECOND);
+        let before = slowest([&creates]);
+        let next = farm.wait(creates.0, 30 * SECOND).ok_or("a create hangs")?;
+        let took = before.max(next.map_err(|error| format!("a create failed: {error}"))?);
+        (took < SECOND).then_some(()).ok_or(format!("a create took {took:.1?}"))
+    });
+}
+
 /// No leader would do better, and the mounts would end up passing the lock round.
 #[test]
 fn a_home_keeps_its_callers_if_the_server_that_it_misses_is_dead() {

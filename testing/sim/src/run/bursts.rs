@@ -11,7 +11,7 @@ use sixfold_protocol::access::Role;
 use super::Run;
 use crate::Verdict;
 use crate::call::{Call, Ending, Handle, Output};
-use crate::check::Service;
+use crate::check::{Harm, Service};
 use crate::dice::Dice;
 use crate::fault::{Fault, Remedy};
 use crate::history::{Caller, TaskId};
@@ -232,7 +232,12 @@ impl Run {
             // Long enough that the others cannot just wait for it to come back.
             time += Service::DELAYED.wait_max * u32::from(self.rng.bool());
         }
-        for remedy in fault.strike(node, &mut self.world, &mut self.rng) {
+        let (now, remedies) = (self.world.now(), fault.strike(node, &mut self.world, &mut self.rng));
+        if remedies.is_empty() && fault != Fault::ClockJump {
+            self.history.spells.push((Harm::Upset, now..now));
+        }
+        for remedy in remedies {
+            self.history.spells.extend(remedy.harm().map(|harm| (harm, now..time)));
             self.world.note(format_args!("until {:.6}: {remedy:?}", time.as_secs_f64()));
             self.cues.book(time, Cue::Remedy(remedy));
             time += self.rng.millis(1..2_000);
@@ -299,7 +304,7 @@ impl Run {
             call = Call::Stat(handle);
         }
         let lost = self.lost == Some(node);
-        let service = if lost { Service::BOUNDED } else { self.plan.scenario.service() };
+        let service = if lost { Service::TIED } else { self.plan.scenario.service() };
         let referenced =
             open == Some(handle) && self.plan.scenario.keeps_open_refs() && self.lost != Some(task.node);
         self.history.begin(&mut self.world, Caller { task: id, node, service, referenced }, call);

@@ -113,7 +113,7 @@ impl Run {
                     let call = calls.get_mut(id).and_then(Vec::pop).unwrap_or(Call::Lookup(name));
                     let service = match lost {
                         [] => Service::PROMPT,
-                        _ if lost.contains(&node) => Service::BOUNDED,
+                        _ if lost.contains(&node) => Service::TIED,
                         _ => Service::DELAYED,
                     };
                     self.history.begin(

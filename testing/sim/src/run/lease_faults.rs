@@ -15,7 +15,7 @@ use super::bursts::Task;
 use crate::Verdict;
 use crate::agenda::Agenda;
 use crate::call::{Call, Handle, Place};
-use crate::check::Service;
+use crate::check::{Harm, Service};
 use crate::dice::Dice;
 use crate::fault::{Fault, Remedy};
 use crate::history::{Caller, TaskId};
@@ -223,7 +223,7 @@ impl Run {
                 return self.read_soon(round, round.reader, self.world.now() + wait);
             }
         };
-        if let Some(task) = self.begin_on(node, call, Service::BOUNDED)
+        if let Some(task) = self.begin_on(node, call, Service::TIED)
             && let Step::Change(_) = step
         {
             round.changing.push(task);
@@ -274,7 +274,14 @@ impl Run {
         // The longer ones outlast the connections.
         let millis = if self.rng.one_in(4) { 3_000..5_000 } else { 50..2_500 };
         let until = self.world.now() + Duration::from_millis(self.rng.u64(millis));
-        remedies.into_iter().for_each(|remedy| round.steps.book(until, Step::Remedy(remedy)));
+        let now = self.world.now();
+        if remedies.is_empty() || matches!(mishap, Mishap::HomeRedialsUnheard) {
+            self.history.spells.push((Harm::Upset, now..now));
+        }
+        for remedy in remedies {
+            self.history.spells.extend(remedy.harm().map(|harm| (harm, now..until)));
+            round.steps.book(until, Step::Remedy(remedy));
+        }
     }
 
     /// Has a home take long session leases, lose those sessions, and lock a file under short ones. The reader's old
@@ -306,6 +313,7 @@ impl Run {
         self.begin_on(reader, Call::Stat(file), Service::BOUNDED);
         self.pass_about(100)?;
         self.world.network.unblock(&cut);
+        self.history.spells.push((Harm::Links(cut), Duration::ZERO..self.world.now()));
         Ok(())
     }
 

@@ -14,6 +14,7 @@ mod trap;
 mod votes;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -76,6 +77,8 @@ pub(crate) struct World {
     nodes: Vec<Node>,
     /// By set, the server that has lost synced data, and how.
     forgetful: Vec<Option<(NodeId, Damage)>>,
+    /// When a node was stopped or paused, and when it then ran again.
+    absences: Vec<(NodeId, Duration, Option<Duration>)>,
     attacker: Option<Attacker>,
     /// A mount whose requests a test makes invalid.
     pub(crate) forger: Option<NodeId>,
@@ -110,6 +113,7 @@ impl World {
             plan: plan.clone(),
             nodes: Vec::new(),
             forgetful: vec![None; plan.sets],
+            absences: Vec::new(),
             attacker: None,
             forger: None,
             signed: None,
@@ -212,6 +216,18 @@ impl World {
         paused_before + paused_since.map_or(Duration::ZERO, |since| self.now() - since)
     }
 
+    /// Every stop or pause of a node, as far as it has come.
+    pub(crate) fn absences(&self) -> impl Iterator<Item = (NodeId, Range<Duration>)> {
+        self.absences.iter().map(|(node, from, until)| (*node, *from..until.unwrap_or(self.now())))
+    }
+
+    fn end_absence(&mut self, node: NodeId) {
+        let runs = self.nodes[node].process.is_some();
+        for (.., until) in self.absences.iter_mut().filter(|(absent, ..)| runs && *absent == node) {
+            until.get_or_insert(self.time.get());
+        }
+    }
+
     /// When another node last got a message from each server of `set`.
     pub(crate) fn heard(&self, set: SetId) -> Vec<Duration> {
         set.servers().map(|server| self.nodes[usize::from(server.0)].heard).collect()
@@ -263,12 +279,16 @@ impl World {
             if let Err(error) = self.nodes[node].boot(&mut self.rng) {
                 self.fail(node, &error);
             }
+            if self.nodes[node].paused_since.is_none() {
+                self.end_absence(node);
+            }
         }
     }
 
     pub(crate) fn stop(&mut self, node: NodeId, how: Stop) {
         self.note(format_args!("node {node} stops: {how:?}"));
         self.resume(node);
+        self.absences.push((node, self.now(), None));
         self.network.close_all(node, how.notice());
         let Node { process, drive, stop, wake, readable, unsent, .. } = &mut self.nodes[node];
         drive.abandon_jobs(how);
@@ -287,9 +307,11 @@ impl World {
 
     pub(crate) fn pause(&mut self, node: NodeId) {
         self.nodes[node].paused_since.get_or_insert(self.time.get());
+        self.absences.push((node, self.now(), None));
     }
 
     pub(crate) fn resume(&mut self, node: NodeId) {
+        self.end_absence(node);
         let paused = self.paused(node);
         let node = &mut self.nodes[node];
         (node.paused_before, node.paused_since) = (paused, None);

@@ -14,13 +14,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use sixfold_log::Object;
 use sixfold_protocol::item::Key;
+use sixfold_protocol::level::Level;
 use sixfold_protocol::metadata::AdvisoryLockId;
-use sixfold_protocol::{WallTime, unless_planted, wire};
+use sixfold_protocol::{InodeId, WallTime, unless_planted, wire};
 
-use crate::inode::{FILE_LOCKS_MAX, FileLock, InodeState, LockRecord, Standing};
+use crate::inode::{FILE_LOCKS_MAX, FileLock, FileLockOwner, InodeState, LockRecord, Standing};
 use crate::ops::{PageHolder, Step};
 use crate::{Error, validate};
 
+/// One is kept for the page lease.
+pub(super) const RECORDS_MAX: usize = FILE_LOCKS_MAX + 1;
 /// A change to a file's locks clears away those that lapsed longer ago than this.
 const LAPSED_KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -39,6 +42,8 @@ pub(in crate::ops) struct Table {
     queue: BTreeMap<u64, FileLock>,
     /// The records that must be written or removed. Only these go into the log entry.
     changed: BTreeSet<Slot>,
+    /// How many exclusive locks those changes grant to programs.
+    exclusive_grants: u64,
 }
 
 /// Where a record is stored.
@@ -83,8 +88,9 @@ impl Table {
     pub(in crate::ops) fn store(mut self, inode: &mut Object<InodeState>) -> Step<()> {
         // An unlock or a conversion can add a range too.
         let of_readers = self.held().chain(self.queue.values()).filter(|lock| lock.id().is_readers()).count();
-        // A page lease takes a record, but none of the ranges that programs may have.
-        let held = self.held().filter(|lock| !lock.is_page_lease()).count().max(self.holders.len());
+        // A page lease takes none of the ranges that programs may have. But a leader of level 2 reads no extra record.
+        let records = if inode.level() < Level::THIRD { self.holders.len() } else { 0 };
+        let held = self.held().filter(|lock| !lock.is_page_lease()).count().max(records);
         if held + self.queue.len() > FILE_LOCKS_MAX || of_readers > FILE_LOCKS_MAX / 2 {
             return Err(Error::TooManyFileLocks.into());
         }
@@ -96,7 +102,9 @@ impl Table {
         for (key, value) in self.take_changes() {
             inode.store_item(key, value);
         }
+        let grants = std::mem::take(&mut self.exclusive_grants) * u64::from(inode.level() >= Level::THIRD);
         let state = inode.state_mut();
+        state.exclusive_grants = state.exclusive_grants.wrapping_add(grants);
         state.file_locks = (self.holders.len() + self.queue.len()) as u32;
         let lapsed = self.holders.iter().filter(|record| record.has_lapsed()).count() as u32;
         state.lapsed_locks = (lapsed > 0).then_some(lapsed);
@@ -130,9 +138,38 @@ impl Table {
             if self.obstacle(&self.queue[&place], place).is_none()
                 && let Some(lock) = self.queue.remove(&place)
             {
-                self.evict_lapsed(&lock);
+                self.begin_grant(&lock);
                 self.add_holder(LockRecord::first(lock, None));
             }
+        }
+    }
+
+    fn begin_grant(&mut self, lock: &FileLock) {
+        self.evict_lapsed(lock);
+        self.exclusive_grants += u64::from(lock.exclusive && !lock.is_page_lease());
+    }
+
+    pub(super) fn waiters(&self) -> impl Iterator<Item = &FileLock> {
+        self.queue.values()
+    }
+
+    /// The holders, lapsed or not, without that of the page lease.
+    pub(super) fn programs(&self) -> impl Iterator<Item = &LockRecord> {
+        self.holders.iter().filter(|record| !record.locks[0].is_page_lease())
+    }
+
+    /// The holders that keep an owner waiting, each with only the first lock that does.
+    pub(super) fn awaited_by(&self, owner: FileLockOwner) -> impl Iterator<Item = LockRecord> {
+        let wanted = Vec::from_iter(self.waiters().filter(|lock| lock.owner == owner));
+        self.programs().filter(|record| !record.has_lapsed()).filter_map(move |record| {
+            let held = record.locks.iter().find(|held| wanted.iter().any(|lock| conflict(held, lock)))?;
+            Some(LockRecord { locks: vec![held.clone()], ..*record })
+        })
+    }
+
+    pub(super) fn note_wait(&mut self, token: AdvisoryLockId, at: InodeId) {
+        for record in self.remove_holders(|record| record.has_token(token) && record.waits_at != Some(at)) {
+            self.add_holder(LockRecord { waits_at: Some(at), ..record });
         }
     }
 
@@ -196,7 +233,7 @@ impl Table {
 
     /// Adds a lock to those with this token, in place of whatever they have on its bytes.
     pub(in crate::ops) fn lock(&mut self, token: u64, mut lock: FileLock) {
-        self.evict_lapsed(&lock);
+        self.begin_grant(&lock);
         let mut locks =
             self.take_out(AdvisoryLockId { serial: token, ..lock.id() }, &lock.bytes, lock.serial);
         locks.retain(|held| {
@@ -208,13 +245,19 @@ impl Table {
             !merges
         });
         locks.push(lock);
-        self.add_holder(LockRecord { token, place: None, locks, lapsed_at: None });
+        self.add_holder(LockRecord { token, place: None, locks, lapsed_at: None, waits_at: None });
     }
 
     pub(super) fn unlock(&mut self, token: AdvisoryLockId, bytes: &Range<u64>, serial: u64) {
         let locks = self.take_out(token, bytes, serial);
         if !locks.is_empty() {
-            self.add_holder(LockRecord { token: token.serial, place: None, locks, lapsed_at: None });
+            self.add_holder(LockRecord {
+                token: token.serial,
+                place: None,
+                locks,
+                lapsed_at: None,
+                waits_at: None,
+            });
         }
     }
 
@@ -258,7 +301,7 @@ impl Table {
 
 impl LockRecord {
     fn first(lock: FileLock, place: Option<u64>) -> Self {
-        Self { token: lock.serial, place, locks: vec![lock], lapsed_at: None }
+        Self { token: lock.serial, place, locks: vec![lock], lapsed_at: None, waits_at: None }
     }
 
     fn id(&self) -> AdvisoryLockId {
@@ -307,7 +350,7 @@ fn records(inode: &mut Object<InodeState>, keys: Range<Key>) -> Step<Vec<LockRec
         return Ok(Vec::new());
     }
     inode.item_among(&keys.start, || Key::family(Key::ADVISORY_LOCKS))?;
-    let items = inode.items(keys, FILE_LOCKS_MAX)?;
+    let items = inode.items(keys, RECORDS_MAX)?;
     let decode = |(key, value): (Key, Bytes)| {
         let record: LockRecord = inode.decode(&key, &value)?;
         let is_sound = |lock: &FileLock| lock.id() == record.id() && validate::file_lock(lock).is_ok();

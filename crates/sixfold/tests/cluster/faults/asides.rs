@@ -15,7 +15,7 @@ fn restart_with_aside(cluster: &Cluster, inode: InodeId, is_disputed: bool) {
     let mut store =
         Store::open(FolderDisk::open(cluster.data(0)).unwrap(), identity, Options::default()).unwrap();
     let replaced_by = store.replica(inode).unwrap().replica_state.last;
-    let aside = Aside { inode, replaced_by, outvoted_by: None, is_disputed };
+    let aside = Aside { inode, replaced_by, is_disputed, ..Aside::default() };
     let version = Version { seq: replaced_by.seq + 1, ..replaced_by };
     for record in [WalRecord::SetAside(aside), WalRecord::Whole(version, Metadata::default())] {
         store.log(InodeId::END, record).unwrap();

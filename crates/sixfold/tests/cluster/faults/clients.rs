@@ -10,7 +10,7 @@ use sixfold_protocol::SET_SIZE;
 use sixfold_protocol::timing::FORWARD_OVER_AFTER;
 
 use super::cluster_for_load;
-use super::history::MOUNT_DIED;
+use super::excuses::Fault;
 use super::load::{BUSY, Load};
 use crate::support::{Cluster, Node};
 
@@ -21,9 +21,9 @@ const MODES: [&str; 2] = ["--locking eager", "--locking home"];
 fn the_others_carry_on_as_clients_are_killed() {
     for mode in MODES {
         let cluster = cluster_for_load(mode);
-        let load = Load::start(&cluster, &MOUNT_DIED);
+        let load = Load::start(&cluster);
         for victim in [0, 1] {
-            cluster.kill([Node::Client(victim)]);
+            load.kill_mount(victim);
             load.await_progress(&BUSY[victim + 1..]);
         }
         load.check();
@@ -34,11 +34,13 @@ fn the_others_carry_on_as_clients_are_killed() {
 fn no_call_fails_while_each_client_in_turn_is_paused() {
     for mode in MODES {
         let cluster = cluster_for_load(mode);
-        let load = Load::start(&cluster, &[]);
+        let load = Load::start(&cluster);
         for victim in BUSY {
-            cluster.signal(Node::Client(victim), Signal::STOP);
-            load.await_progress(&BUSY.into_iter().filter(|&mount| mount != victim).collect::<Vec<_>>());
-            cluster.signal(Node::Client(victim), Signal::CONT);
+            load.during(Fault::PausedMount(victim), || {
+                cluster.signal(Node::Client(victim), Signal::STOP);
+                load.await_progress(&BUSY.into_iter().filter(|&mount| mount != victim).collect::<Vec<_>>());
+                cluster.signal(Node::Client(victim), Signal::CONT);
+            });
             load.await_progress(&BUSY);
         }
         load.check();

@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::process::ExitStatusExt;
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 use std::{fs, thread};
@@ -9,6 +10,7 @@ use std::{fs, thread};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::cluster_for_load;
+use super::excuses::Fault;
 use super::load::{BUSY, Load};
 use crate::support::{Cluster, Node, eventually};
 
@@ -18,14 +20,20 @@ const LONG_OUTAGE: Duration = Duration::from_secs(9);
 #[test]
 fn no_call_on_a_hard_mount_fails_or_happens_twice_in_a_long_outage() {
     let cluster = cluster_for_load("--hard");
-    let load = Load::start(&cluster, &[]);
-    (0..3).for_each(|server| cluster.signal(Node::Server(server), Signal::STOP));
-    cluster.kill((3..6).map(Node::Server));
-    thread::sleep(LONG_OUTAGE);
-    (0..3).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
-    cluster.dev("start --servers").succeeded();
-    load.await_progress(&BUSY);
+    let load = Load::start(&cluster);
+    sit_out_a_long_outage(&cluster, &load);
     load.check();
+}
+
+pub(super) fn sit_out_a_long_outage(cluster: &Cluster, load: &Load) {
+    load.during(Fault::HardOutage, || {
+        (0..3).for_each(|server| cluster.signal(Node::Server(server), Signal::STOP));
+        cluster.kill((3..6).map(Node::Server));
+        thread::sleep(LONG_OUTAGE);
+        (0..3).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+        cluster.dev("start --servers").succeeded();
+    });
+    load.await_progress(&BUSY);
 }
 
 /// A program that has a file open, and makes one append once its input ends. It handles `SIGINT` and `SIGCHLD`,
@@ -38,8 +46,13 @@ print(flush=True)
 sys.stdin.read()
 os.close(1)
 os._exit(0 if libc.write(file, b'line', 4) == 4 else ctypes.get_errno())";
+    start_python(script, &cluster.path(0, name))
+}
+
+/// Returns once the script has printed a line.
+fn start_python(script: &str, path: &Path) -> Child {
     let mut python = Command::new("python3");
-    python.args(["-c", script]).arg(cluster.path(0, name)).stdin(Stdio::piped()).stdout(Stdio::piped());
+    python.args(["-c", script]).arg(path).stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut child = python.spawn().unwrap();
     BufReader::new(child.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
     child
@@ -74,4 +87,25 @@ fn a_signal_ends_a_wait_on_a_hard_mount_unless_it_is_routine() {
     assert_eq!(interrupted.wait().unwrap().code(), Some(libc::EINTR));
     assert_eq!(killed.wait().unwrap().signal(), Some(libc::SIGTERM));
     assert_eq!(names.map(|name| fs::read_to_string(cluster.path(1, name)).unwrap()), ["line", "", ""]);
+}
+
+/// The append waits for the page lease of a machine that is paused.
+#[test]
+fn no_handled_signal_ends_a_wait_while_the_servers_are_there() {
+    let cluster = Cluster::up("--sets 1 --hard --locking eager");
+    fs::write(cluster.path(1, "file"), "first ").unwrap();
+    let mut appender = appender(&cluster, "file");
+    let script = "import mmap, os, sys
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+print(mapping[0], flush=True)
+sys.stdin.read()";
+    let mut mapper = start_python(script, &cluster.path(1, "file"));
+    cluster.pause(Node::Client(1));
+    begin_append(&mut appender);
+    kill_process(Pid::from_child(&appender), Signal::INT).unwrap();
+    let code = appender.wait().unwrap().code();
+    cluster.signal(Node::Client(1), Signal::CONT);
+    mapper.wait().unwrap();
+    assert_eq!(code, Some(0), "the append has failed");
+    assert_eq!(fs::read_to_string(cluster.path(0, "file")).unwrap(), "first line");
 }

@@ -35,7 +35,7 @@ fn heal_and_check(cluster: &Cluster, mut load: Load) {
 fn an_empty_disk_is_filled_while_files_keep_changing() {
     let cluster = cluster_for_load("");
     fs::write(cluster.path(0, "quiet"), noise(1, 8 * MIB)).unwrap();
-    let load = Load::start(&cluster, &[]);
+    let load = Load::start(&cluster);
     cluster.kill([Node::Server(PATIENT)]);
     fs::remove_dir_all(cluster.data(PATIENT)).unwrap();
     heal_and_check(&cluster, load);
@@ -48,7 +48,7 @@ fn an_old_disk_brings_back_nothing_old() {
     let (data, copy) = (cluster.data(PATIENT), cluster.dir.join("copy"));
     fs::write(cluster.path(0, "changed"), noise(1, MIB)).unwrap();
     fs::create_dir_all(cluster.path(0, "deleted/inner")).unwrap();
-    let load = Load::start(&cluster, &[]);
+    let load = Load::start(&cluster);
     cluster.kill([Node::Server(PATIENT)]);
     Ran::new(Command::new("cp").arg("-a").args([&data, &copy])).succeeded();
     revive(&cluster);

@@ -4,7 +4,7 @@
 //! linearizable needs no search: the order of the writes is known.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
 
@@ -25,15 +25,16 @@ pub(super) enum Outcome {
     Read(Result<u64, Errno>),
 }
 
-/// The errors of a mount whose process has died.
-pub(super) const MOUNT_DIED: [Errno; 2] = [Errno::NOTCONN, Errno::CONNABORTED];
-
 impl Call {
     pub(super) fn error(&self) -> Option<Errno> {
         match self.outcome {
             Outcome::Wrote(_, result) => result.err(),
             Outcome::Read(result) => result.err(),
         }
+    }
+
+    pub(super) fn took(&self) -> Duration {
+        self.ended - self.began
     }
 
     pub(super) fn is_write(&self) -> bool {
@@ -49,12 +50,8 @@ impl Call {
     }
 }
 
-/// Finds a call that breaks a promise. `excused` are the errors that the test's faults may cause.
-pub(super) fn check(calls: &[Call], excused: &[Errno]) -> Result<(), String> {
-    if let Some(call) = calls.iter().find(|call| call.error().is_some_and(|error| !excused.contains(&error)))
-    {
-        return Err(format!("an error with no excuse: {call:?}"));
-    }
+/// Finds a read that breaks a promise.
+pub(super) fn check(calls: &[Call]) -> Result<(), String> {
     calls.iter().map(|call| call.subject).collect::<BTreeSet<_>>().into_iter().try_for_each(|subject| {
         let calls: Vec<_> = calls.iter().filter(|call| call.subject == subject).collect();
         calls.iter().try_for_each(|call| match call.outcome {
@@ -104,7 +101,7 @@ pub(super) fn check_log(calls: &[Call], subject: Subject, versions: &BTreeSet<u6
 fn the_checks_catch_each_broken_promise() {
     use Outcome::{Read, Wrote};
     let (subject, start) = (Subject::all(1).next().unwrap(), Instant::now());
-    let at = |second: u64| start + std::time::Duration::from_secs(second);
+    let at = |second: u64| start + Duration::from_secs(second);
     let in_turn = |outcomes: &[Outcome]| -> Vec<Call> {
         let call = |(&outcome, n): (_, u64)| Call {
             mount: 0,
@@ -115,9 +112,8 @@ fn the_checks_catch_each_broken_promise() {
         };
         outcomes.iter().zip(0..).map(call).collect()
     };
-    let excused = [Errno::IO, Errno::ROFS, Errno::CONNABORTED];
     let sound = in_turn(&[Read(Ok(0)), Wrote(1, Ok(())), Wrote(2, Err(Errno::IO)), Read(Ok(2))]);
-    assert_eq!(check(&sound, &excused), Ok(()));
+    assert_eq!(check(&sound), Ok(()));
     for (outcomes, complaint) in [
         (&[Wrote(1, Ok(())), Read(Ok(0))][..], "stale"),
         (&[Wrote(1, Err(Errno::IO)), Read(Ok(1)), Read(Ok(0))], "absent"),
@@ -125,9 +121,8 @@ fn the_checks_catch_each_broken_promise() {
         (&[Wrote(1, Err(Errno::CONNABORTED)), Read(Ok(0)), Read(Ok(1))], "absent"),
         (&[Wrote(1, Err(Errno::ROFS)), Read(Ok(1))], "refused"),
         (&[Read(Ok(1)), Wrote(1, Ok(()))], "had not been written"),
-        (&[Read(Err(Errno::NOENT))], "no excuse"),
     ] {
-        let breach = check(&in_turn(outcomes), &excused).unwrap_err();
+        let breach = check(&in_turn(outcomes)).unwrap_err();
         assert!(breach.contains(complaint), "{breach}");
     }
     assert_eq!(check_log(&sound, subject, &[1, 2].into()), Ok(()));

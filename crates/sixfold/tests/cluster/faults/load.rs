@@ -1,5 +1,6 @@
 //! Programs that write and read through several mounts while a test does its damage. Every call is kept.
 
+use std::cell::RefCell;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
@@ -8,9 +9,10 @@ use std::{io, panic};
 
 use rustix::io::Errno;
 
-use super::history::{self, Call, MOUNT_DIED, Outcome};
+use super::excuses::{self, Fault, MOUNT_DIED, Spell};
+use super::history::{self, Call, Outcome};
 use super::subject::{Kind, Reader, Subject, Writer};
-use crate::support::{Cluster, eventually};
+use crate::support::{Cluster, Node, eventually};
 
 /// The mounts that carry the load. Each writes its own subjects, and reads those of the next.
 pub(super) const BUSY: [usize; 3] = [0, 1, 2];
@@ -27,21 +29,38 @@ pub(super) struct Load<'a> {
     resting: Arc<AtomicUsize>,
     /// Each with its mount.
     programs: Vec<(usize, JoinHandle<()>)>,
-    excused: Vec<Errno>,
+    spells: RefCell<Vec<Spell>>,
 }
 
 impl<'a> Load<'a> {
-    /// Returns once every program is at work. Any error but the `excused` will fail the test.
-    pub(super) fn start(cluster: &'a Cluster, excused: &[Errno]) -> Self {
-        let (calls, stopping, programs) = Default::default();
+    /// Returns once every program is at work.
+    pub(super) fn start(cluster: &'a Cluster) -> Self {
+        let (calls, stopping, programs, spells) = Default::default();
         let resting = Arc::new(COLD.into());
-        let mut load = Self { cluster, calls, stopping, resting, programs, excused: excused.into() };
+        let mut load = Self { cluster, calls, stopping, resting, programs, spells };
         for subject in Subject::all(BUSY.len()) {
             load.keep_writing(subject, Writer::create(subject, &cluster.path(subject.writer, "")), 0);
             load.keep_reading(subject);
         }
         load.await_progress(&BUSY);
         load
+    }
+
+    /// Runs `work`, which brings a fault about, and returns once that can cost no new call anything.
+    pub(super) fn during(&self, fault: Fault, work: impl FnOnce()) {
+        let began = Instant::now();
+        work();
+        self.spells.borrow_mut().push((fault, began..Instant::now()));
+    }
+
+    /// Kills a mount, and waits until its programs have found out.
+    pub(super) fn kill_mount(&self, mount: usize) {
+        self.during(Fault::DeadMount(mount), || {
+            self.cluster.kill([Node::Client(mount)]);
+            let has_ended =
+                |(theirs, program): &(_, JoinHandle<()>)| *theirs != mount || program.is_finished();
+            eventually("its programs end", || self.programs.iter().all(has_ended));
+        });
     }
 
     /// Ends the programs on one mount for the time of `work`, as an operator does who takes a machine off the farm.
@@ -139,13 +158,21 @@ impl<'a> Load<'a> {
         self.cluster.crash_and_remount(COLD);
         let readers = self.read_cold();
         let calls = self.calls.lock().unwrap();
-        history::check(&calls, &self.excused).unwrap();
+        history::check(&calls).unwrap();
         for (subject, reader) in readers {
             let reader = reader.unwrap_or_else(|error| panic!("{subject:?} cannot be read: {error}"));
             if subject.kind == Kind::Append {
                 history::check_log(&calls, subject, &reader.appended).unwrap();
             }
         }
+        println!(
+            "The slowest of {} calls took {:?}.",
+            calls.len(),
+            calls.iter().map(Call::took).max().unwrap()
+        );
+        let breaches =
+            Vec::from_iter(calls.iter().filter_map(|it| excuses::check(it, &self.spells.borrow()).err()));
+        assert!(breaches.is_empty(), "{}\nThe faults were {:?}", breaches.join("\n"), self.spells.borrow());
     }
 
     fn calls_since(&self, since: Instant) -> Vec<Call> {

@@ -1,16 +1,18 @@
 //! The promises, while servers, clients and disks fail.
 //!
 //! Most of these tests run a `load`, which keeps a `history` of its calls on each `subject`, and check
-//! that history at the end.
+//! that history at the end. An error or a long wait needs one of the `excuses`.
 
 mod asides;
 mod clients;
+mod excuses;
 mod folders;
 mod full;
 mod hard_mounts;
 mod healing;
 mod history;
 mod load;
+mod render_nodes;
 mod servers;
 mod slow_calls;
 mod subject;

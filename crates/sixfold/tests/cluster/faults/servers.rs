@@ -12,6 +12,7 @@ use sixfold_protocol::InodeId;
 use sixfold_protocol::access::Role;
 use sixfold_protocol::query::{Answer, Query};
 
+use super::excuses::Fault;
 use super::load::{BUSY, COLD, Load};
 use super::{cluster_for_load, revive};
 use crate::support::{BASE_PORT, Cluster, Node, eventually, noise};
@@ -20,7 +21,7 @@ use crate::support::{BASE_PORT, Cluster, Node, eventually, noise};
 #[test]
 fn no_call_fails_while_each_server_in_turn_is_killed() {
     let cluster = cluster_for_load("");
-    let load = Load::start(&cluster, &[]);
+    let load = Load::start(&cluster);
     for server in (0..6).map(Node::Server) {
         cluster.kill([server]);
         load.await_progress(&BUSY);
@@ -82,7 +83,7 @@ fn a_restarted_server_waits_for_its_port_and_its_folder() {
 #[test]
 fn no_call_fails_or_happens_twice_while_each_server_in_turn_is_paused() {
     let cluster = cluster_for_load("");
-    let load = Load::start(&cluster, &[]);
+    let load = Load::start(&cluster);
     for server in (0..6).map(Node::Server) {
         cluster.signal(server, Signal::STOP);
         load.await_progress(&BUSY);
@@ -95,11 +96,13 @@ fn no_call_fails_or_happens_twice_while_each_server_in_turn_is_paused() {
 #[test]
 fn open_files_ride_out_a_restart_of_all_servers() {
     let cluster = cluster_for_load("");
-    // On a slow machine the restart may outlast a call's patience.
-    let load = Load::start(&cluster, &[Errno::IO, Errno::ROFS]);
+    let load = Load::start(&cluster);
     for _ in 0..3 {
-        cluster.kill((0..6).map(Node::Server));
-        cluster.dev("start --servers").succeeded();
+        // On a slow machine the restart may outlast a call's patience.
+        load.during(Fault::FewerServersLeft, || {
+            cluster.kill((0..6).map(Node::Server));
+            cluster.dev("start --servers").succeeded();
+        });
         load.await_progress(&BUSY);
     }
     load.check();
@@ -108,16 +111,17 @@ fn open_files_ride_out_a_restart_of_all_servers() {
 #[test]
 fn four_servers_refuse_writes_and_give_a_cold_mount_what_was_being_written() {
     let cluster = cluster_for_load("");
-    let load = Load::start(&cluster, &[Errno::IO, Errno::ROFS]);
-    cluster.kill([1, 4].map(Node::Server));
-    load.await_refusals();
-    for (subject, read) in load.read_cold() {
-        assert_eq!(read.err(), None, "{subject:?}");
-    }
-    let refusal = fs::write(cluster.path(COLD, "new"), "text").unwrap_err();
-    assert_eq!(Errno::from_io_error(&refusal), Some(Errno::ROFS));
-
-    revive(&cluster);
+    let load = Load::start(&cluster);
+    load.during(Fault::FourServersLeft, || {
+        cluster.kill([1, 4].map(Node::Server));
+        load.await_refusals();
+        for (subject, read) in load.read_cold() {
+            assert_eq!(read.err(), None, "{subject:?}");
+        }
+        let refusal = fs::write(cluster.path(COLD, "new"), "text").unwrap_err();
+        assert_eq!(Errno::from_io_error(&refusal), Some(Errno::ROFS));
+        revive(&cluster);
+    });
     load.await_progress(&BUSY);
     assert!(!cluster.path(0, "new").try_exists().unwrap());
     load.check();
@@ -126,14 +130,15 @@ fn four_servers_refuse_writes_and_give_a_cold_mount_what_was_being_written() {
 #[test]
 fn three_servers_give_an_error_and_never_a_hang_or_a_false_absence() {
     let cluster = cluster_for_load("");
-    let load = Load::start(&cluster, &[Errno::IO, Errno::ROFS]);
-    cluster.kill([0, 2, 5].map(Node::Server));
-    load.await_refusals();
-    for (subject, read) in load.read_cold() {
-        assert_eq!(read.err(), Some(Errno::IO), "{subject:?}");
-    }
-
-    revive(&cluster);
+    let load = Load::start(&cluster);
+    load.during(Fault::FewerServersLeft, || {
+        cluster.kill([0, 2, 5].map(Node::Server));
+        load.await_refusals();
+        for (subject, read) in load.read_cold() {
+            assert_eq!(read.err(), Some(Errno::IO), "{subject:?}");
+        }
+        revive(&cluster);
+    });
     load.await_progress(&BUSY);
     load.check();
 }

@@ -83,7 +83,7 @@ fn a_call_says_that_it_waited_for_the_lock_of_a_paused_holder() {
 #[test]
 fn under_load_both_the_mounts_and_the_homes_explain_a_stall() {
     let cluster = cluster_for_load("--locking home");
-    let load = Load::start(&cluster, &[]);
+    let load = Load::start(&cluster);
     load.await_progress(&BUSY);
     pause_two_servers(&cluster, || ());
     load.await_progress(&BUSY);

@@ -74,7 +74,7 @@ fn stored_level(cluster: &Cluster) -> Level {
 #[test]
 fn no_call_fails_while_the_nodes_are_upgraded_in_turn_one_is_put_back_and_the_level_is_raised() {
     let cluster = old_cluster(COLD + 1);
-    let mut load = Load::start(&cluster, &[]);
+    let mut load = Load::start(&cluster);
     for (server, release) in (0..6).map(|server| (server, NEW)).chain([(2, OLD)]) {
         restart_as(release, &cluster, Node::Server(server));
         load.await_progress(&BUSY);

@@ -55,7 +55,6 @@ fn one_machine_may_write_a_program_exactly_while_it_does_not_run_it() {
 }
 
 #[test]
-#[ignore = "known issue: refused-start-blocks-writers"]
 fn refused_starts_do_not_keep_a_third_machine_from_writing_the_program() {
     let cluster = Cluster::up("--sets 1 --mounts 3");
     shell(&cluster.path(0, ""), "cp /bin/sh .");

@@ -161,3 +161,26 @@ fn seeks_for_data_stall_no_call_beside_truncations() {
     let slowest = play(&[emptier::<0>, seeker::<0>, appender, appender, emptier::<2>, seeker::<2>]);
     assert!(slowest < Duration::from_secs(1), "a call has stalled for {slowest:?}");
 }
+
+#[test]
+fn a_mapping_has_a_tail_that_is_cut_and_written_again_beside_unlinks() {
+    let cluster = Cluster::up("--sets 1");
+    let ([path, link], there) = (["file", "link"].map(|name| cluster.path(0, name)), open(&cluster, 1));
+    there.write_all_at(&[b'x'; 3000], 0).unwrap();
+    // SAFETY: no truncation cuts this page off.
+    let page = unsafe { MmapOptions::new().map(&File::open(&path).unwrap()) }.unwrap();
+    let began = Instant::now();
+    together(3, |role| {
+        while began.elapsed() < Duration::from_secs(15) {
+            match role {
+                0 => fs::hard_link(&path, &link).and_then(|()| fs::remove_file(&link)).unwrap(),
+                1 => assert_eq!(black_box(&page)[0], b'x'),
+                _ => {
+                    there.set_len(KEPT).and_then(|()| there.write_all_at(&[b'x'; 2900], KEPT)).unwrap();
+                    assert!(!black_box(&page).contains(&0), "the mapping has kept zeroes");
+                }
+            }
+            sleep(Duration::from_micros(fastrand::u64(..2000)));
+        }
+    });
+}

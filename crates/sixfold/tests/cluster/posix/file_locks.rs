@@ -71,6 +71,31 @@ fn ranges_conflict_only_where_they_overlap_and_never_with_flock() {
 }
 
 #[test]
+#[ignore = "known issue: local-locks"]
+fn two_machines_do_not_both_lock_a_directory() {
+    let cluster = Cluster::up("--sets 1");
+    let tops = [0, 1].map(|mount| File::open(cluster.path(mount, "")).unwrap());
+    assert!(tops.iter().any(|top| flock(top, TRY).is_err()), "both have the lock");
+}
+
+/// Since Linux 6.5, that is what `F_OFD_GETLK` does with `F_UNLCK`.
+#[test]
+fn an_open_file_that_asks_for_its_own_locks_is_shown_no_others() {
+    let cluster = Cluster::up("--sets 1");
+    let (ours, theirs) = (open(&cluster, 0), open(&cluster, 1));
+    assert!(try_range(&theirs, F_WRLCK, 0, 5));
+    let own = || {
+        let mut found = range(F_UNLCK, 0, 12);
+        fcntl(&ours, FcntlArg::F_OFD_GETLK(&mut found)).unwrap();
+        (i32::from(found.l_type), found.l_start, found.l_len)
+    };
+    assert_eq!(own().0, F_UNLCK);
+    fcntl(&ours, FcntlArg::F_OFD_SETLK(&range(F_RDLCK, 10, 20))).unwrap();
+    fcntl(&ours, FcntlArg::F_OFD_SETLK(&range(F_WRLCK, 10, 5))).unwrap();
+    assert_eq!(own(), (F_WRLCK, 10, 5));
+}
+
+#[test]
 fn closing_a_file_frees_its_locks() {
     let cluster = Cluster::up("--sets 1");
     let theirs = open(&cluster, 1);

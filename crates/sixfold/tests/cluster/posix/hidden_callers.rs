@@ -14,7 +14,7 @@ use super::{may_switch_user, shell};
 use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, unshare};
 
 /// Has `/proc` show no call of this thread, as with a worker of `io_uring`. That lasts until the thread ends.
-pub(super) fn hide_own_calls() {
+pub(crate) fn hide_own_calls() {
     let line = format!("/proc/{}/syscall", rustix::thread::gettid().as_raw_nonzero());
     rustix::mount::mount_bind("/dev/null", line).unwrap();
 }

@@ -26,7 +26,7 @@ use super::unprivileged::{mount_without, mount_without_open_tree};
 use super::{may_switch_user, shell, together};
 use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, unshare};
 
-fn cluster(script: &str) -> Cluster {
+pub(super) fn cluster(script: &str) -> Cluster {
     let cluster = Cluster::up("--sets 1");
     shell(&cluster.path(0, ""), script);
     cluster
@@ -59,7 +59,7 @@ impl Drop for Container {
 }
 
 /// Runs `work` while another thread repeats `disturb`.
-fn beside<T: Send>(disturb: impl Fn() + Sync, work: impl FnOnce() -> T + Send) -> T {
+pub(super) fn beside<T: Send>(disturb: impl Fn() + Sync, work: impl FnOnce() -> T + Send) -> T {
     let done = AtomicBool::new(false);
     thread::scope(|scope| {
         scope.spawn(|| {
@@ -74,23 +74,23 @@ fn beside<T: Send>(disturb: impl Fn() + Sync, work: impl FnOnce() -> T + Send) -
 }
 
 /// Holds a file or directory without opening it, as a shell holds its working directory.
-fn hold(path: &Path) -> OwnedFd {
+pub(super) fn hold(path: &Path) -> OwnedFd {
     rustix::fs::open(path, OFlags::PATH, Mode::empty()).unwrap()
 }
 
-fn shown_path(held: &OwnedFd) -> PathBuf {
+pub(super) fn shown_path(held: &OwnedFd) -> PathBuf {
     fs::read_link(format!("/proc/self/fd/{}", held.as_raw_fd())).unwrap()
 }
 
 /// A program that has a directory for its working directory, and does not have it open.
-struct Worker(Child);
+pub(super) struct Worker(Child);
 
 impl Worker {
-    fn start(dir: &Path) -> Self {
+    pub(super) fn start(dir: &Path) -> Self {
         Self(Command::new("sleep").arg("600").current_dir(dir).spawn().unwrap())
     }
 
-    fn dir(&self) -> PathBuf {
+    pub(super) fn dir(&self) -> PathBuf {
         format!("/proc/{}/cwd", self.0.id()).into()
     }
 }
@@ -534,7 +534,7 @@ fn a_change_of_names_at_the_old_path_of_a_moved_directory_detaches_no_mount_bene
 }
 
 /// Makes directories until one is in that set.
-fn directory_in(cluster: &Cluster, mount: usize, set: SetId) -> PathBuf {
+pub(super) fn directory_in(cluster: &Cluster, mount: usize, set: SetId) -> PathBuf {
     let is_in_set = |dir: &PathBuf| {
         fs::create_dir(dir).unwrap();
         InodeId(dir.metadata().unwrap().ino()).set() == set
@@ -765,6 +765,15 @@ fn a_look_at_the_old_path_of_a_moved_directory_detaches_no_mount_beneath_it() {
         assert!(container.has_its_mount(&cluster), "after the move to {to}");
         assert_eq!(shown_path(&held), cluster.path(0, to).canonicalize().unwrap());
     }
+}
+
+#[test]
+#[ignore = "known issue: submount-detached"]
+fn a_mount_on_a_file_follows_another_machines_rename() {
+    let cluster = cluster("touch old");
+    let script = "echo local >cover; mount --bind cover mnt/0/old; mv mnt/1/{old,new}; test ! -e mnt/0/old; cat mnt/0/new";
+    let ran = Ran::new(unshare("--mount timeout 120 bash -ec").arg(script).current_dir(&cluster.dir));
+    assert_eq!(ran.succeeded(), "local\n", "the mount has gone");
 }
 
 #[test]

@@ -123,7 +123,6 @@ fn a_program_that_waits_behind_another_on_a_hard_mount_can_be_killed() {
 }
 
 #[test]
-#[ignore = "known issue: file-lock-deadlock"]
 fn one_of_two_programs_that_wait_for_each_others_ranges_is_refused() {
     let cluster = Cluster::up("--sets 1");
     let mut programs = [0, 1].map(|own| {
@@ -142,7 +141,6 @@ fn one_of_two_programs_that_wait_for_each_others_ranges_is_refused() {
 }
 
 #[test]
-#[ignore = "known issue: lock-lost-with-its-file"]
 fn a_lock_on_a_removed_file_that_nobody_has_asked_for_outlasts_a_silence() {
     let cluster = Cluster::up("--sets 1");
     let file = open_named(&cluster, 0, "file");
@@ -183,4 +181,29 @@ print(ctypes.CDLL(None).flock(file.fileno(), fcntl.{how})); sys.stdin.read()"
         assert_eq!(shared.is_ok(), result == *b"0", "call {number} has failed and landed");
         program.wait().unwrap();
     }
+}
+
+#[test]
+fn just_one_of_three_programs_in_a_circle_of_files_is_refused() {
+    let cluster = Cluster::up("");
+    let mut programs = [0, 1, 2].map(|own| {
+        let lock = |name| format!("fcntl.lockf(os.open('{name}', os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)");
+        let (first, second) = (lock(own), lock((own + 1) % 3));
+        let program = format!(
+            "os.chdir(sys.argv[1]); {first}; print(); sys.stdin.read()\ntry: {second}\nexcept OSError as error: sys.exit(error.errno)"
+        );
+        start_python(&program, &cluster.path(own % 2, ""))
+    });
+    // A chain is no deadlock, however long it lasts.
+    programs[..2].iter_mut().for_each(|program| drop(program.stdin.take()));
+    assert!(!ends_within(&mut programs[0], 3) && !ends_within(&mut programs[1], 0));
+    drop(programs[2].stdin.take());
+    let mut codes = programs.map(|mut program| {
+        if !ends_within(&mut program, 20) {
+            program.kill().unwrap();
+        }
+        program.wait().unwrap().code()
+    });
+    codes.sort();
+    assert_eq!(codes, [0, 0, libc::EDEADLK].map(Some));
 }

@@ -172,8 +172,13 @@ fn a_lost_lock_on_a_removed_file_is_not_taken_for_news_of_another_file() {
     let mut witness = Script::start(&cluster, "exec flock witness bash");
     assert!(script.succeeds("true") && witness.succeeds("true"));
     let removed = InodeId(cluster.path(0, "removed").metadata().unwrap().ino());
+    let rival = open_named(&cluster, 1, "removed");
     assert!(script.succeeds("rm removed"));
-    lose(&cluster, &["witness"], || wait_until_deleted(&cluster, removed));
+    lose(&cluster, &["witness"], || {
+        rival.lock().unwrap();
+        drop(rival);
+        wait_until_deleted(&cluster, removed);
+    });
     drop(witness);
     assert!(script.succeeds("rm --force data 2>&1 | grep --quiet Input/output"));
     assert!(script.succeeds("mkdir folder 2>&1 | grep --quiet Input/output"));
@@ -430,6 +435,34 @@ fn a_mount_that_may_kill_ends_just_the_holders_and_works_again() {
     assert!(third.succeeds("change()") && fourth.succeeds("change()"));
 }
 
+/// Whether a program that has opened a locked file by this `redirection` outlives a successor that may kill.
+fn outlives_a_successor(redirection: &str) -> bool {
+    let cluster = Cluster::up("--sets 1");
+    let mut holder = Script::start(&cluster, "exec 9> lock; flock 9; exec bash");
+    assert!(holder.succeeds("true"));
+    let mut stranger = Script::start(&cluster, &format!("exec bash {redirection} lock"));
+    assert!(stranger.succeeds("true"));
+    cluster.kill([Node::Client(0)]);
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"exec "$0" "$@" --kill-on-lost-lock"#]);
+    let mount = BlindMount::under(command, &cluster, "render");
+    eventually("the mount works", || fs::write(mount.0.join("data"), "").is_ok());
+    assert_eq!(holder.0.wait().unwrap().signal(), Some(libc::SIGKILL));
+    thread::sleep(Duration::from_millis(500));
+    stranger.0.try_wait().unwrap().is_none()
+}
+
+#[test]
+fn a_successor_kills_no_program_that_has_opened_a_locked_file_in_another_way() {
+    assert!(!may_switch_user() || outlives_a_successor("8<"), "a stranger is killed");
+}
+
+#[test]
+#[ignore = "known issue: successor-kills-a-stranger"]
+fn a_successor_kills_no_program_that_has_opened_a_locked_file_in_the_same_way() {
+    assert!(!may_switch_user() || outlives_a_successor("8>"), "a stranger is killed");
+}
+
 #[test]
 fn a_lost_lock_stops_the_stores_of_a_daemon_whose_first_thread_has_exited() {
     let cluster = Cluster::up("--sets 1");
@@ -678,6 +711,8 @@ fn a_lock_that_is_lost_with_its_mount_stops_its_program_on_the_next_mount() {
     fs::write(cluster.path(1, "data"), "theirs").unwrap();
     let change = format!("echo ours > {:?}", cluster.path(0, "data"));
     assert!(!script.succeeds(&change), "the next holder's data is overwritten");
+    fs::write(cluster.path(1, "data"), "theirs").unwrap();
+    assert!(script.succeeds(&format!("exec 9>&-; {change}")));
 }
 
 #[test]
@@ -822,6 +857,17 @@ ends, lock = socket.socketpair(), locked('sent'); socket.send_fds(ends[0], [b'.'
 
 #[test]
 #[ignore = "known issue: holder-on-a-running-mount"]
+fn a_lock_that_is_lost_with_its_mount_stops_a_helper_on_a_mount_that_was_running() {
+    let cluster = Cluster::up("--sets 1");
+    let mut script = Script::start(&cluster, "exec flock --close lock bash");
+    assert!(script.succeeds("true"));
+    cluster.kill([Node::Client(0)]);
+    eventually("the lock is free", || flock(open_named(&cluster, 1, "lock"), TRY).is_ok());
+    let change = format!("echo ours > {:?}", cluster.path(1, "data"));
+    assert!(!script.succeeds(&change), "the next holder's data is overwritten");
+}
+
+#[test]
 fn a_lock_that_is_lost_with_its_mount_stops_its_program_on_a_mount_that_was_running() {
     let cluster = Cluster::up("--sets 1");
     let mut script = Script::start(&cluster, "exec 9> lock; flock 9; exec bash");

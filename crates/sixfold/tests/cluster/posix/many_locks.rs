@@ -62,7 +62,6 @@ fn a_full_disk_beneath_the_mount_point_refuses_no_lock() {
 }
 
 #[test]
-#[ignore = "known issue: exit-waits-for-a-strangers-stores"]
 fn a_strangers_idle_mappings_do_not_slow_a_lock_holders_exit() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     let _mappings = many(&cluster, 2000, |file| {
@@ -76,7 +75,6 @@ fn a_strangers_idle_mappings_do_not_slow_a_lock_holders_exit() {
 }
 
 #[test]
-#[ignore = "known issue: ended-jobs-locks-refuse-the-next"]
 fn thousands_of_locks_are_free_once_their_files_are_closed() {
     let cluster = Cluster::up("--sets 1");
     let theirs = open_named(&cluster, 1, "first");
@@ -91,7 +89,6 @@ list(ThreadPoolExecutor(32).map(lock, [f'{number % 32}/{number}' for number in r
 }
 
 #[test]
-#[ignore = "known issue: readers-locks-jam-their-mount"]
 fn a_read_only_credentials_many_locks_do_not_slow_its_reads() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     many(&cluster, 600, |file| file.write_all_at(b"x", 0).unwrap());

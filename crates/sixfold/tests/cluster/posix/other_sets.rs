@@ -70,9 +70,25 @@ fn gets_on(program: &mut Child) -> bool {
 }
 
 #[test]
-#[ignore = "known issue: unlock-in-an-outage-hides-unsaved-stores"]
 fn an_exit_keeps_its_lock_until_its_stores_are_saved_after_a_short_outage() {
     let scene = Scene::play(&[(&[KEEP_MEMORY, LOCK, STORE], "os._exit(0)")]);
+    assert!(!scene.lock_is_free_after(2), "the lock has gone before the stores");
+}
+
+#[test]
+fn a_forked_program_ends_at_once_and_its_lock_follows_its_stores() {
+    let fork = "if os.fork(): os.wait(); print(); sys.stdin.read()\nctypes.memset(page, 8, 1)";
+    let mut scene = Scene::play(&[(&[STORE, fork, KEEP_MEMORY, LOCK], "os._exit(0)")]);
+    assert!(gets_on(&mut scene.programs[0]));
+    assert!(!scene.lock_is_free_after(2), "the lock has gone before the stores");
+    scene.cluster.dev("start --servers").succeeded();
+    crate::support::eventually("the lock is free", || scene.lock_is_free_after(0));
+}
+
+#[test]
+fn an_exit_keeps_its_lock_for_a_mapped_file_that_it_closes_later() {
+    let store = STORE.replace("os.close(data); ", "");
+    let scene = Scene::play(&[(&[KEEP_MEMORY, LOCK, &store], "os._exit(0)")]);
     assert!(!scene.lock_is_free_after(2), "the lock has gone before the stores");
 }
 
@@ -102,4 +118,13 @@ fn a_working_directory_that_is_moved_within_a_sound_set_works_while_the_roots_is
     sleep(Duration::from_secs(1));
     renameat(old, job.file_name().unwrap(), new, "job").unwrap();
     fs::read(format!("/proc/self/fd/{}/frame", held.as_raw_fd())).expect("a read in the moved folder");
+}
+
+#[test]
+#[ignore = "known issue: df-fails"]
+fn df_of_a_folder_on_a_sound_set_works_while_another_is_down() {
+    let (cluster, [sound, _]) = two_sets_with("--mounts 1");
+    cluster.kill((6..12).map(Node::Server));
+    sleep(Duration::from_secs(3));
+    rustix::fs::statvfs(&sound).expect("a look at the free space");
 }

@@ -138,11 +138,8 @@ fn a_new_owner_is_refused_only_while_the_mount_is_paused() {
     eventually("the kernel has the new owner", || change_mode_after(|| (), &held, Mode::RUSR).is_ok());
 }
 
-#[test]
-fn a_chmod_that_the_kernel_has_judged_by_an_old_group_is_refused() {
-    if !may_switch_user() {
-        return;
-    }
+/// Gives the result of a `chmod` just after another machine's `chgrp`. At the latest, its repeat must set the whole mode.
+fn change_mode_after_a_missed_group() -> Result<(), Errno> {
     let cluster = Cluster::up("--sets 1");
     let held = open(&cluster, 0);
     fchown(&held, Some(NOBODY), Some(NOBODY)).unwrap();
@@ -154,6 +151,57 @@ fn a_chmod_that_the_kernel_has_judged_by_an_old_group_is_refused() {
             .spawn(|| (thread::sleep(Duration::from_secs(1)), cluster.signal(Node::Client(0), Signal::CONT)));
         change()
     });
-    assert_eq!([changed, change()], [Err(Errno::STALE), Ok(())]);
+    if let Err(errno) = changed {
+        assert_eq!((errno, change()), (Errno::STALE, Ok(())));
+    }
     assert_eq!(cluster.path(1, "file").metadata().unwrap().mode() & 0o7777, 0o2070);
+    changed
+}
+
+#[test]
+fn a_chmod_that_the_kernel_has_judged_by_an_old_group_is_refused() {
+    if may_switch_user() {
+        assert_eq!(change_mode_after_a_missed_group(), Err(Errno::STALE));
+    }
+}
+
+#[test]
+#[ignore = "known issue: racing-names-refused"]
+fn a_chmod_just_after_another_machines_chgrp_succeeds() {
+    assert_eq!(change_mode_after_a_missed_group(), Ok(()), "a chmod");
+}
+
+#[test]
+#[ignore = "known issue: empty-chown-allowed"]
+fn a_stranger_may_not_chown_a_set_group_id_file_to_nobody_new() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let file = open(&cluster, 0);
+    let results = [0o2644, 0o2755, 0o4755].map(|mode| {
+        fchmod(&file, Mode::from_raw_mode(mode)).unwrap();
+        super::together(1, |_| {
+            rustix::thread::set_thread_groups(&[]).unwrap();
+            rustix::thread::set_thread_gid(rustix::process::Gid::from_raw(NOBODY)).unwrap();
+            set_thread_uid(Uid::from_raw(NOBODY)).unwrap();
+            (rustix::fs::fchown(&file, None, None), file.metadata().unwrap().mode() & 0o7777 == mode)
+        })[0]
+    });
+    assert_eq!(results, [(Err(Errno::PERM), true); 3], "a stranger's chown");
+}
+
+#[test]
+#[ignore = "known issue: new-owner-refused"]
+fn a_new_owner_may_change_the_group_through_a_descriptor_that_only_holds_the_file() {
+    let cluster = Cluster::up("--sets 1");
+    drop(open(&cluster, 1));
+    let held = super::in_use::hold(&cluster.path(0, "file"));
+    chown(cluster.path(1, "file"), Some(NOBODY), None).unwrap();
+    super::together(1, |_| {
+        set_thread_uid(Uid::from_raw(NOBODY)).unwrap();
+        let group = Some(rustix::process::Gid::ROOT);
+        assert_eq!(
+            rustix::fs::chownat(&held, "", None, group, AtFlags::EMPTY_PATH),
+            Ok(()),
+            "the owner's call"
+        );
+    });
 }

@@ -43,6 +43,10 @@ fn a_reader_that_keeps_a_writer_waiting_loses_its_lock_and_is_told() {
     assert_eq!(flock(&writer, NonBlockingLockExclusive), Err(Errno::AGAIN));
     shell(&cluster.path(0, ""), "flock --wait 60 file sh -c 'echo new > file'");
     assert_eq!(errno(reader.read(&mut [0; 4])), Errno::NOLCK);
+    fs::write(cluster.path(0, "other"), "plate").unwrap();
+    assert_eq!(errno(fs::read(mount.path.join("other"))), Errno::IO, "the lock may guard any file");
+    let bystander = format!("setsid --wait flock --shared {0:?} cat {0:?}", mount.path.join("other"));
+    assert_eq!(shell(&cluster.dir, &bystander), "plate");
     drop(reader);
     eventually("the mount works again", || fs::read(mount.path.join("file")).is_ok_and(|it| it == b"new\n"));
 }

@@ -114,14 +114,24 @@ fn stores_outlast_such_a_pause_if_nobody_else_uses_their_file() {
     assert!(std::fs::read(cluster.path(1, "file")).unwrap() == vec![1; 8 << 20]);
 }
 
-#[test]
-#[ignore = "known issue: forced-unmount-keeps-old-pages"]
-fn a_forced_unmount_leaves_no_page() {
+fn assert_a_forced_unmount_leaves_no_page(is_open: bool) {
     let cluster = Cluster::up("--sets 1");
     let (writer, mapping) = map_to_read(&cluster, 4096);
+    let _file = is_open.then(|| File::open(cluster.path(0, "file")).unwrap());
     _ = unmount(cluster.path(0, ""), UnmountFlags::FORCE);
     writer.write_all_at(&[1], 0).unwrap();
     assert!(!is_cached(&mapping[0]), "a page is stale");
+}
+
+#[test]
+#[ignore = "known issue: forced-unmount-keeps-old-pages"]
+fn a_forced_unmount_leaves_no_page() {
+    assert_a_forced_unmount_leaves_no_page(false);
+}
+
+#[test]
+fn no_page_of_an_open_file_outlasts_a_forced_unmount() {
+    assert_a_forced_unmount_leaves_no_page(true);
 }
 
 #[test]

@@ -197,3 +197,82 @@ fn truncations_that_wait_for_one_set_hold_up_none_on_another() {
     });
     assert!(took < Duration::from_secs(4), "the truncation has waited {took:?}");
 }
+
+#[test]
+fn a_copy_from_a_set_that_is_down_holds_up_no_truncation_of_its_target() {
+    let cluster = Cluster::up("--sets 2 --hard");
+    let [near, far] = [0, 1].map(|set| folder_on(&cluster, set));
+    let [here, there] = [0, 1].map(|mount| open_named(&cluster, mount, &format!("{near}/log")));
+    let source = open_named(&cluster, 0, &format!("{far}/source"));
+    [&source, &there].into_iter().for_each(|file| file.set_len(1 << 22).unwrap());
+    open_named(&cluster, 1, &format!("{far}/source")).write_all_at(&[1; 4096], 1 << 21).unwrap();
+    (6..12).for_each(|server| cluster.pause(Node::Server(server)));
+    let took = thread::scope(|scope| {
+        scope.spawn(|| rustix::fs::copy_file_range(&source, Some(&mut (1 << 21)), &here, None, 4096));
+        sleep(Duration::from_millis(500));
+        let began = Instant::now();
+        let took = there.set_len(10).map(|()| began.elapsed());
+        (6..12).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+        took.unwrap()
+    });
+    assert!(took < Duration::from_secs(4), "the truncation has waited {took:?}");
+}
+
+#[test]
+#[ignore = "known issue: outage-fails-a-truncation-with-stores"]
+fn a_hard_mounts_truncation_outlasts_an_outage_although_its_file_has_stores() {
+    let cluster = Cluster::up("--sets 1 --mounts 1 --hard");
+    let file = open_named(&cluster, 0, "file");
+    file.set_len(8192).unwrap();
+    let mut mapping = map(&file);
+    mapping[0] = 1;
+    (0..6).for_each(|server| cluster.pause(Node::Server(server)));
+    thread::scope(|scope| {
+        scope.spawn(|| file.set_len(9000).expect("the truncation has failed"));
+        sleep(Duration::from_secs(9));
+        (0..6).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+    });
+}
+
+#[test]
+#[ignore = "known issue: turn-waits-for-another-set"]
+fn a_truncation_that_waits_for_a_link_into_another_set_holds_up_no_append() {
+    let cluster = Cluster::up("--sets 2 --mounts 3");
+    let [near, far] = [0, 1].map(|set| folder_on(&cluster, set));
+    let [log, link] = [format!("{near}/log"), format!("{far}/link")];
+    let [cut, mut appended] = [0, 2]
+        .map(|mount| File::options().append(true).create(true).open(cluster.path(mount, &log)).unwrap());
+    cut.set_len(9000).unwrap();
+    (0..3).for_each(|_| assert!(!cluster.path(1, &link).exists()));
+    (6..12).for_each(|server| cluster.pause(Node::Server(server)));
+    let slowest = thread::scope(|scope| {
+        scope.spawn(|| fs::hard_link(cluster.path(1, &log), cluster.path(1, &link)));
+        sleep(Duration::from_millis(500));
+        scope.spawn(|| cut.set_len(50));
+        let append = |_| {
+            sleep(Duration::from_millis(50));
+            let began = Instant::now();
+            _ = appended.write(b"line");
+            began.elapsed()
+        };
+        let slowest = (0..40).map(append).max().unwrap();
+        (6..12).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+        slowest
+    });
+    assert!(slowest < Duration::from_secs(1), "an append has waited {slowest:?}");
+}
+
+#[test]
+#[ignore = "known issue: rival-truncations-queue"]
+fn machines_that_rewrite_one_file_each_empty_it_within_a_second() {
+    let (cluster, began) = (Cluster::up("--sets 1 --mounts 20"), Instant::now());
+    super::together(20, |mount| {
+        while let opened = Instant::now()
+            && opened - began < Duration::from_secs(7)
+        {
+            let mut file = File::create(cluster.path(mount, "manifest")).unwrap();
+            assert!(opened.elapsed() < Duration::from_secs(1), "an open has waited for its turn");
+            file.write_all(&[b'x'; 3000]).unwrap();
+        }
+    });
+}

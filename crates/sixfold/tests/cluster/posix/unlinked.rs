@@ -75,6 +75,19 @@ fn a_removed_file_is_deleted_when_the_machine_that_has_it_open_dies() {
     is_deleted_after(&cluster, file, |_still_open| cluster.kill([Node::Client(1)]));
 }
 
+#[test]
+#[ignore = "known issue: open-unlinked-file-goes"]
+fn a_removed_file_outlives_a_pause_of_the_machine_that_has_it_open() {
+    let cluster = Cluster::up("--sets 1 --hard");
+    fs::write(cluster.path(0, "file"), "kept").unwrap();
+    let file = File::open(cluster.path(1, "file")).unwrap();
+    fs::remove_file(cluster.path(0, "file")).unwrap();
+    cluster.pause(Node::Client(1));
+    thread::sleep(3 * OPEN_REF_LEASE);
+    cluster.signal(Node::Client(1), rustix::process::Signal::CONT);
+    assert_eq!(io::read_to_string(file).expect("a read of the open file"), "kept");
+}
+
 /// An `O_PATH` descriptor lets the `open` come as long after its lookup as the test likes.
 #[test]
 fn a_late_open_of_a_file_without_a_name_fails_unless_the_file_is_open_already() {

@@ -172,3 +172,18 @@ fn a_hidden_callers_fchmod_works_after_a_write_has_dropped_a_set_id_bit() {
     assert!(write.status().unwrap().success());
     file.set_permissions(Permissions::from_mode(0o644)).unwrap();
 }
+
+#[test]
+#[ignore = "known issue: unreachable-node"]
+fn a_detached_mount_gives_its_kernel_the_size_of_a_file_that_is_inside_a_socket() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let mount = super::extra_mount::ExtraMount::start(&cluster, &[]);
+    let script = "import fcntl, os, socket, subprocess, sys, termios
+here, there = sys.argv[1:]; file, (near, far) = os.open(here + '/file', os.O_RDWR), socket.socketpair()
+subprocess.run(['umount', '-l', here], check=True); socket.send_fds(near, [b'.'], [file]); os.close(file)
+os.truncate(there, 1); print(fcntl.ioctl(socket.recv_fds(far, 1, 1)[1][0], termios.FIONREAD, bytes(4))[0])";
+    std::fs::write(cluster.path(0, "file"), "text").unwrap();
+    let mut python = Command::new("python3");
+    python.args(["-c", script]).args([&mount.path, &cluster.path(0, "file")]);
+    assert_eq!(Ran::new(&mut python).succeeded(), "1\n", "the kernel has an old size");
+}

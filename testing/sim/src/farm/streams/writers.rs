@@ -139,6 +139,10 @@ fn garbage_collection_takes_no_lock_from_a_writer_on_a_slow_link() {
 
 /// Writes a mebibyte over a link of `rate`, to a file that another mount reads once a second.
 fn write_beside_a_reader(rate: u32) {
+    write_beside_a_reader_that_waits(rate, 7 * SECOND);
+}
+
+fn write_beside_a_reader_that_waits(rate: u32, at_most: Duration) {
     let mut farm = Farm::new(1);
     let (file, mounts) = (farm.make_file(), farm.mounts(2));
     farm.world.network.limit_uplink(mounts[0], rate);
@@ -147,7 +151,13 @@ fn write_beside_a_reader(rate: u32) {
     assert_eq!(farm.attempt(mounts[0], write), Ok(()), "a reader has starved a writer on a slow link");
     farm.pass(2 * SECOND);
     let took = slowest([&reader]);
-    assert!(took < 7 * SECOND, "a read took {took:?}");
+    assert!(took < at_most, "a read took {took:?}");
+}
+
+#[test]
+#[ignore = "known issue: slow-link-holder"]
+fn a_writer_on_a_slow_link_holds_no_reader_up() {
+    write_beside_a_reader_that_waits(GIGABIT / 200, SECOND);
 }
 
 #[test]

@@ -18,7 +18,7 @@ use crate::world::{NodeId, Stop};
 impl Farm {
     /// The directory `busy`, which is never empty, and in which twenty machines keep making and removing names.
     fn with_busy_directory(kind: Kind) -> (Self, NodeId, InodeId) {
-        let mut farm = Self::new(0);
+        let mut farm = Self::slower(0);
         let caller = farm.idle_mount();
         let dir = farm.create(caller, ROOT, "busy", new(Kind::Directory));
         farm.create(caller, dir, "kept", new(Kind::File));

@@ -44,6 +44,16 @@ struct Program<'a> {
 pub(super) fn run(mix: &Mix, views: &[PathBuf], lasts: Duration, limit: Duration) -> Result<String, String> {
     let names = Vec::from_iter((0..mix.files).map(|_| fastrand::u32(..).to_string()));
     let paths = Vec::from_iter(views.iter().map(|view| Vec::from_iter(names.iter().map(|it| view.join(it)))));
+    run_on(mix, &paths, lasts, limit)
+}
+
+/// The same for files of which each machine has one list of `paths`.
+pub(super) fn run_on(
+    mix: &Mix,
+    paths: &[Vec<PathBuf>],
+    lasts: Duration,
+    limit: Duration,
+) -> Result<String, String> {
     paths[0].iter().for_each(|path| fs::write(path, vec![1; 1_300_000]).unwrap());
     let started = Instant::now();
     let new = |paths| Program { mix, paths, started, slots: shared_slots(), process: None, is_killed: false };

@@ -1,0 +1,149 @@
+//! Shared locks that are taken with four servers in reach.
+
+use fuser::LockType::{Read, Unlock, Write};
+use parking_lot::Mutex;
+use sixfold_protocol::reference::Flags;
+
+use super::file_locks::{flock, set_flock, try_flock};
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Machine 0 takes a shared lock while servers 0 and 1 are down.
+fn locked_on_four(seed: u64, reader: i32) -> Studio {
+    let mut studio = Studio::new(seed, 0, &[reader, libc::O_RDWR]);
+    studio.stage.pass(5 * SECOND);
+    studio.stage.stop_servers(0..2);
+    studio.stage.pass(SECOND);
+    assert_eq!(try_flock(&mut studio, 0, Read), Ok(()));
+    studio
+}
+
+fn may_read(studio: &mut Studio) -> bool {
+    studio.on(0, async |machine| Ok(machine.mount.client.confirm_read().await.is_ok()))
+}
+
+#[test]
+fn no_writer_gets_past_the_lock_when_the_fifth_server_returns() {
+    on_seeds(|seed| {
+        let mut studio = locked_on_four(seed, [libc::O_RDONLY, READ_ONLY_CREDENTIAL][seed as usize % 2]);
+        studio.stage.pass(20 * SECOND);
+        studio.stage.start_servers(0..1 + seed as usize / 2 % 2);
+        studio.stage.pass(Duration::from_millis(100 * seed));
+        assert_eq!(try_flock(&mut studio, 1, Write), Err(Errno::EAGAIN));
+        let writer = flock(&mut studio, 1, Write);
+        studio.stage.pass(5 * SECOND);
+        assert!(writer.try_recv().is_err() && may_read(&mut studio));
+        assert_eq!(try_flock(&mut studio, 0, Unlock), Ok(()));
+        succeed(studio.stage.finish(writer));
+    });
+}
+
+#[test]
+fn a_reader_that_alone_lacks_the_fifth_server_keeps_a_writer_out() {
+    let mut studio = locked_on_four(0, libc::O_RDONLY);
+    studio.stage.cut_off_from(studio.machines[0].host, 0..2, true);
+    studio.stage.start_servers(0..2);
+    assert_eq!(try_flock(&mut studio, 1, Write), Err(Errno::EAGAIN));
+    let writer = flock(&mut studio, 1, Write);
+    studio.stage.pass(60 * SECOND);
+    assert!(writer.try_recv().is_err() && may_read(&mut studio));
+    assert_eq!(try_flock(&mut studio, 0, Unlock), Ok(()));
+    succeed(studio.stage.finish(writer));
+}
+
+#[test]
+fn a_reader_that_is_silent_or_cannot_write_yields_and_is_told() {
+    for (reader, missed) in [(libc::O_RDONLY, 0..6), (READ_ONLY_CREDENTIAL, 0..2)] {
+        let mut studio = locked_on_four(0, reader);
+        let (host, began) = (studio.machines[0].host, studio.stage.now());
+        studio.stage.cut_off_from(host, missed, true);
+        studio.stage.start_servers(0..2);
+        let writer = flock(&mut studio, 1, Write);
+        succeed(studio.stage.finish(writer));
+        assert!(studio.stage.now() - began < 10 * SECOND);
+        assert_eq!(try_flock(&mut studio, 1, Unlock), Ok(()));
+        studio.stage.cut_off(host, false);
+        studio.stage.pass(5 * SECOND);
+        assert!(!may_read(&mut studio), "a writer has come and gone unnoticed");
+        assert_eq!(try_flock(&mut studio, 0, Unlock), Err(Errno::EIO));
+        assert!(may_read(&mut studio));
+    }
+}
+
+#[test]
+fn a_writer_that_the_outage_refuses_keeps_no_reader_out() {
+    let mut studio = locked_on_four(0, libc::O_RDONLY);
+    assert_eq!(try_flock(&mut studio, 0, Unlock), Ok(()));
+    let writer = flock(&mut studio, 1, Write);
+    studio.stage.pass(3 * SECOND);
+    let began = studio.stage.now();
+    assert_eq!(try_flock(&mut studio, 0, Read), Ok(()));
+    assert!(studio.stage.now() - began < SECOND);
+    assert_eq!(studio.stage.finish(writer).map_err(|failure| failure.errno()), Err(Errno::EROFS));
+}
+
+/// An older mount would not ask for such a lock, and an older server would refuse the flags.
+#[test]
+fn before_level_3_every_lock_needs_its_record() {
+    let mut studio = Studio::on_stage(Stage::new(0).before_upgrade(), 0, 0, 0, &[libc::O_RDWR; 2]);
+    assert_eq!(try_flock(&mut studio, 0, Write), Ok(()));
+    assert_eq!(try_flock(&mut studio, 1, Read), Err(Errno::EAGAIN));
+    let writer = flock(&mut studio, 1, Write);
+    studio.stage.pass(SECOND);
+    assert!(!studio.machines[1].mount.client.reference_flags(studio.file).contains(Flags::EXCLUDES));
+    assert_eq!(try_flock(&mut studio, 0, Unlock), Ok(()));
+    succeed(studio.stage.finish(writer));
+    assert_eq!(try_flock(&mut studio, 1, Unlock), Ok(()));
+    studio.stage.stop_servers(0..2);
+    studio.stage.pass(SECOND);
+    assert_eq!(try_flock(&mut studio, 0, Read), Err(Errno::EROFS));
+}
+
+#[test]
+fn readers_and_writers_never_overlap_while_two_servers_come_and_go() {
+    on_seeds(|seed| {
+        let mut studio = Studio::new(seed, 0, &[libc::O_RDWR; 3]);
+        let (file, holders) = (studio.file, Arc::new(Mutex::new(Vec::new())));
+        let program = |machine: Machine, program: u64, holders: Arc<Mutex<Vec<_>>>| async move {
+            let (client, kernel) = (&machine.mount.client, &machine.kernel);
+            let (own, until) = ((machine.index, program), client.now() + 20 * SECOND);
+            while client.now() < until {
+                let kind = if program == 0 { Write } else { Read };
+                if set_flock(&machine, (file, program), kind, None).await.is_ok() {
+                    let is_alone = holders.lock().iter().all(|(_, other)| (kind, *other) == (Read, Read));
+                    assert!(is_alone, "a writer shares the file");
+                    holders.lock().push((own, kind));
+                    client.sleep(Duration::from_millis(kernel.below(200))).await;
+                    client.confirm_read().await.expect("no machine has been silent");
+                    holders.lock().retain(|(holder, _)| *holder != own);
+                    _ = set_flock(&machine, (file, program), Unlock, None).await;
+                }
+                client.sleep(Duration::from_millis(kernel.below(600))).await;
+            }
+        };
+        let machines = studio.machines.clone();
+        let all = machines.iter().flat_map(|machine| [0, 1].map(|number| (machine, number)));
+        let running =
+            Vec::from_iter(all.map(|(it, number)| {
+                studio.stage.start(it.host, program(it.clone(), number, holders.clone()))
+            }));
+        for _ in 0..12 {
+            let below = |limit| machines[0].kernel.below(limit);
+            studio.stage.cut_off_from(machines[below(3) as usize].host, 0..2, below(2) == 0);
+            studio.stage.pass(Duration::from_millis(below(3000)));
+        }
+        running.into_iter().for_each(|program| studio.stage.finish(program));
+    });
+}
+
+#[test]
+#[ignore = "known issue: restart-forgets-an-unrecorded-lock"]
+fn the_lock_outlasts_a_restart_of_all_servers_beside_a_short_silence() {
+    let mut studio = locked_on_four(0, libc::O_RDONLY);
+    studio.stage.cut_off(studio.machines[0].host, true);
+    studio.stage.stop_servers(2..6);
+    studio.stage.start_servers(0..6);
+    let (began, is_taken) = (studio.stage.now(), try_flock(&mut studio, 1, Write).is_ok());
+    assert!(!is_taken || studio.stage.now() - began >= 6 * SECOND, "a writer has got past");
+}

@@ -1,0 +1,176 @@
+//! Calls on names that another machine is changing give only the errors that a local disk could.
+
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::fs::{
+    AtFlags, CWD, Mode, OFlags, RenameFlags, link, linkat, mkdir, rename, renameat_with, rmdir, statat,
+    symlink, unlink,
+};
+use rustix::io::Errno;
+use rustix::process::Signal;
+use sixfold_protocol::SetId;
+
+use super::hidden_callers::hide_own_calls;
+use super::in_use::{Worker, beside, cluster, directory_in, hold, shown_path};
+use super::together;
+use super::unprivileged::mount_without_open_tree;
+use crate::support::{Cluster, Node};
+
+fn turns() -> impl Iterator<Item = usize> {
+    let began = Instant::now();
+    (0..).take_while(move |_| began.elapsed() < Duration::from_secs(8))
+}
+
+#[test]
+fn an_open_file_that_has_no_name_is_not_found_for_a_link() {
+    let cluster = cluster("touch 0 1");
+    for remover in [0, 1] {
+        let file = File::open(cluster.path(0, &remover.to_string())).unwrap();
+        unlink(cluster.path(remover, &remover.to_string())).unwrap();
+        let (old, new) = (format!("/proc/self/fd/{}", file.as_raw_fd()), cluster.path(0, "new"));
+        for _ in 0..2 {
+            assert_eq!(linkat(CWD, &old, CWD, &new, AtFlags::SYMLINK_FOLLOW), Err(Errno::NOENT));
+            assert_eq!(linkat(&file, "", CWD, &new, AtFlags::EMPTY_PATH), Err(Errno::NOENT));
+        }
+    }
+}
+
+#[test]
+#[ignore = "known issue: racing-names-refused"]
+fn a_name_is_taken_while_another_machine_swaps_a_directory_that_is_in_use() {
+    let cluster = cluster("mkdir -p a/job b/job; touch file");
+    let _workers = ["a/job", "b/job"].map(|name| Worker::start(&cluster.path(0, name)));
+    let names = |mount| ["a/job", "b/job"].map(|name| cluster.path(mount, name));
+    let ([one, other], file) = (names(1), cluster.path(0, "file"));
+    let make = |index: usize| {
+        let name = &names(0)[index % 2];
+        for turn in turns() {
+            let made = match turn % 4 {
+                0 => mkdir(name, Mode::RWXU),
+                1 => symlink(&file, name),
+                2 => link(&file, name),
+                // This has the kernel try to follow.
+                _ => {
+                    _ = name.exists();
+                    continue;
+                }
+            };
+            assert_eq!(made, Err(Errno::EXIST), "a name that is taken");
+        }
+    };
+    beside(|| renameat_with(CWD, &one, CWD, &other, RenameFlags::EXCHANGE).unwrap(), || together(4, make));
+}
+
+#[test]
+#[ignore = "known issue: racing-names-refused"]
+fn a_create_follows_a_symlink_that_comes_and_goes() {
+    let cluster = cluster("touch file");
+    let [name, rival] = [0, 1].map(|mount| cluster.path(mount, "name"));
+    let create = |_| rustix::fs::open(&name, OFlags::CREATE | OFlags::WRONLY, Mode::RWXU).map(drop);
+    let come_and_go = || _ = (symlink("file", &rival), unlink(&rival));
+    assert_eq!(beside(come_and_go, || turns().try_for_each(create)), Ok(()), "a create");
+}
+
+#[test]
+#[ignore = "known issue: hidden-rename-eexist"]
+fn a_hidden_rename_is_not_refused_for_its_own_source() {
+    let cluster = cluster("touch free");
+    together(2, |mount| {
+        hide_own_calls();
+        let [free, taken] = ["free", "taken"].map(|name| cluster.path(mount, name));
+        for _ in turns() {
+            match renameat_with(CWD, &free, CWD, &taken, RenameFlags::NOREPLACE) {
+                Ok(()) => rename(&taken, &free).unwrap(),
+                Err(errno) => assert_eq!(errno, Errno::NOENT, "a lost claim"),
+            }
+        }
+    });
+}
+
+#[test]
+#[ignore = "known issue: live-directory-marked-dead"]
+fn a_held_directory_outlives_the_removal_of_another_that_took_its_name() {
+    let cluster = cluster("mkdir name; touch name/file");
+    let held = hold(&cluster.path(0, "name"));
+    let [name, aside] = ["name", "aside"].map(|name| cluster.path(1, name));
+    let swap_until_one_is_removed = |_| {
+        _ = mkdir(&aside, Mode::RWXU);
+        if (0..100).any(|_| renameat_with(CWD, &aside, CWD, &name, RenameFlags::EXCHANGE).is_err()) {
+            rename(&aside, &name).unwrap();
+        }
+    };
+    beside(|| _ = rmdir(cluster.path(0, "name")), || turns().for_each(swap_until_one_is_removed));
+    assert_eq!(statat(&held, "file", AtFlags::empty()).map(drop), Ok(()), "a file of a live directory");
+}
+
+/// Has mount 1 move `old/job` to `new/job`, and runs `meanwhile`, while a removal on mount 0 has `old` locked.
+fn move_behind_a_lock<K, T: Send>(
+    cluster: &Cluster,
+    keep: impl FnOnce(&Path) -> K,
+    meanwhile: impl FnOnce(&Path) -> T + Send,
+) -> (K, T) {
+    for (name, set) in [("old", 0), ("new", 0), ("old/job", 0), ("old/slow", 1)] {
+        rename(directory_in(cluster, 1, SetId(set)), cluster.path(1, name)).unwrap();
+    }
+    let kept = keep(&cluster.path(0, "old/job"));
+    let slow = cluster.path(0, "old/slow");
+    (6..12).for_each(|server| cluster.pause(Node::Server(server)));
+    thread::scope(|scope| {
+        scope.spawn(|| rmdir(slow));
+        thread::sleep(Duration::from_millis(500));
+        rename(cluster.path(1, "old/job"), cluster.path(1, "new/job")).unwrap();
+        let outcome = scope.spawn(|| meanwhile(&cluster.path(0, "new/job")));
+        turns().take_while(|_| !outcome.is_finished()).for_each(|_| thread::sleep(Duration::from_millis(10)));
+        (6..12).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+        (kept, outcome.join().unwrap())
+    })
+}
+
+/// A search of `/proc` that runs out of time counts the directory as in use, so each call has a few tries.
+/// Each has a thread of its own, or it would pass for the kernel's repeat of the last.
+#[test]
+fn the_name_of_an_unused_directory_is_taken_although_the_kernel_cannot_follow_it_there() {
+    let cluster = Cluster::up("--sets 2 --hard");
+    let (_held, made) = move_behind_a_lock(&cluster, hold, |name| {
+        assert!(name.exists());
+        let calls: [&(dyn Fn() -> Result<(), Errno> + Sync); 2] =
+            [&|| mkdir(name, Mode::RWXU), &|| symlink("file", name)];
+        calls.map(|call| (0..5).map(|_| together(1, |_| call())[0]).find(|made| *made != Err(Errno::STALE)))
+    });
+    assert_eq!(made, [Some(Err(Errno::EXIST)); 2]);
+}
+
+#[test]
+#[ignore = "known issue: racing-names-refused"]
+fn an_open_directory_can_be_opened_at_its_new_path_while_its_old_parent_is_locked() {
+    let cluster = Cluster::up("--sets 2 --hard");
+    let open = |path: &Path| rustix::fs::open(path, OFlags::RDONLY, Mode::empty());
+    let (_first, second) = move_behind_a_lock(&cluster, |path| open(path).unwrap(), open);
+    assert_eq!(second.map(drop), Ok(()), "an open of the new path");
+}
+
+#[test]
+#[ignore = "known issue: second-directory-inode"]
+fn a_working_directory_follows_a_move_although_another_program_has_entered_it_first() {
+    let cluster = Cluster::up("--sets 2 --hard");
+    let (first, _second) = move_behind_a_lock(&cluster, Worker::start, Worker::start);
+    fs::write(cluster.path(1, "new/state"), "").unwrap();
+    assert!(first.dir().join("../state").exists(), "the kernel went by the directory's old place");
+}
+
+#[test]
+#[ignore = "known issue: barred-getcwd"]
+fn a_working_directory_shows_its_new_place_where_its_mount_may_not_go() {
+    let cluster = cluster("mkdir -p queue/job closed/today");
+    let mount = mount_without_open_tree(&cluster);
+    super::shell(&mount.0, "mount -t tmpfs none closed");
+    let job = hold(&mount.0.join("queue/job"));
+    rename(cluster.path(1, "queue/job"), cluster.path(1, "closed/today/job")).unwrap();
+    let look = statat(&job, "..", AtFlags::empty()).map(drop);
+    assert!(shown_path(&job).ends_with("closed/today/job"), "it shows its old place");
+    assert_eq!(look, Ok(()));
+}

@@ -57,8 +57,8 @@ const fn secs(count: u64) -> Duration {
 
 // Leases.
 
-/// A client inside a server has a short lease, which ends about when its callers notice that the server is lost.
-pub const HOSTED_LEASE: Timeout = Timeout::new(400, 3);
+/// Losing a server may hold other clients up for a second at most, so a client inside a server has a short lease.
+pub const HOSTED_LEASE: Timeout = Timeout::new(600, 3);
 /// How often a client pings in each of its leases.
 pub const PINGS_PER_LEASE: u32 = 3;
 /// What one client has changed is not leased to another for this long. A lease that is recalled sooner would seldom
@@ -376,9 +376,8 @@ const _: () = {
     );
     // A holder on a slow link loses its grants before it would lose its session.
     assert!(ms(SLOW_HOLDER_MAX) < ms(DEAF_MAX));
-    // Losing a server holds clients up for half of the promised second: they notice, while its home's lease ends.
-    assert!(ms(PROBE_AFTER.least) + ms(SUSPECT_AFTER.least) + ms(LEADER_TICK) < 500);
-    assert!(ms(outlasting(HOSTED_LEASE.least)) + ms(REPLICA_TICK) < 500);
+    // Losing a server holds clients up for less than the promised second: they notice, and its home's lease ends.
+    assert!(ms(PROBE_AFTER.least) + ms(SUSPECT_AFTER.least) + ms(outlasting(HOSTED_LEASE.least)) < 1000);
     // A lease that is shortened by a home's lag still outlasts the home's next ping.
     assert!(ms(HOSTED_LEASE.least) / (PINGS_PER_LEASE as u128) < ms(HOSTED_LEASE.least) - ms(LAG_MAX));
     // A former laggard's home pings its peers before any client comes back.

@@ -1,5 +1,8 @@
 # A lost home took most of a call's second
 
+**Open.** The fix below is undone, and kept as [a patch](../../unfinished/short-home-lease.patch). It came with two other changes of timing, and together they failed the simulator's
+tests of crowds. Nobody has yet tried each by itself.
+
 **Found by** a model's run of the check of the promises, as W4: `power-cut-one` had calls of 1.06 and 1.08 s.
 
 **How it showed.** We ran it again with 12 servers and 6 mounts on four busy cores, and had 1.20 s. The calls that met one of the five cuts took 0.64 s and up.

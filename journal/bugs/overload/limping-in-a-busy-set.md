@@ -1,5 +1,8 @@
 # A far server or a hung disk kept its work in a busy set
 
+**Open.** The fix below is undone, and kept as [a patch](../../unfinished/leaping-laggard.patch). It came with two other changes of timing, and together they failed the simulator's
+tests of crowds. Nobody has yet tried each by itself.
+
 **Found by** a model's test in the simulator, as what [the fix for limping servers](limping-server.md) had left.
 
 **How it showed.** Five servers had queues of a few milliseconds, and the sixth became 0.8 s away. Calls took 8.2 to 8.7 s.

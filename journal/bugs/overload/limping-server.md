@@ -29,7 +29,7 @@ their findings on in their probes' answers, and all probe quickly and shrink tho
 
 **Cost.** Four new messages. A busy server sends each peer twenty probes of 1.5 KB a second, and an idle one five. A server that stalls for 0.2 s while its peers are quick loses its home's work for 2 s or more, which ends that home's read leases.
 
-**What was left** is `limping-in-a-busy-set`, which has since been [narrowed](limping-in-a-busy-set.md). A set whose servers mostly have standing queues counts as overloaded, although it may keep up well. A server that begins to limp then keeps its work until the queues have gone. On simulated servers that take 0.05 ms over a
+**What is left** is `limping-in-a-busy-set`. A set whose servers mostly have standing queues counts as overloaded, although it may keep up well. A server that begins to limp then keeps its work until the queues have gone. On simulated servers that take 0.05 ms over a
 message, the tests' load stays under 0.8 s beside each fault. At 0.1 ms it reaches 1.3 s, and at 0.2 ms 4 s. A higher threshold had hot homes passed over instead. A server could tell its peers how long its own queue is, which would set a bad link apart
 from a swamped home, though not from a starved one.
 

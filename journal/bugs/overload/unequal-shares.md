@@ -1,5 +1,8 @@
 # In an overload some machines got a fraction of the others' turns
 
+**Open.** The fix below is undone, and kept as [a patch](../../unfinished/equal-shares.patch). It came with two other changes of timing, and together they failed the simulator's
+tests of crowds. Nobody has yet tried each by itself.
+
 **Found by** a model's test in the simulator, written for the unfair waits that the manual admitted.
 
 **How it showed.** Machines with the same programs overloaded a set for a minute. The table has the turns of the worst served, and the mean.

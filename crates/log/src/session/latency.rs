@@ -50,8 +50,6 @@ pub(crate) struct Latency {
     alike: (Duration, u32),
     /// The round trip without any queue. It may be less than the shortest, since the session may have begun in one.
     distance: Duration,
-    /// While the server tells of a queue, the least of any round trip that this queue has left unexplained.
-    unexplained: Option<Duration>,
     /// The most queueing delay that the servers can have caused, by this one's own word.
     at_servers_max: Duration,
 }
@@ -79,15 +77,9 @@ impl Latency {
             if self.is_steady() { shortest } else { shortest.min(self.distance.max(DISTANCE_MAX)) };
     }
 
-    /// Notes the queue that the last pong has told of. Without one, any queue is taken to be at the servers.
-    ///
-    /// A client that took a part of that queue for distance would hold back less than the others, and get their share.
-    pub(super) fn note_reported(&mut self, queue: Option<Duration>) {
-        let Some(queue) = queue else { return self.at_servers_max = Duration::MAX };
+    /// Notes the queue that a pong has told of.
+    pub(super) fn note_reported(&mut self, queue: Duration) {
         self.at_servers_max = queue.saturating_mul(REPORTED_TIMES);
-        let least = self.unexplained.unwrap_or(self.distance).min(self.last.saturating_sub(queue));
-        self.unexplained = (queue >= QUICK_PING && !self.is_steady()).then_some(least);
-        self.distance = self.unexplained.unwrap_or(self.distance);
     }
 
     /// The longest that a ping has lately been queued, if another has been `unanswered_for` so long.

@@ -99,7 +99,7 @@ impl Sessions {
     /// Notes what a server's pong has shown of the load, and the queue that it has `reported`.
     pub(super) fn note_load(&mut self, server: ServerId, reported: Duration, now: Instant) {
         // A client inside a server has no link of its own.
-        let reported = self.config.host.is_none().then_some(reported);
+        let reported = if self.config.host.is_some() { Duration::MAX } else { reported };
         self.get(server).latency.note_reported(reported);
         let (set, latency) = (server.set(), &self[server].latency);
         // Work that waits for silent servers puts no load on the others, whose quick pongs then prove nothing.

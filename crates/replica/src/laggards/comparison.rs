@@ -1,8 +1,7 @@
 //! What a server's probes have shown of its five peers, and which of them it reports.
 //!
 //! In an overloaded set the busiest server has by far the longest queue, and looks just like one that is starved. Its
-//! work would only swamp the next. So while most of the others have a queue, a peer is late only if its delay **leaps**
-//! far beyond anything that it has shown under that same load.
+//! work would only swamp the next. So a peer is judged only while most of the others have no queue at all.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,9 +9,7 @@ use std::time::Duration;
 
 use sixfold_protocol::query::Answer;
 use sixfold_protocol::time::Peak;
-use sixfold_protocol::timing::{
-    IDLE_AFTER, LAG_MAX, PEAK_FADES_IN, PROBE_TICK, REPORTED_FOR, STANDING_QUEUE_MIN,
-};
+use sixfold_protocol::timing::{IDLE_AFTER, LAG_MAX, PROBE_TICK, REPORTED_FOR, STANDING_QUEUE_MIN};
 use sixfold_protocol::{BootId, Instant, SET_SIZE, ServerId};
 
 /// A peer is late while a round trip or a sync takes this many times the longest that the median peer has lately taken.
@@ -29,13 +26,6 @@ const PROBE_IDLE_EVERY: Duration = Duration::from_millis(200);
 const PROBE_OVERLOADED_EVERY: Duration = Duration::from_secs(2);
 /// A peer that is less than this behind the others is never late, however quick they are.
 const LAG_MIN: Duration = Duration::from_millis(10);
-/// A delay has leapt if it is this many times the longest of late, and [`LEAP_MIN`] more.
-const LEAP_TIMES: u32 = 8;
-const LEAP_MIN: Duration = Duration::from_millis(50);
-/// The delay of a hot home leaps too when its load begins. So a probe can show a leap only if the set had queues this long before.
-const LOAD_SETTLES_IN: Duration = Duration::from_millis(500);
-/// Under a load that has settled, the pause between probes is at most this many round trips.
-const PAUSE_ROUND_TRIPS: u32 = 4;
 /// No peer is reported if another has lagged within this time.
 const LAG_ALONE_FOR: Duration = Duration::from_secs(1);
 /// A peer has relapsed if it lags again this soon after a report has ended.
@@ -48,8 +38,6 @@ pub(super) struct Comparison {
     greeted: [Option<BootId>; SET_SIZE],
     /// The pause between two rounds of probes, if the set is overloaded.
     overloaded_pause: Option<Duration>,
-    /// From the first to the last round that has found queues, with no long lull in between.
-    busy: Range<Instant>,
     /// This server's count of its work, and when that last changed.
     work: (u64, Instant),
 }
@@ -76,12 +64,6 @@ struct Peer {
     shortest: Option<Duration>,
     /// The longest that two round trips in a row have lately taken.
     sustained: Peak,
-    /// The same for any one.
-    longest: Peak,
-    /// When the last probe went out that has been answered.
-    answered_through: Instant,
-    /// Whether the last round has found that its delay has leapt.
-    has_leapt: bool,
     /// The time for which it has been late, less what has drained.
     lag: Duration,
     /// When `lag` was last at its limit.
@@ -111,7 +93,6 @@ impl Comparison {
             report: None,
             greeted: Default::default(),
             overloaded_pause: None,
-            busy: Range::default(),
             work: (0, Instant(0)),
         }
     }
@@ -178,10 +159,8 @@ impl Comparison {
     /// Ends a round of probes. Returns the peer with the most lag, and that lag, if nothing is amiss with the others.
     pub(super) fn judge(&mut self, now: Instant) -> Option<(ServerId, Duration)> {
         let is_overloaded = self.median(|peer| Some(peer.last?.queue)) >= STANDING_QUEUE_MIN;
-        if is_overloaded {
-            self.busy = if now - self.busy.end < PEAK_FADES_IN { self.busy.start } else { now }..now;
-        }
-        self.overloaded_pause = is_overloaded.then(|| self.longer_pause(now));
+        let longer = self.overloaded_pause.map_or(PROBE_TICK, |pause| pause * 2).min(PROBE_OVERLOADED_EVERY);
+        self.overloaded_pause = is_overloaded.then_some(longer);
         self.count_lag(is_overloaded, now);
         let is_over = |peer: &Peer| !peer.has_lagged_within(peer.reported_for, now);
         if self.reported().is_some_and(|id| is_over(&self.peers[&id])) {
@@ -208,21 +187,11 @@ impl Comparison {
         let is_probed = |id| self.peers.get(&id).is_some_and(|peer| peer.last.is_some());
         let is_undecided = |(id, lag): (ServerId, Duration)| is_probed(id) && !lag.is_zero() && lag < LAG_MAX;
         match self.overloaded_pause {
-            Some(_) if self.peers.values().any(|peer| peer.has_leapt && peer.lag < LAG_MAX) => Duration::ZERO,
             Some(pause) => pause,
             None if lags.any(is_undecided) => Duration::ZERO,
             None if now - self.work.1 < IDLE_AFTER => PROBE_EVERY - PROBE_TICK,
             None => PROBE_IDLE_EVERY - PROBE_TICK,
         }
-    }
-
-    fn longer_pause(&self, now: Instant) -> Duration {
-        let doubled = self.overloaded_pause.map_or(PROBE_TICK, |pause| pause * 2).min(PROBE_OVERLOADED_EVERY);
-        if now - self.busy.start < LOAD_SETTLES_IN {
-            return doubled;
-        }
-        let round_trip = self.median(|peer| Some(peer.longest.at(now)));
-        doubled.min(round_trip * PAUSE_ROUND_TRIPS).max(PROBE_TICK)
     }
 
     /// Rounds are counted instead of time, so that a stall of this server's own adds nothing to a peer's lag.
@@ -233,14 +202,10 @@ impl Comparison {
         let is_late = |took, usual: Duration| took > usual.saturating_mul(LATE_TIMES).saturating_add(LAG_MIN);
         let reported = self.reported();
         for (&id, peer) in &mut self.peers {
-            peer.has_leapt = peer.answered_through >= self.busy.start + LOAD_SETTLES_IN
-                && peer.leaps_beyond(round_trip, disk_time, now);
             peer.lag = match peer.sample(now) {
                 None => peer.lag,
                 // The queues may be due to the very work that has been taken from the reported peer.
-                Some(_) if is_overloaded && !peer.has_leapt && reported != Some(id) => {
-                    peer.lag.saturating_sub(PROBE_TICK)
-                }
+                Some(_) if is_overloaded && reported != Some(id) => peer.lag.saturating_sub(PROBE_TICK),
                 Some(it) if is_late(it.round_trip, round_trip) || is_late(it.sync_age, disk_time) => {
                     (peer.lag + PROBE_TICK).min(LAG_MAX)
                 }
@@ -283,8 +248,6 @@ impl Peer {
         let shortest = *self.shortest.insert(self.shortest.map_or(round_trip, |it| it.min(round_trip)));
         let sustained = round_trip.min(self.last.unwrap_or_default().round_trip);
         self.sustained.note(sustained, time.end);
-        self.longest.note(round_trip, time.end);
-        self.answered_through = time.start;
         Sample { round_trip, queue: sustained.saturating_sub(shortest), ..Sample::default() }
     }
 
@@ -293,19 +256,6 @@ impl Peer {
         let under_way = self.asked_at.map_or(Duration::ZERO, |at| now - at);
         let last = self.last.filter(|_| !self.may_have_dead_session);
         last.map(|last| Sample { round_trip: last.round_trip.max(under_way), ..last })
-    }
-
-    /// Whether its delay is far beyond both its own of late, and these of the median peer.
-    fn leaps_beyond(&self, round_trip: Duration, disk_time: Duration, now: Instant) -> bool {
-        let longest = self.longest.at(now);
-        let leaps = |took, usual: Duration| {
-            took > usual.max(longest).saturating_mul(LEAP_TIMES).saturating_add(LEAP_MIN)
-        };
-        // A probe that was given up counts as endless, which the peer's silence is not.
-        let silence = now - self.answered_through;
-        self.sample(now).is_some_and(|it| {
-            leaps(it.round_trip.min(silence), round_trip) || leaps(it.sync_age, disk_time.max(it.disk_time))
-        })
     }
 
     fn has_lagged_within(&self, time: Duration, now: Instant) -> bool {

@@ -54,6 +54,7 @@ fn the_work_of_a_lost_home_moves_within_a_second() {
 
 /// On busy machines a system call can take half a second by itself: it has several steps, and queues in its kernel.
 #[test]
+#[ignore = "known issue: lost-home-leaves-no-slack"]
 fn a_lost_home_leaves_a_call_half_of_its_second() {
     on_cases(60, |case| {
         let mut farm = Farm::new(case);

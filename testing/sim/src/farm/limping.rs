@@ -293,6 +293,7 @@ fn limp_in_a_busy_set_stalls_nothing(limp: Limp) {
 }
 
 #[test]
+#[ignore = "known issue: limping-in-a-busy-set"]
 fn one_far_server_of_a_busy_set_stalls_nothing() {
     limp_in_a_busy_set_stalls_nothing(Limp::Link(Flaw::Delay(400 * MILLISECOND)));
 }

@@ -21,7 +21,7 @@ use sixfold_protocol::item::Key;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::Forward;
 use sixfold_protocol::query::{Answer, Query};
-use sixfold_protocol::timing::{HOSTED_LEASE, LEASE_MAX};
+use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{ClientId, Clock, InodeId, Instant, OpId, SET_SIZE, STRIPE, ServerId};
 
 use crate::lockstep::{Lockstep, NAME, ROUND, Round, UNTIL_CHECKPOINT, VOLUME, to_all};
@@ -108,8 +108,8 @@ fn looking_again_at_what_has_not_changed_sends_nothing() {
         assert_eq!(client.stat(file).await.unwrap().size, 3 * STRIPE as u64);
         assert_eq!(client.read(file, 0, 4 * STRIPE).await.unwrap(), vec![7; 3 * STRIPE]);
     };
-    // After longer pauses a read lease is due for its renewal.
-    for (locking, pause) in [(Locking::Eager, LEASE_MAX), (Locking::Home, HOSTED_LEASE.least() / 12)] {
+    // A read lease is suspended after a longer pause.
+    for (locking, pause) in [(Locking::Eager, LEASE_MAX), (Locking::Home, 50 * ROUND)] {
         let mut world = Lockstep::new(locking);
         assert!(!world.call(1, look).1.is_empty());
         world.call(0, look);

@@ -13,7 +13,7 @@ use memmap2::{Advice, Mmap};
 use rustix::fs::copy_file_range;
 use rustix::io::Errno;
 use rustix::mount::{UnmountFlags, unmount};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, kill_process, pidfd_getfd, pidfd_open};
 use sixfold_protocol::timing::{COVER_USED_FOR, OUTAGE_GRACE};
 
 use super::mappings::map;
@@ -265,6 +265,39 @@ fn a_killed_mount_gives_no_false_end_and_its_keeper_stays_until_the_unmount() {
     unmount(cluster.path(0, ""), UnmountFlags::empty()).unwrap();
     let command_line = format!("/proc/{}/cmdline", keeper.as_raw_nonzero());
     eventually("the keeper ends", || fs::read(&command_line).unwrap_or_default().is_empty());
+}
+
+/// The test takes the request from the device, as the mount might have done in its last moment.
+#[test]
+fn a_read_at_the_fence_learns_of_the_death_of_a_mount_that_had_taken_its_open() {
+    let cluster = four_bytes();
+    let file = open_and_read(&cluster.path(0, "file"));
+    let keeper = pidfd_open(keeper_of(&cluster).unwrap(), PidfdFlags::empty()).unwrap();
+    let device = pidfd_getfd(keeper, 1, PidfdGetfdFlags::empty()).unwrap();
+    cluster.pause(Node::Client(0));
+    open(&cluster, 1).write_all_at(b"new.", 4).unwrap();
+    if rustix::io::write(&device, [16, 7, 0, 0].map(u32::to_ne_bytes).as_flattened()).is_err() {
+        cluster.signal(Node::Client(0), Signal::CONT);
+        return eprintln!("skipped: this kernel cannot send requests again");
+    }
+    let reader = thread::spawn(move || errno(file.read_at(&mut [0], 0)));
+    let mut request = vec![0; 17 << 20];
+    while request[4..8] != 14_u32.to_ne_bytes() {
+        rustix::io::read(&device, &mut request[..]).unwrap();
+    }
+    cluster.signal(Node::Client(0), Signal::KILL);
+    let error = reader.join().unwrap();
+    assert!(matches!(error, Errno::NOTCONN | Errno::CONNABORTED), "{error}");
+}
+
+#[test]
+#[ignore = "known issue: dead-mount-says-not-permitted"]
+fn a_late_read_on_a_killed_mount_gets_the_error_of_every_other_call() {
+    let cluster = four_bytes();
+    let file = open_and_read(&cluster.path(0, "file"));
+    cluster.signal(Node::Client(0), Signal::KILL);
+    eventually("calls fail", || file.metadata().is_err());
+    assert_eq!(errno(file.read_at(&mut [0], 0)), Errno::NOTCONN, "the error hides the mount's death");
 }
 
 #[test]

@@ -126,7 +126,14 @@ impl Reader {
     pub(super) fn read(&mut self) -> io::Result<u64> {
         let contents = match self.subject.kind {
             Kind::Append => return self.follow_log(),
-            Kind::Name => fs::read(&self.path)?,
+            // `fs::read` would hide an error of its `fstat`, and go on.
+            Kind::Name => {
+                let (file, mut contents) =
+                    (File::open(&self.path)?, Vec::with_capacity(self.subject.length()));
+                assert_eq!(file.metadata()?.len(), self.subject.length() as u64, "{:?}", self.subject);
+                file.take(u64::MAX).read_to_end(&mut contents)?;
+                contents
+            }
             Kind::Row | Kind::Bulk => {
                 let mut contents = vec![0; self.subject.length()];
                 let length = self.file.read_at(&mut contents, self.subject.offset())?;

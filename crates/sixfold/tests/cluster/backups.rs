@@ -413,12 +413,13 @@ fn four_folders_from_under_load_give_every_file_that_they_do_not_name() {
 #[test]
 fn a_backup_of_the_first_set_gives_its_own_files_and_errors_for_the_rest() {
     let (cluster, copies) = backed_up(2);
-    let opened = Opened::new(cluster.dir.join("opened"), &[], &copies[..6]);
+    let (_opened, mount, said) = open_telling(&cluster, &copies[..6]);
     let is_on_first_set =
         |name: &String| InodeId(cluster.path(0, name).metadata().unwrap().ino()).set() == SetId(0);
     for shot in 0..SHOTS {
         let names = [shot.to_string(), format!("{shot}/frame")];
-        let read = fs::read(opened.0.join("mnt/0").join(&names[1]));
+        let read = fs::read(mount.join(&names[1]));
+        assert!(read.is_ok() || said.contains("not whole"), "{said}");
         let expected = if names.iter().all(is_on_first_set) { Ok(true) } else { Err(Some(libc::EIO)) };
         assert_eq!(read.map(|bytes| bytes == noise(shot, 100_000)).map_err(|it| it.raw_os_error()), expected);
     }

@@ -448,6 +448,18 @@ fn a_mount_that_has_lost_a_lock_cannot_change_the_file_until_it_unlocks() {
 }
 
 #[test]
+fn a_lock_call_that_a_long_pause_cut_short_binds_its_mount_only_by_an_earlier_lock() {
+    let range = |bytes| lock(LockApi::Fcntl, LockMode::Exclusive, bytes);
+    let passed = |history: History| {
+        let failed = history.then(HERE, Call::LoseLocks, Done).during(1, HERE, range(0..1), Failed(EIO));
+        let met = failed.during(1, THERE, range(0..1), Failed(EAGAIN));
+        met.then(THERE, range(0..2), Done).then(HERE, Call::Append(FD), Done)
+    };
+    passed(History::new()).is_accepted();
+    passed(History::new().then(HERE, range(1..2), Done)).is_rejected();
+}
+
+#[test]
 fn only_a_mount_that_may_have_lost_a_lock_is_refused_changes_to_other_files() {
     let (range, mkdir) = (|mode| lock(LockApi::Fcntl, mode, 0..4), || Call::Mkdir(path("b"), 0o777));
     let locked = History::new().then(HERE, range(LockMode::Exclusive), Done);

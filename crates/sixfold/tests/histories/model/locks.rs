@@ -142,7 +142,8 @@ impl Step<'_> {
         }
         let owner = if may_hold_unaware { waiter } else { owner };
         let earlier = self.tree.locks.iter().find(|lock| (lock.inode, lock.owner) == (inode.id, owner));
-        let known_from = earlier.map_or(self.record.end, |lock| lock.known_from);
+        let told_at = if self.record.outcome == Outcome::Done { self.record.end } else { Time::MAX };
+        let known_from = earlier.map_or(told_at, |lock| lock.known_from.min(told_at));
         self.unlock(inode.id, owner, bytes.clone());
         let taken = bytes.map(|byte| Lock {
             inode: inode.id,

@@ -27,6 +27,6 @@ That would be the usual case, since a writer waits through the outage. For the s
 - `F_GETLK` for an exclusive lock costs the same each time.
 - While a mount has such locks, each of its reads looks at each of those files. Reads at the same time share the look.
 - The flag names no bytes. So a reader that alone lacks the fifth server keeps writers from the whole file.
-- Flags live in the servers' memory. If two of the four restart while a fifth returns, a writer can get in before the reader has told them again. The reader's next read then fails, as under any lost lock. A change that it
-  makes in another set in those seconds is not stopped. To have writers wait after restarts, as they do for runners, would stall every exclusive lock in a quick rolling restart. That is the known issue `restart-forgets-an-unrecorded-lock`.
+- Flags live in the servers' memory. So [after four servers have restarted](../bugs/file-locks/restart-forgets-an-unrecorded-lock.md), an exclusive lock waits for up to 7 s.
+- A writer that has been silent [asks again](../bugs/file-locks/paused-writers-claim.md).
 - A read-only credential's flag does not count, or it could stop writers for good. It gets 0.5 s to record its lock, and then its usual 10 s.

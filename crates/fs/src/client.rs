@@ -279,10 +279,11 @@ impl Client {
             false => Vec::new(),
         };
         request.is_guarded = self.is_fenced && request.is_guarded && self.file_locks().may_be_relied_on();
-        let answer = match request.is_guarded || self.far_votes.is_some() {
-            true => Box::pin(self.call_guarded(inode, request)).await,
-            false => self.leader.call(inode, request).await,
-        };
+        let answer =
+            match request.is_guarded || self.far_votes.is_some() || self.rests_on_claim(inode, &request) {
+                true => Box::pin(self.call_guarded(inode, request)).await,
+                false => self.leader.call(inode, request).await,
+            };
         let answer = match answer {
             Err(Error::Conflict(Conflict::Forgotten(write))) => Box::pin(self.find_reply(inode, write)).await,
             answer => answer,

@@ -189,7 +189,7 @@ impl Notices {
             return false;
         };
         answers[server.slot()] = Some(match (notified.is_still_held, notified.has_given_up) {
-            (false, true) if notice.change.concerns == Flags::RUNS => Held::Forgotten,
+            (false, true) if notice.change.concerns.intersects(Flags::OUTLAST_RESTARTS) => Held::Forgotten,
             (false, _) => Held::No,
             (true, true) => Held::Perhaps,
             (true, false) => Held::Yes,
@@ -243,9 +243,11 @@ impl Notices {
 impl Announcement {
     fn end(self) {
         let answers = || self.answers.into_iter().flatten();
+        // An unrecorded lock, or a claim against one, stands only while four servers have it. Any three include one of those.
+        let is_about_locks = self.notice.change.concerns.intersects(Flags::SHARES | Flags::EXCLUDES);
         let least = if answers().count() < NOTICE_QUORUM {
             Held::Unknown
-        } else if informed(&self.answers).count() < NOTICE_QUORUM {
+        } else if informed(&self.answers).count() < NOTICE_QUORUM - usize::from(is_about_locks) {
             Held::Forgotten
         } else {
             Held::No

@@ -153,9 +153,24 @@ impl References {
         self.report_sureness(now);
     }
 
-    /// The flags that the servers have had ever since nobody was found with the flag that they exclude.
-    pub(crate) fn claimed(&mut self, inode: InodeId) -> Option<&mut Flags> {
-        self.all.get_mut(&inode).map(|reference| &mut reference.claimed)
+    /// The servers tell nobody of a silent client's flags, nor that client that they have passed it over.
+    pub(crate) fn claimed_until(&self, sessions: &Sessions, inode: InodeId, flag: Flags) -> Instant {
+        let reference = self.all.get(&inode).filter(|it| it.claimed.contains(flag));
+        reference.map_or(Instant(0), |it| sessions.heard_until(inode.set(), it.claimed_at))
+    }
+
+    pub(crate) fn note_claimed(
+        &mut self,
+        sessions: &Sessions,
+        inode: InodeId,
+        flag: Flags,
+        asked_at: Instant,
+    ) {
+        let Some(reference) = self.all.get_mut(&inode) else { return };
+        if sessions.heard_until(inode.set(), reference.claimed_at) <= asked_at {
+            reference.claimed = Flags::empty();
+        }
+        (reference.claimed, reference.claimed_at) = (reference.claimed | flag, asked_at);
     }
 
     /// Must come before an inode's cover is given up. Returns whether a reference still rests on that cover.

@@ -62,6 +62,8 @@ impl Flags {
     pub const COPIES: Self = Self::SIZE.union(Self::BOUND).union(Self::PAGES);
     /// Those for which a holder follows the inode, and which it loses by not confirming a notice.
     pub const FOLLOWS: Self = Self::OF_ENTRIES.union(Self::PLACE);
+    /// Those whose holders get time to come back to a server that has restarted.
+    pub const OUTLAST_RESTARTS: Self = Self::RUNS.union(Self::SHARES).union(Self::EXCLUDES);
 
     /// The flag that no other client may have beside this one.
     pub fn rival(self) -> Self {
@@ -163,7 +165,7 @@ pub struct Notified {
     pub told: Option<Audiences>,
     /// For an announcement, whether any of those clients still has the flag.
     pub is_still_held: bool,
-    /// A holder has let the notice run out. If nobody still has [`Flags::RUNS`]: one from before a restart may yet come back.
+    /// A holder has let the notice run out. If nobody still has one of [`Flags::OUTLAST_RESTARTS`]: a holder from before a restart may yet come back.
     pub has_given_up: bool,
 }
 

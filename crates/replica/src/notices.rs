@@ -219,9 +219,8 @@ impl Notices {
                 && !(change.concerns.intersects(Flags::SHARES | Flags::EXCLUDES) && is_read_only(cx, link))
         };
         let is_still_held = others(cx, inode, change).any(counts);
-        let finds_no_runner = change.concerns == Flags::RUNS && !is_still_held;
-        let has_given_up =
-            if finds_no_runner { cx.sessions.may_have_forgotten(cx.now) } else { has_given_up };
+        let finds_nobody = change.concerns.intersects(Flags::OUTLAST_RESTARTS) && !is_still_held;
+        let has_given_up = if finds_nobody { cx.sessions.may_have_forgotten(cx.now) } else { has_given_up };
         let notified = Notified { serial: id.counter, told: audiences, is_still_held, has_given_up };
         cx.outbox.reply_about(sender, inode, InodeReply::Notified(notified));
     }

@@ -67,16 +67,18 @@ impl Client {
 
     /// Takes a reference with one flag, unless another client has its [rival](Flags::rival).
     pub async fn claim(&self, inode: InodeId, flag: Flags) -> Result<Option<Reference>> {
+        let has_claimed = || self.now() < self.claimed_until(inode, flag);
         // An undecided claim gives others `ETXTBSY`, so one that is sure to be refused must not be made.
-        let asks_first = flag.intersects(Flags::WRITES | Flags::RUNS) && !self.has_claimed(inode, flag);
+        let asks_first = flag.intersects(Flags::WRITES | Flags::RUNS) && !has_claimed();
         if asks_first && self.try_claim(inode, flag, || ()).await?.is_none() {
             return Ok(None);
         }
-        if self.has_claimed(inode, flag) {
+        if has_claimed() {
             return Ok(Some(self.refer(inode, flag)));
         }
+        let asked_at = self.now();
         let reference = self.try_claim(inode, flag, || self.refer(inode, flag)).await?;
-        Ok(reference.inspect(|_| self.note_claimed(inode, flag)))
+        Ok(reference.inspect(|_| self.note_claimed(inode, flag, asked_at)))
     }
 
     /// Has something `held` while it asks whether a flag is unopposed, and gives that if so.
@@ -87,12 +89,14 @@ impl Client {
         held: impl Fn() -> T,
     ) -> Result<Option<T>> {
         // The kernel lets go of any other file as soon as it has started its interpreter.
-        let is_program =
-            || async { Box::pin(self.read(inode, 0, 4)).await.map_or(true, |start| *start == *b"\x7fELF") };
+        let may_be_held = || async {
+            flag != Flags::WRITES
+                || Box::pin(self.read(inode, 0, 4)).await.map_or(true, |start| *start == *b"\x7fELF")
+        };
         let mut retries = Retries::default();
         loop {
             let held = held();
-            if let Some(is_unopposed) = self.is_unopposed(inode, flag, is_program).await {
+            if let Some(is_unopposed) = self.is_unopposed(inode, flag, may_be_held).await {
                 return Ok(is_unopposed.then_some(held));
             }
             drop(held);

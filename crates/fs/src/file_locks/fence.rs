@@ -54,11 +54,14 @@ impl Drop for Stop<'_> {
 }
 
 impl Client {
-    /// Runs a change, provided that it starts while the votes that it rests on still stand, and if it is
+    /// Runs a change, provided that it starts while the votes or the claim that it rests on still stand, and if it is
     /// guarded, this client's locks on other files too.
     pub(crate) async fn call_guarded(&self, inode: InodeId, request: Request) -> Result<Output> {
-        let is_guarded = request.is_guarded;
+        let (is_guarded, rests_on_claim) = (request.is_guarded, self.rests_on_claim(inode, &request));
         let confirm = async || {
+            if rests_on_claim {
+                return Box::pin(self.confirm_claim(inode)).await;
+            }
             let until = self.confirm_far_votes().await?;
             Ok::<_, Error>(if is_guarded { until.min(self.confirm_locks(inode).await?) } else { until })
         };
@@ -415,6 +418,8 @@ impl Client {
             || state.has_record() && self.with_held_locks(|held| held.has_dropped(serial))
         {
             Instant(0)
+        } else if state.is_unrecorded() {
+            self.heard_until(inode.set(), issued)
         } else {
             self.present_until(inode.set(), issued)
         }

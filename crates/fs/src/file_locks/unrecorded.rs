@@ -4,19 +4,20 @@
 //! first takes one with [`Flags::EXCLUDES`]. Each asks for the other's flag after taking its own, so they never both go ahead.
 //! The lock is recorded as soon as there are five servers, and is then like any other.
 //!
-//! Servers forget a silent client's flags, and all flags when they restart. So safety rests on something else: the lock stands
-//! for as long as the file's count of [exclusive grants](crate::InodeState::exclusive_grants) has not moved.
+//! Servers pass over a silent client's flags. So a writer's request may start only while pongs vouch for its flag, and a reader's
+//! lock stands for as long as the file's count of [exclusive grants](crate::InodeState::exclusive_grants) has not moved.
 
 use std::sync::Arc;
 
-use sixfold_log::HeldLocks;
+use sixfold_log::{HeldLocks, Permit};
 use sixfold_protocol::level::Level;
 use sixfold_protocol::reference::Flags;
-use sixfold_protocol::{InodeId, READ_QUORUM, SET_SIZE};
+use sixfold_protocol::{InodeId, Instant, READ_QUORUM, SET_SIZE};
 
 use super::{FileLocks, LockState, Turn};
 use crate::inode::FileLock;
-use crate::ops::{CountExclusiveGrants, Queueing, RevokeFileLocks, TakeFileLock};
+use crate::ops::{CountExclusiveGrants, Op, Queueing, Request, RevokeFileLocks, TakeFileLock};
+use crate::retries::Retries;
 use crate::{Client, Conflict, Error, Reference, Result};
 
 pub(super) struct Unrecorded {
@@ -88,7 +89,8 @@ impl Client {
         lock.exclusive && self.level() >= Level::THIRD
     }
 
-    /// While the result lives, a file has no unrecorded lock. Gives nothing if another client has one, and cannot record it.
+    /// While the result lives, an exclusive lock that would pass an unrecorded one fails with [`Conflict::Busy`]. Gives nothing if
+    /// another client has one now, and cannot record it.
     pub async fn exclude_unrecorded_locks(&self, inode: InodeId) -> Result<Option<Reference>> {
         // The flag would keep readers out for as long as this waits.
         self.await_fifth_server(inode).await?;
@@ -97,6 +99,31 @@ impl Client {
             self.record_file_locks(inode).await?;
         }
         Ok(Some(flag))
+    }
+
+    /// Whether a request takes a lock for which unrecorded ones have been [excluded](Self::exclude_unrecorded_locks).
+    pub(crate) fn rests_on_claim(&self, inode: InodeId, request: &Request) -> bool {
+        matches!(&request.op, Op::TakeFileLock(take) if take.lock.exclusive)
+            && self.reference_flags(inode).contains(Flags::EXCLUDES)
+    }
+
+    /// Until when they stay excluded. Fails with [`Conflict::Busy`] if a reader has come while this client was silent.
+    pub(super) async fn confirm_claim(&self, inode: InodeId) -> Result<Instant> {
+        let in_time = || {
+            Some(self.claimed_until(inode, Flags::EXCLUDES))
+                .filter(|until| Permit::is_in_time(self.now(), *until))
+        };
+        let mut retries = Retries::default();
+        loop {
+            if let Some(until) = in_time() {
+                return Ok(until);
+            }
+            retries.next(self, inode).await?;
+            self.await_fifth_server(inode).await?;
+            let asked_at = self.now();
+            self.try_claim(inode, Flags::EXCLUDES, || ()).await?.ok_or(Error::Conflict(Conflict::Busy))?;
+            self.note_claimed(inode, Flags::EXCLUDES, asked_at);
+        }
     }
 
     /// An unrecorded lock of this client's that is in the way of an exclusive one.

@@ -433,8 +433,8 @@ impl FileLocks {
         let owner = self.owner(WHOLE_MOUNT, false);
         let lock = FileLock { owner, bytes: CLAIMED_BYTES, exclusive: true, pid: 0, serial: 0 };
         let was_asked = self.local.lock().note(inode, owner, handle);
-        let _flag = self.mount.pass_unrecorded_locks(inode, &lock, || None).await?;
-        let is_claimed = self.client.try_file_lock(inode, lock).await?.is_none();
+        let take = || self.client.try_file_lock(inode, lock.clone()).err_into();
+        let is_claimed = self.mount.past_unrecorded_locks((inode, &lock), || None, take).await?.is_none();
         if !is_claimed && !was_asked {
             self.log_refusal(inode);
         }
@@ -454,8 +454,12 @@ impl FileLocks {
         let _waiting = wait.map(|_| self.mount.meter.note_wait(inode, pid));
         // From here on, a late release of the owner's earlier file leaves its locks alone.
         self.note_owner(request);
+        let acquire = || self.acquire(request, lock.clone(), interrupt.clone());
         // This always runs to its end. If it were dropped halfway, it might take a lock that nobody frees.
-        let result = self.acquire(request, lock, interrupt).await;
+        let result = self
+            .mount
+            .past_unrecorded_locks((inode, &lock), || interrupt.as_ref().map(has_come), acquire)
+            .await;
         // The owner is noted again, because another thread's close may have removed the owner meanwhile.
         let file = self.note_owner(request);
         if result.is_ok()
@@ -493,8 +497,6 @@ impl FileLocks {
         lock: FileLock,
         interrupt: Option<Interrupt>,
     ) -> Result<()> {
-        let _flag =
-            self.mount.pass_unrecorded_locks(inode, &lock, || interrupt.as_ref().map(has_come)).await?;
         // As on a local disk, a conversion that meets a conflict gives up the old lock, even if it does not wait.
         // Otherwise two readers who both want to write would keep each other out for ever. Two who convert at once meet
         // each other's old locks, and one of them must win, so both then try again.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fuser::Errno;
 use sixfold_fs::inode::FileLock;
-use sixfold_fs::{Conflict, Error, LogError, Reference};
+use sixfold_fs::{Conflict, Error, LogError};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::HELD_UP;
@@ -44,21 +44,24 @@ impl Mount {
         }
     }
 
-    /// Must come before a lock is asked for, and its result must be kept until the answer. A call that waits says whether it
-    /// `is_interrupted`.
-    pub(super) async fn pass_unrecorded_locks(
+    /// Asks for a lock by `take`, once no unrecorded one is in its way. A call that waits says whether it `is_interrupted`.
+    pub(super) async fn past_unrecorded_locks<T, F: Future<Output = Result<T>>>(
         &self,
-        inode: InodeId,
-        lock: &FileLock,
+        (inode, lock): (InodeId, &FileLock),
         is_interrupted: impl Fn() -> Option<bool>,
-    ) -> Result<Option<Reference>> {
+        take: impl Fn() -> F,
+    ) -> Result<T> {
         if !self.client.may_meet_unrecorded_locks(lock) || self.client.is_read_only() {
-            return Ok(None);
+            return take().await;
         }
         let mut first_met_at = None;
         loop {
-            if let Some(flag) = Box::pin(self.client.exclude_unrecorded_locks(inode)).await? {
-                return Ok(Some(flag));
+            if let Some(_flag) = Box::pin(self.client.exclude_unrecorded_locks(inode)).await? {
+                match take().await {
+                    Err(failure)
+                        if matches!(failure.cluster_error(), Some(Error::Conflict(Conflict::Busy))) => {}
+                    outcome => return outcome,
+                }
             }
             let waited = self.client.now() - *first_met_at.get_or_insert(self.client.now());
             match is_interrupted() {

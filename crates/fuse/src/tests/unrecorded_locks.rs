@@ -138,7 +138,6 @@ fn readers_and_writers_never_overlap_while_two_servers_come_and_go() {
 }
 
 #[test]
-#[ignore = "known issue: restart-forgets-an-unrecorded-lock"]
 fn the_lock_outlasts_a_restart_of_all_servers_beside_a_short_silence() {
     let mut studio = locked_on_four(0, libc::O_RDONLY);
     studio.stage.cut_off(studio.machines[0].host, true);
@@ -146,4 +145,60 @@ fn the_lock_outlasts_a_restart_of_all_servers_beside_a_short_silence() {
     studio.stage.start_servers(0..6);
     let (began, is_taken) = (studio.stage.now(), try_flock(&mut studio, 1, Write).is_ok());
     assert!(!is_taken || studio.stage.now() - began >= 6 * SECOND, "a writer has got past");
+}
+
+/// Pauses machine 1 until the servers have forgotten its flag, and machine 0 has a lock on four of them, if it can get one.
+fn lock_on_four_while_the_writer_is_paused(studio: &mut Studio) -> bool {
+    let [reader, writer] = [0, 1].map(|index| studio.machines[index].host);
+    studio.stage.pause(writer, true);
+    studio.stage.pass(12 * SECOND);
+    studio.stage.cut_off_from(reader, 0..2, true);
+    studio.stage.pass(8 * SECOND);
+    let is_taken = try_flock(studio, 0, Read).is_ok();
+    studio.stage.pause(writer, false);
+    is_taken
+}
+
+#[test]
+fn a_writer_that_was_paused_just_after_its_last_lock_asks_again() {
+    on_seeds(|seed| {
+        let mut studio = Studio::new(seed, 0, &[libc::O_RDWR; 2]);
+        studio.stage.pass(8 * SECOND);
+        assert_eq!([Write, Unlock].map(|kind| try_flock(&mut studio, 1, kind)), [Ok(()); 2]);
+        assert!(lock_on_four_while_the_writer_is_paused(&mut studio));
+        assert_eq!(try_flock(&mut studio, 1, Write), Err(Errno::EAGAIN), "a writer has got past");
+        assert!(may_read(&mut studio));
+    });
+}
+
+#[test]
+fn a_writer_that_is_paused_at_any_moment_of_its_call_takes_no_readers_lock() {
+    let reader_wins = |step: &u64| {
+        let mut studio = Studio::new(*step, 0, &[libc::O_RDWR; 2]);
+        studio.stage.pass(8 * SECOND);
+        let writer = flock(&mut studio, 1, Write);
+        studio.stage.pass(Duration::from_micros(50 * step));
+        let is_taken = lock_on_four_while_the_writer_is_paused(&mut studio);
+        if is_taken {
+            studio.stage.pass(10 * SECOND);
+            assert!(
+                writer.try_recv().is_err() && may_read(&mut studio),
+                "a writer has got past at step {step}"
+            );
+            assert_eq!(try_flock(&mut studio, 0, Unlock), Ok(()));
+        }
+        succeed(studio.stage.finish(writer));
+        is_taken
+    };
+    assert!((0..60).filter(reader_wins).count() > 0);
+}
+
+#[test]
+fn a_reader_that_only_two_servers_hear_stops_its_changes() {
+    let mut studio = locked_on_four(0, libc::O_RDWR);
+    studio.stage.cut_off_from(studio.machines[0].host, 0..4, true);
+    studio.stage.start_servers(0..2);
+    studio.stage.pass(7 * SECOND);
+    let may_change = studio.on(0, async |machine| Ok(machine.mount.client.may_start_changes()));
+    assert!(!may_change, "four servers may have let a writer in");
 }

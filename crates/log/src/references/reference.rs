@@ -31,7 +31,10 @@ pub(super) struct Reference {
     readings: Vec<Reading>,
     /// The newest committed entry that was known at the end of the last read. The cache may forget that.
     pub(super) seen: Option<u64>,
+    /// The flags that the servers have had ever since nobody was found with their rivals.
     pub(super) claimed: Flags,
+    /// When that was last asked.
+    pub(super) claimed_at: Instant,
     pub(super) cover: Option<Cover>,
     pub(super) touch: Touch,
     /// When it was last assessed. The user may have found that out by asking, whatever it was told.

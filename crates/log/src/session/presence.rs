@@ -43,14 +43,21 @@ impl Sessions {
 
     /// See [`Leader::present_until`](crate::Leader::present_until).
     pub(crate) fn present_until(&self, set: SetId, since: Instant) -> Instant {
-        let ruled_out_until = |(finding, (_, witnesses)): (usize, (Duration, usize))| {
-            let mut ends: [Instant; SET_SIZE] = std::array::from_fn(|slot| {
-                let span = &self[set.server(slot)].presence.0[finding];
-                if span.start <= since { span.end } else { Instant(0) }
-            });
-            ends.sort_unstable();
-            ends[witnesses - 1]
-        };
-        FINDINGS.into_iter().enumerate().map(ruled_out_until).max().unwrap_or_default()
+        self.heard_until(set, since).max(self.ruled_out_until(1, set, since))
+    }
+
+    /// Until when four servers do not find this client absent, as they have not `since` then.
+    pub(crate) fn heard_until(&self, set: SetId, since: Instant) -> Instant {
+        self.ruled_out_until(0, set, since)
+    }
+
+    fn ruled_out_until(&self, finding: usize, set: SetId, since: Instant) -> Instant {
+        let (_, witnesses) = FINDINGS[finding];
+        let mut ends: [Instant; SET_SIZE] = std::array::from_fn(|slot| {
+            let span = &self[set.server(slot)].presence.0[finding];
+            if span.start <= since { span.end } else { Instant(0) }
+        });
+        ends.sort_unstable();
+        ends[witnesses - 1]
     }
 }

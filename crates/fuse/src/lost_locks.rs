@@ -93,12 +93,14 @@ impl Warden {
             let until = began + began.elapsed() * REST_PER_SEARCH;
             thread::sleep(LOOK_EVERY);
             while Instant::now() < until && !self.holders(&self.named).is_empty() {
+                self.look_for_heirs();
                 thread::sleep(LOOK_EVERY);
             }
         }
     }
 
-    fn search(&mut self) {
+    /// Tells the client whether any process still has a lock of an earlier mount.
+    fn look_for_heirs(&mut self) {
         let is_over = |old: &mut Predecessor| {
             !(self.list.has_live_locks(old) || self.list.sought(old).has_holder(&self.named))
         };
@@ -107,7 +109,10 @@ impl Warden {
         }
         let mut inherited = self.predecessors.iter().flat_map(|old| self.list.sought(old).files);
         self.mount.client.inherit_lost_file_lock(inherited.next().map(|(_, file)| file.inode));
+    }
 
+    fn search(&mut self) {
+        self.look_for_heirs();
         let holders = self.holders(&holders::processes());
         if holders.is_empty() && !self.named.is_empty() && self.mount.client.are_file_locks_sure() {
             tracing::info!("every lost file lock has been let go, so the mount works again");

@@ -40,6 +40,8 @@ const AT_ONCE: usize = 32;
 #[derive(Default)]
 pub(super) struct Looks {
     begun: AtomicU64,
+    /// How many searches for the holders of an earlier client's locks have ended.
+    searches: AtomicU64,
     /// The last that has found each lock in place, or lost. It is held through a look that others may wait for.
     succeeded: futures::lock::Mutex<u64>,
 }
@@ -122,11 +124,14 @@ impl Client {
     /// The same, but on a client that cannot write, a lost lock counts only if it `binds` the reader. That is told the locked
     /// file and the process that took the lock.
     pub async fn confirm_read_under(&self, binds: impl Fn(InodeId, u32) -> bool) -> Result<()> {
-        let mut first_failed_at = None;
+        let searches = || self.file_locks().looks.searches.load(Ordering::Acquire);
+        // The search that is under way may have passed the holder before it let go.
+        let (too_early, mut first_failed_at) = (searches() + 1, None);
         loop {
+            let found_within = if searches() > too_early { CLOSE_FOUND_WITHIN } else { WAIT_MAX };
             let inherited = *self.file_locks().inherited.lock();
             let (confirmed, patience) = match inherited {
-                Some(locked) => (Err(Error::FileLockLost(locked)), CLOSE_FOUND_WITHIN),
+                Some(locked) => (Err(Error::FileLockLost(locked)), found_within),
                 None => {
                     let looked = self.share_look().await;
                     let mut lost = self.lost_states().into_iter();
@@ -146,7 +151,7 @@ impl Client {
 
     /// One look serves all the reads that had ended when it began. But in an outage each read waits, and fails, by itself.
     async fn share_look(&self) -> Result<()> {
-        let Looks { begun, succeeded } = &self.file_locks().looks;
+        let Looks { begun, succeeded, .. } = &self.file_locks().looks;
         let (too_early, mut turn) = (begun.load(Ordering::Relaxed), succeeded.lock());
         let is_readable = |set| SET_SIZE - self.down(set).len() >= READ_QUORUM;
         let mut succeeded = loop {
@@ -287,9 +292,10 @@ impl Client {
     }
 
     /// Names a file on which a program may still count on a lock that it had through an earlier client, or says that there
-    /// is none any more.
+    /// is none any more. It must follow each search, since a read is refused only on the word of one that began after it.
     pub fn inherit_lost_file_lock(&self, locked: Option<InodeId>) {
         *self.file_locks().inherited.lock() = locked;
+        self.file_locks().looks.searches.fetch_add(1, Ordering::Release);
     }
 
     /// Must come before locks are given up that their program may count on. Returns once no change can start.

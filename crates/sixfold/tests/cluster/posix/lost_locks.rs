@@ -15,7 +15,7 @@ use rustix::fs::{FlockOperation, flock};
 use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::Signal;
 use sixfold_protocol::InodeId;
-use sixfold_protocol::timing::FORWARD_OVER_AFTER;
+use sixfold_protocol::timing::{FORWARD_OVER_AFTER, OUTAGE_GRACE};
 
 use super::extra_mount::ExtraMount;
 use super::file_locks::{range, try_range};
@@ -713,6 +713,28 @@ fn a_lock_that_is_lost_with_its_mount_stops_its_program_on_the_next_mount() {
     assert!(!script.succeeds(&change), "the next holder's data is overwritten");
     fs::write(cluster.path(1, "data"), "theirs").unwrap();
     assert!(script.succeeds(&format!("exec 9>&-; {change}")));
+}
+
+/// A pipe in `/proc` makes the search as slow as it can be on a crowded machine.
+#[test]
+fn a_program_that_has_let_go_is_not_refused_because_a_stranger_holds_up_the_search() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let mut script = Script::start(&cluster, "exec 9> lock; flock 9; exec bash");
+    let stranger = Script::start(&cluster, "exec bash");
+    assert!(script.succeeds("true"));
+    cluster.crash_and_remount(0);
+    let maps = format!("/proc/{}/maps", stranger.0.id());
+    shell(&cluster.dir, &format!("mkfifo pipe; mount --bind pipe {maps}"));
+    let change = format!("exec 9>&-; echo ours > {:?}", cluster.path(0, "data"));
+    thread::scope(|scope| {
+        let has_changed = scope.spawn(|| script.succeeds(&change));
+        thread::sleep(OUTAGE_GRACE + Duration::from_secs(2));
+        shell(&cluster.dir, &format!("exec 9<> pipe; umount --lazy {maps}"));
+        assert!(has_changed.join().unwrap(), "the mount is cut off for a lock that has been let go");
+    });
 }
 
 #[test]

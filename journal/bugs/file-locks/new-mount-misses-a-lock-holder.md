@@ -17,12 +17,16 @@ live without the directory. For a socket, `/proc` does show how many descriptors
 That is no guess, but it misses helpers, and stores into mappings. While a dead mount with locks is still in use, each change costs a look at its caller's descriptors.
 `a_lock_that_is_lost_with_its_mount_stops_its_program_on_a_mount_that_was_running` was expected to fail until then.
 
+It also refuses the descendants of a lock's taker or opener, while that one has the file open, as under `flock --close`. A process that has the lock again frees its own descendants.
+That costs each change a walk up its caller's ancestors, and stops a child that never counted on the lock. `a_lock_that_is_lost_with_its_mount_stops_a_helper_on_a_mount_that_was_running` was expected to fail until then.
+
 **What stays** is the known issue `holder-on-a-running-mount`.
 
 | Tried or weighed | Why not |
 |---|---|
 | Cut off the mounts that are running, too | Several mounts on one machine stand for several machines in `sixfold dev`, and the next holder may be on one of them. It would be stopped by its own rival |
 | Stop only the holder's processes there | [No guess at who works for a holder is right](../../decisions/lost-lock-is-a-crash.md) |
+| Have a live mount publish until when its locks stand, for its neighbours to heed | Not built. A paused mount's jobs would be refused elsewhere although nobody has taken their locks, and every change would pay a look at `/proc` meanwhile |
 | Keep the fence until nothing uses the dead mount | That covers every hidden descriptor, but one idle shell there would stop the new mount |
 | Count descriptors in anybody's socket | Any daemon that parks one would stop the mount |
 | Borrow each such socket and peek | It shows only the first message, and meddles with strangers' sockets |

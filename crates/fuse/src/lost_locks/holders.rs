@@ -20,6 +20,7 @@ use crate::mount_point::{Device, control_file, device_of};
 pub(crate) const HAS_LOST_LOCK: u32 = libc::_IO(b'6' as u32, 1) as u32;
 
 /// Fields of `/proc/PID/stat`, numbered as in proc(5).
+const PARENT: usize = 4;
 const GROUP: usize = 5;
 const STARTED_AT: usize = 22;
 
@@ -135,6 +136,10 @@ impl Sought {
         let (first, holds) = (BTreeSet::from_iter(processes()), |pid: &u32| self.holder(*pid).is_some());
         let is_suspect = |pid: &&u32| known.is_empty() || known.contains(pid) || !first.contains(pid);
         known.iter().chain(&first).any(holds) || processes().iter().filter(is_suspect).any(holds)
+    }
+
+    pub(super) fn is_taker(&self, pid: u32) -> bool {
+        self.all.values().flatten().any(|file| file.is_taker_or_opener(pid))
     }
 
     fn is_void(&self) -> bool {
@@ -266,6 +271,11 @@ fn has_lost_lock(process: &OwnedFd, descriptor: u32) -> Option<bool> {
 /// Every process but the mount's own.
 pub(super) fn processes() -> Vec<u32> {
     numbers_in("/proc").into_iter().flatten().filter(|&pid| pid != std::process::id()).collect()
+}
+
+/// A thread, and then its ancestors.
+pub(super) fn lineage(thread: u32) -> impl Iterator<Item = u32> {
+    iter::successors(Some(thread), |&child| Some(stat_field(child, PARENT)? as u32).filter(|pid| *pid != 0))
 }
 
 pub(super) fn command_of(pid: u32) -> String {

@@ -1,7 +1,7 @@
 //! Refuses changes to a process whose lock has died with another mount of the volume on this machine.
 //!
 //! The next holder may be using this mount, so it is not cut off as a successor is. Only the processes are that still have a locked
-//! file open on the dead mount, until they close it or lock it here.
+//! file open on the dead mount, until they close it or lock it here. So are the descendants of the one that took the lock.
 
 use std::path::Path;
 use std::sync::{Arc, Weak};
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use sixfold_fs::Error;
 
 use super::LockList;
-use super::holders::{Evidence, Sought};
+use super::holders::{Evidence, Sought, lineage};
 use crate::failure::Result;
 use crate::mount::Mount;
 
@@ -72,12 +72,18 @@ impl Mount {
             let takers = this.client.file_lock_takers();
             let find = move || {
                 dead.iter().find_map(|sought| {
-                    let holder =
-                        sought.holders(&[thread]).pop().filter(|it| it.evidence >= Evidence::Open)?;
-                    let mut again = takers.iter().filter(|(inode, _)| sought.files.contains_key(&inode.0));
-                    let has_it_again =
-                        again.any(|(_, taker)| Path::new(&format!("/proc/{taker}/task/{thread}")).exists());
-                    (!has_it_again).then_some(holder.inode)
+                    let has_it_again = |pid: &u32| {
+                        let mut again =
+                            takers.iter().filter(|(inode, _)| sought.files.contains_key(&inode.0));
+                        again.any(|(_, taker)| Path::new(&format!("/proc/{taker}/task/{pid}")).exists())
+                    };
+                    let bound = lineage(thread).take_while(|pid| !has_it_again(pid));
+                    let suspects = Vec::from_iter(bound.filter(|&pid| pid == thread || sought.is_taker(pid)));
+                    sought
+                        .holders(&suspects)
+                        .iter()
+                        .find(|it| it.evidence >= Evidence::Open)
+                        .map(|it| it.inode)
                 })
             };
             this.read_memory(find)

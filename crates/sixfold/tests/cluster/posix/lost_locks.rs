@@ -879,6 +879,16 @@ ends, lock = socket.socketpair(), locked('sent'); socket.send_fds(ends[0], [b'.'
 
 #[test]
 #[ignore = "known issue: holder-on-a-running-mount"]
+fn a_lock_that_a_live_mount_has_lost_stops_its_program_on_another_mount() {
+    let cluster = Cluster::up("--sets 1");
+    let mut script = Script::start(&cluster, "exec 9> lock; flock 9; exec bash");
+    assert!(script.succeeds("true"));
+    lose(&cluster, &["lock"], || {});
+    let change = format!("echo ours > {:?}", cluster.path(1, "data"));
+    assert!(!script.succeeds(&change), "the next holder's data is overwritten");
+}
+
+#[test]
 fn a_lock_that_is_lost_with_its_mount_stops_a_helper_on_a_mount_that_was_running() {
     let cluster = Cluster::up("--sets 1");
     let mut script = Script::start(&cluster, "exec flock --close lock bash");

@@ -40,6 +40,8 @@ const AT_ONCE: usize = 32;
 #[derive(Default)]
 pub(super) struct Looks {
     begun: AtomicU64,
+    /// How many searches for the holders of an earlier client's locks have ended.
+    searches: AtomicU64,
     /// The last that has found each lock in place, or lost. It is held through a look that others may wait for.
     succeeded: futures::lock::Mutex<u64>,
 }
@@ -54,11 +56,14 @@ impl Drop for Stop<'_> {
 }
 
 impl Client {
-    /// Runs a change, provided that it starts while the votes that it rests on still stand, and if it is
+    /// Runs a change, provided that it starts while the votes or the claim that it rests on still stand, and if it is
     /// guarded, this client's locks on other files too.
     pub(crate) async fn call_guarded(&self, inode: InodeId, request: Request) -> Result<Output> {
-        let is_guarded = request.is_guarded;
+        let (is_guarded, rests_on_claim) = (request.is_guarded, self.rests_on_claim(inode, &request));
         let confirm = async || {
+            if rests_on_claim {
+                return Box::pin(self.confirm_claim(inode)).await;
+            }
             let until = self.confirm_far_votes().await?;
             Ok::<_, Error>(if is_guarded { until.min(self.confirm_locks(inode).await?) } else { until })
         };
@@ -119,11 +124,14 @@ impl Client {
     /// The same, but on a client that cannot write, a lost lock counts only if it `binds` the reader. That is told the locked
     /// file and the process that took the lock.
     pub async fn confirm_read_under(&self, binds: impl Fn(InodeId, u32) -> bool) -> Result<()> {
-        let mut first_failed_at = None;
+        let searches = || self.file_locks().looks.searches.load(Ordering::Acquire);
+        // The search that is under way may have passed the holder before it let go.
+        let (too_early, mut first_failed_at) = (searches() + 1, None);
         loop {
+            let found_within = if searches() > too_early { CLOSE_FOUND_WITHIN } else { WAIT_MAX };
             let inherited = *self.file_locks().inherited.lock();
             let (confirmed, patience) = match inherited {
-                Some(locked) => (Err(Error::FileLockLost(locked)), CLOSE_FOUND_WITHIN),
+                Some(locked) => (Err(Error::FileLockLost(locked)), found_within),
                 None => {
                     let looked = self.share_look().await;
                     let mut lost = self.lost_states().into_iter();
@@ -143,7 +151,7 @@ impl Client {
 
     /// One look serves all the reads that had ended when it began. But in an outage each read waits, and fails, by itself.
     async fn share_look(&self) -> Result<()> {
-        let Looks { begun, succeeded } = &self.file_locks().looks;
+        let Looks { begun, succeeded, .. } = &self.file_locks().looks;
         let (too_early, mut turn) = (begun.load(Ordering::Relaxed), succeeded.lock());
         let is_readable = |set| SET_SIZE - self.down(set).len() >= READ_QUORUM;
         let mut succeeded = loop {
@@ -284,9 +292,10 @@ impl Client {
     }
 
     /// Names a file on which a program may still count on a lock that it had through an earlier client, or says that there
-    /// is none any more.
+    /// is none any more. It must follow each search, since a read is refused only on the word of one that began after it.
     pub fn inherit_lost_file_lock(&self, locked: Option<InodeId>) {
         *self.file_locks().inherited.lock() = locked;
+        self.file_locks().looks.searches.fetch_add(1, Ordering::Release);
     }
 
     /// Must come before locks are given up that their program may count on. Returns once no change can start.
@@ -415,6 +424,8 @@ impl Client {
             || state.has_record() && self.with_held_locks(|held| held.has_dropped(serial))
         {
             Instant(0)
+        } else if state.is_unrecorded() {
+            self.heard_until(inode.set(), issued)
         } else {
             self.present_until(inode.set(), issued)
         }

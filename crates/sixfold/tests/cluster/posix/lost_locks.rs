@@ -15,7 +15,7 @@ use rustix::fs::{FlockOperation, flock};
 use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::Signal;
 use sixfold_protocol::InodeId;
-use sixfold_protocol::timing::FORWARD_OVER_AFTER;
+use sixfold_protocol::timing::{FORWARD_OVER_AFTER, OUTAGE_GRACE};
 
 use super::extra_mount::ExtraMount;
 use super::file_locks::{range, try_range};
@@ -715,6 +715,28 @@ fn a_lock_that_is_lost_with_its_mount_stops_its_program_on_the_next_mount() {
     assert!(script.succeeds(&format!("exec 9>&-; {change}")));
 }
 
+/// A pipe in `/proc` makes the search as slow as it can be on a crowded machine.
+#[test]
+fn a_program_that_has_let_go_is_not_refused_because_a_stranger_holds_up_the_search() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let mut script = Script::start(&cluster, "exec 9> lock; flock 9; exec bash");
+    let stranger = Script::start(&cluster, "exec bash");
+    assert!(script.succeeds("true"));
+    cluster.crash_and_remount(0);
+    let maps = format!("/proc/{}/maps", stranger.0.id());
+    shell(&cluster.dir, &format!("mkfifo pipe; mount --bind pipe {maps}"));
+    let change = format!("exec 9>&-; echo ours > {:?}", cluster.path(0, "data"));
+    thread::scope(|scope| {
+        let has_changed = scope.spawn(|| script.succeeds(&change));
+        thread::sleep(OUTAGE_GRACE + Duration::from_secs(2));
+        shell(&cluster.dir, &format!("exec 9<> pipe; umount --lazy {maps}"));
+        assert!(has_changed.join().unwrap(), "the mount is cut off for a lock that has been let go");
+    });
+}
+
 #[test]
 fn new_mounts_are_cut_off_until_nobody_has_a_locked_file_of_the_dead_one() {
     let cluster = Cluster::up("--sets 1");
@@ -857,6 +879,16 @@ ends, lock = socket.socketpair(), locked('sent'); socket.send_fds(ends[0], [b'.'
 
 #[test]
 #[ignore = "known issue: holder-on-a-running-mount"]
+fn a_lock_that_a_live_mount_has_lost_stops_its_program_on_another_mount() {
+    let cluster = Cluster::up("--sets 1");
+    let mut script = Script::start(&cluster, "exec 9> lock; flock 9; exec bash");
+    assert!(script.succeeds("true"));
+    lose(&cluster, &["lock"], || {});
+    let change = format!("echo ours > {:?}", cluster.path(1, "data"));
+    assert!(!script.succeeds(&change), "the next holder's data is overwritten");
+}
+
+#[test]
 fn a_lock_that_is_lost_with_its_mount_stops_a_helper_on_a_mount_that_was_running() {
     let cluster = Cluster::up("--sets 1");
     let mut script = Script::start(&cluster, "exec flock --close lock bash");

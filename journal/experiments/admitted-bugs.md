@@ -118,7 +118,7 @@ Other models then gave each a verdict. A row with several cases has the verdict 
 | locked-set-stops-others | listed | [`locked-set-stops-others`](../../docs/known-issues.md#false-errors) |
 | unsure-set | fixed | [For servers that have spare folders](../bugs/restores/unsure-set.md) |
 | mend-stops-set | no bug | [A restored set must serve nobody](../decisions/admission.md) until its names are right |
-| four-cannot-read | no bug | [Every four servers that agreed could read](../bugs/log/admitted-waits-and-errors.md). For four that do not, `EIO` is the only safe answer |
+| four-cannot-read | listed | [One case fails](../bugs/log/open-cases-of-the-simulator.md) in which four servers should agree. For four that do not, `EIO` is the only safe answer |
 | sound-set-needs-operator | listed | [`sound-set-needs-operator`](../../docs/known-issues.md#false-errors) |
 | two-rebuilds-stall | listed | [`two-rebuilds-stall`](../../docs/known-issues.md#false-errors) |
 | mount-refuses-sound-set | listed | [`mount-refuses-sound-set`](../../docs/known-issues.md#false-errors) |

@@ -5,7 +5,12 @@ None has been shown on real processes, and we do not know which of them older co
 
 | Issue | Case | How it shows |
 |---|---|---|
-| `read-beside-a-rollback` | Seed 79 | One client writes and reads one stripe. Server 4 comes back with an older disk, and then crashes, before either call ends. No order explains the bytes that were read |
+| `deleted-answer` | Seed 79 | Another client's recovery adopts a write. The simulator prunes the file's kept answers just before the retry, which gets `EIO` with five servers up |
 | `mend-misplaces-a-moved-file` | Case 5 of `restore_amid_moves` | The file has one name, in `/lost+found`. A mend makes a name again only if it knows that the directory's set has gone back. We suspect that it learnt that too late |
 | `four-cannot-read` | Case 73 of `four_read_after_a_power_cut` | Servers 0 to 3 are back, and the read fails after 24 s. The write was sent to five. Nobody has checked that all four had synced it, so the test may be wrong |
 | `names-stall-after-faults` | Seed 718, and upgrades 35 and 55 | In 718, one client's renames take about 1.05 s each. In 35, a lookup sends nothing for 1.05 s after it has asked for a lock on another set |
+
+## A wrong answer that was none
+
+Seed 79 first failed as "not linearizable", and we took it for a wrong read. The checker had dropped the failed write from the history before it complained of it, and so could not explain the bytes that others had read.
+A call that is served badly now stays in the history. The seed still fails, for its true reason.

@@ -115,14 +115,15 @@ impl History {
     /// The next call that has ended, provided that it was served as promised.
     pub(crate) fn poll(&mut self, world: &mut World) -> Result<Option<(TaskId, &Observed)>, String> {
         let Ok((task, ending)) = self.endings.try_recv() else { return Ok(None) };
-        let running = self.running.remove(&task).expect("a call ends once");
-        let service = running.owed(&self.spells, world);
+        let service = self.running[&task].owed(&self.spells, world);
         if service.is_tied {
             world
                 .tally
                 .add(if service.writes_succeed { "calls.owed_among_faults" } else { "calls.excused" }, 1);
         }
-        let mut observed = running.end(service, ending, world)?;
+        // A call that was served badly stays in the history, or its effect would pass for a wrong answer to others.
+        let mut observed = self.running[&task].end(service, ending, world)?;
+        let running = self.running.remove(&task).expect("a call ends once");
         if let Ending::Ok(Output::StatInDoubt { left_out, .. }) = &mut observed.ending {
             let is_healthy = service.writes_succeed;
             let allowed =

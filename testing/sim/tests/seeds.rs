@@ -81,7 +81,7 @@ const RARE_PATHS: &[&str] = &[
 #[test]
 fn promises_hold_on_a_fixed_batch_that_reaches_the_rare_paths() {
     let summary = simulate_all(0..1000, Runs::Drawn, 10);
-    assert_no_failure_but(&summary, &[(79, "not linearizable"), (718, STALL)]);
+    assert_no_failure_but(&summary, &[(79, "a call failed that had to succeed"), (718, STALL)]);
     assert_reached(&summary, RARE_PATHS);
 }
 
@@ -95,8 +95,8 @@ fn assert_no_failure_but(summary: &Summary, listed: &[(u64, &str)]) {
 }
 
 #[test]
-#[ignore = "known issue: read-beside-a-rollback"]
-fn a_read_gives_the_files_bytes_while_one_disk_goes_back() {
+#[ignore = "known issue: deleted-answer"]
+fn a_write_succeeds_although_kept_answers_are_pruned_before_its_retry() {
     simulate(79, Runs::Drawn, Detail::Silent).verdict.unwrap();
 }
 

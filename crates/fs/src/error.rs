@@ -117,7 +117,8 @@ impl Error {
 
     /// For an error in a step that the caller cannot see: whatever became of the step, the caller's change was not
     /// made.
-    pub(crate) fn nothing_changed(self) -> Self {
+    #[must_use]
+    pub fn nothing_changed(self) -> Self {
         match self {
             Self::Log(LogError::Unknown { inode, down }) => Self::Log(LogError::Interrupted { inode, down }),
             error => error,

@@ -12,5 +12,14 @@
 
 **Test.** `a_copy_from_a_set_that_is_down_holds_up_no_truncation_of_its_target`, which waited 8.3 s without the fix.
 
-**What is left.** Beside an undecided link, the truncation itself waits for the other set, and keeps its turn meanwhile. That is `turn-waits-for-another-set`.
-We did not put a limit on the turn, since its truncation would take one after another and might never fail. The wait could come before the turn instead, which we have not tried.
+## The truncation itself waited in its turn
+
+**Cause.** Beside an undecided link, a truncation waits for the other set. It kept its turn meanwhile, and every other machine its hold. That was `turn-waits-for-another-set`.
+
+**Fix.** A turn begins only once the file's own names are decided. A limit on the turn would not do, since its truncation would take one after another and might never fail.
+
+**Cost.** The truncation waits as long as before, but with no turn.
+
+**Test.** `a_truncation_that_waits_for_a_link_into_another_set_holds_up_no_append`, in which an append waited 6 s without the fix.
+
+**What is left.** By reading, a link that begins between the turn's entry and the truncation's has the old effect. No test stages that.

@@ -8,7 +8,7 @@
 
 **Fix.** The searcher has no limit of its own, and goes on for as long as it is awaited. That covers the search for working directories too. It costs nothing.
 
-**What is left.** A search that really takes 0.5 s still has this effect, which is `slow-search-refuses-a-call`. We tried no cure: to assume no mount would detach real ones, and
+**What is left.** A search that really takes 0.5 s still has this effect, which is a part of `old-path-is-interrupted`. We tried no cure: to assume no mount would detach real ones, and
 [to wait](many-mounts-stall-other-users.md) lets any user stall the others. The limit of 10 s on a refresh's searches still counts a pause.
 
 **Test.** `a_pause_in_a_search_for_mounts_refuses_no_call`. Its script gave `EINTR` with the program of a5b8f1ed.

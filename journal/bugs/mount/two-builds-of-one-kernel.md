@@ -11,7 +11,7 @@ This build does only the first.
 
 **Fix.** The lookup gets `EINTR` on every kernel, as it did on older ones. Nothing is concluded that the probe has not seen.
 
-**Cost.** On the other build too, the old path of a directory with mounts gives `EINTR` once, if its mount has missed the move.
+**Cost.** On the other build too, the old path of a directory with mounts gives `EINTR` once, if its mount has missed the move. That is `old-path-is-interrupted`.
 
 ## `libaio` lost bytes that it read into a mapping
 

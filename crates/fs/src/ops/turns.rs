@@ -144,6 +144,8 @@ impl Operation for BeginTurn {
     fn apply(&self, inode: &mut View) -> Step<u64> {
         let turn = inode.file()?.turn;
         if turn.phase() == Phase::Quiet {
+            // The truncation would wait for these, and they may be waiting for another set. No hold must last that long.
+            inode.wait_for_own_names()?;
             Ok(enter(inode, Phase::Holding).0)
         } else {
             Err(behind(inode, turn))

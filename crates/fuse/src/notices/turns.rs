@@ -134,7 +134,7 @@ impl Mount {
             (client.refer(inode, Flags::ATTRIBUTES), self.turns.of(inode.set()).acquire_owned().await);
         let turn = match client.apply(inode, begin).await {
             Ok(turn) => TurnId(turn),
-            Err(error) => return drop(report.send(Err(error))),
+            Err(error) => return drop(report.send(Err(error.nothing_changed()))),
         };
         self.learn_turn(node, turn);
         let announce = async {
@@ -175,7 +175,7 @@ impl Mount {
             if let Either::Left((begun, _)) =
                 select(begun, pin!(client.sleep(4 * TURN_ABANDONED_AFTER))).await
             {
-                let own = *turn.insert(TurnId(begun?));
+                let own = *turn.insert(TurnId(begun.map_err(Error::nothing_changed)?));
                 client.ask_mounts(inode, ASKS_FOR_HOLDS).await?;
                 emptied = empty(Pass::Held(own)).await;
             }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use sixfold_fs::ops::TurnId;
-use sixfold_fs::{HardWait, Locking};
+use sixfold_fs::{Error, HardWait, Locking};
 
 use super::{Machine, READ_ONLY_CREDENTIAL, ROUNDS, Studio, on_seeds, resize, succeed, write_at};
 use crate::failure::Result;
@@ -211,6 +211,28 @@ fn an_outage_in_a_turn_fails_calls_in_time_unless_their_mount_is_hard() {
         is_hard.then(|| succeed(studio.stage.finish(truncation)));
         studio.stage.pass(Duration::from_secs(10));
         assert_eq!(studio.on(1, async |machine| append(&machine).await), studio.contents().len() as u64);
+    });
+}
+
+/// The mount is cut off at any moment of the turn. Only an error whose outcome is known becomes `EINTR`.
+#[test]
+fn a_signal_leaves_no_truncation_on_a_hard_mount_in_doubt() {
+    on_seeds(|seed| {
+        let mut studio = Studio::new(seed, 4000, &[libc::O_WRONLY, LOGS]);
+        let Machine { host, kernel, mount, .. } = studio.machines[0].clone();
+        mount.make_hard();
+        let (delay, wait) = (kernel.below(6000), HardWait::default());
+        let truncation = Box::pin(async move { kernel.set_attrs(resize(10)).await });
+        let truncation = studio.stage.start(host, wait.clone().around(truncation));
+        studio.stage.pass(Duration::from_micros(delay));
+        studio.stage.cut_off(host, true);
+        wait.interrupt_in_outage();
+        studio.stage.pass(Duration::from_secs(60));
+        studio.stage.cut_off(host, false);
+        let failure = studio.stage.finish(truncation).err();
+        let error = failure.as_ref().and_then(|failure| failure.cluster_error());
+        assert!(!error.is_some_and(Error::is_unknown), "the truncation would get EIO");
+        assert_eq!(studio.contents().len(), if failure.is_some() { 4000 } else { 10 });
     });
 }
 

@@ -331,6 +331,42 @@ fn no_call_waits_for_a_search_of_the_processes_that_does_not_end() {
     assert_eq!(ran.succeeded(), "");
 }
 
+/// A mount misses a move, and is asked for the old path. Its search for mounts waits at a FIFO, while the script does something `meanwhile`.
+fn look_at_an_old_path_during_a_search(meanwhile: &str) {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = cluster("mkdir 0 1 2 archive");
+    let script = format!(
+        "mkdir apart; mkfifo gate
+        {PROGRAM} mount --volume volume.toml apart >/dev/null 2>&1 & mount=$!
+        timeout 60 sh -c 'until mountpoint -q apart; do sleep 0.01; done'; trap 'umount -l apart' EXIT
+        unshare --mount sleep 120 & table=/proc/$!/mountinfo
+        for job in 0 1 2; do
+            test -d apart/$job; kill -STOP $mount; mv mnt/1/$job mnt/1/archive
+            mount --bind gate $table
+            (LC_ALL=C stat apart/$job 2>&1 || true; : <>gate) & caller=$!
+            (sleep 0.5; kill -CONT $mount) &
+            exec 3>gate; {meanwhile}; umount -l $table; exec 3>&-
+            kill -CONT $mount; wait $caller
+        done"
+    );
+    let mut apart = unshare("--pid --fork --mount-proc timeout 120 bash -ec");
+    let said = Ran::new(apart.arg(script).current_dir(&cluster.dir)).succeeded();
+    assert_eq!(said.matches("No such file").count(), 3, "the old path has given another error: {said}");
+}
+
+#[test]
+fn a_pause_in_a_search_for_mounts_refuses_no_call() {
+    look_at_an_old_path_during_a_search("kill -STOP $mount; sleep 1");
+}
+
+#[test]
+#[ignore = "known issue: old-path-is-interrupted"]
+fn a_slow_search_for_mounts_refuses_no_call() {
+    look_at_an_old_path_during_a_search("sleep 1");
+}
+
 /// Each try has a thread of its own, as when a script repeats a command.
 fn repeat_anew(call: impl Fn() -> Result<(), Errno> + Sync) -> Result<(), Errno> {
     let mut result = Err(Errno::INTR);

@@ -235,7 +235,6 @@ fn a_hard_mounts_truncation_outlasts_an_outage_although_its_file_has_stores() {
 }
 
 #[test]
-#[ignore = "known issue: turn-waits-for-another-set"]
 fn a_truncation_that_waits_for_a_link_into_another_set_holds_up_no_append() {
     let cluster = Cluster::up("--sets 2 --mounts 3");
     let [near, far] = [0, 1].map(|set| folder_on(&cluster, set));

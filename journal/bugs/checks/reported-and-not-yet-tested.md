@@ -1,0 +1,20 @@
+# Bugs that were reported, and have no test yet
+
+Open. Models found them all. Nobody has tried to fix them on this code, and the scripts that showed some were not kept. [A patch](../../unfinished/tests-of-the-operators-bugs.patch) has drafts of tests for the operator's.
+
+| Issue | Found by |
+|---|---|
+| `full-disk-erases-a-damaged-store`, `dispute-ends-with-an-empty-holder`, `large-salvage-is-not-undone`, `lone-sets-backup-is-not-mended` | The work on salvages and disputes, and its check |
+| `damaged-index-fires-no-alert` | A reading of the alerts. It has not been reproduced |
+| `hard-mkdir-waits-for-another-set` | A reading of [far births](../names/mkdir-picks-a-failing-set.md). The number is reserved under the caller's hard wait, and the birth runs under none |
+| `link-holds-a-turn` | A reading of [the fix](../mount/hold-behind-another-set.md) that it is left from. It has not been reproduced |
+
+## Leads
+
+These come from reading too, and nobody has tried them.
+
+- A signal may leave a hard mount's request for a page lease in doubt, as it did [a truncation](../mount/signal-leaves-a-truncation-in-doubt.md).
+- A mount that was silent for 7 s with an unrecorded lock may be cut off for an exclusive lock on other bytes, or because the file was deleted.
+- A lock's record notes only one file that its owner waits for, so a second thread's wait may hide a deadlock. A hidden caller's wait for an open file's lock may get a false `EDEADLK`.
+- A full disk may keep a server from saving the disputes that it has heard of. `heal --give-up` may allow more overwrites than it should.
+- For a set that was added and never started, `status` exits 1 and `heal` exits 0.

@@ -33,7 +33,7 @@ fn assert_server_0_has_its_share(cluster: &Cluster, prefixes: &[&str]) {
 }
 
 /// Overwrites every file in place, so that open descriptors see it too.
-fn scribble(folder: &Path) {
+pub(crate) fn scribble(folder: &Path) {
     for path in folder.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
         if path.is_dir() {
             scribble(&path);

@@ -252,3 +252,22 @@ fn the_critical_alert_fires_whenever_a_set_has_fewer_than_five_servers_and_only_
     fs::write(&file, json!({ "rule_files": [shipped("alerts.yml")], "tests": tests }).to_string()).unwrap();
     Ran::new(Command::new("promtool").args(["test", "rules"]).arg(file)).succeeded();
 }
+
+#[test]
+#[ignore = "known issue: damaged-index-raises-no-alert"]
+fn a_damaged_index_raises_an_alert_although_it_has_healed_before_any_scrape() {
+    let up = format!("--mounts 0 --metrics-port {FIRST_PORT}");
+    let cluster = Cluster::up(&format!("--sets 1 {up}"));
+    cluster.dev("down").succeeded();
+    crate::disks::scribble(&cluster.data(0).join("sixfold-store/index"));
+    cluster.dev(&format!("up {up}")).succeeded();
+    cluster.tool("heal --wait 120").succeeded();
+    let prometheus = Prometheus::start(&cluster);
+    eventually("the alert is raised", || {
+        prometheus.has_data(r#"count(ALERTS{alertname="SixfoldDiskIsDamaged"}) == 1"#)
+    });
+    fs::remove_dir_all(cluster.data(0).join("sixfold-damaged.1")).unwrap();
+    eventually("its cause is gone", || {
+        scrape(&cluster, FIRST_PORT).contains("\nsixfold_server_damaged_store 0")
+    });
+}

@@ -376,3 +376,82 @@ fn the_servers_finish_a_salvage_that_fills_a_rejected_disk() {
     farm.await_health().expect("the salvage has not ended");
     assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
 }
+
+fn with_lost_write() -> (Farm, InodeId) {
+    let (mut farm, file) = farm_with_file();
+    lose(&mut farm, async move |client| {
+        client.write(file, 0, NEW).await?;
+        mark(client, file).await
+    });
+    (farm, file)
+}
+
+#[test]
+#[ignore = "known issue: dispute-lost-with-its-disk"]
+fn a_dispute_outlasts_every_disk_until_an_operator_ends_it() {
+    for end in [Farm::give_up, salvage] {
+        let (mut farm, file) = with_lost_write();
+        dispute(&mut farm);
+        for server in (0..SET_SIZE).rev() {
+            stop_all(&mut farm);
+            farm.world.drive(server).disk.restore(&Snapshot::default());
+            start(&mut farm, 0..SET_SIZE);
+            assert_eq!(farm.world.server(server).health().loss, None);
+            assert!(read(&mut farm, file).is_err(), "older bytes are read after the loss of disk {server}");
+        }
+        end(&mut farm);
+        assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
+        stop_all(&mut farm);
+        start(&mut farm, 0..SET_SIZE);
+        assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
+    }
+}
+
+#[test]
+#[ignore = "known issue: dispute-heard-on-full-disks"]
+fn a_dispute_that_was_heard_with_no_block_free_outlasts_a_restart_without_its_holder() {
+    let (mut farm, file) = with_lost_write();
+    start(&mut farm, 0..HOLDER);
+    (0..HOLDER).for_each(|server| farm.world.drive(server).leave_only(0));
+    farm.pass(5 * SECOND);
+    dispute(&mut farm);
+    assert!(farm.world.server(0).health().space.exhausted);
+    stop_all(&mut farm);
+    (0..HOLDER).for_each(|server| farm.world.drive(server).leave_only(1 << 30));
+    start(&mut farm, 0..HOLDER);
+    assert!(read(&mut farm, file).is_err(), "a new mount has read older bytes");
+}
+
+#[test]
+#[ignore = "known issue: give-up-means-two-things"]
+fn giving_up_the_quarantine_lets_no_salvage_overwrite_a_version() {
+    let (mut farm, file) = with_cramped_salvage();
+    farm.give_up();
+    assert_eq!(attribute_after_taking_back(&mut farm, file), Some(LATER), "the version is gone");
+}
+
+/// The salvage waits, since the rejected stores have no room to keep their version of the file.
+fn with_cramped_salvage() -> (Farm, InodeId) {
+    let mut farm = Farm::new(0);
+    let (file, old) = (make_large(&mut farm, "large"), farm.folders());
+    farm.make(async move |client| client.set_xattr(file, "user.a".into(), LATER, None).await);
+    put_in(&mut farm, &old, 0..4);
+    (4..SET_SIZE).for_each(|server| farm.world.drive(server).leave_only(8 << 20));
+    start(&mut farm, 0..SET_SIZE);
+    farm.salvage_with(|greetings| Plan::keeping(&[0, 1, 2, 3], greetings));
+    assert_eq!(farm.world.server(4).health().unkept, Some(file));
+    (farm, file)
+}
+
+fn enlarge_rejected_disks(farm: &mut Farm) {
+    (4..SET_SIZE).for_each(|server| farm.world.drive(server).leave_only(1 << 30));
+    farm.pass(60 * SECOND);
+}
+
+fn attribute_after_taking_back(farm: &mut Farm, file: InodeId) -> Option<Bytes> {
+    enlarge_rejected_disks(farm);
+    assert_eq!(read(farm, file), Ok(Some(OLD[0])));
+    farm.salvage_with(|greetings| Plan::keeping(&[4, 5], greetings));
+    let mount = farm.mount();
+    farm.answer(mount, async move |client| client.xattr(file, "user.a".into()).await).ok()
+}

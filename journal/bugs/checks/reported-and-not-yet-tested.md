@@ -1,11 +1,10 @@
 # Bugs that were reported, and have no test yet
 
-Open. Models found them all. Nobody has tried to fix them on this code, and the scripts that showed some were not kept. [A patch](../../unfinished/tests-of-the-operators-bugs.patch) has drafts of tests for the operator's.
+Open. Models found them all. The scripts that showed some were not kept. [The attempt at the operator's](../../unfinished/disputes-and-damaged-stores.md) is unfinished.
 
 | Issue | Found by |
 |---|---|
-| `full-disk-erases-a-damaged-store`, `dispute-ends-with-an-empty-holder`, `large-salvage-is-not-undone`, `lone-sets-backup-is-not-mended` | The work on salvages and disputes, and its check |
-| `damaged-index-fires-no-alert` | A reading of the alerts. It has not been reproduced |
+| `full-disk-erases-a-damaged-store`, `large-salvage-is-not-undone`, `lone-sets-backup-is-not-mended` | The work on salvages and disputes, and its check |
 | `hard-mkdir-waits-for-another-set` | A reading of [far births](../names/mkdir-picks-a-failing-set.md). The number is reserved under the caller's hard wait, and the birth runs under none |
 | `link-holds-a-turn` | A reading of [the fix](../mount/hold-behind-another-set.md) that it is left from. It has not been reproduced |
 

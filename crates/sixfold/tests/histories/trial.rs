@@ -30,6 +30,10 @@ const SILENCES: [(Time, Call); 3] = [
 ];
 /// How many threads keep the core of the niced processes busy.
 const BUSY_THREADS: usize = 6;
+/// No call waits longer for a silent machine, or for anything else but a file lock.
+const LONGEST_WAIT: Time = 10_000 * MILLISECOND;
+/// The time in which an operation that cannot be served must fail. It applies on a mount that may have lost a file lock.
+const LONGEST_REFUSAL: Time = 20_000 * MILLISECOND;
 /// This only turns a hang into a failure.
 const PATIENCE: Duration = Duration::from_secs(90);
 
@@ -221,6 +225,8 @@ struct Stage<'a> {
     /// One on each mount, run by the tester. They build the tree, and read all of it at the end.
     auditors: Vec<Worker>,
     history: Vec<Record>,
+    /// Each pause of one of the processes: its number, and when it stopped and went on.
+    pauses: Vec<(u8, Time, Time)>,
 }
 
 impl<'a> Stage<'a> {
@@ -258,7 +264,7 @@ impl<'a> Stage<'a> {
             history.extend(racer.run(process.opening.clone()));
         }
         history.extend(builder.run(trial.upset.iter().cloned().collect()));
-        Self { trial, top, empty, racers, auditors, history }
+        Self { trial, top, empty, racers, auditors, history, pauses: Vec::new() }
     }
 
     fn race(&mut self, start: Time, spans: &[(Time, Time)], core: usize) {
@@ -280,8 +286,10 @@ impl<'a> Stage<'a> {
             };
             racer.channel.send(&Script::Race(race));
         }
-        side_by_side(self.trial.pauses.iter(), |pause| {
-            pause_process(Pid::from_child(&self.racers[usize::from(pause.victim)].process), *pause, start)
+        self.pauses = side_by_side(self.trial.pauses.iter(), |pause| {
+            let process = Pid::from_child(&self.racers[usize::from(pause.victim)].process);
+            let (stopped, end) = pause_process(process, *pause, start);
+            (pause.victim + 1, stopped, end)
         });
         self.history.extend(self.racers.iter_mut().flat_map(Worker::records));
     }
@@ -292,8 +300,31 @@ impl<'a> Stage<'a> {
         self.history.extend(self.racers.iter_mut().flat_map(|racer| racer.run(closing.clone())));
     }
 
+    /// A call's time counts from its start, or from the end of a pause of its own process or mount.
+    fn check_times(&self, silences: &[Record]) -> Result<(), String> {
+        let wait = |call: &Record| {
+            let own =
+                self.pauses.iter().filter(|pause| pause.0 == call.caller.process).map(|it| (it.1, it.2));
+            let is_here = |it: &&Record| it.call == Call::FallBehind && it.caller.mount == call.caller.mount;
+            let pauses = own.chain(silences.iter().filter(is_here).map(|it| (it.start, it.end)));
+            let resumed = pauses.filter(|(from, _)| *from < call.end).map(|(_, to)| to);
+            call.end.saturating_sub(resumed.fold(call.start, Time::max))
+        };
+        let timed =
+            self.history.iter().filter(|it| !matches!(it.call, Call::LockWait(..) | Call::AwaitUnlocked(_)));
+        let has_lost_locks = |call: &Record| {
+            silences.iter().any(|it| it.call == Call::LoseLocks && it.caller.mount == call.caller.mount)
+        };
+        let limit = |call: &Record| if has_lost_locks(call) { LONGEST_REFUSAL } else { LONGEST_WAIT };
+        match timed.filter(|call| wait(call) > limit(call)).max_by_key(|call| wait(call)) {
+            Some(call) => Err(format!("a call has waited {} ms: {call}\n", wait(call) / MILLISECOND)),
+            None => Ok(()),
+        }
+    }
+
     fn finish(mut self, silences: &[Record]) -> Verdict {
         self.history.extend(self.auditors.iter_mut().flat_map(|auditor| audit(auditor, &[])));
+        let timing = self.check_times(silences);
         self.history.extend_from_slice(silences);
         self.history.sort_by_key(|record| record.start);
         let origin = self.history[0].start;
@@ -304,7 +335,7 @@ impl<'a> Stage<'a> {
         let removal =
             fs::remove_dir_all(&self.top).map_err(|error| format!("the tree cannot be removed: {error}"));
         Verdict {
-            witness: witness::judge(&self.empty, &self.history).and(removal).err(),
+            witness: witness::judge(&self.empty, &self.history).and(timing).and(removal).err(),
             history: self.history,
         }
     }

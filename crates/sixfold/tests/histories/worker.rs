@@ -442,11 +442,13 @@ impl Worker {
         if self.records.len().is_multiple_of(3) {
             Interface::Native.append_from_nowhere(file).unwrap_err();
         }
-        retry_on_intr(|| match offset {
-            Some(offset) => self.interface().write(file, bytes, offset, 0),
+        match (offset, self.interface()) {
             // The mount cannot see this flag in a ring.
-            None => Interface::Native.write(file, bytes, 0, libc::RWF_APPEND),
-        })
+            (None, _) => Interface::Native.write(file, bytes, 0, libc::RWF_APPEND),
+            (Some(offset), Interface::Native) => Interface::Native.write(file, bytes, offset, 0),
+            // Only a ring is refused, by the known issue `hidden-calls-refused`.
+            (Some(offset), ring) => retry_on_intr(|| ring.write(file, bytes, offset, 0)),
+        }
     }
 
     /// Asynchronous callers use the kernel's interfaces in turn.
@@ -460,7 +462,7 @@ impl Worker {
         let (file, scale) = (self.fd(slot), self.scale);
         let (mut bytes, offset) = (vec![0; count * scale], u64::from(offset) * scale as u64);
         let size = if self.caller.is_asynchronous() {
-            // Such a read is only promised what was there at the last `stat`.
+            // Without this, the read can meet the known issue `append-seen-then-missed`.
             fs::fstat(file)?;
             self.interface().read(file, &mut bytes, offset)?
         } else {

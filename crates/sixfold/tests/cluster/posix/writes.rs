@@ -72,17 +72,21 @@ fn an_append_just_after_an_open_ends_at_the_true_position() {
 /// Has `write` fill a file again and again from memory that holds one value, while another machine reads the stripes at
 /// which the kernel cuts such calls.
 pub(super) fn overwrite_beside_a_reader(writer: &File, reader: &File, write: impl Fn(&File, &[u8]) + Sync) {
+    overwrite_across(MEBIBYTE, writer, reader, write);
+}
+
+/// The same, for a kernel whose requests hold `request` bytes.
+fn overwrite_across(request: usize, writer: &File, reader: &File, write: impl Fn(&File, &[u8]) + Sync) {
     let is_writing = AtomicBool::new(true);
-    writer.set_len(3 * MEBIBYTE as u64).unwrap();
+    writer.set_len(3 * request as u64).unwrap();
     together(2, |role| {
-        let (mut memory, mut stripes) = (MmapMut::map_anon(4 * MEBIBYTE).unwrap(), [0; 2 * STRIPE]);
+        let (mut memory, mut stripes) = (MmapMut::map_anon(4 * request).unwrap(), [0; 2 * STRIPE]);
         for round in (1..=25).filter(|_| role == 0) {
             memory.fill(round);
             write(writer, &memory);
         }
         is_writing.fetch_and(role == 1, Ordering::Relaxed);
-        for cut in [MEBIBYTE, 2 * MEBIBYTE].iter().cycle().take_while(|_| is_writing.load(Ordering::Relaxed))
-        {
+        for cut in [request, 2 * request].iter().cycle().take_while(|_| is_writing.load(Ordering::Relaxed)) {
             reader.read_exact_at(&mut stripes, (cut - STRIPE) as u64).unwrap();
             let is_whole = |stripe: &[u8]| stripe.iter().all(|&byte| byte == stripe[0]);
             assert!(stripes.chunks(STRIPE).all(is_whole), "a stripe is torn");
@@ -106,6 +110,23 @@ fn a_large_write_from_an_unaligned_buffer_tears_no_stripe() {
     overwrite_beside_a_reader(&writer, &reader, |file, memory| {
         let buffers = Vec::from_iter(memory[..3 * MEBIBYTE].chunks(4090).map(IoSlice::new));
         assert_eq!(pwritev2(file, &buffers, 0, ReadWriteFlags::empty()), Ok(3 * MEBIBYTE));
+    });
+}
+
+/// With the package's `fs.fuse.max_pages_limit`, the kernel cuts only calls of over 9 MiB.
+#[test]
+fn a_write_beyond_the_largest_request_tears_no_stripe() {
+    const REQUEST: usize = 9 * MEBIBYTE;
+    let cluster = Cluster::up("--sets 1");
+    let [writer, reader] = [0, 1].map(|mount| open(&cluster, mount));
+    let length = REQUEST + MEBIBYTE;
+    overwrite_across(REQUEST, &writer, &reader, |file, memory| {
+        file.write_all_at(&memory[16..][..length], 0).unwrap();
+    });
+    overwrite_across(REQUEST, &writer, &reader, |file, memory| {
+        for interface in Interface::all() {
+            assert_eq!(interface.write(file, &memory[16..][..length], 0, 0), Ok(length), "{interface:?}");
+        }
     });
 }
 

@@ -62,11 +62,11 @@ Other models then gave each a verdict. A row with several cases has the verdict 
 | empty-chown-allowed | listed | [`empty-chown-allowed`](../../docs/known-issues.md#wrong-answers) |
 | stopped-clocks | listed | [`server-with-a-stopped-clock`](../../docs/known-issues.md#wrong-answers). What a client's kernel answers unasked is [impossible](../decisions/unasked-calls.md#no-request) |
 | reader-misses-a-revert | listed | [`reader-misses-a-revert`](../../docs/known-issues.md#wrong-answers) |
-| copy-between-two-syncs | open, untried | It takes copies of two disks from [between the same two syncs](../bugs/restores/mounts-read-older-bytes.md) |
+| copy-between-two-syncs | listed | It takes two disks that go back by a moment, to [between the same two syncs](../bugs/restores/mounts-read-older-bytes.md). That is a case of [`young-rollback`](../../docs/known-issues.md#lost-data), whose test does not stage it |
 | inode-number-reused | listed | [`inode-number-reused`](../../docs/known-issues.md#wrong-answers) |
 | overlaid-backup | listed | [`overlaid-backup`](../../docs/known-issues.md#wrong-answers) |
 | old-name-comes-back | listed | [`old-name-comes-back`](../../docs/known-issues.md#wrong-answers) |
-| two-processes-one-server | open, untried | It takes [an address that leaves a running server](../decisions/second-claimants.md) |
+| two-processes-one-server | listed | [Three trials](../bugs/healing/two-processes-one-server.md) gave no wrong answer, but a set that does not heal: [`two-processes-one-server`](../../docs/known-issues.md#false-errors) |
 | forked-description | no bug | [The next command merges them](../bugs/commands/commands-not-repeatable.md), as a test shows |
 | damage-not-reported | open, untried | A disk that fails only reads is [fixed](../bugs/commands/status-counts-servers-that-cannot-work.md), and nothing can report unread rot. A crash can still [forget the last 0.25 s of finds](../bugs/commands/status-forgets-damage.md) |
 | hidden-rename-eexist | listed | [`hidden-rename-eexist`](../../docs/known-issues.md#wrong-answers) |
@@ -155,7 +155,7 @@ Other models then gave each a verdict. A row with several cases has the verdict 
 | overload-waits | listed | [The shares are fair now](../bugs/overload/unequal-shares.md). The rest is [`farm-jam`](../../docs/known-issues.md#long-waits) |
 | write-waits-for-repair | no bug | With two servers out, that wait [is the promise](../../docs/guarantees.md#5-a-failure-may-cost-time-never-a-right-answer) |
 | dead-holder-16-s | not reproduced | [No call took over 2.5 s](../bugs/log/admitted-waits-and-errors.md), at a load of 80 |
-| mapped-history-stall | open, untried | It was seen on code that was never released. [Other stalls of 10 s](mixed-load.md) have been fixed since |
+| mapped-history-stall | not reproduced | It was seen on code that was never released. The histories now [time every call](../bugs/checks/shipped-settings-were-untested.md) |
 | slow-server-waits | listed | [`far-fifth`](../../docs/known-issues.md#long-waits), and [`limping-in-a-busy-set`](../../docs/known-issues.md#long-waits) |
 | dead-mapper | listed | [`dead-mapper`](../../docs/known-issues.md#long-waits) |
 | large-mapping-recall | listed | [`large-mapping-recall`](../../docs/known-issues.md#long-waits) |

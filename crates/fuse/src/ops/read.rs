@@ -21,7 +21,15 @@ impl Mount {
         (handle, thread): (FileHandle, u32),
     ) -> Result<Bytes> {
         self.check_ring_position(from, thread, false).await?;
-        let data = self.fetch_for(from, length, (handle, thread)).await?;
+        let asked = from.offset..from.offset.saturating_add(length.into());
+        let may_be_rest = self.rings.are_used() && self.handles.short_reads(handle).may_be_rest(&asked);
+        let data = match self.fetch_for(from, length, (handle, thread)).await {
+            // After an error `io_uring` would report the first part too, but leave the position before it.
+            Err(_) if may_be_rest && Box::pin(self.completes_a_rings_read(from, length, thread)).await => {
+                Bytes::new()
+            }
+            data => data?,
+        };
         self.save_mapped_parts(from, &data, thread).await?;
         Ok(data)
     }

@@ -7,10 +7,11 @@ use std::fs;
 use std::sync::Once;
 
 use fuser::Errno;
+use sixfold_protocol::IO_BYTES_MAX;
 
 use super::source::{Buffers, Source, Transfer, number};
 use crate::failure::Result;
-use crate::kernel::behaviour;
+use crate::kernel::{behaviour, page_bytes};
 use crate::mount::Mount;
 use crate::ops::Position;
 
@@ -79,26 +80,7 @@ impl Mount {
         if behaviour().moves_position || !self.rings.are_used() {
             return Ok(());
         }
-        let (seen, device) = (Box::pin(self.call_behind(at.node, thread)).await, self.kernel.device());
-        let is_here = move |call: &Transfer, source: Option<Source>| {
-            call.file(device).is_some_and(|file| [at.inode.0, at.node.0].contains(&file.0))
-                && call
-                    .start()
-                    .and_then(|start| at.offset.checked_sub(start))
-                    .zip(source)
-                    .is_some_and(|(done, it)| done < it.length())
-        };
-        let find = move || {
-            let plain = seen.and_then(|seen| if is_write { seen.writes(thread) } else { seen.reads(thread) });
-            let is_it = |entry: &RingEntry| {
-                let call = |descriptor| Transfer { thread, descriptor, ..Transfer::default() };
-                (entry.is_write == is_write && entry.offset.is_none())
-                    && entry.descriptor.is_some_and(|it| is_here(&call(it), entry.buffers.source(thread)))
-            };
-            !plain.iter().flatten().any(|call| is_here(call, call.source()))
-                && ring_entries(thread).iter().any(is_it)
-        };
-        if Box::pin(self.read_memory(find)).await != Some(true) {
+        if !self.is_at_position(at, thread, is_write, |done, length| done < length).await {
             return Ok(());
         }
         static LOGGED: Once = Once::new();
@@ -107,5 +89,43 @@ impl Mount {
             tracing::error!(thread, "refusing io_uring calls at offset -1, as on {path:?}: this kernel would not move the position");
         });
         Err(Errno::EOPNOTSUPP.into())
+    }
+
+    /// Whether this request is for the rest of a ring's read that began at the file's position, and has had some bytes already.
+    pub(crate) async fn completes_a_rings_read(&self, at: Position, asked: u32, thread: u32) -> bool {
+        // The kernel cuts a request for a large buffer.
+        let (asked, is_cut) = (u64::from(asked), u64::from(asked) + page_bytes() > IO_BYTES_MAX as u64);
+        let is_rest =
+            move |done, length| done > 0 && (done + asked == length || is_cut && done + asked < length);
+        self.is_at_position(at, thread, false, is_rest).await
+    }
+
+    /// Whether the thread is in no plain call that covers the request, and has a ring's entry at offset -1 for this file that
+    /// `fits`. That is given how far the request begins beyond the position, and the entry's length.
+    async fn is_at_position(
+        &self,
+        at: Position,
+        thread: u32,
+        is_write: bool,
+        fits: impl Fn(u64, u64) -> bool + Send + 'static,
+    ) -> bool {
+        let (seen, device) = (Box::pin(self.call_behind(at.node, thread)).await, self.kernel.device());
+        let place = move |call: &Transfer, source: Option<Source>| {
+            call.file(device).filter(|file| [at.inode.0, at.node.0].contains(&file.0))?;
+            Some((at.offset.checked_sub(call.start()?)?, source?.length()))
+        };
+        let find = move || {
+            let plain = seen.and_then(|seen| if is_write { seen.writes(thread) } else { seen.reads(thread) });
+            let covers =
+                |call: &Transfer| place(call, call.source()).is_some_and(|(done, length)| done < length);
+            let is_it = |entry: &RingEntry| {
+                let call = |descriptor| Transfer { thread, descriptor, ..Transfer::default() };
+                let place = || place(&call(entry.descriptor?), entry.buffers.source(thread));
+                (entry.is_write == is_write && entry.offset.is_none())
+                    && place().is_some_and(|(done, length)| fits(done, length))
+            };
+            !plain.iter().flatten().any(covers) && ring_entries(thread).iter().any(is_it)
+        };
+        Box::pin(self.read_memory(find)).await == Some(true)
     }
 }

@@ -5,6 +5,7 @@
 //! reads the first part again, and is refused if that has changed. The kernel then returns the first part alone.
 //!
 //! The second request looks like one that the program makes itself, so it cannot be answered with a false end of file.
+//! Only for a read at offset -1 does the file's position tell them apart, and there an error would leave that position unmoved.
 
 use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
@@ -92,6 +93,10 @@ impl ShortReads {
         forgotten
             .as_ref()
             .is_some_and(|it| it.starts.contains(&asked.start) && asked.end - asked.start <= it.length_max)
+    }
+
+    pub(crate) fn may_be_rest(&self, asked: &Range<u64>) -> bool {
+        self.start(asked).is_some() || self.may_be_forgotten(asked)
     }
 
     /// If these bytes are the rest of an earlier read, where that began.

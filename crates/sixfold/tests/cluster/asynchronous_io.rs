@@ -138,10 +138,28 @@ pub(crate) fn read_around(
     offset: u64,
     meanwhile: impl FnOnce(),
 ) -> Result<usize> {
-    const SINGLE_ISSUER_AND_DEFER_TASKRUN: u32 = 3 << 12;
     let (fd, address) = (file.as_fd().as_raw_fd() as u64, buffer.as_mut_ptr().expose_provenance() as u64);
     let request = [22 | fd << 32, offset, address, buffer.len() as u64, 0, 0, 0, 0];
     enter_with(SINGLE_ISSUER_AND_DEFER_TASKRUN, &[request], meanwhile)
+}
+
+const SINGLE_ISSUER_AND_DEFER_TASKRUN: u32 = 3 << 12;
+
+/// The same from the position of a file that is registered with the ring.
+pub(crate) fn read_registered_around(
+    file: impl AsFd,
+    buffer: &mut [u8],
+    meanwhile: impl FnOnce(),
+) -> Result<usize> {
+    const REGISTER_FILES: u32 = 2;
+    const REGISTERED_FILE: u64 = 1 << 8;
+    let (ring, files) = (new_ring(SINGLE_ISSUER_AND_DEFER_TASKRUN)?, [file.as_fd().as_raw_fd()]);
+    // SAFETY: the kernel reads one descriptor.
+    checked(unsafe {
+        syscall(libc::SYS_io_uring_register, ring.0.as_raw_fd(), REGISTER_FILES, files.as_ptr(), 1)
+    })?;
+    let address = buffer.as_mut_ptr().expose_provenance() as u64;
+    enter_on(ring, &[[22 | REGISTERED_FILE, u64::MAX, address, buffer.len() as u64, 0, 0, 0, 0]], meanwhile)
 }
 
 fn submit(request: [u64; 8]) -> Result<usize> {
@@ -190,9 +208,16 @@ fn enter(request: [u64; 8]) -> Result<usize> {
 
 /// Runs one or two, and gives the result of the last to end.
 fn enter_with(flags: u32, entries: &[[u64; 8]], meanwhile: impl FnOnce()) -> Result<usize> {
+    enter_on(new_ring(flags)?, entries, meanwhile)
+}
+
+fn enter_on(
+    (ring, parameters): (File, [u32; 30]),
+    entries: &[[u64; 8]],
+    meanwhile: impl FnOnce(),
+) -> Result<usize> {
     const REQUESTS_AT: u64 = 0x1000_0000;
     const WAIT: u32 = 1;
-    let (ring, parameters) = new_ring(flags)?;
     let [submitted_at, order_at, completed_at, first_completion_at] =
         [11, 16, 21, 25].map(|word| parameters[word] as usize);
     let map = |offset| MmapOptions::new().offset(offset).len(4096).map_raw(&ring).unwrap();

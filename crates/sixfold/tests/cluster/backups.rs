@@ -1,12 +1,15 @@
 //! Copies of the servers' folders are started, or opened, beside the live volume.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, ErrorKind, Seek, SeekFrom, Write};
+use std::io::{self, BufRead, BufReader, ErrorKind, Seek, SeekFrom, Write};
+use std::net::{Ipv4Addr, Shutdown, TcpListener, TcpStream};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU16, Ordering};
+use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::Duration;
 
@@ -58,7 +61,11 @@ fn checksums(folders: &[PathBuf]) -> String {
 
 /// Starts a copy as the live server was started, but at another port.
 fn claimant(cluster: &Cluster, server: usize, copy: &Path) -> Command {
-    let (mut command, port) = (Command::new(PROGRAM), BASE_PORT + 100 + server as u16);
+    server_at(cluster, server, copy, BASE_PORT + 100 + server as u16)
+}
+
+fn server_at(cluster: &Cluster, server: usize, copy: &Path, port: u16) -> Command {
+    let mut command = Command::new(PROGRAM);
     command.args(["server", &format!("--id={server}"), &format!("--listen={}:{port}", cluster.host)]);
     command.arg("--volume").arg(cluster.volume_file()).arg("--data").arg(copy);
     command
@@ -127,6 +134,55 @@ fn copies_that_started_while_the_live_servers_were_down_take_no_part() {
         all_say("no other server has called this one")
     });
     assert_is_unharmed(&cluster);
+}
+
+/// Passes each connection to `address` on to the port that is in `port` then. Gives the connections.
+fn forward(address: (Ipv4Addr, u16), port: Arc<AtomicU16>) -> Receiver<TcpStream> {
+    eventually("the port is free", || TcpListener::bind(address).is_ok());
+    let (listener, (note, connections)) = (TcpListener::bind(address).unwrap(), mpsc::channel());
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let Ok(far) = TcpStream::connect((address.0, port.load(Ordering::Relaxed))) else { continue };
+            _ = note.send(near.try_clone().unwrap());
+            for ends in [[&near, &far], [&far, &near]] {
+                let [mut from, mut to] = ends.map(|end| end.try_clone().unwrap());
+                to.set_nodelay(true).unwrap();
+                thread::spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
+            }
+        }
+    });
+    connections
+}
+
+#[test]
+#[ignore = "known issue: two-processes-one-server"]
+fn a_server_whose_address_has_moved_to_another_process_takes_no_more_part() {
+    let (cluster, copies) = backed_up(1);
+    cluster.kill([Node::Server(0)]);
+    let port = Arc::new(AtomicU16::new(0));
+    let connections = forward((cluster.host, BASE_PORT), port.clone());
+    let log = |port| cluster.dir.join(format!("{port}.log"));
+    let start = |folder: &Path, own_port| {
+        port.store(own_port, Ordering::Relaxed);
+        connections.try_iter().for_each(|it| _ = it.shutdown(Shutdown::Both));
+        let (mut command, log) =
+            (server_at(&cluster, 0, folder, own_port), File::create(log(own_port)).unwrap());
+        Running(command.stdout(Stdio::null()).stderr(log).spawn().unwrap())
+    };
+    let work = |folder: &str| {
+        for file in 0..200 {
+            fs::write(cluster.path(0, &format!("{folder}/{file}")), noise(file, 20_000)).unwrap();
+            thread::sleep(Duration::from_millis(20));
+        }
+    };
+    let _old = start(&cluster.data(0), BASE_PORT + 100);
+    cluster.tool("heal --wait 60").succeeded();
+    let _new = start(&copies[0], BASE_PORT + 101);
+    work("0");
+    let losses = || fs::read_to_string(log(BASE_PORT + 101)).unwrap().matches("counts for nothing").count();
+    let (has_healed, before) = (cluster.tool("heal --wait 20").output.status.success(), losses());
+    work("1");
+    assert!(has_healed && losses() == before, "the new process keeps being taken for an old one");
 }
 
 #[test]

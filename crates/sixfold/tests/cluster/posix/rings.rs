@@ -1,12 +1,51 @@
 //! Calls through `io_uring` do what plain ones do, beside another machine's changes.
 
 use std::fs::{self, File};
+use std::io::Seek;
 use std::os::unix::fs::FileExt;
+
+use rustix::io::Errno;
 
 use super::fence::{after_a_missed_append, four_bytes};
 use super::in_use::beside;
 use super::open;
-use crate::asynchronous_io::{Interface, truncate_through_ring};
+use crate::asynchronous_io::{Interface, read_around, read_registered_around, truncate_through_ring};
+use crate::support::Node;
+
+/// Reads `old.` from the position, while another machine overwrites and extends it between the ring's two requests.
+fn read_from_the_position_beside_a_change(
+    read: impl Fn(&File, &mut [u8], &dyn Fn()) -> rustix::io::Result<usize>,
+) {
+    let cluster = four_bytes();
+    let writer = open(&cluster, 1);
+    for room in [100, 2 << 20] {
+        writer.set_len(0).unwrap();
+        writer.write_all_at(b"old.", 0).unwrap();
+        let (mut file, mut buffer) = (open(&cluster, 0), vec![0; room]);
+        let length = match read(&file, &mut buffer, &|| writer.write_all_at(b"OLD.new.", 0).unwrap()) {
+            Err(Errno::INVAL | Errno::NOSYS | Errno::PERM) => return eprintln!("skipped: no such ring"),
+            Err(Errno::OPNOTSUPP) if cluster.log(Node::Client(0)).contains("position unmoved") => 0,
+            length => length.unwrap(),
+        };
+        assert!([&b""[..], b"old.", b"OLD.new."].contains(&&buffer[..length]));
+        assert_eq!(file.stream_position().unwrap(), length as u64, "the position has stayed");
+    }
+}
+
+#[test]
+fn a_rings_short_read_moves_the_position_although_the_file_changes() {
+    read_from_the_position_beside_a_change(|file, buffer, change| {
+        read_around(file, buffer, u64::MAX, change)
+    });
+}
+
+#[test]
+#[ignore = "known issue: unseen-ring-read-repeats"]
+fn a_registered_files_short_read_moves_the_position_although_the_file_changes() {
+    read_from_the_position_beside_a_change(|file, buffer, change| {
+        read_registered_around(file, buffer, change)
+    });
+}
 
 #[test]
 #[ignore = "known issue: hidden-noappend"]

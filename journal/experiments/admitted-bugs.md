@@ -6,9 +6,9 @@ Other models then gave each a verdict. A row with several cases has the verdict 
 | Verdict | Rows | Meaning |
 |---|---|---|
 | fixed | 22 | Its entry has the fix and the test |
-| listed | 61 | It is a known issue, in whole or in what is left of it |
+| listed | 60 | It is a known issue, in whole or in what is left of it |
 | impossible | 6 | The journal has an argument that no implementation could do better |
-| no bug | 23 | It breaks no promise. Most of these were judged by reading |
+| no bug | 24 | It breaks no promise. Most of these were judged by reading |
 | not reproduced | 7 | We tried, and it did not show |
 | open, untried | 7 | Nobody has settled it, and no test shows it |
 
@@ -118,7 +118,7 @@ Other models then gave each a verdict. A row with several cases has the verdict 
 | locked-set-stops-others | listed | [`locked-set-stops-others`](../../docs/known-issues.md#false-errors) |
 | unsure-set | fixed | [For servers that have spare folders](../bugs/restores/unsure-set.md) |
 | mend-stops-set | no bug | [A restored set must serve nobody](../decisions/admission.md) until its names are right |
-| four-cannot-read | listed | [One case fails](../bugs/log/open-cases-of-the-simulator.md) in which four servers should agree. For four that do not, `EIO` is the only safe answer |
+| four-cannot-read | no bug | In [the one case that failed](../bugs/log/open-cases-of-the-simulator.md), the four servers did not agree. For four that do not, `EIO` is the only safe answer |
 | sound-set-needs-operator | listed | [`sound-set-needs-operator`](../../docs/known-issues.md#false-errors) |
 | two-rebuilds-stall | listed | [`two-rebuilds-stall`](../../docs/known-issues.md#false-errors) |
 | mount-refuses-sound-set | listed | [`mount-refuses-sound-set`](../../docs/known-issues.md#false-errors) |

@@ -36,6 +36,11 @@ impl Client {
         }
     }
 
+    /// Empties an inode's reply cache now, in the way that its leader prunes it from time to time.
+    pub async fn prune_all(&self, inode: InodeId) -> Result<()> {
+        try_prune(self, inode, u64::MAX, 0).await
+    }
+
     /// The outcome of a write that its inode has [forgotten](Conflict::Forgotten).
     pub(crate) async fn find_reply(&self, inode: InodeId, write: OpId) -> Result<Output> {
         let kept = match write.client == self.id() {
@@ -53,8 +58,12 @@ impl Client {
 
 /// Runs a [`Prune`], and keeps the replies that it drops.
 pub(crate) async fn prune(leader: Leader<InodeState>, inode: InodeId, before: u64, keep: usize) {
-    let kept_before = keep_replies(&leader, inode, ListReplies { before, keep, from: None }, |_| true).await;
-    _ = call(&leader, inode, Prune { before: kept_before.unwrap_or(before), keep }).await;
+    _ = try_prune(&leader, inode, before, keep).await;
+}
+
+async fn try_prune(leader: &Leader<InodeState>, inode: InodeId, before: u64, keep: usize) -> Result<()> {
+    let kept_before = keep_replies(leader, inode, ListReplies { before, keep, from: None }, |_| true).await;
+    call(leader, inode, Prune { before: kept_before.unwrap_or(before), keep }).await
 }
 
 /// Returns the `seq` before which every reply has been dealt with.

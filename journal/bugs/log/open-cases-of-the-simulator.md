@@ -1,16 +1,38 @@
-# Cases that fail in the simulator
+# Six cases that failed in the simulator
 
-Open. **Found by** the simulator's tests, which models wrote. They began to fail when the checker tied its excuses to each fault's time, and other fixes changed what each seed draws.
-None has been shown on real processes, and we do not know which of them older code has too. Each case now has a test that is expected to fail, and its batch passes over just that case.
+**Found by** the simulator's tests, which models wrote. They began to fail when the checker tied its excuses to each fault's time, and other fixes changed what each seed draws.
+For a while each batch passed over its case. None does now. One was a bug, and the others were faults of the tests.
 
-| Issue | Case | How it shows |
+| Case | Listed as | What it was |
 |---|---|---|
-| `deleted-answer` | Seed 79 | Another client's recovery adopts a write. The simulator prunes the file's kept answers just before the retry, which gets `EIO` with five servers up. A leader would have kept that answer: [a patch](../../unfinished/prune-as-a-leader-does.patch.gz) has the simulator do so, and changes what many seeds draw |
-| `mend-misplaces-a-moved-file` | Case 5 of `restore_amid_moves` | The file has one name, in `/lost+found`. A mend makes a name again only if it knows that the directory's set has gone back. We suspect that it learnt that too late |
-| `four-cannot-read` | Case 73 of `four_read_after_a_power_cut` | Servers 0 to 3 are back, and the read fails after 24 s. A trace shows that the entry went to servers 0, 1, 4 and 5, and not to the first by number. So the four do not agree, and the test needs replacing |
-| `names-stall-after-faults` | Seed 718, and upgrades 35 and 55 | In 718, one client's renames take about 1.05 s each. In 35, a lookup sends nothing for 1.05 s after it has asked for a lock. Both wait for the intent of a client that died 4 to 5 s before, and 55 waits for a rejected old client's lock. The promise gives a lost holder 10 s, so the checker may be too strict |
+| Case 5 of `restore_amid_moves` | `mend-misplaces-a-moved-file` | [A bug in the mend](../restores/half-resolved-move.md) |
+| Seed 79 | `deleted-answer` | The simulator [pruned as no leader does](../checks/bare-prune.md) |
+| Case 73 of `four_read_after_a_power_cut` | `four-cannot-read` | Four servers that did not agree |
+| Seed 718, and upgrade 35 | `names-stall-after-faults` | A wait for a dead client's intent, within its promise |
+| Upgrade 55 | `names-stall-after-faults` | A wait for the lease of a client that `--force` had shut out |
+
+## Four that did not agree
+
+The test stopped a writer after four sends, and took those to have gone to servers 0 to 3. They had gone to 0, 1, 4 and 5. So two of the four that came back had the entry, and two lacked it.
+The promise is for four that agree, and these cannot know more: the other two may have had it too, and a third may have lost it with its power.
+
+The test now asks each server whether it has accepted the entry, and picks the four by that. It has the same twelve cases, and fails if the count is not what it meant.
+
+## Dead clients' intents
+
+In 718 a client crashed with the resolves of its last creates deferred. Its successor renamed those files 3.1 and 4.2 s later, and waited 1.05 s for each intent.
+In 35 a lookup met the intent of a `link` whose machine had lost its power 5 s before. Whoever meets an intent waits a second before it asks the deciders, however old the intent is.
+
+The checker forgot every fault 4 s after its remedy, and then demanded the 1 s of promises W1 to W4. Those are for no fault, or for one server's.
+For a dead holder, W7 gives 10 s from its loss and W8 gives a call 3 s. The checker now demands both of these: such a call must succeed, within 3 s, and by the tenth second
+unless it takes under one. Nothing changes for a call with no lost client in the ten seconds before it.
+
+## A client that is shut out
+
+In 55 the old client took a shared lock on the top directory, and 12 ms later the floor rose past it. The next writer waited for its lease, as it must: the client may still answer from its cache.
+The run does what `sixfold upgrade --force` does, but recorded no fault. It now records that client as cut off at that moment.
 
 ## A wrong answer that was none
 
 Seed 79 first failed as "not linearizable", and we took it for a wrong read. The checker had dropped the failed write from the history before it complained of it, and so could not explain the bytes that others had read.
-A call that is served badly now stays in the history. The seed still fails, for its true reason.
+A call that is served badly now stays in the history.

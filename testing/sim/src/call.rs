@@ -9,7 +9,7 @@ use sixfold_fs::identity::{Identity, Privileges};
 use sixfold_fs::inode::{Attrs, Kind};
 use sixfold_fs::item::DirEntry;
 use sixfold_fs::ops::{
-    Allocate, Edit, FreeFileLock, Op, Prune, SetAttrs, SetName, SetXattr, TakeFileLock, Vote, Write,
+    Allocate, Edit, FreeFileLock, Op, SetAttrs, SetName, SetXattr, TakeFileLock, Vote, Write,
 };
 use sixfold_fs::{Client, Error, LogError, NewInode, Rename, Result};
 use sixfold_protocol::InodeId;
@@ -345,7 +345,7 @@ impl Call {
                 client.allocate(inode, Allocate { bytes, zero: true, keep_size: true }).await?;
             }
             Self::SetXattr(_, ink) => client.set_xattr(inode, XATTR, ink.to_bytes(), None).await?,
-            Self::Prune(_) => client.apply(inode, Prune { before: u64::MAX, keep: 0 }).await?,
+            Self::Prune(_) => client.prune_all(inode).await?,
             Self::Link(_, to) => drop(client.link(inode, to.dir.inode, to.name()).await?),
             Self::Unlink(at) => client.unlink(inode, at.name()).await?,
             Self::Rmdir(at) => client.rmdir(inode, at.name()).await?,

@@ -81,37 +81,8 @@ const RARE_PATHS: &[&str] = &[
 #[test]
 fn promises_hold_on_a_fixed_batch_that_reaches_the_rare_paths() {
     let summary = simulate_all(0..1000, Runs::Drawn, 10);
-    assert_no_failure_but(&summary, &[(79, "a call failed that had to succeed"), (718, STALL)]);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
     assert_reached(&summary, RARE_PATHS);
-}
-
-const STALL: &str = "a call stalled for over 1s";
-
-/// Each of the `listed` failures is a known issue, whose own test demands that the seed passes.
-fn assert_no_failure_but(summary: &Summary, listed: &[(u64, &str)]) {
-    let mut failures = summary.failures.clone();
-    failures.retain(|seed, failure| !listed.iter().any(|it| it.0 == *seed && failure.starts_with(it.1)));
-    assert!(failures.is_empty(), "{failures:#?}");
-}
-
-#[test]
-#[ignore = "known issue: deleted-answer"]
-fn a_write_succeeds_although_kept_answers_are_pruned_before_its_retry() {
-    simulate(79, Runs::Drawn, Detail::Silent).verdict.unwrap();
-}
-
-#[test]
-#[ignore = "known issue: names-stall-after-faults"]
-fn a_contended_rename_takes_under_a_second_after_a_storm() {
-    simulate(718, Runs::Drawn, Detail::Silent).verdict.unwrap();
-}
-
-#[test]
-#[ignore = "known issue: names-stall-after-faults"]
-fn calls_on_names_take_under_a_second_after_the_faults_of_an_upgrade() {
-    for seed in [35, 55] {
-        simulate(seed, Runs::Upgrades, Detail::Silent).verdict.unwrap();
-    }
 }
 
 fn assert_reached(summary: &Summary, paths: &[&str]) {
@@ -133,7 +104,7 @@ fn promises_hold_while_servers_limp() {
 #[test]
 fn promises_hold_while_the_level_is_raised_amid_faults() {
     let summary = simulate_all(0..60, Runs::Upgrades, 10);
-    assert_no_failure_but(&summary, &[(35, STALL), (55, STALL)]);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
     assert_reached(&summary, &["upgrade.entries_tagged", "upgrade.old_client_served", "disk.empty"]);
 }
 

@@ -105,9 +105,11 @@ impl Walk<'_> {
 
     /// Where to make the entry that a pointer lacks, if anywhere.
     async fn place_for(&self, inode: InodeId, pointer: &Pointer, number: &mut u32) -> Result<Option<Place>> {
-        let (Goal::Mend { gone_back, .. }, dir) = (self.goal, pointer.dir) else { return Ok(None) };
+        let (Goal::Mend { gone_back, is_whole }, dir) = (self.goal, pointer.dir) else { return Ok(None) };
+        // A sound directory lacks the entry too if it has carried out a move that the decider has lost, and the inode had not.
+        let is_explained = gone_back.contains(&dir.set()) || is_whole && !gone_back.is_empty();
         // If the inode may have gone back, somebody may have removed the name, and it must not reappear.
-        let was_lost = gone_back.contains(&dir.set()) && !gone_back.contains(&inode.set());
+        let was_lost = is_explained && !gone_back.contains(&inode.set());
         if was_lost && self.is_free(dir, &pointer.name).await? {
             return Ok(Some((dir, pointer.name.clone())));
         }

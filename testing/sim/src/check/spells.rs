@@ -12,6 +12,9 @@ use crate::world::NodeId;
 /// A fault counts for this long after its remedy. A server that has started serves nobody for a lease, and connections must be made again.
 const AFTERMATH: Duration = LEASE_MAX.saturating_mul(2);
 
+/// A call that is the first to meet what a lost client has left may take this long (promise W8).
+const BEHIND_LOST_HOLDER: Duration = Duration::from_secs(3);
+
 /// What a fault takes away.
 #[derive(Debug)]
 pub(crate) enum Harm {
@@ -46,12 +49,12 @@ pub(crate) type Spell = (Harm, Range<Duration>);
 
 /// What the promises leave to a call that has run for this `time`. It may need any of the sets.
 pub(crate) fn owed<'a>(
-    spells: impl Iterator<Item = &'a Spell>,
+    spells: impl Iterator<Item = &'a Spell> + Clone,
     (caller, servers): (NodeId, usize),
     time: Range<Duration>,
 ) -> Service {
     let is_met = |(_, it): &&Spell| it.start <= time.end && time.start <= it.end + AFTERMATH;
-    let met = Vec::from_iter(spells.filter(is_met));
+    let met = Vec::from_iter(spells.clone().filter(is_met));
     let has_five = |first: NodeId| {
         (first..first + SET_SIZE).any(|spare| {
             let needed = Vec::from_iter((first..first + SET_SIZE).filter(|it| *it != spare).chain([caller]));
@@ -63,7 +66,16 @@ pub(crate) fn owed<'a>(
     let is_one_fault_of =
         |server| met.iter().all(|(harm, it)| harm.strikes_only(server) && it.start == met[0].1.start);
     if (0..servers).any(is_one_fault_of) {
-        return Service::PROMPT;
+        // A lost client's intents stay until somebody waits for them, but no longer than its locks may (promise W7).
+        let is_loss = |(harm, it): &&Spell| {
+            matches!(harm, Harm::Node(node) if *node >= servers) && it.start <= time.end
+        };
+        let expired_at = spells.filter(is_loss).map(|(_, it)| it.start + Service::DELAYED.wait_max).max();
+        let left = expired_at.unwrap_or_default().saturating_sub(time.start);
+        return Service {
+            wait_max: left.clamp(Service::PROMPT.wait_max, BEHIND_LOST_HOLDER),
+            ..Service::PROMPT
+        };
     }
     let free_from =
         met.iter().map(|(_, it)| if succeeds { it.start } else { it.end }).fold(time.start, Duration::max);
@@ -93,6 +105,16 @@ mod tests {
             let spells = Vec::from_iter(harms.into_iter().map(|harm| (harm, at(10)..at(20))));
             let service = owed(spells.iter(), (12, 12), at(began)..at(began + 1));
             assert_eq!((service.writes_succeed, service.wait_max.as_secs()), due, "{spells:?}, {began}");
+        }
+    }
+
+    #[test]
+    fn a_lost_client_may_hold_a_call_up_for_three_seconds_and_only_in_its_first_ten() {
+        let at = Duration::from_secs;
+        for (node, began, due) in [(13, 5, 1), (13, 16, 3), (13, 18, 2), (13, 19, 1), (13, 25, 1), (0, 16, 1)]
+        {
+            let service = owed([(Node(node), at(10)..at(11))].iter(), (12, 12), at(began)..at(began + 1));
+            assert_eq!((service.writes_succeed, service.wait_max), (true, at(due)), "{node}, {began}");
         }
     }
 }

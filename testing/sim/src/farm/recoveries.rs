@@ -75,25 +75,16 @@ fn four_servers_can_read_a_file_whose_writer_died_with_the_other_two() {
     }
 }
 
+/// A write has reached a few servers when all lose their power. Any four come back that have it, or that lack it.
 #[test]
 fn four_servers_that_agree_can_read_a_file_that_was_being_written_when_all_lost_their_power() {
-    four_read_after_a_power_cut(|case| case != 73);
-}
-
-#[test]
-#[ignore = "known issue: four-cannot-read"]
-fn the_first_four_servers_can_read_a_write_that_had_reached_five_when_all_lost_their_power() {
-    four_read_after_a_power_cut(|case| case == 73);
-}
-
-/// A write has reached the first few servers when all lose their power. Any four come back that have it, or that lack it.
-fn four_read_after_a_power_cut(is_tried: fn(u64) -> bool) {
     let pairs = (0..SET_SIZE).flat_map(|first| (0..first).map(move |second| [first, second]));
     let cases = Vec::from_iter(pairs.flat_map(|dead| (1..SET_SIZE).map(move |reached| (dead, reached))));
     on_cases(cases.len() as u64, |case| {
+        // These are places in a row of the servers, in which those that have the write come first.
         let (dead, reached) = cases[case as usize];
-        let back = Vec::from_iter((0..SET_SIZE).filter(|server| !dead.contains(server)));
-        if !is_tried(case) || !back.iter().all(|server| (*server < reached) == (back[0] < reached)) {
+        let back = Vec::from_iter((0..SET_SIZE).filter(|place| !dead.contains(place)));
+        if !back.iter().all(|place| (*place < reached) == (back[0] < reached)) {
             return Ok(());
         }
         let mut farm = Farm::new(case);
@@ -101,11 +92,17 @@ fn four_read_after_a_power_cut(is_tried: fn(u64) -> bool) {
         let append = async move |client: Client| client.append(file, LINE).await;
         farm.call(writer, append);
         farm.pass(2 * SECOND);
+        let accepted = |farm: &Farm, server| farm.world.server(server).stats().replica.entries_accepted;
+        let before = Vec::from_iter((0..SET_SIZE).map(|server| accepted(&farm, server)));
         farm.world.trap = Some(Trap { bait: Bait::LogEntry, spared: reached as u32 });
         farm.begin(writer, append);
         farm.pass(PROMPT);
+        let (with, without): (Vec<_>, Vec<_>) =
+            (0..SET_SIZE).partition(|&it| accepted(&farm, it) > before[it]);
+        assert_eq!(with.len(), reached, "the test is wrong");
+        let row = [with, without].concat();
         (0..SET_SIZE).chain([writer]).for_each(|node| farm.world.stop(node, Stop::PowerCut));
-        back.iter().for_each(|&server| farm.world.start(server));
+        back.iter().for_each(|&place| farm.world.start(row[place]));
         farm.pass(10 * SECOND);
         let reader = farm.mounts(1)[0];
         assert_eq!(farm.attempt(reader, async move |client| client.read(file, 0, LINE.len()).await)?, LINE);

@@ -16,7 +16,7 @@ use sixfold_protocol::{BootId, InodeId, SET_SIZE, SetId};
 
 use crate::Verdict;
 use crate::dice::Dice;
-use crate::harness::{Farm, LINE, MILLISECOND, ROOT, SECOND, create, on_cases};
+use crate::harness::{Farm, LINE, MILLISECOND, PROMPT, ROOT, SECOND, create, on_cases};
 use crate::world::{NodeId, Stop, TrueTime};
 
 type Folders = Vec<Snapshot>;
@@ -203,13 +203,47 @@ fn restore_amid_moves(seed: u64) -> Verdict {
 
 #[test]
 fn sets_that_go_back_to_any_moment_amid_moves_leave_each_inode_one_name() {
-    on_cases(120, |seed| if seed == 5 { Ok(()) } else { restore_amid_moves(seed) });
+    on_cases(120, restore_amid_moves);
 }
 
+/// A mount loses one set at any moment of a move, and dies. Then the set of the new directory goes back to before the move.
 #[test]
-#[ignore = "known issue: mend-misplaces-a-moved-file"]
-fn a_file_of_a_sound_set_keeps_its_last_name_when_other_sets_go_back_amid_moves() {
-    restore_amid_moves(5).unwrap();
+fn a_file_keeps_one_of_its_own_names_when_a_restore_undoes_a_move_that_was_cut_short() {
+    on_cases(32, |case| {
+        let mut farm = Farm::of_sets(case, 3);
+        let [born_in, old, new] = farm.make_dirs()[..] else { unreachable!() };
+        let rename = |from, to| {
+            async move |it: Client| it.rename(from, "file".into(), to, "file".into(), Rename::Replace).await
+        };
+        let file = farm.make(async move |client| {
+            loop {
+                match create(&client, born_in, "file", Kind::File).await? {
+                    file if file.set() == born_in.set() => return Ok(file),
+                    _ => client.unlink(born_in, "file".into()).await?,
+                }
+            }
+        });
+        let (backup, mover) = (farm.copy_folders(2), farm.mount());
+        farm.call(mover, rename(born_in, old));
+        farm.call(mover, async move |client| client.stat(new).await);
+        farm.pass(SECOND);
+        let answer = farm.start(mover, rename(old, new));
+        farm.pass(case as u32 / 2 * MILLISECOND / 2);
+        farm.world
+            .network
+            .block(&Vec::from_iter(servers_of(case as usize % 2).map(|server| (mover, server))));
+        let is_acknowledged = farm.wait(answer, PROMPT).is_some_and(|it| it.is_ok());
+        farm.world.stop(mover, Stop::PowerCut);
+        farm.start_on(2, &backup);
+        farm.await_admission(2)?;
+        let reader = farm.mount();
+        match farm.attempt(reader, names)?.remove(&file).as_deref() {
+            Some([(dir, name)]) if name == "file" && (*dir == new || *dir == old && !is_acknowledged) => {
+                Ok(())
+            }
+            found => Err(format!("the file has the names {found:?}; acknowledged: {is_acknowledged}")),
+        }
+    });
 }
 
 /// Two sets, of which the second has a file that is about to move to the first.

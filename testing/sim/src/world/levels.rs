@@ -68,6 +68,12 @@ impl World {
             && node.paused_since.is_none()
             && stage != node.config.stage
         {
+            // A client that the floor shuts out is cut off with whatever locks it holds.
+            if node.config.stage.admits(node.config.levels).is_ok()
+                && stage.admits(node.config.levels).is_err()
+            {
+                self.absences.push((id, now, Some(now)));
+            }
             (node.config.stage, node.wake) = (stage, now);
             process.handle(Event::Reconfigured(Configuration { sets: node.config.sets, stage }));
             self.note(format_args!("node {id} goes by {stage:?}"));

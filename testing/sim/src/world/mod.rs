@@ -77,7 +77,7 @@ pub(crate) struct World {
     nodes: Vec<Node>,
     /// By set, the server that has lost synced data, and how.
     forgetful: Vec<Option<(NodeId, Damage)>>,
-    /// When a node was stopped or paused, and when it then ran again.
+    /// When a node was stopped, paused or shut out, and when it then ran again.
     absences: Vec<(NodeId, Duration, Option<Duration>)>,
     attacker: Option<Attacker>,
     /// A mount whose requests a test makes invalid.

@@ -17,5 +17,6 @@ A birth that an outage has left behind may be dropped with a debt, which costs o
 
 **What is left.** A move between two sets has an intent in its source and its decider in its target. If the target's set fails in between, the source cannot be listed.
 No commit across two sets avoids that. It stays listed as `listing-fails-while-another-set-is-down`.
+Its test used to race 48 movers against the outage, and took 256 s as each waited its turn to fail. Now two hung disks hold one move's deciding vote, which takes 25 s and always shows it.
 
 **Tests.** The first three of `sound_sets`, which were expected failures.

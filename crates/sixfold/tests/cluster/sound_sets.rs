@@ -6,9 +6,11 @@ use std::thread::{self, sleep};
 use std::time::Duration;
 use std::{fs, io};
 
+use rustix::process::{Signal, kill_process};
+
 use crate::disks::hang_syncs;
 use crate::restores::{make_dir, two_sets_with};
-use crate::support::{Node, noise};
+use crate::support::{Cluster, Node, noise};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -34,31 +36,48 @@ fn mkdir_works_while_two_disks_of_another_set_hang() {
 
 #[test]
 fn a_folder_can_be_listed_although_another_set_went_down_during_a_mkdir_in_it() {
-    list_after_an_outage_during(|path, _| fs::create_dir(path).and_then(|()| fs::remove_dir(path)));
-    list_after_an_outage_during(|path, _| fs::create_dir(path));
+    list_after_an_outage_during(|path| fs::create_dir(path).and_then(|()| fs::remove_dir(path)));
+    list_after_an_outage_during(|path| fs::create_dir(path));
 }
 
+/// Hung disks keep the deciding vote under way until the servers are killed.
 #[test]
 #[ignore = "known issue: listing-fails-while-another-set-is-down"]
 fn a_folder_can_be_listed_although_another_set_went_down_during_a_move_there() {
-    list_after_an_outage_during(|path, far| fs::write(path, "").and_then(|()| fs::rename(path, far)));
+    let (cluster, [folder, far]) = two_sets_with("--mounts 2");
+    fs::write(folder.join("frame"), "").unwrap();
+    let hung = [6, 7].map(|server| hang_syncs(&cluster, server));
+    thread::scope(|scope| {
+        scope.spawn(|| fs::rename(folder.join("frame"), far.join("frame")).unwrap_err());
+        sleep(SECOND / 2);
+        for server in 6..12 {
+            kill_process(cluster.pid(Node::Server(server)).unwrap(), Signal::KILL).unwrap();
+        }
+        for (mut strace, _messages) in hung {
+            strace.kill().and_then(|()| strace.wait()).unwrap();
+        }
+    });
+    list_elsewhere_in_a_while(&cluster, &[folder]);
 }
 
-/// Repeats a `change` of new names on the first set, until the second is killed. It is also given a name there.
-fn list_after_an_outage_during(change: fn(&Path, &Path) -> io::Result<()>) {
-    let (cluster, [dir, far]) = two_sets_with("--mounts 2");
+/// Repeats a `change` of new names on the first set, until the second is killed.
+fn list_after_an_outage_during(change: fn(&Path) -> io::Result<()>) {
+    let (cluster, [dir, _]) = two_sets_with("--mounts 2");
     let folders = [(); 48].map(|()| make_dir(&dir, 0));
     let is_down = &AtomicBool::new(false);
     thread::scope(|scope| {
-        for (index, folder) in folders.iter().enumerate() {
-            let (mut names, far) =
-                ((0..).take_while(|_| !is_down.load(Relaxed)), far.join(format!("moved-{index}")));
-            scope.spawn(move || names.try_for_each(|name: u32| change(&folder.join(name.to_string()), &far)));
+        for folder in &folders {
+            let mut names = (0..).take_while(|_| !is_down.load(Relaxed));
+            scope.spawn(move || names.try_for_each(|name: u32| change(&folder.join(name.to_string()))));
         }
         sleep(SECOND);
         cluster.kill((6..12).map(Node::Server));
         is_down.store(true, Relaxed);
     });
+    list_elsewhere_in_a_while(&cluster, &folders);
+}
+
+fn list_elsewhere_in_a_while(cluster: &Cluster, folders: &[PathBuf]) {
     sleep(10 * SECOND);
     for folder in folders {
         let elsewhere = cluster.path(1, "").join(folder.strip_prefix(cluster.path(0, "")).unwrap());

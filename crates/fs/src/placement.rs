@@ -25,7 +25,12 @@ pub(crate) fn may_join(client: &Client, set: SetId) -> bool {
     is_fit(client, set) && !client.room(set).is_some_and(must_leave)
 }
 
-/// Runs a `step` towards a new inode on `set`, for a directory on `near`. Gives up if that is slow and `near` would do as well.
+/// Whether a new inode that was meant for `set`, and whose directory is on `near`, would go elsewhere if it were placed again.
+pub(crate) fn has_other_place(client: &Client, set: SetId, near: SetId) -> bool {
+    may_join(client, near) || !is_fit(client, set) && fit_sets(client).next().is_some()
+}
+
+/// Runs a `step` towards a new inode on `set`, for a directory on `near`. Gives up if that is slow and another set would do.
 pub(crate) async fn unless_slow<F: Future>(
     client: &Client,
     set: SetId,
@@ -39,7 +44,7 @@ pub(crate) async fn unless_slow<F: Future>(
     loop {
         match select(&mut step, pin!(client.sleep(client.allow(FAR_STEP_WITHIN, set)))).await {
             Either::Left((done, _)) => return Some(done),
-            Either::Right(_) if may_join(client, near) => return None,
+            Either::Right(_) if has_other_place(client, set, near) => return None,
             Either::Right(_) => {}
         }
     }
@@ -58,8 +63,11 @@ pub(crate) fn choose_set(client: &Client, random: u64) -> SetId {
     }
     let is_roomy = |set: &SetId| client.room(*set).is_some_and(|space| space.free_bytes >= roomy_from);
     let pick = |sets: Vec<SetId>| Some(sets[luck.checked_rem(sets.len() as u64)? as usize]);
+    // If no set is fit, one that only lacks servers is worth waiting for.
+    let has_room = |set: &SetId| !client.is_full(*set);
     pick(fit_sets(client).filter(is_roomy).collect())
         .or_else(|| pick(fit_sets(client).collect()))
+        .or_else(|| [drawn].into_iter().chain(sets(client)).find(has_room))
         .unwrap_or(drawn)
 }
 
@@ -72,8 +80,12 @@ fn is_fit(client: &Client, set: SetId) -> bool {
     client.is_writable(set) && !client.is_full(set)
 }
 
+fn sets(client: &Client) -> impl Iterator<Item = SetId> {
+    (0..client.sets() as u16).map(SetId)
+}
+
 fn fit_sets(client: &Client) -> impl Iterator<Item = SetId> {
-    (0..client.sets() as u16).map(SetId).filter(|set| is_fit(client, *set))
+    sets(client).filter(|set| is_fit(client, *set))
 }
 
 /// The free bytes on each disk that make a set roomy. A client that `is_in_need` calls the sets that it has not used

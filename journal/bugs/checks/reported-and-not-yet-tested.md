@@ -5,7 +5,6 @@ Open. Models found them all. The scripts that showed some were not kept. [The at
 | Issue | Found by |
 |---|---|
 | `full-disk-erases-a-damaged-store`, `large-salvage-is-not-undone`, `lone-sets-backup-is-not-mended` | The work on salvages and disputes, and its check |
-| `hard-mkdir-waits-for-another-set` | A reading of [far births](../names/mkdir-picks-a-failing-set.md). The number is reserved under the caller's hard wait, and the birth runs under none |
 | `link-holds-a-turn` | A reading of [the fix](../mount/hold-behind-another-set.md) that it is left from. It has not been reproduced |
 
 ## Leads

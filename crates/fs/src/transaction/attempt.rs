@@ -333,6 +333,8 @@ impl<'a> Attempt<'a> {
     }
 
     /// Asks a new inode on another set than its directory's. If that set is slow or fails, the next attempt does without it.
+    ///
+    /// The birth is a task of its own, which has no hard wait. A caller that has one waits out an outage by further attempts.
     async fn ask_far_newcomer(&mut self, new: InodeId) -> Result<()> {
         let (client, near) = (self.client, self.directory().set());
         let (voter, vote) = (client.clone(), self.vote_of(new));
@@ -346,7 +348,10 @@ impl<'a> Attempt<'a> {
         let answer = self.interpret(new, answer);
         self.note_answer(new, &answer);
         match answer {
-            Err(Error::Log(_)) if placement::may_join(client, near) => {
+            Err(Error::Log(error))
+                if placement::has_other_place(client, new.set(), near)
+                    || !matches!(error, LogError::Full(_)) && client.waits_for(new.set()) =>
+            {
                 Err(Error::Conflict(Conflict::Aborted))
             }
             answer => answer.map(drop).map_err(Error::nothing_changed),

@@ -4,6 +4,7 @@ use futures::FutureExt;
 use sixfold_fs::{HardWait, Rename};
 
 use super::*;
+use crate::Verdict;
 
 const LOCKINGS: [Locking; 3] = [Locking::Home, Locking::Eager, Locking::PerOp];
 
@@ -133,5 +134,66 @@ fn an_interrupted_change_fails_only_if_it_has_not_happened_and_a_killed_one_alwa
         let unknown = outcomes.iter().filter(|it| it.as_ref().is_err_and(|error| error.is_unknown())).count();
         let is_right = (done..=done + unknown).contains(&lines) && (is_killed || unknown == 0);
         is_right.then_some(()).ok_or(format!("{outage:?}: {lines} lines after {outcomes:?}"))
+    });
+}
+
+/// Begins many `mkdir`s in the top directory, just after the second set has fallen silent. A mount that `has_numbers` of
+/// that set waits for a birth there, and any other for its counter.
+fn mkdirs_as_the_second_set_fails(farm: &mut Farm, has_numbers: bool) -> Vec<Program> {
+    let mount = farm.mount();
+    farm.call(mount, async |client| client.space().await);
+    let mkdir = |name: String| {
+        move |client: Client| {
+            let mkdir = async move { create(&client, InodeId::ROOT, name, Kind::Directory).await };
+            HardWait::default().around(mkdir.boxed())
+        }
+    };
+    (0..u32::from(has_numbers) * 20).for_each(|name| _ = farm.call(mount, mkdir(format!("early {name}"))));
+    farm.pass(3 * SECOND);
+    (SET_SIZE..2 * SET_SIZE).for_each(|server| farm.world.pause(server));
+    (0..20).map(|name| farm.begin(mount, mkdir(name.to_string()))).collect()
+}
+
+fn all_succeed_within(farm: &mut Farm, mkdirs: Vec<Program>, time: Duration) -> Verdict {
+    farm.pass(time);
+    mkdirs.into_iter().try_for_each(|mkdir| {
+        let outcome = mkdir.0.try_recv().map_err(|_| "a mkdir still waits")?;
+        outcome.map(drop).map_err(|error| format!("a mkdir has failed: {error}"))
+    })
+}
+
+#[test]
+fn a_mkdir_under_a_hard_wait_outlasts_an_outage_of_all_sets_that_begins_during_it() {
+    on_cases(4, |case| {
+        let mut farm = Farm::of_sets(case, 2);
+        let mkdirs = mkdirs_as_the_second_set_fails(&mut farm, case % 2 == 0);
+        farm.pass(PROMPT);
+        (0..SET_SIZE).for_each(|server| farm.world.stop(server, Stop::Crash));
+        farm.pass(120 * SECOND);
+        (0..SET_SIZE).for_each(|server| farm.world.start(server));
+        all_succeed_within(&mut farm, mkdirs, 15 * SECOND)
+    });
+}
+
+#[test]
+fn a_mkdir_that_must_leave_its_parents_set_goes_to_a_third_if_the_second_fails() {
+    on_cases(4, |case| {
+        let mut farm = Farm::of_sets(case, 3);
+        (0..SET_SIZE).for_each(|server| farm.world.drive(server).leave_only(1 << 30));
+        let mkdirs = mkdirs_as_the_second_set_fails(&mut farm, case % 2 == 0);
+        all_succeed_within(&mut farm, mkdirs, 3 * SECOND)
+    });
+}
+
+#[test]
+fn a_mkdir_under_a_hard_wait_waits_for_the_only_set_that_has_room() {
+    on_cases(4, |case| {
+        let mut farm = Farm::of_sets(case, 2);
+        let filler = farm.idle_mount();
+        crate::room::fill(&mut farm, filler);
+        let mkdirs = mkdirs_as_the_second_set_fails(&mut farm, case % 2 == 0);
+        farm.pass(120 * SECOND);
+        (SET_SIZE..2 * SET_SIZE).for_each(|server| farm.world.resume(server));
+        all_succeed_within(&mut farm, mkdirs, 15 * SECOND)
     });
 }

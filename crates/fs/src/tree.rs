@@ -55,14 +55,15 @@ pub async fn check_readable(client: &Client, listener: Listener<'_>) -> Result<R
 /// Mends the tree after the sets in `gone_back` have gone back in time, and logs each step.
 ///
 /// It fails if a set cannot be read or written, and must then be called again. What it cannot mend for any
-/// other reason, such as a ruined inode, is in the report.
+/// other reason, such as a ruined inode, is in the report. So is each name in another set that leads nowhere: the
+/// folders that have its inode may yet come back.
 pub async fn mend(client: &Client, gone_back: &[SetId]) -> Result<Report> {
-    mend_logging(client, Goal::Mend { gone_back, is_whole: true }).await
+    mend_logging(client, Goal::Mend { gone_back, is_whole: true, is_asked_for: false }).await
 }
 
 /// Like [`mend`], but only for uncounted names, and those whose directories and inodes are on different sets.
 pub async fn mend_across_sets(client: &Client, gone_back: &[SetId]) -> Result<Report> {
-    mend_logging(client, Goal::Mend { gone_back, is_whole: false }).await
+    mend_logging(client, Goal::Mend { gone_back, is_whole: false, is_asked_for: false }).await
 }
 
 async fn mend_logging(client: &Client, goal: Goal<'_>) -> Result<Report> {
@@ -77,14 +78,14 @@ async fn mend_logging(client: &Client, goal: Goal<'_>) -> Result<Report> {
     Ok(report)
 }
 
-/// Like [`mend`], but tells `listener` of each step.
+/// Like [`mend`], but for an operator. It drops every name that leads nowhere, and tells `listener` of each step.
 pub async fn mend_telling(client: &Client, gone_back: &[SetId], listener: Listener<'_>) -> Result<Report> {
-    mend_up_to_twice(client, Goal::Mend { gone_back, is_whole: true }, listener).await
+    mend_up_to_twice(client, Goal::Mend { gone_back, is_whole: true, is_asked_for: true }, listener).await
 }
 
 async fn mend_up_to_twice(client: &Client, goal: Goal<'_>, listener: Listener<'_>) -> Result<Report> {
     let first = Walk::run(client, goal, listener).await?;
-    if first.problems.is_empty() {
+    if first.has_only_dangling_names() {
         return Ok(first);
     }
     // An inode whose servers were still catching up may have passed for ruined.
@@ -93,14 +94,14 @@ async fn mend_up_to_twice(client: &Client, goal: Goal<'_>, listener: Listener<'_
 }
 
 /// Gives a pointer to each name from before disk format 10. If it meets no problem, it notes on every set that
-/// this is done.
+/// this is done. A name that leads nowhere needs no pointer.
 pub async fn fill_in(client: &Client) -> Result<Report> {
     let mut report = Walk::run(client, Goal::FillIn, &|event| tracing::debug!("{event}")).await?;
     // The older program may have missed a restore.
     if report.problems.iter().any(|problem| !problem.kind.may_pass()) {
         report = mend(client, &[]).await?;
     }
-    if report.problems.is_empty() {
+    if report.has_only_dangling_names() {
         for set in sets(client) {
             client.apply(InodeId::counter(set), NoteFilledIn).await?;
         }
@@ -112,7 +113,7 @@ pub async fn fill_in(client: &Client) -> Result<Report> {
 enum Goal<'a> {
     Check,
     FillIn,
-    Mend { gone_back: &'a [SetId], is_whole: bool },
+    Mend { gone_back: &'a [SetId], is_whole: bool, is_asked_for: bool },
 }
 
 /// One run of the passes.

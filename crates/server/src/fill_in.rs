@@ -30,7 +30,7 @@ pub(crate) async fn run(client: Client, host: ServerId) {
         }
         tracing::info!("listing in each inode its names from before the upgrade");
         match Box::pin(tree::fill_in(&client)).await {
-            Ok(report) if report.problems.is_empty() => {
+            Ok(report) if report.has_only_dangling_names() => {
                 return tracing::info!("every inode now lists its names");
             }
             Ok(_) => tracing::warn!("some inodes cannot list their names; `sixfold fsck` says why"),

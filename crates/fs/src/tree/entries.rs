@@ -227,8 +227,11 @@ impl Walk<'_> {
                 self.note_verdict(verdict, entry, own);
                 return Ok(true);
             }
-            // This client may not have heard of a new set yet.
-            (verdict @ Verdict::Dangling, _) if !self.has_set(inode.set()) => {
+            // This client may not have heard of a new set yet. And a sound set has the only copy of its names, which
+            // are right again if the folders that have the inode come back.
+            (verdict @ Verdict::Dangling, Goal::Mend { gone_back, is_asked_for, .. })
+                if !(self.has_set(inode.set()) && (is_asked_for || gone_back.contains(&own.dir.set()))) =>
+            {
                 self.note_verdict(verdict, entry, own);
                 return Ok(true);
             }

@@ -105,7 +105,7 @@ impl Walk<'_> {
 
     /// Where to make the entry that a pointer lacks, if anywhere.
     async fn place_for(&self, inode: InodeId, pointer: &Pointer, number: &mut u32) -> Result<Option<Place>> {
-        let (Goal::Mend { gone_back, is_whole }, dir) = (self.goal, pointer.dir) else { return Ok(None) };
+        let (Goal::Mend { gone_back, is_whole, .. }, dir) = (self.goal, pointer.dir) else { return Ok(None) };
         // A sound directory lacks the entry too if it has carried out a move that the decider has lost, and the inode had not.
         let is_explained = gone_back.contains(&dir.set()) || is_whole && !gone_back.is_empty();
         // If the inode may have gone back, somebody may have removed the name, and it must not reappear.
@@ -176,7 +176,7 @@ impl Walk<'_> {
         Ok(attrs.parent == InodeId::ROOT && is_for_root_alone(attrs))
     }
 
-    /// If a user has taken the name, this is `/lost+found.2`, and so on.
+    /// If a user has taken the name, or it leads nowhere, this is `/lost+found.2`, and so on.
     async fn lost_and_found(&self) -> Result<InodeId> {
         let new =
             NewInode { kind: Kind::Directory, mode: 0o700, uid: 0, gid: 0, device: 0, target: Name::new() };
@@ -189,7 +189,7 @@ impl Walk<'_> {
             };
             match found {
                 Ok((dir, attrs)) if is_for_root_alone(attrs) => return Ok(dir),
-                Ok(_) => number += 1,
+                Ok(_) | Err(Error::Gone(_)) => number += 1,
                 Err(Error::Exists) => retries.next(self.client, InodeId::ROOT).await?,
                 Err(error) => return Err(error),
             }

@@ -29,12 +29,19 @@ pub struct Report {
     pub digest: u64,
     /// The problems before this index will not pass by themselves.
     pub(super) lasting: usize,
+    pub(super) has_other_than_dangling: bool,
 }
 
 impl Report {
+    /// Whether nothing is wrong, but for names that lead nowhere.
+    pub fn has_only_dangling_names(&self) -> bool {
+        !self.has_other_than_dangling
+    }
+
     /// A flood of problems that may pass pushes out none that will not.
     pub(super) fn add(&mut self, problem: Problem) {
         let (may_pass, last) = (problem.kind.may_pass(), self.problems.len());
+        self.has_other_than_dangling |= problem.kind != Fault::DanglingName;
         self.problems.push(problem);
         if !may_pass && self.lasting < PROBLEMS_MAX {
             self.problems.swap(self.lasting, last);

@@ -123,7 +123,7 @@ impl Review {
             say(
                 "The names disagree, as they do if a set is missing or the folders are from different moments.",
             );
-            if client.sets() > 1 && !self.is_short {
+            if !self.is_short {
                 report = tree::mend_telling(client, &Vec::from_iter(self.earlier.clone()), &listener).await?;
             }
         }

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, Seek, SeekFrom, Write};
 use std::net::{Ipv4Addr, Shutdown, TcpListener, TcpStream};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
@@ -395,6 +395,34 @@ fn a_late_folder_that_is_damaged_keeps_nobody_from_the_rest() {
     thread::sleep(Duration::from_secs(3));
     opened.assert_has_old_shots();
     assert!(said.contains("every file"), "{said}");
+}
+
+/// Four folders agree on the old directory, but no four on the file or on the new one, which are therefore the newest.
+#[test]
+fn a_backup_of_one_set_gives_a_file_that_moved_between_its_copies_one_name() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let [old, new] = ["old", "new"].map(|dir| cluster.path(0, dir));
+    [&old, &new].iter().for_each(|dir| fs::create_dir(dir).unwrap());
+    fs::write(old.join("frame"), "frame").unwrap();
+    let copies = Vec::from_iter((0..6).map(|server| cluster.dir.join(format!("copy {server}"))));
+    let copy = |servers: Range<usize>| {
+        cluster.tool("heal --wait 60").succeeded();
+        cluster.dev("down").succeeded();
+        for server in servers {
+            Ran::new(Command::new("cp").arg("-a").arg(cluster.data(server)).arg(&copies[server])).succeeded();
+        }
+        cluster.dev("up").succeeded();
+    };
+    copy(0..2);
+    for path in [&new, &old.join("frame")] {
+        fs::set_permissions(path, PermissionsExt::from_mode(0o700)).unwrap();
+    }
+    copy(2..4);
+    fs::rename(old.join("frame"), new.join("frame")).unwrap();
+    copy(4..6);
+    let opened = Opened::new(cluster.dir.join("opened"), &[], &copies);
+    let read = |dir| fs::read_to_string(opened.0.join(format!("mnt/0/{dir}/frame"))).ok();
+    assert_eq!(["old", "new"].map(read), [None, Some("frame".into())]);
 }
 
 #[test]

@@ -105,7 +105,9 @@ fn a_mend_keeps_every_file_and_every_name_that_a_restore_has_not_taken() {
         let (rival, admin) = (farm.admin(), farm.admin());
         farm.begin(rival, move |client| mend_until_done(client, set));
         let mending = farm.begin(admin, async move |client| {
-            assert_eq!(mend_until_done(client, set).await?.problems, [], "case {seed}");
+            let left = mend_until_done(client, set).await?.problems;
+            let is_kept = |it: &tree::Problem| it.kind == tree::Fault::DanglingName && it.inode.set() != set;
+            assert!(left.iter().all(is_kept), "case {seed}: {left:?}");
             Ok(())
         });
         farm.pass_some_of(500 * MILLISECOND);
@@ -113,6 +115,15 @@ fn a_mend_keeps_every_file_and_every_name_that_a_restore_has_not_taken() {
         farm.pass(40 * SECOND);
         mending.0.try_recv().map_err(|_| "the mend has not ended")?.expect("it has returned `Ok`");
 
+        let (repair, _) = farm.call(admin, async |client| {
+            let dangling = tree::check(&client, &|_| {}).await?.problems;
+            let repair = tree::mend_telling(&client, &[], &|_| {}).await?;
+            Ok((dangling, repair.mended))
+        });
+        if repair.0.iter().any(|it| it.kind != tree::Fault::DanglingName) || repair.1 != repair.0.len() as u64
+        {
+            return Err(format!("the mend has left this to an operator: {repair:?}"));
+        }
         let (found, _) = farm.call(admin, async |client| tree::check(&client, &|_| {}).await);
         if !found.problems.is_empty() {
             return Err(format!("a check finds {:?}", found.problems));

@@ -568,6 +568,27 @@ fn folders_that_come_back_after_a_mend_are_mended_too() {
     });
 }
 
+/// The directory that the wrong folders lack is called `/lost+found`, so the mend must pass over that name too.
+#[test]
+fn wrong_folders_cost_a_sound_set_no_name() {
+    let mut farm = Farm::of_sets(0, 2);
+    let (file, wrong, dir) = (farm.make_file(), farm.copy_folders(1), farm.make_dirs()[1]);
+    farm.make(async move |client| {
+        let name = client.list(ROOT, 0).await?.into_iter().find(|it| it.entry.inode == dir).unwrap().name;
+        client.rename(ROOT, name, ROOT, "lost+found".into(), Rename::Replace).await?;
+        client.rename(ROOT, "file".into(), dir, "file".into(), Rename::Replace).await
+    });
+    let before = farm.make(names);
+    let right = farm.start_on(1, &wrong);
+    assert_eq!(farm.await_admission(1), Ok(true));
+    let (found, _) = farm.make(async |client| client.lookup(ROOT, "lost+found.2".into()).await);
+    assert_eq!(farm.make(async move |it| it.lookup(found, file.to_string().into()).await).0, file);
+    farm.start_on(1, &right);
+    assert_eq!(farm.await_admission(1), Ok(true));
+    let after = farm.make(names);
+    assert_eq!([&after[&dir], &after[&file]], [&before[&dir], &before[&file]]);
+}
+
 #[test]
 fn power_cuts_and_new_disks_amid_moves_cost_no_mend() {
     on_cases(12, |seed| {

@@ -71,8 +71,10 @@ impl BlindMount {
         let at = cluster.dir.join(name);
         fs::create_dir_all(&at).unwrap();
         command.args([PROGRAM, "mount", "--volume"]).arg(cluster.volume_file()).arg(&at);
-        let mut process = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
-        BufReader::new(process.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
+        let log = at.with_extension("log");
+        let mut process = command.stdout(Stdio::piped()).stderr(File::create(&log).unwrap()).spawn().unwrap();
+        let is_ready = BufReader::new(process.stdout.take().unwrap()).lines().next().is_some();
+        assert!(is_ready, "{at:?} is not mounted: {}", fs::read_to_string(log).unwrap());
         std::thread::spawn(move || process.wait());
         Self(at)
     }

@@ -102,7 +102,9 @@ fn a_directory_that_a_restore_has_taken_may_have_been_private_and_one_that_was_d
     fs::remove_dir_all(deleted).unwrap();
     restore(&cluster, &[1]);
     cluster.tool("heal --wait 60").succeeded();
-    cluster.tool("fsck").succeeded();
+    assert_eq!((deal.exists(), here.join("shot").exists()), (false, true));
+    cluster.tool("fsck").failed_with(&["dangling-name", "fsck --repair", "Problems: 1."]);
+    cluster.tool("fsck --repair").succeeded();
     assert_eq!((deal.exists(), here.join("shot").exists()), (false, true));
 }
 

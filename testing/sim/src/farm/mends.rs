@@ -124,6 +124,7 @@ fn a_mend_keeps_every_file_and_every_name_that_a_restore_has_not_taken() {
         {
             return Err(format!("the mend has left this to an operator: {repair:?}"));
         }
+        farm.pass(3 * SECOND);
         let (found, _) = farm.call(admin, async |client| tree::check(&client, &|_| {}).await);
         if !found.problems.is_empty() {
             return Err(format!("a check finds {:?}", found.problems));

@@ -98,7 +98,12 @@ impl Farm {
 pub(super) async fn names(client: Client) -> Result<BTreeMap<InodeId, Vec<Place>>> {
     let (mut names, mut dirs) = (BTreeMap::<_, Vec<Place>>::new(), vec![ROOT]);
     while let Some(dir) = dirs.pop() {
-        for line in client.list(dir, 0).await? {
+        let lines = match client.list(dir, 0).await {
+            // A sound set keeps its name for a directory that a restore has taken.
+            Err(Error::NotFound) if names[&dir][0].0.set() != dir.set() => continue,
+            lines => lines?,
+        };
+        for line in lines {
             let inode = line.entry.inode;
             if inode.is_directory() && !names.contains_key(&inode) {
                 dirs.push(inode);

@@ -76,6 +76,7 @@ impl Query {
             | Self::Holdings(_)
             | Self::Salvage(..)
             | Self::GiveUp(_)
+            | Self::Admit
             | Self::Compare(_)
             | Self::Inventory(_)
             | Self::Inspect(_)

@@ -6,6 +6,7 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -134,6 +135,8 @@ pub enum Standing {
     Admitted,
     /// It is running its set's mend.
     Mends,
+    /// It has yet to hear some other set, and an operator has told it to serve without that.
+    Waived,
 }
 
 /// What a server lets mounts do, as far as that depends on the other sets.
@@ -143,8 +146,8 @@ pub enum Admission {
     /// Everything.
     #[default]
     Admitted,
-    /// The set cannot tell whether it has gone back, because another is silent. No inode is deleted. Unless the server has
-    /// noted how far its store had come, no name is removed or moved.
+    /// The set cannot tell whether it has gone back, because another is silent. A name may lead to a file that has moved, so
+    /// mounts only read.
     Unsure,
     /// Nothing. This store has gone back, and the server has yet to hear whether its peers have too.
     Suspect,
@@ -175,6 +178,8 @@ pub struct Testimony {
     pub timeline: u64,
     /// How far it is admitted.
     pub admission: Admission,
+    /// How long ago it first let mounts make changes in this run, or zero.
+    pub writable_for: Duration,
     /// Its position. That counts only if its store is intact and its admission is decided.
     pub word: Word,
     /// Where the audits stand.

@@ -29,8 +29,8 @@ pub enum LogError {
     #[error("set {0} has gone back in time, and serves nobody until it is mended; see `sixfold status`")]
     Mending(SetId),
     #[error(
-        "set {0} has just started, and removes or moves no name until the other sets have shown that it has not \
-         gone back in time; see `sixfold status`"
+        "set {0} has just started, and takes no change until the other sets have shown that it has not gone back \
+         in time; see `sixfold status`"
     )]
     Unadmitted(SetId),
     #[error("too few servers agree on inode {inode} ({}); see `sixfold status`", silent(.down))]

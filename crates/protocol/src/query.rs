@@ -75,6 +75,8 @@ pub enum Query {
     /// Has the server erase its versions of these disputed inodes, and all that is now in its quarantine. Before
     /// a salvage's last step, it only lets that overwrite what there is no room to keep. Only a server that speaks the third level is asked.
     GiveUp(BTreeSet<InodeId>),
+    /// Has a server that is [unsure](Admission::Unsure) take changes without having heard the other sets.
+    Admit,
     /// Asks a server of another set for its marks of the sender's set, and for its own word.
     Testimony,
     /// Asks for a page of the server's ledger, from this lane on.

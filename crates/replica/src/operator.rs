@@ -46,7 +46,7 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog, heard: &HeardDisputes, syn
         files: held.files,
         sessions: cx.sessions.open_links().len() as u64,
         salvage: cx.peering.salvage().map(|(step, _)| step),
-        admission: cx.peering.admission(),
+        admission: cx.peering.admission_for_mounts(),
         awaited_set: cx.peering.awaited_set(),
         short_of_grants: backlog.short_of_grants().load(Ordering::Relaxed),
         sync_seconds: sync_age.as_secs(),

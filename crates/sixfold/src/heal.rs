@@ -28,6 +28,9 @@ pub(crate) struct Args {
     /// Give up after this long. The servers carry on healing.
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     wait: u64,
+    /// Let a set that is unsure take changes, although another set is down. Do this only if it has not been restored.
+    #[arg(long, value_name = "SET", group = "decision")]
+    admit: Option<u16>,
     #[command(flatten)]
     salvage: salvage::Args,
 }
@@ -35,6 +38,9 @@ pub(crate) struct Args {
 pub(crate) fn run(args: &Args) -> Result<()> {
     let access = args.inquiry.access.as_admin()?;
     let (survey, mut started) = (Survey::start(&access)?, Instant::now());
+    if let Some(set) = args.admit {
+        return crate::admit::run(SetId(set), args.salvage.force, &survey);
+    }
     let wait = Duration::from_secs(args.wait.min(u32::MAX.into()));
     started += salvage::begin(&args.salvage, &survey)?;
     let deadline = started + wait;

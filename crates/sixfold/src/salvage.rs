@@ -56,11 +56,11 @@ pub(crate) struct Args {
     // journal/bugs/checks/bugs-found.md.
     #[arg(long, requires = "salvage", conflicts_with = "keep")]
     right_folders: bool,
-    /// Salvage, or give up, without asking.
+    /// Salvage, give up or admit without asking.
     // Gains a salvage that a script can run; nothing was measured. Off because a salvage can lose data for good. Turn
     // it on once you have read the forecast, and copied the folders. See journal/decisions/salvage.md.
     #[arg(long, requires = "decision")]
-    force: bool,
+    pub force: bool,
 }
 
 /// Returns once all six servers have the plan, which they carry out by themselves. Gives how long the operator

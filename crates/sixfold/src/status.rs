@@ -76,7 +76,7 @@ impl Condition {
             }
             Self::Unsure => (
                 "unsure",
-                "A set has restarted, and frees no space until the others show that it has lost nothing. It may refuse to remove or move names.",
+                "A set has restarted, and has yet to hear from the others that it has lost nothing. It frees no space, and takes no change unless you admit it.",
             ),
             Self::Mending => (
                 "mending",
@@ -322,6 +322,13 @@ fn advice(sets: &[Set]) -> Vec<String> {
             advice.push(format!(
                 "see that the servers of set {awaited} are up, and that set {} reaches them.",
                 set.id
+            ));
+        }
+        if set.servers_that(|it| it.admission == Admission::Unsure).len() >= SET_SIZE / 2 {
+            advice.push(format!(
+                "if set {} must take changes before that, and has not been restored, run {}.",
+                set.id,
+                command(format!("heal --admit {}", set.id))
             ));
         }
     }

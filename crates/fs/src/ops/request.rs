@@ -171,6 +171,9 @@ impl Request {
 
     fn try_once(&mut self, object: &mut Object<InodeState>) -> Step<Output> {
         unless_planted!(check_tokens(object, &self.lock_tokens)?, "fence-nobody");
+        if self.op.begins_change() {
+            object.check_admitted()?;
+        }
         // A change that waits here keeps its mount from serving pages, which a cut may need. So the refusal comes first.
         let next_phase = check_pass(object, &self.op, self.pass)?;
         wait_for_pages(object, &self.op, &mut self.held_up_at, self.may_pause)?;
@@ -221,6 +224,27 @@ impl Request {
         let sets = || intent.deciders.iter().map(|decider| decider.inode.set()).chain([object.id().set()]);
         let may_wait = !self.may_pass_intents() || sets().all(|set| object.is_writable(set));
         may_wait && !sets().all(|set| object.is_overdue(INTENT_PATIENCE, set, since))
+    }
+}
+
+impl Op {
+    /// Whether a program changes a file or a name by this, or gets the means to. The other writes finish what was begun, as
+    /// a write-back does, or keep no data.
+    fn begins_change(&self) -> bool {
+        matches!(
+            self,
+            Self::Write(_)
+                | Self::WriteAtEnd(_)
+                | Self::AppendToEdge(_)
+                | Self::Allocate(_)
+                | Self::BeginTurn(_)
+                | Self::EmptyInTurn(_)
+                | Self::TakePageLease(_)
+                | Self::SetAttrs(_)
+                | Self::SetXattr(_)
+                | Self::SetList(_)
+                | Self::Vote(_)
+        )
     }
 }
 

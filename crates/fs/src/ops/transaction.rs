@@ -126,14 +126,6 @@ impl Operation for Vote {
         if self.turn == Turn::Take && !decides_alone {
             return Err(Error::Invalid.into());
         }
-        // The name may be one that a restore has brought back, and that its inode has gone back to as well.
-        let takes_name = |edit: &Edit| match edit {
-            Edit::SetName(edit) => edit.from.is_some() && edit.from != edit.to,
-            other => matches!(other, Edit::Unlink(_) | Edit::Move(_) | Edit::Touch(_)),
-        };
-        if edits.iter().any(takes_name) {
-            inode.check_admitted()?;
-        }
         let mark = inode.state().abort_watermark;
         if decider.is_some_and(|decider| {
             unless_planted!(

@@ -4,16 +4,11 @@
 //! admitted before the deciding vote leaves its mark. So that vote must start soon after the others, or else
 //! the client first reads from their sets again. If one has lost a vote, its receipts make that read fail.
 
-use std::time::Duration;
-
-use sixfold_protocol::timing::{FORWARD_OVER_AFTER, LEASE_MAX};
+use sixfold_protocol::timing::{FAR_VOTES_TRUSTED_FOR, LEASE_MAX};
 use sixfold_protocol::{InodeId, Instant, OpId};
 
 use crate::ops::HasIntent;
 use crate::{Client, Error, Result};
-
-/// No healthy transaction takes so long, so none sends a further message.
-const TRUSTED_FOR: Duration = FORWARD_OVER_AFTER.saturating_add(LEASE_MAX);
 
 /// The votes on which a deciding vote rests, and which lie in other sets than the decider.
 pub(crate) struct FarVotes {
@@ -26,8 +21,9 @@ impl FarVotes {
     /// Until when the deciding vote may start.
     pub(crate) async fn confirm(&self, client: &Client) -> Result<Instant> {
         let now = client.now();
+        // No healthy transaction takes so long, so none sends a further message.
         if now < self.asked_at + LEASE_MAX {
-            return Ok(self.asked_at + TRUSTED_FOR);
+            return Ok(self.asked_at + FAR_VOTES_TRUSTED_FOR);
         }
         // The intent may be gone because an earlier try has committed, so only the decider can judge that.
         for &voter in &self.voters {
@@ -37,6 +33,6 @@ impl FarVotes {
             }
         }
         // Slow reads must not use the time up, or an overloaded client would never get to its vote.
-        Ok(if client.resumed_at() > now { now } else { client.now() } + TRUSTED_FOR)
+        Ok(if client.resumed_at() > now { now } else { client.now() } + FAR_VOTES_TRUSTED_FOR)
     }
 }

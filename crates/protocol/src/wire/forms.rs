@@ -150,7 +150,7 @@ forms! {
         9 Report(0 usage: Box<Usage>), 10 Activity, 11 Claims(0 inode: InodeId), 12 Evict(0 client: ClientId),
         20 Testimony, 21 Ledger(0 from: (ClientId, u16)), 22 Debts(0 page: DebtsOf), 23 Arrears(0 debts: Vec<OpId>),
         24 Stints { 0 slot: u16, 1 back_from: u32 }, 31 GiveUp(0 disputed: Set<InodeId>),
-        13 Superblock, 14 Holdings(0 scope: Scope), 15 Probe(0 padding: Blob), 16 Surrender(0 surrender: Surrender),
+        33 Admit, 13 Superblock, 14 Holdings(0 scope: Scope), 15 Probe(0 padding: Blob), 16 Surrender(0 surrender: Surrender),
     }
     struct Scope for inventory::Scope { 0 buckets: Vec<u16>, 1 from: Option<InodeId> }
     struct InventoryPage for inventory::Page { 0 inodes: Map<InodeId, ReplicaState>, 1 next: Option<InodeId> }
@@ -265,10 +265,11 @@ forms! {
     struct Accounts for audit::Accounts { 0 latest: Bookmark, 1 now: Instant, 2 audited_through: Instant }
     struct DebtsOf for audit::DebtsOf { 0 set: SetId, 1 since: Option<Bookmark>, 2 from: (ClientId, u16) }
     struct Arrears for audit::Arrears { 0 lacked: Set<OpId>, 1 forgiven: Set<OpId>, 2 is_mending: bool }
-    enum Standing for admission::Standing { 0 Unchecked, 1 Clear, 2 Short(0 timeline: u64), 3 Admitted, 4 Mends }
+    enum Standing for admission::Standing { 0 Unchecked, 1 Clear, 2 Short(0 timeline: u64), 3 Admitted, 4 Mends, 5 Waived }
     enum Admission for admission::Admission { 0 Admitted, 1 Unsure, 2 Suspect, 3 Mending }
     struct Testimony for admission::Testimony {
         0 marks: Marks, 1 is_intact: bool, 2 timeline: u64, 3 admission: Admission, 4 word: Word, 5 accounts: Accounts,
+        6 writable_for: Duration,
     }
 
     struct Activity for activity::Activity {

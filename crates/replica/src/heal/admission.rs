@@ -37,7 +37,7 @@ impl Healer {
             self.local().note_asked(witness);
             let asked_at = self.now();
             if let Some(Answer::Testimony(said)) = self.peers.ask(witness, Query::Testimony).await {
-                if self.with_local(|local| local.handle_testimony(witness, &said)).is_err() {
+                if self.with_local(|local| local.handle_testimony(witness, &said, asked_at)).is_err() {
                     return;
                 }
                 if said.is_intact && self.local().audit().handle_accounts(witness, asked_at, said.accounts) {

@@ -58,11 +58,21 @@ impl ServerState {
                 self.heard_disputes.give_up(&disputed);
                 Answer::Done
             }
+            Query::Admit if self.peering.waive_inquiry() => {
+                self.review_voting();
+                Answer::Done
+            }
+            Query::Admit => Answer::Unable,
             Query::Testimony => {
                 // The asker relies on a new timeline being kept, which is logged under the counter's id.
                 shown = SyncPoint::of(&self.store, &[InodeId::counter(self.peering.id().set())]);
                 let testify = |host: ServerId| {
-                    Box::new(self.peering.testify(host.set(), &self.store, self.accounts(link, host.set())))
+                    Box::new(self.peering.testify(
+                        host.set(),
+                        &self.store,
+                        self.accounts(link, host.set()),
+                        self.now,
+                    ))
                 };
                 self.sessions.host(link).map(testify).map_or(Answer::Unable, Answer::Testimony)
             }

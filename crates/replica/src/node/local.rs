@@ -286,8 +286,13 @@ impl<'a> Local<'a> {
         self.0.store.ledger_mut().note_asked(witness);
     }
 
-    pub(crate) fn handle_testimony(&mut self, witness: ServerId, said: &Testimony) -> Result<()> {
-        self.0.handle_testimony(witness, said)
+    pub(crate) fn handle_testimony(
+        &mut self,
+        witness: ServerId,
+        said: &Testimony,
+        asked_at: Instant,
+    ) -> Result<()> {
+        self.0.handle_testimony(witness, said, asked_at)
     }
 
     pub(crate) fn add_to_ledger(&mut self, page: LedgerPage) -> Result<()> {

@@ -6,7 +6,7 @@ use sixfold_protocol::ledger::LedgerPage;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Hello, Reply};
 use sixfold_protocol::query::Answer;
-use sixfold_protocol::{InodeId, ServerId};
+use sixfold_protocol::{InodeId, Instant, ServerId};
 use sixfold_store::WalRecord;
 
 use super::ServerState;
@@ -91,8 +91,13 @@ impl ServerState {
     }
 
     /// Takes what a server of another set says of its own store, and of this one.
-    pub(super) fn handle_testimony(&mut self, from: ServerId, said: &Testimony) -> Result<()> {
-        self.peering.handle_testimony(from, said, &self.store)?;
+    pub(super) fn handle_testimony(
+        &mut self,
+        from: ServerId,
+        said: &Testimony,
+        asked_at: Instant,
+    ) -> Result<()> {
+        self.peering.handle_testimony(from, said, asked_at, &self.store)?;
         let timeline = self.peering.timeline_of(from.set());
         if timeline > self.store.ledger().marks(from.set()).timeline {
             let marks = [(from.set(), Marks { timeline, ..Marks::default() })].into();

@@ -9,7 +9,7 @@ use std::time::Duration;
 use sixfold_protocol::admission::{Admission, Leftover, Marks, Standing, Testimony, Timelines, Word};
 use sixfold_protocol::audit::Accounts;
 use sixfold_protocol::generation::{Generation, Greeting, Synced};
-use sixfold_protocol::timing::LEASE_MAX;
+use sixfold_protocol::timing::{FAR_VOTES_TRUSTED_FOR, LEASE_MAX, outlasting};
 use sixfold_protocol::{FORGETFUL_MAX, Instant, SET_SIZE, ServerId, SetId, WRITE_QUORUM, is_planted};
 use sixfold_store::Store;
 
@@ -28,6 +28,10 @@ const _: () = assert!(SETS_KNOWN_AFTER.as_millis() < LEASE_MAX.as_millis());
 #[derive(Default)]
 pub(super) struct Inquiry {
     is_admitted: bool,
+    /// An operator lets mounts make changes meanwhile.
+    is_waived: bool,
+    /// When mounts first could.
+    writable_since: Option<Instant>,
     is_mending_here: bool,
     /// What the peers are told.
     standing: Standing,
@@ -50,6 +54,8 @@ struct Finding {
     /// The timeline of the witness's own set.
     own_timeline: u64,
     is_intact: bool,
+    /// No vote that rests on this set's last run can still leave a mark there.
+    is_final: bool,
     is_decided: bool,
     is_mending: bool,
     lacks_word: bool,
@@ -78,15 +84,18 @@ impl Peering {
         }
     }
 
-    /// A store that has all which its server noted outside it has not been restored, unless the whole machine has. So mounts
-    /// may remove names. No inode is deleted before the set is admitted, and a mend can therefore still undo that.
+    /// A set that an operator has admitted goes on asking, and deletes no inode, so a mend can still put most things right.
     pub(crate) fn admission_for_mounts(&self) -> Admission {
-        let is_as_noted = self.inquiry.unheard.is_empty()
-            && self.inquiry.earlier.is_some_and(|it| self.synced.includes(it));
         match self.admission() {
-            Admission::Unsure if is_as_noted => Admission::Admitted,
+            Admission::Unsure if self.inquiry.is_waived => Admission::Admitted,
             admission => admission,
         }
+    }
+
+    /// Takes an operator's word that the set has not gone back, unless the server knows better. Returns whether it has.
+    pub(crate) fn waive_inquiry(&mut self) -> bool {
+        self.inquiry.is_waived = self.admission() == Admission::Unsure;
+        self.admission_for_mounts() == Admission::Admitted
     }
 
     pub(crate) fn admitted_generation(&self) -> Option<Generation> {
@@ -148,7 +157,7 @@ impl Peering {
             // a store that missed the timeline files new hearsay under the old one, so only one may miss it.
             Admission::Mending => {
                 let knows = |finding: &&Finding| {
-                    finding.is_decided && finding.marks.timeline == self.timelines().begun
+                    finding.is_final && finding.is_decided && finding.marks.timeline == self.timelines().begun
                 };
                 self.findings_of(*set).filter(knows).count() < WRITE_QUORUM
             }
@@ -158,7 +167,8 @@ impl Peering {
     }
 
     fn is_cleared_by(&self, set: SetId) -> bool {
-        self.findings_of(set).filter(|it| it.is_intact && !self.accuses(it)).count() >= WITNESSES_MIN
+        self.findings_of(set).filter(|it| it.is_intact && it.is_final && !self.accuses(it)).count()
+            >= WITNESSES_MIN
     }
 
     pub(crate) fn is_own_store_intact(&self) -> bool {
@@ -170,25 +180,39 @@ impl Peering {
     }
 
     /// What a server of another set is told.
-    pub(crate) fn testify(&self, asker: SetId, store: &Store, accounts: Accounts) -> Testimony {
+    pub(crate) fn testify(&self, asker: SetId, store: &Store, accounts: Accounts, now: Instant) -> Testimony {
         let synced = Synced { boot: self.boot, batches: store.synced_batches() };
         Testimony {
             marks: store.ledger().marks(asker),
             is_intact: self.is_own_store_intact(),
             timeline: store.superblock().timelines.begun,
             admission: self.admission(),
+            writable_for: now - self.inquiry.writable_since.unwrap_or(now),
             word: Word { rebuilds: self.synced.rebuilds(), synced },
             accounts,
         }
     }
 
-    pub(crate) fn handle_testimony(&mut self, from: ServerId, said: &Testimony, store: &Store) -> Result<()> {
+    pub(crate) fn handle_testimony(
+        &mut self,
+        from: ServerId,
+        said: &Testimony,
+        asked_at: Instant,
+        store: &Store,
+    ) -> Result<()> {
         let (lacks_word, lacks_hearsay) = self.compare_with_marks(&said.marks, store)?;
+        // A witness that was refusing changes for as long as such a vote could be sent has turned it down. So sets that
+        // start together do not wait for each other.
+        let age = asked_at - self.inquiry.started_at.unwrap_or(asked_at);
+        let is_final =
+            age >= outlasting(FAR_VOTES_TRUSTED_FOR) || age.saturating_sub(said.writable_for) >= LEASE_MAX;
+        let is_final = is_final || is_planted!("admit-before-far-votes-have-ended");
         let finding = Finding {
             occasion: self.occasion(),
             marks: said.marks,
             own_timeline: said.timeline,
             is_intact: said.is_intact,
+            is_final,
             is_decided: said.admission.is_decided(),
             is_mending: said.admission == Admission::Mending,
             lacks_word,
@@ -303,6 +327,11 @@ impl Peering {
                 || count(Standing::Admitted) + count(Standing::Clear) >= WITNESSES_MIN
                 || knows_sets && self.inquiry.sets == 1;
         }
+        self.inquiry.is_waived = self.admission() == Admission::Unsure
+            && (self.inquiry.is_waived || count(Standing::Waived) >= ADMITTED_PEERS_MIN);
+        if self.admission_for_mounts() == Admission::Admitted {
+            self.inquiry.writable_since.get_or_insert(now);
+        }
         let standing = self.find_standing(knows_sets);
         if standing != std::mem::replace(&mut self.inquiry.standing, standing) {
             self.greet_all();
@@ -340,6 +369,7 @@ impl Peering {
             {
                 Standing::Clear
             }
+            _ if self.inquiry.is_waived => Standing::Waived,
             _ => Standing::Unchecked,
         }
     }
@@ -470,6 +500,7 @@ mod tests {
                 marks: Marks::default(),
                 own_timeline: 1,
                 is_intact: true,
+                is_final: true,
                 is_decided: true,
                 is_mending,
                 lacks_word: false,

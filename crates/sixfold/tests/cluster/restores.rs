@@ -122,15 +122,22 @@ fn a_set_removes_names_while_another_that_was_mended_is_down() {
 }
 
 #[test]
-fn a_set_that_starts_alone_says_why_it_removes_no_name() {
+fn a_set_that_starts_alone_says_why_it_takes_no_change() {
     let (cluster, [here, _]) = two_sets();
     fs::write(here.join("file"), "text").unwrap();
     (6..12).for_each(|server| cluster.pause(Node::Server(server)));
     cluster.kill((0..6).map(Node::Server));
     cluster.dev("start --servers").succeeded();
-    eventually("the set serves data", || fs::write(here.join("file"), "more").is_ok());
+    eventually("the set serves data", || fs::read(here.join("file")).is_ok_and(|it| it == b"text"));
+    assert_eq!(fs::write(here.join("file"), "more").unwrap_err().kind(), ErrorKind::ReadOnlyFilesystem);
     assert_eq!(fs::remove_file(here.join("file")).unwrap_err().kind(), ErrorKind::ReadOnlyFilesystem);
-    cluster.tool("status").failed_with(&["set 0: unsure", "see that the servers of set 1 are up"]);
+    cluster.tool("status").failed_with(&[
+        "set 0: unsure",
+        "see that the servers of set 1 are up",
+        "--admit 0",
+    ]);
+    cluster.tool("heal --admit 0").failed_with(&["destroys the moved file", "--force"]);
+    assert_eq!(fs::read(here.join("file")).unwrap(), b"text");
     (6..12).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
     cluster.tool("heal --wait 60").succeeded();
     fs::remove_file(here.join("file")).unwrap();
@@ -226,6 +233,7 @@ fn a_restored_set_serves_nobody_while_the_other_is_down_although_one_that_has_lo
     drop(servers);
     let servers = start();
     await_condition("set 0: unsure");
+    cluster.tool("heal --admit 0 --force").succeeded();
     eventually("the set takes a file", || fs::write(old.join("draft"), "frame 2").is_ok());
     fs::rename(old.join("draft"), old.join("done")).unwrap();
     fs::remove_file(old.join("done")).unwrap();
@@ -236,6 +244,7 @@ fn a_restored_set_serves_nobody_while_the_other_is_down_although_one_that_has_lo
     }
     let _servers = start();
     await_condition("set 0: mending");
+    cluster.tool("heal --admit 0 --force").failed_with(&["nothing has been changed"]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Whole sets go back to backups while the other sets do not, and their servers find that out and mend them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::mpsc::{Sender, channel};
+use std::sync::mpsc::{Receiver, Sender, channel};
 
 use bytes::Bytes;
 use fastrand::Rng;
@@ -12,6 +12,7 @@ use sixfold_fs::{Client, Error, Locking, LogError, Rename, Result};
 use sixfold_protocol::admission::Admission;
 use sixfold_protocol::generation::Synced;
 use sixfold_protocol::message::{InodeRequest, Request};
+use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::{BootId, InodeId, SET_SIZE, SetId};
 
 use crate::Verdict;
@@ -73,6 +74,16 @@ impl Farm {
             drive.leave_only(drive.disk.used_bytes(|_| true) / 11);
         }
         self.pass(SECOND / 2);
+    }
+
+    /// What `sixfold heal --admit` does.
+    pub(super) fn admit(&mut self, set: usize) {
+        let admin = self.admin();
+        self.pass(3 * SECOND);
+        for server in SetId(set as u16).servers() {
+            let answer = self.answer(admin, async move |client| client.ask(server, Query::Admit).await);
+            assert_eq!(answer, Ok(Answer::Done));
+        }
     }
 
     fn admissions(&self, set: usize) -> Vec<Admission> {
@@ -320,14 +331,25 @@ fn a_restore_is_noticed_although_everything_stopped_right_after_the_only_move() 
 }
 
 #[test]
-fn a_set_that_cannot_ask_the_other_serves_data_and_removes_no_name() {
+fn a_set_that_cannot_ask_the_other_serves_reads_and_takes_no_change() {
     on_cases(4, |seed| {
         let mut scene = Move::made(seed);
         scene.farm.cut_power(0);
         scene.farm.start_on(1, &scene.backup);
         let (mount, file) = (scene.farm.mount(), scene.file);
-        scene.farm.attempt(mount, async move |client| client.append(file, LINE).await)?;
-        assert_eq!(scene.unlink_old_name(mount), Err(LogError::Unadmitted(SetId(1)).into()));
+        scene.farm.attempt(mount, async move |client| client.read(file, 0, 1).await)?;
+        let old = scene.dirs[1];
+        let outcomes = scene.farm.answer(mount, async move |client| {
+            [
+                client.append(file, LINE).await.map(drop),
+                client.write(file, 0, LINE).await.map(drop),
+                client.set_xattr(file, "user.a".into(), LINE, None).await.map(drop),
+                client.take_page_lease(file, None).await.map(drop),
+                create(&client, old, "new", Kind::File).await.map(drop),
+                client.unlink(old, "file".into()).await,
+            ]
+        });
+        assert_eq!(outcomes, [(); 6].map(|()| Err(LogError::Unadmitted(SetId(1)).into())));
         assert_eq!(scene.farm.world.server(SET_SIZE).health().awaited_set, Some(SetId(0)));
         // What the set has written since must not make up for what it has lost.
         scene.farm.cut_power(1);
@@ -336,9 +358,9 @@ fn a_set_that_cannot_ask_the_other_serves_data_and_removes_no_name() {
     });
 }
 
-/// The machines go back whole, so their notes agree with their stores, as after a power cut.
+/// The machines go back whole, so their notes agree with their stores, as after a power cut. The operator takes it for one.
 #[test]
-fn a_set_whose_notes_show_no_restore_removes_names_and_deletes_no_moved_file() {
+fn a_set_that_is_wrongly_admitted_removes_names_and_deletes_no_moved_file() {
     on_cases(6, |seed| {
         let mut scene = Move::backed_up(seed);
         let noted = Vec::from_iter(
@@ -351,7 +373,16 @@ fn a_set_whose_notes_show_no_restore_removes_names_and_deletes_no_moved_file() {
         farm.cut_power(0);
         farm.start_on(1, &backup);
         servers_of(1).zip(noted).for_each(|(server, noted)| farm.world.server(server).compare_with(noted));
-        let (new, old) = (dirs[0], dirs[1]);
+        let (new, old, mount) = (dirs[0], dirs[1], farm.mount());
+        let refusal = farm.answer(mount, async move |client| client.append(file, LINE).await.err());
+        assert_eq!(refusal, Some(LogError::Unadmitted(SetId(1)).into()));
+        farm.admit(1);
+        // The admission outlasts a rolling restart.
+        for server in servers_of(1).take(seed as usize) {
+            farm.world.stop(server, Stop::Crash);
+            farm.world.start(server);
+            farm.pass(4 * SECOND);
+        }
         farm.make(async move |client| match seed % 3 {
             0 => client.unlink(old, "file".into()).await,
             1 => {
@@ -372,6 +403,36 @@ fn a_set_whose_notes_show_no_restore_removes_names_and_deletes_no_moved_file() {
             farm.attempt(mount, async move |client| client.lookup(new, "file".into()).await)?;
         (found == file && attrs.links == 1).then_some(()).ok_or(format!("it has {} links", attrs.links))
     });
+}
+
+#[test]
+fn a_write_that_meets_a_restart_of_every_set_waits_no_longer_than_for_that_of_a_lone_set() {
+    on_cases(24, |seed| {
+        let [alone, together] = [1, 2 + seed as usize % 2].map(|sets| {
+            let mut farm = Farm::of_sets(seed, sets);
+            let (file, mount) = (farm.make_file(), farm.mount());
+            (0..sets).for_each(|set| farm.cut_power(set));
+            for server in 0..sets * SET_SIZE {
+                farm.pass(seed as u32 * MILLISECOND);
+                farm.world.start(server);
+            }
+            farm.call(mount, async move |client| client.append(file, LINE).await).1
+        });
+        (together < alone + SECOND / 2).then_some(()).ok_or(format!("{together:?}, against {alone:?}"))
+    });
+}
+
+#[test]
+fn a_running_set_takes_directories_beside_one_that_is_unsure() {
+    let mut farm = Farm::of_sets(0, 3);
+    let dir = farm.make_dirs()[0];
+    (1..3).for_each(|set| farm.cut_power(set));
+    farm.start_set(1);
+    farm.pass(10 * SECOND);
+    let mount = farm.mount();
+    for count in 0..20 {
+        farm.call(mount, async move |it| create(&it, dir, count.to_string(), Kind::Directory).await);
+    }
 }
 
 #[test]
@@ -506,27 +567,75 @@ fn a_set_is_mended_while_one_server_of_each_set_is_down() {
     });
 }
 
+/// Begins a move, and returns once the votes of the file and its old directory have been asked for.
+fn move_until_far_votes(
+    farm: &mut Farm,
+    mount: NodeId,
+    file: InodeId,
+    (old, new): (InodeId, InodeId),
+) -> Receiver<Result<()>> {
+    let (votes, sent) = channel();
+    farm.world.tamper(mount, move |request| {
+        if let Request::Inode(inode, InodeRequest::Forward(forward)) = request
+            && forward.seen.is_some()
+            && ops::Request::decode(&forward.op).is_ok_and(|it| matches!(it.op, Op::Vote(_)))
+        {
+            _ = votes.send(*inode);
+        }
+    });
+    let rename =
+        async move |it: Client| it.rename(old, "file".into(), new, "file".into(), Rename::Replace).await;
+    let (renamed, mut voters) = (farm.start(mount, rename), BTreeSet::new());
+    while voters != BTreeSet::from([old, file]) {
+        assert!(farm.world.step(100 * SECOND), "the votes went to {voters:?}");
+        voters.extend(sent.try_iter());
+    }
+    renamed
+}
+
+/// The second set has voted, and is restored at once. The deciding vote is held up on its way to the first.
+#[test]
+fn a_set_that_is_restored_in_the_middle_of_a_move_takes_no_write_to_the_old_name() {
+    on_cases(12, |seed| {
+        let Move { mut farm, dirs, file, backup } = Move::backed_up(seed);
+        let (mount, new, old) = (farm.mount(), dirs[0], dirs[1]);
+        let _renamed = move_until_far_votes(&mut farm, mount, file, (old, new));
+        farm.world.pause(mount);
+        farm.pass(20 * MILLISECOND);
+        farm.start_on(1, &backup);
+        let (writer, cuts) = (farm.mount(), Vec::from_iter(servers_of(0).map(|server| (mount, server))));
+        let written = farm.start(writer, async move |client| {
+            while client.lookup(old, "file".into()).await != Err(Error::NotFound) {
+                if client.append(file, LINE).await.is_ok() {
+                    return client.lookup(old, "file".into()).await.is_ok();
+                }
+            }
+            false
+        });
+        farm.pass(SECOND / 2);
+        farm.world.network.block(&cuts);
+        farm.world.resume(mount);
+        farm.pass(1700 * MILLISECOND + seed as u32 * 50 * MILLISECOND);
+        farm.world.network.unblock(&cuts);
+        let has_used_old_name = farm.wait(written, 100 * SECOND).ok_or("the write has not ended")?;
+        farm.await_admission(1)?;
+        farm.pass(30 * SECOND);
+        match farm.attempt(writer, names)?.remove(&file).as_deref() {
+            Some([(dir, _)]) if *dir == old || !has_used_old_name => Ok(()),
+            found => {
+                Err(format!("the file has the names {found:?}; written by the old: {has_used_old_name}"))
+            }
+        }
+    });
+}
+
 /// The second set has voted, and loses those votes while the mount sleeps. The first set has yet to decide.
 #[test]
 fn a_mount_that_sleeps_between_two_votes_does_not_finish_its_move_after_a_restore() {
     on_cases(8, |seed| {
         let Move { mut farm, dirs, file, backup } = Move::backed_up(seed);
-        let (mount, (votes, sent), (new, old)) = (farm.mount(), channel(), (dirs[0], dirs[1]));
-        farm.world.tamper(mount, move |request| {
-            if let Request::Inode(inode, InodeRequest::Forward(forward)) = request
-                && forward.seen.is_some()
-                && ops::Request::decode(&forward.op).is_ok_and(|it| matches!(it.op, Op::Vote(_)))
-            {
-                _ = votes.send(*inode);
-            }
-        });
-        let rename =
-            async move |it: Client| it.rename(old, "file".into(), new, "file".into(), Rename::Replace).await;
-        let (renamed, mut voters) = (farm.start(mount, rename), BTreeSet::new());
-        while voters != BTreeSet::from([old, file]) {
-            assert!(farm.world.step(100 * SECOND), "the votes went to {voters:?}");
-            voters.extend(sent.try_iter());
-        }
+        let (mount, (new, old)) = (farm.mount(), (dirs[0], dirs[1]));
+        let renamed = move_until_far_votes(&mut farm, mount, file, (old, new));
         farm.world.pause(mount);
         farm.pass(50 * MILLISECOND);
         farm.start_on(1, &backup);

@@ -423,6 +423,16 @@ fn a_write_that_meets_a_restart_of_every_set_waits_no_longer_than_for_that_of_a_
 }
 
 #[test]
+#[ignore = "known issue: lone-set-is-read-only"]
+fn a_set_that_starts_alone_after_a_power_cut_takes_a_write() {
+    let mut farm = Farm::of_sets(0, 2);
+    let (file, mount) = (farm.make_file(), farm.mount());
+    (0..2).for_each(|set| farm.cut_power(set));
+    farm.start_set(0);
+    farm.answer(mount, async move |client| client.append(file, LINE).await).expect("the write is refused");
+}
+
+#[test]
 fn a_running_set_takes_directories_beside_one_that_is_unsure() {
     let mut farm = Farm::of_sets(0, 3);
     let dir = farm.make_dirs()[0];

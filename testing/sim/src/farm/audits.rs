@@ -321,7 +321,7 @@ fn a_set_that_is_reverted_to_the_middle_of_a_move_is_mended() {
 }
 
 #[test]
-fn a_set_that_is_restored_and_admitted_between_two_votes_is_mended() {
+fn a_set_that_is_restored_between_two_votes_is_mended() {
     on_cases(4, |seed| {
         let mut scene = Scene::new(TrueTime::default(), seed, Kind::File);
         let backup = scene.farm.copy_folders(0);
@@ -330,7 +330,7 @@ fn a_set_that_is_restored_and_admitted_between_two_votes_is_mended() {
         scene.farm.world.network.block(&cuts);
         scene.farm.pass(20 * MILLISECOND);
         scene.farm.start_on(0, &backup);
-        assert_eq!(scene.farm.await_admission(0), Ok(false));
+        scene.farm.await_health()?;
         scene.farm.world.network.unblock(&cuts);
         scene.check_is_mended()
     });

@@ -171,7 +171,8 @@ fn a_mkdir_under_a_hard_wait_outlasts_an_outage_of_all_sets_that_begins_during_i
         (0..SET_SIZE).for_each(|server| farm.world.stop(server, Stop::Crash));
         farm.pass(120 * SECOND);
         (0..SET_SIZE).for_each(|server| farm.world.start(server));
-        all_succeed_within(&mut farm, mkdirs, 15 * SECOND)
+        farm.admit(0);
+        all_succeed_within(&mut farm, mkdirs, 12 * SECOND)
     });
 }
 

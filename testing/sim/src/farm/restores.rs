@@ -605,7 +605,7 @@ fn move_until_far_votes(
 
 /// The second set has voted, and is restored at once. The deciding vote is held up on its way to the first.
 #[test]
-fn a_set_that_is_restored_in_the_middle_of_a_move_takes_no_write_to_the_old_name() {
+fn a_set_that_is_restored_in_the_middle_of_a_move_takes_no_write_while_the_file_has_both_names() {
     on_cases(12, |seed| {
         let Move { mut farm, dirs, file, backup } = Move::backed_up(seed);
         let (mount, new, old) = (farm.mount(), dirs[0], dirs[1]);
@@ -615,10 +615,12 @@ fn a_set_that_is_restored_in_the_middle_of_a_move_takes_no_write_to_the_old_name
         farm.start_on(1, &backup);
         let (writer, cuts) = (farm.mount(), Vec::from_iter(servers_of(0).map(|server| (mount, server))));
         let written = farm.start(writer, async move |client| {
-            while client.lookup(old, "file".into()).await != Err(Error::NotFound) {
-                if client.append(file, LINE).await.is_ok() {
-                    return client.lookup(old, "file".into()).await.is_ok();
+            for _ in 0..500 {
+                let has_name = async |dir| client.lookup(dir, "file".into()).await.is_ok();
+                if has_name(new).await && client.append(file, LINE).await.is_ok() && has_name(old).await {
+                    return true;
                 }
+                client.sleep(20 * MILLISECOND).await;
             }
             false
         });
@@ -627,13 +629,10 @@ fn a_set_that_is_restored_in_the_middle_of_a_move_takes_no_write_to_the_old_name
         farm.world.resume(mount);
         farm.pass(1700 * MILLISECOND + seed as u32 * 50 * MILLISECOND);
         farm.world.network.unblock(&cuts);
-        let has_used_old_name = farm.wait(written, 100 * SECOND).ok_or("the write has not ended")?;
-        farm.await_admission(1)?;
-        farm.pass(30 * SECOND);
-        match farm.attempt(writer, names)?.remove(&file).as_deref() {
-            Some([(dir, _)]) if *dir == old || !has_used_old_name => Ok(()),
-            found => {
-                Err(format!("the file has the names {found:?}; written by the old: {has_used_old_name}"))
+        match (farm.wait(written, 200 * SECOND), farm.attempt(writer, names)?.remove(&file).as_deref()) {
+            (Some(false), Some([_])) => Ok(()),
+            (written, found) => {
+                Err(format!("written while it had both names: {written:?}; it has {found:?}"))
             }
         }
     });

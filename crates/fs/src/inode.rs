@@ -8,7 +8,6 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::Deserialize;
 use sixfold_protocol::metadata::{self, AdvisoryLockId, Metadata};
-use sixfold_protocol::reference::Flags;
 use sixfold_protocol::wire::{self, Malformed};
 use sixfold_protocol::{ClientId, InodeId, Instant, OpId, STRIPE, WallTime};
 
@@ -183,14 +182,6 @@ impl InodeState {
 pub struct Extender {
     /// The client.
     pub client: ClientId,
-    /// Those calls have taken the size to a new [bound](Flags::BOUND).
-    pub has_passed_bound: bool,
-}
-
-impl Extender {
-    pub(crate) fn concerns(self) -> Flags {
-        if self.has_passed_bound { Flags::SIZE | Flags::BOUND } else { Flags::SIZE }
-    }
 }
 
 /// An inode passes through these once, in order.

@@ -18,7 +18,7 @@ const HEARD_MAX: usize = 4;
 /// What the holder of a reference is told about its inode.
 #[derive(Clone, Debug, PartialEq)]
 pub enum News<Value = Metadata> {
-    /// Another client has changed the inode. Nobody is shown that until this has been heeded, so the holder
+    /// Another client has changed the inode, or any has extended it. Nobody is shown that until this has been heeded, so the holder
     /// must not wait for any call on the inode meanwhile. But if the servers have given up on the holder, this comes **late,**
     /// and newer changes bring no news.
     Changed {
@@ -120,7 +120,11 @@ impl Notices {
         (now, vouched_until): (Instant, Instant),
     ) {
         let (id, mut unreferenced) = (OpId { client: sender, counter: serial }, Heard::default());
-        let (heard, concerns) = (heard.unwrap_or(&mut unreferenced), change.concerns);
+        let (heard, mut concerns) = (heard.unwrap_or(&mut unreferenced), change.concerns);
+        if value.is_some() && change.author == Some(sessions.client()) {
+            // An author has dropped the pages that it changes, and keeps the others.
+            concerns -= Flags::PAGES;
+        }
         let due = (value.is_some() || concerns.intersects(Flags::COPIES)).then_some(vouched_until);
         let heard_at = (value.is_none() && concerns.intersects(Flags::OF_ENTRIES)).then_some(now);
         let unheeded = Unheeded { inode, concerns, heard_at, due, owed: Vec::new(), asked: 0 };

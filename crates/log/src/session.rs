@@ -32,7 +32,8 @@ use sixfold_protocol::level::{Level, Stage};
 use sixfold_protocol::message::{Participation, Space};
 use sixfold_protocol::timing::{CLIENT_PAUSE_MIN, CUT_OFF_AFTER, surely_within};
 use sixfold_protocol::{
-    BootId, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, SetId, Ticket, WRITE_QUORUM, unless_planted,
+    BootId, ClientId, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, SetId, Ticket, WRITE_QUORUM,
+    unless_planted,
 };
 
 pub(crate) use self::credits::Class;
@@ -273,6 +274,10 @@ impl Sessions {
 
     pub(crate) fn servers(&self) -> impl Iterator<Item = ServerId> + use<> {
         (0..self.sessions.len() as u16).map(ServerId)
+    }
+
+    pub(crate) fn client(&self) -> ClientId {
+        self.config.id
     }
 
     pub(crate) fn note_stage(&mut self, stage: Stage) {

@@ -16,8 +16,6 @@ use crate::{ClientId, READ_QUORUM, SET_SIZE, Version};
 pub const REFERENCE_QUORUM: usize = 3;
 /// A notice is over once this many servers have nobody left to tell.
 pub const NOTICE_QUORUM: usize = 4;
-/// See [`Flags::BOUND`].
-const BOUND_BYTES: u64 = 64 << 10;
 
 // A notice meets each reference that stands, and whoever can read can also repeat a notice.
 const _: () = assert!(REFERENCE_QUORUM + NOTICE_QUORUM > SET_SIZE && NOTICE_QUORUM <= READ_QUORUM);
@@ -32,8 +30,8 @@ bitflags::bitflags! {
         const ATTRIBUTES = 1;
         /// Hears of every new size.
         const SIZE = 1 << 1;
-        /// Hears of each size that has a new [`bound`].
-        const BOUND = 1 << 2;
+        /// Hears of every larger size, even from its own calls.
+        const GROWTH = 1 << 2;
         /// Hears of every change of the contents.
         const PAGES = 1 << 3;
         /// Hears from a client that has moved the inode.
@@ -59,7 +57,7 @@ impl Flags {
     /// Those that a log entry can concern.
     pub const OF_ENTRIES: Self = Self((1 << AUDIENCES) - 1);
     /// Those for which a holder has a copy that must not be used while it is out of touch.
-    pub const COPIES: Self = Self::SIZE.union(Self::BOUND).union(Self::PAGES);
+    pub const COPIES: Self = Self::SIZE.union(Self::GROWTH).union(Self::PAGES);
     /// Those for which a holder follows the inode, and which it loses by not confirming a notice.
     pub const FOLLOWS: Self = Self::OF_ENTRIES.union(Self::PLACE);
     /// Those whose holders get time to come back to a server that has restarted.
@@ -70,11 +68,6 @@ impl Flags {
         let pairs = [Self::WRITES | Self::RUNS, Self::SHARES | Self::EXCLUDES];
         pairs.into_iter().find(|pair| pair.contains(self)).unwrap_or_default() - self
     }
-}
-
-/// A size at or a little beyond `size`, which few appends change.
-pub fn bound(size: u64) -> u64 {
-    (size | (BOUND_BYTES - 1)).saturating_add(1)
 }
 
 const AUDIENCES: usize = 4;
@@ -101,9 +94,9 @@ impl Audiences {
         self.0[Flags::SIZE.0.trailing_zeros() as usize]
     }
 
-    /// Whether everybody here whom `change` concerns is its author, or is among those who have been `told`.
+    /// Whether everybody here whom `change` concerns need not hear of it, or is among those who have been `told`.
     pub fn are_told(&self, change: &Change, told: &[Self]) -> bool {
-        let author = Self::of(change.author.map(|author| (author, change.concerns)));
+        let author = Self::of(change.author.map(|author| (author, change.concerns - Flags::GROWTH)));
         indices(change.concerns)
             .all(|at| self.0[at] == 0 || told.iter().chain([&author]).any(|told| told.0[at] == self.0[at]))
     }
@@ -118,7 +111,7 @@ fn indices(flags: Flags) -> impl Iterator<Item = usize> {
 pub struct Change {
     /// The holders with any of these.
     pub concerns: Flags,
-    /// The client that made all those calls, if one did. Its answers tell it enough.
+    /// The client that made all those calls, if one did. Its answers tell it enough, unless it holds [`Flags::GROWTH`].
     pub author: Option<ClientId>,
 }
 

@@ -236,8 +236,10 @@ impl Notices {
 
 /// The sessions that a change concerns.
 fn others(cx: &Context, inode: InodeId, change: Change) -> impl Iterator<Item = LinkId> {
-    let holders = cx.sessions.references.holders(inode, change.concerns);
-    holders.filter(move |&link| Some(cx.sessions.client(link)) != change.author)
+    let must_hear = move |&(link, flags): &(LinkId, Flags)| {
+        Some(cx.sessions.client(link)) != change.author || (flags & change.concerns).contains(Flags::GROWTH)
+    };
+    cx.sessions.references.of(inode, change.concerns).filter(must_hear).map(|(link, _)| link)
 }
 
 fn is_read_only(cx: &Context, link: LinkId) -> bool {

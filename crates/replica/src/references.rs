@@ -63,7 +63,7 @@ impl References {
         self.of(inode, any).map(|(link, _)| link)
     }
 
-    fn of(&self, inode: InodeId, any: Flags) -> impl Iterator<Item = (LinkId, Flags)> {
+    pub(crate) fn of(&self, inode: InodeId, any: Flags) -> impl Iterator<Item = (LinkId, Flags)> {
         let all = self.by_inode.range((inode, LinkId(0))..=(inode, LinkId(u64::MAX)));
         all.map(|(&(_, link), &flags)| (link, flags)).filter(move |(_, flags)| flags.intersects(any))
     }

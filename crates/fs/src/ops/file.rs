@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 use sixfold_log::{COPY_BYTES, CommittedView, Data, Growth, Properties, Reads, ragged_ends};
 use sixfold_protocol::read_lease::Part;
-use sixfold_protocol::reference::{Flags, bound};
+use sixfold_protocol::reference::Flags;
 use sixfold_protocol::runs::stripes_of;
 use sixfold_protocol::timing::REFILL_WAIT_MAX;
 use sixfold_protocol::validate::{Checked, Sender, count, range};
@@ -481,9 +481,7 @@ fn store_contents(inode: &mut View, attrs: Attrs, size: u64) -> Attrs {
     let revision = attrs.revision.wrapping_add(attrs.may_be_running().into());
     let client = inode.caller();
     let own = inode.state().extender.filter(|it| it.client == client);
-    let has_passed_bound = bound(size) != bound(attrs.size) || own.is_some_and(|it| it.has_passed_bound);
-    inode.state_mut().extender =
-        if size > attrs.size { Some(Extender { client, has_passed_bound }) } else { own };
+    inode.state_mut().extender = if size > attrs.size { Some(Extender { client }) } else { own };
     inode.store_attrs(Attrs { size, stripes, mtime, revision, ..attrs })
 }
 

@@ -247,7 +247,7 @@ impl StateMachine for InodeState {
         Some(Outline {
             size: attrs.size,
             attributes: [attrs.mode.into(), attrs.uid.into(), attrs.gid.into(), parent],
-            untold: self.extender.map(|it| (it.client, it.concerns())),
+            untold: self.extender.map(|it| it.client),
         })
     }
 

@@ -60,7 +60,7 @@ pub(crate) struct NodeCopy {
     pub(super) waiters: Vec<oneshot::Sender<()>>,
 
     pub(super) opens: Opens,
-    /// For the attributes of a directory or a special file.
+    /// For a file's growth, or for the attributes of a directory or a special file.
     pub(super) reference: Option<Reference>,
     /// How many notices the leader is waiting for.
     pub(super) heeding: u32,
@@ -85,6 +85,8 @@ pub(super) struct Opens {
     pub(super) writers: i32,
     pub(super) appenders: i32,
     pub(super) runners: i32,
+    /// This machine has made the file longer since the last `close`.
+    pub(super) have_extended: bool,
 }
 
 impl NodeCopy {

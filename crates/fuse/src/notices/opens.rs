@@ -13,7 +13,7 @@ use super::size::Creator;
 use super::uses::Use;
 use crate::failure::Result;
 use crate::mount::Mount;
-use crate::ops::OPEN_TO_RUN;
+use crate::ops::{OPEN_TO_RUN, Position};
 use crate::pages::PageUser;
 
 /// While this lives, the kernel's copy of a node follows other machines' changes.
@@ -95,7 +95,7 @@ impl Mount {
 
     fn count_open(self: &Arc<Self>, node: INodeNo, flags: OpenFlags, change: i32) {
         let (mode, appends) = (flags.acc_mode(), flags.0 & libc::O_APPEND != 0);
-        self.change_copy(node, |NodeCopy { opens, running, has_appended, .. }| {
+        self.change_needs(node, |NodeCopy { opens, running, has_appended, .. }| {
             if flags.0 & OPEN_TO_RUN != 0 {
                 opens.runners += change;
                 running.take_if(|_| opens.runners == 0);
@@ -105,9 +105,39 @@ impl Mount {
             opens.writers += change * i32::from(mode != OpenAccMode::O_RDONLY && !appends);
             opens.appenders += change * i32::from(mode != OpenAccMode::O_RDONLY && appends);
             if opens.all == 0 {
-                *has_appended = false;
+                (*has_appended, opens.have_extended) = (false, false);
             }
         });
+    }
+
+    /// Makes a change, and then takes or drops the reference for the file's growth.
+    fn change_needs(self: &Arc<Self>, node: INodeNo, work: impl FnOnce(&mut NodeCopy)) {
+        let inode = self.nodes.inode(node);
+        self.change_copy(node, |copy| {
+            work(copy);
+            let is_needed = copy.opens.have_extended && copy.opens.readers > 0;
+            if copy.attrs.kind == Kind::File && is_needed != copy.reference.is_some() {
+                copy.reference = is_needed.then(|| self.client.refer(inode, Flags::GROWTH));
+            }
+        });
+    }
+
+    /// Must come before a change that may take the size to `end`. Its caller gives the kernel that size only when it wakes, and
+    /// others may be shown the change before. So a machine on which a read could miss it gets the notice too.
+    pub(crate) async fn follow_own_growth(self: &Arc<Self>, at: Position, end: u64) {
+        let Position { inode, node, .. } = at;
+        let growth =
+            |copy: &mut NodeCopy| (end > copy.size.least_written).then_some(copy.opens.have_extended);
+        let Some(has_extended) = self.with_copy(node, growth).flatten() else { return };
+        if !has_extended {
+            self.change_needs(node, |copy| copy.opens.have_extended = true);
+        }
+        if self.with_copy(node, |copy| copy.reference.is_some()) == Some(true)
+            && self.client.is_writable(inode.set())
+        {
+            // After a failure, reads wait at the fence.
+            _ = Box::pin(self.read_for_references(inode, node)).await;
+        }
     }
 
     /// Waits until the kernel has the size and permissions from which the notices count.

@@ -115,7 +115,14 @@ impl Mount {
             let created = copy.size.creators.extract_if(.., |creator| creator.thread == thread).count();
             (created > 0).then_some(copy.attrs)
         });
-        let read = pin!(self.read_attrs(inode, node, thread, is_for_seek));
+        let read = pin!(async {
+            loop {
+                let attr = self.read_attrs(inode, node, thread, is_for_seek).await?;
+                if !is_for_seek || self.keep_size_for_seeker(node, thread, attr.size) {
+                    return Ok(attr);
+                }
+            }
+        });
         let read = select(read, pin!(self.count_if_locked(node, thread))).await.factor_first().0;
         match (read, created.flatten()) {
             (Err(Failure::Volume(Error::Gone(_))), Some(attrs)) => {
@@ -127,6 +134,16 @@ impl Mount {
             }
             (result, _) => result,
         }
+    }
+
+    /// Holds all raises back until a seeker has woken. That fails if a notice has taken the kernel beyond the `committed` size,
+    /// since other kernels may lack that one. A leader answers a read ahead of its next notice, so a second try is rare.
+    fn keep_size_for_seeker(&self, node: INodeNo, thread: u32, committed: u64) -> bool {
+        let keep = |copy: &mut NodeCopy| {
+            copy.size.answered = (copy.goal() <= committed).then_some(thread);
+            copy.size.answered.is_some()
+        };
+        self.with_copy(node, keep) != Some(false)
     }
 
     async fn read_attrs(

@@ -58,7 +58,7 @@ pub(super) enum Caller {
     Setter { size: Option<u64>, cuts: bool },
     /// Takes the size up to `to`.
     Writer { from: u64, to: u64 },
-    /// Takes its file's position from the size.
+    /// Takes its file's position from the size, which must not rise once it has been answered.
     Seeker,
 }
 
@@ -277,6 +277,7 @@ impl Size {
         let (floor, ceiling) = match self.caller {
             Some(Caller::Setter { size: Some(size), .. }) => (size, size),
             Some(Caller::Writer { to, .. }) if self.blocked_writer.is_none() => (u64::MAX, to),
+            Some(Caller::Seeker) if self.answered.is_some() => (self.least, 0),
             _ => (u64::MAX, 0),
         };
         let created = || self.creators.iter().map(|creator| creator.size);

@@ -214,6 +214,11 @@ impl LongWrites {
 }
 
 impl WriteCall {
+    /// Where the bytes stop that are known.
+    pub(super) fn end(&self) -> u64 {
+        self.bytes.end
+    }
+
     /// Notes where the next bytes have been committed.
     pub(super) fn advance(&mut self, landed: Range<u64>) {
         (self.committed, self.landed_end) = (self.committed + (landed.end - landed.start), landed.end);

@@ -79,6 +79,7 @@ impl Mount {
         handle: Option<FileHandle>,
         caller: Requester,
     ) -> Result<Attrs> {
+        self.follow_own_growth(at, size).await;
         let truncation = match handle {
             Some(handle) => self.truncation(node, handle, size, caller.thread).await,
             None => Truncation::Programs,

@@ -94,6 +94,7 @@ impl Mount {
         } else if call.landing == Landing::Unknown && call.committed == to.offset {
             Box::pin(self.check_possible_append(to)).await?;
         }
+        self.follow_own_growth(to, call.end()).await;
         let mut pass = Pass::Plain;
         while let Some(mut data) = self.next_part(&mut call, piece, series).await {
             // A cover that hides a tear cannot be given back for a turn.
@@ -195,6 +196,7 @@ impl Mount {
             return Ok(0);
         }
         let end = to.offset.saturating_add(length.into());
+        self.follow_own_growth(to, end).await;
         let mut pass = Pass::Plain;
         let (began, committed) = loop {
             let change = self.begin_copy(to.node, to.offset..end).await.inspect_err(|failure| {
@@ -234,6 +236,9 @@ impl Mount {
                 .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE),
             keep_size: mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE),
         };
+        if !allocate.keep_size {
+            self.follow_own_growth(from, allocate.bytes.end).await;
+        }
         let mut pass = Pass::Plain;
         let began = loop {
             let change =

@@ -8,6 +8,7 @@ use sixfold_fs::ops::SetAttrs;
 
 use super::{Machine, ROUNDS, Studio, on_seeds, resize, succeed, write_at};
 use crate::failure::Result;
+use crate::kernel::page_bytes;
 
 const APPENDS: i32 = libc::O_RDWR | libc::O_APPEND;
 
@@ -179,7 +180,6 @@ fn a_kernel_has_its_own_extension_once_a_write_elsewhere_up_to_that_end_has_retu
 }
 
 #[test]
-#[ignore = "known issue: append-seen-then-missed"]
 fn a_kernel_has_its_own_append_once_another_machine_has_seen_it() {
     on_seeds(|seed| {
         let mut studio = Studio::new(seed, 0, &[APPENDS, libc::O_RDONLY]);
@@ -198,6 +198,64 @@ fn a_kernel_has_its_own_append_once_another_machine_has_seen_it() {
             succeed(studio.stage.finish(appended));
         }
     });
+}
+
+#[test]
+fn so_has_a_kernel_the_size_to_which_it_truncates_a_file_upwards() {
+    on_seeds(|seed| {
+        let mut studio = Studio::new(seed, 0, &[libc::O_RDWR, libc::O_RDONLY]);
+        let Machine { host, kernel, .. } = studio.machines[0].clone();
+        for size in 1..=u64::from(ROUNDS) {
+            let own = kernel.clone();
+            let resized = studio.stage.start(host, async move { own.set_attrs(resize(size)).await });
+            studio.stage.pass(Duration::from_micros(kernel.below(2000)));
+            kernel.delay_notifications(Duration::from_millis(5));
+            let seen = studio.on(1, async |machine| machine.kernel.stat().await);
+            assert!(kernel.size() >= seen, "a read would miss the new bytes");
+            succeed(studio.stage.finish(resized));
+        }
+    });
+}
+
+#[test]
+fn a_seek_beside_busy_appenders_is_prompt_and_shows_no_size_that_a_slow_kernel_lacks() {
+    on_seeds(|seed| {
+        let only_appends = libc::O_WRONLY | libc::O_APPEND;
+        let flags = [libc::O_RDONLY, libc::O_RDONLY, APPENDS, only_appends, only_appends, only_appends];
+        let mut studio = Studio::new(seed, 0, &flags);
+        let is_over = Arc::new(AtomicBool::new(false));
+        let appenders = Vec::from_iter(studio.machines[2..].iter().map(|machine| {
+            let (machine, is_over) = (machine.clone(), is_over.clone());
+            studio.stage.start(machine.host, async move {
+                while !is_over.load(Ordering::Relaxed) {
+                    append(machine.clone()).await?;
+                }
+                Ok(())
+            })
+        }));
+        let [slow, appending] = [1, 2].map(|index| studio.machines[index].kernel.clone());
+        for _ in 0..ROUNDS {
+            slow.delay_notifications(Duration::from_micros(slow.below(4000)));
+            studio.stage.pass(Duration::from_micros(slow.below(2000)));
+            let began = studio.stage.now();
+            let seen = studio.on(0, async |machine| machine.kernel.seek_to_end().await);
+            assert!(slow.size().min(appending.size()) >= seen, "a read would miss an append");
+            assert!(studio.stage.now() - began < Duration::from_millis(100), "the seek has starved");
+        }
+        is_over.store(true, Ordering::Relaxed);
+        appenders.into_iter().for_each(|appender| succeed(studio.stage.finish(appender)));
+    });
+}
+
+#[test]
+fn the_notice_of_a_machines_own_append_leaves_it_its_earlier_pages() {
+    let mut studio = Studio::new(0, 2 * page_bytes(), &[libc::O_RDONLY]);
+    studio.on(0, async |Machine { kernel, .. }| {
+        let appender = kernel.open(libc::O_WRONLY | libc::O_APPEND).await?;
+        kernel.touch(0, |byte| byte).await?;
+        kernel.write(appender, None, vec![1].into()).await
+    });
+    assert!(studio.machines[0].kernel.has_pages());
 }
 
 #[test]

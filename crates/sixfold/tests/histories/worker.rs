@@ -462,8 +462,6 @@ impl Worker {
         let (file, scale) = (self.fd(slot), self.scale);
         let (mut bytes, offset) = (vec![0; count * scale], u64::from(offset) * scale as u64);
         let size = if self.caller.is_asynchronous() {
-            // Without this, the read can meet the known issue `append-seen-then-missed`.
-            fs::fstat(file)?;
             self.interface().read(file, &mut bytes, offset)?
         } else {
             rustix::io::pread(file, &mut bytes, offset)?

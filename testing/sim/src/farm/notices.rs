@@ -9,7 +9,7 @@ use futures::StreamExt;
 use sixfold_fs::inode::Kind;
 use sixfold_fs::ops::SetAttrs;
 use sixfold_fs::{Client, Locking, News, Notice, Reference, Result};
-use sixfold_protocol::reference::{Flags, bound};
+use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::{COVER_USED_FOR, OPEN_REF_LEASE, UNUSED_FLAGS_MAX};
 use sixfold_protocol::{InodeId, SET_SIZE};
 
@@ -272,25 +272,18 @@ fn an_overwrite_concerns_only_the_holders_of_pages_unless_it_is_the_first_after_
     assert!(overwrite_notifies(&mut farm));
 }
 
+/// The reference begins under a lease or a lock, which would not cover the holder's own changes.
 #[test]
-fn a_holder_of_the_bound_hears_of_few_appends_and_never_has_too_small_a_bound() {
-    let mut farm = Farm::new(0);
-    let (file, [node, writer]) = (farm.make_file(), farm.mounts(2).try_into().unwrap());
-    let follower = Follower::new(&mut farm, node, file, Flags::BOUND);
-    for _ in 0..200 {
-        assert!(append(&mut farm, writer, file, 1000).0 <= bound(follower.size()));
-    }
-    assert_eq!(notices(&mut farm, &[writer]), 3);
-}
-
-#[test]
-fn a_holder_of_the_bound_hears_of_the_one_that_it_has_passed_itself_with_anothers_next_append() {
-    let mut farm = Farm::new(0);
-    let (file, [node, writer]) = (farm.make_file(), farm.mounts(2).try_into().unwrap());
-    let follower = Follower::new(&mut farm, node, file, Flags::BOUND);
-    for _ in 0..100 {
-        append(&mut farm, node, file, 2000);
-        assert!(append(&mut farm, writer, file, 1).0 <= bound(follower.size()));
+fn a_holder_of_growth_has_each_size_before_the_answer_whoever_appends() {
+    for locking in [Locking::Home, Locking::Eager, Locking::PerOp] {
+        let mut farm = Farm::new(0);
+        let file = farm.make_file();
+        let [node, writer] = [locking; 2].map(|it| farm.world.add_node(None, it));
+        append(&mut farm, node, file, 1);
+        let follower = Follower::new(&mut farm, node, file, Flags::GROWTH);
+        for author in [node, node, writer].repeat(40) {
+            assert_eq!(append(&mut farm, author, file, 1000).0, follower.size());
+        }
     }
 }
 

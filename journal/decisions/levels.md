@@ -1,6 +1,6 @@
 # Levels: upgrades without a stop
 
-Status: current.
+Status: current. Release 0.3.0 [began afresh at level 4](one-protocol.md).
 
 A volume has one level. A release speaks its own and the one before, and `sixfold upgrade` raises it by two signed descriptions.
 

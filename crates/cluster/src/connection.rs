@@ -159,7 +159,7 @@ pub fn client_config(access: &Access, name: &str) -> Config {
         access.volume().open_sets(),
         access.principal().client_id(random()),
     );
-    (config.stage, config.levels) = (access.volume().stage(), crate::spoken_levels());
+    (config.stage, config.release) = (access.volume().stage(), crate::this_release());
     config.read_only = access.principal().role == Role::ReadOnly;
     config.is_admin = access.principal().role >= Role::Admin;
     let host = rustix::system::uname().nodename().to_string_lossy().into_owned();

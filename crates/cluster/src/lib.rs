@@ -15,7 +15,7 @@ mod volume;
 pub use access::{Access, AccessError, credential_path};
 pub use connection::{Connection, OpenError, Options, client_config, is_outage};
 pub use credential::{Authority, CREDENTIALS_MAX, Credential, CredentialError};
-pub use release::{check_spoken_levels, spoken_levels};
+pub use release::{check_trial_level, this_release};
 pub use volume::{Volume, VolumeError, replace_file};
 
 /// A machine that runs as a member of a volume.

@@ -5,8 +5,8 @@
 //! version = 3
 //! sets = [["a:7400", "b:7400", "c:7400", "d:7400", "e:7400", "f:7400"]]
 //! revoked = ["9d1e6a0b7c55f2e4"]
-//! level = 3
-//! floor = 3
+//! level = 4
+//! floor = 4
 //! signature = "c41f..."
 //! #3 issued_signature = "7be0..."
 //!
@@ -35,6 +35,8 @@ use sixfold_protocol::wire::{self, Form, Malformed};
 use sixfold_protocol::{CredentialId, SET_SIZE, ServerId, SetId, VolumeId};
 use sixfold_transport::random;
 
+use crate::release::stage_in_force;
+
 /// One version of a volume's description.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Volume {
@@ -46,7 +48,7 @@ pub struct Volume {
     revoked: BTreeSet<CredentialId>,
     /// The one credential of each server that has been replaced or added.
     server_credentials: BTreeMap<ServerId, CredentialId>,
-    /// From level 3 on, the name of each credential that has been issued or revoked since, unless it is a server's.
+    /// The name of each credential that has been issued or revoked since level 3, unless it is a server's.
     issued: BTreeMap<CredentialId, String>,
     // Saves the cost of encryption: a round trip of 2 KiB took 11.2 µs of CPU instead of 14.1, and one of 1 MiB 1.1 ms
     // instead of 1.9. Off because anybody on the network could then read and alter files. Turn it on only to measure
@@ -145,7 +147,7 @@ impl Volume {
     /// A volume on servers at these addresses. Each is `HOST:PORT`, and each six in a row are a set.
     pub fn new(id: VolumeId, addresses: &[String]) -> Result<Self, VolumeError> {
         Ok(Self {
-            stage: Stage::at(crate::spoken_levels().newest),
+            stage: Stage::at(crate::this_release().level),
             ..Self::from_sets(id, &in_sets(addresses))?
         })
     }
@@ -214,10 +216,10 @@ impl Volume {
         Self { revoked: self.revoked.iter().copied().chain([credential]).collect(), ..self.next() }
     }
 
-    /// The next version, which has these credentials on record. Gives nothing if it would be the same, or the level has no record.
+    /// The next version, which has these credentials on record. Gives nothing if it would be the same.
     pub fn with_issued(&self, names: impl IntoIterator<Item = (CredentialId, String)>) -> Option<Self> {
         let issued = BTreeMap::from_iter(names.into_iter().chain(self.issued.clone()));
-        (self.records_credentials() && issued != self.issued).then(|| Self { issued, ..self.next() })
+        (issued != self.issued).then(|| Self { issued, ..self.next() })
     }
 
     /// The same version of a volume that is being made, with its first credentials on record.
@@ -229,11 +231,6 @@ impl Volume {
     pub fn with_name_revoked(&self, name: &str, credentials: &BTreeSet<CredentialId>) -> Self {
         let next = self.with_issued(credentials.iter().map(|id| (*id, name.into())));
         Self { revoked: &self.revoked | credentials, ..next.unwrap_or_else(|| self.next()) }
-    }
-
-    /// Whether the volume's level lets its description say which credentials have been issued.
-    pub fn records_credentials(&self) -> bool {
-        self.stage.level >= Level::THIRD
     }
 
     /// The credentials that are on record, revoked or not, each with its name.
@@ -363,8 +360,13 @@ impl Volume {
         self.version
     }
 
-    /// The volume's level and floor.
+    /// The level and floor at which this release serves the volume.
     pub fn stage(&self) -> Stage {
+        stage_in_force(self.stage)
+    }
+
+    /// The level and floor that the description names. They are lower if it is from before the last upgrade with a stop.
+    pub fn signed_stage(&self) -> Stage {
         self.stage
     }
 
@@ -549,7 +551,7 @@ mod tests {
     fn the_release_before_can_verify_a_description_with_a_record_of_credentials() {
         let authority = crate::Authority::generate(VolumeId(255));
         let credential = authority.issue_in_memory(sixfold_protocol::access::Role::Client);
-        let plain = Volume::parse(GOOD).unwrap().with_stage(Stage::at(Level::THIRD));
+        let plain = Volume::parse(GOOD).unwrap().with_stage(Stage::at(Level::NEWEST));
         let whole = authority.sign(plain.with_issued([(CredentialId(1), "farm".into())]).unwrap());
         let Text { id, version, sets, level, floor, signature, .. } = whole.clone().into();
         let seen =

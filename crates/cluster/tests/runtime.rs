@@ -394,7 +394,7 @@ fn a_request_beyond_the_callers_principal_never_reaches_the_server() {
             host,
             name,
             read_only: false,
-            levels: Default::default(),
+            release: Default::default(),
         })
     };
     let refusal = |role, request: &dyn Fn(ClientId) -> Request| {

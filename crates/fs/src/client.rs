@@ -15,7 +15,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sixfold_log::{Admission, Config, HardWait, Leader};
 use sixfold_protocol::audit::Debts;
-use sixfold_protocol::level::Level;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::message::Mode;
 use sixfold_protocol::timing::OUTAGE_GRACE;
@@ -199,7 +198,7 @@ impl Client {
     pub(crate) fn request(&self, op: impl Into<Op>) -> Request {
         let mut request = Request::new(op, self.identity.clone());
         (request.may_pause, request.may_tear) = (!self.is_read_only(), self.may_tear);
-        request.pass = self.pass.filter(|_| request.op.meets_turns() && self.level() >= Level::THIRD);
+        request.pass = self.pass.filter(|_| request.op.meets_turns());
         request
     }
 

@@ -35,7 +35,7 @@ pub struct InodeState {
     pub file_locks: u32,
     /// How many of those have [lapsed](LockRecord::lapsed_at), if any have.
     pub lapsed_locks: Option<u32>,
-    /// How many exclusive file locks have been granted, from level 3 on.
+    /// How many exclusive file locks have been granted.
     pub exclusive_grants: u64,
     /// Who has the exclusive page lease, which is among those records.
     pub page_holder: Option<PageHolder>,

@@ -8,7 +8,6 @@
 //! copies, or whose counter is damaged, deletes and prunes all the same.
 
 use sixfold_log::Leader;
-use sixfold_protocol::level::Level;
 use sixfold_protocol::validate::Sender;
 use sixfold_protocol::{ClientId, InodeId, LogError, OpId};
 
@@ -30,7 +29,7 @@ impl Client {
         let all = ListReplies { before: u64::MAX, keep: 0, from: None };
         let kept_before = keep_replies(self, inode, all, may_be_waiting).await.ok();
         let collect = CollectOrphan { was_born: last_seen.life != Life::Unborn, kept_before };
-        match last_seen.file_locks > 0 && self.level() >= Level::THIRD {
+        match last_seen.file_locks > 0 {
             true => self.collect_with_locks(inode, collect).await,
             false => self.apply(inode, collect).await,
         }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use sixfold_protocol::access::Role;
-use sixfold_protocol::level::{Level, Levels, Stage};
+use sixfold_protocol::level::{Level, Release, Stage};
 use sixfold_protocol::{ClientId, InodeId, ServerId, VolumeId};
 
 /// How a client uses locks. All three keep every promise, and the clients of one volume may differ. With any of them, a client uses the
@@ -57,7 +57,7 @@ pub struct Config {
     /// Its level and floor, as far as they are known.
     pub stage: Stage,
     /// What this client speaks.
-    pub levels: Levels,
+    pub release: Release,
     /// It must be new at every start, or a new operation could match an old one in a reply cache.
     pub id: ClientId,
     /// The name that operators see.
@@ -82,7 +82,7 @@ impl Config {
             volume,
             sets,
             stage: Stage::at(Level::NEWEST),
-            levels: Levels::default(),
+            release: Release::default(),
             id,
             name,
             locking: Locking::default(),

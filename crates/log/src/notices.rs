@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use futures::channel::{mpsc, oneshot};
-use sixfold_protocol::level::Level;
 use sixfold_protocol::message::InodeRequest;
 use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::reference::{Flags, NOTICE_QUORUM, Notice, Notified};
@@ -222,7 +221,6 @@ impl Notices {
 
     /// Tells the servers which announcements the user is slow to heed. If it has let one run out, it gets no time for that inode's next.
     fn ask_for_time(&mut self, sessions: &mut Sessions, now: Instant) -> Option<Instant> {
-        (sessions.level() >= Level::THIRD).then_some(())?;
         let mut stuck = Vec::new();
         for unheeded in self.unheeded.values_mut() {
             let Unheeded { inode, heard_at: Some(heard_at), .. } = *unheeded else { continue };

@@ -119,9 +119,8 @@ impl<'a, S: StateMachine> Object<'a, S> {
         self.now
     }
 
-    /// The level at which operations run, which is all that they may know of releases. The object's last leader
-    /// may have heard of it before this one.
-    pub fn level(&self) -> Level {
+    /// The level at which the object is written. Its last leader may have heard of it before this one.
+    fn level(&self) -> Level {
         self.sessions.level().max(self.cache.metadata.tag.level)
     }
 

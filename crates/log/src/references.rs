@@ -19,11 +19,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use sixfold_protocol::level::Level;
-use sixfold_protocol::message::Request;
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::reference::{Flags, Notice};
-use sixfold_protocol::timing::{COVER_USED_FOR, SWEEP_TIME, UNUSED_FLAGS_MAX};
+use sixfold_protocol::timing::{COVER_USED_FOR, UNUSED_FLAGS_MAX};
 use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, SetId};
 
 use self::delayed_recalls::DelayedRecalls;
@@ -55,8 +53,6 @@ pub(crate) struct References {
     /// The news of being out of touch that the user has yet to heed.
     unheeded_doubts: BTreeSet<u64>,
     sureness: Sureness,
-    /// What servers of level 2 have been asked for.
-    sweep_time: Duration,
     serial: u64,
 }
 
@@ -226,19 +222,7 @@ impl References {
         self.vouches.send(sessions, server, is_followed.then_some(self.serial), &references);
     }
 
-    /// A server of level 2 leaves time for a sweep only if it is asked to.
-    fn ask_for_sweep_time(&mut self, sessions: &mut Sessions) {
-        let must_ask = sessions.level() < Level::THIRD && self.vouches.are_for_pages();
-        let time = if must_ask { SWEEP_TIME } else { Duration::ZERO };
-        if std::mem::replace(&mut self.sweep_time, time) != time {
-            sessions.servers().for_each(|server| sessions.send(server, Request::SweepTime(time)));
-        }
-    }
-
     pub(crate) fn handle_welcome(&mut self, sessions: &mut Sessions, server: ServerId, now: Instant) {
-        if !self.sweep_time.is_zero() {
-            sessions.send(server, Request::SweepTime(self.sweep_time));
-        }
         self.vouches.handle_welcome(sessions, server);
         self.tell_again(sessions, server, self.of_set(server.set()), now);
     }
@@ -361,7 +345,6 @@ impl References {
 
     /// Does what is due, and returns when more will be.
     pub(crate) fn run(&mut self, sessions: &mut Sessions, now: Instant) -> Option<Instant> {
-        self.ask_for_sweep_time(sessions);
         if self.untold.first().is_some_and(|(due, _)| now >= *due) {
             self.tell_due(sessions, now);
         }

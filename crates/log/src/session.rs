@@ -281,7 +281,7 @@ impl Sessions {
 
     /// The level that says what this client may send and store.
     pub(crate) fn level(&self) -> Level {
-        let newest = self.config.levels.newest;
+        let newest = self.config.release.level;
         sixfold_protocol::unless_planted!(
             self.config.stage.level.min(newest),
             "upgrade-write-at-the-releases-level",

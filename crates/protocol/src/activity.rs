@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::Deserialize;
 
 use crate::histogram::Histogram;
-use crate::level::Levels;
+use crate::level::Release;
 use crate::message::Mode;
 use crate::query::Health;
 use crate::{ClientId, InodeId, ServerId};
@@ -30,8 +30,8 @@ pub struct Activity {
     pub longest_wait: Duration,
     /// The clients that it knows.
     pub callers: Vec<ClientActivity>,
-    /// What the server's release speaks.
-    pub levels: Levels,
+    /// The program that the server runs.
+    pub release: Release,
 }
 
 /// A client, as one server knows it.
@@ -47,8 +47,8 @@ pub struct ClientActivity {
     pub silent: Duration,
     /// Its report, if it has left one here lately.
     pub usage: Option<Box<Usage>>,
-    /// What its release speaks.
-    pub levels: Levels,
+    /// The program that it runs.
+    pub release: Release,
 }
 
 /// What programs have lately asked of one mount.

@@ -1,8 +1,8 @@
 //! Levels, by which releases that differ serve one volume.
 //!
-//! A volume has one **level**, which says what may be sent and stored. A release speaks every level up
-//! to its own. It accepts all that it understands, since nodes hear of a new level at different times.
-//! But it sends and stores only what the volume's level allows, so the release before it can be put back.
+//! A volume has one **level**, which says what may be sent and stored. A release speaks every level from
+//! [`Level::OLDEST_SPOKEN`] up to its own. It accepts all that it understands, since nodes hear of a new level at different
+//! times. But it sends and stores only what the volume's level allows, so the release before it can be put back.
 //!
 //! To agree on each connection would not be enough. A leader skips the fields of an inode that it does not
 //! know, and would write the inode back without them. So before a level begins, the volume's **floor** rises
@@ -29,10 +29,11 @@ impl Level {
     pub const FIRST: Self = Self(1);
     /// Leaders [tag](crate::metadata::Tag) the inodes that they change.
     pub const TAGS: Self = Self(2);
-    /// The messages and records that release 0.2.0 does not know.
-    pub const THIRD: Self = Self(3);
+    /// The first level of this [version of the wire](crate::wire::VERSION). No release that ends below it can connect, so
+    /// a volume is served at this level even while its description names a lower one.
+    pub const OLDEST_SPOKEN: Self = Self(4);
     /// This release's own level.
-    pub const NEWEST: Self = Self::THIRD;
+    pub const NEWEST: Self = Self::OLDEST_SPOKEN;
 }
 
 impl Default for Level {
@@ -47,26 +48,47 @@ impl fmt::Display for Level {
     }
 }
 
-/// The levels that a node speaks.
+/// The program that a node runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Levels {
-    /// The lowest.
-    pub oldest: Level,
-    /// The highest.
-    pub newest: Level,
+pub struct Release {
+    /// What `sixfold --version` says of it.
+    pub number: ReleaseNumber,
+    /// The highest level that it speaks.
+    pub level: Level,
 }
 
-impl Levels {
-    /// What the release speaks whose own level is `newest`. It keeps all earlier ones, or old backups would not open.
-    pub fn up_to(newest: Level) -> Self {
-        Self { oldest: Level::FIRST, newest }
+impl Release {
+    /// This release, as if its own level were `level`.
+    pub fn ending_at(level: Level) -> Self {
+        let part = |text: &str| text.parse().expect("Cargo gives each part as a number");
+        let number = ReleaseNumber {
+            major: part(env!("CARGO_PKG_VERSION_MAJOR")),
+            minor: part(env!("CARGO_PKG_VERSION_MINOR")),
+            patch: part(env!("CARGO_PKG_VERSION_PATCH")),
+        };
+        Self { number, level }
     }
 }
 
-/// This release's.
-impl Default for Levels {
+/// This one.
+impl Default for Release {
     fn default() -> Self {
-        Self::up_to(Level::NEWEST)
+        Self::ending_at(Level::NEWEST)
+    }
+}
+
+/// A release's version, such as 0.3.0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "these are the parts of a semantic version")]
+pub struct ReleaseNumber {
+    pub major: u16,
+    pub minor: u16,
+    pub patch: u16,
+}
+
+impl fmt::Display for ReleaseNumber {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}.{}.{}", self.major, self.minor, self.patch)
     }
 }
 
@@ -90,12 +112,10 @@ impl Stage {
         Self { level: self.level.max(other.level), floor: self.floor.max(other.floor) }
     }
 
-    /// Checks that a node which speaks `levels` may take part.
-    pub fn admits(self, levels: Levels) -> Result<(), Misfit> {
-        if levels.newest < self.floor {
-            Err(Misfit::TooOld { newest: levels.newest, floor: self.floor })
-        } else if levels.oldest > self.level {
-            Err(Misfit::TooNew { oldest: levels.oldest, level: self.level })
+    /// Checks that a node of this release may take part.
+    pub fn admits(self, release: Release) -> Result<(), TooOld> {
+        if release.level < self.floor {
+            Err(TooOld { own: release.level, floor: self.floor })
         } else {
             Ok(())
         }
@@ -104,15 +124,10 @@ impl Stage {
 
 /// Why a release cannot take part in a volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[expect(missing_docs, reason = "each variant's message is its documentation")]
-pub enum Misfit {
-    #[error("the volume needs level {floor}, and this release ends at level {newest}; install a newer one")]
-    TooOld { newest: Level, floor: Level },
-    #[error(
-        "the volume is at level {level}, and this release begins at level {oldest}; install the release \
-         before it, and run `sixfold upgrade`"
-    )]
-    TooNew { oldest: Level, level: Level },
+#[error("the volume needs level {floor}, and this release ends at level {own}; install a newer one")]
+pub struct TooOld {
+    own: Level,
+    floor: Level,
 }
 
 #[cfg(test)]
@@ -123,7 +138,7 @@ mod tests {
     fn a_release_serves_every_level_up_to_its_own_until_the_floor_passes_it() {
         let admitted = |level, floor| {
             let stage = Stage { level: Level(level), floor: Level(floor) };
-            Vec::from_iter((1..6).filter(|&own| stage.admits(Levels::up_to(Level(own))).is_ok()))
+            Vec::from_iter((1..6).filter(|&own| stage.admits(Release::ending_at(Level(own))).is_ok()))
         };
         assert_eq!([admitted(1, 1), admitted(1, 3)], [vec![1, 2, 3, 4, 5], vec![3, 4, 5]]);
         assert_eq!([admitted(3, 3), admitted(3, 4), admitted(4, 4)], [vec![3, 4, 5], vec![4, 5], vec![4, 5]]);

@@ -16,7 +16,7 @@ use crate::chronicle::Stint;
 use crate::entry::{Extent, FragmentRange, LogEntry, ReplicaState};
 use crate::generation::{Lineage, Synced};
 use crate::item::{Key, Page};
-use crate::level::Levels;
+use crate::level::Release;
 use crate::metadata::Metadata;
 use crate::query::{Answer, Query};
 use crate::read_lease::{Part, ReadLease};
@@ -68,9 +68,6 @@ pub enum Request {
     },
     /// The client counts on no vouch that it has been sent, so a notice need wait only for its sweep.
     EndVouch,
-    /// The client needs this much longer to give up its copies of sizes and pages, once a notice has come or its
-    /// vouch is over. It is sent only below level 3, from which on every holder of pages gets the same time.
-    SweepTime(Duration),
 }
 
 impl Request {
@@ -147,8 +144,8 @@ pub struct Hello {
     pub name: String,
     /// It only reads, and so gets no lock that a writer wants. Nobody with a read-only credential may say otherwise.
     pub read_only: bool,
-    /// What its release speaks.
-    pub levels: Levels,
+    /// The program that it runs.
+    pub release: Release,
 }
 
 /// A time for which a client trusts its locks.
@@ -212,7 +209,7 @@ pub enum InodeRequest {
     Unnoticed(Version, Change),
     /// Confirms the [`InodeReply::Notice`] with this sender and serial.
     Heeded(OpId),
-    /// From level 3 on: the client has that notice, and needs more time for it.
+    /// The client has that notice, and needs more time for it.
     Heeding(OpId),
     /// Offers a server that is behind to read for it from peers that it may be unable to reach.
     OfferRelay(Offer),

@@ -108,7 +108,7 @@ pub const FENCE_SHUTS_AHEAD: Duration = millis(50);
 pub const SILENT_HOLDER_MAX: Duration = millis(20);
 /// A holder drops all its shared pages within this time, and a notice waits so much longer for one that has some of its file.
 pub const SWEEP_TIME: Duration = LEASE_MAX.saturating_sub(VOUCH_MIN);
-/// The most that a client of level 2 may ask for instead.
+/// The longest that a keeper goes on dropping the pages of a mount that has died.
 pub const SWEEP_TIME_MAX: Duration = secs(5);
 /// How long a holder that goes on pinging has to confirm a notice, at least.
 pub const NOTICE_PATIENCE: Duration = millis(600);

@@ -44,7 +44,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sixfold_protocol::generation::Generation;
 use sixfold_protocol::histogram::Histogram;
-use sixfold_protocol::level::{Levels, Stage};
+use sixfold_protocol::level::{Release, Stage};
 use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::Request;
 use sixfold_protocol::query::Health;
@@ -71,7 +71,7 @@ pub struct Config {
     /// The volume's level and floor when the server starts.
     pub stage: Stage,
     /// What its release speaks.
-    pub levels: Levels,
+    pub release: Release,
     /// Which server it is.
     pub id: ServerId,
     /// Must be random, and new at every start.

@@ -31,7 +31,7 @@ use std::time::Duration;
 
 use sixfold_protocol::admission::Admission;
 use sixfold_protocol::generation::Lineage;
-use sixfold_protocol::level::{Levels, Stage};
+use sixfold_protocol::level::{Release, Stage};
 use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::{InodeReply, InodeRequest, Reply, Request};
 use sixfold_protocol::query::Health;
@@ -78,7 +78,7 @@ pub(crate) struct ServerState {
     pub(crate) evictions: Evictions,
     heard_disputes: HeardDisputes,
     stage: Stage,
-    levels: Levels,
+    release: Release,
     limits: PeerLimits,
     shard: Shard,
     room: Room,
@@ -96,7 +96,7 @@ pub(crate) struct ServerState {
 
 impl ServerState {
     pub(crate) fn new(config: Config, store: Store, clock: Arc<dyn Clock>) -> Self {
-        let (Config { volume, stage, levels, id, boot, limits, signer, predates_marks }, now) =
+        let (Config { volume, stage, release, id, boot, limits, signer, predates_marks }, now) =
             (config, clock.now());
         let stage = stage.joined_with(Stage::at(store.level()));
         let peering = Peering::new(id, boot, store.superblock().clone())
@@ -118,7 +118,7 @@ impl ServerState {
             store,
             evictions: Evictions::new(limits.evictions),
             stage,
-            levels,
+            release,
             limits: PeerLimits::new(limits),
             shard: Shard::new(limits, now),
             room: Room::default(),
@@ -178,7 +178,6 @@ impl ServerState {
             _ if !self.sessions.is_open(link) => self.reject(link, NOT_OPEN.into()),
             Request::Goodbye => self.forget(link),
             Request::References { serial, references } => self.handle_references(link, serial, references),
-            Request::SweepTime(time) => self.sessions.set_sweep_time(link, time),
             Request::EndVouch => self.sessions.end_vouch(link, self.now),
             Request::HeldAdvisoryLocks(held) => {
                 let added = held.serials.len().saturating_sub(self.sessions.count_advisory_locks(link));

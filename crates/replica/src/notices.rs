@@ -186,9 +186,7 @@ impl Notices {
     fn deadline(&self, cx: &Context, link: LinkId, pending: &Pending, vouched_until: Instant) -> Instant {
         let (vouch, sent_at) = (cx.sessions.vouch(link), pending.sent_at);
         let outdated = cx.sessions.references.flags(link, pending.inode) & pending.change.concerns;
-        let times = [(Flags::PAGES, SWEEP_TIME), (Flags::COPIES, vouch.sweep_time)];
-        let needed = times.into_iter().filter(|(flags, _)| outdated.intersects(*flags));
-        let sweep_time = needed.map(|(_, time)| time).max().unwrap_or_default();
+        let sweep_time = if outdated.intersects(Flags::PAGES) { SWEEP_TIME } else { Duration::ZERO };
         let deadline = unless_planted!(
             vouch.until.min(vouched_until.max(sent_at + NOTICE_PATIENCE)) + sweep_time,
             "notice-give-up-while-vouching",

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use sixfold_protocol::activity::Activity;
-use sixfold_protocol::level::Levels;
+use sixfold_protocol::level::Release;
 use sixfold_protocol::query::{Answer, Health};
 use sixfold_store::Store;
 
@@ -73,7 +73,7 @@ pub(crate) fn probe_disk(backlog: &mut Backlog, store: &mut Store, proven: u64) 
     }
 }
 
-pub(crate) fn activity(cx: &Context, health: Health, locks: &LockTable, levels: Levels) -> Answer {
+pub(crate) fn activity(cx: &Context, health: Health, locks: &LockTable, release: Release) -> Answer {
     let waits = locks.waits(cx.now);
     Answer::Activity(Box::new(Activity {
         health,
@@ -82,7 +82,7 @@ pub(crate) fn activity(cx: &Context, health: Health, locks: &LockTable, levels: 
         flushes: cx.stats.flushes.clone(),
         waiters: waits.len() as u64,
         longest_wait: waits.into_iter().max().unwrap_or_default(),
-        levels,
+        release,
         callers: as_many_as_fit(cx.sessions.callers(cx.now)),
     }))
 }

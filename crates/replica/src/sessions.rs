@@ -133,8 +133,6 @@ pub(crate) struct Vouch {
     pub(crate) until: Instant,
     /// Pongs do not vouch, because the client has let a notice run out, or has said that it hears nothing.
     pub(crate) has_lapsed: bool,
-    /// How much longer a client of level 2 needs to give up its copies.
-    pub(crate) sweep_time: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -514,16 +512,9 @@ impl Sessions {
 
     /// The client has shown that it counts on none of this session's vouches.
     pub(crate) fn end_vouch(&mut self, link: LinkId, now: Instant) {
-        self.by_link.entry(link).and_modify(|it| {
-            it.vouch = Vouch { until: it.vouch.until.min(now), has_lapsed: true, ..it.vouch }
-        });
-    }
-
-    /// A read-only client gets no more time, because it must not be able to stop writers.
-    pub(crate) fn set_sweep_time(&mut self, link: LinkId, time: Duration) {
-        if let Some(session) = self.by_link.get_mut(&link).filter(|session| !session.hello.read_only) {
-            session.vouch.sweep_time = time;
-        }
+        self.by_link
+            .entry(link)
+            .and_modify(|it| it.vouch = Vouch { until: it.vouch.until.min(now), has_lapsed: true });
     }
 
     /// Stops telling a session of an inode, and vouching for it. Returns whether it was in good standing.
@@ -657,7 +648,7 @@ impl Sessions {
             client: hello.client,
             name: hello.name.clone(),
             host: hello.host,
-            levels: hello.levels,
+            release: hello.release,
             silent: now - *heard_at,
             usage: usage
                 .as_ref()

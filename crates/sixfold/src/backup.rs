@@ -15,7 +15,7 @@ use std::os::unix::fs::{DirBuilderExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use sixfold_cluster::{Access, Volume, spoken_levels};
+use sixfold_cluster::{Access, Volume, this_release};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::{READ_QUORUM, SET_SIZE, ServerId, SetId, VolumeId};
 use sixfold_store::{FolderDisk, Options};
@@ -139,7 +139,7 @@ impl Backup {
         let addresses =
             free_addresses(usize::from(self.sets) * SET_SIZE).context("cannot find free ports")?;
         AdminDir::create(&cluster.volume_file(), Volume::new(self.volume, &addresses)?)?;
-        let (replay_old_wal, level_max) = (opening.replay_old_wal, spoken_levels().newest);
+        let (replay_old_wal, level_max) = (opening.replay_old_wal, this_release().level);
         let review =
             Review::prepare(self, cluster, Options { replay_old_wal, level_max, ..Options::default() })?;
         cluster.start_on_backup(&review.servers)?;

@@ -4,8 +4,6 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use sixfold_protocol::activity::Activity;
-use sixfold_protocol::level::Level;
 use sixfold_protocol::query::{Answer, Health, Query};
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{InodeId, READ_QUORUM, ServerId, SetId};
@@ -35,10 +33,8 @@ pub(crate) fn run(set: SetId, force: bool, survey: &Survey) -> Result<Duration> 
             "The salvage would overwrite a version of inode {inode}, and every further one that there is no room to \
              keep. No salvage can bring those back afterwards."
         );
-        let is_new =
-            |(server, it): &(ServerId, Activity)| (it.levels.newest >= Level::THIRD).then_some(*server);
         return ask_and_tell(
-            &Vec::from_iter(heard.iter().filter_map(is_new)),
+            &Vec::from_iter(heard.iter().map(|(server, _)| *server)),
             BTreeSet::new(),
             force,
             survey,
@@ -55,7 +51,6 @@ pub(crate) fn run(set: SetId, force: bool, survey: &Survey) -> Result<Duration> 
         // Until the set is whole, a copy may yet be needed. So only what keeps it from getting there is given up.
         let is_stuck = is_unfinished(&health) && (health.is_full() || !health.in_place.is_empty());
         let reason = match unfinished {
-            _ if activity.levels.newest < Level::THIRD => "it runs an earlier release".into(),
             Some(other) if !is_stuck => format!("server {other} has yet to catch up"),
             _ => {
                 servers.push(server);

@@ -15,7 +15,7 @@ use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_server::{KeptVolumes, Probe, ServeError};
 use sixfold_store::{FolderDisk, Format, Options, StoreError};
 
-use self::releases::{check_no_peer_is_from_before_levels, with_current_level};
+use self::releases::check_no_old_peer_runs;
 use crate::access::{load_credential, load_volume};
 use crate::metrics::{self, Page};
 use crate::process::{SERVER_NICENESS, ask_for_priority, on_termination, say};
@@ -94,7 +94,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let own_file = args.credential.as_ref().map(|_| std::path::absolute(&args.volume)).transpose()?;
     let spare = args.spare_folder.as_deref().or_else(|| own_file.as_ref()?.parent());
     let kept = KeptVolumes::new(&access, &args.data, spare);
-    let access = with_current_level(kept.update(&access));
+    let access = kept.update(&access);
     let (volume, role) = (access.volume(), access.principal().role);
     let Role::Server(server) = role else { bail!("a server needs a server's credential, not a {role} one") };
     ensure!(!access.is_revoked(), "this credential for server {server} is revoked");
@@ -113,7 +113,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         );
     }
     let address = args.listen.as_deref().unwrap_or(address);
-    check_no_peer_is_from_before_levels(&access, server, &args.data)?;
+    check_no_old_peer_runs(&access, server, &args.data)?;
     let listener = outlast_predecessor(|| Ok(sixfold_transport::listen(address)?))
         .with_context(|| format!("server {server} cannot listen on {address}"))?;
     let metrics = outlast_predecessor(|| args.metrics.listen())?;
@@ -138,7 +138,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         FormatAs::Replacement => Format::Replacement,
         FormatAs::New => Format::New,
     });
-    let (replay_old_wal, level_max) = (args.replay_old_wal, sixfold_cluster::spoken_levels().newest);
+    let (replay_old_wal, level_max) = (args.replay_old_wal, sixfold_cluster::this_release().level);
     let options = Options { replay_old_wal, level_max, is_backup: args.opened_backup, ..Options::default() };
     let Err(error) = sixfold_server::serve(
         &access,

@@ -19,6 +19,7 @@ use crate::advice::command;
 use crate::callers::Callers;
 use crate::process;
 use crate::survey::{Absence, Heard, Survey};
+use crate::versions::Versions;
 use crate::words::{name_servers, size};
 
 /// How long servers get to show that they are in sync.
@@ -29,10 +30,11 @@ pub(crate) fn run(args: &Inquiry) -> Result<()> {
     // A server that has just started is silent at first.
     survey.health_within(PATIENCE);
     let health = survey.proven_health(PATIENCE);
-    // Mounts leave their reports with the first set.
-    let first_set = Vec::from_iter(SetId(0).servers().filter(|server| health[server.slot()].is_ok()));
-    let mut report = Report::new(&survey.volume(), health);
-    report.advice.extend(Callers::new(&survey.activity_of(&first_set)).advice_on_lost_locks());
+    let up = Vec::from_iter(survey.volume().servers().filter(|server| health[usize::from(server.0)].is_ok()));
+    let (mut report, activities) = (Report::new(&survey.volume(), health), survey.activity_of(&up));
+    let callers = Callers::new(&activities);
+    report.versions = Versions::new(up.into_iter().zip(&activities), &callers, survey.client_id());
+    report.advice.extend(callers.advice_on_lost_locks());
     process::report(&report, args.json)?;
     if let Some(set) =
         report.sets.iter().filter(|set| set.condition != Condition::Healthy).max_by_key(|set| set.condition)
@@ -101,6 +103,7 @@ struct Report {
     volume: String,
     condition: Condition,
     sets: Vec<Set>,
+    versions: Versions,
     advice: Vec<String>,
 }
 
@@ -136,7 +139,13 @@ impl Report {
             .collect();
         let condition =
             sets[..volume.open_sets()].iter().map(|set| set.condition).max().unwrap_or(Condition::Healthy);
-        Self { volume: volume.id().to_string(), condition, advice: advice(&sets), sets }
+        Self {
+            volume: volume.id().to_string(),
+            condition,
+            advice: advice(&sets),
+            sets,
+            versions: Versions::default(),
+        }
     }
 }
 
@@ -361,6 +370,7 @@ impl fmt::Display for Report {
         let (name, meaning) = self.condition.words();
         write!(f, "Volume {} is {name}. {meaning}", self.volume)?;
         self.sets.iter().try_for_each(|set| write!(f, "\n{set}"))?;
+        write!(f, "{}", self.versions)?;
         self.advice.iter().try_for_each(|advice| write!(f, "\nNext: {advice}"))
     }
 }

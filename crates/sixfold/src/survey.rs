@@ -14,7 +14,7 @@ use sixfold_protocol::admission::Admission;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::{Answer, Health, Query};
 use sixfold_protocol::timing::{HANGS_AFTER, LEASE_MAX};
-use sixfold_protocol::{ServerId, SetId};
+use sixfold_protocol::{ClientId, ServerId, SetId};
 
 /// How often to ask again while waiting for servers to change.
 pub(crate) const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -106,6 +106,11 @@ impl Survey {
     }
 
     /// What every server is doing, in order.
+    /// The id by which the servers know this survey.
+    pub(crate) fn client_id(&self) -> ClientId {
+        self.connection.client().id()
+    }
+
     pub(crate) fn activity(&self) -> Vec<Heard<Activity>> {
         self.activity_of(&self.servers())
     }

@@ -15,7 +15,9 @@ pub enum Fault {
     NoSuchServer,
     #[error("the peer does not speak Sixfold's protocol")]
     UnknownProtocol,
-    #[error("the peer speaks version {theirs} of the protocol, and this program version {ours}")]
+    #[error(
+        "the peer speaks version {theirs} of the protocol, and this program version {ours}; upgrade the older one"
+    )]
     Version { theirs: u32, ours: u32 },
     #[error("its credential and ours were not issued for the same volume")]
     UnknownAuthority,

@@ -40,13 +40,6 @@ impl Stage {
         stage
     }
 
-    /// Takes a volume that is still empty back to the first level.
-    pub fn before_upgrade(mut self) -> Self {
-        self.0.begin_upgrade();
-        self.pass(2 * LEASE_MAX);
-        self
-    }
-
     /// Starts a client on a machine of its own.
     pub fn add_host(&mut self) -> (Host, Client) {
         self.add_host_with(Locking::Home)

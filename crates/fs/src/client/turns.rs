@@ -19,7 +19,7 @@ pub const ASKS_FOR_HOLDS: Flags = Flags::ATTRIBUTES;
 pub const ASKS_FOR_CUTS: Flags = Flags::SIZE;
 
 impl Client {
-    /// The same client, whose changes of a file's contents are refused if they are out of turn. Below level 3 there are no turns.
+    /// The same client, whose changes of a file's contents are refused if they are out of turn.
     pub fn with_pass(self, pass: Pass) -> Self {
         Self { pass: Some(pass), ..self }
     }

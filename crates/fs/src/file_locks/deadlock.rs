@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashSet;
-use sixfold_protocol::level::Level;
 
 use crate::inode::{FileLock, FileLockOwner};
 use crate::ops::{NoteWait, TraceWait};
@@ -30,7 +29,7 @@ impl Client {
     pub async fn await_deadlock(&self, inode: InodeId, owner: FileLockOwner) {
         let (mut noted, began) = (HashSet::default(), self.now());
         loop {
-            let holds_any = self.level() >= Level::THIRD && self.note_wait(inode, owner, &mut noted).await;
+            let holds_any = self.note_wait(inode, owner, &mut noted).await;
             if holds_any
                 && let Some(circle) = self.find_circle(inode, owner).await
                 && self.still_stands(circle).await

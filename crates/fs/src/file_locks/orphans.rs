@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use sixfold_protocol::InodeId;
-use sixfold_protocol::level::Level;
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::timing::HELD_UP;
 
@@ -31,7 +30,7 @@ impl Client {
 
     /// Finds out whether a token is missing only because its file is.
     pub(super) async fn has_outlived_file(&self, inode: InodeId, state: &LockState) -> bool {
-        let may_be_noted = self.level() >= Level::THIRD && !state.is_lost() && state.has_record();
+        let may_be_noted = !state.is_lost() && state.has_record();
         if !may_be_noted || !matches!(self.apply(inode, Stat).await, Err(Error::Gone(_))) {
             return false;
         }

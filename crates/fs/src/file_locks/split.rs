@@ -9,7 +9,6 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use sixfold_protocol::hash::HashMap;
-use sixfold_protocol::level::Level;
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::{Answer, Inspected, Query};
 use sixfold_protocol::timing::Timeout;
@@ -36,9 +35,7 @@ impl Inquiries {
 impl Client {
     /// For a call that another client's lock or page lease keeps out. Returns whether any lock has lapsed.
     pub(crate) async fn lapse_locks_if_split(&self, inode: InodeId) -> bool {
-        // A server of an earlier level would end the session of a mount that asked.
-        let is_left_to_us = self.level() >= Level::THIRD
-            && !self.is_read_only()
+        let is_left_to_us = !self.is_read_only()
             && self.is_split(inode.set())
             && !is_planted!("leave-silent-holders-to-split-servers");
         if !is_left_to_us || !self.file_locks().inquiries.lock().begin(inode, self.now()) {

@@ -10,7 +10,6 @@
 use std::sync::Arc;
 
 use sixfold_log::{HeldLocks, Permit};
-use sixfold_protocol::level::Level;
 use sixfold_protocol::reference::Flags;
 use sixfold_protocol::{InodeId, Instant, READ_QUORUM, SET_SIZE};
 
@@ -52,7 +51,7 @@ impl Client {
     pub async fn try_unrecorded_lock(&self, inode: InodeId, lock: &FileLock) -> Result<bool> {
         let has_four =
             !self.is_writable(inode.set()) && SET_SIZE - self.down(inode.set()).len() == READ_QUORUM;
-        if lock.exclusive || !has_four || self.level() < Level::THIRD {
+        if lock.exclusive || !has_four {
             return Ok(false);
         }
         let turn = self.take_turn(inode, lock.owner).await;
@@ -82,11 +81,6 @@ impl Client {
         }
         belief.gain(lock);
         Ok(true)
-    }
-
-    /// Whether a request for this lock must first [keep unrecorded ones out](Self::exclude_unrecorded_locks).
-    pub fn may_meet_unrecorded_locks(&self, lock: &FileLock) -> bool {
-        lock.exclusive && self.level() >= Level::THIRD
     }
 
     /// While the result lives, an exclusive lock that would pass an unrecorded one fails with [`Conflict::Busy`]. Gives nothing if

@@ -3,7 +3,7 @@
 //! A cut waits for each locked page, a raise for the cut, the leader for the raise, and a page-in for the leader. A truncation's
 //! [turn](super::turns) breaks that circle, since the file does not grow until its cuts are over.
 //!
-//! Some cuts have no turn, as after a gap or below level 3. None of those begins beside a page-in that has yet to get its bytes.
+//! Some cuts have no turn, as after a gap. None of those begins beside a page-in that has yet to get its bytes.
 //! If one comes to hold up a cut all the same, it is answered without the leader.
 
 use std::ops::Range;

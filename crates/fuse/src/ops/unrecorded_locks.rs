@@ -51,7 +51,7 @@ impl Mount {
         is_interrupted: impl Fn() -> Option<bool>,
         take: impl Fn() -> F,
     ) -> Result<T> {
-        if !self.client.may_meet_unrecorded_locks(lock) || self.client.is_read_only() {
+        if !lock.exclusive || self.client.is_read_only() {
             return take().await;
         }
         let mut first_met_at = None;
@@ -74,11 +74,10 @@ impl Mount {
 
     /// Gives a lock that is in the way. It fails if only another machine knows, whose locks on the file have no record.
     pub(super) async fn find_conflict(&self, inode: InodeId, lock: &FileLock) -> Result<Option<FileLock>> {
-        let may_meet = self.client.may_meet_unrecorded_locks(lock);
-        if let Some(own) = self.client.unrecorded_conflict(inode, lock).filter(|_| may_meet) {
+        if let Some(own) = self.client.unrecorded_conflict(inode, lock).filter(|_| lock.exclusive) {
             return Ok(Some(own));
         }
-        let is_shared = may_meet && self.client.announce(inode, Flags::SHARES).await;
+        let is_shared = lock.exclusive && self.client.announce(inode, Flags::SHARES).await;
         match self.client.test_file_lock(inode, lock.clone()).await? {
             None if is_shared => Err(Errno::ENOLCK.into()),
             found => Ok(found),

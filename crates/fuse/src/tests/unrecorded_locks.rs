@@ -2,7 +2,6 @@
 
 use fuser::LockType::{Read, Unlock, Write};
 use parking_lot::Mutex;
-use sixfold_protocol::reference::Flags;
 
 use super::file_locks::{flock, set_flock, try_flock};
 use super::*;
@@ -81,23 +80,6 @@ fn a_writer_that_the_outage_refuses_keeps_no_reader_out() {
     assert_eq!(try_flock(&mut studio, 0, Read), Ok(()));
     assert!(studio.stage.now() - began < SECOND);
     assert_eq!(studio.stage.finish(writer).map_err(|failure| failure.errno()), Err(Errno::EROFS));
-}
-
-/// An older mount would not ask for such a lock, and an older server would refuse the flags.
-#[test]
-fn before_level_3_every_lock_needs_its_record() {
-    let mut studio = Studio::on_stage(Stage::new(0).before_upgrade(), 0, 0, 0, &[libc::O_RDWR; 2]);
-    assert_eq!(try_flock(&mut studio, 0, Write), Ok(()));
-    assert_eq!(try_flock(&mut studio, 1, Read), Err(Errno::EAGAIN));
-    let writer = flock(&mut studio, 1, Write);
-    studio.stage.pass(SECOND);
-    assert!(!studio.machines[1].mount.client.reference_flags(studio.file).contains(Flags::EXCLUDES));
-    assert_eq!(try_flock(&mut studio, 0, Unlock), Ok(()));
-    succeed(studio.stage.finish(writer));
-    assert_eq!(try_flock(&mut studio, 1, Unlock), Ok(()));
-    studio.stage.stop_servers(0..2);
-    studio.stage.pass(SECOND);
-    assert_eq!(try_flock(&mut studio, 0, Read), Err(Errno::EROFS));
 }
 
 #[test]

@@ -10,7 +10,6 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use sixfold_protocol::level::Level;
 use sixfold_protocol::message::{Forwarded, InodeReply, Mode, Reply};
 use sixfold_protocol::timing::{
     BACK_OFF, FAILED_ATTEMPTS_MAX, FAILURE_STREAK_GAP, START_WITHIN, WAIT_MAX, rest_after,
@@ -358,8 +357,7 @@ impl<S: StateMachine> Queue<S> {
             let error = match () {
                 _ if cx.now < call.forwarded_until => return Some(call),
                 _ if call.in_doubt => LogError::Unknown { inode, down: Vec::new() },
-                _ if call.is_own() || cx.sessions.level() >= Level::THIRD => LogError::Disputed(inode),
-                _ => LogError::Undecided { inode, down: Vec::new() },
+                _ => LogError::Disputed(inode),
             };
             call.answer(cx, Err(error.into()), None, &[]);
             None

@@ -61,10 +61,6 @@ impl Vouches {
         self.first_end
     }
 
-    pub(super) fn are_for_pages(&self) -> bool {
-        self.sets.iter().any(|set| set.page_holders > 0)
-    }
-
     pub(super) fn count_users(&mut self, set: SetId, flags: Flags, change: isize) {
         let Set { followers, page_holders, .. } = self.set(set);
         let mut is_first = false;

@@ -249,8 +249,8 @@ impl Sessions {
             ..Session::default()
         };
         let Config { volume, id: client, host, read_only, .. } = self.config;
-        let (name, levels) = (self.config.name.clone(), self.config.levels);
-        let hello = Hello { volume, server, client, serial, host, read_only, name, levels };
+        let (name, release) = (self.config.name.clone(), self.config.release);
+        let hello = Hello { volume, server, client, serial, host, read_only, name, release };
         self.rollbacks[usize::from(server.set().0)].receipts.note_calling(server.slot());
         self.act(Action::Connect(server));
         self.act(Action::Send(server, Request::Hello(hello)));

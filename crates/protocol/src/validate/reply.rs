@@ -228,10 +228,10 @@ fn activity(activity: &Activity) -> Checked {
         waiters: _,
         longest_wait: _,
         callers,
-        levels: _,
+        release: _,
     } = activity;
     callers.iter().try_for_each(
-        |ClientActivity { client: _, name, host: _, silent: _, usage: report, levels: _ }| {
+        |ClientActivity { client: _, name, host: _, silent: _, usage: report, release: _ }| {
             text(name)?;
             report.iter().try_for_each(|report| usage(report))
         },

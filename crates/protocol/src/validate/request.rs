@@ -18,7 +18,7 @@ use crate::query::{BUCKETS, DISPUTED_MAX, INSPECT_MAX, Query, bucket_of};
 use crate::read_lease::Part;
 use crate::reference::{Change, Flags, Notice};
 use crate::relay::{Offer, Question, Subject};
-use crate::timing::{LEASE_MAX, SWEEP_TIME_MAX};
+use crate::timing::LEASE_MAX;
 use crate::{ClientId, InodeId, SetId};
 
 /// What to do with a request.
@@ -53,7 +53,6 @@ impl Validator {
         let checked = match request {
             Request::Hello(hello) => self.hello(hello),
             Request::Ping(asked) => lease(asked),
-            Request::SweepTime(time) => ensure(*time <= SWEEP_TIME_MAX, "a sweep would take too long"),
             Request::Goodbye
             | Request::EndVouch
             | Request::RenewReadLeases(_)
@@ -94,7 +93,7 @@ impl Validator {
 
     /// The server compares the volume, the server and the serial with what it knows.
     fn hello(&mut self, hello: &Hello) -> Checked {
-        let Hello { volume: _, server: _, client, serial: _, host, name, read_only, levels: _ } = hello;
+        let Hello { volume: _, server: _, client, serial: _, host, name, read_only, release: _ } = hello;
         ensure(self.client.is_none(), "a connection has only one hello")?;
         self.own(*client)?;
         if !read_only {

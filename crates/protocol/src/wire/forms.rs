@@ -29,7 +29,6 @@ forms! {
     enum Request for message::Request {
         0 Hello(0 hello: Hello), 1 Ping(0 lease: Lease), 2 Goodbye,
         14 References { 0 serial: Option<u64>, 1 references: Vec<(InodeId, Flags)> }, 15 EndVouch,
-        40 SweepTime(0 time: Duration),
         4 Inode(0 inode: InodeId, 1 request: InodeRequest), 5 Query(0 serial: u64, 1 query: Query),
         6 HeldAdvisoryLocks(0 held_advisory_locks: HeldAdvisoryLocks), 7 RenewReadLeases(0 from: Instant),
         8 BulkFetch(0 fetch: BulkFetch), 9 Surrender(0 server: ServerId, 1 surrender: Surrender),
@@ -42,7 +41,7 @@ forms! {
     struct HeldAdvisoryLocks for message::HeldAdvisoryLocks { 0 issued: u64, 1 serials: Set<u64> }
     struct Hello for message::Hello {
         0 volume: VolumeId, 1 server: ServerId, 2 client: ClientId, 3 serial: u64, 4 host: Option<ServerId>,
-        5 name: String, 6 read_only: bool, 7 levels: Levels,
+        5 name: String, 6 read_only: bool, 7 release: Release,
     }
     struct Lease for message::Lease { 0 from: Instant, 1 lasts: Duration }
     enum InodeRequest for message::InodeRequest {
@@ -209,7 +208,8 @@ forms! {
         0 level: Level, 1 era: Sparse<Era>, 2 born: Sparse<Era>, 3 project: Sparse<ProjectId>,
     }
     pub struct Level(u16) for level::Level;
-    struct Levels for level::Levels { 0 oldest: Level, 1 newest: Level }
+    struct Release for level::Release { 0 number: ReleaseNumber, 1 level: Level }
+    struct ReleaseNumber for level::ReleaseNumber { 0 major: u16, 1 minor: u16, 2 patch: u16 }
     struct Era(u32) for id::Era;
     struct ProjectId(u32) for id::ProjectId;
     enum Life for metadata::Life { 0 Unborn, 1 Alive, 2 Gone }
@@ -273,11 +273,11 @@ forms! {
 
     struct Activity for activity::Activity {
         0 health: Health, 1 entries: u64, 2 recalls: u64, 3 flushes: Histogram, 4 waiters: u64,
-        5 longest_wait: Duration, 6 callers: Vec<ClientActivity>, 7 levels: Levels,
+        5 longest_wait: Duration, 6 callers: Vec<ClientActivity>, 7 release: Release,
     }
     struct ClientActivity for activity::ClientActivity {
         0 client: ClientId, 1 name: String, 2 host: Option<ServerId>, 3 silent: Duration,
-        4 usage: Option<Box<Usage>>, 5 levels: Levels,
+        4 usage: Option<Box<Usage>>, 5 release: Release,
     }
     struct Usage for activity::Usage {
         0 span: Duration, 1 latency: Histogram, 2 failures: u64, 3 read_bytes: u64, 4 written_bytes: u64,

@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use super::*;
 use crate::entry::{Change, LogEntry, Redundancy};
-use crate::level::{Level, Levels};
+use crate::level::{Level, Release, ReleaseNumber};
 use crate::message::{Hello, InodeReply, InodeRequest, Reply, Request};
 use crate::reference::Flags;
 use crate::{ClientId, FRAGMENT, InodeId, ServerId, TermId, Version, VolumeId};
@@ -19,7 +19,7 @@ fn hello() -> Request {
         host: None,
         name: "a".into(),
         read_only: true,
-        levels: Levels { oldest: Level(5), newest: Level(6) },
+        release: Release { number: ReleaseNumber { major: 5, minor: 6, patch: 7 }, level: Level(8) },
     })
 }
 
@@ -37,8 +37,8 @@ fn hex(value: &impl Encoded) -> String {
 /// If this fails, releases of one version can no longer understand each other.
 #[test]
 fn messages_keep_their_bytes_within_a_version() {
-    assert_eq!(VERSION, 20, "releases with levels must all state one version");
-    assert_eq!(hex(&hello()), "8200818801020304f66161f5820506");
+    assert_eq!(VERSION, 21, "releases that run side by side must state one version");
+    assert_eq!(hex(&hello()), "8200818801020304f66161f5828305060708");
     assert_eq!(hex(&Reply::Inode(InodeId(8), InodeReply::Accepted(AT, 4, None))), "820682088209828301020304");
     assert_eq!(
         hex(&append(FRAGMENT)).replace(&"07".repeat(FRAGMENT), "_"),

@@ -36,7 +36,7 @@ impl ServerState {
             Query::Health => Answer::Health(Box::new(self.health())),
             Query::Activity => {
                 let health = self.health();
-                operator::activity(&context!(self), health, &self.shard.locks, self.levels)
+                operator::activity(&context!(self), health, &self.shard.locks, self.release)
             }
             Query::Claims(inode) => Answer::Claims(self.shard.locks.claims(inode, self.now)),
             Query::Report(usage) => self.sessions.keep_report(link, usage, self.now),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::admission::Admission;
-use sixfold_protocol::level::{Level, Stage};
+use sixfold_protocol::level::Stage;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Hello, InodeReply, Lease, Reply};
 use sixfold_protocol::query::{Answer, DISPUTED_MAX};
@@ -21,10 +21,10 @@ impl ServerState {
         if let Err(reason) = self.sessions.check(&hello) {
             return self.reject(link, reason);
         }
-        if let Err(misfit) =
-            unless_planted!(self.stage.admits(hello.levels), "upgrade-welcome-any-release", Ok(()))
+        if let Err(too_old) =
+            unless_planted!(self.stage.admits(hello.release), "upgrade-welcome-any-release", Ok(()))
         {
-            return self.reject(link, misfit.to_string());
+            return self.reject(link, too_old.to_string());
         }
         if self.evictions.has(hello.client) {
             return self.turn_out(link);
@@ -35,9 +35,7 @@ impl ServerState {
             self.close(earlier);
             self.sessions.end_vouch(earlier, self.now);
             // It may still be dropping its pages.
-            if self.sessions.vouch(earlier).sweep_time.is_zero() {
-                self.sessions.references.keep_only_of_all(earlier, Flags::KEEPS | Flags::PAGES);
-            }
+            self.sessions.references.keep_only_of_all(earlier, Flags::KEEPS | Flags::PAGES);
             if unless_planted!(hello.host.is_none(), "lease-08-free-a-homes-grants-at-its-new-session", true)
             {
                 self.shard.locks.release_all(earlier, &mut self.outbox);
@@ -89,11 +87,8 @@ impl ServerState {
         }
     }
 
-    /// The calls of an earlier release are refused by the homes.
     fn send_disputed(&mut self, link: LinkId, disputed: &BTreeSet<InodeId>) {
-        if self.sessions.hello(link).is_some_and(|hello| hello.levels.newest >= Level::THIRD) {
-            self.outbox.reply(link, Reply::Disputed(disputed.clone()));
-        }
+        self.outbox.reply(link, Reply::Disputed(disputed.clone()));
     }
 
     pub(super) fn handle_ping(&mut self, link: LinkId, mut lease: Lease) {
@@ -169,8 +164,8 @@ impl ServerState {
         let stage = stage.joined_with(self.stage);
         self.stage = stage;
         for link in [self.sessions.open_links(), self.sessions.waiting()].concat() {
-            if let Some(Err(misfit)) = self.sessions.hello(link).map(|hello| stage.admits(hello.levels)) {
-                self.reject(link, misfit.to_string());
+            if let Some(Err(too_old)) = self.sessions.hello(link).map(|hello| stage.admits(hello.release)) {
+                self.reject(link, too_old.to_string());
             }
         }
     }

@@ -285,8 +285,16 @@ impl Rig {
     fn open(&mut self, link: u64, client: u64, host: Option<ServerId>, read_only: bool) -> Replies {
         let (Identity { volume, server }, client, name) =
             (SERVER, ClientId(client), format!("mount {client}"));
-        let hello =
-            Hello { volume, server, client, serial: link, host, name, read_only, levels: Default::default() };
+        let hello = Hello {
+            volume,
+            server,
+            client,
+            serial: link,
+            host,
+            name,
+            read_only,
+            release: Default::default(),
+        };
         let replies = self.send(link, Request::Hello(hello));
         if replies.iter().any(|(_, reply)| *reply == Reply::Welcome) {
             self.send(link, Request::Ping(Lease { lasts: LEASE_MAX, ..Lease::default() }));

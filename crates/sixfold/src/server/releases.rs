@@ -6,32 +6,20 @@ use std::path::Path;
 use std::thread;
 
 use anyhow::{Result, ensure};
-use sixfold_cluster::{Access, Volume, spoken_levels};
+use sixfold_cluster::Access;
 use sixfold_protocol::ServerId;
-use sixfold_protocol::level::Misfit;
 use sixfold_store::Identity;
 use sixfold_transport::{Fault, Policy};
 
 use crate::words::name_servers;
 
-/// The first disk format of the releases that have levels.
-const FORMAT_WITH_LEVELS: u32 = 10;
+/// The first disk format of the releases that can talk to this one.
+const FORMAT_OF_THIS_PROTOCOL: u32 = 11;
 
-/// A volume file that is too old for this release may only be out of date. The server's own newer copy is lost
-/// with its disk.
-pub(super) fn with_current_level(access: Access) -> Access {
-    if !matches!(access.volume().stage().admits(spoken_levels()), Err(Misfit::TooNew { .. })) {
-        return access;
-    }
-    let held = access.publish().into_iter().flatten();
-    let newer = held.filter(|theirs| theirs.is_signed() && theirs.supersedes(access.volume()));
-    newer.max_by_key(Volume::version).map(|newest| access.with_volume(newest)).unwrap_or(access)
-}
-
-/// Those releases cannot talk to this one, and a migration has no way back. So each server of a rolling restart
+/// Earlier releases cannot talk to this one, and a migration has no way back. So each server of a rolling restart
 /// would be lost to its set, and the second would stop the set's writes.
-pub(super) fn check_no_peer_is_from_before_levels(access: &Access, own: ServerId, data: &Path) -> Result<()> {
-    let Some((format @ ..FORMAT_WITH_LEVELS, _)) = Identity::of_folder(data)? else { return Ok(()) };
+pub(super) fn check_no_old_peer_runs(access: &Access, own: ServerId, data: &Path) -> Result<()> {
+    let Some((format @ ..FORMAT_OF_THIS_PROTOCOL, _)) = Identity::of_folder(data)? else { return Ok(()) };
     let is_old = |peer| matches!(access.call(peer), Err(Fault::Version { theirs, ours }) if theirs < ours);
     let old: Vec<_> = thread::scope(|scope| {
         let peers = access.volume().servers().filter(|&peer| peer != own);
@@ -43,7 +31,7 @@ pub(super) fn check_no_peer_is_from_before_levels(access: &Access, own: ServerId
         old.is_empty(),
         "a release that cannot talk to this one still runs on {}. {} has been left as it is, in format \
          {format}, so the old program can be put back. To upgrade, unmount the volume everywhere, stop every \
-         server, and only then start them with this program. No later upgrade needs such a stop; see \
+         server, and only then start them with this program. See \
          docs/upgrade.md",
         name_servers(old),
         data.display()

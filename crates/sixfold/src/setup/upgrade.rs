@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::thread;
 
 use anyhow::{Result, ensure};
-use sixfold_cluster::spoken_levels;
+use sixfold_cluster::this_release;
 use sixfold_protocol::level::{FLOOR_SETTLES_IN, Level, Stage};
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{ServerId, SetId, WRITE_QUORUM};
@@ -37,8 +37,8 @@ pub(crate) struct Args {
 pub(crate) fn run(args: &Args) -> Result<()> {
     let mut admin_dir = AdminDir::open(&args.volume)?;
     admin_dir.synchronize()?;
-    let (stage, goal) = (admin_dir.volume().stage(), spoken_levels().newest);
-    stage.admits(spoken_levels())?;
+    let (stage, goal) = (admin_dir.volume().stage(), this_release().level);
+    stage.admits(this_release())?;
     say(format_args!("The volume is at level {}, and this release's level is {goal}.", stage.level));
     super::credential::warn_of_shared_prefixes(&admin_dir)?;
     if stage.floor < goal {
@@ -58,7 +58,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
 
 /// Succeeds once five servers of each open set have `stage` on disk.
 fn hand_out(admin_dir: &mut AdminDir, stage: Stage) -> Result<()> {
-    if admin_dir.volume().stage() != stage {
+    if admin_dir.volume().signed_stage() != stage {
         let next = admin_dir.volume().with_stage(stage);
         admin_dir.adopt(next.with_issued(admin_dir.to_record()?).unwrap_or(next))?;
     }
@@ -93,9 +93,9 @@ impl Obstacles {
         let (activities, volume) = (survey.activity(), survey.volume());
         for ((server, address), activity) in volume.servers().zip(volume.addresses()).zip(&activities) {
             match activity {
-                Ok(activity) if activity.levels.newest >= goal => {}
+                Ok(activity) if activity.release.level >= goal => {}
                 Ok(activity) => {
-                    let newest = activity.levels.newest;
+                    let newest = activity.release.level;
                     say(format_args!("  server {server} at {address} is too old: it ends at level {newest}"));
                     found.old_servers.push(server);
                 }
@@ -105,9 +105,9 @@ impl Obstacles {
                 }
             }
         }
-        for mount in Callers::new(&activities).all().filter(|it| it.host.is_none() && it.levels.newest < goal)
+        for mount in Callers::new(&activities).all().filter(|it| it.host.is_none() && it.release.level < goal)
         {
-            say(format_args!("  {} is too old: it ends at level {}", mount.name, mount.levels.newest));
+            say(format_args!("  {} is too old: it ends at level {}", mount.name, mount.release.level));
             found.old_mounts += 1;
         }
         Ok(found)

@@ -46,7 +46,7 @@ fn pattern(length: usize) -> Vec<u8> {
 
 /// Makes one of everything. Stored volumes never change, so [`check_tree`] may check what is added here only for
 /// the formats that have it.
-fn make_tree(top: &Path) {
+pub(crate) fn make_tree(top: &Path) {
     fs::create_dir_all(top.join("a/b")).unwrap();
     fs::write(top.join("bulk"), pattern(200_000)).unwrap();
     File::options().write(true).open(top.join("bulk")).unwrap().write_all_at(b"patch", 70_000).unwrap();
@@ -63,7 +63,7 @@ fn make_tree(top: &Path) {
     fs::remove_file(top.join("deleted")).unwrap();
 }
 
-fn check_tree(top: &Path) {
+pub(crate) fn check_tree(top: &Path) {
     let names: BTreeSet<_> = fs::read_dir(top).unwrap().map(|entry| entry.unwrap().file_name()).collect();
     assert_eq!(Vec::from_iter(names), ["a", "bulk", "fifo", "link", "sparse", "symlink"]);
     let mut bulk = pattern(200_000);
@@ -226,12 +226,12 @@ fn try_server(cluster: &Cluster, id: usize, flags: &[&str]) -> Result<(), String
 }
 
 #[test]
-fn a_server_among_peers_from_before_levels_leaves_its_disk_alone_and_says_what_to_do() {
-    let cluster = unpack(9);
+fn a_server_among_peers_of_an_earlier_protocol_leaves_its_disk_alone_and_says_what_to_do() {
+    let cluster = unpack(10);
     let (before, old_peer) = (contents(&cluster.data(0)), TcpListener::bind((cluster.host, BASE_PORT + 4)));
     let greeting = thread::spawn(move || {
         let (mut socket, _) = old_peer.unwrap().accept().unwrap();
-        socket.write_all(b"sixfold\n\x13\0\0\0").unwrap();
+        socket.write_all(b"sixfold\n\x14\0\0\0").unwrap();
         _ = socket.read_to_end(&mut Vec::new());
     });
     let refusal = try_server(&cluster, 0, &[]).unwrap_err();
@@ -344,7 +344,7 @@ fn add_rare_rows(store: &mut Store) {
 
 #[test]
 fn a_backup_in_any_released_format_opens() {
-    for (format, flags) in [(7, &["--replay-old-wal"][..]), (8, &[]), (9, &[])] {
+    for (format, flags) in [(7, &["--replay-old-wal"][..]), (8, &[]), (9, &[]), (10, &[])] {
         let stored = unpack(format);
         let servers = Volume::load(&stored.volume_file()).unwrap().addresses().len();
         let (folders, dir) =

@@ -55,7 +55,7 @@ impl Deaf {
             host: None,
             name,
             read_only: true,
-            levels: Default::default(),
+            release: Default::default(),
         })]);
         session
     }

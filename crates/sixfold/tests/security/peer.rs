@@ -72,7 +72,7 @@ impl Peer {
             serial: 1,
             host: None,
             name: "peer".into(),
-            levels: Default::default(),
+            release: Default::default(),
         };
         let greet = |server| [Action::Connect(server), Action::Send(server, Request::Hello(hello(server)))];
         let (actions, (sender, replies)) = (SetId(0).servers().flat_map(greet).collect(), mpsc::channel());

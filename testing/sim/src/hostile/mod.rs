@@ -471,7 +471,7 @@ impl Attacker {
             host,
             name: "attacker".into(),
             read_only: self.principal.role == Role::ReadOnly,
-            levels: Default::default(),
+            release: Default::default(),
         };
         self.actions.extend([Action::Connect(server), Action::Send(server, Request::Hello(hello))]);
     }

@@ -1,6 +1,6 @@
 //! Releases and descriptions during an upgrade. A node's configuration has the stage that it has saved.
 
-use sixfold_protocol::level::{Level, Levels, Stage};
+use sixfold_protocol::level::{Level, Release, Stage};
 use sixfold_protocol::machine::{Configuration, Event};
 use sixfold_protocol::message::InodeRequest;
 
@@ -18,15 +18,15 @@ impl World {
     }
 
     /// The release and the volume file that a new node gets.
-    pub(super) fn installation(&self) -> (Levels, Stage) {
+    pub(super) fn installation(&self) -> (Release, Stage) {
         let stage = self.signed.unwrap_or(Stage::at(Level::NEWEST));
-        (Levels::up_to(stage.floor), stage)
+        (Release::ending_at(stage.floor), stage)
     }
 
     /// Stops a node, which will next start as the release of this level.
-    pub(crate) fn install(&mut self, node: NodeId, release: Level) {
+    pub(crate) fn install(&mut self, node: NodeId, level: Level) {
         self.stop(node, Stop::Crash);
-        self.nodes[node].config.levels = Levels::up_to(release);
+        self.nodes[node].config.release = Release::ending_at(level);
     }
 
     /// The administrator signs `stage`, and offers it to one server.
@@ -69,8 +69,8 @@ impl World {
             && stage != node.config.stage
         {
             // A client that the floor shuts out is cut off with whatever locks it holds.
-            if node.config.stage.admits(node.config.levels).is_ok()
-                && stage.admits(node.config.levels).is_err()
+            if node.config.stage.admits(node.config.release).is_ok()
+                && stage.admits(node.config.release).is_err()
             {
                 self.absences.push((id, now, Some(now)));
             }

@@ -141,13 +141,13 @@ impl World {
 
     fn add_node_with(&mut self, host: Option<ServerId>, locking: Locking, read_only: bool) -> NodeId {
         let Plan { sets, cache_bytes, disk_micros, .. } = self.plan;
-        let (levels, stage) = self.installation();
+        let (release, stage) = self.installation();
         let config = Config {
             host,
             locking,
             read_only,
             cache_bytes,
-            levels,
+            release,
             stage,
             ..Config::new(VolumeId(1), sets, ClientId(0))
         };

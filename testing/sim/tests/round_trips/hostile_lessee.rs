@@ -31,7 +31,7 @@ impl Siege {
             host: None,
             name: String::new(),
             read_only: false,
-            levels: Default::default(),
+            release: Default::default(),
         };
         world.send_as_stranger(home, Request::Hello(hello));
         world.round();

@@ -153,7 +153,7 @@ impl Lockstep {
                     host: Some(peer),
                     name: String::new(),
                     read_only: false,
-                    levels: Default::default(),
+                    release: Default::default(),
                 };
                 let greeting = Greeting {
                     boot: BootId(1),

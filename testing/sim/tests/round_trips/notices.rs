@@ -61,7 +61,7 @@ fn a_reader_that_follows_again_and_again_leaves_a_writer_most_of_its_time() {
             host: None,
             name,
             read_only: true,
-            levels: Default::default(),
+            release: Default::default(),
         };
         world.send_as_stranger(server, Request::Hello(hello));
     }

@@ -14,7 +14,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use sixfold_log::Object;
 use sixfold_protocol::item::Key;
-use sixfold_protocol::level::Level;
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::{InodeId, WallTime, unless_planted, wire};
 
@@ -88,9 +87,8 @@ impl Table {
     pub(in crate::ops) fn store(mut self, inode: &mut Object<InodeState>) -> Step<()> {
         // An unlock or a conversion can add a range too.
         let of_readers = self.held().chain(self.queue.values()).filter(|lock| lock.id().is_readers()).count();
-        // A page lease takes none of the ranges that programs may have. But a leader of level 2 reads no extra record.
-        let records = if inode.level() < Level::THIRD { self.holders.len() } else { 0 };
-        let held = self.held().filter(|lock| !lock.is_page_lease()).count().max(records);
+        // A page lease takes none of the ranges that programs may have.
+        let held = self.held().filter(|lock| !lock.is_page_lease()).count();
         if held + self.queue.len() > FILE_LOCKS_MAX || of_readers > FILE_LOCKS_MAX / 2 {
             return Err(Error::TooManyFileLocks.into());
         }
@@ -102,7 +100,7 @@ impl Table {
         for (key, value) in self.take_changes() {
             inode.store_item(key, value);
         }
-        let grants = std::mem::take(&mut self.exclusive_grants) * u64::from(inode.level() >= Level::THIRD);
+        let grants = std::mem::take(&mut self.exclusive_grants);
         let state = inode.state_mut();
         state.exclusive_grants = state.exclusive_grants.wrapping_add(grants);
         state.file_locks = (self.holders.len() + self.queue.len()) as u32;

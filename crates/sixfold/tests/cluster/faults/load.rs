@@ -55,12 +55,19 @@ impl<'a> Load<'a> {
 
     /// Kills a mount, and waits until its programs have found out.
     pub(super) fn kill_mount(&self, mount: usize) {
-        self.during(Fault::DeadMount(mount), || {
-            self.cluster.kill([Node::Client(mount)]);
-            let has_ended =
-                |(theirs, program): &(_, JoinHandle<()>)| *theirs != mount || program.is_finished();
-            eventually("its programs end", || self.programs.iter().all(has_ended));
-        });
+        self.kill_mounts(&[mount], []);
+    }
+
+    /// The same for several mounts, with which `others` die.
+    pub(super) fn kill_mounts(&self, mounts: &[usize], others: impl IntoIterator<Item = Node>) {
+        let began = Instant::now();
+        self.cluster.kill(mounts.iter().copied().map(Node::Client).chain(others));
+        let has_ended =
+            |(mount, program): &(_, JoinHandle<()>)| !mounts.contains(mount) || program.is_finished();
+        eventually("their programs end", || self.programs.iter().all(has_ended));
+        self.spells
+            .borrow_mut()
+            .extend(mounts.iter().map(|&it| (Fault::DeadMount(it), began..Instant::now())));
     }
 
     /// Ends the programs on one mount for the time of `work`, as an operator does who takes a machine off the farm.

@@ -11,6 +11,7 @@ mod full;
 mod hard_mounts;
 mod healing;
 mod history;
+mod last_release;
 mod load;
 mod render_nodes;
 mod servers;

@@ -1,7 +1,7 @@
-//! From one level to the next. The old release is the program that `SIXFOLD_LAST_RELEASE` names. Without that variable it
-//! is this program, told to speak only the level before its own.
+//! From one level to the next, with no stop. This program plays both releases.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 
 use rustix::process::Signal;
@@ -17,20 +17,23 @@ use crate::support::{BASE_PORT, Cluster, Node, PROGRAM, Ran, eventually};
 const OLD: Level = Level(Level::NEWEST.0 - 1);
 const NEW: Level = Level::NEWEST;
 
+fn run_as(release: Level, line: &str, path: &Path) -> Ran {
+    Ran::new(
+        Command::new(PROGRAM).env("SIXFOLD_TRIAL_LEVEL", release.to_string()).args(line.split(' ')).arg(path),
+    )
+}
+
 fn dev_as(release: Level, cluster: &Cluster, line: &str) -> Ran {
-    match std::env::var_os("SIXFOLD_LAST_RELEASE") {
-        _ if release == NEW => cluster.dev(line),
-        Some(program) => dev_by(&mut Command::new(program), cluster, line),
-        None => dev_speaking_only(release, cluster, line),
-    }
+    run_as(release, &format!("dev {line} --dir"), &cluster.dir)
 }
 
-fn dev_speaking_only(level: Level, cluster: &Cluster, line: &str) -> Ran {
-    dev_by(Command::new(PROGRAM).env("SIXFOLD_ONLY_LEVEL", level.to_string()), cluster, line)
+fn tool(cluster: &Cluster, line: &str) -> Ran {
+    run_as(NEW, &format!("{line} --volume"), &cluster.volume_file())
 }
 
-fn dev_by(program: &mut Command, cluster: &Cluster, line: &str) -> Ran {
-    Ran::new(program.arg("dev").args(line.split(' ')).arg("--dir").arg(&cluster.dir))
+fn revive(cluster: &Cluster) {
+    dev_as(NEW, cluster, "start --servers").succeeded();
+    tool(cluster, "heal --wait 120").succeeded();
 }
 
 fn old_cluster(mounts: usize) -> Cluster {
@@ -51,13 +54,13 @@ fn restart_as(release: Level, cluster: &Cluster, node: Node) {
         Node::Client(mount) => dev_as(release, cluster, &format!("start --mount {mount}")).succeeded(),
         Node::Server(_) => {
             dev_as(release, cluster, "start --servers").succeeded();
-            cluster.tool("heal --wait 120").succeeded()
+            tool(cluster, "heal --wait 120").succeeded()
         }
     };
 }
 
 fn stage(cluster: &Cluster) -> Stage {
-    Volume::load(&cluster.volume_file()).unwrap().stage()
+    Volume::load(&cluster.volume_file()).unwrap().signed_stage()
 }
 
 /// The level that server 0 has stored with the top directory, which the load keeps changing.
@@ -79,26 +82,25 @@ fn no_call_fails_while_the_nodes_are_upgraded_in_turn_one_is_put_back_and_the_le
         restart_as(release, &cluster, Node::Server(server));
         load.await_progress(&BUSY);
     }
-    cluster.tool("upgrade --force").failed_with(&["server 2 at", "is too old", "restart server 2 with"]);
+    tool(&cluster, "upgrade --force").failed_with(&["server 2 at", "is too old", "restart server 2 with"]);
     restart_as(NEW, &cluster, Node::Server(2));
     for mount in BUSY {
-        cluster
-            .tool("upgrade")
+        tool(&cluster, "upgrade")
             .failed_with(&[&format!("mnt/{mount} is too old"), "nothing has been changed"]);
         load.without(mount, || restart_as(NEW, &cluster, Node::Client(mount)));
         load.await_progress(&BUSY);
     }
-    cluster.tool("upgrade --check").failed_with(&[&format!("mnt/{COLD} is too old")]);
+    tool(&cluster, "upgrade --check").failed_with(&[&format!("mnt/{COLD} is too old")]);
     restart_as(NEW, &cluster, Node::Client(COLD));
-    cluster.tool("upgrade --check").succeeded();
+    tool(&cluster, "upgrade --check").succeeded();
     assert_eq!((stage(&cluster), stored_level(&cluster)), (Stage::at(OLD), OLD));
 
-    cluster.tool("upgrade").succeeded();
+    tool(&cluster, "upgrade").succeeded();
     load.await_progress(&BUSY);
     assert_eq!((stage(&cluster), stored_level(&cluster)), (Stage::at(NEW), NEW));
-    cluster.tool("upgrade").succeeded();
+    tool(&cluster, "upgrade").succeeded();
     load.check();
-    cluster.tool("fsck").succeeded();
+    tool(&cluster, "fsck").succeeded();
 }
 
 #[test]
@@ -107,12 +109,12 @@ fn old_nodes_that_an_upgrade_has_left_behind_change_nothing_and_say_why() {
     let old_volume_file = fs::read(cluster.volume_file()).unwrap();
     fs::write(cluster.path(1, "file"), "before").unwrap();
     (0..6).for_each(|server| stop(&cluster, Node::Server(server)));
-    super::revive(&cluster);
+    revive(&cluster);
     restart_as(NEW, &cluster, Node::Client(0));
     assert_eq!(fs::read(cluster.path(1, "file")).unwrap(), b"before");
     stop(&cluster, Node::Server(5));
-    cluster.tool("upgrade").failed_with(&["server 5 at", "mnt/1 is too old", "--force"]);
-    cluster.tool("upgrade --force").succeeded();
+    tool(&cluster, "upgrade").failed_with(&["server 5 at", "mnt/1 is too old", "--force"]);
+    tool(&cluster, "upgrade --force").succeeded();
 
     fs::write(cluster.path(0, "file"), "after").unwrap();
     fs::read(cluster.path(1, "file")).unwrap_err();
@@ -126,23 +128,7 @@ fn old_nodes_that_an_upgrade_has_left_behind_change_nothing_and_say_why() {
     assert!(cluster.log(Node::Server(5)).lines().last().unwrap().contains("install a newer one"));
     dev_as(OLD, &cluster, "start --servers").failed_with(&["needs level", "install a newer one"]);
 
-    super::revive(&cluster);
+    revive(&cluster);
     restart_as(NEW, &cluster, Node::Client(1));
     assert_eq!(fs::read(cluster.path(1, "file")).unwrap(), b"after");
-}
-
-#[test]
-fn a_server_that_is_too_new_for_its_volume_file_goes_by_the_level_that_its_peers_have() {
-    let cluster = old_cluster(0);
-    let old_volume_file = fs::read(cluster.volume_file()).unwrap();
-    (0..6).for_each(|server| stop(&cluster, Node::Server(server)));
-    dev_speaking_only(NEW, &cluster, "start --servers").failed_with(&["install the release before it"]);
-    super::revive(&cluster);
-    cluster.tool("upgrade").succeeded();
-
-    stop(&cluster, Node::Server(3));
-    fs::remove_dir_all(cluster.data(3)).unwrap();
-    fs::write(cluster.volume_file(), old_volume_file).unwrap();
-    dev_speaking_only(NEW, &cluster, "start --servers").succeeded();
-    cluster.tool("heal --wait 120").succeeded();
 }

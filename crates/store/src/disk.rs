@@ -3,6 +3,7 @@
 mod edit_log;
 mod folder;
 mod lsm;
+mod tree;
 
 use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut, Range};

@@ -1,10 +1,12 @@
 //! No power cut loses a synced record, or makes a store call itself damaged.
 
+use std::process::Command;
 use std::sync::mpsc;
 use std::time::Duration;
 use std::{fs, thread};
 
 use sixfold_disk::{LoopDisk, MemoryDisk};
+use sixfold_protocol::Instant;
 use sixfold_protocol::generation::{Loss, Superblock};
 use sixfold_store::{FolderDisk, Format, Options, Store, StoreError, WalRecord};
 
@@ -95,5 +97,37 @@ fn what_was_synced_survives_power_cuts_on_ext4() {
             let expected = last.map(|seq| fragments(stripe..stripe + 1, seq)).unwrap_or_default();
             assert!(joined(&read(&mut store, FILE, stripe..stripe + 1)) == expected);
         }
+    }
+}
+
+/// With many files the whole file system is synced, and with few each by itself.
+#[test]
+fn a_folder_that_has_just_been_copied_survives_a_power_cut_once_it_is_open() {
+    for (make, more_files) in [(0, 0), (0, 300), (1, 0), (1, 300)] {
+        let Some(disk) = [|| LoopDisk::ext4(&[]), LoopDisk::xfs][make]() else { return };
+        let (original, copy) = (tempfile::tempdir().unwrap(), disk.top().join("new/data"));
+        let part = |seq: u64| (seq - 1) * 100..seq * 100;
+        // Each run writes to a segment of its own.
+        for seq in 1..=3 {
+            let mut store = open_with(FolderDisk::open(&original).unwrap(), Options::tiny());
+            sync(&mut store, FILE, WalRecord::Learn(write(seq, part(seq))));
+            rest(&mut store, &mut Instant(0));
+        }
+        let names = Vec::from_iter((0..=more_files).map(|number| format!("sixfold-volume.{number}")));
+        names.iter().for_each(|name| fs::write(original.path().join(name), name).unwrap());
+        fs::create_dir(disk.top().join("new")).unwrap();
+        assert!(Command::new("cp").arg("-a").args([original.path(), &copy]).status().unwrap().success());
+
+        let mut store = open_with(FolderDisk::open(&copy).unwrap(), Options::tiny());
+        sync(&mut store, FILE, WalRecord::Learn(write(4, part(4))));
+        disk.commit_journal();
+        disk.cut_power();
+        drop(store);
+        disk.reboot();
+
+        let mut store = open_with(FolderDisk::open(&copy).unwrap(), Options::tiny());
+        assert_eq!(store.superblock().loss, None);
+        assert!((1..=4).all(|seq| joined(&read(&mut store, FILE, part(seq))) == fragments(part(seq), seq)));
+        assert!(names.iter().all(|name| fs::read_to_string(copy.join(name)).unwrap() == *name));
     }
 }

@@ -79,6 +79,8 @@ struct State {
     mappers: u32,
     /// There has been a page-in since the node got its first reader.
     is_used: bool,
+    /// The thread that has made all of those, if there is one.
+    sole_user: Option<u32>,
     /// Why the node is **dead**. Every read, change, lock and close through it then fails, for good.
     death: Option<Errno>,
 
@@ -226,7 +228,7 @@ impl Mount {
         });
         let user = PageUser { mount: self.clone(), node, mode };
         if mode != OpenAccMode::O_WRONLY {
-            self.await_unleased_edit(&pages).await;
+            self.await_earlier_edit(&pages, mode).await;
         }
         if mode == OpenAccMode::O_RDWR && pages.look(|state| state.shared.is_some()) {
             Box::pin(self.recall_shared_pages(node)).await;

@@ -209,7 +209,7 @@ impl Filesystem for Requests {
             // This is a prefetch, and nothing looks after the pages of a file that nobody can read.
             None if flags.acc_mode() == OpenAccMode::O_WRONLY => reply.error(Errno::EBADF),
             None => self.on_inode("read", request, ino, PageIn(reply), |inode| {
-                mount.page_in(from(inode), length)
+                mount.page_in(from(inode), length, request.pid())
             }),
         }
     }

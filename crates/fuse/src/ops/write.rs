@@ -254,6 +254,6 @@ impl Mount {
             let end = allocate.bytes.end;
             self.note_written(from, end, end, began, caller.thread, Extender::Mount).await;
         }
-        Ok(())
+        if allocate.zero { self.finish_hole(from.node, caller.thread) } else { Ok(()) }
     }
 }

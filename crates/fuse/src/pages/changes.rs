@@ -1,14 +1,15 @@
 //! Keeps this machine's own changes and its cached pages apart.
 //!
 //! After a truncation, a hole or a copy, the kernel zeroes or discards a part of a page, whenever its caller wakes.
-//! Such an **edit** would undo a change that had come in between, so the file stays leased until the call has returned.
+//! Such an **edit** would undo a change that had come in between. A lease keeps other machines' changes out until the call
+//! has returned. This machine's stores ask nobody, so no page that could take one is served to an edit's bytes meanwhile.
 
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::{Errno, INodeNo};
+use fuser::{Errno, INodeNo, OpenAccMode};
 use futures::future::{Either, select};
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 
@@ -51,6 +52,11 @@ impl Drop for Change {
 impl State {
     pub(super) fn has_leased_edit(&self) -> bool {
         self.edit.as_ref().is_some_and(|edit| edit.hold.is_some())
+    }
+
+    /// Whether another thread has been seen to use pages into which it could store.
+    fn may_store_beside(&self, thread: u32) -> bool {
+        self.mappers > 0 && self.is_used && self.sole_user != Some(thread)
     }
 }
 
@@ -175,7 +181,7 @@ impl Mount {
         self.pages(node).into_iter().for_each(|pages| pages.end_edit(u64::MAX));
     }
 
-    /// Must come before an allocation, which may `zero` its bytes.
+    /// Must come before an allocation, which may `zero` its bytes. That is refused where a fault could be expected to meet it.
     pub(crate) async fn begin_allocation(
         self: &Arc<Self>,
         node: INodeNo,
@@ -184,22 +190,40 @@ impl Mount {
         thread: u32,
     ) -> Result<Change> {
         let pages = self.pages_or_new(node)?;
-        if zero && cuts_a_page(bytes) || pages.look(|state| state.is_used) {
-            let hole = if zero { bytes.clone() } else { 0..0 };
-            self.begin_edit(&pages, hole, Some(thread)).await?;
+        let check = || match zero && pages.look(|state| state.may_store_beside(thread)) {
+            true => Err(Errno::EOPNOTSUPP),
+            false => Ok(()),
+        };
+        check()?;
+        let zeroer = (zero && cuts_a_page(bytes) || pages.look(|state| state.is_used)).then_some(thread);
+        if zero || zeroer.is_some() {
+            let epoch = self.begin_edit(&pages, if zero { bytes.clone() } else { 0..0 }, zeroer).await?;
+            if zeroer.is_none() && pages.look(|state| state.readers > 0) {
+                self.client.spawn(self.clone().await_edit(pages.clone(), epoch));
+            }
         }
-        self.begin_write(node, Some(bytes.start), bytes.end - bytes.start).await
+        let change = self.begin_write(node, Some(bytes.start), bytes.end - bytes.start).await?;
+        Ok(check().map(|()| change)?)
     }
 
-    /// Must come before a copy into these bytes. The kernel goes on to discard their pages, with any stores to other
-    /// bytes. Where there may be such stores, `EOPNOTSUPP` has it make the copy itself, with a plain write.
+    /// Must come just before a hole is answered. If another thread's first fault has come meanwhile, that or the hole must
+    /// fail. The kernel edits nothing after an error, and a hole can be repeated.
+    pub(crate) fn finish_hole(&self, node: INodeNo, thread: u32) -> Result<()> {
+        if self.pages(node).is_some_and(|pages| pages.look(|state| state.may_store_beside(thread))) {
+            self.end_edits(node);
+            return Err(Errno::EINTR.into());
+        }
+        Ok(())
+    }
+
+    /// Must come before a copy into these bytes. The kernel goes on to discard their pages, with any stores.
+    /// Where there may be some, `EOPNOTSUPP` has it make the copy itself, with a plain write.
     pub(crate) async fn begin_copy(self: &Arc<Self>, node: INodeNo, bytes: Range<u64>) -> Result<Change> {
         let pages = self.pages_or_new(node)?;
-        if cuts_a_page(&bytes) && pages.look(|state| state.mappers > 0) {
+        if pages.look(|state| state.mappers > 0) {
             return Err(Errno::EOPNOTSUPP.into());
-        } else if cuts_a_page(&bytes) {
-            self.begin_edit(&pages, 0..0, None).await?;
         }
+        self.begin_edit(&pages, 0..0, None).await?;
         self.begin_write(node, Some(bytes.start), bytes.end - bytes.start).await
     }
 
@@ -225,7 +249,7 @@ impl Mount {
             let (this, pages) = (self.clone(), pages.clone());
             self.client.spawn(async move {
                 select(
-                    pin!(this.await_edit(&pages, epoch)),
+                    pin!(this.clone().await_edit(pages.clone(), epoch)),
                     pin!(this.watch_edit(&pages, epoch, thread, call)),
                 )
                 .await;
@@ -269,34 +293,48 @@ impl Mount {
         }
     }
 
-    /// An edit takes no lease if no open file could have the page, so the next `open` waits for it.
-    pub(super) async fn await_unleased_edit(self: &Arc<Self>, pages: &Pages) {
-        if let Some((epoch, false)) =
-            pages.look(|state| state.edit.as_ref().map(|edit| (edit.epoch, edit.hold.is_some())))
-        {
-            self.await_edit(pages, epoch).await;
-        }
-    }
-
-    /// Must come before `data` is served at `offset`. If a hole has lost its lease, another machine may have written
-    /// into it, and the kernel must not zero those bytes. Only a failure unlocks a page without filling it.
-    pub(super) async fn keep_clear_of_hole(&self, pages: &Pages, offset: u64, data: &[u8]) -> Result<()> {
-        let would_zero = |Edit { hold, hole, .. }: &Edit| {
-            hold.as_ref().is_some_and(|hold| hold.lease.is_lost())
-                && (offset..).zip(data).any(|(at, byte)| *byte != 0 && hole.contains(&at))
+    /// Must come before an `open` that allows reading is answered. An edit has allowed only for the files that were open.
+    ///
+    /// The kernel itself opens a file to read for `FS_IOC_SETFLAGS`, and has the inode's lock meanwhile, which no barrier passes.
+    /// So such an `open` goes on in the end, and leaves the wait to its page-ins.
+    pub(super) async fn await_earlier_edit(self: &Arc<Self>, pages: &Arc<Pages>, mode: OpenAccMode) {
+        let may_store = mode == OpenAccMode::O_RDWR;
+        let matters = |edit: &&Edit| edit.hold.is_none() || may_store && !edit.hole.is_empty();
+        let Some(epoch) = pages.look(|state| Some(state.edit.as_ref().filter(matters)?.epoch)) else {
+            return;
         };
-        let is_clear = |state: &State| !state.edit.as_ref().is_some_and(would_zero);
-        if !pages.look(is_clear)
-            && let Either::Right(_) =
-                select(pin!(pages.until(is_clear)), pin!(self.client.sleep(EDIT_RETURNS_WITHIN))).await
-        {
-            return Err(Errno::EINTR.into());
+        self.client.spawn(self.clone().await_edit(pages.clone(), epoch));
+        let is_over = |state: &State| state.edit.as_ref().is_none_or(|edit| edit.epoch != epoch);
+        if may_store {
+            Lock::Inode.is_awaited();
+            pages.until(is_over).await;
+        } else {
+            self.await_return(pages, is_over).await;
         }
-        Ok(())
     }
 
-    async fn await_edit(self: &Arc<Self>, pages: &Pages, epoch: u64) {
-        Lock::Inode.is_awaited();
+    /// Must come before `data` is served at `offset`. The kernel must zero no store into a hole, nor what another machine
+    /// has written there for lack of a lease. It waits for a locked page, and only a failure unlocks one without filling it.
+    pub(super) async fn keep_clear_of_hole(&self, pages: &Pages, offset: u64, data: &[u8]) -> Result<()> {
+        let is_clear = |state: &State| {
+            let Some(Edit { hold, hole, .. }) = &state.edit else { return true };
+            let within = |at: u64| data.len().min(at.saturating_sub(offset) as usize);
+            let edited = &data[within(hole.start)..within(hole.end)];
+            let is_leased = hold.as_ref().is_some_and(|hold| !hold.lease.is_lost());
+            edited.is_empty() || state.mappers == 0 && (is_leased || edited.iter().all(|byte| *byte == 0))
+        };
+        if self.await_return(pages, is_clear).await { Ok(()) } else { Err(Errno::EINTR.into()) }
+    }
+
+    /// Gives false if the edit seems to be waiting for the caller.
+    async fn await_return(&self, pages: &Pages, is_ready: impl Fn(&State) -> bool) -> bool {
+        if !pages.look(&is_ready) {
+            select(pin!(pages.until(&is_ready)), pin!(self.client.sleep(EDIT_RETURNS_WITHIN))).await;
+        }
+        pages.look(is_ready)
+    }
+
+    async fn await_edit(self: Arc<Self>, pages: Arc<Pages>, epoch: u64) {
         self.kernel.barrier(pages.node).await;
         self.await_cut(pages.node).await;
         pages.end_edit(epoch);

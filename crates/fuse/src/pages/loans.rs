@@ -8,6 +8,7 @@ use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 use fuser::INodeNo;
+use futures::channel::oneshot;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
@@ -145,13 +146,19 @@ impl Mount {
 
     /// Must come before a page-in. At the limit, all pages take turns to go. So an instruction that needs several gets them
     /// together, at the latest on its second try.
-    pub(super) async fn make_room_for_pages(&self) {
+    pub(super) async fn make_room_for_pages(self: &Arc<Self>) {
         let most = if self.client.is_read_only() { WEIGHT_MAX / 2 } else { WEIGHT_MAX };
         let is_full = || self.page_cache.loans.lock().weight >= most;
         while is_full()
             && let Some((pages, bytes)) = self.move_hand()
         {
-            Box::pin(self.sweep(&pages, bytes)).await;
+            // A sweep must run to its end, even if the page-in gives up.
+            let (this, (report, swept)) = (self.clone(), oneshot::channel());
+            self.client.spawn(async move {
+                this.sweep(&pages, bytes).await;
+                _ = report.send(());
+            });
+            _ = swept.await;
         }
     }
 

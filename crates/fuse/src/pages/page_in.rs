@@ -84,17 +84,33 @@ impl State {
     }
 }
 
+impl Pages {
+    /// The kernel locks all that it reads ahead, and asks for it piece by piece. So beyond a full request a sweep may be waiting
+    /// for pages of which the mount has yet to hear. The request then fails, and the kernel asks again for the page that it needs.
+    async fn give_way_to_sweep(&self, asked: &Range<u64>) -> Result<Bytes> {
+        if asked.end - asked.start < IO_BYTES_MAX as u64 {
+            return pending().await;
+        }
+        self.until(|state| state.sweeps > 0 && state.served.overlaps(&(asked.end..u64::MAX))).await;
+        Err(Errno::EINTR.into())
+    }
+}
+
 impl Mount {
-    pub(crate) async fn page_in(self: Arc<Self>, from: Position, length: u32) -> Result<Bytes> {
+    pub(crate) async fn page_in(self: Arc<Self>, from: Position, length: u32, thread: u32) -> Result<Bytes> {
         HardWait::leave_retries_to_task();
         let pages = self.pages_or_new(from.node)?;
         let asked = from.offset
             ..from.offset + u64::from(length).clamp(1, IO_BYTES_MAX as u64).next_multiple_of(page_bytes());
         pages.update(|state| {
-            state.is_used = true;
+            // All threads outside the mount's namespace have the number 0.
+            let is_sole = thread != 0 && (!state.is_used || state.sole_user == Some(thread));
+            (state.is_used, state.sole_user) = (true, is_sole.then_some(thread));
             state.served.remove(asked.clone());
         });
-        let (served, hurried) = (pin!(self.serve(&pages, &asked)), pin!(self.serve_for_cut(&pages, &asked)));
+        let (served, for_cut) = (pin!(self.serve(&pages, &asked)), pin!(self.serve_for_cut(&pages, &asked)));
+        let given_way = pin!(pages.give_way_to_sweep(&asked));
+        let hurried = pin!(async { select(for_cut, given_way).await.factor_first().0 });
         let answer = Lock::Page.is_held_by(select(served, hurried));
         let began = self.client.now();
         self.page_cache.page_ins.lock().push(began);

@@ -36,6 +36,7 @@ const PROGRAM: Requester = Requester { uid: 1, gid: 1, thread: 1 << 23 };
 const REFRESHER: Requester = Requester { thread: PROGRAM.thread + 1, ..PROGRAM };
 const NOTIFICATION_TAKES: Duration = Duration::from_micros(70);
 const RAISER: u32 = PROGRAM.thread + 3;
+const MAPPER: u32 = PROGRAM.thread + 4;
 const HOLDER: Requester = Requester { thread: PROGRAM.thread + 9, ..PROGRAM };
 
 pub(super) struct SimKernel {
@@ -263,7 +264,7 @@ impl SimKernel {
         if slot.is_none() {
             let (from, version) = (self.at(index * page_bytes()), self.version());
             self.trace(format_args!("reads page {index}"));
-            let mut bytes = self.mount().page_in(from, page_bytes() as u32).await?.to_vec();
+            let mut bytes = self.mount().page_in(from, page_bytes() as u32, MAPPER).await?.to_vec();
             self.trace(format_args!("gets {} bytes for page {index}", bytes.len()));
             self.wake().await;
             let copy = &mut *self.copy.lock();

@@ -17,12 +17,12 @@ use crate::kernel::page_bytes;
 
 /// Has the first machine repeat an `edit` beside page-ins, and pauses it at any moment while the second writes a 7
 /// at `offset`. All calls must soon go on, and the first machine's page must be the file's.
-fn pause_during<F>(offset: u64, edit: impl Fn(Machine) -> F + Copy + Send + 'static)
+fn pause_during<F>(flags: i32, offset: u64, edit: impl Fn(Machine) -> F + Copy + Send + 'static)
 where
     F: Future<Output = Result<()>> + Send + 'static,
 {
     for seed in 0..5 * SEEDS {
-        let mut studio = Studio::new(seed, 1000, &[libc::O_RDWR, libc::O_WRONLY]);
+        let mut studio = Studio::new(seed, 1000, &[flags, libc::O_WRONLY]);
         let (paused, is_over) = (studio.machines[0].clone(), Arc::new(AtomicBool::new(false)));
         let threads = [true, false].map(|is_editor| {
             let (machine, is_over) = (paused.clone(), is_over.clone());
@@ -56,6 +56,9 @@ where
 
         studio.stage.pass(Duration::from_secs(1));
         let mut contents = studio.contents().to_vec();
+        let loaded = studio.on(0, async move |it| it.kernel.touch(offset, |byte| byte).await);
+        assert_eq!(loaded, *contents.get(offset as usize).unwrap_or(&0), "the page lacks a write");
+        studio.on(0, async |it| it.kernel.open(libc::O_RDWR).await);
         studio.on(0, async |it| it.kernel.touch(0, |_| 1).await.and(it.kernel.msync().await));
         contents[0] = 1;
         assert!(studio.contents() == contents, "a write-back has undone a write");
@@ -64,12 +67,15 @@ where
 
 #[test]
 fn a_truncation_outlives_its_lease() {
-    pause_during(2000, async |it: Machine| it.kernel.set_attrs(resize(100 + it.kernel.below(1000))).await);
+    pause_during(libc::O_RDWR, 2000, async |it: Machine| {
+        it.kernel.set_attrs(resize(100 + it.kernel.below(1000))).await
+    });
 }
 
+/// Beside a mapping that could take stores, the hole would be refused.
 #[test]
 fn a_hole_outlives_its_lease_and_spares_a_later_write() {
-    pause_during(150, async |it: Machine| it.kernel.punch(100..200).await);
+    pause_during(libc::O_RDONLY, 150, async |it: Machine| it.kernel.punch(100..200).await);
 }
 
 /// The mount has other files to catch up with first.

@@ -32,7 +32,7 @@ fn extend_beside_a_silent_reader(flags: i32, others: Others) -> (Duration, bool)
             handles
                 .push(mount.clone().open(InodeId(node.0), node, OpenFlags(libc::O_RDONLY), caller).await?.0);
             if others == Others::Mapped {
-                mount.clone().page_in(Position { inode: InodeId(node.0), node, offset: 0 }, 1).await?;
+                mount.clone().page_in(Position { inode: InodeId(node.0), node, offset: 0 }, 1, 0).await?;
             }
         }
         if others == Others::Mapped {

@@ -1,13 +1,14 @@
 //! Calls that take the mount's locks and the kernel's in unusual orders all return.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use memmap2::MmapOptions;
-use rustix::fs::copy_file_range;
+use memmap2::{Mmap, MmapOptions};
+use rustix::fs::{IFlags, copy_file_range, ioctl_setflags, major, minor};
+use rustix::io::Errno;
 use rustix::mount::{UnmountFlags, unmount};
 
 use super::mappings::{contents, map, shared_file};
@@ -88,6 +89,50 @@ fn a_hidden_write_succeeds_where_a_copy_has_ended_short() {
     }
     super::hidden_callers::hide_own_calls();
     assert_eq!(here.write_at(b"text", 1 << 20).unwrap(), 4);
+}
+
+/// The kernel opens the file for that call, while it has the inode's lock.
+#[test]
+fn flags_are_refused_just_after_a_copy_or_a_truncation() {
+    let (cluster, source, _) = shared_file(b"hello");
+    let set_flags = |name: &str, edit: &dyn Fn(&File)| {
+        let file = File::create(cluster.path(0, name)).unwrap();
+        file.write_all_at(b"hello", 0).unwrap();
+        edit(&file);
+        assert_eq!(ioctl_setflags(&file, IFlags::NODUMP), Err(Errno::NOTTY));
+    };
+    within_a_minute(&cluster, || {
+        set_flags("copied", &|file| _ = copy_file_range(&source, Some(&mut 0), file, None, 5).unwrap());
+        set_flags("cut", &|file| file.set_len(3).unwrap());
+        super::hidden_callers::hide_own_calls();
+        set_flags("hidden", &|file| file.set_len(3).unwrap());
+    });
+}
+
+/// The kernel locks more pages than one request has. Each `mmap` drops the pages, of which the mount hears nothing.
+#[test]
+fn a_long_read_ahead_gives_way_to_another_machines_writes() {
+    let (cluster, _, there) = shared_file(b"");
+    there.set_len(8 << 20).unwrap();
+    let (here, began) = (File::open(cluster.path(0, "file")).unwrap(), Instant::now());
+    let device = here.metadata().unwrap().dev();
+    fs::write(format!("/sys/class/bdi/{}:{}/read_ahead_kb", major(device), minor(device)), "4096").unwrap();
+    // SAFETY: any bytes will do, and the file never shrinks.
+    let map = || unsafe { Mmap::map(&here) }.unwrap();
+    let (pages, turns) = (map(), || (0..).take_while(|_| began.elapsed() < Duration::from_secs(8)));
+    let work = |thread| {
+        for turn in turns() {
+            if thread == 0 {
+                std::hint::black_box(std::hint::black_box(&pages)[turn % 2 * (3 << 20)]);
+            } else {
+                map();
+                there.write_all_at(b"x", 3 << 19).unwrap();
+                thread::sleep(Duration::from_millis(turn as u64 % 30));
+            }
+        }
+    };
+    within_a_minute(&cluster, || _ = together(2, work));
+    assert_eq!(pages[3 << 19], b'x');
 }
 
 /// A write has its inode's lock while it waits for its process's address space, which a fault on the other mount may have.

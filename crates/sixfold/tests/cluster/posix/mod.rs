@@ -10,6 +10,7 @@ mod contents;
 mod cut_logs;
 mod deadlocks;
 mod directories;
+mod edits;
 mod exerciser;
 mod extra_mount;
 mod fence;

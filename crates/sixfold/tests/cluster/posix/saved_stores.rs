@@ -185,7 +185,9 @@ fn a_munmap_reports_the_stores_that_another_machine_has_overtaken() {
 #[test]
 #[ignore = "known issue: fault-beside-a-hole"]
 fn a_fault_outlives_a_hole_that_has_lost_its_lease() {
-    let (cluster, here, there) = shared_file(b"abc");
+    let (cluster, _, there) = shared_file(b"abc");
+    let [here, punched] = [true, false]
+        .map(|reads| File::options().read(reads).write(!reads).open(cluster.path(0, "file")).unwrap());
     let (puncher, is_over) = (OnceLock::new(), AtomicBool::new(false));
     let turns = || (0..).take_while(|_| !is_over.load(Ordering::Relaxed));
     let load = |_| {
@@ -198,7 +200,7 @@ fn a_fault_outlives_a_hole_that_has_lost_its_lease() {
         scope.spawn(|| {
             puncher.get_or_init(|| rustix::thread::gettid().as_raw_nonzero());
             let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            turns().for_each(|_| fallocate(&here, hole, 1, 1).unwrap());
+            turns().for_each(|_| fallocate(&punched, hole, 1, 1).unwrap());
         });
         let (loader, wait) =
             (scope.spawn(|| turns().try_for_each(load)), format!("/proc/self/task/{}/wchan", puncher.wait()));

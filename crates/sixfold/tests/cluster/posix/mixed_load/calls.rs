@@ -68,6 +68,12 @@ pub(super) struct Mix {
     pub(super) has_signals: bool,
 }
 
+impl Mix {
+    fn may_store(&self) -> bool {
+        self.calls.contains(&Call::Store) || self.calls.contains(&Call::ReadIntoMapping)
+    }
+}
+
 /// A call with its arguments.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Step {
@@ -79,6 +85,7 @@ pub(super) struct Step {
     length: usize,
     /// The file and the offset of the mapping, or of a copy's source.
     other: (usize, usize),
+    may_store: bool,
 }
 
 impl Step {
@@ -88,7 +95,7 @@ impl Step {
         let length = if mix.has_long_calls && rng.u8(..8) == 0 { LONG } else { rng.usize(1..10_000) };
         let mut place = || (rng.usize(..mix.files), rng.usize(..BUSY));
         let ((file, offset), other) = (place(), place());
-        Self { call, through, file, offset, length, other }
+        Self { call, through, file, offset, length, other, may_store: mix.may_store() }
     }
 
     /// Whether the call is only to be repeated, or a local disk could give that error too.
@@ -97,6 +104,7 @@ impl Step {
             Errno::INTR => true,
             Errno::FAULT => matches!(self.call, Call::ReadIntoMapping | Call::WriteFromMapping),
             Errno::AGAIN => self.call == Call::Flock,
+            Errno::OPNOTSUPP => self.call == Call::Punch && self.may_store,
             Errno::NXIO => self.call == Call::Seek,
             _ => false,
         }
@@ -141,8 +149,7 @@ pub(super) struct Caller {
 
 impl Caller {
     pub(super) fn new(mix: &Mix, paths: &[PathBuf]) -> Result<Self> {
-        let may_store = mix.calls.contains(&Call::Store) || mix.calls.contains(&Call::ReadIntoMapping);
-        let files = paths.iter().map(|path| Opened::new(path, may_store)).collect::<Result<_>>()?;
+        let files = paths.iter().map(|path| Opened::new(path, mix.may_store())).collect::<Result<_>>()?;
         Ok(Self { files, buffer: vec![1; LONG], sink: File::create("/dev/null").unwrap() })
     }
 

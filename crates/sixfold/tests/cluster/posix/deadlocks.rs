@@ -114,9 +114,9 @@ fn flags_are_refused_just_after_a_copy_or_a_truncation() {
 fn a_long_read_ahead_gives_way_to_another_machines_writes() {
     let (cluster, _, there) = shared_file(b"");
     there.set_len(8 << 20).unwrap();
-    let (here, began) = (File::open(cluster.path(0, "file")).unwrap(), Instant::now());
-    let device = here.metadata().unwrap().dev();
+    let device = fs::metadata(cluster.path(0, "file")).unwrap().dev();
     fs::write(format!("/sys/class/bdi/{}:{}/read_ahead_kb", major(device), minor(device)), "4096").unwrap();
+    let (here, began) = (File::open(cluster.path(0, "file")).unwrap(), Instant::now());
     // SAFETY: any bytes will do, and the file never shrinks.
     let map = || unsafe { Mmap::map(&here) }.unwrap();
     let (pages, turns) = (map(), || (0..).take_while(|_| began.elapsed() < Duration::from_secs(8)));

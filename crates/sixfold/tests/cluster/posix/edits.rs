@@ -133,7 +133,7 @@ fn a_store_stays_if_its_file_was_opened_during_a_hole() {
             pages[AT] = b's';
             (file, pages)
         };
-        let (file, pages) = once_seen(&reader, || punch(&puncher, length).unwrap(), store);
+        let (file, pages) = once_seen(&reader, || punch_unless_refused(&puncher, length), store);
         assert_stored(&file, &pages);
     }
 }

@@ -43,7 +43,7 @@ Other models then gave each a verdict. A row with several cases has the verdict 
 | local-locks | listed | [`local-locks`](../../docs/known-issues.md#wrong-answers) |
 | torn-hidden-write | listed | [Narrowed](../bugs/mount/killed-mount-tears-a-ring-write.md) to [`torn-unforecast-write`](../../docs/known-issues.md#wrong-answers) |
 | large-calls-not-atomic | no bug | Calls of over 1 MiB are [promised only whole stripes](../../docs/guarantees.md#large-and-scattered-calls) |
-| append-seen-then-missed | listed | [`append-seen-then-missed`](../../docs/known-issues.md#wrong-answers) |
+| append-seen-then-missed | listed | `append-seen-then-missed`, [since fixed](../bugs/mount/append-seen-then-missed.md) |
 | sendfile-sees-a-part | no bug | It [takes no lock](../../docs/guarantees.md#large-and-scattered-calls) on a local disk either |
 | sendfile-zeroes | impossible | Beside an append, [the kernel makes them unasked](../decisions/page-leases.md#the-kernels-limits). Beside a truncation it is [fixed](../bugs/mount/cut-zeroes-a-pipe.md) |
 | paused-mount-stale | listed | [Narrowed](../bugs/mount/silent-mount-serves-old-bytes.md) to [`many-writable-pages`](../../docs/known-issues.md#wrong-answers) |

@@ -2,24 +2,38 @@
 
 **Found by** a model's [recorded check](../../experiments/breaking-the-five-rules.md#not-promised), in 24 of 69,000 calls, and again by [the model of holds](../../decisions/holds.md).
 
-**Cause.** An extension's author got no notice. Its kernel took the size when the writer woke, and until then `sendfile` and asynchronous reads there stopped at the old end.
+**Two causes.** An extension's author got no notice. Its kernel took the size when the writer woke, and until then `sendfile` and asynchronous reads there stopped at the old end.
+And a notice raises each kernel at its own moment, while `SEEK_END` shows the kernel's size and not the one that it has just read.
+
+## The author
 
 | Option | Verdict |
 |---|---|
 | Raise the size before sending the write | The kernel would have a size that the file may never get |
 | Tell the author whenever another holder is told | Free, but a `stat` by path needs no reference, and could still come first |
 | Tell every author | A machine that only writes would pay for nothing |
-| **Tell an author that has the file open to read** | Built |
+| An author that leads the log raises its own kernel, with no message | Would spare a lone writer the round trip. Not built: it is a second way to deliver a notice |
+| **Tell an author that has the file open to read** | Chosen |
 
-**The attempt** is [a patch](../../unfinished/append-seen-then-missed.patch). Before its first extension, such a mount takes the flag `GROWTH`, whose holders hear of their own calls too. It is the bit that 0.2.0 calls `BOUND`, so no message changes.
-It cannot rest on a lease or a lock, since those keep out only others.
+Before its first extension, such a mount takes the flag `GROWTH`, whose holders hear of their own calls too. It cannot rest on a lease or a lock, since those keep out only others.
+The flag has the bit of `BOUND`, which no mount had taken since the fence, so the bounds went.
 
-**Cost.** One round trip before that first extension, and a notice for each. On a busy machine that was within the noise, for writes that took 1.5 to 2.8 ms.
+The first attempt lacked two things. A truncation upwards is an extension too. And a mount dropped all of a file's cached pages at each append of its own, as it does for another's.
 
-**What it leaves.** On simulated kernels a test that looks with `stat` then passed, and one that looks with `SEEK_END` still failed. A notice raises each kernel at its own moment, and that call and `FIONREAD` show the kernel's size.
-To hold a raise back until a seeker has woken would cure only the first.
+## The seeker
 
-**Why it is not in use.** Nobody has tried to break it. It brings notices to a machine that has a file to itself, also during its own truncations. In one run on an overloaded machine, before truncations took turns,
-`truncations_of_a_mapped_file_stall_no_call` and `a_kernel_takes_a_smaller_size_although_its_file_is_being_unlinked` failed with it, and we have not traced why. The first has also failed without it.
+A `SEEK_END` reads again until its kernel's size is no more than the committed one. From then on no raise comes until the seeker has woken.
+We feared that it would starve beside busy appenders, since the next notice leaves at the very commit that answers the read. But the answer leaves first.
+To hold raises back from the start would deadlock: the read can be ordered behind the notice that is held.
 
-**Test.** `a_kernel_has_its_own_append_once_another_machine_has_seen_it`, for the known issue.
+## Cost
+
+One round trip before the first extension, and a notice after each, on a machine that has the file open to read. Writers with `O_WRONLY`, as for `>>`, pay nothing.
+In a crowd the notice is sent anyway. On an overloaded machine, a lone append through `O_RDWR` went from 1.75 and 1.79 ms to 2.38 and 2.36.
+
+## What it leaves
+
+`FIONREAD` sends no request and takes no lock, so it shows a raise at once. Kernels cannot be raised in the same instant, so it can be the first call to show an append, which another kernel still lacks.
+The fence cannot help, since that call does not pass it.
+
+**Tests.** `a_kernel_has_its_own_append_once_another_machine_has_seen_it`, and the three after it.

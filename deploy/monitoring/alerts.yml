@@ -65,11 +65,18 @@ groups:
           summary: "The server at {{ $labels.instance }} has been behind the others for half an hour."
           runbook: A dead disk
       - alert: SixfoldDiskIsDamaged
-        expr: increase(sixfold_store_damaged_fragments_total[1h]) > 0
+        expr: increase(sixfold_store_damaged_fragments_total[1h]) > 0 or sixfold_server_damaged_store > 0
         labels: {severity: warning}
         annotations:
           summary: "Data at {{ $labels.instance }} has failed its checksum. It is rebuilt, but the disk is suspect."
           runbook: A dead disk
+      - alert: SixfoldCopyIsKept
+        expr: sixfold_server_kept_copies > 0
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "The server at {{ $labels.instance }} still has a copy from before a salvage, which keeps the room of deleted files."
+          runbook: Taking a salvage back
       - alert: SixfoldDiskIsSlow
         expr: rate(sixfold_server_flush_seconds_sum[5m]) / rate(sixfold_server_flush_seconds_count[5m]) > 0.1
         for: 10m

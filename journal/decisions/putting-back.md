@@ -1,6 +1,6 @@
 # When a salvage puts a version back
 
-Status: current.
+Status: superseded by [kept-copies](kept-copies.md).
 
 ## The problem
 

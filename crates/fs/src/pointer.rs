@@ -78,12 +78,6 @@ impl Pointer {
         Self { stamp, dir, name: name.clone() }
     }
 
-    /// If an item of `dir` is an entry, the inode that it names and the pointer that matches it.
-    pub fn for_item(dir: InodeId, key: &Key, value: &[u8]) -> Option<(InodeId, Self)> {
-        let (_, name) = position_and_name(key).filter(|_| Family::DirEntry.keys().contains(key))?;
-        DirEntry::decode(value).map(|entry| (entry.inode, Self::to(dir, &name, entry)))
-    }
-
     /// The key of the pointer with this id.
     pub(crate) fn key(id: u64) -> Key {
         Family::Pointer.key(&id.to_be_bytes())

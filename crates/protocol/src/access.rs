@@ -74,6 +74,7 @@ impl Query {
             Self::AntiEntropy
             | Self::Superblock
             | Self::Holdings(_)
+            | Self::KeepCopy(_)
             | Self::Salvage(..)
             | Self::GiveUp(_)
             | Self::Compare(_)

@@ -17,7 +17,7 @@ use crate::inventory::{Page, Scope};
 use crate::ledger::{Lane, LedgerPage};
 use crate::message::{Data, Participation, Space, Surrender, Want};
 use crate::metadata::{AdvisoryLockId, Metadata};
-use crate::salvage::{Plan, Spare, Step};
+use crate::salvage::{KeptCopy, Plan, Step};
 use crate::timing::{HANGS_AFTER, OPEN_REPORTED_WITHIN};
 use crate::{BootId, ClientId, GroupId, InodeId, OpId, ServerId, SetId, Version};
 
@@ -70,10 +70,11 @@ pub enum Query {
     /// Asks for a page of the inodes that a salvage would find. Unlike an inventory, this has the copies that
     /// are in quarantine, and a store that has lost data answers too.
     Holdings(Scope),
+    /// Orders a copy of the server's store. To ask how far that has come, repeat this with the same number.
+    KeepCopy(u64),
     /// Gives the server the plan of a salvage, which begins once all six have it.
     Salvage(Plan),
-    /// Has the server erase its versions of these disputed inodes, and all that is now in its quarantine. Before
-    /// a salvage's last step, it only lets that overwrite what there is no room to keep. Only a server that speaks the third level is asked.
+    /// Has the server erase its versions of these disputed inodes, and all that is now in its quarantine.
     GiveUp(BTreeSet<InodeId>),
     /// Asks a server of another set for its marks of the sender's set, and for its own word.
     Testimony,
@@ -129,6 +130,8 @@ pub enum Answer {
     Health(Box<Health>),
     /// To [`Query::Greet`] and [`Query::Superblock`].
     Greeting(Box<Greeting>),
+    /// To [`Query::KeepCopy`].
+    KeptCopy(KeptCopy),
     /// To [`Query::Testimony`].
     Testimony(Box<Testimony>),
     /// To [`Query::Ledger`].
@@ -242,16 +245,11 @@ pub struct Health {
     pub in_place: Vec<InodeId>,
     /// The inodes that were disputed by peers which are out of its reach now.
     pub heard_disputes: Vec<InodeId>,
-    /// A salvage waits, since it must overwrite this inode and has no room to keep a copy.
-    pub unkept: Option<InodeId>,
-    /// All the versions that it keeps aside, for a salvage's forecast.
-    #[serde(default, skip_serializing)]
-    pub spares: Vec<Spare>,
     /// Inodes whose copies cannot be made to agree. They do not count as behind, and it heals without them.
     pub ruined: u64,
     /// The first [few](NAMED_INODES_MAX) of the inodes that are [beyond repair](Self::count_beyond_repair).
     pub beyond_repair: Vec<InodeId>,
-    /// Copies that count for nothing, because its peers have forgotten the inode or a salvage has decided against them.
+    /// Copies that count for nothing, because its peers have forgotten the inode.
     pub quarantined: u64,
     /// Those of them that it set aside while it had lost data. A salvage does not begin by restoring these.
     pub forgotten: u64,
@@ -267,6 +265,10 @@ pub struct Health {
     pub sessions: u64,
     /// The room on its disk.
     pub space: Space,
+    /// The folders beside its store that hold stores which it has found damaged.
+    pub damaged_stores: Vec<String>,
+    /// Those that hold [kept copies](KeptCopy).
+    pub kept_copies: Vec<String>,
     /// The step that a salvage has reached.
     pub salvage: Option<Step>,
     /// What it lets mounts do.

@@ -4,11 +4,13 @@
 //! [`Plan`]. The forecast that the operator sees and the servers that carry the plan out both use the functions here.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use crate::entry::ReplicaState;
 use crate::generation::{Greeting, Loss, Superblock};
+use crate::inventory::Page;
 use crate::{BootId, InodeId, READ_QUORUM, SET_SIZE, Version, WRITE_QUORUM};
 
 /// How far a salvage has come on one server. Between two pieces of work, each waits for all the others.
@@ -103,9 +105,16 @@ impl Plan {
         Self::new(servers.each_ref().map(role), servers)
     }
 
-    /// By slot, the stores that it does not reject.
-    pub fn kept(&self) -> [bool; SET_SIZE] {
-        self.roles.map(|role| role != Role::Rejected)
+    /// The copies of each inode that is in any of the six stores' pages.
+    pub fn copies_in(&self, pages: &[Page; SET_SIZE]) -> BTreeMap<InodeId, Copies> {
+        let mut all = BTreeMap::new();
+        for (slot, page) in pages.iter().enumerate() {
+            for (&inode, &copy) in &page.inodes {
+                let absent = || Copies(self.roles.map(|role| (role, ReplicaState::default())));
+                all.entry(inode).or_insert_with(absent).0[slot].1 = copy;
+            }
+        }
+        all
     }
 
     fn new(roles: [Role; SET_SIZE], servers: &[Greeting; SET_SIZE]) -> Self {
@@ -148,12 +157,24 @@ pub fn sides(servers: &[Greeting; SET_SIZE]) -> Vec<Vec<usize>> {
     sides
 }
 
+/// What has become of an order for a **kept copy:** a copy of a server's whole store, which it keeps in its data folder until an
+/// operator removes it. Putting those back is the only way to undo a salvage.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub enum KeptCopy {
+    /// The server is working on it.
+    Awaited,
+    /// The copy is whole, in the folder of this name.
+    Made(String),
+    /// There is no copy, for this reason. The server goes on.
+    Failed(String),
+}
+
 /// What a salvage does to one store's copy of an inode, before it brings all six to the newest version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
     /// Nothing.
     Stays,
-    /// The kept stores show the inode to have been deleted, or have never had it. The copy goes into quarantine.
+    /// The kept stores show the inode to have been deleted, or have never had it. The copy is erased.
     WrittenOff,
     /// The copy is on a rejected store, and ends at a version that no kept store has. Such a version must not compete:
     /// four old folders that recover an inode for a reader give its old contents an epoch that outranks the right ones.
@@ -161,31 +182,6 @@ pub enum Fate {
     /// The prepared entries up to this version may have been acknowledged, and are on too few servers for a recovery
     /// to keep them. Once committed, their stripes may be unreadable, which is better than reading as they were before.
     Committed(Version),
-}
-
-/// A second version of an inode that one store keeps aside.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-pub struct Spare {
-    /// The inode.
-    pub inode: InodeId,
-    /// The version that is kept, or zero if the store did not have the inode.
-    pub version: Version,
-    /// By slot, the stores for whose version it has made way.
-    pub outvoted_by: [bool; SET_SIZE],
-    /// It is disputed, and could replace its store's present copy with no loss of a stripe, a name or a later change.
-    pub is_harmless: bool,
-}
-
-impl Spare {
-    /// Whether a salvage puts it back on the store in `slot`. Unless that loses nothing, the operator must have rejected
-    /// all that outvoted it.
-    pub fn comes_back(&self, slot: usize, copies: &Copies) -> bool {
-        let kept = || (0..SET_SIZE).filter(|&slot| copies.0[slot].0 != Role::Rejected);
-        let (role, present) = copies.0[slot];
-        let is_chosen = !kept().any(|slot| self.outvoted_by[slot]);
-        let loses_nothing = self.is_harmless && kept().all(|slot| copies.0[slot].1.last <= present.committed);
-        role != Role::Rejected && (is_chosen || loses_nothing)
-    }
 }
 
 /// The six copies of one inode, by slot. A store that has none, or only a tombstone, has the default state.
@@ -215,11 +211,6 @@ impl Copies {
         self.is_shown_deleted() || self.kept().all(|copy| copy.last == Version::ZERO)
     }
 
-    /// Whether it is gone, and not through a choice of side that a later salvage might take back.
-    pub fn is_gone_on_every_side(&self) -> bool {
-        self.is_shown_deleted() && self.0.iter().all(|(role, _)| *role != Role::Rejected)
-    }
-
     /// A committed inode can have missed one complete store, but not two.
     fn is_shown_deleted(&self) -> bool {
         let lacking = self.whole(|role| role == Role::Complete).filter(|copy| copy.last == Version::ZERO);
@@ -237,25 +228,9 @@ impl Copies {
         (0..SET_SIZE).filter(has_it).count() < READ_QUORUM
     }
 
-    /// By slot, the holders of the version that the salvage keeps, if that is **doubtful:** no store knows it to be committed,
-    /// or more complete stores lack it than can have missed it. The other version may then be the one that was saved.
-    pub fn doubtful_holders(&self) -> Option<[bool; SET_SIZE]> {
-        let version = self.winner();
-        let lacking = self.whole(|role| role == Role::Complete).filter(|copy| copy.last < version);
-        let is_doubtful =
-            lacking.count() > SET_SIZE - WRITE_QUORUM || self.kept().all(|copy| copy.committed < version);
-        let holds = |(role, copy): (Role, ReplicaState)| role != Role::Rejected && copy.last >= version;
-        (is_doubtful && !self.is_gone()).then(|| self.0.map(holds))
-    }
-
     /// The version that the salvage keeps.
     fn winner(&self) -> Version {
         self.kept().map(|copy| copy.committed).chain(self.acknowledged_on_too_few()).max().unwrap_or_default()
-    }
-
-    /// Whether the salvage takes the copy in one slot further than it has committed.
-    pub fn advances(&self, slot: usize) -> bool {
-        self.0[slot].1.committed < self.winner() && self.fate(slot) != Fate::Discarded
     }
 
     /// The newest version that may have been acknowledged, if a recovery would drop it.

@@ -311,17 +311,12 @@ impl Peering {
         new == SET_SIZE - READ_QUORUM && self.losses() == new && self.are_all_peers_in_reach()
     }
 
-    /// Whether a full disk may be rid of what is kept aside. With one server down, the set cannot write without this one.
-    /// So four intact peers are enough, if no store at all is known to have lost data.
-    fn may_free_what_is_aside(&self) -> bool {
-        self.are_all_peers_intact() || self.count_intact_in_reach() >= READ_QUORUM && self.losses() == 0
-    }
-
-    /// The same for the quarantine, which a store that is catching up may also free. It cannot finish without room, and
-    /// erases only what three intact peers lack.
+    /// Whether a full disk may be rid of the copies that expire. With one server down, the set cannot write without this one.
+    /// So four intact peers are enough, if no store at all is known to have lost data, or this one needs room to catch up.
     pub(crate) fn may_free_quarantine(&self) -> bool {
         let is_catching_up = self.loss().is_some() && self.may_catch_up();
-        self.may_free_what_is_aside() || is_catching_up && self.count_intact_in_reach() >= READ_QUORUM
+        self.are_all_peers_intact()
+            || self.count_intact_in_reach() >= READ_QUORUM && (self.losses() == 0 || is_catching_up)
     }
 
     /// Whether a peer has heard the original of this folder go on, after the folder was copied from it. An inode that the
@@ -502,10 +497,6 @@ impl Peering {
             }
             self.written_at = now;
             store.write_superblock(&self.superblock);
-        }
-        // Files that were set aside as damaged may be all that is left of some data, unless the peers have it all.
-        if store.space().free_bytes == 0 && self.may_free_what_is_aside() {
-            store.discard_aside();
         }
     }
 

@@ -18,11 +18,8 @@ use futures::future::{BoxFuture, join_all};
 use sixfold_fs::Client;
 use sixfold_fs::inode::{InodeState, Life};
 use sixfold_fs::ops::{Hold, LapseFileLocks};
-use sixfold_fs::pointer::Pointer;
 use sixfold_fs::transaction::{conclude, resolve_abandoned_if};
 use sixfold_log::recovery::is_in_sync;
-use sixfold_protocol::item::Key;
-use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::query::{Answer, Inspected, Query};
 use sixfold_protocol::timing::{GC_ROUND, GC_STAGGER, SLOW_ENTRY_MAX};
 use sixfold_protocol::{ClientId, InodeId, Instant, OpId, ServerId, WRITE_QUORUM, is_planted};
@@ -206,24 +203,6 @@ impl Collector for GarbageCollector {
 
     fn may_delete(&self, Abandoned { inode, then, now, .. }: &Abandoned) -> bool {
         !now.referenced && stays_nameless(&state(*inode, then), &state(*inode, now))
-    }
-
-    fn may_replace(&self, inode: InodeId, spare: &Metadata, present: &Metadata) -> bool {
-        let [Ok(spare), Ok(present)] = [spare, present].map(|it| InodeState::decode(inode, it)) else {
-            return false;
-        };
-        // A change of names spans several inodes, and to put back only some of them can delete a file.
-        let keeps_names =
-            spare.intents.is_empty() && present.intents.is_empty() && spare.pointers == present.pointers;
-        // A directory's links count its subdirectories too.
-        let names = |links: u32| if inode.is_directory() { links.min(1) } else { links };
-        matches!((spare.life, present.life), (Life::Alive(spare), Life::Alive(present))
-            if keeps_names && names(spare.links) == names(present.links) && spare.ctime >= present.ctime)
-    }
-
-    fn link_in(&self, dir: InodeId, key: &Key, value: &[u8]) -> Option<((InodeId, u64), u64)> {
-        let (inode, Pointer { stamp, .. }) = Pointer::for_item(dir, key, value)?;
-        Some(((inode, stamp.id), stamp.renames))
     }
 
     fn finish<'a>(&'a self, abandoned: &'a Abandoned, views: &'a [View]) -> BoxFuture<'a, u64> {

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use sixfold_protocol::activity::Activity;
 use sixfold_protocol::level::Level;
 use sixfold_protocol::query::{Answer, Health, Query};
 use sixfold_protocol::timing::LEASE_MAX;
@@ -30,20 +29,6 @@ pub(crate) fn run(set: SetId, force: bool, survey: &Survey) -> Result<Duration> 
         heard.len() >= READ_QUORUM,
         "nothing has been changed, because too few servers of set {set} answer"
     );
-    if let Some(inode) = heard.iter().find_map(|(_, it)| it.health.unkept) {
-        eprintln!(
-            "The salvage would overwrite a version of inode {inode}, and every further one that there is no room to \
-             keep. No salvage can bring those back afterwards."
-        );
-        let is_new =
-            |(server, it): &(ServerId, Activity)| (it.levels.newest >= Level::THIRD).then_some(*server);
-        return ask_and_tell(
-            &Vec::from_iter(heard.iter().filter_map(is_new)),
-            BTreeSet::new(),
-            force,
-            survey,
-        );
-    }
     let is_unfinished = |health: &Health| health.loss.is_some() || health.salvage.is_some();
     let unfinished = heard.iter().find(|(_, it)| is_unfinished(&it.health)).map(|(server, _)| *server);
     let (mut servers, mut disputed, mut copies, mut refusal) = (Vec::new(), BTreeSet::new(), 0, None);

@@ -135,9 +135,12 @@ fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>]) -> String {
             line += &format!("; the disk of server {server} hangs or cannot be read");
         }
         let give_up = command(format!("heal --give-up {}", server.set()));
-        if let Some(inode) = health.unkept {
+        if let Some(folder) = health.kept_copies.iter().chain(&health.damaged_stores).next()
+            && health.is_full()
+        {
             line += &format!(
-                "; server {server} cannot keep its version of inode {inode}, so enlarge its disk, or copy its folder and run {give_up}"
+                "; server {server} is full, so enlarge its disk, or move or remove its {}",
+                folder.escape_debug()
             );
         } else if health.is_full() && health.quarantined > 0 {
             line += &format!(

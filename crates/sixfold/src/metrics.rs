@@ -144,6 +144,12 @@ impl Page {
             ("lost_data", "Whether its store is empty, old or damaged", health.loss.is_some().into()),
             ("sync_seconds", "How long its oldest sync has been under way", health.sync_seconds),
             ("quarantined_inodes", "Copies that it keeps aside", health.quarantined),
+            (
+                "damaged_store",
+                "Whether its data folder has a store that was set aside as damaged",
+                (!health.damaged_stores.is_empty()).into(),
+            ),
+            ("kept_copies", "Copies of its store from before salvages", health.kept_copies.len() as u64),
             ("behind_inodes", "Inodes that it knows it has to repair", health.behind),
             ("disputed_inodes", "Inodes of which it keeps a commit that its peers lack", health.disputed),
             ("ruined_inodes", "Inodes whose copies cannot be made to agree", health.ruined),

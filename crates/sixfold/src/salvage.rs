@@ -3,20 +3,19 @@
 //! Until the operator has agreed, the servers are only read. They are then given the very [`Plan`] from which the
 //! forecast was made, and refuse it if any of them has restarted since.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::generation::{Greeting, Loss};
 use sixfold_protocol::inventory::Cursor;
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::{Answer, Health, INSPECT_MAX, Inspected, Query};
-use sixfold_protocol::salvage::{Copies, Fate, Plan, Role, Spare, Step, picture, sides};
+use sixfold_protocol::salvage::{Copies, Fate, KeptCopy, Plan, Role, Step, picture, sides};
 use sixfold_protocol::{DATA_FRAGMENTS, InodeId, SET_SIZE, ServerId, SetId, Version};
 
-use crate::process::confirm;
+use crate::process::{Progress, confirm};
 use crate::survey::{POLL_EVERY, Survey};
 use crate::words::name_servers;
 
@@ -32,7 +31,8 @@ pub(crate) struct Args {
     ///
     /// Every file gets the newest version that any of the kept stores has. Parts of it that are on fewer than four
     /// servers are lost, and reading them fails. The command first says what it would keep and lose, and asks. Put back
-    /// all the newest folders that you can find before you agree.
+    /// all the newest folders that you can find before you agree. Each server then keeps a copy of its store, in a folder
+    /// sixfold-kept.N, with which the salvage can be taken back.
     // Gains a set that works again, at the price of what it forecasts as lost; there is no figure for that. Off because
     // the right folders may yet be found. Turn it on when `status` asks for it. See journal/decisions/salvage.md.
     #[arg(long, value_name = "SET", group = "decision")]
@@ -56,15 +56,20 @@ pub(crate) struct Args {
     // journal/bugs/checks/bugs-found.md.
     #[arg(long, requires = "salvage", conflicts_with = "keep")]
     right_folders: bool,
+    /// Have no server keep a copy of its store first. What the salvage overwrites or erases is then gone for good.
+    // Gains a salvage on a disk that has no room for a second index. Off because the copies are the only way back. Turn it
+    // on once you have copied the folders elsewhere. See journal/decisions/kept-copies.md.
+    #[arg(long, requires = "salvage")]
+    no_copy: bool,
     /// Salvage, or give up, without asking.
     // Gains a salvage that a script can run; nothing was measured. Off because a salvage can lose data for good. Turn
-    // it on once you have read the forecast, and copied the folders. See journal/decisions/salvage.md.
+    // it on once you have read the forecast. See journal/decisions/salvage.md.
     #[arg(long, requires = "decision")]
     force: bool,
 }
 
 /// Returns once all six servers have the plan, which they carry out by themselves. Gives how long the operator
-/// took to answer.
+/// took to answer, and the servers to copy their stores.
 pub(crate) fn begin(args: &Args, survey: &Survey) -> Result<Duration> {
     if let Some(set) = args.give_up {
         return crate::give_up::run(SetId(set), args.force, survey);
@@ -76,18 +81,24 @@ pub(crate) fn begin(args: &Args, survey: &Survey) -> Result<Duration> {
         eprintln!("Set {id} is being salvaged already. Waiting for that to finish.");
         return Ok(Duration::ZERO);
     }
-    // After a salvage of the wrong side the set is sound, and the other side's files are in quarantine.
+    // If most stores have gone back unnoticed the set is sound, and the others have the newer files in quarantine.
     let takes_back =
         |server: ServerId, it: &Health| args.keep.contains(&server.0) && it.quarantined > it.forgotten;
     let health = set.health()?;
     let takes_back = id.servers().zip(&health).any(|(server, it)| takes_back(server, it));
     let is_sound = !health.iter().any(Health::may_need_salvage);
     if is_sound && !takes_back {
+        // Whoever names a side expects a change.
+        ensure!(
+            args.keep.is_empty() || health.iter().all(|it| it.kept_copies.is_empty()),
+            "set {id} is sound, so nothing has been changed. To take a salvage back, first stop its servers, and put \
+             the sixfold-store in each one's sixfold-kept.N in the place of its own"
+        );
         eprintln!("No server of set {id} has lost data, so there is nothing to salvage.");
         return Ok(Duration::ZERO);
     }
     let forecast = set.forecast(args)?;
-    // In a sound set, ordinary repair would spread the copies that leave the quarantine while the salvage wrote them off again.
+    // In a sound set, ordinary repair would spread the copies that leave the quarantine while the salvage erased them.
     if is_sound && (forecast.writes_off_whole || !forecast.plan.roles.contains(&Role::Rejected)) {
         let holders = id.servers().zip(&health).filter(|(_, it)| it.quarantined > it.forgotten);
         bail!(
@@ -104,6 +115,9 @@ pub(crate) fn begin(args: &Args, survey: &Survey) -> Result<Duration> {
             set.forecast(args)?.loses_the_same_as(&forecast),
             "set {id} has changed since that was worked out. Nothing has been changed; run this again"
         );
+    }
+    if !args.no_copy {
+        set.keep_copies()?;
     }
     let waited = asked.elapsed();
     set.hand_over(forecast.plan).map(|()| waited)
@@ -157,14 +171,6 @@ impl Set<'_> {
             writes_off_whole: false,
             losses: Losses::default(),
         };
-        let mut spares = BTreeMap::<InodeId, Vec<(usize, Spare)>>::new();
-        for (slot, health) in health.iter().enumerate() {
-            health
-                .spares
-                .iter()
-                .for_each(|spare| spares.entry(spare.inode).or_default().push((slot, *spare)));
-        }
-        let disputed = BTreeSet::from_iter(health.iter().flat_map(|health| &health.set_aside));
         let mut cursor = Cursor::over_all_buckets();
         while let Some(scope) = cursor.scope() {
             let mut held = self.ask(&Query::Holdings(scope), |answer| match answer {
@@ -172,46 +178,18 @@ impl Set<'_> {
                 _ => None,
             })?;
             cursor.advance(&mut held);
-            let present = |inode| {
-                let copy = |slot: usize| held[slot].inodes.get(&inode).copied().unwrap_or_default();
-                Copies(std::array::from_fn(|slot| (plan.roles[slot], copy(slot))))
-            };
-            let coming_back = |inode| {
-                let spares = spares.get(&inode).into_iter().flatten();
-                spares.filter(move |(slot, spare)| spare.comes_back(*slot, &present(inode)))
-            };
-            let copies = |inode| {
-                let mut copies = present(inode);
-                for &(slot, Spare { version, .. }) in coming_back(inode) {
-                    copies.0[slot].1 =
-                        ReplicaState { committed: version, last: version, ..Default::default() };
-                }
-                copies
-            };
-            let mut inodes = BTreeSet::from_iter(held.iter().flat_map(|page| page.inodes.keys().copied()));
-            inodes.remove(&InodeId::counter(self.id));
-            let mut short = Vec::new();
-            for inode in inodes {
-                let spare = coming_back(inode).next();
-                if spare.is_some() && copies(inode).is_gone() {
-                    forecast.losses.written_off.add(inode);
-                    continue;
-                }
-                // A server of release 0.2.0 lists no spares, and puts a disputed version back without weighing it.
-                if spare.is_some() || disputed.contains(&inode) && !spares.contains_key(&inode) {
-                    forecast.losses.put_back.add(inode);
-                } else if disputed.contains(&inode) {
-                    forecast.losses.left_aside.add(inode);
-                }
-                // A harmless version has the very stripes of the present one.
-                let is_harmless = spare.is_some_and(|(_, spare)| spare.is_harmless);
-                let stripes = if is_harmless { present(inode) } else { copies(inode) };
-                short.extend(forecast.add_unless_short(inode, &copies(inode), &stripes).then_some(inode));
-            }
+            let mut copies = plan.copies_in(&held);
+            copies.remove(&InodeId::counter(self.id));
+            copies.retain(|&inode, copies| forecast.add_unless_short(inode, copies));
+            let short = Vec::from_iter(copies.keys().copied());
             for piece in short.chunks(INSPECT_MAX) {
                 let views = self.inspect(piece)?;
                 for (index, &inode) in piece.iter().enumerate() {
-                    forecast.add_short(inode, &copies(inode), views.each_ref().map(|views| views.get(index)));
+                    forecast.add_short(
+                        inode,
+                        &copies[&inode],
+                        views.each_ref().map(|views| views.get(index)),
+                    );
                 }
             }
         }
@@ -245,6 +223,47 @@ impl Set<'_> {
                 String::from_iter(sides.iter().map(choice))
             ),
         }
+    }
+
+    /// Returns once each server has a copy of its store, however long that takes.
+    fn keep_copies(&self) -> Result<()> {
+        let (order, mut progress) = (Query::KeepCopy(sixfold_transport::random()), Progress::start());
+        let outcomes = loop {
+            let outcomes = self.ask(&order, |answer| match answer {
+                Answer::KeptCopy(outcome) => Some(outcome),
+                _ => None,
+            })?;
+            let awaited =
+                Vec::from_iter(self.id.servers().filter(|it| outcomes[it.slot()] == KeptCopy::Awaited));
+            if awaited.is_empty() {
+                break outcomes;
+            }
+            progress.tell(|| format!("waiting for {} to keep a copy", name_servers(awaited)));
+            thread::sleep(POLL_EVERY);
+        };
+        let (mut made, mut failures) = (BTreeMap::<_, Vec<_>>::new(), String::new());
+        for (server, outcome) in self.id.servers().zip(outcomes) {
+            match outcome {
+                KeptCopy::Made(name) => made.entry(name).or_default().push(server),
+                KeptCopy::Failed(why) => {
+                    failures +=
+                        &format!("server {server} cannot keep a copy of its store: {}; ", why.escape_debug())
+                }
+                KeptCopy::Awaited => {}
+            }
+        }
+        for (name, servers) in made {
+            eprintln!(
+                "The store as it is now is kept in {} on {}.",
+                name.escape_debug(),
+                name_servers(servers)
+            );
+        }
+        ensure!(
+            failures.is_empty(),
+            "{failures}nothing has been salvaged. Make room there, or copy the folders elsewhere and add --no-copy"
+        );
+        Ok(())
     }
 
     /// Waits until every server has begun, so that none can pass for healed before the salvage is over.
@@ -308,12 +327,6 @@ struct Losses {
     written_off: Inodes,
     /// Inodes of which a rejected store has a version that no kept store has.
     discarded: Inodes,
-    /// Inodes of which a kept store puts back a version that it has set aside.
-    put_back: Inodes,
-    /// Disputed inodes of which none does.
-    left_aside: Inodes,
-    /// By the slots of their holders, the inodes whose newest version may not be the one that was saved.
-    doubtful: BTreeMap<[bool; SET_SIZE], Inodes>,
 }
 
 /// A count of inodes, with the first few.
@@ -325,7 +338,7 @@ struct Inodes {
 
 impl Forecast {
     /// Returns true, and leaves the inode to [`add_short`](Self::add_short), if it is a file on too few stores.
-    fn add_unless_short(&mut self, inode: InodeId, copies: &Copies, stripes: &Copies) -> bool {
+    fn add_unless_short(&mut self, inode: InodeId, copies: &Copies) -> bool {
         let holders = copies.0.iter().filter(|(_, copy)| copy.last != Version::ZERO).count();
         if copies.is_gone() {
             self.writes_off_whole |= holders >= DATA_FRAGMENTS;
@@ -335,11 +348,8 @@ impl Forecast {
         if (0..SET_SIZE).any(|slot| copies.fate(slot) == Fate::Discarded) {
             self.losses.discarded.add(inode);
         }
-        if let Some(holders) = stripes.doubtful_holders() {
-            self.losses.doubtful.entry(holders).or_default().add(inode);
-        }
         // A directory has no stripes, so one copy of it is enough.
-        let is_short = stripes.is_short_of_fragments(self.damaged) && !inode.is_directory();
+        let is_short = copies.is_short_of_fragments(self.damaged) && !inode.is_directory();
         self.whole += u64::from(!is_short);
         is_short
     }
@@ -385,8 +395,7 @@ impl fmt::Display for Inodes {
 
 impl fmt::Display for Forecast {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Losses { short_of_fragments, written_off, discarded, put_back, left_aside, doubtful } =
-            &self.losses;
+        let Losses { short_of_fragments, written_off, discarded } = &self.losses;
         writeln!(f, "A salvage of set {} would use its stores like this:", self.set)?;
         for (role, words) in [
             (Role::Complete, "kept, with nothing missing"),
@@ -438,42 +447,13 @@ impl fmt::Display for Forecast {
         writeln!(f, "Files and directories that come back as the kept stores have them: {}.", self.whole)?;
         writeln!(
             f,
-            "Files that come back, but whose latest writes may be unreadable: {short_of_fragments}."
+            "Files that come back, but whatever their latest writes have changed may be unreadable: {short_of_fragments}."
         )?;
-        write!(
-            f,
-            "Files and directories that are taken for deleted, and go into quarantine: {written_off}."
-        )?;
-        for (holders, inodes) in doubtful {
-            let (holders, others): (Vec<_>, Vec<_>) = self.set.servers().partition(|it| holders[it.slot()]);
-            write!(
-                f,
-                "\nFiles and directories that get a version which is only on {}, and may never have been saved: {inodes}. \
-                 The version that it replaces goes into quarantine, and a second salvage with --keep {} brings that back.",
-                name_servers(holders),
-                Vec::from_iter(others.iter().map(ServerId::to_string)).join(",")
-            )?;
-        }
-        if put_back.count > 0 {
-            write!(f, "\nFiles and directories that get back a version which was kept aside: {put_back}.")?;
-        }
-        if left_aside.count > 0 {
-            write!(
-                f,
-                "\nFiles and directories whose disputed version is not put back, since that could destroy data, a name or a \
-                 later change: {left_aside}. They go on without the disputed change, unless another kept store has it. \
-                 That version goes into quarantine."
-            )?;
-        }
+        write!(f, "Files and directories that are taken for deleted, and erased: {written_off}.")?;
         if self.plan.roles.contains(&Role::Rejected) {
             write!(
                 f,
-                "\nFiles and directories whose other version on the rejected stores is overwritten: {discarded}.\n\
-                 Each store first copies them into quarantine. Beyond 5,000, or without room, it waits for you. A kept store \
-                 takes such copies back if all that outvoted them are rejected now. Copy the folders first, unless you are sure.\n\
-                 The quarantine keeps its room. If a rejected store's disk fills, the set serves nobody until you enlarge \
-                 that disk, or erase its quarantine with `sixfold heal --give-up {}`.",
-                self.set
+                "\nFiles and directories whose other version on the rejected stores is overwritten: {discarded}."
             )?;
         }
         Ok(())

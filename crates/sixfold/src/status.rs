@@ -173,16 +173,37 @@ impl Set {
         fitting.map(|server| server.id).collect()
     }
 
+    /// Names the folders that `pick` gives, each with the servers that have it.
+    fn name_folders(&self, pick: impl Fn(&Health) -> Vec<String>) -> Option<String> {
+        let all = BTreeSet::from_iter(self.servers.iter().flat_map(|it| &it.health).flat_map(&pick));
+        let name = |folder: &String| {
+            let servers = self.servers_that(|health| pick(health).contains(folder));
+            format!("{} on {}", folder.escape_debug(), name_servers(servers))
+        };
+        (!all.is_empty()).then(|| Vec::from_iter(all.iter().map(name)).join(" and "))
+    }
+
+    fn advice_on_other_stores(&self) -> impl Iterator<Item = String> {
+        let sure = format!("once set {} is healthy and no file or change is missing", self.id);
+        let damaged = self
+            .name_folders(|it| it.damaged_stores.clone())
+            .map(|folders| format!("check the disks that have damaged a store. Remove {folders} {sure}."));
+        let kept = self.name_folders(|it| it.kept_copies.clone()).map(|folders| {
+            format!("{sure}, remove {folders}. Until then a salvage can be taken back, and deleting older files frees no room.")
+        });
+        damaged.into_iter().chain(kept)
+    }
+
     fn advice_on_room(&self) -> Option<String> {
         let (id, nearly_full) = (self.id, self.servers_that(Health::is_nearly_full));
-        let crowded = self.servers_that(|it| it.is_full() && it.loss == Some(Loss::Damaged));
+        let crowded = self.name_folders(|it| match it.is_full() {
+            true => [&it.damaged_stores[..], &it.kept_copies].concat(),
+            false => Vec::new(),
+        });
         let exhausted = self.servers_that(|health| health.space.exhausted);
         let hoarding = self.servers_that(|it| it.is_full() && it.quarantined > 0);
-        Some(if !crowded.is_empty() {
-            format!(
-                "move any folder sixfold-damaged.N off the disk of {}, where the rebuild has run out of room.",
-                name_servers(crowded)
-            )
+        Some(if let Some(crowded) = crowded {
+            format!("make room by moving {crowded} to another disk, or by removing what you can do without.")
         } else if !exhausted.is_empty() && hoarding.is_empty() {
             format!(
                 "remove whatever else fills the disk of {}, where not even a deletion fits.",
@@ -277,15 +298,6 @@ impl Set {
                 command(format!("heal --give-up {id}"))
             ));
         }
-        let cramped = self.servers_that(|health| health.unkept.is_some());
-        if !cramped.is_empty() {
-            advice.push(format!(
-                "let the salvage of set {id} go on. There is no room on {} for the versions that it replaces, or there are \
-                 over 5,000. Enlarge those disks, or copy their folders and run {}.",
-                name_servers(cramped),
-                command(format!("heal --give-up {id}"))
-            ));
-        }
         let unrepairable = self.servers_that(|health| health.unrepairable > 0);
         if !unrepairable.is_empty() {
             advice.push(format!(
@@ -343,6 +355,7 @@ fn advice(sets: &[Set]) -> Vec<String> {
     }
     advice.extend(sets.iter().filter_map(Set::advice_on_quarantine));
     advice.extend(sets.iter().filter_map(Set::advice_on_room));
+    advice.extend(sets.iter().flat_map(Set::advice_on_other_stores));
     let is_full =
         |set: &Set| set.condition < Condition::ReadOnly && !set.servers_that(Health::is_full).is_empty();
     if let Some(away) = sets.iter().find(|set| set.condition >= Condition::Mending)
@@ -495,14 +508,15 @@ mod tests {
         let addresses: Vec<_> = (1..=SET_SIZE).map(|port| format!("a:{port}")).collect();
         let mut in_sync = Health { finished_pass: 1, ..Health::default() };
         in_sync.space.total_bytes = 1 << 40;
-        let crowded =
+        let mut crowded =
             Health { loss: Some(Loss::Damaged), participation: Participation::LostData, ..in_sync.clone() };
+        crowded.damaged_stores = vec!["sixfold-damaged.2".into()];
         in_sync.space.free_bytes = 1 << 39;
         let mut health = vec![Ok(crowded); 2];
         health.resize(SET_SIZE, Ok(in_sync));
         let report = Report::new(&Volume::new(VolumeId(1), &addresses).unwrap(), health).to_string();
         assert!(
-            report.contains("sixfold-damaged.N off the disk of servers 0, 1")
+            report.contains("moving sixfold-damaged.2 on servers 0, 1 to another disk")
                 && !report.contains("delete some")
         );
     }

@@ -3,6 +3,7 @@
 mod edit_log;
 mod folder;
 mod lsm;
+mod postponed;
 mod tree;
 
 use std::collections::BTreeMap;
@@ -60,6 +61,17 @@ pub enum Cache {
     Bypass,
 }
 
+/// What else takes room in a store's data folder.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct OtherStores {
+    /// The names of the stores that were set aside as damaged.
+    pub damaged: Vec<String>,
+    /// The names of the kept copies.
+    pub kept: Vec<String>,
+    /// Whether any punch has been postponed for a copy.
+    pub has_postponed: bool,
+}
+
 /// Where a store keeps its bytes. Offsets, lengths and the addresses of buffers are multiples of 4 KiB.
 pub trait Disk: Send + Sync + 'static {
     /// The files that exist.
@@ -74,7 +86,7 @@ pub trait Disk: Send + Sync + 'static {
     fn sync(&self, file: FileName) -> io::Result<()>;
     /// Cuts a file that is longer than `length`.
     fn shorten(&self, file: FileName, length: u64) -> io::Result<()>;
-    /// Frees parts of a file, and says whether it now holds nothing.
+    /// Frees parts of a file, and says whether it now holds nothing. That is postponed while a copy shares the file.
     fn punch(&self, file: FileName, ranges: &[Range<u64>]) -> io::Result<bool>;
     /// Deletes a file.
     fn remove(&self, file: FileName) -> io::Result<()>;
@@ -86,10 +98,14 @@ pub trait Disk: Send + Sync + 'static {
     }
     /// Moves all files and the closed index out of the way in one step, beside any that were set aside before.
     fn set_aside(&self) -> io::Result<()>;
-    /// Whether anything has been set aside, and not deleted.
-    fn has_aside(&self) -> io::Result<bool>;
-    /// Deletes all that was set aside.
-    fn discard_aside(&self) -> io::Result<()>;
+    /// The stores that lie beside this one. Only an operator removes them.
+    fn other_stores(&self) -> io::Result<OtherStores>;
+    /// Makes a durable copy of a store to which nobody is writing, and gives its name. It shares the segments before the
+    /// `unfinished` one, and the rest may take up to `room_bytes`.
+    fn keep_copy(&self, unfinished: FileName, room_bytes: u64) -> io::Result<String>;
+    /// Makes the postponed punches in the segments that no copy shares any more. Deletes those before the `unfinished` one
+    /// that then hold nothing.
+    fn punch_postponed(&self, unfinished: FileName) -> io::Result<()>;
     /// The size of the disk, and all that is free on it.
     fn space(&self) -> io::Result<Space>;
     /// How many more files the disk can hold.

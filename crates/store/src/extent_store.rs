@@ -66,6 +66,18 @@ impl ExtentStore {
         start..end
     }
 
+    /// Places nothing more in the segments that have been begun.
+    pub(crate) fn begin_segment(&mut self, dead: &mut Dead) {
+        let end = self.reserve(0, dead).end;
+        self.gathering = Pack::at(end.next_multiple_of(SEGMENT));
+        dead.extend(not_empty(Some(end..self.gathering.end())));
+    }
+
+    /// No span will be written below this address.
+    pub(crate) fn first_unwritten(&self) -> u64 {
+        self.unwritten.keys().next().copied().unwrap_or(self.gathering.end())
+    }
+
     pub(crate) fn poll_pack(&mut self, dead: &mut Dead) -> Option<Pack> {
         let is_small = self.queued.is_empty() && self.gathering.bytes() < SECOND_WRITE_BYTES_MIN;
         if self.writing >= if is_small { 1 } else { WRITES_MAX } {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use crate::checkpoint::Checkpoint;
 use crate::error::Result;
 use crate::extent_store::Pack;
+use crate::kept_copies::{Copying, Look};
 use crate::memtable::Memtable;
 use crate::prefetch::Prefetch;
 use crate::reclaim::Punch;
@@ -16,7 +17,7 @@ use crate::wal_batch::WalBatch;
 
 /// Blocking work for a store. Several jobs may run at once and finish in any order.
 ///
-/// At most one WAL batch, two writes of bulk fragments, two prefetches and eight background jobs are out at a time. The caller must
+/// At most one WAL batch, two writes of bulk fragments, two prefetches and nine background jobs are out at a time. The caller must
 /// not let a background job hold up an [urgent](Self::is_urgent) one.
 pub struct Job {
     storage: Arc<Storage>,
@@ -41,8 +42,8 @@ pub(crate) enum StoreWork {
     Repack(Step),
     Verify(verify::Step),
     Superblock(Box<NumberedSuperblock>),
-    /// Deletes the files that were set aside, because the store needs their room.
-    Discard,
+    Copy(Copying),
+    Look(Box<Look>),
 }
 
 impl Done {
@@ -81,6 +82,11 @@ impl Done {
 }
 
 impl StoreWork {
+    /// Whether it may run while the store is being copied.
+    pub(crate) fn is_read(&self) -> bool {
+        matches!(self, Self::Prefetch(_))
+    }
+
     fn run(&mut self, storage: &Storage) -> Result<()> {
         match self {
             Self::WalBatch(batch) => Ok(batch.write(storage)?),
@@ -98,7 +104,14 @@ impl StoreWork {
                 storage.test_reads();
                 superblock.write(storage.disk(), storage.seed())
             }
-            Self::Discard => Ok(storage.disk().discard_aside()?),
+            Self::Copy(copying) => {
+                copying.run(storage.disk());
+                Ok(())
+            }
+            Self::Look(look) => {
+                look.run(storage.disk());
+                Ok(())
+            }
         }
     }
 }

@@ -20,6 +20,7 @@ mod extent_store;
 mod format;
 mod identity;
 mod job;
+mod kept_copies;
 mod ledger;
 mod lock_keys;
 mod lookup;
@@ -49,7 +50,7 @@ mod wal_batch;
 
 pub use annals::Annals;
 pub use debts::DebtBook;
-pub use disk::{BLOCK, Batch, Cache, Disk, FileName, FolderDisk, Index, Scan};
+pub use disk::{BLOCK, Batch, Cache, Disk, FileName, FolderDisk, Index, OtherStores, Scan};
 pub use error::StoreError;
 pub use format::FORMAT;
 pub use identity::Identity;

@@ -68,7 +68,9 @@ pub(crate) fn recover<T>(
     let open = |blank| resume(Recovered::read(disk.clone(), identity, options, blank)?);
     match open(format.map(|format| with_loss((format == Format::Replacement).then_some(Loss::Empty)))) {
         // The last process has ended between the two steps below.
-        Err(StoreError::Unformatted) if disk.has_aside()? => open(Some(with_loss(Some(Loss::Damaged)))),
+        Err(StoreError::Unformatted) if !disk.other_stores()?.damaged.is_empty() => {
+            open(Some(with_loss(Some(Loss::Damaged))))
+        }
         Err(StoreError::Damaged(why)) => {
             tracing::error!(why, "the store is damaged; setting its files aside and starting empty");
             disk.set_aside()?;

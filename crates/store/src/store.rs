@@ -11,15 +11,17 @@ use sixfold_protocol::inventory::{self, Scope};
 use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::level::Level;
 use sixfold_protocol::message::Space;
+use sixfold_protocol::salvage::KeptCopy;
 use sixfold_protocol::{BootId, FRAGMENT, InodeId, Instant, Version, unless_planted};
 
 use crate::capacity::Capacity;
 use crate::checkpoint::{Checkpoint, Mark};
-use crate::disk::Disk;
+use crate::disk::{Disk, FileName, OtherStores};
 use crate::error::Result;
-use crate::extent_store::ExtentStore;
+use crate::extent_store::{ExtentStore, SEGMENT};
 use crate::format::row;
 use crate::job::{Done, Job, StoreWork};
+use crate::kept_copies::{Copying, KeptCopies};
 use crate::ledger::Ledger;
 use crate::lookup::{Deferred, Lookups};
 use crate::memtable::Memtables;
@@ -76,7 +78,11 @@ pub struct Store {
     level: Level,
     jobs: JobQueue,
     capacity: Capacity,
-    has_discarded_aside: bool,
+    /// Where the checkpoint that has begun puts its fragments, until it has finished.
+    checkpoint_room: Option<u64>,
+    /// How many jobs that may write are out.
+    writing_jobs: usize,
+    kept_copies: KeptCopies,
     stats: Stats,
 }
 
@@ -129,6 +135,7 @@ impl Store {
         let space = storage.disk().space()?;
         let mut store = Self {
             capacity: Capacity::new(space, options.reserve_bytes),
+            kept_copies: KeptCopies::new(storage.disk().other_stores()?),
             storage,
             options: options.for_disk(space.total_bytes),
             verifier: Verifier::new(superblock.notes().is_some_and(|notes| notes.is_unverified)),
@@ -148,7 +155,8 @@ impl Store {
             checkpoint: mark.number,
             level: mark.level,
             jobs: JobQueue::default(),
-            has_discarded_aside: false,
+            checkpoint_room: None,
+            writing_jobs: 0,
             stats: Stats::default(),
         };
         store.reclaimer.handle_checkpoint(mark.freed, mark.extent_store_end);
@@ -492,11 +500,14 @@ impl Store {
         self.superblock.is_probing
     }
 
-    /// Deletes the damaged files that were set aside, for the sake of their room.
-    pub fn discard_aside(&mut self) {
-        if !std::mem::replace(&mut self.has_discarded_aside, true) {
-            self.jobs.push(StoreWork::Discard);
-        }
+    /// Says what has become of an order for a kept copy, and begins one that is new. Nothing is synced while a copy is made.
+    pub fn keep_copy(&mut self, order: u64) -> KeptCopy {
+        self.kept_copies.order(order, self.wal.next_batch())
+    }
+
+    /// What else was in the data folder, a moment ago.
+    pub fn other_stores(&self) -> &OtherStores {
+        self.kept_copies.others()
     }
 
     /// The room for new data, which leaves out the reserve.
@@ -541,6 +552,7 @@ impl Store {
     /// Lets time pass. Call it about every 100 ms.
     pub fn tick(&mut self, now: Instant) {
         self.capacity.measure(&self.storage);
+        self.kept_copies.tick(now);
         let has_changes = self.memtables.active().deltas().len() > 0
             || self.replicas.tombstones().has_fresh()
             || self.scrubber.needs_checkpoint();
@@ -559,6 +571,36 @@ impl Store {
 
     /// The next job. All that has been logged by now shares one sync, so call this after a batch of records.
     pub fn poll_job(&mut self) -> Option<Job> {
+        let work = if self.kept_copies.is_paused() { self.poll_in_pause() } else { self.poll_work() }?;
+        self.writing_jobs += usize::from(!work.is_read());
+        Some(Job::new(self.storage.clone(), work))
+    }
+
+    fn poll_in_pause(&mut self) -> Option<StoreWork> {
+        if let Some(prefetch) = self.replicas.poll_prefetch(&mut self.prefetcher) {
+            return Some(StoreWork::Prefetch(prefetch));
+        }
+        if self.wal.next_batch() == self.kept_copies.last_batch()?
+            && let Some(batch) = self.wal.poll_batch(true, &self.options)
+        {
+            return Some(StoreWork::WalBatch(batch));
+        }
+        (self.writing_jobs == 0).then(|| {
+            self.kept_copies.handle_begun();
+            self.extent_store.begin_segment(self.memtables.dead());
+            let (unfinished, room_bytes) = (self.unfinished_segment(), self.unclaimed().spare_bytes());
+            StoreWork::Copy(Copying { unfinished, room_bytes, outcome: KeptCopy::Awaited })
+        })
+    }
+
+    /// The first segment that may yet be written to.
+    fn unfinished_segment(&self) -> FileName {
+        FileName::Segment(
+            self.extent_store.first_unwritten().min(self.checkpoint_room.unwrap_or(u64::MAX)) / SEGMENT,
+        )
+    }
+
+    fn poll_work(&mut self) -> Option<StoreWork> {
         if self.is_checkpoint_needed() {
             self.begin_checkpoint();
         }
@@ -570,17 +612,20 @@ impl Store {
             self.wal.release(&self.extent_store);
             self.jobs.push(StoreWork::Pack(pack));
         }
-        let work = (self.wal.poll_batch(&self.options).map(StoreWork::WalBatch))
+        (self.wal.poll_batch(false, &self.options).map(StoreWork::WalBatch))
             .or_else(|| self.replicas.poll_prefetch(&mut self.prefetcher).map(StoreWork::Prefetch))
             .or_else(|| self.jobs.pop(&self.extent_store, is_checkpoint_allowed))
             .or_else(|| self.reclaimer.poll_punch().map(StoreWork::Punch))
-            .or_else(|| self.poll_repack())?;
-        Some(Job::new(self.storage.clone(), work))
+            .or_else(|| self.poll_repack())
+            .or_else(|| {
+                Some(StoreWork::Look(Box::new(self.kept_copies.poll_look(self.unfinished_segment())?)))
+            })
     }
 
     /// Takes note of a finished job. A write that found the disk full is kept, and tried again later.
     pub fn handle_done(&mut self, done: Done) -> Result<()> {
         let (work, result) = done.into_parts();
+        self.writing_jobs -= usize::from(!work.is_read());
         match result {
             Ok(()) => self.finish(work)?,
             Err(error) if error.is_full() => {
@@ -630,7 +675,8 @@ impl Store {
             }
             StoreWork::Verify(step) => self.verifier.handle_step(step),
             StoreWork::Superblock(written) => self.superblock.handle_written(*written),
-            StoreWork::Discard => {}
+            StoreWork::Copy(copying) => self.kept_copies.handle_copied(copying),
+            StoreWork::Look(look) => self.kept_copies.handle_look(*look),
         }
         Ok(())
     }
@@ -657,6 +703,7 @@ impl Store {
     /// Takes what a checkpoint needs from every part, at one instant.
     fn freeze(&mut self) -> Checkpoint {
         let room = self.extent_store.reserve(self.memtables.unwritten_bytes(), self.memtables.dead());
+        self.checkpoint_room = Some(room.start).filter(|_| !room.is_empty());
         let memtable = self.memtables.freeze();
         let (changed, tombstones) = self.replicas.begin_checkpoint(memtable.deltas().map(|(inode, _)| inode));
         self.checkpoint += 1;
@@ -693,6 +740,7 @@ impl Store {
     fn finish_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<()> {
         let (extent_store_end, outcome) = (checkpoint.extent_store_end(), checkpoint.into_outcome());
         self.jobs.push(StoreWork::Compact(self.memtables.take_frozen()));
+        self.checkpoint_room = None;
         self.replicas.finish_checkpoint();
         self.scrubber.handle_checkpoint();
         self.repacker.handle_checkpoint(outcome.stranded_bytes);

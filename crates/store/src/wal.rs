@@ -174,9 +174,10 @@ impl Wal {
         self.writing.is_none() && self.gathering.records.is_empty()
     }
 
-    pub(crate) fn poll_batch(&mut self, options: &Options) -> Option<WalBatch> {
-        let is_due =
-            !self.gathering.waiters.is_empty() || self.draining && !self.gathering.records.is_empty();
+    /// If it `is_last` before a pause, the batch need have no record that anybody waits for.
+    pub(crate) fn poll_batch(&mut self, is_last: bool, options: &Options) -> Option<WalBatch> {
+        let is_due = !self.gathering.waiters.is_empty()
+            || (self.draining || is_last) && !self.gathering.records.is_empty();
         if self.writing.is_some() || !is_due {
             return None;
         }

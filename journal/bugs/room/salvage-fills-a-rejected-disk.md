@@ -11,3 +11,5 @@
 **Test.** `a_salvage_that_fills_a_rejected_disk_ends_once_its_quarantine_is_given_up`.
 
 **What is left.** The set serves nobody until the operator acts, and the forecast does not work out whether the room will do.
+
+**Since [kept copies](../../decisions/kept-copies.md),** a salvage has no quarantine, and the copy keeps that room. The way out is to move or remove it: `a_salvage_that_fills_a_rejected_disk_ends_once_its_kept_copy_is_removed`.

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use parking_lot::Mutex;
 use sixfold_protocol::message::Space;
-use sixfold_store::{BLOCK, Batch, Cache, Disk, FileName, Index, Scan, StoreError};
+use sixfold_store::{BLOCK, Batch, Cache, Disk, FileName, Index, OtherStores, Scan, StoreError};
 
 pub use crate::loop_disk::LoopDisk;
 
@@ -55,6 +55,9 @@ struct Drive {
     /// The file that cannot be read, and the `errno` that reading it gives.
     unreadable: Option<(FileName, i32)>,
     capacity: Option<u64>,
+    kept_copies: Vec<Snapshot>,
+    /// The bytes of the blocks that have been punched out, and that a kept copy still has.
+    kept_bytes: u64,
     rows_read: u64,
     deleted_rows_passed: u64,
 }
@@ -148,6 +151,17 @@ impl MemoryDisk {
         *drive = Drive { contents: snapshot.clone(), capacity: drive.capacity, ..Drive::default() };
     }
 
+    /// The copy that the store has last kept of itself.
+    pub fn kept_copy(&self) -> Option<Snapshot> {
+        self.0.lock().kept_copies.last().cloned()
+    }
+
+    /// Removes all such copies, as an operator would.
+    pub fn remove_kept_copies(&self) {
+        let drive = &mut *self.0.lock();
+        (drive.kept_copies, drive.kept_bytes) = Default::default();
+    }
+
     /// How many rows of the index have been looked up or scanned.
     pub fn rows_read(&self) -> u64 {
         self.0.lock().rows_read
@@ -197,7 +211,7 @@ impl Snapshot {
 impl Drive {
     fn space(&self) -> Space {
         let total_bytes = self.capacity.unwrap_or(1 << 40);
-        let free_bytes = total_bytes.saturating_sub(self.contents.file_bytes(|_| true));
+        let free_bytes = total_bytes.saturating_sub(self.contents.file_bytes(|_| true) + self.kept_bytes);
         Space { total_bytes, free_bytes, ..Space::default() }
     }
 
@@ -260,9 +274,14 @@ impl Disk for MemoryDisk {
     }
 
     fn punch(&self, file: FileName, ranges: &[Range<u64>]) -> io::Result<bool> {
-        let mut drive = self.0.lock();
-        let Some(blocks) = drive.contents.files.get_mut(&file) else { return Ok(false) };
-        ranges.iter().for_each(|range| blocks.extract_if(range.clone(), |_, _| true).for_each(drop));
+        let Drive { contents, kept_copies, kept_bytes, .. } = &mut *self.0.lock();
+        let Some(blocks) = contents.files.get_mut(&file) else { return Ok(false) };
+        for range in ranges {
+            for (at, _) in blocks.extract_if(range.clone(), |_, _| true) {
+                let has_it = |copy: &Snapshot| copy.files.get(&file).is_some_and(|it| it.contains_key(&at));
+                *kept_bytes += if kept_copies.iter().any(has_it) { BLOCK } else { 0 };
+            }
+        }
         Ok(blocks.is_empty())
     }
 
@@ -282,11 +301,20 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
-    fn has_aside(&self) -> io::Result<bool> {
-        Ok(false)
+    fn other_stores(&self) -> io::Result<OtherStores> {
+        let kept = (1..=self.0.lock().kept_copies.len()).map(|number| number.to_string()).collect();
+        Ok(OtherStores { kept, ..OtherStores::default() })
     }
 
-    fn discard_aside(&self) -> io::Result<()> {
+    fn keep_copy(&self, _: FileName, room_bytes: u64) -> io::Result<String> {
+        let Drive { contents, kept_copies, .. } = &mut *self.0.lock();
+        let unshared_bytes = contents.file_bytes(|file| !matches!(file, FileName::Segment(_)));
+        room_bytes.checked_sub(unshared_bytes).ok_or(ErrorKind::StorageFull)?;
+        kept_copies.push(contents.clone());
+        Ok(kept_copies.len().to_string())
+    }
+
+    fn punch_postponed(&self, _: FileName) -> io::Result<()> {
         Ok(())
     }
 

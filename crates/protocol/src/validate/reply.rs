@@ -165,7 +165,9 @@ fn data(data: &Data) -> Checked {
 
 fn answer<P: Payloads>(set: SetId, answer: &Answer) -> Checked {
     match answer {
-        Answer::Health(_) | Answer::AntiEntropy(_) | Answer::Done | Answer::Unable => Ok(()),
+        Answer::Health(_) | Answer::AntiEntropy(_) | Answer::KeptCopy(_) | Answer::Done | Answer::Unable => {
+            Ok(())
+        }
         Answer::Probed { boot: _, disk_time: _, sync_age: _, slowest, padding: _ } => ensure(
             slowest.is_none_or(|(peer, lag)| peer.set() == set && lag <= LAG_MAX),
             "a peer's lag is impossible",

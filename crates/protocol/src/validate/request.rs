@@ -80,7 +80,10 @@ impl Validator {
                 .is("a surrendered lease", surrender.client)
                 .and_then(|()| ensure(server.set() == self.set, "a peer is of another set")),
             // A server's credential lies on a machine that all can reach, and no server needs these.
-            Request::Query(_, Query::Salvage(..) | Query::GiveUp(_) | Query::Evict(_)) => sender
+            Request::Query(
+                _,
+                Query::KeepCopy(_) | Query::Salvage(..) | Query::GiveUp(_) | Query::Evict(_),
+            ) => sender
                 .needs(Role::Admin)
                 .and_then(|()| ensure(sender.role == Role::Admin, "a server may neither salvage nor evict")),
             Request::Query(_, asked) => sender.needs(asked.role()).and_then(|()| query(self.set, asked)),
@@ -272,6 +275,7 @@ fn query(set: SetId, query: &Query) -> Checked {
         | Query::Debts(_)
         | Query::Stints { slot: _, back_from: _ }
         | Query::Surrender(_)
+        | Query::KeepCopy(_)
         | Query::Salvage(..) => Ok(()),
         Query::Arrears(debts) => count("the number of debts", debts.len(), PAGE_RECEIPTS_MAX),
         Query::GiveUp(inodes) => count("the number of inodes", inodes.len(), DISPUTED_MAX),

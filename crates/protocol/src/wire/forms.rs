@@ -150,12 +150,14 @@ forms! {
         9 Report(0 usage: Box<Usage>), 10 Activity, 11 Claims(0 inode: InodeId), 12 Evict(0 client: ClientId),
         20 Testimony, 21 Ledger(0 from: (ClientId, u16)), 22 Debts(0 page: DebtsOf), 23 Arrears(0 debts: Vec<OpId>),
         24 Stints { 0 slot: u16, 1 back_from: u32 }, 31 GiveUp(0 disputed: Set<InodeId>),
+        32 KeepCopy(0 order: u64),
         13 Superblock, 14 Holdings(0 scope: Scope), 15 Probe(0 padding: Blob), 16 Surrender(0 surrender: Surrender),
     }
     struct Scope for inventory::Scope { 0 buckets: Vec<u16>, 1 from: Option<InodeId> }
     struct InventoryPage for inventory::Page { 0 inodes: Map<InodeId, ReplicaState>, 1 next: Option<InodeId> }
     enum Step for salvage::Step { 0 Prepare, 1 Run, 2 Settle, 3 Settled, 4 Agreed, 5 Prepared, 6 Done }
     struct Plan for salvage::Plan { 0 roles: [Role; 6], 1 boots: [BootId; 6], 2 timeline: u64 }
+    enum KeptCopy for salvage::KeptCopy { 0 Awaited, 1 Made(0 name: String), 2 Failed(0 reason: String) }
     enum Role for salvage::Role { 0 Complete, 1 Incomplete, 2 Rejected }
     enum Answer for query::Answer {
         0 Health(0 health: Box<Health>), 1 Greeting(0 greeting: Box<Greeting>), 2 AntiEntropy(0 pass: u64),
@@ -164,7 +166,7 @@ forms! {
         7 RecoveryEntry(0 entry: Shared<LogEntry>), 8 Activity(0 activity: Box<Activity>),
         9 Claims(0 claims: Vec<Claim>), 10 Done, 11 Unable,
         20 Testimony(0 testimony: Box<Testimony>), 21 Ledger(0 page: LedgerPage), 22 Debts(0 debts: Vec<OpId>),
-        23 Arrears(0 arrears: Arrears), 24 Stints(0 stints: Vec<Stint>),
+        23 Arrears(0 arrears: Arrears), 24 Stints(0 stints: Vec<Stint>), 32 KeptCopy(0 outcome: KeptCopy),
         12 Probed {
             0 boot: BootId, 1 disk_time: Duration, 2 sync_age: Duration, 3 padding: Blob,
             4 slowest: Option<(ServerId, Duration)>,
@@ -181,14 +183,12 @@ forms! {
         4 unrepairable: u64, 5 disputed: u64, 6 quarantined: u64, 7 repaired_inodes: u64, 8 repaired_bytes: u64,
         9 inodes: u64, 10 files: u64, 11 sessions: u64, 12 space: Space, 13 salvage: Option<Step>,
         14 repairable: u64, 15 short_of_grants: u64, 16 ruined: u64, 17 beyond_repair: Vec<InodeId>, 18 forgotten: u64,
+        60 damaged_stores: Sparse<Vec<String>>, 61 kept_copies: Sparse<Vec<String>>,
         19 sync_seconds: u64, 24 admission: Admission, 25 awaited_set: Option<SetId>,
         #[default] 30 set_aside: Vec<InodeId>, #[default] 31 unreached: Vec<ServerId>, 32 obstacle: Option<String>,
         40 reads_fail: Sparse<bool>, 41 is_left_behind: Sparse<bool>,
-        #[default] 50 spares: Vec<Spare>, #[default] 51 in_place: Vec<InodeId>,
-        52 heard_disputes: Sparse<Vec<InodeId>>, 53 unkept: Option<InodeId>,
-    }
-    struct Spare for salvage::Spare {
-        0 inode: InodeId, 1 version: Version, 2 outvoted_by: [bool; 6], 3 is_harmless: bool,
+        #[default] 51 in_place: Vec<InodeId>,
+        52 heard_disputes: Sparse<Vec<InodeId>>,
     }
 
     struct VolumeId(u64) for id::VolumeId;

@@ -79,7 +79,6 @@ impl Healer {
                 runs = std::array::from_fn(|slot| runs[slot].or(heard[slot]));
             }
             self.end_pass(occasion, &result);
-            self.weigh_disputes().await;
             failing_since = failing_since.or(Some(self.now())).filter(|_| result.is_err());
             let rest = failing_since
                 .map_or(ANTI_ENTROPY_EVERY, |since| rest_after(self.now() - since).max(REST_MIN));

@@ -5,33 +5,27 @@
 //! run no call on it. It also copies all that it has of the inode to an [`Aside`], and is then repaired like any other.
 //!
 //! The dispute is open for just as long as its aside says so. An operator ends it, by giving the aside up or by any salvage.
-//! A salvage puts the aside back if [`Spare::comes_back`], and otherwise leaves it in quarantine, with the versions that it rejects.
+//! A salvage leaves the aside in quarantine.
 //! No aside is erased unasked. At any time it supplies this server's fragment of a stripe that the peers
 //! cannot decode, as they cannot when three right folders return.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::Duration;
 
-use rangemap::RangeMap;
 use sixfold_protocol::entry::{FragmentRange, ReplicaState};
 use sixfold_protocol::generation::Disputed;
 use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::query::DISPUTED_MAX;
-use sixfold_protocol::salvage::{Copies, Plan, Spare};
-use sixfold_protocol::{FRAGMENT, InodeId, Instant, SET_SIZE, Version};
+use sixfold_protocol::{FRAGMENT, InodeId, Instant, Version};
 use sixfold_store::{Aside, Patch, Store, WalRecord};
 
 use super::copy::{lost_stripes, steps};
-use super::repair::has_no_trace;
 use super::{Healer, Result, RetryReason};
 use crate::invariants;
 use crate::node::Local;
 
 /// A store keeps the list of its asides in memory. Beyond this many, a disputed copy stays in place.
 const ASIDES_MAX: usize = DISPUTED_MAX / 2;
-/// How often a salvage looks for the room to keep a copy.
-const ROOM_POLL: Duration = Duration::from_secs(1);
 
 /// The inodes on which clients must run no call.
 #[derive(Default)]
@@ -42,16 +36,9 @@ pub(crate) struct Disputes {
     in_place: BTreeSet<InodeId>,
     /// Those whose commits an operator has given up, until they are erased.
     given_up: BTreeSet<InodeId>,
-    /// By the id of an aside, the state of its inode with which it was last compared, and whether it was harmless.
-    weighed: BTreeMap<InodeId, (ReplicaState, bool)>,
-    spares: Vec<Spare>,
     has_news: bool,
     /// A pass of this run has been through all inodes.
     is_complete: bool,
-    /// The inode for whose copy a salvage awaits room.
-    pub unkept: Option<InodeId>,
-    /// The salvage that an operator has told to go on without such copies.
-    pub overwrites_for: Option<Plan>,
 }
 
 impl Disputes {
@@ -69,10 +56,6 @@ impl Disputes {
 
     pub(crate) fn in_place(&self) -> &BTreeSet<InodeId> {
         &self.in_place
-    }
-
-    pub(crate) fn spares(&self) -> &[Spare] {
-        &self.spares
     }
 
     pub(crate) fn for_peers(&self) -> Disputed {
@@ -130,191 +113,15 @@ impl Healer {
         })
     }
 
-    /// Keeps a copy that the salvage of this `plan` is about to overwrite with the version of the stores `outvoted_by`.
-    /// Without room it waits, until an operator has given such copies up.
-    pub(super) async fn keep_outvoted(
-        &self,
-        inode: InodeId,
-        plan: Plan,
-        outvoted_by: [bool; SET_SIZE],
-    ) -> Result<()> {
-        let aside = Aside { inode, outvoted_by: Some(outvoted_by), ..Aside::default() };
-        let outcome = loop {
-            let ours = self.with_local(|local| Ok(local.copy(inode)?.replica_state))?;
-            if ours.committed == Version::ZERO || ours.partial {
-                break Ok(());
-            }
-            match self.copy_aside(aside, ours).await {
-                Ok(false) | Err(RetryReason::Full) => {}
-                outcome => break outcome.map(drop),
-            }
-            if self.local().backlog().disputes.overwrites_for == Some(plan) {
-                break Ok(());
-            }
-            self.local().backlog().disputes.unkept = Some(inode);
-            self.peers.sleep(ROOM_POLL).await;
-            if self.local().peering().salvage().is_none_or(|(_, followed)| followed != plan) {
-                break Err(RetryReason::Moved);
-            }
-        };
-        self.local().backlog().disputes.unkept = None;
-        outcome
-    }
-
-    /// The inodes of which an aside says that this store lacked them.
-    pub(super) fn absences(&self) -> BTreeSet<InodeId> {
-        self.local().store().asides().values().filter(|it| it.is_absence).map(|it| it.inode).collect()
-    }
-
-    /// Notes that a salvage is about to give this rejected store an inode. If that is taken back, the inode must go again,
-    /// or a mend would let the moves that it knows of win. No data rests on this, so beyond the limit nothing is noted.
-    pub(super) fn keep_absence(
-        &self,
-        inode: InodeId,
-        plan: Plan,
-        absences: &mut BTreeSet<InodeId>,
-    ) -> Result<()> {
-        if absences.len() < ASIDES_MAX && absences.insert(inode) {
-            let aside = Aside { inode, outvoted_by: Some(plan.kept()), is_absence: true, ..Aside::default() };
-            self.with_local(|local| local.add_aside(aside))?;
-        }
-        Ok(())
-    }
-
-    /// Whether an aside has this version of an inode.
-    pub(super) fn has_aside(&self, inode: InodeId, version: Version) -> Result<bool> {
-        self.with_local(|local| {
-            let mut ids = asides_of(local, inode).into_iter();
-            ids.try_fold(false, |has, id| Ok(has || local.copy(id)?.replica_state.committed == version))
-        })
-    }
-
     /// Returns false if the copy is partial, or there is no room for a second.
     async fn copy_aside(&self, aside: Aside, ours: ReplicaState) -> Result<bool> {
         let Some(id) = self.with_local(|local| begin_aside(local, aside))? else { return Ok(false) };
         self.copy_within_store(aside.inode, ours, id).await.map(|()| true)
     }
 
-    /// For a salvage that keeps this store, puts back the asides that its `plan` calls for. Nothing else may have their names
-    /// and attributes.
-    pub(super) async fn put_asides_back(&self, plan: Plan) -> Result<()> {
-        let asides = own_asides(&self.local());
-        for (id, aside) in asides {
-            self.claim(aside.inode).await;
-            let outcome = self.put_back(id, aside, plan).await;
-            self.local().backlog().unclaim(aside.inode);
-            outcome?;
-        }
-        Ok(())
-    }
-
-    async fn comes_back(&self, id: InodeId, aside: Aside, plan: Plan) -> Result<bool> {
-        self.weigh(id, aside).await?;
-        let views = self.inspect_for_salvage(aside.inode).await?;
-        self.with_local(|local| {
-            let ours = local.copy(aside.inode)?.replica_state;
-            let mut copies = Copies(plan.roles.map(|role| (role, ours)));
-            views.iter().for_each(|(peer, view)| copies.0[peer.slot()].1 = view.replica_state);
-            Ok(spare(local, id, aside)?.is_some_and(|spare| spare.comes_back(self.id.slot(), &copies)))
-        })
-    }
-
-    /// Works out what a salvage's forecast must know of the disputes.
-    pub(super) async fn weigh_disputes(&self) {
-        let asides = own_asides(&self.local());
-        for (id, aside) in asides {
-            // One that has changed meanwhile is weighed after the next pass.
-            _ = self.weigh(id, aside).await;
-        }
-        self.local().unless_failed(review_asides);
-    }
-
-    /// Notes whether an aside [is harmless](Spare::is_harmless). One store's fragments decode nothing, so every stripe in
-    /// which it differs would be lost.
-    async fn weigh(&self, id: InodeId, aside: Aside) -> Result<()> {
-        let inode = aside.inode;
-        if !aside.is_disputed {
-            return Ok(());
-        }
-        let (spare, present) =
-            self.with_local(|local| Ok((local.copy(id)?.clone(), local.copy(inode)?.clone())))?;
-        let (kept, ours) = (spare.replica_state, present.replica_state);
-        let is_known = self.local().backlog().disputes.weighed.get(&id).is_some_and(|(at, _)| *at == ours);
-        if !is_known {
-            let is_harmless = !ours.partial
-                && kept.committed > ours.last
-                && self.collector.may_replace(inode, &spare.metadata, &present.metadata)
-                && self.stripe_versions(id, kept).await? == self.stripe_versions(inode, ours).await?
-                && self.has_all_links((id, kept), (inode, ours)).await?;
-            self.local().backlog().disputes.weighed.insert(id, (ours, is_harmless));
-        }
-        Ok(())
-    }
-
-    /// Whether an aside has every link that its directory has now, under the same name or a later one. The mend that follows
-    /// a salvage then finishes each rename, and no file can lose its name.
-    async fn has_all_links(
-        &self,
-        spare: (InodeId, ReplicaState),
-        present: (InodeId, ReplicaState),
-    ) -> Result<bool> {
-        let mut missing = BTreeMap::new();
-        for (id, at) in [present, spare] {
-            let mut keys = Key::all();
-            while keys.start < keys.end {
-                let page = self.items_at(id, at, keys.clone()).await?;
-                for (link, renames) in
-                    page.items.iter().filter_map(|(key, value)| self.collector.link_in(present.0, key, value))
-                {
-                    if id == present.0 {
-                        missing.insert(link, renames);
-                    } else if missing.get(&link) <= Some(&renames) {
-                        missing.remove(&link);
-                    }
-                }
-                keys.start = page.end;
-            }
-        }
-        Ok(missing.is_empty())
-    }
-
     async fn items_at(&self, inode: InodeId, at: ReplicaState, keys: Range<Key>) -> Result<Page> {
         let read = self.while_at(inode, at, |local| local.items(inode, keys))?;
         self.load(read.ok_or(RetryReason::Moved)?).await
-    }
-
-    async fn stripe_versions(&self, inode: InodeId, at: ReplicaState) -> Result<RangeMap<u64, u64>> {
-        let (mut versions, mut next) = (RangeMap::new(), 0);
-        while next < u64::MAX {
-            let read = self.while_at(inode, at, |local| local.extents(inode, next..u64::MAX))?;
-            let (extents, end) = self.load(read.ok_or(RetryReason::Moved)?).await?;
-            let written = extents.into_iter().filter(|it| !it.stripes.is_empty());
-            versions.extend(written.map(|it| (it.stripes, it.version)));
-            next = end;
-        }
-        Ok(versions)
-    }
-
-    async fn put_back(&self, id: InodeId, aside: Aside, plan: Plan) -> Result<()> {
-        let inode = aside.inode;
-        let (kept, ours) =
-            self.with_local(|local| Ok((local.copy(id)?.replica_state, local.copy(inode)?.replica_state)))?;
-        if aside.is_absence && has_no_trace(&ours) || !self.comes_back(id, aside, plan).await? {
-            return Ok(());
-        }
-        let is_harmless = self.local().backlog().disputes.weighed.get(&id) == Some(&(ours, true));
-        if !is_harmless && ours.committed != kept.committed {
-            self.keep_outvoted(inode, plan, plan.kept()).await?;
-        }
-        tracing::warn!(%inode, version = ?kept.committed, "putting back a version that was kept aside");
-        self.while_at(inode, ours, |local| {
-            local.drop_buffer(inode);
-            let promise = (ours.promised > 0).then_some(WalRecord::Promise(ours.promised));
-            let refilling = [WalRecord::Partial].into_iter().chain(promise).filter(|_| !aside.is_absence);
-            let mut records = [WalRecord::Quarantine, WalRecord::Erase].into_iter().chain(refilling);
-            records.try_for_each(|record| local.restate(inode, record))
-        })?;
-        if aside.is_absence { Ok(()) } else { self.copy_within_store(id, kept, inode).await }
     }
 
     /// Fills the empty and partial copy `to` with all of the copy `from`, which must stay `at` that state, and syncs it.
@@ -439,19 +246,7 @@ fn asides_of(local: &Local, inode: InodeId) -> Vec<InodeId> {
     local.store().asides().iter().filter(|(_, aside)| is_wanted(aside)).map(|(id, _)| *id).collect()
 }
 
-/// Gives `None` for an aside that is not finished.
-fn spare(local: &mut Local, id: InodeId, aside: Aside) -> crate::Result<Option<Spare>> {
-    let (version, ours) = (local.copy(id)?.replica_state.committed, local.copy(aside.inode)?.replica_state);
-    let peers = std::array::from_fn(|slot| slot != local.peering().id().slot());
-    Ok((version != Version::ZERO || aside.is_absence).then(|| Spare {
-        inode: aside.inode,
-        version,
-        outvoted_by: aside.outvoted_by.unwrap_or(peers),
-        is_harmless: aside.is_disputed && local.backlog().disputes.weighed.get(&id) == Some(&(ours, true)),
-    }))
-}
-
-/// A salvage decides every dispute. At its end, this erases each aside that has been put back, and leaves the rest in quarantine.
+/// A salvage decides every dispute. At its end, this erases each aside whose version has won, and leaves the rest in quarantine.
 pub(super) fn end_disputes(local: &mut Local) -> crate::Result<()> {
     for (id, aside) in own_asides(local) {
         let (kept, now) = (local.copy(id)?.replica_state.committed, local.copy(aside.inode)?.replica_state);
@@ -467,20 +262,18 @@ pub(super) fn end_disputes(local: &mut Local) -> crate::Result<()> {
 
 /// Notes which disputes are open, and erases the asides that an operator has given up, or that were never finished.
 pub(super) fn review_asides(local: &mut Local) -> crate::Result<()> {
-    let (mut open, mut spares) = (BTreeSet::new(), Vec::new());
-    let asides = own_asides(local);
-    for (&id, &aside) in &asides {
-        let spare = spare(local, id, aside)?;
+    let mut open = BTreeSet::new();
+    for (id, aside) in own_asides(local) {
+        let is_finished = local.copy(id)?.replica_state.committed != Version::ZERO || aside.is_absence;
         let is_over = match aside.is_disputed {
             _ if local.peering().is_choosing() => false,
-            _ if spare.is_none() => !local.backlog().has_work_on(aside.inode),
+            _ if !is_finished => !local.backlog().has_work_on(aside.inode),
             true => local.backlog().disputes.given_up.contains(&aside.inode),
             false => local.backlog().is_quarantine_given_up(),
         };
         if is_over {
             local.log(id, WalRecord::Erase)?;
-        } else if let Some(spare) = spare {
-            spares.push(spare);
+        } else if is_finished {
             open.extend(aside.is_disputed.then_some(aside.inode));
         }
     }
@@ -490,8 +283,7 @@ pub(super) fn review_asides(local: &mut Local) -> crate::Result<()> {
     }
     let disputes = &mut local.backlog().disputes;
     disputes.has_news |= open != disputes.set_aside;
-    (disputes.set_aside, disputes.spares) = (open, spares);
+    disputes.set_aside = open;
     disputes.given_up = &disputes.given_up & &disputes.all();
-    disputes.weighed.retain(|id, _| asides.contains_key(id));
     Ok(())
 }

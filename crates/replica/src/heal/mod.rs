@@ -120,7 +120,6 @@ pub(crate) struct Healer {
     id: ServerId,
     node: Arc<Mutex<ServerState>>,
     peers: Arc<dyn Peers>,
-    collector: Arc<dyn Collector>,
 }
 
 impl Healer {
@@ -131,7 +130,7 @@ impl Healer {
         peers: Arc<dyn Peers>,
         collector: Arc<dyn Collector>,
     ) -> Self {
-        let healer = Self { id, node, peers, collector: collector.clone() };
+        let healer = Self { id, node, peers };
         healer.local().unless_failed(disputes::review_asides);
         healer.spawn(healer.clone().run_anti_entropy());
         healer.spawn(healer.clone().watch_unsettled(collector));

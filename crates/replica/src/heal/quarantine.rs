@@ -6,14 +6,12 @@
 //! Repair restores it if the peers turn out to have the inode after all, and so does a salvage.
 //!
 //! On an intact store such a copy shows as partial, since nobody has confirmed the deletion. But any number of stores can
-//! go back in turn, and a salvage can find a deleted inode on four. So many partial copies would leave too few servers to
-//! tell a client, or the next old store, that the inode is gone. So a salvage, and a store that is known to have lost data,
-//! **write off** the copy: it stays on the disk just as long, but shows as absent, and only a salvage restores it.
+//! go back in turn, and so many partial copies would leave too few servers to tell a client, or the next old store, that the
+//! inode is gone. So a store that is known to have lost data **writes off** the copy: it stays on the disk just as long, but
+//! shows as absent, and only a salvage restores it.
 //!
-//! A salvage restores all that an earlier one wrote off, since that may have kept the wrong side. But stores that went back
-//! in turn have each **forgotten** the same deleted inodes, and those copies would add up to a quorum. So they are no evidence
-//! that an inode exists, and are restored only if it outlives the salvage without them. A salvage that rejects no store
-//! has chosen no side, and so forgets too, unless the store has a dispute.
+//! Stores that went back in turn have each **forgotten** the same deleted inodes, and those copies would add up to a quorum. So
+//! they are no evidence that an inode exists, and a salvage restores them only if it outlives the salvage without them.
 //!
 //! Any copy may be the last, so only an operator has it erased. The exception is what an old folder has forgotten on the word of
 //! peers that have [outlived](crate::peering::Peering::has_outlived) it. That **expires** after a day, while all five peers are
@@ -172,9 +170,7 @@ impl Healer {
                 if matches!(record, WalRecord::Erase) && !Grounds::of(local).is_given_up {
                     views.retain(|(peer, _)| local.peering().has_outlived(*peer));
                 }
-                // A salvage may have too few voters to confirm what it has itself written off.
-                let is_decided = local.peering().is_at(Step::Run) && local.copy(inode)?.is_written_off();
-                if is_decided || is_forgotten(&views) {
+                if is_forgotten(&views) {
                     local.log(inode, record)?;
                 } else {
                     local.backlog().want(inode, false);

@@ -175,7 +175,7 @@ impl Healer {
 
     /// Every copy counts, for the newest may be on a store that has lost others. No lack of a copy counts, because the
     /// salvage has written off the deleted inodes by now.
-    pub(super) async fn inspect_for_salvage(&self, inode: InodeId) -> Result<Vec<View>> {
+    async fn inspect_for_salvage(&self, inode: InodeId) -> Result<Vec<View>> {
         let answers = self.ask_each(&self.others(), Query::Inspect(vec![inode])).await;
         let view = |(peer, answer)| match answer {
             Answer::Inspected(mut copies) => Some((peer, copies.pop()?)),

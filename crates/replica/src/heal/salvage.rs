@@ -1,9 +1,9 @@
 //! The middle step of a salvage, which leaves only one chain of each inode's log in the set.
 //!
 //! The last step gives every server the newest committed version of each inode. Before that, this step gives each copy
-//! the [`Fate`] that follows from the plan which the operator has confirmed.
+//! the [`Fate`] that follows from the plan which the operator has confirmed. It keeps nothing that it replaces, since
+//! each server has a [kept copy](sixfold_protocol::salvage::KeptCopy) of its whole store.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sixfold_protocol::inventory::{Cursor, Page, Scope};
@@ -12,7 +12,6 @@ use sixfold_protocol::salvage::{Copies, Fate, Plan, Role, Step};
 use sixfold_protocol::{InodeId, SET_SIZE, Version, unless_planted};
 use sixfold_store::WalRecord;
 
-use super::repair::has_no_trace;
 use super::{Healer, Result, RetryReason};
 use crate::node::Local;
 use crate::sync_point::SyncPoint;
@@ -43,45 +42,7 @@ impl Healer {
         if held.quarantined > held.forgotten {
             return Ok(());
         }
-        if plan.roles[self.id.slot()] != Role::Rejected {
-            self.put_asides_back(plan).await?;
-        }
-        self.keep_rivals_of_doubtful_versions(plan).await?;
         self.end_step(Step::Prepare, Step::Prepared, plan).await
-    }
-
-    /// A later salvage that rejects the holders brings these back. No peer may have settled yet, since that ends the doubt.
-    async fn keep_rivals_of_doubtful_versions(&self, plan: Plan) -> Result<()> {
-        let (slot, mut cursor) = (self.id.slot(), Cursor::over_all_buckets());
-        while let Some(page) = self.next_copies(&mut cursor, Step::Prepare, plan).await? {
-            for (inode, copies) in page {
-                if let Some(holders) = copies.doubtful_holders().filter(|_| copies.advances(slot))
-                    && !inode.is_counter()
-                    && !self.has_aside(inode, copies.0[slot].1.committed)?
-                {
-                    self.keep_outvoted(inode, plan, holders).await?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    async fn next_copies(
-        &self,
-        cursor: &mut Cursor,
-        step: Step,
-        plan: Plan,
-    ) -> Result<Option<Vec<(InodeId, Copies)>>> {
-        let Some(scope) = cursor.scope() else { return Ok(None) };
-        let mut pages = self.pages_of_all(scope).await?;
-        cursor.advance(&mut pages);
-        self.check_plan(step, plan)?;
-        let copies = |inode| {
-            let copy = |slot: usize| pages[slot].inodes.get(&inode).copied().unwrap_or_default();
-            (inode, Copies(std::array::from_fn(|slot| (plan.roles[slot], copy(slot)))))
-        };
-        let inodes = BTreeSet::from_iter(pages.iter().flat_map(|page| page.inodes.keys().copied()));
-        Ok(Some(inodes.into_iter().map(copies).collect()))
     }
 
     async fn end_step(&self, step: Step, next: Step, plan: Plan) -> Result<()> {
@@ -98,19 +59,13 @@ impl Healer {
         while !self.with_local(|local| Ok(local.peering().has_synced_loss(local.store())))? {
             self.peers.sleep(POLL).await;
         }
-        let (mut cursor, mut absences) = (Cursor::over_all_buckets(), self.absences());
-        while let Some(page) = self.next_copies(&mut cursor, Step::Settle, plan).await? {
-            for (inode, mut copies) in page {
+        let mut cursor = Cursor::over_all_buckets();
+        while let Some(scope) = cursor.scope() {
+            let mut pages = self.pages_of_all(scope).await?;
+            cursor.advance(&mut pages);
+            self.check_plan(Step::Settle, plan)?;
+            for (inode, mut copies) in plan.copies_in(&pages) {
                 self.with_local(|local| restore_if_needed(local, inode, &mut copies, slot))?;
-                if copies.fate(slot) == Fate::Discarded {
-                    self.keep_outvoted(inode, plan, plan.kept()).await?;
-                } else if !plan.kept()[slot]
-                    && has_no_trace(&copies.0[slot].1)
-                    && !copies.is_gone()
-                    && inode.number() > 0
-                {
-                    self.keep_absence(inode, plan, &mut absences)?;
-                }
                 changed += u64::from(self.with_local(|local| settle_copy(local, inode, &copies, slot))?);
             }
         }
@@ -155,8 +110,6 @@ fn restore_if_needed(
 /// Returns whether the copy has changed.
 fn settle_copy(local: &mut Local, inode: InodeId, copies: &Copies, slot: usize) -> crate::Result<bool> {
     let ((role, listed), votes) = (copies.0[slot], local.peering().votes_on(inode));
-    // A disputed version may name the inode, and a later salvage may choose that.
-    let is_a_side = !local.backlog().disputes.is_empty();
     let ours = local.copy(inode)?;
     let record = match copies.fate(slot) {
         // An inventory leaves tombstones out. One on a rejected store would go on to delete the inode on the kept stores.
@@ -166,16 +119,14 @@ fn settle_copy(local: &mut Local, inode: InodeId, copies: &Copies, slot: usize) 
         Fate::WrittenOff if votes && listed.committed == Version::ZERO && !listed.partial => {
             return Ok(false);
         }
-        Fate::WrittenOff if copies.is_gone_on_every_side() && !is_a_side => WalRecord::Forget,
-        Fate::WrittenOff => WalRecord::WriteOff,
+        // Only a copy that is in quarantine may be erased.
+        Fate::WrittenOff => local.restate(inode, WalRecord::WriteOff).map(|()| WalRecord::Erase)?,
         Fate::Discarded => unless_planted!(WalRecord::Discard, "keep-both-sides-of-a-fork", return Ok(false)),
         Fate::Committed(version) if ours.holds(version) => {
             return local.note_committed(inode, version).map(|()| true);
         }
         Fate::Committed(_) | Fate::Stays => return Ok(false),
     };
-    let now = local.now();
-    local.backlog().note_quarantine(now);
     local.drop_buffer(inode);
     local.restate(inode, record).map(|()| true)
 }

@@ -23,8 +23,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, select};
 use futures::{StreamExt, stream};
-use sixfold_protocol::item::Key;
-use sixfold_protocol::metadata::{Life, Metadata};
+use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::{INSPECT_MAX, Inspected};
 use sixfold_protocol::timing::{GC_ROUND, GC_STAGGER};
 use sixfold_protocol::{ClientId, InodeId, Instant, Version, WRITE_QUORUM, unless_planted};
@@ -55,13 +54,6 @@ pub trait Collector: Send + Sync {
 
     /// Whether that work deletes the inode, unless a peer knows it to be open.
     fn may_delete(&self, abandoned: &Abandoned) -> bool;
-
-    /// Whether a copy with the metadata `spare` may take the place of the `present` one: it changes no name of its own, and the
-    /// present one was not changed after it.
-    fn may_replace(&self, inode: InodeId, spare: &Metadata, present: &Metadata) -> bool;
-
-    /// If an item of `dir` is an entry: the inode that it names with the id of that link, and how often the link has been renamed.
-    fn link_in(&self, dir: InodeId, key: &Key, value: &[u8]) -> Option<((InodeId, u64), u64)>;
 
     /// Finishes that work by ordinary operations, and returns how many succeeded. What fails is found again. This
     /// server's copy is up to date, and `views` has those of at least four peers.

@@ -47,12 +47,10 @@ impl ServerState {
             Query::Holdings(scope) => {
                 return self.list(Lister { link, serial, with_quarantined: true }, scope);
             }
+            Query::KeepCopy(order) => Answer::KeptCopy(self.store.keep_copy(order)),
             Query::Salvage(plan) if self.peering.agree_to(plan) => Answer::Done,
             Query::Salvage(_) => Answer::Unable,
-            Query::GiveUp(_) if self.peering.is_choosing() => {
-                self.shard.backlog.disputes.overwrites_for = self.peering.salvage().map(|(_, plan)| plan);
-                Answer::Done
-            }
+            Query::GiveUp(_) if self.peering.is_choosing() => Answer::Unable,
             Query::GiveUp(disputed) => {
                 self.shard.backlog.give_up(&disputed);
                 self.heard_disputes.give_up(&disputed);

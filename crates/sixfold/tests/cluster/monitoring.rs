@@ -254,7 +254,6 @@ fn the_critical_alert_fires_whenever_a_set_has_fewer_than_five_servers_and_only_
 }
 
 #[test]
-#[ignore = "known issue: damaged-index-raises-no-alert"]
 fn a_damaged_index_raises_an_alert_although_it_has_healed_before_any_scrape() {
     let up = format!("--mounts 0 --metrics-port {FIRST_PORT}");
     let cluster = Cluster::up(&format!("--sets 1 {up}"));

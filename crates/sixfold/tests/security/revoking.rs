@@ -270,7 +270,9 @@ fn a_servers_credential_can_neither_evict_nor_salvage() {
         disputed: Default::default(),
         superblock: Default::default(),
     });
-    for query in [Query::Evict(ClientId(1)), Query::Salvage(Plan::for_right_folders(&greetings))] {
+    for query in
+        [Query::Evict(ClientId(1)), Query::KeepCopy(1), Query::Salvage(Plan::for_right_folders(&greetings))]
+    {
         let thief =
             Connection::start(&cluster.access(Role::Server(ServerId(1))), Options::default()).unwrap();
         let client = thief.client().clone();

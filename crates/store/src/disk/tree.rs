@@ -44,12 +44,23 @@ fn open_all(folder: &Path) -> io::Result<Vec<File>> {
     Ok(files)
 }
 
-/// Gives each file in a tree a second name, in a new tree.
-pub(super) fn link(from: &Path, to: &Path) -> io::Result<()> {
+/// Makes the folders of a tree anew at `to`, and gives each file with its new path to `place`. The index's library deletes
+/// the files that it has replaced at any moment, so one that has gone is left out.
+pub(super) fn mirror(
+    from: &Path,
+    to: &Path,
+    place: &mut impl FnMut(&Path, &Path) -> io::Result<()>,
+) -> io::Result<()> {
     fs::create_dir(to)?;
     for entry in fs::read_dir(from)? {
         let (entry, to) = entry.map(|entry| (entry.path(), to.join(entry.file_name())))?;
-        if entry.is_dir() { link(&entry, &to)? } else { fs::hard_link(entry, to)? }
+        if entry.is_dir() {
+            mirror(&entry, &to, place)?;
+        } else if let Err(error) = place(&entry, &to)
+            && entry.try_exists()?
+        {
+            return Err(error);
+        }
     }
     Ok(())
 }

@@ -29,13 +29,13 @@ fn files(folder: &Path) -> Vec<PathBuf> {
     paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
 }
 
-fn contents(folder: &TempDir) -> BTreeMap<PathBuf, Vec<u8>> {
-    files(folder.path()).into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+pub(crate) fn contents(folder: impl AsRef<Path>) -> BTreeMap<PathBuf, Vec<u8>> {
+    files(folder.as_ref()).into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
 }
 
-fn extent_store_bytes(folder: &TempDir) -> u64 {
+pub(crate) fn extent_store_bytes(folder: impl AsRef<Path>) -> u64 {
     let segments =
-        files(folder.path()).into_iter().filter(|path| path.to_string_lossy().contains("extents-"));
+        files(folder.as_ref()).into_iter().filter(|path| path.to_string_lossy().contains("extents-"));
     segments.map(|path| path.metadata().unwrap().blocks() * 512).sum()
 }
 

@@ -4,6 +4,7 @@ mod bounds;
 mod faults;
 mod folder;
 mod forgery;
+mod kept_copies;
 mod levels;
 mod losses;
 mod model;

@@ -272,62 +272,6 @@ fn a_disputed_version_that_is_still_in_place_destroys_no_later_write() {
     assert_eq!(read(&mut farm, file), Ok(Some(NEW[0])));
 }
 
-#[test]
-fn a_salvage_overwrites_no_version_that_it_cannot_keep_until_that_is_given_up() {
-    for is_given_up in [false, true] {
-        let mut farm = Farm::new(0);
-        let (file, old) = (make_large(&mut farm, "large"), farm.folders());
-        farm.make(async move |client| client.set_xattr(file, "user.a".into(), LATER, None).await);
-        put_in(&mut farm, &old, 0..4);
-        (4..SET_SIZE).for_each(|server| farm.world.drive(server).leave_only(8 << 20));
-        start(&mut farm, 0..SET_SIZE);
-        farm.salvage_with(|greetings| Plan::keeping(&[0, 1, 2, 3], greetings));
-        if is_given_up {
-            assert_eq!(farm.world.server(4).health().unkept, Some(file));
-            farm.give_up();
-        }
-        (4..SET_SIZE).for_each(|server| farm.world.drive(server).leave_only(1 << 30));
-        farm.pass(60 * SECOND);
-        assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
-        farm.salvage_with(|greetings| Plan::keeping(&[4, 5], greetings));
-        let mount = farm.mount();
-        let kept = farm.answer(mount, async move |client| client.xattr(file, "user.a".into()).await);
-        assert_eq!(kept.ok(), (!is_given_up).then_some(LATER));
-    }
-}
-
-#[test]
-fn a_salvage_that_is_taken_back_leaves_nothing_that_only_the_wrong_side_had() {
-    let mut farm = Farm::new(0);
-    let show = farm.make(async |client| create(&client, ROOT, "show", Kind::Directory).await);
-    let right = farm.folders();
-    let other = farm.make(async |client| {
-        let other = create(&client, ROOT, "other", Kind::Directory).await?;
-        client.rename(ROOT, "show".into(), other, "show".into(), Rename::Replace).await.map(|_| other)
-    });
-    put_in(&mut farm, &right, 0..4);
-    start(&mut farm, 0..SET_SIZE);
-    for (kept, parent, count) in [(&[4, 5][..], other, 2), (&[0, 1, 2, 3], ROOT, 1), (&[4, 5], other, 2)] {
-        farm.salvage_with(|greetings| Plan::keeping(kept, greetings));
-        let names = farm.make(super::restores::names);
-        assert!(names[&show] == [(parent, "show".into())] && names.len() == count, "{kept:?}: {names:?}");
-    }
-}
-
-#[test]
-fn a_salvage_can_be_taken_back_before_the_third_level() {
-    let mut farm = Farm::unseeded();
-    farm.world.begin_upgrade();
-    farm.pass(10 * SECOND);
-    let (file, old) = (farm.make_named("file"), farm.folders());
-    farm.make(async move |client| client.set_xattr(file, "user.a".into(), LATER, None).await);
-    put_in(&mut farm, &old, 0..4);
-    start(&mut farm, 0..SET_SIZE);
-    farm.salvage_with(|greetings| Plan::keeping(&[0, 1, 2, 3], greetings));
-    farm.salvage_with(|greetings| Plan::keeping(&[4, 5], greetings));
-    assert_eq!(farm.make(async move |client| client.xattr(file, "user.a".into()).await), LATER);
-}
-
 /// These servers get folders with a large file that has been deleted, and have no room for the one that has followed it.
 fn with_crowded_old_folders(servers: Range<NodeId>) -> (Farm, InodeId) {
     let mut farm = Farm::new(0);
@@ -350,31 +294,6 @@ fn old_disks_free_their_quarantine_to_catch_up_with_four_intact_peers() {
         assert_eq!(farm.world.server(0).health().loss, None);
         farm.make_named("more");
     }
-}
-
-#[test]
-fn a_salvage_that_fills_a_rejected_disk_ends_once_its_quarantine_is_given_up() {
-    let (mut farm, file) = with_crowded_old_folders(0..2);
-    // No repair begins before the plan has come.
-    (0..SET_SIZE).for_each(|server| farm.world.start(server));
-    farm.pass(SECOND);
-    farm.salvage_with(|greetings| Plan::keeping(&[2, 3, 4, 5], greetings));
-    let health = farm.world.server(0).health();
-    assert!(health.salvage.is_some() && health.quarantined > 0, "{health:?}");
-    farm.give_up();
-    farm.await_health().unwrap();
-    assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
-}
-
-#[test]
-#[ignore = "known issue: salvage-fills-a-rejected-disk"]
-fn the_servers_finish_a_salvage_that_fills_a_rejected_disk() {
-    let (mut farm, file) = with_crowded_old_folders(0..2);
-    (0..SET_SIZE).for_each(|server| farm.world.start(server));
-    farm.pass(SECOND);
-    farm.salvage_with(|greetings| Plan::keeping(&[2, 3, 4, 5], greetings));
-    farm.await_health().expect("the salvage has not ended");
-    assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
 }
 
 fn with_lost_write() -> (Farm, InodeId) {
@@ -420,38 +339,4 @@ fn a_dispute_that_was_heard_with_no_block_free_outlasts_a_restart_without_its_ho
     (0..HOLDER).for_each(|server| farm.world.drive(server).leave_only(1 << 30));
     start(&mut farm, 0..HOLDER);
     assert!(read(&mut farm, file).is_err(), "a new mount has read older bytes");
-}
-
-#[test]
-#[ignore = "known issue: give-up-means-two-things"]
-fn giving_up_the_quarantine_lets_no_salvage_overwrite_a_version() {
-    let (mut farm, file) = with_cramped_salvage();
-    farm.give_up();
-    assert_eq!(attribute_after_taking_back(&mut farm, file), Some(LATER), "the version is gone");
-}
-
-/// The salvage waits, since the rejected stores have no room to keep their version of the file.
-fn with_cramped_salvage() -> (Farm, InodeId) {
-    let mut farm = Farm::new(0);
-    let (file, old) = (make_large(&mut farm, "large"), farm.folders());
-    farm.make(async move |client| client.set_xattr(file, "user.a".into(), LATER, None).await);
-    put_in(&mut farm, &old, 0..4);
-    (4..SET_SIZE).for_each(|server| farm.world.drive(server).leave_only(8 << 20));
-    start(&mut farm, 0..SET_SIZE);
-    farm.salvage_with(|greetings| Plan::keeping(&[0, 1, 2, 3], greetings));
-    assert_eq!(farm.world.server(4).health().unkept, Some(file));
-    (farm, file)
-}
-
-fn enlarge_rejected_disks(farm: &mut Farm) {
-    (4..SET_SIZE).for_each(|server| farm.world.drive(server).leave_only(1 << 30));
-    farm.pass(60 * SECOND);
-}
-
-fn attribute_after_taking_back(farm: &mut Farm, file: InodeId) -> Option<Bytes> {
-    enlarge_rejected_disks(farm);
-    assert_eq!(read(farm, file), Ok(Some(OLD[0])));
-    farm.salvage_with(|greetings| Plan::keeping(&[4, 5], greetings));
-    let mount = farm.mount();
-    farm.answer(mount, async move |client| client.xattr(file, "user.a".into()).await).ok()
 }

@@ -224,14 +224,12 @@ fn a_salvage_takes_fragments_from_a_forgotten_copy_of_a_file_that_it_keeps() {
 }
 
 #[test]
-fn an_operator_can_give_up_all_that_a_salvage_has_rejected() {
+fn a_salvage_leaves_nothing_in_a_store_that_it_has_decided_against() {
     let mut scene = Scene::new(0);
     scene.farm.make_named("new");
     scene.write(NEW);
     scene.put_in(&scene.old.clone(), 0..4);
     scene.keep(&[0, 1, 2, 3]);
-    assert!(scene.farm.world.server(5).health().quarantined > 1);
-    scene.farm.give_up();
     let [peer, health] = [0, 5].map(|server| scene.farm.world.server(server).health());
     assert!(health.quarantined == 0 && health.inodes == peer.inodes, "{health:?}");
     scene.assert_reads(&OLD);
@@ -263,8 +261,9 @@ fn a_salvage_of_the_wrong_side_can_be_taken_back_long_afterwards() {
         scene.farm.make(async move |client| client.set_xattr(file, "user.a".into(), LINE, None).await);
         let right = scene.farm.folders();
         scene.put_in(&scene.old.clone(), 0..3);
-        scene.keep(&[0, 1, 2]);
+        let copies = scene.farm.salvage_keeping(&[0, 1, 2]);
         scene.farm.pass(90 * SECOND);
+        scene.farm.restart_on(&copies);
         scene.put_in(&right, 2..3);
         scene.keep(&[3, 4, 5]);
         let mount = scene.farm.mount();
@@ -338,8 +337,9 @@ fn a_salvage_keeps_a_stripe_over_which_a_write_was_half_sent() {
         scene.farm.pass(SECOND);
         send_only_to(&mut scene, mount, reached);
         scene.put_in(&scene.old.clone(), 0..3);
-        scene.keep(&[0, 1, 2, 3, 4, 5]);
+        let copies = scene.farm.salvage_keeping(&[0, 1, 2, 3, 4, 5]);
         scene.assert_hides_no_loss();
+        scene.farm.restart_on(&copies);
         scene.keep(others);
         scene.assert_reads(&OLD);
     }

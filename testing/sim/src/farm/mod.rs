@@ -13,6 +13,7 @@ mod hard_waits;
 mod holes;
 mod hostile_writers;
 mod inode_numbers;
+mod kept_copies;
 mod last_copies;
 mod limping;
 mod lock_moves;

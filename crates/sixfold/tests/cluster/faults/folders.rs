@@ -339,6 +339,21 @@ fn a_store_that_heal_has_called_healed_is_intact_after_a_crash() {
     assert_files(&cluster, &["new"]);
 }
 
+/// Takes each server's last salvage back, as the manual says.
+fn put_kept_copies_back(cluster: &Cluster) {
+    cluster.dev("down").succeeded();
+    for data in (0..6).map(|server| cluster.data(server)) {
+        let kept = |number: usize| data.join(format!("sixfold-kept.{number}"));
+        let last = (1..10).rfind(|&number| kept(number).exists()).unwrap();
+        fs::create_dir(kept(last + 1)).unwrap();
+        fs::rename(data.join("sixfold-store"), kept(last + 1).join("sixfold-store")).unwrap();
+        fs::rename(kept(last).join("sixfold-store"), data.join("sixfold-store")).unwrap();
+        fs::remove_dir(kept(last)).unwrap();
+    }
+    cluster.dev("start --servers");
+    await_stop(cluster);
+}
+
 fn await_stop(cluster: &Cluster) {
     eventually("the set stops", || {
         String::from_utf8_lossy(&cluster.tool("status").output.stdout).contains("is stopped")
@@ -346,13 +361,13 @@ fn await_stop(cluster: &Cluster) {
 }
 
 /// Asks for a salvage as a script would, without `--force`. Returns how many inodes would stay whole, lose writes, and
-/// go into quarantine. Besides the files, those can be inodes that a mount had prepared for its next create.
+/// be erased. Besides the files, those can be inodes that a mount had prepared for its next create.
 fn forecast(cluster: &Cluster, flags: &str) -> [u64; 3] {
     let ran = cluster.tool(&format!("heal --salvage 0 {flags}"));
     let text = String::from_utf8(ran.output.stderr.clone()).unwrap();
     eprintln!("{text}");
     ran.failed_with(&["nothing has been changed", "--force"]);
-    ["have them: ", "unreadable: ", "quarantine: "].map(|label| {
+    ["have them: ", "unreadable: ", "erased: "].map(|label| {
         let count = text.split_once(label).unwrap().1.split([' ', '.']).next().unwrap();
         if count == "none" { 0 } else { count.parse().unwrap() }
     })
@@ -408,16 +423,16 @@ fn a_second_salvage_does_not_choose_a_side_and_brings_back_what_four_right_folde
 }
 
 #[test]
-fn what_a_salvage_of_the_wrong_side_takes_for_deleted_comes_back_from_quarantine() {
+fn what_a_salvage_of_the_wrong_side_takes_for_deleted_comes_back_from_the_kept_copies() {
     let cluster = cluster_salvaged_without_its_right_folders();
     swap(&cluster, &[0, 1, 2], "salvaged", "right");
     await_stop(&cluster);
     cluster.tool("heal --salvage 0 --keep 3,4,5 --force --wait 120").succeeded();
     assert_files(&cluster, &["old"]);
-    // The mount is a new one, so it asks for inode numbers. Those of the files in quarantine must not be among them.
     write_files(&cluster, "later");
 
-    // Three folders alone cannot decode the new files. The fourth fragment has to come out of the quarantine.
+    // Three folders alone cannot decode the new files. The fourth fragment has to come out of a kept copy.
+    put_kept_copies_back(&cluster);
     swap(&cluster, &[3, 4, 5], "salvaged", "right");
     await_stop(&cluster);
     assert!(matches!(forecast(&cluster, "--keep 3,4,5"), [(41..), 0, _]));
@@ -431,7 +446,7 @@ fn is_there(cluster: &Cluster, inode: InodeId) -> bool {
     connection.block_on(async move { client.stat(inode).await.is_ok() })
 }
 
-/// A cluster whose first four servers have the new files in quarantine, and one of those that somebody has looked for.
+/// A cluster whose first four servers have the new files only in their kept copies, and one of those that somebody has looked for.
 fn cluster_salvaged_on_the_wrong_side() -> (Cluster, InodeId) {
     let cluster = cluster_salvaged_without_its_right_folders();
     swap(&cluster, &[0, 1, 2, 3], "salvaged", "right");
@@ -439,36 +454,34 @@ fn cluster_salvaged_on_the_wrong_side() -> (Cluster, InodeId) {
     let said = cluster.tool("heal --salvage 0 --keep 4,5 --force --wait 120");
     let forecast = String::from_utf8_lossy(&said.output.stderr).into_owned();
     said.succeeded();
-    let named =
-        forecast.split_once("go into quarantine").unwrap().1.split_once("by inode number: ").unwrap().1;
+    let named = forecast.split_once("and erased").unwrap().1.split_once("by inode number: ").unwrap().1;
     let lost = InodeId(named.split(',').next().unwrap().parse().unwrap());
     assert!(!is_there(&cluster, lost));
     (cluster, lost)
 }
 
 #[test]
-fn what_a_salvage_has_rejected_stays_until_an_operator_gives_it_up() {
+fn what_a_salvage_has_rejected_stays_until_an_operator_removes_it() {
     let (cluster, _) = cluster_salvaged_on_the_wrong_side();
-    let is_kept = || String::from_utf8_lossy(&cluster.tool("status").output.stdout).contains("--give-up 0");
-    cluster.tool("heal --give-up 0").failed_with(&["would be erased", "nothing has been changed", "--force"]);
-    assert!(is_kept());
+    let says = |words| String::from_utf8_lossy(&cluster.tool("status").output.stdout).contains(words);
     cluster.tool("heal --give-up 0 --force --wait 120").succeeded();
-    eventually("the quarantine is empty", || !is_kept());
+    assert!(says("sixfold-kept.1 on servers 0, 1, 2, 3, 4, 5 and sixfold-kept.2 on servers 4, 5"));
+    for (server, number) in (0..6).map(|server| (server, 1)).chain([(4, 2), (5, 2)]) {
+        fs::remove_dir_all(cluster.data(server).join(format!("sixfold-kept.{number}"))).unwrap();
+    }
+    eventually("no copy is named", || !says("sixfold-kept"));
+    assert_files(&cluster, &["old"]);
 }
 
 #[test]
-fn the_forecast_of_a_take_back_names_the_later_write_that_it_overwrites() {
+fn a_forecast_names_the_later_write_that_it_overwrites() {
     let cluster = cluster_with_old_copies(&[0, 1, 2]);
     let inode = fs::metadata(cluster.path(0, "old0")).unwrap().ino();
     fs::write(cluster.path(0, "old0"), "right").unwrap();
     cluster.tool("heal --wait 120").succeeded();
     swap(&cluster, &[0, 1, 2], "right", "old");
     await_stop(&cluster);
-    cluster.tool("heal --salvage 0 --keep 0,1,2 --force --wait 120").succeeded();
-    cluster.crash_and_remount(0);
-    fs::write(cluster.path(0, "old0"), "later").unwrap();
-    cluster.tool("heal --wait 120").succeeded();
-    let said = cluster.tool("heal --salvage 0 --keep 3,4,5");
+    let said = cluster.tool("heal --salvage 0 --keep 0,1,2");
     let said = String::from_utf8_lossy(&said.output.stderr);
     let line = said.lines().find(|line| line.contains("is overwritten")).expect(&said);
     assert!(line.split([' ', ',', ')']).any(|word| word == inode.to_string()), "{said}");
@@ -477,21 +490,20 @@ fn the_forecast_of_a_take_back_names_the_later_write_that_it_overwrites() {
 #[test]
 fn files_show_again_after_a_salvage_is_taken_back_at_the_second_try() {
     let (cluster, lost) = cluster_salvaged_on_the_wrong_side();
+    put_kept_copies_back(&cluster);
     cluster.tool("heal --salvage 0 --keep 0,1,2,3 --force --wait 0");
-    // By then the files have left the quarantine.
     std::thread::sleep(Duration::from_secs(3));
     cluster.tool("heal --salvage 0 --keep 0,1,2,3 --force --wait 30");
     assert!(is_there(&cluster, lost), "a file that has come back still shows as deleted");
 }
 
 #[test]
-fn a_salvage_of_the_wrong_side_can_be_taken_back_with_no_change_of_folders() {
+fn a_salvage_of_the_wrong_side_can_be_taken_back_only_with_the_kept_copies() {
     let (cluster, lost) = cluster_salvaged_on_the_wrong_side();
-    for both_sides in ["0,1,2,3,4,5", "0,1,2,4,5"] {
-        cluster
-            .tool(&format!("heal --salvage 0 --keep {both_sides} --force"))
-            .failed_with(&["Nothing has been changed"]);
-    }
+    cluster
+        .tool("heal --salvage 0 --keep 0,1,2,3 --force")
+        .failed_with(&["nothing has been changed", "sixfold-kept.N"]);
+    put_kept_copies_back(&cluster);
     cluster.tool("heal --salvage 0 --keep 0,1,2,3 --force --wait 120").succeeded();
     assert!(is_there(&cluster, lost), "a file that has come back still shows as deleted");
     assert_files(&cluster, &["old", "new"]);
@@ -531,4 +543,24 @@ fn a_salvage_asks_first_and_does_only_what_was_agreed_to() {
 
     let (is_done, screen) = on_a_terminal("y", &|| ());
     assert!(is_done && screen.contains("Some files cannot be rebuilt"), "{screen}");
+}
+
+#[test]
+fn a_salvage_goes_on_without_a_copy_only_if_it_is_told_to() {
+    let cluster = cluster_with_old_copies(&[0, 1, 2]);
+    swap(&cluster, &[0, 1, 2], "right", "old");
+    await_stop(&cluster);
+    // A file that is larger than the disk has the store's copy refused for lack of room.
+    let large = fs::File::create(cluster.data(4).join("sixfold-store/large")).unwrap();
+    large.set_len(1 << 43).unwrap();
+    let words = ["server 4 cannot keep a copy", "No space left", "--no-copy"];
+    cluster.tool("heal --salvage 0 --force --wait 120").failed_with(&words);
+    assert!((0..6).all(|server| !cluster.log(Node::Server(server)).contains("salvaging")));
+    cluster.tool("heal --salvage 0 --force --no-copy --wait 120").succeeded();
+    assert!(
+        !cluster.data(4).join("sixfold-kept.1").exists() && !cluster.data(5).join("sixfold-kept.2").exists()
+    );
+    (0..FILES).for_each(|seed| fs::remove_file(cluster.path(0, &format!("new{seed}"))).unwrap());
+    eventually("nothing is left to rebuild", || cluster.tool("status").output.status.success());
+    assert_files(&cluster, &["old"]);
 }

@@ -183,12 +183,12 @@ forms! {
         4 unrepairable: u64, 5 disputed: u64, 6 quarantined: u64, 7 repaired_inodes: u64, 8 repaired_bytes: u64,
         9 inodes: u64, 10 files: u64, 11 sessions: u64, 12 space: Space, 13 salvage: Option<Step>,
         14 repairable: u64, 15 short_of_grants: u64, 16 ruined: u64, 17 beyond_repair: Vec<InodeId>, 18 forgotten: u64,
-        60 damaged_stores: Sparse<Vec<String>>, 61 kept_copies: Sparse<Vec<String>>,
         19 sync_seconds: u64, 24 admission: Admission, 25 awaited_set: Option<SetId>,
         #[default] 30 set_aside: Vec<InodeId>, #[default] 31 unreached: Vec<ServerId>, 32 obstacle: Option<String>,
         40 reads_fail: Sparse<bool>, 41 is_left_behind: Sparse<bool>,
         #[default] 51 in_place: Vec<InodeId>,
         52 heard_disputes: Sparse<Vec<InodeId>>,
+        60 damaged_stores: Sparse<Vec<String>>, 61 kept_copies: Sparse<Vec<String>>,
     }
 
     struct VolumeId(u64) for id::VolumeId;

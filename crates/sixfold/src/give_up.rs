@@ -28,18 +28,6 @@ pub(crate) fn run(set: SetId, force: bool, survey: &Survey) -> Result<Duration> 
         heard.len() >= READ_QUORUM,
         "nothing has been changed, because too few servers of set {set} answer"
     );
-    if let Some(inode) = heard.iter().find_map(|(_, it)| it.health.unkept) {
-        eprintln!(
-            "The salvage would overwrite a version of inode {inode}, and every further one that there is no room to \
-             keep. No salvage can bring those back afterwards."
-        );
-        return ask_and_tell(
-            &Vec::from_iter(heard.iter().map(|(server, _)| *server)),
-            BTreeSet::new(),
-            force,
-            survey,
-        );
-    }
     let is_unfinished = |health: &Health| health.loss.is_some() || health.salvage.is_some();
     let unfinished = heard.iter().find(|(_, it)| is_unfinished(&it.health)).map(|(server, _)| *server);
     let (mut servers, mut disputed, mut copies, mut refusal) = (Vec::new(), BTreeSet::new(), 0, None);

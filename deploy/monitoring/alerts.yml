@@ -85,11 +85,11 @@ groups:
           summary: "A flush at {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
           runbook: A dead disk
       - alert: SixfoldCommitIsDisputed
-        expr: sixfold_server_disputed_inodes > 0
+        expr: sixfold_server_disputed > 0
         for: 1m
-        labels: {severity: warning}
+        labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} keeps changes to {{ $value }} files that the other servers lack. Those files give errors."
+          summary: "The set of {{ $labels.instance }} has stopped, because one server has a change that the others lack."
           runbook: A disputed change
       - alert: SixfoldDiskIsNearlyFull
         expr: sixfold_server_free_bytes / sixfold_server_disk_bytes < 0.1

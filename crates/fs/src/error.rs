@@ -111,7 +111,7 @@ impl Error {
     pub fn is_ruin(&self) -> bool {
         match self {
             Self::Log(LogError::Undecided { down, .. }) => down.is_empty(),
-            error => matches!(error, Self::Log(LogError::Damaged(_) | LogError::Disputed(_))),
+            error => matches!(error, Self::Log(LogError::Damaged(_))),
         }
     }
 

@@ -10,7 +10,7 @@ use sixfold_protocol::InodeId;
 use sixfold_protocol::item::Key;
 
 use crate::InodeState;
-use crate::item::{DirEntry, Family, Name, position_and_name};
+use crate::item::{DirEntry, Family, Name};
 
 /// The ids that `link` draws. Those below are generations, and those above are inherited.
 const DRAWN_IDS: Range<u64> = 1 << u32::BITS..1 << 63;

@@ -207,8 +207,6 @@ impl<'a> Walk<'a> {
     fn is_outage(&self, error: &Error) -> bool {
         match error {
             Error::Log(LogError::Full(_)) => false,
-            // Its names are in use again as soon as an operator has decided.
-            Error::Log(LogError::Disputed(_)) => true,
             Error::Log(LogError::ReadOnly { set, .. } | LogError::Unreachable { set, .. }) => {
                 self.has_set(*set)
             }

@@ -32,8 +32,7 @@ use sixfold_protocol::level::{Level, Stage};
 use sixfold_protocol::message::{Participation, Space};
 use sixfold_protocol::timing::{CLIENT_PAUSE_MIN, CUT_OFF_AFTER, surely_within};
 use sixfold_protocol::{
-    BootId, ClientId, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, SetId, Ticket, WRITE_QUORUM,
-    unless_planted,
+    BootId, ClientId, Instant, READ_QUORUM, SET_SIZE, ServerId, SetId, Ticket, WRITE_QUORUM, unless_planted,
 };
 
 pub(crate) use self::credits::Class;
@@ -116,8 +115,6 @@ pub(crate) struct Session {
     admission: Admission,
     /// Its admission keeps this client out.
     keeps_us_out: bool,
-    /// The inodes that the server or one of its peers disputes.
-    disputed: BTreeSet<InodeId>,
     disk_hangs: bool,
     lacks_peers: bool,
     /// For how long its oldest sync had been under way, and the longest that one had lately taken, as the last pong showed.

@@ -77,6 +77,7 @@ impl Query {
             | Self::KeepCopy(_)
             | Self::Salvage(..)
             | Self::GiveUp(_)
+            | Self::EndDispute(_)
             | Self::Admit
             | Self::Compare(_)
             | Self::Inventory(_)

@@ -139,7 +139,7 @@ pub enum Standing {
     Waived,
 }
 
-/// What a server lets mounts do, as far as that depends on the other sets.
+/// What a server lets mounts do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Admission {
@@ -153,12 +153,19 @@ pub enum Admission {
     Suspect,
     /// Nothing. The set has gone back, and has yet to be mended.
     Mending,
+    /// Nothing, and nor may the clients inside servers. The set has an open [dispute](crate::generation::Disputes).
+    Disputed,
 }
 
 impl Admission {
     /// Whether the server works for clients that are not inside servers.
     pub fn serves_mounts(self) -> bool {
         matches!(self, Self::Admitted | Self::Unsure)
+    }
+
+    /// Whether it works for a client, which may be inside a server.
+    pub fn serves(self, is_hosted: bool) -> bool {
+        self.serves_mounts() || is_hosted && self != Self::Disputed
     }
 
     /// Whether the server knows if its set has gone back.

@@ -48,9 +48,9 @@ pub enum LogError {
     )]
     Damaged(InodeId),
     #[error(
-        "one server has a change to inode {0} that the others lack, so an operator must decide; see `sixfold status`"
+        "set {0} has stopped, because one server has a change that the others lack; see `sixfold status`"
     )]
-    Disputed(InodeId),
+    Disputed(SetId),
     #[error("server {0} does not answer")]
     Silent(ServerId),
     #[error("server {server} turned this client away: {reason}")]

@@ -4,7 +4,6 @@
 //! therefore counts its changes, and each of its peers remembers the newest count that it has been told. A
 //! store whose history lacks a generation that a peer remembers has lost data.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,7 +13,7 @@ use crate::admission::{Leftover, Standing, Timelines};
 use crate::chronicle::Chronicle;
 use crate::relay::Signer;
 use crate::salvage::{Plan, Step};
-use crate::{BootId, InodeId, OpId, SET_SIZE, ServerId};
+use crate::{BootId, OpId, SET_SIZE, ServerId};
 
 /// One moment in the life of a store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -202,6 +201,8 @@ pub struct Superblock {
     pub leftover: Leftover,
     /// The last salvage that an administrator has asked of this store, and how far it has come here.
     pub salvage: Option<(Step, Plan)>,
+    /// How often the set has stopped for a commit that only some stores have.
+    pub disputes: Disputes,
 }
 
 impl Superblock {
@@ -235,17 +236,22 @@ pub struct Greeting {
     pub standing: Standing,
     /// The clients that it knows to have been evicted, in order.
     pub evicted: Vec<crate::ClientId>,
-    /// The inodes of which it has a commit that its peers lack.
-    pub disputed: Disputed,
 }
 
-/// The inodes that one server disputes.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
-pub struct Disputed {
-    /// Those that it knows of.
-    pub inodes: BTreeSet<InodeId>,
-    /// It has compared all its inodes with its peers' in this run, so there are no others.
-    pub is_complete: bool,
+/// A set stops for a **dispute** when a store has a commit that its peers lack, and stays so until an operator ends that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+pub struct Disputes {
+    /// The number of the latest dispute.
+    pub begun: u64,
+    /// That of the latest which an operator has ended.
+    pub ended: u64,
+}
+
+impl Disputes {
+    /// The number of the dispute for which the set has stopped.
+    pub fn open(self) -> Option<u64> {
+        (self.ended < self.begun).then_some(self.begun)
+    }
 }
 
 impl Greeting {

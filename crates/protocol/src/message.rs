@@ -392,9 +392,6 @@ pub enum Reply {
     Participation(Participation),
     /// What the server lets mounts do. Sent before the welcome unless that is everything, and when it changes.
     Admission(Admission),
-    /// The inodes of which the server has a commit that its peers lack. A client runs no call on them. This comes with
-    /// every change, and before a welcome unless there are none, to clients that speak the third level.
-    Disputed(BTreeSet<InodeId>),
     /// Concerns one inode's lock or log entries.
     Inode(InodeId, InodeReply),
     /// Answers the query with this number.

@@ -1,6 +1,5 @@
 //! Questions that need no lock. Servers ask them of each other to heal, and operators to see.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +18,7 @@ use crate::message::{Data, Participation, Space, Surrender, Want};
 use crate::metadata::{AdvisoryLockId, Metadata};
 use crate::salvage::{KeptCopy, Plan, Step};
 use crate::timing::{HANGS_AFTER, OPEN_REPORTED_WITHIN};
-use crate::{BootId, ClientId, GroupId, InodeId, OpId, ServerId, SetId, Version};
+use crate::{BootId, ClientId, GroupId, InodeId, Instant, OpId, ServerId, SetId, Version};
 
 /// A set's inodes fall into this many buckets, so that two servers can find where they differ.
 pub const BUCKETS: usize = GroupId::PER_SET as usize * BUCKETS_PER_GROUP as usize;
@@ -38,9 +37,6 @@ pub const ABSENCE_QUORUM: usize = crate::SET_SIZE - crate::READ_QUORUM + 1;
 
 /// The most inodes that a server names in its [`Health`].
 pub const NAMED_INODES_MAX: usize = 20;
-
-/// The most inodes that a server disputes at once.
-pub const DISPUTED_MAX: usize = 10_000;
 
 /// A disk counts as full with less than one part in this many left, which is a quarter of its store's reserve.
 const FULL_SHARE: u64 = 32;
@@ -74,8 +70,11 @@ pub enum Query {
     KeepCopy(u64),
     /// Gives the server the plan of a salvage, which begins once all six have it.
     Salvage(Plan),
-    /// Has the server erase its versions of these disputed inodes, and all that is now in its quarantine.
-    GiveUp(BTreeSet<InodeId>),
+    /// Has the server erase its disputed commits and its quarantine. It refuses during a salvage, or if its
+    /// [`last_kept_at`](Health::last_kept_at) is no longer this.
+    GiveUp(Instant),
+    /// Ends the dispute with this number, unless the server still has a disputed commit, or a salvage is under way.
+    EndDispute(u64),
     /// Has a server that is [unsure](Admission::Unsure) take changes without having heard the other sets.
     Admit,
     /// Asks a server of another set for its marks of the sender's set, and for its own word.
@@ -241,12 +240,11 @@ pub struct Health {
     pub unrepairable: u64,
     /// Inodes of which the server keeps a newer version than its peers can have lost.
     pub disputed: u64,
-    /// Those of them whose newer version it has set aside, in order to follow its peers. Repair leaves the others alone.
-    pub set_aside: Vec<InodeId>,
-    /// The inodes that it disputes, and has not been able to set aside.
-    pub in_place: Vec<InodeId>,
-    /// The inodes that were disputed by peers which are out of its reach now.
-    pub heard_disputes: Vec<InodeId>,
+    /// The number of the dispute for which its set has stopped.
+    pub dispute: Option<u64>,
+    /// When it last began to keep something that only an operator may erase, or else when it started, by its own clock.
+    #[serde(default, skip_serializing)]
+    pub last_kept_at: Instant,
     /// Inodes whose copies cannot be made to agree. They do not count as behind, and it heals without them.
     pub ruined: u64,
     /// The first [few](NAMED_INODES_MAX) of the inodes that are [beyond repair](Self::count_beyond_repair).
@@ -336,19 +334,9 @@ impl Health {
         self.space.free_bytes < self.space.total_bytes / NEARLY_FULL_SHARE
     }
 
-    /// The inodes that it refuses until an operator has decided, but for those that a peer in its reach disputes.
-    pub fn disputed_inodes(&self) -> impl Iterator<Item = InodeId> {
-        self.set_aside.iter().chain(&self.in_place).chain(&self.heard_disputes).copied()
-    }
-
-    /// How many of its copies are ahead of its peers', and stay so.
-    pub fn count_ahead(&self) -> u64 {
-        self.disputed.saturating_sub(self.set_aside.len() as u64)
-    }
-
-    /// How many inodes are ruined, unrepairable or [ahead](Self::count_ahead).
+    /// How many inodes are ruined, unrepairable or disputed.
     pub fn count_beyond_repair(&self) -> u64 {
-        self.unrepairable.saturating_add(self.count_ahead()).saturating_add(self.ruined)
+        self.unrepairable.saturating_add(self.disputed).saturating_add(self.ruined)
     }
 
     /// Whether its disk has stopped. The server still answers, but can accept no write.
@@ -363,7 +351,7 @@ impl Health {
 
     /// Whether it has any trouble that a salvage could end.
     pub fn may_need_salvage(&self) -> bool {
-        self.loss.is_some() || self.disputed + self.ruined > 0
+        self.loss.is_some() || self.dispute.is_some() || self.disputed + self.ruined > 0
     }
 }
 

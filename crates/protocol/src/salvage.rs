@@ -286,7 +286,6 @@ mod tests {
                 votes: false,
                 standing: Default::default(),
                 evicted: Vec::new(),
-                disputed: Default::default(),
                 superblock: Superblock { loss, history: right.clone(), peers, ..Superblock::default() },
             }
         })

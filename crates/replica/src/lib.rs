@@ -13,7 +13,6 @@ mod audit;
 mod context;
 mod evictions;
 mod heal;
-mod heard_disputes;
 mod invariants;
 mod jobs;
 mod laggards;

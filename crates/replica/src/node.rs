@@ -44,7 +44,6 @@ pub(crate) use self::local::Local;
 use crate::audit::Audit;
 use crate::context::Outbox;
 use crate::evictions::Evictions;
-use crate::heard_disputes::HeardDisputes;
 use crate::jobs::{Done, Job};
 use crate::laggards::Findings;
 use crate::parked::Waiting;
@@ -76,7 +75,6 @@ pub(crate) struct ServerState {
     told: Told,
     sessions: Sessions,
     pub(crate) evictions: Evictions,
-    heard_disputes: HeardDisputes,
     stage: Stage,
     release: Release,
     limits: PeerLimits,
@@ -102,7 +100,8 @@ impl ServerState {
         let peering = Peering::new(id, boot, store.superblock().clone())
             .begin_at(store.next_batch())
             .predating_marks(predates_marks)
-            .of_backup(store.options().is_backup);
+            .of_backup(store.options().is_backup)
+            .with_disputes_of(&store);
         Self {
             clock,
             now,
@@ -114,7 +113,6 @@ impl ServerState {
             told: Told::default(),
             sessions: Sessions::new(volume, id, now).of_first_run(peering.has_never_run()),
             peering,
-            heard_disputes: HeardDisputes::stored_in(&store),
             store,
             evictions: Evictions::new(limits.evictions),
             stage,
@@ -206,9 +204,7 @@ impl ServerState {
     fn handle_inode_request(&mut self, link: LinkId, inode: InodeId, request: InodeRequest) -> Result<()> {
         match request {
             // Only a client that has not heard yet asks. Without a grant it can neither read nor write.
-            InodeRequest::Lock(_)
-                if !self.admission.serves_mounts() && self.sessions.host(link).is_none() =>
-            {
+            InodeRequest::Lock(_) if !self.admission.serves(self.sessions.host(link).is_some()) => {
                 self.close(link);
             }
             InodeRequest::Lock(lock) => {
@@ -318,7 +314,7 @@ impl ServerState {
     fn review_room(&mut self) {
         // A full disk gives its quarantine up at the next poll. A writer must wait for that, and not fail.
         if crate::heal::has_copies_that_expire(&self.store, &self.peering)
-            && self.shard.backlog.disputes.is_empty()
+            && self.peering.dispute().is_none()
             && self.peering.may_free_quarantine()
         {
             self.room.expect(self.now);
@@ -340,8 +336,6 @@ impl ServerState {
         self.review_voting();
         self.peering.tick(&mut self.store, self.now);
         self.announce_lineage();
-        self.announce_disputes();
-        self.heard_disputes.save(&mut self.store, self.now)?;
         for link in self.sessions.waiting() {
             self.welcome_if_ready(link);
         }
@@ -396,7 +390,7 @@ impl ServerState {
     pub(crate) fn health(&mut self) -> Health {
         self.shard.review_damage(&mut context!(self));
         let sync_age = self.shard.jobs.any_sync_age(self.now);
-        operator::health(&context!(self), &self.shard.backlog, &self.heard_disputes, sync_age)
+        operator::health(&context!(self), &self.shard.backlog, sync_age)
     }
 
     pub(crate) fn test_disk(&mut self) {

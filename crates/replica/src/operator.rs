@@ -10,14 +10,11 @@ use sixfold_store::Store;
 
 use crate::context::Context;
 use crate::heal::Backlog;
-use crate::heard_disputes::HeardDisputes;
 use crate::locks::LockTable;
 use crate::queries::as_many_as_fit;
 
-pub(crate) fn health(cx: &Context, backlog: &Backlog, heard: &HeardDisputes, sync_age: Duration) -> Health {
-    let (held, set_aside) = (cx.store.stats().held, backlog.disputes.set_aside());
-    let decided = cx.store.asides().values().filter(|aside| !aside.is_disputed);
-    let silent = cx.peering.id().set().servers().filter(|peer| !cx.peering.shows_own_disputes(*peer));
+pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Health {
+    let held = cx.store.stats().held;
     Health {
         participation: cx.peering.participation(),
         loss: cx.peering.loss(),
@@ -30,13 +27,12 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog, heard: &HeardDisputes, syn
         behind: backlog.size(),
         repairable: backlog.count_repairable(),
         unrepairable: backlog.count_unrepairable(),
-        disputed: backlog.count_disputed() + set_aside.len() as u64,
-        set_aside: set_aside.iter().copied().collect(),
-        in_place: backlog.disputes.in_place().iter().copied().collect(),
-        heard_disputes: silent.flat_map(|peer| heard.of(peer)).collect(),
+        disputed: backlog.count_disputed(),
+        dispute: cx.peering.dispute(),
+        last_kept_at: backlog.last_kept_at(),
         ruined: backlog.count_ruined(),
         beyond_repair: backlog.beyond_repair(),
-        quarantined: held.quarantined + decided.count() as u64,
+        quarantined: held.quarantined + cx.store.asides().len() as u64,
         forgotten: held.forgotten,
         repaired_inodes: cx.stats.repaired_inodes,
         repaired_bytes: cx.stats.repaired_bytes,

@@ -16,6 +16,7 @@
 
 mod admission;
 mod alibis;
+mod disputes;
 mod lacks;
 mod proofs;
 mod salvage;
@@ -294,12 +295,6 @@ impl Peering {
         self.id.set().servers().filter(|&it| it != self.id && !self.peers[it.slot()].is_reachable).collect()
     }
 
-    /// Whether a peer is in reach, and knows all that it disputes.
-    pub(crate) fn shows_own_disputes(&self, peer: ServerId) -> bool {
-        let Peer { greeting, is_reachable, .. } = &self.peers[peer.slot()];
-        *is_reachable && greeting.as_ref().is_some_and(|it| it.disputed.is_complete)
-    }
-
     pub(crate) fn are_all_peers_in_reach(&self) -> bool {
         self.peers.iter().filter(|peer| peer.is_reachable).count() == SET_SIZE - 1
     }
@@ -342,6 +337,7 @@ impl Peering {
     /// Takes note of a peer's greeting, and says whether that has shown this store to have lost data.
     pub(crate) fn handle_greeting(&mut self, peer: ServerId, greeting: &Greeting) -> bool {
         self.check_salvage(peer, greeting);
+        self.merge_disputes(greeting.superblock.disputes);
         // The store's own timeline is all that shows this after a restart.
         if !self.is_left_behind_by(greeting) && !self.was_left_behind() {
             self.follow_timelines(peer, greeting);
@@ -555,6 +551,7 @@ impl Peering {
     pub(crate) fn note_salvaged(&mut self) {
         if let Some((_, plan)) = self.salvage() {
             self.take_step(Step::Done, plan);
+            self.end_dispute(self.superblock.disputes.begun);
         }
         if self.superblock.loss.is_some() {
             self.rebuilds = self.rebuilds.max(self.superblock.history.rebuilds().saturating_add(1));
@@ -651,7 +648,6 @@ mod tests {
                     batches: 0,
                     standing: Default::default(),
                     evicted: Vec::new(),
-                    disputed: Default::default(),
                     superblock,
                 },
             );
@@ -681,7 +677,6 @@ mod tests {
             batches: 0,
             standing: Default::default(),
             evicted: Vec::new(),
-            disputed: Default::default(),
             superblock,
         }
     }

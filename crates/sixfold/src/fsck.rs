@@ -59,12 +59,13 @@ struct Checker {
 
 pub(crate) fn run(args: &Args) -> Result<()> {
     let survey = Survey::start(&args.inquiry.access.as_admin()?)?;
+    let is_disputed = survey.health().iter().flatten().any(|health| health.dispute.is_some());
+    ensure!(!is_disputed, "a change is disputed, so its set has stopped; see {}", command("status"));
     let checker = Checker { survey, progress: Arc::new(Mutex::new(Progress::start())) };
     if args.repair {
         checker.mend()?;
     }
-    let mut found = checker.lasting_problems(Duration::from_secs(args.wait.into()))?;
-    found.problems.extend(checker.disputes());
+    let found = checker.lasting_problems(Duration::from_secs(args.wait.into()))?;
     let (clean, totals, more_problems) = (found.problems.is_empty(), found.totals, found.more_problems);
     let problems = checker.survey.run(async move |client| {
         let mut located = Vec::new();
@@ -96,18 +97,6 @@ impl Checker {
             eprintln!("sixfold: warning: inode {inode} {detail}");
         }
         Ok(())
-    }
-
-    /// A check reads a file's state from the servers, and so does not meet the refusal that its users get.
-    fn disputes(&self) -> impl Iterator<Item = Problem> + use<> {
-        let health = self.survey.health().into_iter().flatten();
-        let inodes =
-            std::collections::BTreeSet::from_iter(health.flat_map(|it| Vec::from_iter(it.disputed_inodes())));
-        inodes.into_iter().map(|inode| Problem {
-            kind: Fault::Unreadable,
-            inode,
-            detail: format!("is disputed; see {}", command("status")),
-        })
     }
 
     fn check(&self) -> Result<tree::Report> {

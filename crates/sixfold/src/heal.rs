@@ -13,7 +13,7 @@ use sixfold_protocol::admission::Admission;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::Health;
 use sixfold_protocol::timing::LEASE_MAX;
-use sixfold_protocol::{ServerId, SetId};
+use sixfold_protocol::{READ_QUORUM, ServerId, SetId};
 
 use crate::advice::command;
 use crate::process::{Progress, say};
@@ -52,9 +52,10 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         let (unstarted, unfinished): (Vec<_>, Vec<_>) =
             passes.unfinished().iter().partition(|it| is_late && is_unstarted(&survey, it.set(), &health));
         let (waiting, seconds) = (&awaited(&unfinished, &health), started.elapsed().as_secs_f64());
-        let disputed: usize = health.iter().flatten().map(|health| health.set_aside.len()).sum();
-        let healed = waiting.is_empty() && disputed == 0;
-        if waiting.is_empty() || Instant::now() >= deadline {
+        let is_stopped = |health: &Health| health.dispute.is_some() && health.salvage.is_none();
+        let is_disputed = health.iter().flatten().filter(|it| is_stopped(it)).count() >= READ_QUORUM;
+        let healed = waiting.is_empty() && !is_disputed;
+        if waiting.is_empty() || is_disputed || Instant::now() >= deadline {
             if args.inquiry.json {
                 say(json!({ "healed": healed, "seconds": seconds, "waiting_for": waiting }));
             } else if healed {
@@ -67,15 +68,15 @@ pub(crate) fn run(args: &Args) -> Result<()> {
                 }
             }
             ensure!(
+                !is_disputed,
+                "a change is disputed, which only an operator can end; see {}",
+                command("status")
+            );
+            ensure!(
                 waiting.is_empty(),
                 "not healed after {} s: {}",
                 args.wait,
                 describe_wait(waiting, &health)
-            );
-            ensure!(
-                healed,
-                "{disputed} inodes are disputed, which only an operator can end; see {}",
-                command("status")
             );
             return Ok(());
         }
@@ -168,7 +169,7 @@ fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>]) -> String {
     if health
         .iter()
         .flatten()
-        .any(|health| health.participation == Participation::LostData || health.count_ahead() > 0)
+        .any(|health| health.participation == Participation::LostData || health.disputed > 0)
     {
         line += &format!("; several servers have lost data, so see {}", command("status"));
     }

@@ -151,6 +151,11 @@ impl Page {
             ),
             ("kept_copies", "Copies of its store from before salvages", health.kept_copies.len() as u64),
             ("behind_inodes", "Inodes that it knows it has to repair", health.behind),
+            (
+                "disputed",
+                "Whether its set has stopped for a disputed change",
+                health.dispute.is_some().into(),
+            ),
             ("disputed_inodes", "Inodes of which it keeps a commit that its peers lack", health.disputed),
             ("ruined_inodes", "Inodes whose copies cannot be made to agree", health.ruined),
             ("damaged_inodes", "Inodes that it cannot repair, for any reason", health.count_beyond_repair()),

@@ -27,7 +27,7 @@ const BEGUN_WITHIN: Duration = Duration::from_secs(30);
 #[derive(clap::Args)]
 #[group(skip)]
 pub(crate) struct Args {
-    /// Bring back a set in which several servers have lost data, from what its folders hold now. This also ends its disputes.
+    /// Bring back a set in which several servers have lost data, from what its folders hold now. With --keep, this also ends a dispute.
     ///
     /// Every file gets the newest version that any of the kept stores has. Parts of it that are on fewer than four
     /// servers are lost, and reading them fails. The command first says what it would keep and lose, and asks. Put back
@@ -37,7 +37,7 @@ pub(crate) struct Args {
     // the right folders may yet be found. Turn it on when `status` asks for it. See journal/decisions/salvage.md.
     #[arg(long, value_name = "SET", group = "decision")]
     salvage: Option<u16>,
-    /// Erase what a set keeps aside: the disputed changes, whose files then work again, and the copies in quarantine.
+    /// End a set's dispute by erasing the disputed changes, and erase the copies in quarantine.
     ///
     /// These may be the last copies of writes that were acknowledged. The command first says what it would erase, and asks.
     #[arg(long, value_name = "SET", group = "decision", conflicts_with_all = ["keep", "right_folders"])]
@@ -215,6 +215,16 @@ impl Set<'_> {
         };
         match &sides(servers)[..] {
             _ if !keep.is_empty() => Ok(named.map(ServerId::slot).collect()),
+            [_] if servers.iter().any(|server| server.superblock.disputes.open().is_some()) => {
+                let health = self.health()?;
+                let (ahead, others): (Vec<_>, Vec<_>) =
+                    (0..SET_SIZE).partition(|&slot| health[slot].disputed > 0);
+                bail!(
+                    "a change is disputed in set {id}, so name the servers to keep. Nothing has been changed. Put back \
+                     all the right folders that you have. These go on without the change, and any second group has it:{}",
+                    String::from_iter([others, ahead].iter().filter(|it| !it.is_empty()).map(choice))
+                )
+            }
             [only] => Ok(only.clone()),
             sides => bail!(
                 "the folders of set {id} do not belong together: some have served in place of others, or were \

@@ -10,7 +10,7 @@ use sixfold_cluster::Volume;
 use sixfold_protocol::admission::Admission;
 use sixfold_protocol::generation::Loss;
 use sixfold_protocol::message::Participation;
-use sixfold_protocol::query::{Health, NAMED_INODES_MAX};
+use sixfold_protocol::query::Health;
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{DATA_FRAGMENTS, FORGETFUL_MAX, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
@@ -92,7 +92,7 @@ impl Condition {
             }
             Self::Stopped => (
                 "stopped",
-                "Too many servers of one set have lost data. Its files cannot be used, and are left as they are.",
+                "The servers of one set have lost too much data, or disagree about a change. Its files cannot be used, and are left as they are.",
             ),
         }
     }
@@ -156,6 +156,7 @@ impl Set {
             (up().filter(|it| it.takes_changes()).count(), up().filter(|it| it.counts_for_reads()).count());
         let condition = match voters {
             _ if up().any(|health| health.salvage.is_some()) => Condition::Mending,
+            _ if up().any(|health| health.dispute.is_some()) => Condition::Stopped,
             _ if up().filter(|health| health.loss.is_some()).count() > SET_SIZE - READ_QUORUM => {
                 Condition::Stopped
             }
@@ -165,8 +166,7 @@ impl Set {
             _ if complete < READ_QUORUM => Condition::Unavailable,
             ..WRITE_QUORUM => Condition::ReadOnly,
             _ if up().filter(|it| it.awaited_set.is_some()).count() >= SET_SIZE / 2 => Condition::Unsure,
-            _ if up().any(|health| health.count_beyond_repair() + health.disputed > 0) => Condition::Damaged,
-            _ if up().any(|health| !health.heard_disputes.is_empty()) => Condition::Damaged,
+            _ if up().any(|health| health.count_beyond_repair() > 0) => Condition::Damaged,
             _ if up().any(Health::is_full) => Condition::Full,
             WRITE_QUORUM => Condition::Degraded,
             _ if servers.iter().all(|server| server.in_sync) => Condition::Healthy,
@@ -254,7 +254,7 @@ impl Set {
         let (mut advice, id) = (Vec::new(), self.id);
         let salvage = command(format!("heal --salvage {id}"));
         let lost = self.servers_that(|health| health.loss.is_some());
-        let disputing = self.servers_that(|health| health.count_ahead() > 0);
+        let disputing = self.servers_that(|health| health.disputed > 0 && health.dispute.is_none());
         let diverged = self.servers_that(|health| health.loss == Some(Loss::Diverged));
         let rejected =
             self.servers_that(|health| health.loss == Some(Loss::Rejected) && health.salvage.is_none());
@@ -300,10 +300,10 @@ impl Set {
                 command(format!("heal --salvage {id} --keep {}", Vec::from_iter(others).join(",")))
             ));
         }
-        if !self.servers_that(|it| it.disputed_inodes().next().is_some()).is_empty() {
+        if !self.servers_that(|it| it.dispute.is_some() && it.salvage.is_none()).is_empty() {
             advice.push(format!(
-                "decide about the disputed files of set {id}, which give errors until then. If any folder has been restored \
-                 or reverted, put the right ones back and run {salvage}. To go on without the disputed changes, run {}.",
+                "decide about the change that is disputed in set {id}. If any folder has been restored or reverted, put the \
+                 right ones back and run {salvage}. To go on without the change, run {}.",
                 command(format!("heal --give-up {id}"))
             ));
         }
@@ -430,13 +430,14 @@ impl fmt::Display for Set {
                 Some(health) if !health.reaches_quorum() => {
                     write!(f, "comparing its disk with the others, but reaches fewer than three")?
                 }
+                Some(Health { disputed: count @ 1.., .. }) => {
+                    write!(f, "ahead of its peers on {count} inodes")?
+                }
+                Some(Health { dispute: Some(_), .. }) => write!(f, "stopped, because a change is disputed")?,
                 Some(Health { awaited_set: Some(set), .. }) => write!(f, "waiting to hear from set {set}")?,
                 Some(Health { admission: Admission::Mending, .. }) => write!(f, "waiting for the mend")?,
                 Some(Health { admission: Admission::Suspect, .. }) => {
                     write!(f, "older than another set remembers")?
-                }
-                Some(health) if health.count_ahead() > 0 => {
-                    write!(f, "ahead of its peers on {} inodes", health.count_ahead())?
                 }
                 Some(Health { unrepairable: count @ 1.., .. }) => write!(f, "cannot rebuild {count} inodes")?,
                 Some(Health { behind: 0, .. }) => write!(f, "comparing its disk with the others")?,
@@ -446,18 +447,6 @@ impl fmt::Display for Set {
         let up = self.servers.iter().filter_map(|server| server.health.as_ref());
         for inode in BTreeSet::from_iter(up.flat_map(|health| &health.beyond_repair)) {
             write!(f, "\n    inode {inode} is beyond repair")?;
-        }
-        for Server { id, health, .. } in &self.servers {
-            for inode in health.iter().flat_map(|health| &health.set_aside).take(NAMED_INODES_MAX) {
-                write!(
-                    f,
-                    "\n    inode {inode} is disputed: server {id} keeps a version aside that the others lack"
-                )?;
-            }
-        }
-        let heard = self.servers.iter().flat_map(|it| &it.health).flat_map(|health| &health.heard_disputes);
-        for inode in BTreeSet::from_iter(heard).into_iter().take(NAMED_INODES_MAX) {
-            write!(f, "\n    inode {inode} is disputed by a server that is out of reach, or has restarted")?;
         }
         for server in self.servers_that(|health| health.forgotten > 0) {
             write!(f, "\n    server {server} keeps old copies of deleted files in quarantine")?;
@@ -502,12 +491,7 @@ mod tests {
             (3, &abstaining, Condition::Stopped, true),
             (6, &abstaining, Condition::Stopped, true),
             (1, &Health { disputed: 1, behind: 1, ..in_sync.clone() }, Condition::Damaged, true),
-            (
-                1,
-                &Health { disputed: 1, set_aside: vec![InodeId(7)], ..in_sync.clone() },
-                Condition::Damaged,
-                true,
-            ),
+            (1, &Health { disputed: 1, dispute: Some(1), ..in_sync.clone() }, Condition::Stopped, true),
             (1, &Health { unrepairable: 1, behind: 1, ..in_sync.clone() }, Condition::Damaged, false),
         ] {
             let mut health = vec![Ok(odd.clone()); count];

@@ -185,7 +185,7 @@ impl NumberedSuperblock {
 mod tests {
     use sixfold_protocol::admission::{Leftover, Timelines};
     use sixfold_protocol::chronicle::{Chronicle, Stint};
-    use sixfold_protocol::generation::{Generation, History, Pass};
+    use sixfold_protocol::generation::{Disputes, Generation, History, Pass};
     use sixfold_protocol::salvage::{Plan, Role, Step};
     use sixfold_protocol::{BootId, SetId};
 
@@ -237,6 +237,7 @@ mod tests {
                 was_alone: true,
             },
             salvage: Some((Step::Done, plan)),
+            disputes: Disputes { begun: u64::MAX, ended: u64::MAX },
         };
         let damaged = vec![(InodeId(u64::MAX), u64::MAX - 1..u64::MAX); Notes::DAMAGED_MAX];
         let notes = Some(Notes {

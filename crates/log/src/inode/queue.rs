@@ -347,23 +347,6 @@ impl<S: StateMachine> Queue<S> {
         });
     }
 
-    /// Fails every call while the inode is disputed, once no home can start a copy of it.
-    pub(super) fn refuse_if_disputed(&mut self, cx: &mut Context) {
-        let inode = self.inode;
-        if !cx.sessions.is_disputed(inode) {
-            return;
-        }
-        self.offer_each(|call| {
-            let error = match () {
-                _ if cx.now < call.forwarded_until => return Some(call),
-                _ if call.in_doubt => LogError::Unknown { inode, down: Vec::new() },
-                _ => LogError::Disputed(inode),
-            };
-            call.answer(cx, Err(error.into()), None, &[]);
-            None
-        });
-    }
-
     /// Fails this client's own calls that have waited too long, have lost their permit, or for which the set has too few servers.
     ///
     /// A call does not fail while a home may still start a copy of it. Otherwise a write could appear after

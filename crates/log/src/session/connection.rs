@@ -149,10 +149,9 @@ impl Sessions {
             }
             Reply::Admission(admission) => {
                 session.admission = admission;
-                self.get(server).keeps_us_out = !admission.serves_mounts() && self.config.host.is_none();
+                self.get(server).keeps_us_out = !admission.serves(self.config.host.is_some());
                 self.note_change(server.set(), now);
             }
-            Reply::Disputed(inodes) => session.disputed = inodes,
             Reply::Lagging(peer) => {
                 session.lagging = peer;
                 self.note_change(server.set(), now);

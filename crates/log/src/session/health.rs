@@ -73,6 +73,9 @@ impl Sessions {
             match Vec::from_iter(set.servers().filter(|&server| self[server].has_lost_data())) {
                 servers if !servers.is_empty() => LogError::LostData { set, servers, is_readable },
                 _ if self[set.server(0)].is_rolled_back => self.rollback(set),
+                _ if set.servers().any(|server| self[server].admission == Admission::Disputed) => {
+                    LogError::Disputed(set)
+                }
                 _ if set.servers().any(|server| self[server].keeps_us_out) => LogError::Mending(set),
                 _ if is_readable => LogError::ReadOnly { set, down },
                 _ => LogError::Unreachable { set, down },
@@ -83,14 +86,6 @@ impl Sessions {
     /// Whether any server of a set is away or has a hung disk, and this client would use that server if it came back.
     pub(crate) fn misses_server(&self, set: SetId) -> bool {
         self.working(set) < SET_SIZE && !self[set.server(0)].is_rolled_back
-    }
-
-    /// Whether a server has a commit of an inode that the others lack. To use theirs might be to pass over an acknowledged write.
-    pub(crate) fn is_disputed(&self, inode: InodeId) -> bool {
-        inode
-            .set()
-            .servers()
-            .any(|server| self[server].disputed.contains(&inode) && !self[server].is_rolled_back)
     }
 
     pub(crate) fn is_mending(&self, set: SetId) -> bool {

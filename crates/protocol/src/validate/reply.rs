@@ -14,7 +14,7 @@ use crate::chronicle::{PAGE_STINTS_MAX, Stint};
 use crate::inventory;
 use crate::item::Page;
 use crate::message::{Data, Forwarded, Grant, InodeReply, Needed, Promise, Reply, Space};
-use crate::query::{Answer, DISPUTED_MAX, INSPECT_MAX, Inspected};
+use crate::query::{Answer, INSPECT_MAX, Inspected};
 use crate::timing::{LAG_MAX, LEASE_MAX};
 
 use crate::ledger::{LANES, LedgerPage, PAGE_RECEIPTS_MAX};
@@ -57,7 +57,6 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
             given.chronicle.as_deref().map_or(Ok(()), chronicle)
         }
         Reply::Stints(_, given) => stints(given),
-        Reply::Disputed(inodes) => count("the number of inodes", inodes.len(), DISPUTED_MAX),
         Reply::Renewal(given) => lease(given),
         Reply::Lagging(peer) => ensure(peer.is_none_or(|peer| peer.set() == set), "a peer is of another set"),
         Reply::Inode(inode, about) => in_set(set, *inode).and_then(|()| inode_reply::<P>(set, about)),

@@ -14,7 +14,7 @@ use crate::ledger::PAGE_RECEIPTS_MAX;
 use crate::message::{
     BulkFetch, Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Request, Want,
 };
-use crate::query::{BUCKETS, DISPUTED_MAX, INSPECT_MAX, Query, bucket_of};
+use crate::query::{BUCKETS, INSPECT_MAX, Query, bucket_of};
 use crate::read_lease::Part;
 use crate::reference::{Change, Flags, Notice};
 use crate::relay::{Offer, Question, Subject};
@@ -81,7 +81,12 @@ impl Validator {
             // A server's credential lies on a machine that all can reach, and no server needs these.
             Request::Query(
                 _,
-                Query::KeepCopy(_) | Query::Salvage(..) | Query::GiveUp(_) | Query::Admit | Query::Evict(_),
+                Query::KeepCopy(_)
+                | Query::Salvage(..)
+                | Query::GiveUp(_)
+                | Query::EndDispute(_)
+                | Query::Admit
+                | Query::Evict(_),
             ) => sender
                 .needs(Role::Admin)
                 .and_then(|()| ensure(sender.role == Role::Admin, "a server may neither salvage nor evict")),
@@ -275,10 +280,11 @@ fn query(set: SetId, query: &Query) -> Checked {
         | Query::Stints { slot: _, back_from: _ }
         | Query::Surrender(_)
         | Query::KeepCopy(_)
+        | Query::GiveUp(_)
+        | Query::EndDispute(_)
         | Query::Admit
         | Query::Salvage(..) => Ok(()),
         Query::Arrears(debts) => count("the number of debts", debts.len(), PAGE_RECEIPTS_MAX),
-        Query::GiveUp(inodes) => count("the number of inodes", inodes.len(), DISPUTED_MAX),
         Query::Greet(said) => greeting(said),
         Query::Compare(digests) => {
             ensure(digests.len() == BUCKETS, "a comparison lacks a digest for each bucket")
@@ -302,9 +308,8 @@ fn query(set: SetId, query: &Query) -> Checked {
 
 /// The server that is greeted checks the signatures, if it comes to rely on them.
 pub(super) fn greeting(
-    Greeting { boot: _, votes: _, batches: _, superblock, standing: _, evicted, disputed }: &Greeting,
+    Greeting { boot: _, votes: _, batches: _, superblock, standing: _, evicted }: &Greeting,
 ) -> Checked {
-    count("the number of disputed inodes", disputed.inodes.len(), DISPUTED_MAX)?;
     count("the number of evicted clients", evicted.len(), Greeting::EVICTED_MAX)?;
     ensure(evicted.is_sorted_by(|a, b| a < b), "evicted clients are out of order, or repeated")?;
     let Superblock {
@@ -318,6 +323,7 @@ pub(super) fn greeting(
         timelines: _,
         salvage: _,
         leftover: _,
+        disputes: _,
         outlived_by: _,
     } = superblock;
     chronicle(told)?;

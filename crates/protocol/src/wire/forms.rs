@@ -113,7 +113,6 @@ forms! {
         6 Inode(0 inode: InodeId, 1 reply: InodeReply), 7 Answer(0 serial: u64, 1 answer: Answer),
         8 Renewal(0 lease: Lease), 9 Receiving, 10 Lineage(0 lineage: Box<Lineage>), 11 Lagging(0 peer: Option<ServerId>),
         30 Stints(0 slot: u16, 1 stints: Vec<Stint>), 16 Referenced(0 serial: u64), 20 Admission(0 admission: Admission),
-        31 Disputed(0 inodes: Set<InodeId>),
     }
     enum Participation for message::Participation { 0 Voting, 1 Starting, 2 LostData }
     struct Space for message::Space {
@@ -148,7 +147,7 @@ forms! {
         7 Copy(0 inode: InodeId, 1 version: Version, 2 want: Want), 8 RecoveryEntry(0 inode: InodeId),
         9 Report(0 usage: Box<Usage>), 10 Activity, 11 Claims(0 inode: InodeId), 12 Evict(0 client: ClientId),
         20 Testimony, 21 Ledger(0 from: (ClientId, u16)), 22 Debts(0 page: DebtsOf), 23 Arrears(0 debts: Vec<OpId>),
-        24 Stints { 0 slot: u16, 1 back_from: u32 }, 31 GiveUp(0 disputed: Set<InodeId>),
+        24 Stints { 0 slot: u16, 1 back_from: u32 }, 34 GiveUp(0 last_kept_at: Instant), 35 EndDispute(0 number: u64),
         32 KeepCopy(0 order: u64), 33 Admit,
         13 Superblock, 14 Holdings(0 scope: Scope), 15 Probe(0 padding: Blob), 16 Surrender(0 surrender: Surrender),
     }
@@ -183,10 +182,9 @@ forms! {
         9 inodes: u64, 10 files: u64, 11 sessions: u64, 12 space: Space, 13 salvage: Option<Step>,
         14 repairable: u64, 15 short_of_grants: u64, 16 ruined: u64, 17 beyond_repair: Vec<InodeId>, 18 forgotten: u64,
         19 sync_seconds: u64, 24 admission: Admission, 25 awaited_set: Option<SetId>,
-        #[default] 30 set_aside: Vec<InodeId>, #[default] 31 unreached: Vec<ServerId>, 32 obstacle: Option<String>,
+        #[default] 31 unreached: Vec<ServerId>, 32 obstacle: Option<String>,
         40 reads_fail: Sparse<bool>, 41 is_left_behind: Sparse<bool>,
-        #[default] 51 in_place: Vec<InodeId>,
-        52 heard_disputes: Sparse<Vec<InodeId>>,
+        54 dispute: Option<u64>, 55 last_kept_at: Instant,
         60 damaged_stores: Sparse<Vec<String>>, 61 kept_copies: Sparse<Vec<String>>,
     }
 
@@ -248,14 +246,14 @@ forms! {
     struct Superblock for generation::Superblock {
         0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6], 3 chronicle: Shared<Chronicle>,
         4 stint_signatures: [Option<Blob>; 6], 5 timelines: Timelines, 6 salvage: Option<(Step, Plan)>,
-        7 leftover: Sparse<Leftover>;
+        7 leftover: Sparse<Leftover>, 8 disputes: Sparse<Disputes>;
         without last_pass, matched_runs, outlived_by
     }
     struct Greeting for generation::Greeting {
         0 boot: BootId, 1 votes: bool, 2 superblock: Superblock, 3 batches: u64, 4 standing: Standing,
-        5 evicted: Sparse<Vec<ClientId>>, 6 disputed: Sparse<Disputed>,
+        5 evicted: Sparse<Vec<ClientId>>,
     }
-    struct Disputed for generation::Disputed { 0 inodes: Set<InodeId>, 1 is_complete: bool }
+    struct Disputes for generation::Disputes { 0 begun: u64, 1 ended: u64 }
     struct Leftover for admission::Leftover { 0 serial: u64, 1 full_set: Option<SetId>, 2 is_whole: bool, 3 was_alone: bool }
     struct Timelines for admission::Timelines { 0 begun: u64, 1 mended: u64 }
     struct Word for admission::Word { 0 rebuilds: u64, 1 synced: Synced }
@@ -266,7 +264,7 @@ forms! {
     struct DebtsOf for audit::DebtsOf { 0 set: SetId, 1 since: Option<Bookmark>, 2 from: (ClientId, u16) }
     struct Arrears for audit::Arrears { 0 lacked: Set<OpId>, 1 forgiven: Set<OpId>, 2 is_mending: bool }
     enum Standing for admission::Standing { 0 Unchecked, 1 Clear, 2 Short(0 timeline: u64), 3 Admitted, 4 Mends, 5 Waived }
-    enum Admission for admission::Admission { 0 Admitted, 1 Unsure, 2 Suspect, 3 Mending }
+    enum Admission for admission::Admission { 0 Admitted, 1 Unsure, 2 Suspect, 3 Mending, 4 Disputed }
     struct Testimony for admission::Testimony {
         0 marks: Marks, 1 is_intact: bool, 2 timeline: u64, 3 admission: Admission, 4 word: Word, 5 accounts: Accounts,
         6 writable_for: Duration,
@@ -309,7 +307,7 @@ forms! {
         9 Interrupted { 0 inode: InodeId, 1 down: Vec<ServerId> }, 10 Damaged(0 inode: InodeId),
         11 Silent(0 server: ServerId), 12 Rejected { 0 server: ServerId, 1 reason: String },
         13 RolledBack { 0 set: SetId, 1 servers: Vec<ServerId> },
-        16 Mending(0 set: SetId), 17 Unadmitted(0 set: SetId), 31 Disputed(0 inode: InodeId),
+        16 Mending(0 set: SetId), 17 Unadmitted(0 set: SetId), 32 Disputed(0 set: SetId),
     }
 }
 

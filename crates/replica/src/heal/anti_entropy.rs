@@ -19,9 +19,9 @@ use sixfold_protocol::timing::rest_after;
 use sixfold_protocol::{BootId, FORGETFUL_MAX, InodeId, SET_SIZE, ServerId, Version};
 
 use super::backlog::REPAIRS_MAX;
-use super::disputes::{end_disputes, review_asides};
-use super::repair::{Found, has_no_trace, is_contradicted, may_be_committed};
+use super::repair::{Found, has_no_trace, may_be_committed};
 use super::{Healer, Result, RetryReason};
+use crate::node::Local;
 use crate::peering::{Peering, WITNESSES_MIN};
 use crate::sync_point::SyncPoint;
 
@@ -47,7 +47,7 @@ struct Tally {
     buckets_left: usize,
     /// The inodes that wait for a prepared entry to be committed or dropped.
     unsettled: Targets,
-    disputed: Vec<InodeId>,
+    disputed: BTreeSet<InodeId>,
     /// The first failure of any other kind.
     failure: Option<RetryReason>,
 }
@@ -99,10 +99,6 @@ impl Healer {
 
     fn end_pass(&self, occasion: Occasion, result: &Result<Vec<ServerId>>) {
         let local = &mut self.local();
-        if occasion.is_salvage && result.is_ok() {
-            local.unless_failed(end_disputes);
-        }
-        local.unless_failed(review_asides);
         local.backlog().end_pass(result.is_ok());
         let subject =
             local.backlog().failed_on.take().map_or("the list of inodes".into(), |it| format!("inode {it}"));
@@ -166,14 +162,18 @@ impl Healer {
         let mut cursor = Cursor::new(BTreeSet::from_iter(differing.values().flatten().copied()));
         let mut tally = Tally { repaired_before: self.local().stats().repaired_inodes, ..Tally::default() };
         while let Some(scope) = cursor.scope() {
-            let (mut ours, mut theirs) = self.pages(scope, differing, occasion).await?;
+            let may_dispute = !self.local().peering().is_set_salvaging();
+            let (mut ours, theirs) = self.pages(scope, differing, occasion).await?;
+            let (peers, mut theirs): (Vec<_>, Vec<_>) = theirs.into_iter().unzip();
             cursor.advance(theirs.iter_mut().chain([&mut ours]));
             // Peers that have just started list their inodes before they vote, so this comes before their first reader.
             for (&inode, &ours) in &ours.inodes {
                 let theirs = states_of(inode, &theirs);
                 was_ahead |= !may_be_committed(ours.last, &theirs);
-                if !occasion.is_salvage && is_contradicted(ours, &theirs) {
-                    self.local().backlog().disputes.note_in_place(inode, true);
+                if may_dispute && !ours.partial && !may_be_committed(ours.committed, &theirs) {
+                    self.with_local(|local| {
+                        dispute_unless_provable(local, inode, ours.committed, peers.iter().zip(&theirs))
+                    })?;
                 }
             }
             tally.buckets_left = cursor.buckets_left();
@@ -198,7 +198,7 @@ impl Healer {
         while let Some((inode, target, repair)) = repairs.next().await {
             match repair {
                 Ok(()) => {}
-                Err(RetryReason::Disputed) => tally.disputed.push(inode),
+                Err(RetryReason::Disputed) => _ = tally.disputed.insert(inode),
                 Err(RetryReason::Unsettled) if may_wait => _ = tally.unsettled.insert(inode, target),
                 Err(reason) => {
                     tally.failure.get_or_insert(reason);
@@ -228,7 +228,7 @@ impl Healer {
         scope: Scope,
         differing: &Differing,
         occasion: Occasion,
-    ) -> Result<(Page, Vec<Page>)> {
+    ) -> Result<(Page, BTreeMap<ServerId, Page>)> {
         let ours = self.own_inventory(&scope).await?;
         let peers: Vec<ServerId> = differing.keys().copied().collect();
         let mut theirs = BTreeMap::new();
@@ -238,7 +238,7 @@ impl Healer {
             }
         }
         self.keep_witnesses(occasion, &mut theirs)?;
-        Ok((ours, theirs.into_values().collect()))
+        Ok((ours, theirs))
     }
 
     /// Does all that a pass owes to one inode. If it `may_wait`, an unsettled inode is not yet suspected of being ruined.
@@ -287,6 +287,24 @@ impl Healer {
         self.local().backlog().unclaim(inode);
         (found? == Found::Deleted || reached()?).then_some(()).ok_or(RetryReason::Unsettled)
     }
+}
+
+/// Disputes a commit that so many peers lack without an alibi that no repair could prove it false. Only those count that
+/// have an earlier commit, since a list does not show which of the others are deleting the inode.
+fn dispute_unless_provable<'a>(
+    local: &mut Local,
+    inode: InodeId,
+    committed: Version,
+    theirs: impl Iterator<Item = (&'a ServerId, &'a ReplicaState)>,
+) -> crate::Result<()> {
+    let (commit, runs) = (local.last_commit(inode)?, local.peering().runs());
+    let has_alibi =
+        |peer: ServerId| runs[peer.slot()].is_some_and(|boot| local.peering().has_alibi(peer, boot, commit));
+    let suspects = theirs.filter(|(peer, copy)| copy.committed != Version::ZERO && !has_alibi(**peer));
+    if !may_be_committed(committed, suspects.map(|(_, copy)| copy)) {
+        local.dispute(inode, committed);
+    }
+    Ok(())
 }
 
 /// A writer can tell a store that is catching up of a commit that never was. The store then keeps its copy, as an intact one

@@ -10,10 +10,9 @@ use std::time::Duration;
 use rangemap::RangeSet;
 use sixfold_protocol::query::NAMED_INODES_MAX;
 use sixfold_protocol::timing::rest_after;
-use sixfold_protocol::{InodeId, Instant};
+use sixfold_protocol::{InodeId, Instant, Version};
 use sixfold_store::Store;
 
-use super::disputes::Disputes;
 use super::progress::Progress;
 use super::ruins::Ruins;
 use crate::sync_point::SyncPoint;
@@ -80,11 +79,13 @@ pub(crate) struct Backlog {
     unnamed: BTreeSet<InodeId>,
     is_naming: bool,
     /// The copies that the last anti-entropy pass left alone, although the peers show that they should not be here.
-    disputed: Vec<InodeId>,
-    pub(crate) disputes: Disputes,
+    disputed: BTreeSet<InodeId>,
+    /// The commits for which this server stops its set, and those of them that an operator has given up.
+    contested: BTreeMap<InodeId, Version>,
+    given_up: BTreeMap<InodeId, Version>,
     ruins: Ruins,
     two_new_disks_since: Option<Instant>,
-    /// When a copy was last put in quarantine, or else when the server started.
+    /// When a copy was last put in quarantine or disputed, or else when the server started.
     quarantined_at: Instant,
     /// An operator has given up all that is in quarantine, and nothing has come there since.
     is_quarantine_given_up: bool,
@@ -276,7 +277,9 @@ impl Backlog {
 
     /// Notes that an inode will be whole once `point` is synced.
     pub(super) fn note_whole(&mut self, inode: InodeId, point: SyncPoint) {
-        self.disputes.note_in_place(inode, false);
+        self.disputed.remove(&inode);
+        self.contested.remove(&inode);
+        self.given_up.remove(&inode);
         if self.behind.remove(&inode).is_some() {
             self.syncing.push(point);
         }
@@ -313,6 +316,8 @@ impl Backlog {
         if has_got_through {
             self.finished = if self.disputed.is_empty() { self.begun } else { self.finished };
             self.ruins.note_pass();
+            self.contested.retain(|inode, _| self.disputed.contains(inode));
+            self.given_up.retain(|inode, _| self.disputed.contains(inode));
         }
         self.buckets_left = 0;
         if has_got_through && self.requested > std::mem::replace(&mut self.retried_after, self.begun) {
@@ -326,8 +331,7 @@ impl Backlog {
         self.finished = 0;
     }
 
-    pub(super) fn note_disputed(&mut self, disputed: Vec<InodeId>) {
-        self.disputes.note_pass(&disputed.iter().copied().collect());
+    pub(super) fn note_disputed(&mut self, disputed: BTreeSet<InodeId>) {
         let inodes = disputed.len();
         if inodes > std::mem::replace(&mut self.disputed, disputed).len() {
             tracing::error!(
@@ -337,30 +341,50 @@ impl Backlog {
         }
     }
 
-    pub(crate) fn count_disputed(&self) -> u64 {
-        self.disputed.len() as u64
+    fn all_disputed(&self) -> impl Iterator<Item = &InodeId> {
+        self.contested.keys().chain(self.disputed.iter().filter(|it| !self.contested.contains_key(it)))
     }
 
-    /// Takes an operator's word that the asides of these disputed inodes may be erased, and all that is in quarantine.
-    pub(crate) fn give_up(&mut self, disputed: &BTreeSet<InodeId>) {
+    pub(crate) fn count_disputed(&self) -> u64 {
+        self.all_disputed().count() as u64
+    }
+
+    pub(crate) fn note_dispute(&mut self, inode: InodeId, committed: Version, now: Instant) {
+        if !self.is_given_up(inode, committed) && self.contested.insert(inode, committed) != Some(committed) {
+            self.note_quarantine(now);
+        }
+    }
+
+    pub(crate) fn has_dispute(&self) -> bool {
+        !self.contested.is_empty()
+    }
+
+    pub(super) fn is_given_up(&self, inode: InodeId, committed: Version) -> bool {
+        self.given_up.get(&inode) == Some(&committed)
+    }
+
+    pub(crate) fn last_kept_at(&self) -> Instant {
+        self.quarantined_at
+    }
+
+    /// Takes an operator's word that the disputed commits and the quarantine may be erased, unless something has joined them
+    /// since they were `shown`. Returns whether it has.
+    pub(crate) fn give_up(&mut self, shown: Instant) -> bool {
+        if shown != self.quarantined_at {
+            return false;
+        }
         tracing::warn!(
-            disputed = disputed.len(),
-            "giving up what is kept aside, as an administrator has asked"
+            disputed = self.contested.len(),
+            "giving up what is kept, as an administrator has asked"
         );
-        self.disputes.give_up(disputed);
+        self.given_up.append(&mut self.contested);
         self.is_quarantine_given_up = true;
         self.request_pass();
+        true
     }
 
     pub(super) fn is_quarantine_given_up(&self) -> bool {
         self.is_quarantine_given_up
-    }
-
-    /// Whether an inode is being repaired, or is known to need that.
-    pub(super) fn has_work_on(&self, inode: InodeId) -> bool {
-        self.repairing.contains(&inode)
-            || self.behind.contains_key(&inode)
-            || self.damaged.contains_key(&inode)
     }
 
     pub(crate) fn note_new_disks(&mut self, has_two: bool, now: Instant) {
@@ -382,12 +406,13 @@ impl Backlog {
 
     /// The first few of the inodes that no repair will mend.
     pub(crate) fn beyond_repair(&self) -> Vec<InodeId> {
-        let others = self.disputed.iter().chain(&self.unrepairable).copied();
+        let others = self.all_disputed().chain(&self.unrepairable).copied();
         self.ruins.iter().chain(others).take(NAMED_INODES_MAX).collect()
     }
 
     pub(super) fn note_quarantine(&mut self, now: Instant) {
-        (self.quarantined_at, self.is_quarantine_given_up) = (now, false);
+        (self.quarantined_at, self.is_quarantine_given_up) =
+            (now.max(Instant(self.quarantined_at.0 + 1)), false);
     }
 
     /// At least how long every quarantined copy has been kept.

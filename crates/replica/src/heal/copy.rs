@@ -374,7 +374,6 @@ impl<'a> Copier<'a> {
             extents: extents(versions),
             fragments: code::encode(&whole, self.inode.fragment_index(self.healer.id.slot())),
         };
-        self.healer.fill_from_asides(self.inode, &mut patch.fragment_range).await?;
         Ok(patch)
     }
 

@@ -2,7 +2,7 @@
 //!
 //! `anti_entropy` finds the inodes on which this server is behind, and `repair` copies what it has missed, if need be
 //! by a leader's `relay`. `unsettled` finds what dead clients began, `tombstones` erases what is left of deleted inodes, and `quarantine` keeps aside what
-//! the peers have forgotten. `disputes` keeps a commit that they lack, and `ruins` says when to give up on an inode. All are async tasks, which reach their own server
+//! the peers have forgotten. `ruins` says when to give up on an inode. All are async tasks, which reach their own server
 //! through [`Local`] and the other five through [`Peers`].
 
 mod admission;
@@ -10,7 +10,6 @@ mod anti_entropy;
 mod audit;
 mod backlog;
 mod copy;
-mod disputes;
 mod ledger;
 mod progress;
 mod quarantine;
@@ -37,7 +36,6 @@ use sixfold_protocol::{InodeId, Instant, ServerId, SetId};
 use sixfold_store::Deferred;
 
 pub(crate) use self::backlog::Backlog;
-pub(crate) use self::disputes::add_aside;
 pub(crate) use self::quarantine::has_copies_that_expire;
 pub use self::unsettled::{Abandoned, Collector};
 use crate::node::{Local, ServerState};
@@ -131,7 +129,6 @@ impl Healer {
         collector: Arc<dyn Collector>,
     ) -> Self {
         let healer = Self { id, node, peers };
-        healer.local().unless_failed(disputes::review_asides);
         healer.spawn(healer.clone().run_anti_entropy());
         healer.spawn(healer.clone().watch_unsettled(collector));
         healer.spawn(healer.clone().erase_tombstones_for_ever());

@@ -97,7 +97,7 @@ impl Grounds {
             is_salvage: local.peering().is_at(Step::Prepare),
             is_given_up: local.backlog().is_quarantine_given_up() && !local.peering().is_choosing(),
             has_expired: (is_over || needs_room)
-                && local.backlog().disputes.is_empty()
+                && local.peering().dispute().is_none()
                 && local.peering().salvage().is_none(),
         }
     }
@@ -120,6 +120,12 @@ fn due(local: &mut Local, inode: InodeId) -> crate::Result<Option<WalRecord>> {
     })
 }
 
+/// Releases before disk format 11 kept second copies of inodes, which count as quarantine.
+fn erase_asides(local: &mut Local) -> crate::Result<()> {
+    let ids = Vec::from_iter(local.store().asides().keys().copied());
+    ids.into_iter().try_for_each(|id| local.log(id, WalRecord::Erase))
+}
+
 impl Healer {
     pub(super) async fn end_quarantines_for_ever(self) {
         // Copies may wait for months, so they are not gone through again until something has changed.
@@ -129,6 +135,9 @@ impl Healer {
                 let local = &mut self.local();
                 (Grounds::of(local), local.store().stats().held)
             };
+            if grounds.is_given_up && self.with_local(erase_asides).is_err() {
+                return;
+            }
             let state = Some((grounds, held.quarantined, held.forgotten));
             idle_at = idle_at.filter(|_| idle_at == state);
             if held.quarantined > 0 && grounds != Grounds::default() && idle_at.is_none() {

@@ -82,16 +82,13 @@ fn has_forked(ours: ReplicaState, theirs: Version) -> bool {
     !ours.partial && theirs > ours.committed && theirs.seq <= ours.committed.seq
 }
 
-/// Whether so many peers have an inode, and lack the version that is committed here, that it must be disputed.
-pub(super) fn is_contradicted(ours: ReplicaState, theirs: &[ReplicaState]) -> bool {
-    !ours.partial && !may_be_committed(ours.committed, theirs.iter().filter(|copy| !has_no_trace(copy)))
-}
-
 /// What the peers show of one inode.
 struct Evidence {
     views: Vec<View>,
     is_forgotten: bool,
     is_salvage: bool,
+    /// No peer was still to be brought up to date by a salvage.
+    may_dispute: bool,
 }
 
 impl Healer {
@@ -157,11 +154,17 @@ impl Healer {
             let heard_of = local.buffer(inode).is_some_and(|buffered| buffered.committed().next().is_some());
             Ok((local.copy(inode)?.replica_state, heard_of, local.peering().is_at(Step::Run)))
         })?;
+        let may_dispute = !self.local().peering().is_set_salvaging();
         let evidence = if is_salvage {
-            Evidence { views: self.inspect_for_salvage(inode).await?, is_forgotten: false, is_salvage }
+            Evidence {
+                views: self.inspect_for_salvage(inode).await?,
+                is_forgotten: false,
+                is_salvage,
+                may_dispute,
+            }
         } else {
             let views = self.inspect(&[inode], four_agree).await.concat();
-            Evidence { is_forgotten: is_forgotten(&views), views, is_salvage: false }
+            Evidence { is_forgotten: is_forgotten(&views), views, is_salvage: false, may_dispute }
         };
         if !self.local().peering().may_heal() {
             return Err(RetryReason::TooFewSources);
@@ -196,7 +199,7 @@ impl Healer {
         heard_of: bool,
         evidence: &Evidence,
     ) -> Result<Found> {
-        let Evidence { views, is_forgotten, is_salvage } = evidence;
+        let Evidence { views, is_forgotten, is_salvage, may_dispute } = evidence;
         let (target, metadata) = decided_version(views, *is_salvage).ok_or(RetryReason::TooFewSources)?;
         // A target that no peer has committed is a recovery entry on four servers, and still needs a fifth copy.
         let committed = whole(views).any(|(_, view)| view.replica_state.committed == target);
@@ -224,17 +227,13 @@ impl Healer {
             && (has_forked
                 || !may_be_committed(ours.committed, views.iter().map(|(_, view)| &view.replica_state)))
         {
-            self.local().backlog().disputes.note_in_place(inode, true);
-            // A repair needs four sources. Until it has them, the copy may be one of too few that have the version before.
-            if !four_agree(views) || self.local().peering().salvage().is_some() {
+            if !may_dispute {
                 return Err(RetryReason::Disputed);
             }
             // The fifth peer may have the third alibi, and so spare an operator.
             let all = self.inspect(&[inode], |_| false).await.concat();
-            if !self.with_local(|local| discard_if_false(local, inode, ours.committed, &all))? {
-                let ends = whole(views).map(|(_, view)| view.replica_state.last);
-                let replaced_by = ends.filter(|end| *end < ours.committed).fold(target, Version::max);
-                self.set_aside(inode, ours, replaced_by).await?;
+            if !self.with_local(|local| discard_or_dispute(local, inode, ours.committed, &all))? {
+                return Err(RetryReason::Disputed);
             }
         }
         // Two whole copies on new disks would make four that lack the entry.
@@ -359,9 +358,9 @@ pub(super) fn decided_version(views: &[View], is_salvage: bool) -> Option<(Versi
     tombstone.or(newest).map(|(version, metadata)| (version, metadata.clone()))
 }
 
-/// Discards a copy whose `committed` version three peers lack although they cannot have lost it. That version
-/// then never was on five servers. Returns whether it has.
-fn discard_if_false(
+/// Discards a copy whose `committed` version three peers lack although they cannot have lost it. That version then never
+/// was on five servers. Any other is disputed, until an operator gives it up. Returns whether the copy is gone.
+fn discard_or_dispute(
     local: &mut Local,
     inode: InodeId,
     committed: Version,
@@ -371,13 +370,20 @@ fn discard_if_false(
     let has_alibi =
         |(peer, view): &&View| view.voter.is_some_and(|boot| local.peering().has_alibi(*peer, boot, commit));
     let steady = views.iter().filter(has_alibi).map(|(_, view)| &view.replica_state);
-    let is_false = !may_be_committed(committed, steady);
-    if is_false {
-        tracing::warn!(%inode, ?committed, "a writer has told this server of a commit that never was; repairing the copy");
+    if may_be_committed(committed, steady) && !local.backlog().is_given_up(inode, committed) {
+        local.dispute(inode, committed);
+        return Ok(false);
+    }
+    // A repair needs four sources. Until it has them, the copy may be one of too few that have the version before.
+    let may_go = four_agree(views)
+        && local.peering().salvage().is_none()
+        && local.copy(inode)?.replica_state.committed == committed;
+    if may_go {
+        tracing::warn!(%inode, ?committed, "discarding a commit that never was, or that an administrator has given up");
         local.drop_buffer(inode);
         local.restate(inode, WalRecord::Discard)?;
     }
-    Ok(is_false)
+    Ok(may_go)
 }
 
 pub(super) fn is_behind(local: &mut Local, inode: InodeId, target: Version) -> crate::Result<bool> {

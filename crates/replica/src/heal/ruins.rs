@@ -114,14 +114,17 @@ impl Healer {
         let are_peers_sound = views.iter().filter(|(_, view)| !view.is_impaired).count() == SET_SIZE - 1;
         let is_ruined = self.with_local(|local| {
             let now = local.now();
-            let is_ruined =
-                if !(are_peers_sound && local.peering().are_all_peers_intact() && local.store().has_room()) {
-                    local.backlog().ruins().note_excuse(inode)
-                } else if is_unsettled || !can_supply(&views, committed) {
-                    local.backlog().ruins().note_failure(inode, committed, now, patience)
-                } else {
-                    false
-                };
+            let is_ruined = if !(are_peers_sound
+                && local.peering().dispute().is_none()
+                && local.peering().are_all_peers_intact()
+                && local.store().has_room())
+            {
+                local.backlog().ruins().note_excuse(inode)
+            } else if is_unsettled || !can_supply(&views, committed) {
+                local.backlog().ruins().note_failure(inode, committed, now, patience)
+            } else {
+                false
+            };
             // Once the store is intact again, its copy or its lack of one would count.
             let may_lack_commit = is_ruined && !is_unsettled && local.peering().loss().is_some();
             if may_lack_commit && !local.copy(inode)?.replica_state.partial {

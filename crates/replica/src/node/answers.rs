@@ -50,12 +50,14 @@ impl ServerState {
             Query::KeepCopy(order) => Answer::KeptCopy(self.store.keep_copy(order)),
             Query::Salvage(plan) if self.peering.agree_to(plan) => Answer::Done,
             Query::Salvage(_) => Answer::Unable,
-            Query::GiveUp(_) if self.peering.is_choosing() => Answer::Unable,
-            Query::GiveUp(disputed) => {
-                self.shard.backlog.give_up(&disputed);
-                self.heard_disputes.give_up(&disputed);
+            Query::GiveUp(_) | Query::EndDispute(_) if self.peering.salvage().is_some() => Answer::Unable,
+            Query::GiveUp(shown) if self.shard.backlog.give_up(shown) => Answer::Done,
+            Query::EndDispute(number) if !self.shard.backlog.has_dispute() => {
+                self.peering.end_dispute(number);
+                self.review_voting();
                 Answer::Done
             }
+            Query::GiveUp(_) | Query::EndDispute(_) => Answer::Unable,
             Query::Admit if self.peering.waive_inquiry() => {
                 self.review_voting();
                 Answer::Done

@@ -1,13 +1,11 @@
 //! The beginning and the end of sessions, which concern the shard and the limits too.
 
-use std::collections::BTreeSet;
-
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::admission::Admission;
 use sixfold_protocol::level::Stage;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Hello, InodeReply, Lease, Reply};
-use sixfold_protocol::query::{Answer, DISPUTED_MAX};
+use sixfold_protocol::query::Answer;
 use sixfold_protocol::reference::{Flags, Notice};
 use sixfold_protocol::timing::vouch_under;
 use sixfold_protocol::{ClientId, InodeId, OpId, ServerId, unless_planted};
@@ -60,35 +58,8 @@ impl ServerState {
             if self.findings.reported.is_some() {
                 self.outbox.reply(link, Reply::Lagging(self.findings.reported));
             }
-            let disputed = self.all_disputed();
-            if !disputed.is_empty() {
-                self.send_disputed(link, &disputed);
-            }
             self.outbox.reply(link, Reply::Welcome);
         }
-    }
-
-    fn all_disputed(&self) -> BTreeSet<InodeId> {
-        let mut all = self.shard.backlog.disputes.all();
-        for inode in self.heard_disputes.all() {
-            all.extend((all.len() < DISPUTED_MAX).then_some(inode));
-        }
-        all
-    }
-
-    pub(super) fn announce_disputes(&mut self) {
-        let has_own_news = self.shard.backlog.disputes.poll_news();
-        if has_own_news {
-            self.peering.greet_all();
-        }
-        if self.heard_disputes.poll_news() || has_own_news {
-            let disputed = self.all_disputed();
-            self.sessions.open_links().into_iter().for_each(|link| self.send_disputed(link, &disputed));
-        }
-    }
-
-    fn send_disputed(&mut self, link: LinkId, disputed: &BTreeSet<InodeId>) {
-        self.outbox.reply(link, Reply::Disputed(disputed.clone()));
     }
 
     pub(super) fn handle_ping(&mut self, link: LinkId, mut lease: Lease) {

@@ -9,7 +9,6 @@ use std::ops::Range;
 use futures::channel::oneshot::Receiver;
 use parking_lot::{Mutex, MutexGuard};
 use sixfold_protocol::admission::{Admission, Leftover, Testimony};
-use sixfold_protocol::entry::FragmentRange;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::inventory;
 use sixfold_protocol::item::{Key, Page};
@@ -21,12 +20,12 @@ use sixfold_protocol::query::Inspected;
 use sixfold_protocol::relay::{Finding, Offer, Question, Signed, Subject};
 use sixfold_protocol::salvage::{Plan, Step};
 use sixfold_protocol::{BootId, ClientId, InodeId, Instant, SET_SIZE, ServerId, SetId, Version};
-use sixfold_store::{Aside, Deferred, Extents, InventoryRows, Replica, Store, TombstoneBatch, WalRecord};
+use sixfold_store::{Deferred, Extents, InventoryRows, Replica, Store, TombstoneBatch, WalRecord};
 
 use super::ServerState;
 use crate::acceptor::Buffer;
 use crate::audit::Audit;
-use crate::heal::{Backlog, add_aside};
+use crate::heal::Backlog;
 use crate::laggards::Findings;
 use crate::peering::Peering;
 use crate::surrenders::Surrenders;
@@ -91,17 +90,6 @@ impl<'a> Local<'a> {
         self.0.store.extents(inode, committed, stripes)
     }
 
-    /// The fragments of `stripes`, at a version that the copy holds.
-    pub(crate) fn fragments(
-        &mut self,
-        inode: InodeId,
-        at: Version,
-        stripes: Range<u64>,
-    ) -> Result<Option<Deferred<FragmentRange>>> {
-        let read = self.0.store.fragments(inode, at, stripes)?;
-        Ok(read.map(|read| Deferred::new(read.needs_disk(), || read.load())))
-    }
-
     pub(crate) fn inventory(&mut self, rows: InventoryRows) -> Result<inventory::Page> {
         self.0.store.inventory(rows)
     }
@@ -136,11 +124,6 @@ impl<'a> Local<'a> {
             node.shard.locks.note_caught_up(inode);
         }
         node.shard.acceptor.log_before_reply(&mut context!(node), inode, record, None)
-    }
-
-    pub(crate) fn add_aside(&mut self, aside: Aside) -> Result<InodeId> {
-        let now = self.now();
-        add_aside(&mut self.0.store, aside, now)
     }
 
     pub(crate) fn requeue_tombstones(&mut self, batch: TombstoneBatch) {
@@ -250,6 +233,13 @@ impl<'a> Local<'a> {
     }
 
     /// A salvage changes copies without log entries, so whatever was granted before its end shows too little.
+    /// Keeps the commit of an inode that the peers lack, and stops the set.
+    pub(crate) fn dispute(&mut self, inode: InodeId, committed: Version) {
+        let now = self.now();
+        self.backlog().note_dispute(inode, committed, now);
+        self.0.review_voting();
+    }
+
     pub(crate) fn note_salvaged(&mut self) {
         self.0.peering.note_salvaged();
         self.0.void_grants();
@@ -275,7 +265,7 @@ impl<'a> Local<'a> {
     /// No name that was removed before this time was one that a set had back through a loss that is yet to be mended.
     pub(crate) fn removals_stand_through(&self) -> Instant {
         match self.0.audit.all_paid_through() {
-            _ if self.store().options().is_backup => Instant(0),
+            _ if self.store().options().is_backup || self.peering().dispute().is_some() => Instant(0),
             alone @ Instant(u64::MAX) => alone,
             time if self.peering().admission() == Admission::Admitted => time,
             _ => Instant(0),

@@ -29,15 +29,13 @@ impl ServerState {
     }
 
     pub(super) fn greeting_for_peers(&mut self) -> Greeting {
-        let (evicted, disputed) = (self.evictions.all(), self.shard.backlog.disputes.for_peers());
-        Greeting { evicted, disputed, ..self.peering.greeting(&self.store, &*self.signer) }
+        Greeting { evicted: self.evictions.all(), ..self.peering.greeting(&self.store, &*self.signer) }
     }
 
     pub(super) fn handle_greeting(&mut self, peer: ServerId, greeting: &Greeting) {
         for client in self.evictions.hear(peer, &greeting.evicted) {
             self.handle_evict(client);
         }
-        self.heard_disputes.hear(peer, &greeting.disputed);
         let greeting = &self.peering.without_slander(peer, greeting, &*self.signer);
         let is_found_old = self.peering.handle_greeting(peer, greeting);
         if is_found_old && self.peering.votes() {
@@ -128,6 +126,9 @@ impl ServerState {
 
     pub(super) fn review_voting(&mut self) {
         self.review_participation();
+        if self.shard.backlog.has_dispute() && self.peering.salvage().is_none() {
+            self.peering.begin_dispute();
+        }
         self.peering.review_accusations(&self.store);
         self.peering.review_admission(self.now);
         let admission = self.peering.admission_for_mounts();

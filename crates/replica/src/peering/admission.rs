@@ -73,9 +73,14 @@ impl Peering {
         self
     }
 
+    pub(super) fn is_backup(&self) -> bool {
+        self.inquiry.is_backup
+    }
+
     pub(crate) fn admission(&self) -> Admission {
         match self.inquiry.standing {
             _ if self.inquiry.is_backup => Admission::Admitted,
+            _ if self.dispute().is_some() => Admission::Disputed,
             _ if self.timelines().is_mend_due() => Admission::Mending,
             _ if self.is_admitted() => Admission::Admitted,
             Standing::Short(_) => Admission::Suspect,
@@ -161,7 +166,8 @@ impl Peering {
                 };
                 self.findings_of(*set).filter(knows).count() < WRITE_QUORUM
             }
-            Admission::Unsure | Admission::Suspect => !self.is_cleared_by(*set),
+            Admission::Disputed if self.is_admitted() => false,
+            Admission::Unsure | Admission::Suspect | Admission::Disputed => !self.is_cleared_by(*set),
         };
         self.other_sets().find(is_awaited)
     }
@@ -381,13 +387,11 @@ impl Peering {
     /// Whether the set is ready to be mended, and no peer is at it.
     pub(crate) fn may_mend(&self) -> bool {
         let greetings = self.peers.iter().filter(|it| it.is_reachable).filter_map(|it| it.greeting.as_ref());
-        let is_busy =
-            |it: &Greeting| it.standing == Standing::Mends || it.superblock.salvage_under_way().is_some();
-        self.timelines().is_mend_due()
+        self.admission() == Admission::Mending
             && self.votes
-            && self.salvage().is_none()
+            && !self.is_set_salvaging()
             && !self.is_salvage_due()
-            && !greetings.into_iter().any(is_busy)
+            && !greetings.into_iter().any(|it| it.standing == Standing::Mends)
             && self.awaited_set().is_none()
     }
 
@@ -469,7 +473,6 @@ mod tests {
                     superblock: said.clone(),
                     standing: Standing::Admitted,
                     evicted: Vec::new(),
-                    disputed: Default::default(),
                 };
                 peering.handle_greeting(ServerId(peer), &greeting);
             }

@@ -38,7 +38,6 @@ impl Peering {
             superblock,
             standing: self.standing(),
             evicted: Vec::new(),
-            disputed: Default::default(),
         }
     }
 

@@ -26,6 +26,13 @@ impl Peering {
         self.salvage().is_some_and(|(step, _)| step < Step::Run)
     }
 
+    /// Whether this server or a peer in reach is in a salvage. One that has finished is ahead of the rest until they have.
+    pub(crate) fn is_set_salvaging(&self) -> bool {
+        let mut greetings =
+            self.peers.iter().filter(|it| it.is_reachable).filter_map(|it| it.greeting.as_ref());
+        self.salvage().is_some() || greetings.any(|it| it.superblock.salvage_under_way().is_some())
+    }
+
     pub(crate) fn is_at(&self, step: Step) -> bool {
         self.salvage().is_some_and(|(reached, _)| reached == step)
     }

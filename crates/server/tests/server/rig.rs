@@ -164,7 +164,6 @@ impl Rig {
                     batches: 0,
                     standing: Default::default(),
                     evicted: Vec::new(),
-                    disputed: Default::default(),
                     superblock: Superblock::default(),
                 };
                 Reply::Answer(serial, Answer::Greeting(greeting.into()))

@@ -445,7 +445,7 @@ fn a_backup_from_during_a_dispute_shows_what_the_other_folders_have() {
     }
     drop(store);
     cluster.dev("start --servers").succeeded();
-    eventually("it keeps a version aside", || {
+    eventually("it disputes a version", || {
         String::from_utf8_lossy(&cluster.tool("status").output.stdout).contains("is disputed")
     });
     cluster.dev("down").succeeded();

@@ -267,7 +267,6 @@ fn a_servers_credential_can_neither_evict_nor_salvage() {
         batches: 0,
         standing: Default::default(),
         evicted: Vec::new(),
-        disputed: Default::default(),
         superblock: Default::default(),
     });
     for query in

@@ -8,7 +8,7 @@ use sixfold_format::Form;
 use sixfold_protocol::admission::{Marks, Timelines, Word};
 use sixfold_protocol::chronicle::{Chronicle, Stint};
 use sixfold_protocol::entry::{Change, Extent, FragmentRange, LogEntry, Redundancy, ReplicaState};
-use sixfold_protocol::generation::{Generation, History, Loss, Pass, Superblock, Synced};
+use sixfold_protocol::generation::{Disputes, Generation, History, Loss, Pass, Superblock, Synced};
 use sixfold_protocol::id::{Era, ProjectId};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::ledger::LedgerPage;
@@ -268,6 +268,7 @@ fn list_superblocks_and_checksums(listing: &mut Listing) {
                 stint_signatures: [None, Some("seen".into()), None, None, None, None],
                 timelines: Timelines { begun: 2, mended: 1 },
                 leftover: Default::default(),
+                disputes: Default::default(),
                 salvage: Some((
                     Step::Prepared,
                     Plan { roles: [Role::Incomplete; 6], boots: [BootId(3); 6], timeline: 2 },
@@ -275,6 +276,8 @@ fn list_superblocks_and_checksums(listing: &mut Listing) {
             },
         );
     }
+    let disputed = Superblock { disputes: Disputes { begun: 2, ended: 1 }, ..Superblock::default() };
+    listing.value::<format::Superblock>("disputed superblock", &disputed);
     let notes = Some(Notes {
         wal_synced_below: 2,
         is_unverified: true,

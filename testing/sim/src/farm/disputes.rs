@@ -1,13 +1,14 @@
-//! Every way out of a dispute, or out of a disk that is full of quarantine, ends, and destroys nothing that could be read.
+//! A dispute stops its set until an operator ends it, and no way out destroys what the operator has not given up.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use sixfold_disk::Snapshot;
 use sixfold_fs::inode::Kind;
-use sixfold_fs::{Client, Locking, Rename, Result};
+use sixfold_fs::{Client, Locking, LogError, Rename, Result};
+use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::salvage::Plan;
-use sixfold_protocol::{InodeId, SET_SIZE, STRIPE};
+use sixfold_protocol::{InodeId, SET_SIZE, STRIPE, SetId};
 
 use crate::harness::{Farm, ROOT, SECOND, create};
 use crate::world::{NodeId, Stop};
@@ -16,6 +17,8 @@ const OLD: Bytes = Bytes::from_static(&[1; STRIPE]);
 const NEW: Bytes = Bytes::from_static(&[2; STRIPE]);
 const LATER: Bytes = Bytes::from_static(b"later");
 const HOLDER: NodeId = 5;
+const PEERS: [NodeId; 5] = [0, 1, 2, 3, 4];
+const ALL: [NodeId; SET_SIZE] = [0, 1, 2, 3, 4, HOLDER];
 
 fn farm_with_file() -> (Farm, InodeId) {
     let mut farm = Farm::new(0);
@@ -62,16 +65,32 @@ where
 
 fn dispute(farm: &mut Farm) {
     start(farm, 0..SET_SIZE);
-    assert!(farm.world.server(HOLDER).health().disputed > 0);
-}
-
-fn salvage(farm: &mut Farm) {
-    farm.salvage_with(|greetings| Plan::keeping(&[0, 1, 2, 3, 4, 5], greetings));
+    assert!(!farm.disputed_by(HOLDER).is_empty());
 }
 
 fn read(farm: &mut Farm, file: InodeId) -> Result<Option<u8>> {
     let mount = farm.mount();
     farm.answer(mount, async move |client| Ok(client.read(file, 0, STRIPE).await?.first().copied()))
+}
+
+fn attribute(farm: &mut Farm, inode: InodeId) -> Bytes {
+    farm.make(async move |client| client.xattr(inode, "user.a".into()).await)
+}
+
+#[test]
+fn a_dispute_stops_its_own_set_and_no_other() {
+    let mut farm = Farm::of_sets(0, 2);
+    let (file, other, dir) = (farm.make_named("file"), farm.make_named("other"), farm.make_dirs()[1]);
+    lose(&mut farm, move |client| mark(client, file));
+    start(&mut farm, 0..2 * SET_SIZE);
+    let (mount, before) = (farm.mount(), farm.world.server(0).stats().replica.entries_accepted);
+    for inode in [file, other] {
+        assert_eq!(read(&mut farm, inode), Err(LogError::Disputed(SetId(0)).into()));
+        assert!(farm.attempt(mount, move |client| mark(client, inode)).is_err());
+    }
+    farm.call(mount, async move |client| create(&client, dir, "new", Kind::File).await);
+    assert_eq!(farm.world.server(0).stats().replica.entries_accepted, before);
+    assert_eq!(farm.disputed_by(HOLDER), [file]);
 }
 
 #[test]
@@ -81,7 +100,7 @@ fn a_salvage_keeps_what_was_written_before_the_holder_came_to_dispute_it() {
     start(&mut farm, 0..HOLDER);
     farm.make(async move |client| client.write(file, 0, NEW).await);
     dispute(&mut farm);
-    salvage(&mut farm);
+    farm.salvage_keeping(&PEERS);
     assert_eq!(read(&mut farm, file), Ok(Some(NEW[0])));
 }
 
@@ -92,10 +111,11 @@ fn a_salvage_keeps_a_later_attribute_unless_it_keeps_only_the_holder() {
     start(&mut farm, 0..HOLDER);
     farm.make(async move |client| client.set_xattr(file, "user.a".into(), LATER, None).await);
     dispute(&mut farm);
-    salvage(&mut farm);
-    assert_eq!(farm.make(async move |client| client.xattr(file, "user.a".into()).await), LATER);
-    farm.salvage_with(|greetings| Plan::keeping(&[HOLDER], greetings));
-    assert_eq!(farm.make(async move |client| client.xattr(file, "user.a".into()).await), "disputed");
+    let copies = farm.salvage_keeping(&PEERS);
+    assert_eq!(attribute(&mut farm, file), LATER);
+    farm.restart_on(&copies);
+    farm.salvage_keeping(&[HOLDER]);
+    assert_eq!(attribute(&mut farm, file), "disputed");
 }
 
 fn with_disputed_save(marks_old_file: bool) -> (Farm, InodeId) {
@@ -122,7 +142,7 @@ fn can_unlink(farm: &mut Farm, name: &'static str) -> bool {
 fn a_salvage_of_a_disputed_save_keeps_the_file_that_it_replaced() {
     for marks_old_file in [true, false] {
         let (mut farm, file) = with_disputed_save(marks_old_file);
-        salvage(&mut farm);
+        farm.salvage_keeping(&PEERS);
         // By then it would have been collected, if it had no name.
         farm.pass(60 * SECOND);
         assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
@@ -133,36 +153,37 @@ fn a_salvage_of_a_disputed_save_keeps_the_file_that_it_replaced() {
 #[test]
 fn a_second_salvage_that_keeps_only_the_holder_leaves_a_saved_file_its_name() {
     let (mut farm, _) = with_disputed_save(true);
-    salvage(&mut farm);
-    farm.salvage_with(|greetings| Plan::keeping(&[HOLDER], greetings));
+    let copies = farm.salvage_keeping(&PEERS);
+    farm.restart_on(&copies);
+    farm.salvage_keeping(&[HOLDER]);
     assert!(can_unlink(&mut farm, "file"), "the name is gone");
 }
 
 #[test]
-fn a_salvage_puts_a_disputed_rename_back() {
+fn a_salvage_of_all_stores_keeps_a_disputed_rename() {
     let (mut farm, _) = farm_with_file();
     lose(&mut farm, async |client| {
         client.rename(ROOT, "file".into(), ROOT, "moved".into(), Rename::Replace).await?;
         mark(client, ROOT).await
     });
     dispute(&mut farm);
-    salvage(&mut farm);
+    farm.salvage_keeping(&ALL);
     assert!(can_unlink(&mut farm, "moved"), "the name is gone");
 }
 
 #[test]
 fn a_salvage_that_has_kept_only_the_holder_of_a_save_can_be_taken_back() {
     let (mut farm, file) = with_disputed_save(true);
-    salvage(&mut farm);
-    farm.salvage_with(|greetings| Plan::keeping(&[HOLDER], greetings));
+    let copies = farm.salvage_keeping(&[HOLDER]);
     farm.pass(60 * SECOND);
-    farm.salvage_with(|greetings| Plan::keeping(&[0, 1, 2, 3, 4], greetings));
+    farm.restart_on(&copies);
+    farm.salvage_keeping(&PEERS);
     assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
     assert_eq!(farm.make(async |client| client.lookup(ROOT, "file".into()).await).0, file);
 }
 
 #[test]
-fn a_salvage_puts_a_disputed_move_back_unless_that_would_cost_a_later_name() {
+fn a_salvage_keeps_a_disputed_move_or_a_later_name_as_it_is_told() {
     for has_later_name in [false, true] {
         let (mut farm, file) = farm_with_file();
         let dir = farm.make(async |client| create(&client, ROOT, "dir", Kind::Directory).await);
@@ -178,7 +199,7 @@ fn a_salvage_puts_a_disputed_move_back_unless_that_would_cost_a_later_name() {
             farm.make(async move |client| create(&client, dir, "later", Kind::File).await);
         }
         dispute(&mut farm);
-        salvage(&mut farm);
+        farm.salvage_keeping(if has_later_name { &PEERS } else { &[HOLDER] });
         let mount = farm.mount();
         let found = [(ROOT, "file"), (dir, "later"), (dir, "file")].map(|(dir, name)| {
             farm.answer(mount, async move |client| client.lookup(dir, name.into()).await.is_ok())
@@ -199,9 +220,9 @@ fn a_salvage_ends_a_dispute_that_the_peers_have_written_past() {
     farm.give_up_on(0..HOLDER);
     farm.make(async move |client| client.set_xattr(dir, "user.a".into(), LATER, None).await);
     dispute(&mut farm);
-    salvage(&mut farm);
+    farm.salvage_keeping(&PEERS);
     assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
-    assert_eq!(farm.make(async move |client| client.xattr(dir, "user.a".into()).await), LATER);
+    assert_eq!(attribute(&mut farm, dir), LATER);
 }
 
 #[test]
@@ -215,7 +236,7 @@ fn a_dispute_outlasts_a_restart_without_its_holder() {
     stop_all(&mut farm);
     start(&mut farm, 0..HOLDER);
     assert!(read(&mut farm, file) != Ok(Some(OLD[0])), "a new mount has read older bytes");
-    assert_eq!(farm.world.server(0).health().heard_disputes, [file]);
+    assert_eq!(farm.world.server(0).health().dispute, Some(1));
     start(&mut farm, HOLDER..SET_SIZE);
     farm.give_up();
     stop_all(&mut farm);
@@ -233,6 +254,42 @@ fn a_dispute_can_be_given_up_while_its_holder_is_down() {
     assert!(read(&mut farm, file).is_err());
     farm.give_up_on(0..HOLDER);
     assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
+    dispute(&mut farm);
+    assert!(read(&mut farm, file).is_err());
+}
+
+#[test]
+fn a_server_that_has_missed_the_end_of_a_dispute_does_not_stop_its_set_again() {
+    let (mut farm, file) = with_lost_write();
+    dispute(&mut farm);
+    farm.world.stop(0, Stop::Crash);
+    farm.give_up_on(1..SET_SIZE);
+    let mount = farm.mount();
+    let appends = farm.keep_appending(mount, SECOND / 50, file);
+    start(&mut farm, 0..1);
+    assert!(crate::harness::slowest([&appends]) < SECOND);
+    assert_eq!(farm.world.server(0).health().dispute, None);
+}
+
+#[test]
+fn nothing_is_given_up_that_a_server_has_begun_to_keep_since_it_was_shown() {
+    let (mut farm, file) = with_lost_write();
+    start(&mut farm, HOLDER..SET_SIZE);
+    let shown = farm.world.server(HOLDER).health().last_kept_at;
+    dispute(&mut farm);
+    assert_eq!(farm.order(HOLDER, Query::GiveUp(shown)), Answer::Unable);
+    assert_eq!(farm.order(HOLDER, Query::EndDispute(1)), Answer::Unable);
+    // The holder begins the next dispute as soon as it hears.
+    assert_eq!(farm.order(0, Query::EndDispute(1)), Answer::Done);
+    farm.pass(SECOND);
+    assert!(read(&mut farm, file).is_err() && farm.disputed_by(HOLDER) == [file]);
+
+    let shown = farm.world.server(HOLDER).health().last_kept_at;
+    farm.begin_salvage(|greetings| Plan::keeping(&ALL, greetings));
+    while farm.world.server(HOLDER).health().salvage.is_none() {
+        farm.pass(SECOND / 1000);
+    }
+    assert_eq!(farm.order(HOLDER, Query::GiveUp(shown)), Answer::Unable);
 }
 
 fn make_large(farm: &mut Farm, name: &'static str) -> InodeId {
@@ -252,7 +309,7 @@ fn a_dispute_with_no_room_for_a_copy_can_be_given_up() {
     farm.world.drive(HOLDER).leave_only(8 << 20);
     lose(&mut farm, move |client| mark(client, file));
     dispute(&mut farm);
-    assert_eq!(farm.world.server(HOLDER).health().count_ahead(), 1);
+    assert_eq!(farm.disputed_by(HOLDER), [file]);
     farm.give_up();
     assert_eq!(read(&mut farm, file), Ok(Some(OLD[0])));
 }
@@ -266,9 +323,10 @@ fn a_disputed_version_that_is_still_in_place_destroys_no_later_write() {
     start(&mut farm, 0..HOLDER);
     farm.make(async move |client| client.write(file, 0, NEW).await);
     dispute(&mut farm);
-    salvage(&mut farm);
+    let copies = farm.salvage_keeping(&ALL);
     farm.world.drive(HOLDER).leave_only(1 << 30);
-    farm.salvage_with(|greetings| Plan::keeping(&[0, 1, 2, 3, 4], greetings));
+    farm.restart_on(&copies);
+    farm.salvage_keeping(&PEERS);
     assert_eq!(read(&mut farm, file), Ok(Some(NEW[0])));
 }
 
@@ -306,9 +364,8 @@ fn with_lost_write() -> (Farm, InodeId) {
 }
 
 #[test]
-#[ignore = "known issue: dispute-lost-with-its-disk"]
 fn a_dispute_outlasts_every_disk_until_an_operator_ends_it() {
-    for end in [Farm::give_up, salvage] {
+    for end in [Farm::give_up, |farm: &mut Farm| _ = farm.salvage_keeping(&PEERS)] {
         let (mut farm, file) = with_lost_write();
         dispute(&mut farm);
         for server in (0..SET_SIZE).rev() {
@@ -327,7 +384,6 @@ fn a_dispute_outlasts_every_disk_until_an_operator_ends_it() {
 }
 
 #[test]
-#[ignore = "known issue: dispute-heard-on-full-disks"]
 fn a_dispute_that_was_heard_with_no_block_free_outlasts_a_restart_without_its_holder() {
     let (mut farm, file) = with_lost_write();
     start(&mut farm, 0..HOLDER);
@@ -339,4 +395,14 @@ fn a_dispute_that_was_heard_with_no_block_free_outlasts_a_restart_without_its_ho
     (0..HOLDER).for_each(|server| farm.world.drive(server).leave_only(1 << 30));
     start(&mut farm, 0..HOLDER);
     assert!(read(&mut farm, file).is_err(), "a new mount has read older bytes");
+}
+
+#[test]
+#[ignore = "known issue: dispute-stops-its-set"]
+fn a_file_can_be_read_while_another_is_disputed() {
+    let (mut farm, file) = farm_with_file();
+    let other = farm.make_named("other");
+    lose(&mut farm, move |client| mark(client, other));
+    dispute(&mut farm);
+    read(&mut farm, file).expect("the sound file is refused");
 }

@@ -139,7 +139,7 @@ fn a_disputed_file_is_neither_read_nor_changed_while_its_last_holder_restarts() 
         assert!(scene.farm.attempt(mount, async move |it| it.write(file, 0, LATER).await).is_err());
         scene.farm.pass(50 * MILLISECOND);
     }
-    scene.farm.call(mount, async |client| create(&client, ROOT, "other", Kind::File).await);
+    assert_eq!(scene.farm.disputed_by(4), [file]);
 }
 
 #[test]
@@ -168,8 +168,7 @@ fn a_write_is_disputed_although_the_others_have_made_another_in_its_place() {
         [0, 1, 2, 3, 5].into_iter().for_each(|server| scene.farm.world.start(server));
         scene.write(LATER);
         scene.put_in(&[], 0..0);
-        let health = scene.farm.world.server(4).health();
-        (health.set_aside == [scene.file]).then_some(()).ok_or("the last copy is overwritten".into())
+        (scene.farm.disputed_by(4) == [scene.file]).then_some(()).ok_or("the last copy is overwritten".into())
     });
 }
 

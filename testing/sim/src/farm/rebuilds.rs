@@ -138,15 +138,26 @@ impl Farm {
     }
 
     pub(super) fn give_up_on(&mut self, slots: impl IntoIterator<Item = usize>) {
-        let admin = self.admin();
-        for slot in slots {
-            let health = self.world.server(slot).health();
-            let query = Query::GiveUp(health.disputed_inodes().collect());
-            let answer =
-                self.answer(admin, async move |client| client.ask(SetId(0).server(slot), query).await);
-            assert_eq!(answer, Ok(Answer::Done));
+        let shown = Vec::from_iter(slots.into_iter().map(|slot| (slot, self.world.server(slot).health())));
+        let erasures = shown.iter().map(|(slot, health)| (*slot, Query::GiveUp(health.last_kept_at)));
+        let ends =
+            shown.iter().filter_map(|(slot, health)| Some((*slot, Query::EndDispute(health.dispute?))));
+        for (slot, query) in erasures.chain(ends) {
+            assert_eq!(self.order(slot, query), Answer::Done);
         }
         self.pass(3 * SECOND);
+    }
+
+    /// An administrator's query to a server of the first set.
+    pub(super) fn order(&mut self, slot: usize, query: Query) -> Answer {
+        let admin = self.admin();
+        self.answer(admin, async move |client| client.ask(SetId(0).server(slot), query).await).unwrap()
+    }
+
+    /// The inodes for which a server has stopped its set.
+    pub(super) fn disputed_by(&self, server: NodeId) -> Vec<InodeId> {
+        let health = self.world.server(server).health();
+        if health.dispute.is_some() && health.disputed > 0 { health.beyond_repair } else { Vec::new() }
     }
 
     /// What `sixfold heal --salvage` asks of the servers if all their folders are right.
@@ -214,7 +225,9 @@ fn an_old_disk_catches_up_although_it_disputes_a_ruined_inode() {
     farm.world.start(5);
     farm.pass(60 * SECOND);
     let health = farm.world.server(5).health();
-    assert!(health.loss.is_none() && health.is_in_sync() && health.set_aside == [ruined()], "{health:?}");
+    assert!(health.loss.is_none() && farm.disputed_by(5) == [ruined()], "{health:?}");
+    farm.give_up();
+    farm.await_health().unwrap();
 }
 
 /// In the first case server 5 disputes the inode, because three peers have restarted with it and may have
@@ -238,8 +251,8 @@ fn a_salvage_mends_or_removes_an_inode_whose_commit_too_few_servers_have() {
         }
         farm.pass(90 * SECOND);
         let health = farm.world.server(5).health();
-        let named = if is_replaced { &health.beyond_repair } else { &health.set_aside };
-        assert!(*named == [ruined()] && health.may_need_salvage(), "{health:?}");
+        assert!(health.beyond_repair == [ruined()] && health.may_need_salvage(), "{health:?}");
+        assert_eq!(health.dispute.is_none(), is_replaced);
         farm.salvage();
         farm.pass(60 * SECOND);
         for health in (0..SET_SIZE).map(|server| farm.world.server(server).health()) {
@@ -303,10 +316,9 @@ fn a_false_commit_whose_server_restarts_with_three_peers_is_disputed_until_it_is
     farm.pass(SECOND);
     farm.restart(2..SET_SIZE);
     farm.pass(20 * SECOND);
-    farm.await_health().unwrap();
     let reader = farm.mount();
     let refusal = farm.answer(reader, async |client| client.stat(ruined()).await.err());
-    assert_eq!(refusal, Some(LogError::Disputed(ruined()).into()));
+    assert_eq!(refusal, Some(LogError::Disputed(SetId(0)).into()));
     farm.give_up();
     farm.world.stop(0, Stop::Crash);
     let writer = farm.mounts(1)[0];
@@ -314,7 +326,7 @@ fn a_false_commit_whose_server_restarts_with_three_peers_is_disputed_until_it_is
     farm.world.start(0);
     farm.pass(50 * SECOND);
     let [peer, health] = [4, 5].map(|server| farm.world.server(server).health());
-    assert!(health.disputed == 0 && health.inodes == peer.inodes, "the copy is still aside: {health:?}");
+    assert!(health.disputed == 0 && health.inodes == peer.inodes, "the copy is still there: {health:?}");
 }
 
 /// Eight mounts append to a file each, until the power fails. Returns each file's acknowledged size.

@@ -491,7 +491,7 @@ fn a_directory_that_was_disputed_is_mended_before_it_is_used() {
     farm.world.network.unblock(&cuts);
     farm.start_on(0, &backup[..5].to_vec());
     farm.pass(40 * SECOND);
-    assert!(farm.world.server(5).health().set_aside.contains(&ROOT));
+    assert!(farm.disputed_by(5).contains(&ROOT));
     farm.give_up();
     farm.await_admission(0).unwrap();
     let mount = farm.mount();

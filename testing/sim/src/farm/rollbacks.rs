@@ -172,12 +172,11 @@ fn nobody_reads_past_a_true_commit_that_one_server_still_has() {
 }
 
 #[test]
-fn a_commit_that_is_kept_aside_supplies_the_fourth_fragment_when_three_right_disks_are_back() {
+fn a_disputed_commit_supplies_the_fourth_fragment_when_three_right_disks_are_back() {
     let mut writer = with_a_true_commit_on_one_server();
     writer.restart(&[4]);
     writer.farm.pass(60 * SECOND);
-    let health = writer.farm.world.server(4).health();
-    assert!(health.is_in_sync() && health.set_aside == [writer.file], "{health:?}");
+    assert_eq!(writer.farm.disputed_by(4), [writer.file]);
     writer.swap(0..3, 0..3);
     writer.farm.salvage_with(|greetings| Plan::keeping(&[0, 1, 2], greetings));
     writer.mount = writer.farm.mount();
@@ -186,7 +185,7 @@ fn a_commit_that_is_kept_aside_supplies_the_fourth_fragment_when_three_right_dis
 
 /// An attribute needs no second copy. The later ones bring the news that the first is committed.
 #[test]
-fn a_salvage_puts_back_the_attributes_that_only_a_copy_which_is_kept_aside_has() {
+fn a_salvage_keeps_the_attributes_that_only_a_disputed_copy_has() {
     const NAMES: [&str; 3] = ["user.a", "user.b", "user.c"];
     let mut farm = Farm::new(0);
     let (file, mount) = (farm.make_file(), farm.world.add_node(None, Locking::Eager));
@@ -200,7 +199,7 @@ fn a_salvage_puts_back_the_attributes_that_only_a_copy_which_is_kept_aside_has()
     let mut writer = Writer { farm, mount, file, old };
     writer.swap(0..5, 0..SET_SIZE);
     let Writer { mut farm, .. } = writer;
-    assert_eq!(farm.world.server(5).health().set_aside, [file]);
+    assert_eq!(farm.disputed_by(5), [file]);
 
     farm.salvage_with(Plan::for_right_folders);
     farm.await_health().unwrap();
@@ -235,7 +234,7 @@ fn peers_that_have_lost_a_true_commit_have_no_alibi() {
         farm.world.start(5);
         farm.pass(40 * SECOND);
         let health = farm.world.server(4).health();
-        if health.repaired_inodes != repaired && health.set_aside != [file] {
+        if health.repaired_inodes != repaired {
             return Err(format!("the last copy of an acknowledged write is gone: {health:?}"));
         }
         // Three right folders are one fragment short, and only server 4 can have that.

@@ -181,7 +181,6 @@ impl Attacker {
             batches: 0,
             standing: Default::default(),
             evicted: Vec::new(),
-            disputed: Default::default(),
             superblock,
         };
         for server in SetId(0).servers() {

@@ -161,7 +161,6 @@ impl Lockstep {
                     batches: 0,
                     standing: Default::default(),
                     evicted: Vec::new(),
-                    disputed: Default::default(),
                     superblock: Superblock::default(),
                 };
                 machine.handle(Event::Request(link, Request::Hello(hello)));

@@ -7,7 +7,7 @@ use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::{InodeId, Version};
 use sixfold_store::{Aside, FolderDisk, Options, Store, WalRecord};
 
-use crate::support::Cluster;
+use crate::support::{Cluster, eventually};
 
 fn restart_with_aside(cluster: &Cluster, inode: InodeId, is_disputed: bool) {
     cluster.dev("down").succeeded();
@@ -29,7 +29,7 @@ fn restart_with_aside(cluster: &Cluster, inode: InodeId, is_disputed: bool) {
 
 /// Release 0.2.0 marks none.
 #[test]
-fn only_an_aside_that_is_marked_as_disputed_refuses_its_file_and_fails_a_check() {
+fn only_an_aside_that_is_marked_as_disputed_stops_its_set_until_it_is_given_up() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     let file = cluster.path(0, "file");
     fs::write(&file, "data").unwrap();
@@ -44,4 +44,10 @@ fn only_an_aside_that_is_marked_as_disputed_refuses_its_file_and_fails_a_check()
     cluster.tool("heal --wait 120").failed_with(&["disputed"]);
     assert!(fs::read(&file).is_err());
     cluster.tool("fsck").failed_with(&["is disputed"]);
+    cluster.tool("status").failed_with(&["set 0: stopped", "heal --give-up 0"]);
+    cluster.tool("heal --salvage 0 --force").failed_with(&["is disputed", "--keep 0,1,2,3,4,5"]);
+
+    cluster.tool("heal --give-up 0 --force").succeeded();
+    assert_eq!(fs::read(&file).unwrap(), b"data");
+    eventually("the aside is erased", || !cluster.tool("status").succeeded().contains("quarantine"));
 }

@@ -1,6 +1,6 @@
 # Keeping a disputed commit aside
 
-Status: current, but [a disputed file now gives errors](last-copies.md), and a change no longer ends the dispute.
+Status: superseded by [stopping-in-doubt](stopping-in-doubt.md).
 
 ## The problem
 

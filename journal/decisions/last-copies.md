@@ -1,6 +1,6 @@
 # Only an operator gives up a last copy
 
-Status: current.
+Status: current, but [a dispute now stops its whole set](stopping-in-doubt.md).
 
 ## The problem
 

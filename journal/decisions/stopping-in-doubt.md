@@ -30,3 +30,32 @@ So sets that start together wait for nothing, and one that restarts beside runni
 
 **What is left.** A vote that is sent to an unsure witness may be held up until that is admitted. This needs a set to be stopped, restored and started within 2 s of its vote, just after the other has restarted.
 The audit then mends it a moment later, as after a revert with memory. We thought of holding such votes back at the client. But a vote that is in doubt after a plain restart would then fail with `EIO`.
+
+## A dispute
+
+**The problem.** A server that had a commit which its peers lacked copied the inode aside, and followed them. Each peer stored the list of such inodes, and clients refused just those.
+That took 580 lines, and a dozen entries under `bugs/restores` are about it. Two were still open: the list ended with its holder's disk, and full disks could not store it.
+
+| Option | Outcome |
+|---|---|
+| Let each peer keep its list until an operator ends it | Tried in [a patch](../unfinished/disputes-and-damaged-stores.md). It still needs room, and keeps every aside |
+| One flag in the superblock | A server that has missed the end would raise it again for all |
+| A timeline before which the set must not serve | Only a salvage could end it, which is much for a known lie |
+| **Two counters, begun and ended, and the whole set stops** | Chosen. Each only rises, so greetings merge them in any order |
+
+The holder keeps its copy where it is. While it has one, it begins a dispute whenever none is open. So a peer that ends one wrongly, or has other counts after a restore, costs only a moment.
+
+**Nobody gets a lock,** not even the clients inside servers, which a set that is being mended lets in. Another set's mend or garbage collection would otherwise act on the older version.
+Nothing is deleted, and no inode counts as ruined meanwhile.
+
+**A stop must rest on more than a refusal did.** The old code refused an inode on first sight, and took that back if a repair proved a lie. A stop cannot be taken back, so:
+
+- The lists that peers give before they vote begin a dispute only if three of them have an earlier commit and no [alibi](alibis.md). A list does not show a prepared deletion, which an old disk within the budget can meet.
+- Nothing is disputed while a peer is in a salvage, since the first store to finish is ahead of the rest.
+- Too many copies for the quarantine still stop nothing. A long run could reach that count within the budget.
+
+**Giving up.** The command used to name no version, so a "yes" also erased what had come since the question. It now sends each server the time at which that last began to keep something.
+Counts would not do: one copy can expire while another comes, and a restart can bring another folder. The dispute is ended in a second round, or the first holder to be told would reopen the set beside the second.
+
+**Cost.** A writer that lies to one server, while three others restart, now stops a set and not one file. It could already stop the volume by a lie about the top directory.
+An aside from before format 11 still stops its set, but no salvage can choose it.

@@ -1,6 +1,6 @@
 # Five full disks forget a dispute in a restart without its holder
 
-Open.
+Fixed by [two counters in the superblock](../../decisions/stopping-in-doubt.md#a-dispute).
 
 **Found by** a model's test of the operator's tools. Another staged it in the simulator.
 

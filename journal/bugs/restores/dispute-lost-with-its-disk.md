@@ -1,6 +1,6 @@
 # A dispute ends unasked if its holder gets an empty disk
 
-Open.
+Fixed by [two counters in the superblock](../../decisions/stopping-in-doubt.md#a-dispute).
 
 **Found by** a model's test of the operator's tools. Another staged it in the simulator.
 

@@ -1,6 +1,6 @@
 # Forecasting a hidden write
 
-Status: current.
+Status: superseded by [refusing such writes](refusing-rings.md).
 
 ## The problem
 

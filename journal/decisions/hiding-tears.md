@@ -1,6 +1,6 @@
 # Hiding a write that comes in pieces
 
-Status: current, but needed less often since [hidden writes are forecast](forecasting-hidden-writes.md), which also ends most of what stays.
+Status: superseded by [refusing such writes](refusing-rings.md).
 
 ## The problem
 

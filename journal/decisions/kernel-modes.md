@@ -1,6 +1,6 @@
 # Which of the kernel's modes to take
 
-Status: current.
+Status: current, except that the mount [no longer takes `FUSE_ASYNC_DIO`](refusing-rings.md).
 
 The mount tries the kernel on a scratch mount, and takes `FUSE_ASYNC_DIO` only where `io_uring` needs it.
 

@@ -13,7 +13,7 @@ use sixfold_transport::SystemClock;
 use crate::notices::Following;
 use crate::ops::Place;
 use crate::paths::Paths;
-use crate::quirks::ShortReads;
+use crate::quirks::RingSigns;
 use crate::top::Top;
 
 pub(crate) struct Handles {
@@ -34,7 +34,7 @@ pub(crate) struct Handle {
     opening: Opening,
     /// When the kernel was last given the size on this handle's behalf: as it was opened, or as it took a file lock.
     caught_up_at: Instant,
-    short_reads: Arc<ShortReads>,
+    ring_signs: RingSigns,
     _open: Open,
     following: Following,
 }
@@ -68,7 +68,7 @@ impl Handles {
                 access: Some(following.flags.0 & libc::O_ACCMODE),
             },
             caught_up_at: Instant::now(),
-            short_reads: Arc::default(),
+            ring_signs: RingSigns::Unknown,
             _open,
             following,
         };
@@ -105,8 +105,14 @@ impl Handles {
         self.table.lock().open.get(&id).map(|handle| handle.caught_up_at)
     }
 
-    pub(crate) fn short_reads(&self, id: FileHandle) -> Arc<ShortReads> {
-        self.table.lock().open.get(&id).map(|handle| handle.short_reads.clone()).unwrap_or_default()
+    pub(crate) fn note_ring_signs(&self, id: FileHandle, signs: RingSigns) {
+        if let Some(handle) = self.table.lock().open.get_mut(&id) {
+            handle.ring_signs = handle.ring_signs.max(signs);
+        }
+    }
+
+    pub(crate) fn ring_signs(&self, id: FileHandle) -> RingSigns {
+        self.table.lock().open.get(&id).map(|handle| handle.ring_signs).unwrap_or_default()
     }
 
     pub(crate) fn note_name(&self, place: &Place, inode: InodeId) {

@@ -8,6 +8,7 @@ use fuser::INodeNo;
 use parking_lot::Mutex;
 use sixfold_fs::Client;
 
+use crate::Options;
 use crate::fd_keeper::LastWill;
 use crate::fence::Fence;
 use crate::handles::Handles;
@@ -17,8 +18,7 @@ use crate::meter::Meter;
 use crate::nodes::Nodes;
 use crate::ops::{LongWrites, SplicedCopies};
 use crate::pages::PageCache;
-use crate::quirks::{KernelTree, ProcReaders, Rings};
-use crate::top::Top;
+use crate::quirks::{KernelTree, ProcReaders};
 
 /// A thousand mounts that share a credential then stay within a server's limit on references.
 const UNUSED_DIRECTORIES_MAX: usize = 8192;
@@ -35,6 +35,7 @@ pub(crate) struct Mount {
     pub(crate) will: LastWill,
     pub(crate) fence: Arc<Fence>,
     pub(crate) squashes_root: bool,
+    pub(crate) serves_hidden_calls: bool,
     /// When every file lock was last seen to stand.
     pub(crate) locks_stood_at: Mutex<Option<Instant>>,
     pub(crate) dead_neighbours: crate::lost_locks::DeadNeighbours,
@@ -46,7 +47,6 @@ pub(crate) struct Mount {
     pub(crate) moves_being_announced: AtomicUsize,
     pub(crate) long_writes: LongWrites,
     pub(crate) spliced_copies: SplicedCopies,
-    pub(crate) rings: Rings,
     pub(crate) uses: crate::notices::Uses,
 
     // The page cache.
@@ -67,8 +67,7 @@ impl Mount {
         kernel: Arc<dyn Kernel>,
         meter: Meter,
         will: LastWill,
-        top: Top,
-        squashes_root: bool,
+        Options { top, squashes_root, serves_hidden_calls, .. }: Options,
     ) -> Arc<Self> {
         let client = client.fenced().with_pass(sixfold_fs::ops::Pass::Plain);
         let proc = ProcReaders::new(client.clone(), kernel.clone());
@@ -88,7 +87,6 @@ impl Mount {
             moves_being_announced: AtomicUsize::new(0),
             long_writes: LongWrites::default(),
             spliced_copies: SplicedCopies::default(),
-            rings: Rings::default(),
             uses: Default::default(),
 
             fence: Fence::new(&client, kernel.clone()),
@@ -100,6 +98,7 @@ impl Mount {
             meter,
             will,
             squashes_root,
+            serves_hidden_calls,
             locks_stood_at: Mutex::default(),
             dead_neighbours: Default::default(),
             hard: OnceLock::new(),

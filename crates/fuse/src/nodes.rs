@@ -4,7 +4,7 @@
 
 mod naming;
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Instant;
 
 use fuser::INodeNo;
@@ -16,7 +16,6 @@ use sixfold_protocol::{InodeId, WallTime};
 use self::naming::Naming;
 pub(crate) use self::naming::{Found, LEVELS_MAX};
 use crate::notices::NodeCopy;
-use crate::ops::Traffic;
 use crate::pages::Pages;
 
 /// Far above any inode's id.
@@ -54,7 +53,6 @@ pub(crate) struct NodeRecord {
 
     /// Absent while the node is idle.
     pub(crate) pages: Option<Arc<Pages>>,
-    pub(crate) traffic: Weak<Traffic>,
     /// Absent until the first reply with attributes.
     pub(crate) copy: Option<Box<NodeCopy>>,
 }
@@ -70,7 +68,6 @@ impl NodeRecord {
             ctime: None,
             link: None,
             pages: None,
-            traffic: Weak::new(),
             copy: None,
         }
     }

@@ -33,7 +33,7 @@ use sixfold_protocol::InodeId;
 use sixfold_protocol::reference::Flags;
 
 pub(crate) use self::copy::NodeCopy;
-pub(crate) use self::intentions::{Landing, Truncation};
+pub(crate) use self::intentions::Truncation;
 pub(crate) use self::locked_calls::LockedCall;
 pub(crate) use self::opens::{Following, claim_of};
 pub(crate) use self::resize::Extender;

@@ -12,7 +12,6 @@ mod seek;
 mod set_attrs;
 mod shared_memory;
 mod spliced_copies;
-mod tears;
 mod unrecorded_locks;
 mod write;
 mod xattrs;
@@ -25,7 +24,6 @@ pub(crate) use names::{Place, new_inode};
 pub(crate) use open::{OPEN_TO_RUN, rights_to_open};
 pub(crate) use pieces::{LongWrites, Piece};
 pub(crate) use spliced_copies::SplicedCopies;
-pub(crate) use tears::Traffic;
 pub(crate) use xattrs::XattrReply;
 
 /// A byte of a file.

@@ -11,8 +11,6 @@ pub(crate) enum Lock {
     Inode,
     /// A truncation's turn, which waits for other machines' locks on the node, and for their cuts.
     Turns,
-    /// A write's cover, for which reads wait.
-    Cover,
     /// The kernel's lock on a page, which a page-in has.
     Page,
     /// The turn that writes share, and that a page-in takes alone.

@@ -31,7 +31,6 @@ use sixfold_protocol::{InodeId, Instant, SetId};
 use tokio::sync::{Notify, RwLock};
 
 pub(crate) use self::exits::Exits;
-pub(crate) use self::lease::Hold;
 use self::loans::{Loan, Loans, Runs};
 use self::sweep::Threads;
 use crate::failure::Result;

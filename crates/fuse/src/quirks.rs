@@ -4,7 +4,7 @@
 //! some calls from those without asking the mount. On a local disk that is right, but here another machine may have
 //! changed the file. [`KernelTree`] guards the tree, [`notices`](crate::notices) the attributes, and [`pages`](crate::pages) the page cache.
 
-mod hidden_writes;
+mod hidden_calls;
 mod history;
 #[cfg(target_arch = "x86_64")]
 mod i386;
@@ -14,19 +14,16 @@ mod moves;
 mod proc_readers;
 mod refreshes;
 mod repeats;
-mod ring_entries;
 pub(crate) mod searches;
-mod short_reads;
 mod source;
 mod syscall;
 mod tree;
 mod waking;
 
-pub(crate) use hidden_writes::{Tallies, Writer};
+pub(crate) use hidden_calls::{RingSigns, Worker};
 pub(crate) use link_count::LinkCount;
 pub(crate) use proc_readers::ProcReaders;
-pub(crate) use short_reads::{Rings, ShortReads};
 pub(crate) use source::{Source, Transfer};
-pub(crate) use syscall::{IS_PROC_OURS, Syscall, is_opening_to_read, is_removing, waits_for_an_answer};
+pub(crate) use syscall::{IS_PROC_OURS, Syscall, is_opening_to_read, is_removing};
 pub(crate) use tree::KernelTree;
 pub(crate) use waking::{Progress, Waking};

@@ -29,21 +29,7 @@ const CORES_PER_THREAD: usize = 4;
 /// Repliers take over once the reader has changed between callers this often without sleeping.
 const CALLER_CHANGES_MIN: u32 = 32;
 
-/// Writes the replies that may wait for this very mount, each on a thread of its own.
-#[derive(Clone)]
-pub(crate) struct WaitingRepliers(Arc<Mutex<Pool<Job>>>);
-
 type Job = Box<dyn FnOnce() + Send>;
-
-impl WaitingRepliers {
-    pub(crate) fn new() -> Self {
-        Self(Mutex::new(Pool::new("read-replier", usize::MAX, |reply: Job| reply())).into())
-    }
-
-    pub(crate) fn submit(&self, reply: impl FnOnce() + Send + 'static) {
-        self.0.lock().submit(Box::new(reply));
-    }
-}
 
 /// The reader's means to call on the repliers.
 pub(crate) struct Repliers {

@@ -204,7 +204,7 @@ impl Filesystem for Requests {
         // Only a read on behalf of one process names an owner.
         match owner {
             Some(_) => self.on_inode("read", request, ino, DirectRead(reply), |inode| {
-                mount.read(from(inode), length, (handle, request.pid()))
+                mount.read(from(inode), length, (handle, flags, request.pid()))
             }),
             // This is a prefetch, and nothing looks after the pages of a file that nobody can read.
             None if flags.acc_mode() == OpenAccMode::O_WRONLY => reply.error(Errno::EBADF),
@@ -229,11 +229,10 @@ impl Filesystem for Requests {
         if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
             return self.on_inode("write-back", request, ino, reply, |inode| self.mount.clone().write_back(to(inode), data));
         }
-        let (thread, has_o_append) = (request.pid(), flags.0 & libc::O_APPEND != 0);
         self.mount.note_lock_holder(ino);
         self.on_inode("write", request, ino, reply, |inode| {
-            let piece = Piece { to: to(inode), data, handle, thread, has_o_append, drop_set_id };
-            Lock::Cover.is_held_by(self.mount.clone().write(piece, Requester::of(request)))
+            let piece = Piece { to: to(inode), data, handle, thread: request.pid(), flags, drop_set_id };
+            Lock::Inode.is_held_by(self.mount.clone().write(piece, Requester::of(request)))
         });
     }
 
@@ -274,10 +273,10 @@ impl Filesystem for Requests {
     }
 
     fn poll(
-        &self, _: &Request, _: INodeNo, _: FileHandle, events: PollEvents, _: Option<PollNotifier>,
+        &self, _: &Request, _: INodeNo, handle: FileHandle, events: PollEvents, _: Option<PollNotifier>,
         reply: ReplyPoll,
     ) {
-        match self.mount.poll(events) {
+        match self.mount.poll(handle, events) {
             Ok(ready) => reply.poll(ready),
             Err(errno) => reply.error(errno),
         }

@@ -59,6 +59,11 @@ pub(crate) struct Args {
     // rights. Turn it on for workstations and render nodes. See journal/decisions/confined-mounts.md.
     #[arg(long)]
     root_squash: bool,
+    /// Serve reads and writes through io_uring, and others that /proc does not show. They lose some guarantees.
+    // Gains programs that insist on rings, and no speed. Off because a ring's append can then overwrite another machine's, and its
+    // long write can tear. Turn it on where such programs have their files to themselves. See journal/decisions/refusing-rings.md.
+    #[arg(long)]
+    io_uring: bool,
     /// Let no program be run from the mount.
     // Gains safety from programs that other machines store, and no speed that was measured. Off because studios run
     // their tools from the volume. Turn it on where it holds only data. See journal/decisions/mount-options.md.
@@ -163,6 +168,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let options = sixfold_fuse::Options {
         top,
         squashes_root: args.root_squash,
+        serves_hidden_calls: args.io_uring,
         read_only,
         no_exec: args.noexec,
         set_id: args.allow_suid,

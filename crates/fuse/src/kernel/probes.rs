@@ -23,7 +23,6 @@ use super::notifications;
 use super::waiters::give_up_descriptors;
 use crate::attrs::file_attr;
 use crate::dead_mount::leave_mount_namespace;
-use crate::quirks::Writer;
 
 const FILE: INodeNo = INodeNo(2);
 const RAISED_TO: u64 = 100;
@@ -40,10 +39,8 @@ pub(crate) struct Behaviour {
     pub(super) raises: bool,
     /// [`Kernel::barrier`](super::Kernel::barrier) works.
     pub(super) has_barrier: bool,
-    /// `io_uring` moves on from where a read or a write has stopped, unless the mount takes `FUSE_ASYNC_DIO`.
+    /// `io_uring` moves on from where a read or a write has stopped.
     pub(crate) moves_position: bool,
-    /// A thread's `write_bytes` has a call's length before its first request.
-    pub(crate) counts_writes: bool,
     /// A name stays, with the mounts beneath it, when its lookup fails with `EIO`.
     /// Older kernels spare it only after `EINTR` or `ENOMEM` (`fuse_dentry_revalidate`).
     pub(crate) spares_mounts: bool,
@@ -56,15 +53,8 @@ impl Behaviour {
         raises: true,
         has_barrier: true,
         moves_position: false,
-        counts_writes: false,
         spares_mounts: false,
     };
-
-    /// Whether the mount takes `FUSE_ASYNC_DIO`. Where the position stays, `io_uring` would otherwise repeat the
-    /// bytes of a read that reaches the end of its file. But with it, no kernel moves the position.
-    pub(crate) fn is_asynchronous(self) -> bool {
-        !self.moves_position
-    }
 }
 
 pub(crate) fn behaviour() -> Behaviour {
@@ -156,10 +146,9 @@ impl Filesystem for Scratch {
     }
 
     fn write(
-        &self, request: &Request, _: INodeNo, _: FileHandle, _: u64, _: &[u8], _: WriteFlags, _: OpenFlags,
+        &self, _: &Request, _: INodeNo, _: FileHandle, _: u64, _: &[u8], _: WriteFlags, _: OpenFlags,
         _: Option<LockOwner>, reply: ReplyWrite,
     ) {
-        self.seen.lock().counts_writes = Writer::of(request.pid()).is_some_and(|it| it.write_bytes == Some(1));
         let channel = self.channel.wait().as_raw_fd();
         _ = notifications::raise(channel, FILE, RAISED_TO);
         let barrier = thread::spawn(move || {

@@ -77,6 +77,8 @@ pub(crate) fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
     _ = config.set_max_background(u16::MAX);
     // A prefetch must end with its call, or it would keep a closed file's locks.
     config.remove_capabilities(InitFlags::FUSE_ASYNC_READ);
+    // The caller of a direct read or write must wait for each answer, so that `/proc` shows its call.
+    config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
     let found = behaviour();
     if !(found.raises && found.has_barrier) {
         let lack = if found.raises {
@@ -87,9 +89,6 @@ pub(crate) fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
         return Err(io::Error::other(format!(
             "this kernel does not {lack}, so reads would be stale; use another kernel"
         )));
-    }
-    if !found.is_asynchronous() {
-        config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
     }
     for lack in lacks(Behaviour { offers: config.capabilities(), ..found }) {
         tracing::info!("on this kernel, {lack}");
@@ -112,7 +111,7 @@ fn lacks(found: Behaviour) -> impl Iterator<Item = &'static str> {
         ),
         (
             found.moves_position,
-            "io_uring may leave a file's position unmoved, so offset -1 is refused; give each call its offset",
+            "io_uring may leave a file's position unmoved and repeat the bytes of a short read, if the option `io-uring` lets it in",
         ),
         (found.spares_mounts, "a path above a mount gets ENOMEM in an outage"),
     ];

@@ -131,13 +131,17 @@ impl Mount {
         let size = self.with_copy(node, |copy| copy.goal()).unwrap_or(0);
         self.need_copy(node, |copy| has(copy, size)).await?;
         // `copy_file_range` has cut its length to the old end before it waited, and a count of zero would pass for the true end.
-        if let Some(missed) = self.with_copy(node, outgrown).flatten()
-            && let Some(Some(start)) = self.read_memory(move || call?.copy_start(thread)).await
-            && missed.contains(&start)
-        {
-            return Err(Errno::EAGAIN.into());
-        }
-        Ok(())
+        let Some(missed) = self.with_copy(node, outgrown).flatten().filter(|it| !it.is_empty()) else {
+            return Ok(());
+        };
+        let may_end_early = match call {
+            Some(call) => {
+                let start = self.read_memory(move || call.copy_start(thread)).await.flatten();
+                start.is_some_and(|start| missed.contains(&start))
+            }
+            None => !self.serves_hidden_calls && self.worker(thread).await.is_none(),
+        };
+        if may_end_early { Err(Errno::EAGAIN.into()) } else { Ok(()) }
     }
 
     /// The kernel checks the keeper's permissions just before it lets it open the fence. An error here prevents that.

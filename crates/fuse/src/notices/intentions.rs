@@ -4,9 +4,8 @@
 //! asynchronous write has failed, it truncates the file to its size (`fuse_do_truncate`). If another machine has appended
 //! meanwhile, either would destroy those bytes.
 //!
-//! A request that names no size which the kernel [may have had](super::ends) is neither. Any other is obeyed only
-//! on evidence of what the program asked for, or if the wrong reading destroys nothing. Otherwise it is refused. The
-//! kernel [follows](super) other machines' changes, so that happens only to a call that races with one.
+//! A request that names no size which the kernel [may have had](super::ends) is neither. For any other, `/proc` shows what the
+//! program has asked for, or the call is refused. With the option `io-uring`, a hidden write lands at the kernel's offset.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,23 +18,12 @@ use sixfold_protocol::{InodeId, WallTime};
 use super::NodeCopy;
 use crate::failure::{Failure, Result};
 use crate::mount::Mount;
-use crate::ops::Position;
 use crate::quirks::Syscall;
 
 /// How long after the kernel has read its size a request is taken to arrive.
 const REQUEST_DELAY_MAX: Duration = Duration::from_millis(500);
 /// Where a file lock without a length ends.
 const LOCKS_END: u64 = 1 << 63;
-
-/// Where a write must land.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Landing {
-    AtOffset,
-    /// At the end of the file as its leader knows it.
-    AtEnd,
-    /// It may be meant for either place.
-    Unknown,
-}
 
 /// Who has asked for a truncation.
 #[derive(Clone, Copy, PartialEq)]
@@ -47,11 +35,6 @@ pub(crate) enum Truncation {
 }
 
 impl Mount {
-    /// Notes where a write whose landing was unknown has stopped. The next piece of the same call starts there.
-    pub(crate) fn note_possible_append(&self, node: INodeNo, end: u64) {
-        self.with_copy(node, |copy| copy.size.ends.note_told(end));
-    }
-
     /// Notes the attributes that a creation or a `SETATTR` here has left.
     pub(crate) fn note_own_change(&self, node: INodeNo, attrs: &Attrs) {
         if attrs.size == 0 {
@@ -67,7 +50,7 @@ impl Mount {
 
     /// Gives the kernel the true size, for a caller that has been refused, and returns the error to give it.
     ///
-    /// When the call is repeated, an append comes with the new size, and a plain write or a truncation is no longer in doubt.
+    /// When the call is repeated, it is no longer in doubt.
     /// `EINTR` makes most programs repeat it by themselves.
     pub(crate) async fn correct_end(self: &Arc<Self>, inode: InodeId, node: INodeNo) -> Failure {
         self.read_again(inode, node).await;
@@ -79,22 +62,6 @@ impl Mount {
         // The caller holds the inode's lock, so no other call can be using an earlier size.
         self.with_copy(node, |copy| copy.size.ends.forget_before(Instant::now()));
         Errno::EINTR.into()
-    }
-
-    /// Refuses a write that may be an append, at an end that the file outgrew while the mount was out of touch. Unlike one that
-    /// races with an extension, it cannot count as the earlier of the two.
-    pub(crate) async fn check_possible_append(
-        self: &Arc<Self>,
-        Position { inode, node, offset }: Position,
-    ) -> Result<()> {
-        if self.is_sure(inode) && self.with_copy(node, |copy| copy.was_lately_unfollowed()) != Some(true) {
-            return Ok(());
-        }
-        self.read_for_references(inode, node).await?;
-        if self.with_copy(node, |copy| copy.attrs.size > offset) == Some(true) {
-            return Err(self.correct_end(inode, node).await);
-        }
-        Ok(())
     }
 
     /// The bytes that the caller of a file lock has meant. The kernel counts `SEEK_END` from its own size, and sends the result.
@@ -113,6 +80,7 @@ impl Mount {
         }
         let call = Syscall::of(thread, &self.proc).await;
         match self.read_memory(move || call?.start_from_end(thread)).await.flatten() {
+            None if !self.serves_hidden_calls => Err(Errno::ENOLCK.into()),
             Some(Some(distance)) => {
                 let size = self.client.stat(inode).await?.size;
                 let start = size
@@ -148,7 +116,7 @@ impl Mount {
         self.with_copy(node, |copy| offset < copy.size.least_written) == Some(true)
     }
 
-    pub(crate) fn may_be_kernels_end(&self, node: INodeNo, handle: FileHandle, size: u64) -> bool {
+    fn may_be_kernels_end(&self, node: INodeNo, handle: FileHandle, size: u64) -> bool {
         let includes = |since| self.with_copy(node, |copy| copy.size.ends.includes(size, since));
         self.handles.caught_up_at(handle).and_then(includes).unwrap_or(true)
     }

@@ -42,7 +42,7 @@ impl Mount {
     pub(super) async fn count_if_locked<T>(self: &Arc<Self>, node: INodeNo, thread: u32) -> T {
         self.client.sleep(SLOW_AFTER).await;
         let _locked = self.count_locked_call(node);
-        if Box::pin(self.is_checked_under_lock(node, thread)).await {
+        if Box::pin(self.is_checked_under_lock(thread)).await {
             self.note_lock_holder(node);
         }
         std::future::pending().await

@@ -28,9 +28,6 @@ impl Mount {
         handle: Option<FileHandle>,
         caller: Requester,
     ) -> Result<FileAttr> {
-        if self.kernel.is_own_thread(caller.thread) {
-            self.end_burst(node);
-        }
         if self.is_holder(caller.thread) {
             self.keep_hold(node).await;
             return Err(Errno::EINTR.into());
@@ -83,6 +80,9 @@ impl Mount {
             Some(handle) => self.truncation(node, handle, size, caller.thread).await,
             None => Truncation::Programs,
         };
+        if truncation == Truncation::Unknown {
+            self.admit_hidden(inode, caller.thread).await?;
+        }
         // This is how `O_TRUNC` comes.
         let (empties, own) = (size == 0 && handle.is_none(), self.left_empty_at(node));
         let commit = async |pass| {
@@ -105,7 +105,6 @@ impl Mount {
             if let Some(conflict) = conflict {
                 // Other machines' holds may be behind appends that wait for the lease.
                 self.end_edits(node);
-                self.end_burst(node);
                 let last = std::mem::replace(&mut ticket, Pass::Plain.into()).pass;
                 ticket =
                     Box::pin(self.next_ticket(node, (last, conflict), BeginTurn { empties, own })).await?;

@@ -67,8 +67,8 @@ impl Mount {
     }
 
     /// Each copy within this mount asks the mount first, so it is then the one on record. Gives nothing if `/proc` hides it.
-    async fn is_copying_from_here(&self, &Piece { to, thread, .. }: &Piece) -> Option<bool> {
-        let (call, device) = (self.call_behind(to.node, thread).await?, self.kernel.device());
+    async fn is_copying_from_here(&self, &Piece { thread, .. }: &Piece) -> Option<bool> {
+        let (call, device) = (self.call_behind(thread).await?, self.kernel.device());
         self.read_memory(move || call.copies_from(thread, device)).await
     }
 }

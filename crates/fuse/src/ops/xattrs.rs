@@ -14,7 +14,7 @@ use sixfold_protocol::InodeId;
 use crate::caller::Requester;
 use crate::failure::Result;
 use crate::mount::Mount;
-use crate::quirks::{Syscall, Writer};
+use crate::quirks::{Syscall, Worker};
 
 const USER: &[u8] = b"user.";
 const TRUSTED: &[u8] = b"trusted.";
@@ -71,9 +71,7 @@ impl Mount {
     async fn may_be_listing(&self, thread: u32) -> bool {
         match Syscall::of(thread, &self.proc).await {
             Some(call) => call.lists_xattrs(),
-            None => {
-                !self.read_memory(move || Writer::of(thread)).await.flatten().is_some_and(|it| it.is_rings)
-            }
+            None => self.worker(thread).await != Some(Worker::Rings),
         }
     }
 

@@ -16,33 +16,34 @@ use crate::ops::Position;
 use crate::quirks::Transfer;
 
 impl Mount {
-    /// Whether a read's buffer may be a page of one of this mount's files.
-    pub(crate) fn may_have_mapped_buffers(&self) -> bool {
-        !self.page_cache.mapped.lock().is_empty()
-    }
-
     /// Commits the parts of a read's reply that land in this mount's files, as far as `/proc` shows its buffers.
     pub(crate) async fn save_mapped_parts(&self, from: Position, data: &Bytes, thread: u32) -> Result<()> {
-        if data.is_empty() || !self.may_have_mapped_buffers() {
+        if data.is_empty() || self.page_cache.mapped.lock().is_empty() {
             return Ok(());
         }
         Box::pin(self.find_and_save(from, data.clone(), thread)).await
     }
 
     async fn find_and_save(&self, from: Position, data: Bytes, thread: u32) -> Result<()> {
-        let Some(call) = self.call_behind(from.node, thread).await else {
-            return Ok(());
+        let Some(call) = self.call_behind(thread).await else {
+            return self.admit_hidden(from.inode, thread).await;
         };
         let (nodes, device) = (self.nodes.clone(), self.kernel.device());
         let find = move || {
             let is_of_file =
                 |read: &Transfer| read.file(device).is_some_and(|file| nodes.inode(file) == from.inode);
-            let reads = call.reads(thread)?.into_iter().filter(is_of_file);
-            let mut fitting = reads.filter_map(|read| mapped_parts(read, from.offset, data.clone(), device));
+            let reads = call.reads(thread).into_iter().flatten().filter(is_of_file);
+            let mut fitting = Vec::from_iter(
+                reads.filter_map(|read| mapped_parts(read, from.offset, data.clone(), device)),
+            );
             // Nothing says which of the reads in an `io_submit` has sent the request.
-            fitting.next().filter(|_| fitting.next().is_none())
+            let is_in_doubt = fitting.len() > 1 && fitting.iter().any(|parts| !parts.is_empty());
+            (!is_in_doubt).then(|| fitting.pop().unwrap_or_default())
         };
-        for (file, part) in self.read_memory(find).await.flatten().unwrap_or_default() {
+        let Some(parts) = self.read_memory(find).await.unwrap_or(Some(Vec::new())) else {
+            return self.admit_hidden(from.inode, thread).await;
+        };
+        for (file, part) in parts {
             let (inode, mut changes) = (self.nodes.inode(file), Vec::new());
             let mut nodes = self.nodes.of(inode);
             nodes.retain(|node| self.page_cache.mapped.lock().contains(node));

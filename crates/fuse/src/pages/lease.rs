@@ -68,12 +68,6 @@ impl Pages {
     }
 }
 
-impl Hold {
-    pub(crate) fn is_recalled(&self) -> bool {
-        self.pages.look(|state| state.is_recalled)
-    }
-}
-
 impl Drop for Hold {
     fn drop(&mut self) {
         self.pages.update(|state| {
@@ -84,11 +78,6 @@ impl Drop for Hold {
 }
 
 impl Mount {
-    /// Keeps other machines from reading or changing a file, for a call that has the kernel's lock on its node.
-    pub(crate) async fn hold_page_lease(self: &Arc<Self>, node: INodeNo) -> Result<Hold> {
-        Ok(self.hold_or_take(&self.pages_or_new(node)?, Holder::Call).await?)
-    }
-
     /// For shared memory that its programs never sync, and that they rebuild when they find the byte at `seal` zero.
     /// Any loss of the node's stores then zeroes it. This must come before a program is told that it has the lock.
     pub(crate) async fn seal_pages(self: &Arc<Self>, node: INodeNo, seal: u64) -> Result<()> {

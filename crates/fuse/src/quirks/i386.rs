@@ -100,6 +100,7 @@ fn equivalent(number: c_long, first_argument: u64) -> c_long {
         378 => SYS_preadv2,
         379 => SYS_pwritev2,
         383 => SYS_statx,
+        426 => SYS_io_uring_enter,
         431 => SYS_fsconfig,
         437 => SYS_openat2,
         439 => SYS_faccessat2,

@@ -18,7 +18,7 @@ const CALL_BYTES_MAX: u64 = i32::MAX as u64;
 const SUBMITTED_MAX: u64 = 4096;
 
 /// The arguments of one read or write.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy)]
 pub(crate) struct Transfer {
     pub(crate) thread: u32,
     pub(crate) descriptor: u32,
@@ -32,17 +32,8 @@ pub(crate) struct Transfer {
     pub(crate) is_32_bit: bool,
 }
 
-/// Where a call's buffers are.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Buffers {
-    /// The address and length of a buffer, or of a list of `iovec`s.
-    pub(super) address: u64,
-    pub(super) count: u64,
-    /// The size of a word in the list, if it is one.
-    pub(super) list_word: Option<usize>,
-}
-
 /// The buffers of one call.
+#[derive(PartialEq)]
 pub(crate) struct Source {
     thread: u32,
     addresses: Vec<Range<u64>>,
@@ -62,8 +53,10 @@ impl Transfer {
         }
         let mut transfers = Vec::new();
         for request_at in words_of(word_bytes(is_32_bit), thread, list_at, count)? {
-            let [_, key, kind, address, count, offset] = words(thread, request_at, 6)?[..] else {
-                return None;
+            // One that has ended may have been freed.
+            let Some(&[_, key, kind, address, count, offset]) = words(thread, request_at, 6).as_deref()
+            else {
+                continue;
             };
             let (descriptor, flags, is_vectored) =
                 ((kind >> 32) as u32, (key >> 32) as i32, kind as u16 == opcodes[1]);
@@ -103,23 +96,11 @@ impl Transfer {
 
     /// This reads memory.
     pub(crate) fn source(&self) -> Option<Source> {
-        Buffers {
-            address: self.address,
-            count: self.count,
-            list_word: self.is_vectored.then_some(word_bytes(self.is_32_bit)),
+        if !self.is_vectored {
+            return Source::new(self.thread, &[self.address, self.count]);
         }
-        .source(self.thread)
-    }
-}
-
-impl Buffers {
-    /// This reads memory.
-    pub(super) fn source(self, thread: u32) -> Option<Source> {
-        let Some(word) = self.list_word else { return Source::new(thread, &[self.address, self.count]) };
-        Source::new(
-            thread,
-            &words_of(word, thread, self.address, 2 * self.count.min(libc::UIO_MAXIOV as u64))?,
-        )
+        let words = 2 * self.count.min(libc::UIO_MAXIOV as u64);
+        Source::new(self.thread, &words_of(word_bytes(self.is_32_bit), self.thread, self.address, words)?)
     }
 }
 
@@ -130,12 +111,12 @@ pub(super) fn position(thread: u32, descriptor: u32) -> Option<u64> {
 
 impl Source {
     /// `pairs` has each buffer's address and length.
-    pub(super) fn new(thread: u32, pairs: &[u64]) -> Option<Self> {
+    fn new(thread: u32, pairs: &[u64]) -> Option<Self> {
         let buffer = |&[address, length]: &[u64; 2]| Some(address..address.checked_add(length)?);
         Some(Self { thread, addresses: pairs.as_chunks().0.iter().map(buffer).collect::<Option<_>>()? })
     }
 
-    pub(super) fn length(&self) -> u64 {
+    fn length(&self) -> u64 {
         self.addresses.iter().fold(0, |sum, it| u64::saturating_add(sum, it.end - it.start))
     }
 

@@ -192,28 +192,14 @@ impl SimKernel {
         pieces: Vec<Bytes>,
         rest: Duration,
     ) -> Result<u64> {
-        self.send_pieces((handle, offset.is_none()), offset, pieces, rest).await
-    }
-
-    /// An append by `RWF_APPEND`, whose request looks like that of a plain write.
-    pub(super) async fn append_unmarked(&self, handle: FileHandle, data: Bytes) -> Result<()> {
-        self.send_pieces((handle, false), None, vec![data], Duration::ZERO).await.map(drop)
-    }
-
-    async fn send_pieces(
-        &self,
-        (handle, has_o_append): (FileHandle, bool),
-        offset: Option<u64>,
-        pieces: Vec<Bytes>,
-        rest: Duration,
-    ) -> Result<u64> {
+        let flags = OpenFlags(if offset.is_none() { libc::O_APPEND } else { 0 });
         let _locked = self.inode_lock.lock().await;
         let (mut to, thread) = (self.at(offset.unwrap_or_else(|| self.size())), PROGRAM.thread);
         for data in pieces {
             self.invalidate(to.offset..to.offset + data.len() as u64).await;
             self.wake().await;
             self.mount().note_lock_holder(to.node);
-            let piece = Piece { to, data, handle, thread, has_o_append, drop_set_id: false };
+            let piece = Piece { to, data, handle, thread, flags, drop_set_id: false };
             self.trace(format_args!("writes at {}", to.offset));
             to.offset += u64::from(self.mount().write(piece, PROGRAM).await?);
             self.trace(format_args!("has written up to {}", to.offset));
@@ -238,7 +224,7 @@ impl SimKernel {
             self.wake().await;
             let (to, thread) = (self.at(offset), PROGRAM.thread);
             offset += data.len() as u64;
-            let piece = Piece { to, data, handle, thread, has_o_append: false, drop_set_id: false };
+            let piece = Piece { to, data, handle, thread, flags: OpenFlags(0), drop_set_id: false };
             let (task, answer) = self.mount().write(piece, PROGRAM).remote_handle();
             self.client.spawn(task);
             answers.push(answer);
@@ -249,7 +235,7 @@ impl SimKernel {
     /// A plain read of the whole file.
     pub(super) async fn read(&self, handle: FileHandle) -> Result<Bytes> {
         self.wake().await;
-        self.mount().read(self.at(0), 1 << 20, (handle, PROGRAM.thread)).await
+        self.mount().read(self.at(0), 1 << 20, (handle, OpenFlags(0), PROGRAM.thread)).await
     }
 
     pub(super) async fn set_attrs(&self, changes: SetAttrs) -> Result<()> {

@@ -7,7 +7,6 @@ mod many_files;
 mod missed_changes;
 mod programs;
 mod sizes;
-mod tears;
 mod truncations;
 mod unrecorded_locks;
 
@@ -105,14 +104,9 @@ impl Studio {
             let (host, client) =
                 if flags == READ_ONLY_CREDENTIAL { stage.add_read_only_host() } else { stage.add_host() };
             let kernel = SimKernel::new(index, client.clone(), seed << 8 | index as u64);
-            let mount = Mount::new(
-                client,
-                kernel.clone(),
-                Meter::default(),
-                LastWill::default(),
-                Default::default(),
-                false,
-            );
+            // `/proc` shows no call of a simulated thread.
+            let options = crate::Options { serves_hidden_calls: true, ..Default::default() };
+            let mount = Mount::new(client, kernel.clone(), Meter::default(), LastWill::default(), options);
             kernel.mount.set(Arc::downgrade(&mount)).unwrap();
             mount.start();
             let own = kernel.clone();

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use sixfold_fs::ops::TurnId;
-use sixfold_fs::{Error, HardWait, Locking};
+use sixfold_fs::{Error, HardWait};
 
 use super::{Machine, READ_ONLY_CREDENTIAL, ROUNDS, Studio, on_seeds, resize, succeed, write_at};
 use crate::failure::Result;
@@ -284,50 +284,4 @@ fn a_mapping_has_a_write_that_follows_a_cut_without_a_turn() {
 #[ignore = "known issue: cut-without-a-hold"]
 fn a_kernel_has_the_size_of_a_cut_without_a_turn() {
     cut_without_a_turn(|[cut, _]| assert_eq!(cut, 100, "FIONREAD would be wrong"));
-}
-
-/// `/proc` hides an append, which races with a truncation and a write further on. Below level 3, no cut `has_turn`.
-fn append_beside_a_cut_and_an_extension(has_turn: bool, cutters_locking: Locking) {
-    on_seeds(|seed| {
-        let mut studio = Studio::new(seed, 0, &[libc::O_WRONLY; 3]);
-        let (file, (host, cutter)) = (studio.file, studio.stage.add_host_with(cutters_locking));
-        for _ in 0..ROUNDS / 2 {
-            studio.on(0, async |machine| machine.kernel.set_attrs(resize(0)).await);
-            studio.on(0, async |machine| write_at(&machine, 8191, 1).await);
-            let cutter = cutter.clone();
-            let cut = (!has_turn)
-                .then(|| studio.stage.start(host, async move { cutter.set_attrs(file, resize(0)).await }));
-            studio.everywhere(1, |machine, _| async move {
-                let Machine { index, kernel, mount, handle, .. } = &machine;
-                mount.client.sleep(Duration::from_micros(kernel.below(3000 + 3000 * *index as u64))).await;
-                match index {
-                    0 if has_turn => kernel.set_attrs(resize(0)).await,
-                    0 => Ok(()),
-                    1 => write_at(&machine, 65536, 1).await,
-                    _ => match kernel.append_unmarked(*handle, vec![2].into()).await {
-                        Err(failure) if failure.errno() == fuser::Errno::EINTR => Ok(()),
-                        appended => appended,
-                    },
-                }
-            });
-            cut.into_iter().for_each(|cut| _ = studio.stage.finish(cut).unwrap());
-            assert_ne!(studio.contents().get(8192), Some(&2), "the append lies in a hole");
-        }
-    });
-}
-
-#[test]
-fn a_hidden_append_lands_in_no_hole_that_a_truncation_has_left() {
-    append_beside_a_cut_and_an_extension(true, Locking::Home);
-}
-
-#[test]
-fn nor_does_it_if_the_truncation_took_no_turn() {
-    append_beside_a_cut_and_an_extension(false, Locking::Home);
-}
-
-#[test]
-#[ignore = "known issue: append-lands-in-a-hole"]
-fn nor_does_it_if_that_truncation_had_another_leader() {
-    append_beside_a_cut_and_an_extension(false, Locking::PerOp);
 }

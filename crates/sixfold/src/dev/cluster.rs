@@ -7,6 +7,7 @@
 //! new                       exists until the servers of a new volume have all been formatted
 //! read-only                 exists if this is an opened backup
 //! hard                      exists if they are to wait through any outage
+//! io-uring                  exists if they are to serve rings
 //! metrics                   the first address for metrics, if they are wanted
 //! server/I/{pid,log,data}   server I
 //! client/I/{pid,log}        the process that mounts mnt/I
@@ -38,6 +39,8 @@ use crate::survey::Survey;
 use crate::trust;
 use crate::words::quoted;
 
+/// The options of `sixfold mount` that are on while a file of their name exists.
+const MOUNT_SWITCHES: [&str; 2] = ["hard", "io-uring"];
 const FIRST_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7400);
 const START_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -69,6 +72,10 @@ pub(crate) struct Shape {
     // journal/decisions/hard-mounts.md.
     #[arg(long)]
     pub(crate) hard: bool,
+    /// The same for `--io-uring`.
+    // Gains programs that insist on rings. Off, and to be turned on, as for `sixfold mount`. See journal/decisions/refusing-rings.md.
+    #[arg(long)]
+    pub(crate) io_uring: bool,
     /// Serve metrics from nodes that start from now on: the servers' from this port up, and then the mounts'.
     #[arg(long, value_name = "PORT")]
     pub(crate) metrics_port: Option<u16>,
@@ -117,10 +124,6 @@ impl Cluster {
 
     fn new_file(&self) -> PathBuf {
         self.dir.join("new")
-    }
-
-    fn hard_file(&self) -> PathBuf {
-        self.dir.join("hard")
     }
 
     fn read_only_file(&self) -> PathBuf {
@@ -243,7 +246,9 @@ impl Cluster {
         node::start_all(clients, |index, command| {
             command.args(["mount", "--locking", &locking, "--volume"]).arg(self.volume_file());
             command.args(self.metrics_flag(first_place + index));
-            command.args(self.hard_file().exists().then_some("--hard"));
+            command.args(
+                MOUNT_SWITCHES.iter().filter(|it| self.dir.join(it).exists()).map(|it| format!("--{it}")),
+            );
             if self.read_only_file().exists() {
                 command.args(["--read-only", "--opened-backup"]);
             }
@@ -276,10 +281,13 @@ impl Cluster {
             replace_file(&self.dir.join("locking"), &locking.to_string(), 0o644)
                 .context("cannot save the locking mode")?;
         }
-        if shape.hard {
-            replace_file(&self.hard_file(), "", 0o644).context("cannot note that the mounts are hard")?;
-        } else if !is_running && self.hard_file().exists() {
-            fs::remove_file(self.hard_file()).context("cannot note that the mounts are not hard")?;
+        for (name, is_on) in MOUNT_SWITCHES.into_iter().zip([shape.hard, shape.io_uring]) {
+            let file = self.dir.join(name);
+            if is_on {
+                replace_file(&file, "", 0o644).with_context(|| format!("cannot save the option {name}"))?;
+            } else if !is_running && file.exists() {
+                fs::remove_file(file).with_context(|| format!("cannot remove the option {name}"))?;
+            }
         }
         if let Some(port) = shape.metrics_port {
             let first = SocketAddr::new(first_address(Some(&self.volume()?)).ip(), port);

@@ -31,13 +31,12 @@ struct Transfer {
     flags: i32,
 }
 
-impl Interface {
-    /// Those that this kernel lets us use.
-    pub(crate) fn all() -> Vec<Self> {
-        let has_rings = new_ring(0).inspect_err(|error| eprintln!("skipped io_uring: {error}")).is_ok();
-        [Self::Native].into_iter().chain(has_rings.then_some(Self::Ring)).collect()
-    }
+/// Says that the test has been skipped if this kernel lets us use none.
+pub(crate) fn has_rings() -> bool {
+    new_ring().inspect_err(|error| eprintln!("skipped: no io_uring: {error}")).is_ok()
+}
 
+impl Interface {
     pub(crate) fn read(self, file: impl AsFd, buffer: &mut [u8], offset: u64) -> Result<usize> {
         let (address, length) = (buffer.as_mut_ptr().expose_provenance(), buffer.len());
         self.run(file, Transfer { is_write: false, address, length, offset, flags: 0 })
@@ -73,7 +72,7 @@ fn enter_behind_a_poll(request: [u64; 8], is_write: bool) -> Result<usize> {
     let fill = || rustix::io::write(&counter, &(u64::MAX - 1).to_ne_bytes());
     let event = if is_write { libc::POLLIN } else { fill().map(|_| libc::POLLOUT)? };
     let poll = [LINKED_POLL | (counter.as_raw_fd() as u64) << 32, 0, 0, (event as u64) << 32, 0, 0, 0, 0];
-    enter_with(0, &[poll, request], || {
+    enter_on(new_ring()?, &[poll, request], || {
         if is_write { fill() } else { rustix::io::read(&counter, &mut [0; 1 << 16]) }.unwrap();
     })
 }
@@ -98,25 +97,10 @@ pub(crate) fn write_around(
     submit_all(&[list_request(file, &[io::IoSlice::new(bytes)], offset)], meanwhile)
 }
 
-/// The same for a list of buffers.
-pub(crate) fn submit_list_around(
-    file: impl AsFd,
-    buffers: &[io::IoSlice],
-    offset: u64,
-    meanwhile: impl FnOnce(),
-) -> Result<usize> {
-    submit_all(&[list_request(file, buffers, offset)], meanwhile)
-}
-
-/// The same through `io_uring`. The kernel has its own copy of the list by the time of `meanwhile`.
-pub(crate) fn ring_list_around<'a>(
-    file: impl AsFd,
-    buffers: &mut [io::IoSlice<'a>],
-    offset: u64,
-    meanwhile: impl FnOnce(&mut [io::IoSlice<'a>]),
-) -> Result<usize> {
+/// Writes a list of buffers through `io_uring`.
+pub(crate) fn ring_list(file: impl AsFd, buffers: &[io::IoSlice], offset: u64) -> Result<usize> {
     let (fd, list) = (file.as_fd().as_raw_fd() as u64, buffers.as_ptr().expose_provenance() as u64);
-    enter_with(0, &[[2 | fd << 32, offset, list, buffers.len() as u64, 0, 0, 0, 0]], || meanwhile(buffers))
+    enter([2 | fd << 32, offset, list, buffers.len() as u64, 0, 0, 0, 0])
 }
 
 fn list_request(file: impl AsFd, buffers: &[io::IoSlice], offset: u64) -> [u64; 8] {
@@ -130,36 +114,17 @@ pub(crate) fn truncate_through_ring(file: impl AsFd, size: u64) -> Result<usize>
     enter([55 | (file.as_fd().as_raw_fd() as u64) << 32, size, 0, 0, 0, 0, 0, 0])
 }
 
-/// A read through `io_uring`, with `meanwhile` between its submission and the wait for it. The ring puts off all that
-/// it cannot do at once until the wait, which needs Linux 6.1.
-pub(crate) fn read_around(
-    file: impl AsFd,
-    buffer: &mut [u8],
-    offset: u64,
-    meanwhile: impl FnOnce(),
-) -> Result<usize> {
-    let (fd, address) = (file.as_fd().as_raw_fd() as u64, buffer.as_mut_ptr().expose_provenance() as u64);
-    let request = [22 | fd << 32, offset, address, buffer.len() as u64, 0, 0, 0, 0];
-    enter_with(SINGLE_ISSUER_AND_DEFER_TASKRUN, &[request], meanwhile)
-}
-
-const SINGLE_ISSUER_AND_DEFER_TASKRUN: u32 = 3 << 12;
-
-/// The same from the position of a file that is registered with the ring.
-pub(crate) fn read_registered_around(
-    file: impl AsFd,
-    buffer: &mut [u8],
-    meanwhile: impl FnOnce(),
-) -> Result<usize> {
+/// A read from the position of a file that is registered with the ring.
+pub(crate) fn read_registered(file: impl AsFd, buffer: &mut [u8]) -> Result<usize> {
     const REGISTER_FILES: u32 = 2;
     const REGISTERED_FILE: u64 = 1 << 8;
-    let (ring, files) = (new_ring(SINGLE_ISSUER_AND_DEFER_TASKRUN)?, [file.as_fd().as_raw_fd()]);
+    let (ring, files) = (new_ring()?, [file.as_fd().as_raw_fd()]);
     // SAFETY: the kernel reads one descriptor.
     checked(unsafe {
         syscall(libc::SYS_io_uring_register, ring.0.as_raw_fd(), REGISTER_FILES, files.as_ptr(), 1)
     })?;
     let address = buffer.as_mut_ptr().expose_provenance() as u64;
-    enter_on(ring, &[[22 | REGISTERED_FILE, u64::MAX, address, buffer.len() as u64, 0, 0, 0, 0]], meanwhile)
+    enter_on(ring, &[[22 | REGISTERED_FILE, u64::MAX, address, buffer.len() as u64, 0, 0, 0, 0]], || ())
 }
 
 fn submit(request: [u64; 8]) -> Result<usize> {
@@ -191,9 +156,8 @@ fn submit_all(requests: &[[u64; 8]], meanwhile: impl FnOnce()) -> Result<usize> 
 }
 
 /// Gives a ring of two entries, and its `io_uring_params`.
-fn new_ring(flags: u32) -> Result<(File, [u32; 30])> {
+fn new_ring() -> Result<(File, [u32; 30])> {
     let mut parameters = [0; 30];
-    parameters[2] = flags;
     // SAFETY: the array is as large as the parameters, and the descriptor has no other owner.
     unsafe {
         let ring = checked(syscall(libc::SYS_io_uring_setup, 2, &raw mut parameters))?;
@@ -203,14 +167,10 @@ fn new_ring(flags: u32) -> Result<(File, [u32; 30])> {
 
 /// Runs an `io_uring_sqe` on a new ring.
 fn enter(request: [u64; 8]) -> Result<usize> {
-    enter_with(0, &[request], || ())
+    enter_on(new_ring()?, &[request], || ())
 }
 
 /// Runs one or two, and gives the result of the last to end.
-fn enter_with(flags: u32, entries: &[[u64; 8]], meanwhile: impl FnOnce()) -> Result<usize> {
-    enter_on(new_ring(flags)?, entries, meanwhile)
-}
-
 fn enter_on(
     (ring, parameters): (File, [u32; 30]),
     entries: &[[u64; 8]],

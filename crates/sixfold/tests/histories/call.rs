@@ -260,7 +260,7 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
-    /// Whether it reads and writes through `io_submit` or `io_uring`.
+    /// Whether it reads and writes through `io_submit`.
     pub(crate) fn is_asynchronous(self) -> bool {
         self.process % 3 == 2
     }

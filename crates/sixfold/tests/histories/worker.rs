@@ -11,12 +11,11 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram, UnixStream};
 use std::path::PathBuf;
-use std::sync::LazyLock;
 use std::time::Duration;
 use std::{io, ptr, thread};
 
 use rustix::fs::{self, AtFlags, FileType, FlockOperation, Gid, Mode, OFlags, RenameFlags, StatxFlags, Uid};
-use rustix::io::{Errno, Result, retry_on_intr};
+use rustix::io::{Errno, Result};
 use rustix::process::{Pid, Signal, WaitOptions};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -437,24 +436,15 @@ impl Worker {
         })
     }
 
-    /// Some of these writes follow one that fails. Neither that nor a refusal with `EINTR` may change anything.
+    /// Some of these writes follow one that fails. That must change nothing.
     fn submit_write(&self, file: &OwnedFd, offset: Option<u64>, bytes: &[u8]) -> Result<usize> {
         if self.records.len().is_multiple_of(3) {
             Interface::Native.append_from_nowhere(file).unwrap_err();
         }
-        match (offset, self.interface()) {
-            // The mount cannot see this flag in a ring.
-            (None, _) => Interface::Native.write(file, bytes, 0, libc::RWF_APPEND),
-            (Some(offset), Interface::Native) => Interface::Native.write(file, bytes, offset, 0),
-            // Only a ring is refused, by the known issue `hidden-calls-refused`.
-            (Some(offset), ring) => retry_on_intr(|| ring.write(file, bytes, offset, 0)),
+        match offset {
+            None => Interface::Native.write(file, bytes, 0, libc::RWF_APPEND),
+            Some(offset) => Interface::Native.write(file, bytes, offset, 0),
         }
-    }
-
-    /// Asynchronous callers use the kernel's interfaces in turn.
-    fn interface(&self) -> Interface {
-        static INTERFACES: LazyLock<Vec<Interface>> = LazyLock::new(Interface::all);
-        INTERFACES[self.records.len() % INTERFACES.len()]
     }
 
     /// Reads `count` of the model's bytes in one call.
@@ -464,7 +454,7 @@ impl Worker {
         let size = if self.caller.is_asynchronous() {
             // Without this, the read can meet the known issue `append-seen-then-missed`.
             fs::fstat(file)?;
-            self.interface().read(file, &mut bytes, offset)?
+            Interface::Native.read(file, &mut bytes, offset)?
         } else {
             rustix::io::pread(file, &mut bytes, offset)?
         };

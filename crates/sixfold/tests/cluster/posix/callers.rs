@@ -182,7 +182,7 @@ fn a_caller_that_proc_does_not_show_keeps_its_groups() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     let script = format!(
         "mkdir apart; trap 'cd /; umount --lazy {}/apart' EXIT
-        read -r < <(exec {PROGRAM} mount --volume volume.toml apart 2>/dev/null)
+        read -r < <(exec {PROGRAM} mount --io-uring --volume volume.toml apart 2>/dev/null)
         cd apart
         {USE_RIGHTS}",
         cluster.dir.display()

@@ -203,7 +203,7 @@ queue, entries = mmap.mmap(ring, 4096), mmap.mmap(ring, 64, offset=1 << 28)
 entries[:32] = struct.pack('B3xiQQII', 18, -100, 0, ctypes.addressof(name), 0, 1)
 queue[parameters[11]] = 1
 assert libc.syscall(426, ring, 1, 1, 1, None, None) == 1";
-    if !crate::asynchronous_io::Interface::all().contains(&crate::asynchronous_io::Interface::Ring) {
+    if !crate::asynchronous_io::has_rings() {
         return;
     }
     let cluster = Cluster::up("--sets 1 --mounts 1");

@@ -9,10 +9,9 @@ use std::os::unix::fs::FileExt;
 use fastrand::Rng;
 use memmap2::{MmapMut, MmapOptions};
 use rustix::fs::{FallocateFlags, MemfdFlags, copy_file_range, fallocate, memfd_create, sendfile};
-use rustix::io::retry_on_intr;
 
 use super::open;
-use crate::asynchronous_io::Interface;
+use crate::asynchronous_io::{Interface, has_rings};
 use crate::support::{Cluster, noise};
 
 const SIZE_MAX: usize = 256 << 10;
@@ -79,10 +78,7 @@ impl Model {
         let mut data = self.data(bytes.len());
         match self.random.u8(..9) {
             0 => file.write_all_at(&data, offset).unwrap(),
-            1 => {
-                let interface = self.interface();
-                assert_eq!(retry_on_intr(|| interface.write(file, &data, offset, 0)), Ok(data.len()));
-            }
+            1 => assert_eq!(self.interface().write(file, &data, offset, 0), Ok(data.len())),
             2 => {
                 file.set_len(offset).unwrap();
                 return self.bytes.resize(bytes.start, 0);
@@ -139,10 +135,12 @@ fn copy(file: &File, mut from: u64, mut to: u64, mut length: usize) {
 }
 
 /// `around` is given each step, and does whatever a program would to see the other machines' steps.
-fn exercise(seed: u64, around: impl Fn(&mut Machine, &mut dyn FnMut(&mut Machine))) {
-    let cluster = Cluster::up("--sets 1 --mounts 3");
+fn exercise(seed: u64, options: &str, around: impl Fn(&mut Machine, &mut dyn FnMut(&mut Machine))) {
+    let cluster = Cluster::up(&format!("--sets 1 --mounts 3 {options}"));
     let mut machines = [0, 1, 2].map(|mount| Machine::new(open(&cluster, mount)));
-    let mut model = Model { bytes: Vec::new(), random: Rng::with_seed(seed), interfaces: Interface::all() };
+    let ring = if options.contains("io-uring") && has_rings() { Interface::Ring } else { Interface::Native };
+    let mut model =
+        Model { bytes: Vec::new(), random: Rng::with_seed(seed), interfaces: vec![Interface::Native, ring] };
     for step in 0..STEPS {
         around(&mut machines[model.random.usize(..3)], &mut |machine| model.step(machine, step));
     }
@@ -153,7 +151,7 @@ fn exercise(seed: u64, around: impl Fn(&mut Machine, &mut dyn FnMut(&mut Machine
 
 #[test]
 fn one_file_matches_a_model_across_three_machines_that_map_it_afresh() {
-    exercise(1, |machine, step| {
+    exercise(1, "", |machine, step| {
         machine.file.metadata().unwrap();
         *machine = Machine::new(machine.file.try_clone().unwrap());
         step(machine);
@@ -163,7 +161,7 @@ fn one_file_matches_a_model_across_three_machines_that_map_it_afresh() {
 
 #[test]
 fn one_file_matches_a_model_across_three_machines_that_keep_it_mapped_and_lock_it() {
-    exercise(2, |machine, step| {
+    exercise(2, "--io-uring", |machine, step| {
         machine.file.lock().unwrap();
         step(machine);
         machine.file.unlock().unwrap();

@@ -69,16 +69,15 @@ fn open_and_read(path: &Path) -> File {
 #[test]
 fn no_read_on_a_paused_mount_ends_at_an_old_size() {
     for age in [Duration::ZERO, 2 * COVER_USED_FOR] {
-        let (cluster, interfaces) = (four_bytes(), Interface::all());
+        let cluster = four_bytes();
         let file = open_and_read(&cluster.path(0, "file"));
         sleep(age);
-        interfaces.iter().for_each(|interface| assert_eq!(interface.read(&file, &mut [0; 4], 0), Ok(4)));
-        let counts =
-            after_a_missed_append(&cluster, 1 + interfaces.len(), |index| match interfaces.get(index) {
-                Some(interface) => interface.read(&file, &mut [0; 4], 4),
-                None => send_from(&file, 4),
-            });
-        assert_eq!(counts, vec![Ok(4); 1 + interfaces.len()]);
+        assert_eq!(Interface::Native.read(&file, &mut [0; 4], 0), Ok(4));
+        let counts = after_a_missed_append(&cluster, 2, |index| match index {
+            0 => Interface::Native.read(&file, &mut [0; 4], 4),
+            _ => send_from(&file, 4),
+        });
+        assert_eq!(counts, [Ok(4); 2]);
     }
 }
 
@@ -130,23 +129,17 @@ fn so_does_that_of_a_racing_appender() {
 /// The room is a hole, which a write at the old end could fill without destroying anything.
 #[test]
 fn no_append_lands_in_room_that_was_made_during_a_gap() {
-    for interface in Interface::all() {
-        let cluster = four_bytes();
-        let [here, there] = [0, 1].map(|mount| open(&cluster, mount));
-        let append = || interface.write(&here, b"+", 0, libc::RWF_APPEND);
-        // A ring's first call polls the mount before it reads the size.
-        assert_eq!(interface.write(&here, &[1; 4096], 0, 0), Ok(4096));
-        cluster.pause(Node::Client(0));
-        there.set_len(1 << 16).unwrap();
-        thread::scope(|scope| {
-            scope.spawn(|| {
-                append().or_else(|errno| if errno == Errno::INTR { append() } else { Err(errno) }).unwrap()
-            });
-            sleep(A_WHILE);
-            cluster.signal(Node::Client(0), Signal::CONT);
-        });
-        assert_eq!(there.metadata().unwrap().len(), 1 + (1 << 16), "{interface:?}");
-    }
+    let cluster = four_bytes();
+    let [here, there] = [0, 1].map(|mount| open(&cluster, mount));
+    assert_eq!(Interface::Native.write(&here, &[1; 4096], 0, 0), Ok(4096));
+    cluster.pause(Node::Client(0));
+    there.set_len(1 << 16).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| Interface::Native.write(&here, b"+", 0, libc::RWF_APPEND).unwrap());
+        sleep(A_WHILE);
+        cluster.signal(Node::Client(0), Signal::CONT);
+    });
+    assert_eq!(there.metadata().unwrap().len(), 1 + (1 << 16));
 }
 
 #[test]
@@ -384,7 +377,6 @@ fn the_holder_of_a_write_lease_can_read() {
 }
 
 #[test]
-#[ignore = "known issue: hidden-calls-use-an-old-end"]
 fn a_hidden_copy_does_not_stop_at_an_old_end() {
     let cluster = four_bytes();
     let mut command = super::unprivileged::blindfolded("sh");

@@ -40,8 +40,7 @@ fn the_mount_goes_on_while_a_look_at_a_writers_call_waits() {
         (test -d apart; touch answered) 3>&- &
         timeout 20 sh -c 'until test -f answered; do sleep 0.01; done' || echo unanswered
         exec 3>&-; wait $writer || true";
-    // A mount that cannot probe its kernel takes writes as asynchronous.
-    let script = format!("export TMPDIR=missing; {}; {steps}", mount_apart());
+    let script = format!("{}; {steps}", mount_apart());
     let ran = Ran::new(unshare("--mount timeout -k 5 60 bash -ec").arg(script).current_dir(&cluster.dir));
     assert_eq!(ran.succeeded(), "");
 }

@@ -15,7 +15,7 @@ use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
 use super::stale_ends::BlindMount;
 use super::{may_switch_user, open, together};
-use crate::asynchronous_io::Interface;
+use crate::asynchronous_io::{Interface, has_rings};
 use crate::support::{Cluster, Node, eventually, noise};
 
 /// A cluster whose file holds `contents`, and that file on mounts 0 and 1.
@@ -195,14 +195,20 @@ fn a_store_of_the_old_value_counts_if_its_mount_has_lost_the_page() {
 
 /// The mapped file's pages keep leaving the page cache, after the kernel has pinned them.
 fn assert_reads_into_a_mapping_count(read: impl Fn(&mut File, &mut [u8]) -> usize + Sync) {
-    assert_reads_count_beside(|file| drop(map(&file)), read);
+    assert_reads_count_beside("", |file| drop(map(&file)), read);
 }
 
 /// Has `read` fill most of a mapping from another file, while the mapped file keeps being opened to `disturb` it.
 /// The buffer takes two requests, and neither starts nor ends on a page.
-fn assert_reads_count_beside(disturb: fn(File), read: impl Fn(&mut File, &mut [u8]) -> usize + Sync) {
+fn assert_reads_count_beside(
+    options: &str,
+    disturb: fn(File),
+    read: impl Fn(&mut File, &mut [u8]) -> usize + Sync,
+) {
     const BYTES: usize = (1 << 20) + 10_000;
-    let (cluster, here, _) = shared_file(&vec![0; BYTES + 10_000]);
+    let cluster = Cluster::up(&format!("--sets 1 {options}"));
+    fs::write(cluster.path(0, "file"), vec![0; BYTES + 10_000]).unwrap();
+    let here = open(&cluster, 0);
     // SAFETY: as in `map`.
     let mut buffer = unsafe { MmapOptions::new().offset(5000).len(BYTES).map_mut(&here) }.unwrap();
     let fill = || {
@@ -240,34 +246,17 @@ fn a_scattered_read_into_a_mapping_counts_while_its_file_is_mapped_again() {
     });
 }
 
-fn read_through_libaio(source: &mut File, buffer: &mut [u8]) -> usize {
-    Interface::Native.read(source, buffer, 100).unwrap()
-}
-
-/// Where mounts take `FUSE_ASYNC_DIO`, `io_submit` does not wait. There the next test makes the full demand.
 #[test]
-fn a_read_into_a_mapping_through_libaio_counts_while_its_file_is_used() {
-    if Cluster::up("--sets 1 --mounts 1").log(Node::Client(0)).contains("position unmoved") {
-        assert_reads_count_beside(
-            |file| file.lock().and_then(|()| file.unlock()).unwrap(),
-            read_through_libaio,
-        );
-    } else {
-        assert_reads_into_a_mapping_count(read_through_libaio);
-    }
-}
-
-#[test]
-#[ignore = "known issue: read-into-mapping"]
 fn a_read_into_a_mapping_through_libaio_counts_while_its_file_is_mapped_again() {
-    assert_reads_into_a_mapping_count(read_through_libaio);
+    assert_reads_into_a_mapping_count(|source, buffer| Interface::Native.read(source, buffer, 100).unwrap());
 }
 
 /// Nothing shows the mount where such a read's buffer is, so its pages must stay.
 #[test]
 fn a_read_into_a_mapping_through_io_uring_counts_while_its_file_is_opened_and_locked() {
-    if Interface::all().contains(&Interface::Ring) {
+    if has_rings() {
         assert_reads_count_beside(
+            "--io-uring",
             |file| file.metadata().and_then(|_| file.lock()).and_then(|()| file.unlock()).unwrap(),
             |source, buffer| Interface::Ring.read(source, buffer, 100).unwrap(),
         );

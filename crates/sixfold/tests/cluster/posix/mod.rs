@@ -22,7 +22,6 @@ mod i386;
 mod in_use;
 mod killed_keepers;
 mod late_stats;
-mod linked_rings;
 mod lock_failures;
 mod locks_in_outages;
 mod lost_creates;

@@ -180,9 +180,7 @@ fn no_read_by_a_racing_appender_ends_early() {
     for length in [1, 40_000, 23_135, 1, 200_000, 7] {
         third.write_all(&vec![b'x'; length]).unwrap();
         size += length as u64;
-        for interface in Interface::all() {
-            assert_eq!(interface.read(&first, &mut [0; 9], size - 1), Ok(1));
-        }
+        assert_eq!(Interface::Native.read(&first, &mut [0; 9], size - 1), Ok(1));
         assert_eq!(first.metadata().unwrap().len(), size);
     }
     assert_eq!(send_from(&first, size - 5), Ok(5));

@@ -1,70 +1,211 @@
-//! Calls through `io_uring` do what plain ones do, beside another machine's changes.
+//! Reads and writes that `/proc` does not show, such as those of `io_uring`, are refused unless the mount has the option `io-uring`.
 
 use std::fs::{self, File};
-use std::io::Seek;
-use std::os::unix::fs::FileExt;
+use std::io::{IoSlice, Seek, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 
-use rustix::io::Errno;
+use libc::{O_APPEND, O_DIRECT, O_NONBLOCK, RWF_APPEND, RWF_NOAPPEND};
+use rustix::fs::copy_file_range;
+use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 
-use super::fence::{after_a_missed_append, four_bytes};
-use super::in_use::beside;
-use super::open;
-use crate::asynchronous_io::{Interface, read_around, read_registered_around, truncate_through_ring};
-use crate::support::Node;
+use super::fence::{after_a_missed_append, four_bytes, lock};
+use super::hidden_callers::hide_own_calls;
+use super::notices::lose_touch;
+use super::stale_ends::BlindMount;
+use super::unprivileged::blindfolded;
+use super::{may_switch_user, open, open_named, shell};
+use crate::asynchronous_io::Interface::{LinkedRing, Native, Ring};
+use crate::asynchronous_io::{has_rings, read_registered, truncate_through_ring};
+use crate::support::{Cluster, Node};
 
-/// Reads `old.` from the position, while another machine overwrites and extends it between the ring's two requests.
-fn read_from_the_position_beside_a_change(
-    read: impl Fn(&File, &mut [u8], &dyn Fn()) -> rustix::io::Result<usize>,
-) {
-    let cluster = four_bytes();
-    let writer = open(&cluster, 1);
-    for room in [100, 2 << 20] {
-        writer.set_len(0).unwrap();
-        writer.write_all_at(b"old.", 0).unwrap();
-        let (mut file, mut buffer) = (open(&cluster, 0), vec![0; room]);
-        let length = match read(&file, &mut buffer, &|| writer.write_all_at(b"OLD.new.", 0).unwrap()) {
-            Err(Errno::INVAL | Errno::NOSYS | Errno::PERM) => return eprintln!("skipped: no such ring"),
-            Err(Errno::OPNOTSUPP) if cluster.log(Node::Client(0)).contains("position unmoved") => 0,
-            length => length.unwrap(),
+const REFUSED: rustix::io::Result<usize> = Err(Errno::OPNOTSUPP);
+const AT_POSITION: u64 = u64::MAX;
+
+fn open_with(cluster: &Cluster, flags: i32) -> File {
+    File::options().read(true).write(true).custom_flags(flags).open(cluster.path(0, "file")).unwrap()
+}
+
+fn four_bytes_with_rings() -> Cluster {
+    let cluster = Cluster::up("--sets 1 --io-uring");
+    fs::write(cluster.path(1, "file"), "old.").unwrap();
+    cluster
+}
+
+#[test]
+fn every_kind_of_ring_call_is_refused_and_changes_nothing() {
+    if !has_rings() {
+        return;
+    }
+    let (cluster, large) = (four_bytes(), vec![1; 3 << 20]);
+    let state = || fs::read(cluster.path(1, "file")).unwrap();
+    let changed_at = || cluster.path(1, "file").metadata().unwrap().modified().unwrap();
+    let written_at = changed_at();
+    for flags in [0, O_NONBLOCK, O_DIRECT, O_APPEND, O_NONBLOCK | O_DIRECT] {
+        // Each has a descriptor of its own, since the first call through one is the hardest to notice.
+        let refuses = |name: &str, call: &dyn Fn(&File) -> rustix::io::Result<usize>| {
+            let mut file = open_with(&cluster, flags);
+            assert_eq!(call(&file), REFUSED, "{name}, with the flags {flags:o}");
+            assert_eq!((file.stream_position().unwrap(), state()), (0, b"old.".into()), "{name}");
+            assert_eq!(file.read_at(&mut [0; 9], 0).unwrap(), 4, "a plain read after {name}");
         };
-        assert!([&b""[..], b"old.", b"OLD.new."].contains(&&buffer[..length]));
-        assert_eq!(file.stream_position().unwrap(), length as u64, "the position has stayed");
+        for ring in [Ring, LinkedRing] {
+            for offset in [0, AT_POSITION] {
+                refuses("a read", &|file| ring.read(file, &mut [0; 2], offset));
+                refuses("a short read", &|file| ring.read(file, &mut [0; 9], offset));
+                refuses("a write", &|file| ring.write(file, b"N", offset, 0));
+            }
+            refuses("a large write", &|file| ring.write(file, &large, 1, 0));
+            refuses("an append", &|file| ring.write(file, b"N", 0, RWF_APPEND));
+            refuses("a write at the end", &|file| ring.write(file, b"N", 4, RWF_NOAPPEND));
+        }
+        refuses("a registered file's read", &|file| read_registered(file, &mut [0; 9]));
+    }
+    assert_eq!(changed_at(), written_at);
+    assert!(cluster.log(Node::Client(0)).contains("the mount option `io-uring`"));
+}
+
+#[test]
+fn a_ring_is_refused_through_a_descriptor_that_has_served_plain_calls() {
+    if !has_rings() {
+        return;
+    }
+    let cluster = four_bytes();
+    for flags in [0, O_NONBLOCK, O_DIRECT, O_NONBLOCK | O_DIRECT] {
+        let used = || {
+            let file = open_with(&cluster, flags);
+            file.write_all_at(b"old.", 0).and_then(|()| file.read_exact_at(&mut [0; 4], 0)).unwrap();
+            file
+        };
+        assert_eq!(
+            [Ring.read(used(), &mut [0; 9], AT_POSITION), Ring.write(used(), b"N", 0, 0)],
+            [REFUSED; 2]
+        );
+    }
+}
+
+/// `/proc` still shows the system call that the thread has just finished.
+#[test]
+fn a_linked_append_overwrites_none_that_its_mount_has_missed() {
+    if has_rings() {
+        let cluster = four_bytes();
+        // Without this flag, a worker would make the write.
+        let file = open_with(&cluster, O_DIRECT);
+        let append = |_| LinkedRing.write(&file, b"ring", 0, RWF_APPEND);
+        assert_eq!(after_a_missed_append(&cluster, 1, append), [REFUSED]);
+        assert_eq!(fs::read_to_string(cluster.path(1, "file")).unwrap(), "old.new.");
     }
 }
 
 #[test]
-fn a_rings_short_read_moves_the_position_although_the_file_changes() {
-    read_from_the_position_beside_a_change(|file, buffer, change| {
-        read_around(file, buffer, u64::MAX, change)
-    });
+fn a_write_whose_flags_or_further_bytes_are_hidden_is_refused_and_changes_nothing() {
+    if !may_switch_user() {
+        return;
+    }
+    let (cluster, large) = (four_bytes(), vec![1; 10 << 20]);
+    let blind = BlindMount::under(blindfolded("env"), &cluster, "blind");
+    let file = File::options().read(true).write(true).open(blind.0.join("file")).unwrap();
+    let write = |buffers: &[IoSlice], flags| pwritev2(&file, buffers, 1, flags);
+    assert_eq!(write(&[IoSlice::new(b"N")], ReadWriteFlags::APPEND), REFUSED);
+    assert_eq!(write(&[IoSlice::new(&large)], ReadWriteFlags::empty()), REFUSED);
+    assert_eq!(Native.write(&file, &large, 1, 0), REFUSED);
+    assert_eq!(fs::read_to_string(blind.0.join("file")).unwrap(), "old.");
 }
 
 #[test]
-#[ignore = "known issue: unseen-ring-read-repeats"]
-fn a_registered_files_short_read_moves_the_position_although_the_file_changes() {
-    read_from_the_position_beside_a_change(|file, buffer, change| {
-        read_registered_around(file, buffer, change)
-    });
-}
-
-#[test]
-#[ignore = "known issue: hidden-noappend"]
-fn a_rings_write_that_must_not_append_lands_at_its_offset() {
+fn neither_a_hidden_copy_nor_a_hidden_lock_goes_by_an_old_end() {
+    if !may_switch_user() {
+        return;
+    }
     let cluster = four_bytes();
-    let log = File::options().append(true).open(cluster.path(0, "file")).unwrap();
-    open(&cluster, 1).write_all_at(b"new.", 4).unwrap();
-    assert_eq!(Interface::Ring.write(&log, b"N", 4, libc::RWF_NOAPPEND), Ok(1));
-    assert_eq!(fs::read_to_string(cluster.path(1, "file")).unwrap(), "old.New.");
+    let (file, target) = (open(&cluster, 0), open_named(&cluster, 0, "copy"));
+    let outcomes = after_a_missed_append(&cluster, 2, |index| {
+        hide_own_calls();
+        match index {
+            0 => copy_file_range(&file, Some(&mut 4), &target, None, 100).map(drop),
+            _ => lock(&file, libc::F_WRLCK, libc::SEEK_END, 1),
+        }
+    });
+    assert_eq!(outcomes, [Err(Errno::AGAIN), Err(Errno::NOLCK)]);
+}
+
+/// `/proc` shows no write of a program's for any of these.
+#[test]
+fn a_loop_device_and_a_core_dump_are_not_refused() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let script = "head -c 5000000 /dev/urandom >data; mkdir inside; trap 'umount -q inside || true' EXIT
+        truncate -s 32m mnt/0/image; mkfs.ext4 -q mnt/0/image
+        mount -o loop mnt/0/image inside; cp data inside; umount inside
+        mount -o loop,ro mnt/1/image inside; cmp data inside/data";
+    shell(&cluster.dir, script);
+    if fs::read_to_string("/proc/sys/kernel/core_pattern").unwrap().starts_with(['|', '/', '@']) {
+        return eprintln!("this machine keeps its core dumps elsewhere");
+    }
+    // The first dies in a call, and the second outside any.
+    for death in ["os.abort()", "ctypes.string_at(0)"] {
+        let crash = format!("ulimit -c unlimited; python3 -c 'import ctypes, os; {death}' || true");
+        shell(&cluster.path(0, ""), &format!("mkdir dumps; cd dumps; {crash}"));
+        shell(&cluster.path(1, ""), "test $(cat dumps/* | wc -c) -gt 1000000; rm -r dumps");
+    }
 }
 
 #[test]
 #[ignore = "known issue: hidden-calls-refused"]
-fn a_rings_append_at_an_old_end_is_not_refused() {
+fn a_ring_can_write_and_read_without_an_option() {
     let cluster = four_bytes();
-    let (file, log) =
-        (open(&cluster, 0), File::options().append(true).open(cluster.path(1, "file")).unwrap());
-    let append = |_| Interface::Ring.write(&file, b"N", 0, libc::RWF_APPEND).map(drop);
-    assert_eq!(beside(|| _ = rustix::io::write(&log, b"line"), || (0..100).try_for_each(append)), Ok(()));
+    let file = open(&cluster, 0);
+    assert_eq!(
+        [Ring.write(&file, b"N", 0, 0), Ring.read(&file, &mut [0], 0)],
+        [Ok(1); 2],
+        "a call is refused"
+    );
+}
+
+#[test]
+fn with_the_option_fio_verifies_what_its_rings_wrote_through_another_mount() {
+    if !has_rings() {
+        return;
+    }
+    let cluster = Cluster::up("--io-uring");
+    for shape in [
+        "--rw randwrite --bs 12k",
+        "--rw randwrite --bs 12k --direct 1 --registerfiles --fixedbufs",
+        "--rw write --bs 3m --iomem_align 16",
+    ] {
+        let job =
+            format!("fio --name job --ioengine io_uring --iodepth 16 {shape} --size 6m --verify crc32c");
+        shell(&cluster.path(0, ""), &job);
+        shell(&cluster.path(1, ""), &format!("{job} --verify_only; rm job.*"));
+    }
+}
+
+#[test]
+fn with_the_option_a_rings_writes_through_o_append_overwrite_none_that_its_mount_has_missed() {
+    if has_rings() {
+        let cluster = four_bytes_with_rings();
+        let log = open_with(&cluster, O_APPEND);
+        assert_eq!(after_a_missed_append(&cluster, 1, |_| Ring.write(&log, b"ring", 0, 0)), [Ok(4)]);
+        (&log).write_all(b"!").unwrap();
+        assert_eq!(fs::read_to_string(cluster.path(1, "file")).unwrap(), "old.new.ring!");
+    }
+}
+
+#[test]
+fn with_the_option_a_rings_read_ends_at_no_old_size() {
+    if !has_rings() {
+        return;
+    }
+    let cluster = four_bytes_with_rings();
+    let (file, rings) = (File::open(cluster.path(0, "file")).unwrap(), [Ring, LinkedRing]);
+    assert_eq!(rings.map(|ring| ring.read(&file, &mut [0; 4], 0)), [Ok(4); 2]);
+    assert_eq!(
+        after_a_missed_append(&cluster, 2, |index| rings[index].read(&file, &mut [0; 4], 4)),
+        [Ok(4); 2]
+    );
+    lose_touch(&cluster);
+    assert_eq!(LinkedRing.read(&file, &mut [0; 4], 8).ok(), None);
 }
 
 #[test]
@@ -72,16 +213,6 @@ fn a_rings_append_at_an_old_end_is_not_refused() {
 fn a_rings_truncation_to_an_old_end_is_not_refused() {
     let cluster = four_bytes();
     let file = open(&cluster, 0);
-    assert_eq!(after_a_missed_append(&cluster, 1, |_| truncate_through_ring(&file, 4)), [Ok(0)]);
-}
-
-#[test]
-#[ignore = "known issue: hidden-calls-refused"]
-fn a_ring_reads_the_rest_of_a_file_that_has_been_overwritten_and_extended() {
-    let cluster = four_bytes();
-    let (file, mut buffer) = (open(&cluster, 0), [0; 100]);
-    Interface::Ring.write(&file, b"o", 0, 0).unwrap();
-    assert_eq!(file.read_at(&mut buffer, 0).unwrap(), 4);
-    open(&cluster, 1).write_all_at(b"OLD.new.", 0).unwrap();
-    assert_eq!(Interface::Ring.read(&file, &mut buffer[4..], 4), Ok(4));
+    let outcomes = after_a_missed_append(&cluster, 1, |_| truncate_through_ring(&file, 4));
+    assert_eq!(outcomes, [Ok(0)], "a call is refused");
 }

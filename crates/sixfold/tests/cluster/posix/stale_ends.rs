@@ -3,21 +3,21 @@
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, IoSlice, Seek, Write};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::sleep;
 use std::time::Instant;
 
-use rustix::fs::{FallocateFlags, Mode, OFlags, copy_file_range, fallocate, fgetxattr};
+use rustix::fs::{FallocateFlags, Mode, OFlags, copy_file_range, fallocate, fcntl_setfl, fgetxattr};
 use rustix::io::{Errno, ReadWriteFlags, ioctl_fionread, pwritev2, retry_on_intr};
 use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::Signal;
 use sixfold_protocol::timing::{COVER_USED_FOR, REFILL_WAIT_MAX, THREAD_WAIT_MAX, UNUSED_FLAGS_MAX};
 
 use super::{may_switch_user, together};
-use crate::asynchronous_io::{Interface, truncate_through_ring};
+use crate::asynchronous_io::{Interface, has_rings, truncate_through_ring};
 use crate::support::{Cluster, Node, PROGRAM, eventually};
 
 /// A file that one machine has open, with "old." in it as far as that machine's kernel knows.
@@ -55,22 +55,20 @@ impl Log {
 pub(super) struct BlindMount(pub(super) PathBuf);
 
 impl BlindMount {
+    /// It serves their writes all the same.
     pub(super) fn new(cluster: &Cluster) -> Self {
-        Self::under(super::unprivileged::blindfolded("env"), cluster, "blind")
-    }
-
-    /// A mount that cannot probe its kernel, and so takes `FUSE_ASYNC_DIO` as on an older one.
-    pub(super) fn asynchronous(cluster: &Cluster) -> Self {
-        let mut command = Command::new("env");
-        command.env("TMPDIR", cluster.dir.join("missing"));
-        Self::under(command, cluster, "asynchronous")
+        Self::with(super::unprivileged::blindfolded("env"), cluster, "blind", &["--io-uring"])
     }
 
     /// A mount that is run by a `command` which takes some other power from it.
-    pub(super) fn under(mut command: std::process::Command, cluster: &Cluster, name: &str) -> Self {
+    pub(super) fn under(command: Command, cluster: &Cluster, name: &str) -> Self {
+        Self::with(command, cluster, name, &[])
+    }
+
+    fn with(mut command: Command, cluster: &Cluster, name: &str, options: &[&str]) -> Self {
         let at = cluster.dir.join(name);
         fs::create_dir_all(&at).unwrap();
-        command.args([PROGRAM, "mount", "--volume"]).arg(cluster.volume_file()).arg(&at);
+        command.args([PROGRAM, "mount", "--volume"]).arg(cluster.volume_file()).args(options).arg(&at);
         let mut process = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
         BufReader::new(process.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
         std::thread::spawn(move || process.wait());
@@ -86,16 +84,24 @@ impl Drop for BlindMount {
     }
 }
 
-/// Runs `check` with each interface, on an ordinary mount, an asynchronous one and, for root, on a blind one.
+/// Runs `check` with `libaio` on an ordinary mount, and with each interface on those that serve hidden calls. For root, one is blind.
 fn in_every_way(check: impl Fn(&Cluster, Interface, PathBuf)) {
     let cluster = Cluster::up("--sets 1");
+    check(&cluster, Interface::Native, cluster.path(0, ""));
     let blind = may_switch_user().then(|| BlindMount::new(&cluster));
-    let asynchronous = BlindMount::asynchronous(&cluster);
-    for mount in blind.iter().chain([&asynchronous]).map(|it| it.0.clone()).chain([cluster.path(0, "")]) {
-        for interface in Interface::all() {
+    let for_rings = BlindMount::with(Command::new("env"), &cluster, "rings", &["--io-uring"]);
+    for BlindMount(mount) in blind.iter().chain([&for_rings]) {
+        for interface in [Interface::Native].into_iter().chain(has_rings().then_some(Interface::Ring)) {
             eprintln!("{interface:?} on {mount:?}");
             check(&cluster, interface, mount.clone());
         }
+    }
+}
+
+/// A hidden `RWF_APPEND` may lose a race, so those callers get `O_APPEND` too.
+fn prepare_to_race(cluster: &Cluster, mount: &Path, log: &Log) {
+    if mount != cluster.path(0, "") {
+        fcntl_setfl(&log.file, OFlags::APPEND).unwrap();
     }
 }
 
@@ -339,7 +345,8 @@ fn a_hidden_callers_append_overwrites_nothing() {
 fn asynchronous_appends_all_survive_a_race_with_another_machine_and_with_stat() {
     const APPENDS: usize = 150;
     in_every_way(|cluster, interface, mount| {
-        let log = Log::new(cluster, mount);
+        let log = Log::new(cluster, mount.clone());
+        prepare_to_race(cluster, &mount, &log);
         together(3, |role| {
             for _ in 0..APPENDS {
                 match role {
@@ -364,6 +371,7 @@ fn racing_appends_survive_whatever_their_descriptors_have_asked_before() {
         let name = fastrand::u64(..).to_string();
         let log = Log { file: File::create(mount.join(&name)).unwrap(), elsewhere: cluster.path(1, &name) };
         let other = File::options().append(true).open(&log.elsewhere).unwrap();
+        prepare_to_race(cluster, &mount, &log);
         together(2, |role| {
             for _ in 0..APPENDS {
                 if role == 0 {

@@ -1,4 +1,4 @@
-//! Writes that the kernel cuts inside a stripe, by callers whose calls `/proc` does not show.
+//! Writes that the kernel cuts inside a stripe, beside a fault or another machine's appends.
 
 use std::fs::{self, File};
 use std::io::{IoSlice, Write};
@@ -11,23 +11,19 @@ use rustix::process::Signal;
 use sixfold_protocol::STRIPE;
 
 use super::stale_ends::BlindMount;
-use super::unprivileged::blindfolded;
-use super::writes::{in_both_modes, overwrite_beside_a_reader};
-use super::{may_switch_user, open, shell, together};
-use crate::asynchronous_io::{Interface, ring_list_around, submit_list_around};
+use super::{may_switch_user, shell, together};
+use crate::asynchronous_io::{Interface, has_rings, ring_list, submit_list};
 use crate::support::{Cluster, Node, eventually, noise};
 
 const MEBIBYTE: usize = 1 << 20;
 const WRITERS: usize = 16;
 
-/// Has threads `write` so many equal bytes to a file each, again and again, and kills their mount, which the shell in `command` starts.
+type Writer = fn(&File, &[IoSlice]) -> rustix::io::Result<usize>;
+
+/// Has threads `write` so many equal bytes to a file each, again and again, and kills their mount.
 /// Gives what is left in the files.
-fn write_until_killed(
-    mut command: Command,
-    length: usize,
-    write: impl Fn(&File, &[u8]) -> bool + Sync,
-) -> Vec<Vec<u8>> {
-    let cluster = Cluster::up("--sets 1 --mounts 1");
+fn write_until_killed(length: usize, write: impl Fn(&File, &[u8]) -> bool + Sync) -> Vec<Vec<u8>> {
+    let (cluster, mut command) = (Cluster::up("--sets 1 --mounts 1"), Command::new("sh"));
     command.args(["-c", r#"echo $$ > "$0"; exec "$@""#]).arg(cluster.dir.join("pid"));
     let (mount, under_way) = (BlindMount::under(command, &cluster, "doomed"), AtomicUsize::new(0));
     together(WRITERS + 1, |thread| {
@@ -62,102 +58,28 @@ fn small_buffers(bytes: &[u8]) -> Vec<IoSlice<'_>> {
     bytes.chunks(8).map(IoSlice::new).collect()
 }
 
-fn has_rings() -> bool {
-    Interface::all().contains(&Interface::Ring)
-}
-
+/// A ring's write is refused, and the program then falls back on another call.
 #[test]
-fn a_mount_that_dies_during_a_rings_long_list_tears_no_stripe() {
-    if has_rings() {
-        assert_whole(&write_until_killed(Command::new("sh"), STRIPE, |file, bytes| {
-            ring_list_around(file, &mut small_buffers(bytes), 0, |_| ()) == Ok(STRIPE)
-        }));
-    }
-}
-
-/// That stands for a ring which another thread has just unmapped. The writers' rings come to lie between its mappings.
-#[test]
-fn nor_does_it_beside_a_ring_that_cannot_be_read() {
-    if has_rings() {
-        // SAFETY: the array is as large as a ring's parameters, and nothing uses the mappings.
-        unsafe {
-            let ring = libc::syscall(libc::SYS_io_uring_setup, 1, [0_u32; 30].as_mut_ptr()) as i32;
-            let map =
-                |_| libc::mmap(std::ptr::null_mut(), 64, libc::PROT_NONE, libc::MAP_SHARED, ring, 1 << 28);
-            for entries in [(); 256].map(map).into_iter().step_by(2) {
-                assert_eq!(libc::munmap(entries, 64), 0);
-            }
-        }
-        a_mount_that_dies_during_a_rings_long_list_tears_no_stripe();
-    }
-}
-
-#[test]
-fn a_mount_that_dies_during_a_rings_large_write_tears_no_stripe() {
-    if has_rings() {
-        assert_whole(&write_until_killed(Command::new("sh"), 2 * MEBIBYTE, |file, bytes| {
-            Interface::Ring.write(file, bytes, 0, 0) == Ok(bytes.len())
+fn a_mount_that_dies_during_a_long_list_tears_no_stripe() {
+    let has_rings = has_rings();
+    for write in [|file, list| rustix::io::pwritev(file, list, 0), |file, list| submit_list(file, list, 0)]
+        as [Writer; 2]
+    {
+        assert_whole(&write_until_killed(STRIPE, |file, bytes| {
+            let list = small_buffers(bytes);
+            has_rings && ring_list(file, &list, 0).is_ok() || write(file, &list) == Ok(STRIPE)
         }));
     }
 }
 
 #[test]
-#[ignore = "known issue: torn-unforecast-write"]
-fn a_mount_that_dies_during_a_large_write_that_it_cannot_read_tears_no_stripe() {
-    if may_switch_user() {
-        let write = |file: &File, bytes: &[u8]| file.write_all_at(bytes, 0).is_ok();
-        assert_whole(&write_until_killed(blindfolded("sh"), 2 * MEBIBYTE, write));
-    }
-}
-
-/// The program changes its list once the kernel has a copy, and before the mount reads it.
-#[test]
-fn a_list_that_is_used_again_after_its_submission_lends_the_write_no_bytes() {
-    let cluster = Cluster::up("--sets 1");
-    // From now on, a submission asks the mount nothing.
-    if !has_rings() || Interface::Ring.write(open(&cluster, 0), b"x", 0, 0) != Ok(1) {
-        return assert!(!has_rings());
-    }
-    for (appends, length) in [(false, 4096), (true, 4096), (false, 2048), (true, 2048), (true, 7000)] {
-        let name = format!("{appends}{length}");
-        let file = &File::options()
-            .create_new(true)
-            .write(true)
-            .append(appends)
-            .open(cluster.path(0, &name))
-            .unwrap();
-        let mut buffers = small_buffers(&[1; 7000][..length]);
-        buffers.resize(buffers.len().max(512), IoSlice::new(&[]));
-        cluster.pause(Node::Client(0));
-        let written = ring_list_around(file, &mut buffers, 0, |buffers| {
-            buffers[256..].fill(IoSlice::new(&[2; 8]));
-            cluster.signal(Node::Client(0), Signal::CONT);
-        });
-        assert_eq!((written, fs::read(cluster.path(1, &name)).unwrap()), (Ok(length), vec![1; length]));
-    }
-}
-
-#[test]
-fn an_asynchronous_write_is_not_taken_for_a_plain_one_of_its_first_pieces_length() {
-    const BUFFER: usize = 512;
-    in_both_modes(|cluster, path, writer| {
-        let (other, offset) =
-            (File::create(path.with_extension("other")).unwrap(), MEBIBYTE + STRIPE / 2 - 256 * BUFFER);
-        overwrite_beside_a_reader(&writer, &open(cluster, 1), |file, memory| {
-            let plain = || other.write_all_at(&memory[..256 * BUFFER], 0).unwrap();
-            let buffers = [IoSlice::new(&memory[..BUFFER]); 512];
-            assert_eq!(submit_list_around(file, &buffers, offset as u64, plain), Ok(512 * BUFFER));
-        });
-    });
-}
-
-#[test]
-#[ignore = "known issue: torn-unforecast-write"]
-fn a_mount_that_dies_during_a_long_list_that_it_cannot_read_tears_no_stripe() {
-    if may_switch_user() {
-        let write =
-            |file: &File, bytes: &[u8]| rustix::io::pwritev(file, &small_buffers(bytes), 0) == Ok(STRIPE);
-        assert_whole(&write_until_killed(blindfolded("sh"), STRIPE, write));
+fn a_mount_that_dies_during_a_large_write_tears_no_stripe() {
+    let has_rings = has_rings();
+    for length in [MEBIBYTE, 2 * MEBIBYTE] {
+        assert_whole(&write_until_killed(length, |file, bytes| {
+            has_rings && Interface::Ring.write(file, bytes, 0, 0).is_ok()
+                || file.write_all_at(bytes, 0).is_ok()
+        }));
     }
 }
 
@@ -166,18 +88,24 @@ fn other_machines_appends_land_in_a_long_one_only_at_the_edges_of_stripes() {
     const LENGTH: usize = 8 * MEBIBYTE;
     let cluster = Cluster::up("--sets 1");
     let bytes = vec![1; LENGTH];
-    for interface in Interface::all() {
-        let name = format!("{interface:?}");
+    for (name, is_submitted) in [("plain", false), ("submitted", true)] {
         let [ours, theirs] =
-            [0, 1].map(|it| File::options().create(true).append(true).open(cluster.path(it, &name)).unwrap());
+            [0, 1].map(|it| File::options().create(true).append(true).open(cluster.path(it, name)).unwrap());
         std::thread::scope(|scope| {
-            let long = scope.spawn(|| assert_eq!(interface.write(&ours, &bytes, 0, 0), Ok(LENGTH)));
+            let write = || {
+                if is_submitted {
+                    Interface::Native.write(&ours, &bytes, 0, 0)
+                } else {
+                    rustix::io::write(&ours, &bytes)
+                }
+            };
+            let long = scope.spawn(move || assert_eq!(write(), Ok(LENGTH)));
             while !long.is_finished() {
                 (&theirs).write_all(&[2; 101]).unwrap();
             }
         });
         let (mut end, mut left) = (0, LENGTH);
-        for run in fs::read(cluster.path(1, &name)).unwrap().chunk_by(u8::eq) {
+        for run in fs::read(cluster.path(1, name)).unwrap().chunk_by(u8::eq) {
             (end, left) = (end + run.len(), if run[0] == 1 { left - run.len() } else { left });
             assert!(run[0] == 2 || left == 0 || end % STRIPE == 0, "a stripe is torn at {end}");
         }
@@ -227,7 +155,7 @@ fn the_rest_of_a_short_write_is_not_called_refused_if_its_bytes_may_be_there() {
 }
 
 #[test]
-fn a_large_write_that_has_no_forecast_does_not_end_short() {
+fn a_hidden_large_write_that_is_served_does_not_end_short() {
     if may_switch_user() {
         let cluster = Cluster::up("--sets 1 --mounts 1");
         let blind = BlindMount::new(&cluster);

@@ -2,32 +2,20 @@
 
 use std::fs::{self, File};
 use std::io::{IoSlice, Seek, SeekFrom, Write};
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use memmap2::MmapMut;
+use memmap2::{MmapMut, MmapRaw};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 use sixfold_protocol::STRIPE;
 
-use super::stale_ends::BlindMount;
-use super::{may_switch_user, open, shell, together};
-use crate::asynchronous_io::{Interface, read_around, submit_list, submit_lists, write_around};
+use super::in_use::beside;
+use super::{open, shell, together};
+use crate::asynchronous_io::{Interface, has_rings, submit_list, submit_lists, write_around};
 use crate::support::{Cluster, Node, noise};
 
 const MEBIBYTE: usize = 1 << 20;
-
-/// Runs `check` on an empty file, through an ordinary mount and then through one that takes `FUSE_ASYNC_DIO`.
-pub(super) fn in_both_modes(check: impl Fn(&Cluster, &Path, File)) {
-    let cluster = Cluster::up("--sets 1");
-    let asynchronous = BlindMount::asynchronous(&cluster);
-    for path in [cluster.path(0, "file"), asynchronous.0.join("file")] {
-        let file = File::options().read(true).write(true).create(true).truncate(true).open(&path).unwrap();
-        check(&cluster, &path, file);
-    }
-}
 
 #[test]
 fn the_flags_of_a_write_decide_whether_it_appends() {
@@ -71,7 +59,7 @@ fn an_append_just_after_an_open_ends_at_the_true_position() {
 
 /// Has `write` fill a file again and again from memory that holds one value, while another machine reads the stripes at
 /// which the kernel cuts such calls.
-pub(super) fn overwrite_beside_a_reader(writer: &File, reader: &File, write: impl Fn(&File, &[u8]) + Sync) {
+fn overwrite_beside_a_reader(writer: &File, reader: &File, write: impl Fn(&File, &[u8]) + Sync) {
     overwrite_across(MEBIBYTE, writer, reader, write);
 }
 
@@ -124,24 +112,22 @@ fn a_write_beyond_the_largest_request_tears_no_stripe() {
         file.write_all_at(&memory[16..][..length], 0).unwrap();
     });
     overwrite_across(REQUEST, &writer, &reader, |file, memory| {
-        for interface in Interface::all() {
-            assert_eq!(interface.write(file, &memory[16..][..length], 0, 0), Ok(length), "{interface:?}");
-        }
+        assert_eq!(Interface::Native.write(file, &memory[16..][..length], 0, 0), Ok(length));
     });
 }
 
 #[test]
 fn a_long_list_of_small_buffers_through_libaio_tears_no_stripe() {
     const BUFFER: usize = 512;
-    in_both_modes(|cluster, _, writer| {
-        let reader = open(cluster, 1);
-        // A request holds 256 buffers, which end in the middle of the second stripe that the reader looks at.
-        let first_cut = MEBIBYTE + STRIPE / 2;
-        overwrite_beside_a_reader(&writer, &reader, |file, memory| {
-            let buffers =
-                Vec::from_iter(memory.chunks(2 * BUFFER).take(512).map(|it| IoSlice::new(&it[..BUFFER])));
-            assert_eq!(submit_list(file, &buffers, (first_cut - 256 * BUFFER) as u64), Ok(512 * BUFFER));
-        });
+    let cluster = &Cluster::up("--sets 1");
+    let writer = open(cluster, 0);
+    let reader = open(cluster, 1);
+    // A request holds 256 buffers, which end in the middle of the second stripe that the reader looks at.
+    let first_cut = MEBIBYTE + STRIPE / 2;
+    overwrite_beside_a_reader(&writer, &reader, |file, memory| {
+        let buffers =
+            Vec::from_iter(memory.chunks(2 * BUFFER).take(512).map(|it| IoSlice::new(&it[..BUFFER])));
+        assert_eq!(submit_list(file, &buffers, (first_cut - 256 * BUFFER) as u64), Ok(512 * BUFFER));
     });
 }
 
@@ -158,46 +144,13 @@ fn an_append_takes_no_bytes_from_another_write_in_its_io_submit() {
     }
 }
 
-#[test]
-fn a_hidden_callers_large_write_tears_no_stripe() {
-    if !may_switch_user() {
-        return;
-    }
-    let cluster = Cluster::up("--sets 1");
-    let blind = BlindMount::new(&cluster);
-    let writer = File::create(blind.0.join("file")).unwrap();
-    let write = |file: &File, memory: &[u8]| file.write_all_at(&memory[16..][..3 * MEBIBYTE], 0).unwrap();
-    overwrite_beside_a_reader(&writer, &open(&cluster, 1), write);
-    overwrite_beside_a_reader(&writer, &File::open(blind.0.join("file")).unwrap(), write);
-}
-
-#[test]
-fn a_hidden_callers_long_list_of_small_buffers_tears_no_stripe() {
-    const BUFFER: usize = 512;
-    if !may_switch_user() {
-        return;
-    }
-    let cluster = Cluster::up("--sets 1");
-    let blind = BlindMount::new(&cluster);
-    let writer = File::create(blind.0.join("file")).unwrap();
-    let offset = (MEBIBYTE + STRIPE / 2 - 256 * BUFFER) as u64;
-    overwrite_beside_a_reader(&writer, &open(&cluster, 1), |file, memory| {
-        let buffers = vec![IoSlice::new(&memory[..BUFFER]); 512];
-        assert_eq!(pwritev2(file, &buffers, offset, ReadWriteFlags::empty()), Ok(512 * BUFFER));
-    });
-}
-
 /// Each call starts where the last has ended, so the requests look like those of one call without an end.
 #[test]
-fn a_hidden_callers_stream_of_long_lists_is_read_whole_while_it_lasts() {
+fn a_stream_of_long_lists_is_read_whole_while_it_lasts() {
     const RECORD: usize = 700;
-    if !may_switch_user() {
-        return;
-    }
     let cluster = Cluster::up("--sets 1");
-    let blind = BlindMount::new(&cluster);
-    let writer = File::options().create(true).append(true).open(blind.0.join("file")).unwrap();
-    let paths = [blind.0.join("file"), cluster.path(1, "file")];
+    let writer = File::options().create(true).append(true).open(cluster.path(0, "file")).unwrap();
+    let paths = [cluster.path(0, "file"), cluster.path(1, "file")];
     std::thread::scope(|scope| {
         let readers = paths.map(|path| {
             scope.spawn(move || {
@@ -234,6 +187,28 @@ fn a_large_write_has_each_of_its_bytes_once_and_in_place() {
         expected[offset..][..bytes.len()].copy_from_slice(bytes);
     }
     assert!(fs::read(cluster.path(1, "file")).unwrap() == expected);
+}
+
+/// Some programs save memory that their other threads are changing.
+#[test]
+fn a_large_write_from_a_buffer_that_keeps_changing_is_neither_refused_nor_short() {
+    let cluster = Cluster::up("--sets 1");
+    let memory = MmapRaw::from(MmapMut::map_anon(10 * MEBIBYTE).unwrap());
+    // SAFETY: only the kernel and the mount read these bytes, and any values will do.
+    let (bytes, count) = unsafe {
+        let counter = AtomicU64::from_ptr(memory.as_mut_ptr().add(16).cast());
+        (std::slice::from_raw_parts(memory.as_ptr().add(16), memory.len() - 16), || {
+            _ = counter.fetch_add(1, Ordering::Relaxed)
+        })
+    };
+    let (file, mut log) =
+        (open(&cluster, 0), File::options().append(true).open(cluster.path(0, "file")).unwrap());
+    beside(count, || {
+        assert_eq!(file.write_at(bytes, 0).unwrap(), bytes.len());
+        assert_eq!(log.write(bytes).unwrap(), bytes.len());
+        assert_eq!(Interface::Native.write(&file, bytes, 0, libc::RWF_APPEND), Ok(bytes.len()));
+    });
+    assert_eq!(open(&cluster, 1).metadata().unwrap().len(), 3 * bytes.len() as u64);
 }
 
 #[test]
@@ -283,57 +258,21 @@ fn a_file_shows_exactly_the_blocks_that_hold_data() {
     }
 }
 
-#[test]
-fn a_short_read_through_a_ring_is_not_completed_from_a_newer_file() {
-    let cluster = Cluster::up("--sets 1");
-    let (writer, blind) = (open(&cluster, 1), may_switch_user().then(|| BlindMount::new(&cluster)));
-    for path in
-        [Some(cluster.path(0, "file")), blind.as_ref().map(|blind| blind.0.join("file"))].iter().flatten()
-    {
-        for (written, room) in [(0..5001, 8000), (5000..5001, 8000), (0..5001, 2 * MEBIBYTE)] {
-            writer.set_len(0).unwrap();
-            writer.write_all_at(&[1; 5000], 0).unwrap();
-            let (reader, mut buffer) = (File::open(path).unwrap(), vec![0; room]);
-            let change = || writer.write_all_at(&vec![2; written.len()], written.start as u64).unwrap();
-            match read_around(&reader, &mut buffer, 0, change) {
-                Err(Errno::INVAL | Errno::NOSYS | Errno::PERM) => return eprintln!("skipped: no such ring"),
-                length => buffer.truncate(length.unwrap()),
-            }
-            assert!(buffer == [1; 5000] || buffer == fs::read(path).unwrap(), "{written:?}, {room}");
-        }
-    }
-}
-
-#[test]
-fn a_ring_that_follows_a_file_past_its_first_mebibyte_gets_whole_versions() {
-    let cluster = Cluster::up("--sets 1");
-    let (reader, writer, mut buffer) = (open(&cluster, 0), open(&cluster, 1), vec![0; 2 * MEBIBYTE]);
-    let end = MEBIBYTE as u64 - 9000;
-    writer.set_len(end).unwrap();
-    reader.metadata().unwrap();
-    if read_around(&reader, &mut buffer, 0, || ()) != Ok(end as usize) {
-        return eprintln!("skipped: no such ring");
-    }
-    writer.write_all_at(&[1; 10_000], end).unwrap();
-    let length = read_around(&reader, &mut buffer, end, || writer.write_all_at(&[2; 10_001], end).unwrap());
-    buffer.truncate(length.unwrap());
-    assert!(buffer == [1; 10_000] || buffer == [2; 10_001]);
-}
-
 /// The count is of the mount's `read` calls, each of which takes one request from the kernel.
 #[test]
 fn a_write_through_a_ring_does_not_poll_the_mount_hundreds_of_times() {
-    let cluster = Cluster::up("--sets 1 --mounts 1");
+    if !has_rings() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 1 --io-uring");
     let (file, mount) = (open(&cluster, 0), cluster.pid(Node::Client(0)).unwrap().as_raw_pid());
     let reads = || {
         let counts = fs::read_to_string(format!("/proc/{mount}/io")).unwrap_or_default();
         counts.lines().find_map(|line| line.strip_prefix("syscr: ")?.parse::<u64>().ok()).unwrap_or(0)
     };
-    for interface in Interface::all() {
-        let before = reads();
-        (0..100).for_each(|offset| assert_eq!(interface.write(&file, b"x", offset, 0), Ok(1)));
-        assert!(reads() - before < 100 * 100, "{interface:?}");
-    }
+    let before = reads();
+    (0..100).for_each(|offset| assert_eq!(Interface::Ring.write(&file, b"x", offset, 0), Ok(1)));
+    assert!(reads() - before < 100 * 100);
 }
 
 #[test]
@@ -345,120 +284,52 @@ fn a_plain_read_of_the_rest_of_a_buffer_sees_the_newest_bytes() {
     let mut polled = [PollFd::new(&reader, PollFlags::IN | PollFlags::OUT)];
     assert_eq!(poll(&mut polled, Some(&Timespec::default())), Ok(1));
     assert_eq!(polled[0].revents(), PollFlags::IN | PollFlags::OUT);
-    Interface::all().into_iter().for_each(|it| assert_eq!(it.read(&reader, &mut [0], 0), Ok(1)));
+    assert!(Interface::Ring.read(&reader, &mut [0], 0).is_err());
     writer.write_all_at(b"new.+", 0).unwrap();
     assert_eq!(reader.read_at(&mut buffer[4..], 4).unwrap(), 1);
 }
 
 #[test]
 fn an_asynchronous_read_that_reaches_the_end_has_each_byte_once() {
-    in_both_modes(|_, _, file| {
-        file.write_all_at(b"abcde", 0).unwrap();
-        for interface in Interface::all() {
-            let mut buffer = [0; 9];
-            assert_eq!((interface.read(&file, &mut buffer, 0), &buffer), (Ok(5), b"abcde\0\0\0\0"));
-        }
-    });
+    let cluster = &Cluster::up("--sets 1");
+    let file = open(cluster, 0);
+    file.write_all_at(b"abcde", 0).unwrap();
+    let mut buffer = [0; 9];
+    assert_eq!((Interface::Native.read(&file, &mut buffer, 0), &buffer), (Ok(5), b"abcde\0\0\0\0"));
 }
 
 #[test]
 fn a_large_asynchronous_write_tears_no_stripe() {
-    in_both_modes(|cluster, _, writer| {
-        for interface in Interface::all() {
-            overwrite_beside_a_reader(&writer, &open(cluster, 1), |file, memory| {
-                let bytes = &memory[16..][..3 * MEBIBYTE - 100];
-                assert_eq!(interface.write(file, bytes, 100, 0), Ok(bytes.len()));
-            });
-        }
+    let cluster = &Cluster::up("--sets 1");
+    let writer = open(cluster, 0);
+    overwrite_beside_a_reader(&writer, &open(cluster, 1), |file, memory| {
+        let bytes = &memory[16..][..3 * MEBIBYTE - 100];
+        assert_eq!(Interface::Native.write(file, bytes, 100, 0), Ok(bytes.len()));
     });
 }
 
-/// The kernel sends all the pieces of such a call at once.
 #[test]
 fn a_large_asynchronous_append_has_its_pieces_in_order() {
-    in_both_modes(|cluster, path, plain| {
-        let mut expected = Vec::new();
-        let appending = File::options().append(true).open(path).unwrap();
-        for interface in Interface::all() {
-            for (file, flags) in [(&appending, 0), (&plain, libc::RWF_APPEND)] {
-                let bytes = noise(expected.len() as u64, 4 * MEBIBYTE + 77);
-                assert_eq!(interface.write(file, &bytes, 0, flags), Ok(bytes.len()));
-                expected.extend(bytes);
-            }
-        }
-        assert!(fs::read(cluster.path(1, "file")).unwrap() == expected);
-    });
+    let cluster = &Cluster::up("--sets 1");
+    let plain = open(cluster, 0);
+    let mut expected = Vec::new();
+    let appending = File::options().append(true).open(cluster.path(0, "file")).unwrap();
+    for (file, flags) in [(&appending, 0), (&plain, libc::RWF_APPEND)] {
+        let bytes = noise(expected.len() as u64, 4 * MEBIBYTE + 77);
+        assert_eq!(Interface::Native.write(file, &bytes, 0, flags), Ok(bytes.len()));
+        expected.extend(bytes);
+    }
+    assert!(fs::read(cluster.path(1, "file")).unwrap() == expected);
 }
 
-/// The thread's `/proc` then shows the append, while the mount serves the earlier write.
 #[test]
 fn an_asynchronous_write_is_not_taken_for_the_append_that_its_thread_goes_on_to() {
-    in_both_modes(|_, _, file| {
-        file.set_len(1000).unwrap();
-        for round in 0..200 {
-            let append =
-                || assert_eq!(pwritev2(&file, &[IoSlice::new(b"x")], 0, ReadWriteFlags::APPEND), Ok(1));
-            assert_eq!(write_around(&file, b"x", 999 + round, append), Ok(1));
-        }
-        assert_eq!(file.metadata().unwrap().len(), 1200);
-    });
-}
-
-#[test]
-fn a_ring_moves_the_position_or_is_refused() {
-    if !Interface::all().contains(&Interface::Ring) {
-        return;
+    let cluster = &Cluster::up("--sets 1");
+    let file = open(cluster, 0);
+    file.set_len(1000).unwrap();
+    for round in 0..200 {
+        let append = || assert_eq!(pwritev2(&file, &[IoSlice::new(b"x")], 0, ReadWriteFlags::APPEND), Ok(1));
+        assert_eq!(write_around(&file, b"x", 999 + round, append), Ok(1));
     }
-    in_both_modes(|cluster, path, file| {
-        let has_warned =
-            path != cluster.path(0, "file") || cluster.log(Node::Client(0)).contains("position unmoved");
-        assert_eq!(use_the_position_through_a_ring(cluster, file), has_warned);
-    });
-}
-
-#[test]
-#[ignore = "known issue: old-ring-entry"]
-fn a_rings_old_entry_for_another_file_gets_no_call_refused() {
-    let cluster = Cluster::up("--sets 1 --mounts 1");
-    let mount = BlindMount::asynchronous(&cluster);
-    fs::write(mount.0.join("file"), "abc").unwrap();
-    let (local, file) = (File::open("/bin/sh").unwrap(), File::open(mount.0.join("file")).unwrap());
-    _ = read_around(&local, &mut [0; 9], u64::MAX, || {
-        // SAFETY: both descriptors are open, and the second keeps its one owner.
-        unsafe { libc::dup2(file.as_raw_fd(), local.as_raw_fd()) };
-        assert_eq!(Interface::Ring.read(&local, &mut [0; 2], 0), Ok(2), "a call with an offset is refused");
-    });
-}
-
-#[test]
-#[ignore = "known issue: unseen-ring-position"]
-fn a_ring_that_the_mount_cannot_read_moves_the_position_or_is_refused() {
-    if !may_switch_user() {
-        return;
-    }
-    let cluster = Cluster::up("--sets 1");
-    let mut command = super::unprivileged::blindfolded("env");
-    command.env("TMPDIR", cluster.dir.join("missing"));
-    let mount = BlindMount::under(command, &cluster, "blind");
-    fs::write(mount.0.join("file"), "").unwrap();
-    use_the_position_through_a_ring(
-        &cluster,
-        File::options().read(true).write(true).open(mount.0.join("file")).unwrap(),
-    );
-}
-
-/// Returns whether that is refused.
-fn use_the_position_through_a_ring(cluster: &Cluster, mut file: File) -> bool {
-    let mut buffer = [0; 2];
-    assert_eq!(Interface::Ring.write(&file, b"abcdefg", 0, 0), Ok(7));
-    let [first, second] = [b"12", b"34"].map(|bytes| Interface::Ring.write(&file, bytes, u64::MAX, 0));
-    let outcomes = [first, second, Interface::Ring.read(&file, &mut buffer, u64::MAX)];
-    let seen =
-        (outcomes, fs::read(cluster.path(1, "file")).unwrap(), buffer, file.stream_position().unwrap());
-    let refused = ([Err(Errno::OPNOTSUPP); 3], b"abcdefg".into(), [0; 2], 0);
-    assert!(
-        seen == ([Ok(2); 3], b"1234efg".into(), *b"ef", 6) || seen == refused,
-        "the position has stayed: {seen:?}"
-    );
-    seen == refused
+    assert_eq!(file.metadata().unwrap().len(), 1200);
 }

@@ -14,7 +14,7 @@ use fastrand::Rng;
 use rustix::mount::{UnmountFlags, unmount};
 
 use self::calls::{Call, Mix};
-use crate::asynchronous_io::Interface;
+use crate::asynchronous_io::{Interface, has_rings};
 use crate::support::Cluster;
 
 /// The mount gives some waits up after 10 s, which must not pass for a busy machine.
@@ -25,10 +25,14 @@ fn check(seconds_each: u64, mixes: impl IntoIterator<Item = Mix>) {
 }
 
 fn check_within(limit: Duration, seconds_each: u64, mixes: impl IntoIterator<Item = Mix>) {
-    let cluster = Cluster::up("--sets 1 --mounts 3");
-    let views = [0, 1, 2].map(|mount| cluster.path(mount, ""));
-    for mix in mixes {
-        conclude(programs::run(&mix, &views, Duration::from_secs(seconds_each), limit), &views);
+    let has_hidden_calls = |mix: &Mix| mix.is_hidden || mix.interfaces.contains(&Some(Interface::Ring));
+    let (hidden, shown): (Vec<_>, _) = mixes.into_iter().partition(has_hidden_calls);
+    for (mixes, option) in [(shown, ""), (hidden, "--io-uring")].iter().filter(|it| !it.0.is_empty()) {
+        let cluster = Cluster::up(&format!("--sets 1 --mounts 3 {option}"));
+        let views = [0, 1, 2].map(|mount| cluster.path(mount, ""));
+        for mix in mixes {
+            conclude(programs::run(mix, &views, Duration::from_secs(seconds_each), limit), &views);
+        }
     }
 }
 
@@ -49,7 +53,7 @@ fn plain(calls: &[Call]) -> Mix {
 }
 
 fn all_interfaces() -> Vec<Option<Interface>> {
-    Interface::all().into_iter().map(Some).chain([None]).collect()
+    vec![Some(Interface::Native), has_rings().then_some(Interface::Ring), None]
 }
 
 #[test]
@@ -105,10 +109,9 @@ fn hidden_writes_from_mappings_of_each_others_files_return() {
 }
 
 #[test]
-#[ignore = "known issue: rings-deadlock-two-volumes"]
 fn a_rings_writes_from_mappings_of_another_volume_return() {
-    let first = Cluster::up("--sets 1");
-    let second = first.neighbour("--sets 1");
+    let first = Cluster::up("--sets 1 --io-uring");
+    let second = first.neighbour("--sets 1 --io-uring");
     let on_both = |name| [0, 1].map(|mount| vec![first.path(mount, name), second.path(mount, name)]);
     let mix = Mix { files: 2, interfaces: vec![Some(Interface::Ring)], ..plain(&[Call::WriteFromMapping]) };
     conclude(
@@ -144,5 +147,5 @@ fn hidden_writes_from_mappings_of_each_others_files_take_under_a_second() {
 #[ignore = "known issue: slow-turns-on-busy-cores"]
 fn loads_and_a_rings_appends_get_their_turn_beside_truncations() {
     let mix = plain(&[Call::Load, Call::Append, Call::Truncate, Call::Stat]);
-    check_within(Duration::from_secs(2), 40, [Mix { interfaces: vec![Interface::all().pop()], ..mix }]);
+    check_within(Duration::from_secs(2), 40, [Mix { interfaces: vec![Some(Interface::Ring)], ..mix }]);
 }

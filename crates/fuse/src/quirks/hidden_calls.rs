@@ -1,0 +1,92 @@
+//! Refuses the reads and writes whose calls `/proc` does not show, unless the mount has the option `io-uring`.
+//!
+//! A request lacks its call's flags, its further bytes and its buffer's place, and a right answer can need each of them.
+//! A ring also joins two short reads into one result. A look at a caller costs more than a cached read, so the mount takes one only
+//! if it needs those facts, or the request may be a ring's. A ring polls a file before it uses it, unless that has `O_NONBLOCK`.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use fuser::{Errno, FileHandle, PollEvents};
+use parking_lot::Mutex;
+use procfs_core::FromRead;
+use procfs_core::process::{Stat, StatFlags};
+use sixfold_protocol::InodeId;
+
+use super::syscall::{MAY_READ_PROC, Syscall};
+use crate::failure::Result;
+use crate::mount::Mount;
+
+/// A ring sends a refused request again over a hundred times.
+const LOGGED_EVERY: Duration = Duration::from_secs(10);
+
+/// What the requests through one handle have shown.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum RingSigns {
+    #[default]
+    Unknown,
+    /// A read has been looked at, and was no ring's.
+    Cleared,
+    Polled,
+}
+
+/// What a thread is that makes no call of a program's.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Worker {
+    /// It works for a loop device, say, or dumps its process's core.
+    Kernels,
+    Rings,
+}
+
+impl Mount {
+    /// A file is always ready. The kernel assumes that after `ENOSYS`, and asks no more.
+    pub(crate) fn poll(
+        &self,
+        handle: FileHandle,
+        events: PollEvents,
+    ) -> std::result::Result<PollEvents, Errno> {
+        if self.serves_hidden_calls {
+            return Err(Errno::ENOSYS);
+        }
+        // `poll`, `epoll` and `select` ask about more than a ring does.
+        if events.intersects(PollEvents::POLLIN | PollEvents::POLLOUT)
+            && !events.intersects(PollEvents::POLLHUP | PollEvents::POLLWRBAND)
+        {
+            self.handles.note_ring_signs(handle, RingSigns::Polled);
+        }
+        Ok(PollEvents::POLLIN | PollEvents::POLLRDNORM | PollEvents::POLLOUT | PollEvents::POLLWRNORM)
+    }
+
+    /// The call behind a direct read or write, unless that is hidden.
+    pub(crate) async fn call_behind(&self, thread: u32) -> Option<Syscall> {
+        Syscall::of(thread, &self.proc).await.filter(|call| !call.enters_a_ring())
+    }
+
+    pub(crate) async fn worker(&self, thread: u32) -> Option<Worker> {
+        let read =
+            move || MAY_READ_PROC.then(|| fs::read(format!("/proc/{thread}/task/{thread}/stat")).ok())?;
+        let flags = Stat::from_read(&*self.read_memory(read).await??).ok()?.flags;
+        if flags & libc::PF_IO_WORKER as u32 != 0 {
+            return Some(Worker::Rings);
+        }
+        (flags & (StatFlags::PF_KTHREAD | StatFlags::PF_DUMPCORE).bits() != 0).then_some(Worker::Kernels)
+    }
+
+    /// Lets a hidden call pass only if it is the kernel's own, which means just what its request says.
+    pub(crate) async fn admit_hidden(&self, inode: InodeId, thread: u32) -> Result<()> {
+        static LOGGED_AT: Mutex<Option<Instant>> = Mutex::new(None);
+        if self.serves_hidden_calls || self.worker(thread).await == Some(Worker::Kernels) {
+            return Ok(());
+        }
+        let logged_at = &mut *LOGGED_AT.lock();
+        if logged_at.is_none_or(|at| at.elapsed() >= LOGGED_EVERY) {
+            *logged_at = Some(Instant::now());
+            tracing::error!(
+                thread,
+                "refusing a call on {:?} that comes through io_uring or that /proc does not show; the mount option `io-uring` serves such calls, with weaker guarantees",
+                self.handles.path(inode)
+            );
+        }
+        Err(Errno::EOPNOTSUPP.into())
+    }
+}

@@ -31,8 +31,6 @@ Every round of fixes had added to the list.
   That matters now: a plain write from a buffer that keeps changing used to fall back on a cover, and would otherwise have been refused.
 - **The option `io-uring` lets every hidden call pass,** as its request stands. It is one test in one function. [The manual](../../docs/guarantees.md#hidden-callers) lists what that gives up.
 
-MEASUREMENTS
-
 ## The cost
 
 - Programs that insist on rings need the option, and get less than they did: a ring's `RWF_APPEND` can overwrite another machine's append again.

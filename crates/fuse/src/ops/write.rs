@@ -50,6 +50,7 @@ impl Mount {
         if call.is_append && call.committed == to.offset {
             self.note_append(to.node);
         }
+        self.follow_own_growth(to, call.end()).await;
         let mut pass = Pass::Plain;
         let outcome: Result<()> = async {
             while let Some(data) = self.next_part(&mut call, piece).await? {
@@ -127,6 +128,7 @@ impl Mount {
             return Ok(0);
         }
         let end = to.offset.saturating_add(length.into());
+        self.follow_own_growth(to, end).await;
         let mut pass = Pass::Plain;
         let (began, committed) = loop {
             let change = self.begin_copy(to.node, to.offset..end).await.inspect_err(|failure| {
@@ -166,6 +168,9 @@ impl Mount {
                 .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE),
             keep_size: mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE),
         };
+        if !allocate.keep_size {
+            self.follow_own_growth(from, allocate.bytes.end).await;
+        }
         let mut pass = Pass::Plain;
         let began = loop {
             let change =
@@ -186,6 +191,6 @@ impl Mount {
             let end = allocate.bytes.end;
             self.note_written(from, end, end, began, caller.thread, Extender::Mount).await;
         }
-        Ok(())
+        if allocate.zero { self.finish_hole(from.node, caller.thread) } else { Ok(()) }
     }
 }

@@ -27,11 +27,11 @@ Language models wrote the code and the entries, and made every check that they r
 | [encryption](decisions/encryption.md) | Encryption: rustls for the records, and handshakes on other threads | current |
 | [fence](decisions/fence.md) | A fence keeps reads from old sizes, and no size is raised for that | current |
 | [file-locks](decisions/file-locks.md) | File locks that are lost | superseded |
-| [forecasting-hidden-writes](decisions/forecasting-hidden-writes.md) | Forecasting a hidden write | current |
+| [forecasting-hidden-writes](decisions/forecasting-hidden-writes.md) | Forecasting a hidden write | superseded |
 | [formats](decisions/formats.md) | Formats that can change, and an index used through its public interface | current |
 | [handoff](decisions/handoff.md) | Handing the lock on, and what goes in a record | current |
 | [hard-mounts](decisions/hard-mounts.md) | Hard mounts | current |
-| [hiding-tears](decisions/hiding-tears.md) | Hiding a write that comes in pieces | current |
+| [hiding-tears](decisions/hiding-tears.md) | Hiding a write that comes in pieces | superseded |
 | [holding-names](decisions/holding-names.md) | Holding a name | current |
 | [holds](decisions/holds.md) | Holds: taking the kernels' locks before a truncation commits | current |
 | [holes](decisions/holes.md) | Finding holes | current |
@@ -76,6 +76,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [read-leases](decisions/read-leases.md) | Read leases | current |
 | [readers-locks](decisions/readers-locks.md) | File locks for a read-only credential | current |
 | [receipts](decisions/receipts.md) | Receipts | current |
+| [refusing-rings](decisions/refusing-rings.md) | Refusing rings, and the other calls that the mount cannot see | current |
 | [renames](decisions/renames.md) | A cheaper rename | current |
 | [replica](decisions/replica.md) | The replica, apart from the server | current |
 | [runtime](decisions/runtime.md) | The runtime: one mutex, and whoever holds it sends | current |

@@ -104,8 +104,10 @@ fn flags_are_refused_just_after_a_copy_or_a_truncation() {
     within_a_minute(&cluster, || {
         set_flags("copied", &|file| _ = copy_file_range(&source, Some(&mut 0), file, None, 5).unwrap());
         set_flags("cut", &|file| file.set_len(3).unwrap());
-        super::hidden_callers::hide_own_calls();
-        set_flags("hidden", &|file| file.set_len(3).unwrap());
+        set_flags("hidden", &|file| {
+            super::hidden_callers::hide_own_calls();
+            file.set_len(3).unwrap();
+        });
     });
 }
 

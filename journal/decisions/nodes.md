@@ -9,6 +9,7 @@ asking again. The functions named here are in `fs/namei.c`, `fs/dcache.c` and `f
 we ran, which was Linux 7.3.
 
 [names-in-use](../bugs/mount/names-in-use.md) has since changed when a lookup gets an alias or is told that a name is missing.
+[Errors have replaced](errors-for-guessed-names.md) the first two guesses under "What is left".
 
 ## A rename with two winners
 

@@ -165,10 +165,14 @@ impl Check<'_> {
         self.mode_without_set_id()
     }
 
-    /// The mode after a `chown` that names neither owner nor group. Anybody can ask for that, and no kernel checks it.
+    /// The mode after a `chown` that names neither owner nor group. Anybody may ask for that, unless it drops a bit.
     fn mode_after_empty_chown(self) -> Result<u16> {
-        let drops = self.file.mode & (SET_UID | SET_GID) != 0 && self.keeps(self.acts_as_owner())?;
-        if drops { self.mode_without_set_id() } else { Ok(self.file.mode) }
+        let mode = self.mode_without_set_id()?;
+        if mode == self.file.mode || self.keeps(self.acts_as_owner())? {
+            Ok(mode)
+        } else {
+            Err(Error::NotPermitted)
+        }
     }
 
     /// Gives a new inode in this directory the group and set-group-id bit that the directory hands down.

@@ -12,9 +12,8 @@ and the directory is still away. Likewise, a silent old parent no longer passes 
 
 **Cost.** If the outage lasts, calls in that directory get `EIO`, or wait on a `hard` mount, although most never use `..`. The mount is asked the same question for all of them. Following a move reads the path two more times.
 
-**What stays.** A try that local programs' locks defeat for 750 ms still counts, and so does one that an outage spoils if it ends just afterwards. That is the known issue `dot-dot-behind-a-lock`.
-To try until it works would hold up every call in the directory while its old parent is busy. We have not built that.
-[A patch](../../unfinished/dot-dot-behind-a-lock.patch) has the mount go on trying by itself, so that `..` is right soon after the lock is free. Its test passes, but nobody has tried to break it.
+**What stayed.** A try that local programs' locks defeated for 750 ms still counted. We then built a patch that had the mount go on trying by itself, which left `..` wrong until the lock was free.
+Now no try counts, and [a call whose try fails gets `ESTALE`](../../decisions/errors-for-guessed-names.md).
 
 **Test.** `dot_dot_is_the_new_parent_during_and_after_an_outage_of_a_set_further_up`.
 

@@ -87,6 +87,7 @@ fn attributes_change_only_as_linux_allows() {
     let chmod = |mode| SetAttrs { mode: Some(mode), ..none };
     let chown = |uid| SetAttrs { uid: Some(uid), drop_set_id: true, ..none };
     let chgrp = |gid| SetAttrs { gid: Some(gid), drop_set_id: true, ..none };
+    let empty_chown = SetAttrs { drop_set_id: true, ..none };
     let touch = SetAttrs { atime: Some(SetTime::Now), mtime: Some(SetTime::Now), ..none };
     let backdate = SetAttrs { mtime: Some(SetTime::To(WallTime(0))), ..none };
     let truncate = SetAttrs { size: Some(0), mtime: Some(SetTime::Now), drop_set_id: true, ..none };
@@ -104,6 +105,10 @@ fn attributes_change_only_as_linux_allows() {
         (owner(), 0o644, chgrp(5), Err(Error::NotPermitted)),
         (member(), 0o666, chgrp(GROUP), Err(Error::NotPermitted)),
         (capable(Capability::Chown), 0o644, chgrp(5), Ok(0o644)),
+        (stranger(), 0o644, empty_chown, Ok(0o644)),
+        (stranger(), 0o2644, empty_chown, Err(Error::NotPermitted)),
+        (member(), 0o2644, empty_chown, Ok(0o2644)),
+        (owner(), 0o4755, empty_chown, Ok(0o755)),
         (owner(), 0, touch, Ok(0)),
         (stranger(), 0o666, touch, Ok(0o666)),
         (stranger(), 0o664, touch, Err(Error::Denied)),

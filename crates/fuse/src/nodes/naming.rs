@@ -12,7 +12,8 @@
 //! If the kernel has a name already, any answer but that name's node makes the kernel drop the name, show it as deleted
 //! in `/proc`, and detach every mount beneath it (`d_invalidate`). So an alias is given for a name only after another
 //! machine has moved something. A directory's first node stays the one that lookups are offered, so that its users
-//! follow the move at the next lookup. The alias takes over only if a program may be keeping it.
+//! follow the move at the next lookup. The alias takes over only if a program may be keeping it, and none is seen in the first.
+//! Whoever is left behind in another node gets `ESTALE` once that has the wrong parent.
 
 use std::hash::BuildHasher;
 use std::sync::LazyLock;
@@ -50,8 +51,6 @@ pub(super) struct Directory {
     place: Place,
     /// The kernel has since been asked to move the directory to this other parent, and may have done so.
     moving_to: Option<Box<Place>>,
-    /// The refresher has failed to move the node away from `place`.
-    is_stranded: bool,
     /// A call has been refused so that the node could be moved away from `place`, and that has not helped.
     was_refused_in_vain: bool,
     /// When this machine last renamed the directory. A lookup that began earlier is no news of its place.
@@ -130,7 +129,7 @@ impl NodeTable {
     fn put(&mut self, number: INodeNo, place: &Place) {
         self.unlist(number);
         let Some(dir) = self.directory_mut(number) else { return };
-        (dir.place, dir.moving_to, dir.is_stranded) = (place.clone(), None, false);
+        (dir.place, dir.moving_to) = (place.clone(), None);
         dir.was_refused_in_vain = false;
         self.directories.insert(hash_of(place), number);
     }
@@ -157,14 +156,15 @@ impl NodeTable {
         self.directories.remove(&hash_of(place));
     }
 
-    /// Where the kernel has a directory's node, if a lookup of the directory elsewhere may move that node.
-    pub(crate) fn place_to_follow_from(&self, number: INodeNo) -> Option<&Place> {
-        let first = self.of(self.inode(number)).iter().find(|node| !node.is_retired)?;
-        first.directory().filter(|dir| first.number == number && !dir.is_stranded).map(|dir| &dir.place)
+    /// Where the kernel has a directory's node, unless that is of no further use.
+    pub(crate) fn place_of(&self, number: INodeNo) -> Option<&Place> {
+        Some(&self.get(number).filter(|node| !node.is_retired)?.directory()?.place)
     }
 
-    pub(crate) fn note_tried(&mut self, number: INodeNo, from: &Place) {
-        self.directory_mut(number).into_iter().for_each(|dir| dir.is_stranded |= dir.place == *from);
+    /// The same, if a lookup of the directory elsewhere may move that node.
+    pub(crate) fn place_to_follow_from(&self, number: INodeNo) -> Option<&Place> {
+        let first = self.of(self.inode(number)).iter().find(|node| !node.is_retired)?;
+        self.place_of(number).filter(|_| first.number == number)
     }
 
     /// Whether the kernel might follow a directory's move, if a call were refused and so let go of its locks.
@@ -330,7 +330,6 @@ impl Naming {
         Self::Directory(Directory {
             place: place.clone(),
             moving_to: None,
-            is_stranded: false,
             was_refused_in_vain: false,
             renamed_at: None,
             opens: 0,

@@ -16,6 +16,7 @@ use crate::failure::{Failure, Result};
 use crate::mount::Mount;
 use crate::notices::{Ticket, Truncation};
 use crate::order::Lock;
+use crate::quirks::Syscall;
 
 const SET_GROUP_ID: u16 = 0o2000;
 
@@ -37,7 +38,8 @@ impl Mount {
         }
         let (group, mut turn) = (self.kernels_group(node), None);
         // This is how `chown(-1, -1)` comes. The kernel sends the same before a write that must drop the bits too.
-        changes.drop_set_id |= changes == SetAttrs::default() && !inode.is_directory();
+        let is_empty = changes == SetAttrs::default() && !inode.is_directory();
+        changes.drop_set_id |= is_empty;
         let change = async {
             if let Some(group) =
                 group.filter(|_| caller.uid != 0 && changes.mode.is_some_and(|it| it & SET_GROUP_ID == 0))
@@ -57,7 +59,15 @@ impl Mount {
                     // A later write-back of earlier stores would move the time again.
                     self.save_stores(node).await?;
                 }
-                self.act(caller, async |client| client.set_attrs(inode, changes).await).await?
+                let is_chown =
+                    async || Syscall::of(caller.thread, &self.proc).await.is_some_and(|it| it.is_chown());
+                match self.act(caller, async |client| client.set_attrs(inode, changes).await).await {
+                    // A stranger's write drops the bits by itself.
+                    Err(Error::NotPermitted) if is_empty && !is_chown().await => {
+                        self.client.stat(inode).await?
+                    }
+                    changed => changed?,
+                }
             };
             self.note_own_change(node, &attrs);
             Ok(attrs)

@@ -20,6 +20,7 @@ use sixfold_protocol::hash::HashSet;
 use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::{FOLLOW_NOTICE_MAX, THREAD_POLL};
 
+use super::Syscall;
 use crate::failure;
 use crate::kernel::Goal;
 use crate::mount::Mount;
@@ -29,18 +30,18 @@ use crate::ops::Place;
 /// How long a call waits for the kernel to follow another machine's move of a directory, which takes locks that local
 /// programs may hold all the time. After that the call gets an alias.
 const FOLLOW_MAX: Duration = Duration::from_millis(20);
-/// The same wait if the directory is open, since an alias could then not be opened.
+/// The same wait if a program is in the directory, since the call would then be refused.
 const FOLLOW_OPEN_MAX: Duration = Duration::from_millis(750);
 /// The same wait if this machine is moving a directory too, so that each may be waiting for the other.
 const MOVE_HOLD_UP_MAX: Duration = Duration::from_millis(50);
-/// A further try is needed only if an outage has begun during the last.
+/// A try is also lost to an outage that begins during it.
 const FOLLOW_TRIES_MAX: usize = 3;
 /// Each of these waits is for so many levels of a path.
 const LEVELS_PER_WAIT: usize = 64;
 /// A walk that leases answer lets other tasks run after so many levels.
 const LEVELS_PER_TURN: usize = 256;
 
-fn false_if_gone(error: Error) -> Result<bool> {
+pub(super) fn false_if_gone(error: Error) -> Result<bool> {
     if matches!(error, Error::Gone(_) | Error::NotFound) { Ok(false) } else { Err(error) }
 }
 
@@ -59,9 +60,12 @@ impl Mount {
             return Ok(());
         };
         let uses_stand_in = found.node == node && node != due.node;
-        if uses_stand_in || self.nodes.lock().node_to_move(found.inode, &found.place).is_some() {
-            let is_open = self.nodes.lock().is_open_directory(due.node);
-            self.walk_to(found.inode, if is_open { FOLLOW_OPEN_MAX } else { FOLLOW_MAX }).await;
+        let is_due = || self.nodes.lock().node_to_move(found.inode, &found.place).is_some();
+        if uses_stand_in || is_due() {
+            self.walk_to(found.inode, FOLLOW_MAX).await;
+            if is_due() && self.tree.is_occupied(due.node).await {
+                self.walk_to(found.inode, FOLLOW_OPEN_MAX).await;
+            }
             if uses_stand_in || found.node == due.node {
                 self.tree.note_risk(thread).await;
             }
@@ -77,7 +81,7 @@ impl Mount {
 
     /// Must come before the reply to a directory's `GETATTR`. `parent` is its present parent, if that has been read.
     ///
-    /// Fails if the directory has moved to where the mount may not go, or cannot for an outage, since `..` would lead to the old parent.
+    /// Fails if the directory has moved and the kernel cannot follow, since `..` would lead to the old parent.
     pub(crate) async fn ensure_parent(
         &self,
         node: INodeNo,
@@ -88,7 +92,7 @@ impl Mount {
         {
             return Err(Errno::ESTALE.into());
         }
-        let Some(place) = self.place_to_follow_from(node) else { return Ok(()) };
+        let Some(place) = self.nodes.lock().place_of(node).cloned() else { return Ok(()) };
         if parent == Some(place.dir) || self.kernel.is_own_thread(thread) {
             return Ok(());
         }
@@ -103,20 +107,21 @@ impl Mount {
                 return Ok(());
             }
         }
+        // A rename takes the locks that a move needs only after its walks. Any other call has locked at most this directory.
+        let is_past_walks = self.tree.history.lock().is_past_target(thread)
+            && Syscall::of(thread, &self.proc).await.is_none_or(|call| call.rename_flags().is_some());
+        let has_followed = || self.nodes.lock().place_of(node) != Some(&place);
         for _ in 0..FOLLOW_TRIES_MAX {
             self.reach(dir).await?;
-            // A rename takes the locks that a move needs only after its walks. Any other call has locked at most this directory.
-            let may_have_locks = self.tree.history.lock().is_past_target(thread);
-            let has_a_way =
-                if may_have_locks { self.walk_to(dir, FOLLOW_MAX).await } else { self.follow(node).await };
-            if !has_a_way && self.client.stat(dir).await?.parent != place.dir {
-                return Err(Errno::ESTALE.into());
-            }
-            if !has_a_way || may_have_locks || self.place_to_follow_from(node).as_ref() != Some(&place) {
+            let has_a_way = self.place_to_follow_from(node).is_some()
+                && self.walk_to(dir, if is_past_walks { FOLLOW_MAX } else { FOLLOW_OPEN_MAX }).await;
+            if has_a_way && is_past_walks || has_followed() {
+                return Ok(());
+            } else if !has_a_way {
                 break;
             }
         }
-        Ok(())
+        if self.client.stat(dir).await?.parent == place.dir { Ok(()) } else { Err(Errno::ESTALE.into()) }
     }
 
     /// Returns once the servers have answered for every name between a directory and the top. The kernel can follow no move without them.
@@ -201,7 +206,7 @@ impl Mount {
             return Ok(());
         }
         let dir = self.tree.inode(node);
-        let is_alive = async || self.client.stat(dir).await.map(|it| it.links > 0).or_else(false_if_gone);
+        let is_alive = || self.tree.is_alive(dir);
         let may_follow =
             self.in_time(is_alive()).await != Some(false) && self.nodes.lock().may_refusal_help(node);
         // For the sake of a mount, the lookup waits through an outage, or fails with it.
@@ -235,28 +240,10 @@ impl Mount {
         let Some(from) = self.place_to_follow_from(node) else { return };
         let is_in_reach = async || self.in_time(self.reach(self.tree.inode(node))).await.is_some();
         let was_in_reach = is_in_reach().await;
-        self.follow(node).await;
+        self.walk_to(self.tree.inode(node), FOLLOW_OPEN_MAX).await;
         if was_in_reach && is_in_reach().await {
             self.nodes.lock().note_refused(node, &from);
         }
-    }
-
-    /// Each move gets one try, so that a directory whose locks are always taken does not hold up call after call. A try does
-    /// not count if the servers may have spoilt it, or if the directory has come back.
-    async fn follow(&self, node: INodeNo) -> bool {
-        let Some(from) = self.place_to_follow_from(node) else { return true };
-        let dir = self.tree.inode(node);
-        let was_in_reach = self.in_time(self.reach(dir)).await.is_some();
-        let has_a_way = self.walk_to(dir, FOLLOW_OPEN_MAX).await;
-        if has_a_way
-            && was_in_reach
-            && self.place_to_follow_from(node).as_ref() == Some(&from)
-            && self.in_time(self.reach(dir)).await.is_some()
-            && self.in_time(self.tree.leads_to(&from, dir)).await != Some(true)
-        {
-            self.nodes.lock().note_tried(node, &from);
-        }
-        has_a_way
     }
 
     /// Returns false if the refresher is barred from the path, or that lies outside the mount or too deep.

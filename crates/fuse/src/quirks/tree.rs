@@ -14,6 +14,7 @@ use sixfold_protocol::InodeId;
 use super::ProcReaders;
 use super::history::{Context, DueMove, Lookup, RequestHistory, Risk};
 use super::link_count::LinkCount;
+use super::moves::false_if_gone;
 use super::repeats::Repeats;
 use super::searches::{self, IsLate};
 use super::syscall::Syscall;
@@ -86,7 +87,7 @@ impl KernelTree {
                 false
             }
             Some((node, from)) => {
-                self.plan_move(&mut found, (*node, from), (thread, context), is_repeat).await
+                self.plan_move(&mut found, (*node, from), (thread, context), is_repeat).await?
             }
             None => false,
         };
@@ -117,19 +118,21 @@ impl KernelTree {
         (node, from): (INodeNo, &Place),
         (thread, context): (u32, &Context),
         is_repeat: bool,
-    ) -> bool {
+    ) -> Result<bool> {
         let call = Syscall::of(thread, &self.proc).await;
         // A rename between two directories holds the lock that a move needs. An alias would hide a mount.
         if context.other_dir.is_some() || is_repeat && !self.has_mount_at(from).await {
             found.may_keep = !found.is_private && !call.as_ref().is_some_and(Syscall::keeps_no_node);
-            return false;
+            // Those who are in the directory already would lose its name to an alias that is kept.
+            let is_refused = found.may_keep && self.is_worked_in(node).await;
+            return if is_refused { Err(Errno::ESTALE.into()) } else { Ok(false) };
         }
         // The kernel would drop a node that it has moved already. Only for one in use is that worse than `ESTALE`.
         found.may_move = context.source.is_some()
             || call.is_some_and(|call| !call.makes_a_name())
             || self.is_in_use(found.inode, Some(node), found.place).await;
         found.is_private |= !found.may_move;
-        !found.may_move
+        Ok(!found.may_move)
     }
 
     /// Whether the kernel may be repeating the thread's call after `ESTALE`.
@@ -242,7 +245,7 @@ impl KernelTree {
         &self,
         place: &Place,
         thread: u32,
-        remove: impl FnOnce(Option<InodeId>) -> F,
+        remove: impl Fn(Option<InodeId>) -> F,
     ) -> Result<()> {
         let victim = self.history.lock().found_at(thread, place);
         self.change_names(victim.as_ref(), &[], thread, remove).await?;
@@ -256,7 +259,7 @@ impl KernelTree {
         [from, to]: [&Place; 2],
         how: Rename,
         thread: u32,
-        rename: impl FnOnce(Option<InodeId>) -> F,
+        rename: impl Fn(Option<InodeId>) -> F,
     ) -> Result<Vec<InodeId>> {
         let names = [from, to].map(|place| self.history.lock().found_at(thread, place));
         self.change_names(names[1].as_ref().filter(|_| how == Rename::Replace), &names, thread, rename)
@@ -280,18 +283,18 @@ impl KernelTree {
     /// - After `ENOENT` the kernel drops both of a rename's `names`, although only one may be gone, and detaches the
     ///   mounts beneath them (`fuse_rename_common`).
     ///
-    /// The program would see a second `ESTALE`. So a repeat gets one only to spare a directory in use or a mount.
+    /// The program would see a second `ESTALE`. So a repeat gets one only to spare a live directory or a mount.
     async fn change_names<F: Future<Output = sixfold_fs::Result<()>>>(
         &self,
         victim: Option<&Lookup>,
         names: &[Option<Lookup>],
         thread: u32,
-        change: impl FnOnce(Option<InodeId>) -> F,
+        change: impl Fn(Option<InodeId>) -> F,
     ) -> Result<()> {
         let is_repeat = self.is_repeat(thread).await;
         self.history.lock().end_call(thread);
         let result = match victim {
-            Some(victim) => self.remove_victim(victim, is_repeat, change).await,
+            Some(victim) => self.remove_victim(victim, change).await,
             None => change(None).await,
         };
         match result {
@@ -307,15 +310,22 @@ impl KernelTree {
     async fn remove_victim<F: Future<Output = sixfold_fs::Result<()>>>(
         &self,
         &Lookup { node, inode, links, .. }: &Lookup,
-        is_repeat: bool,
-        change: impl FnOnce(Option<InodeId>) -> F,
+        change: impl Fn(Option<InodeId>) -> F,
     ) -> sixfold_fs::Result<()> {
-        let is_shared = self.nodes.lock().is_shared(node);
-        let is_open = self.nodes.lock().is_open_directory(node);
-        let must_spare =
-            is_open || inode.is_directory() && is_shared && (!is_repeat || self.is_worked_in(node).await);
+        let must_spare = inode.is_directory() && {
+            let nodes = self.nodes.lock();
+            nodes.is_shared(node) || nodes.is_open_directory(node)
+        };
         let is_awaited = self.with_link_count(node, |count| count.begin_unlink(links));
-        let result = change(must_spare.then_some(inode)).await;
+        let result = match change(must_spare.then_some(inode)).await {
+            // Another machine has removed the victim, so the kernel may take it for dead.
+            Err(Error::Gone(gone))
+                if must_spare && gone == inode && self.is_alive(inode).await == Ok(false) =>
+            {
+                change(None).await
+            }
+            result => result,
+        };
         if is_awaited == Some(true) {
             // The remover has the file's lock until it has subtracted the link.
             let (kernel, nodes) = (self.kernel.clone(), self.nodes.clone());
@@ -385,7 +395,8 @@ impl KernelTree {
     ) -> Result<bool> {
         let would_refuse = match Syscall::of(thread, &self.proc).await.and_then(|call| call.rename_flags()) {
             Some(0) => source.inode.is_directory() != target.is_directory(),
-            flags => flags == Some(libc::RENAME_NOREPLACE),
+            Some(flags) => flags == libc::RENAME_NOREPLACE,
+            None => return self.may_hide_unseen_target(source, place, target).await,
         };
         if !would_refuse || source.inode == target {
             return Ok(would_refuse);
@@ -400,13 +411,22 @@ impl KernelTree {
         if has_stayed { Ok(false) } else { Err(Errno::EINTR.into()) }
     }
 
+    /// The same if `/proc` hides the rename's flags. An exchange would fail for a hidden target, which is right only if its source is missing.
+    async fn may_hide_unseen_target(&self, source: &Lookup, place: &Place, target: InodeId) -> Result<bool> {
+        match self.inode_at(&source.place).await? {
+            Some(inode) if inode == source.inode && inode != target => Ok(false),
+            None if !self.is_in_use(target, self.directory_at(place), place).await => Ok(true),
+            _ => Err(Errno::EINTR.into()),
+        }
+    }
+
     /// Whether it would do harm if the kernel dropped this name of an inode. `dir` is its node, if it is a directory.
     async fn is_in_use(&self, inode: InodeId, dir: Option<INodeNo>, place: &Place) -> bool {
         if !self.nodes.lock().may_have_at(inode, place) {
             return false;
         }
         let is_used = match dir {
-            Some(node) => self.nodes.lock().is_open_directory(node) || self.is_worked_in(node).await,
+            Some(node) => self.is_occupied(node).await,
             None => false,
         };
         is_used || self.has_mount_at(place).await
@@ -439,10 +459,23 @@ impl KernelTree {
     }
 
     pub(super) async fn leads_to(&self, place: &Place, inode: InodeId) -> sixfold_fs::Result<bool> {
+        Ok(self.inode_at(place).await? == Some(inode))
+    }
+
+    async fn inode_at(&self, place: &Place) -> sixfold_fs::Result<Option<InodeId>> {
         match self.client.entry(place.dir, &place.name).await {
-            Err(Error::NotFound) => Ok(false),
-            entry => Ok(entry?.is_some_and(|entry| entry.inode == inode)),
+            Err(Error::NotFound) => Ok(None),
+            entry => Ok(entry?.map(|entry| entry.inode)),
         }
+    }
+
+    pub(super) async fn is_alive(&self, dir: InodeId) -> sixfold_fs::Result<bool> {
+        self.client.stat(dir).await.map(|it| it.links > 0).or_else(false_if_gone)
+    }
+
+    /// Whether a program has this directory open, or may be working in it.
+    pub(super) async fn is_occupied(&self, node: INodeNo) -> bool {
+        self.nodes.lock().is_open_directory(node) || self.is_worked_in(node).await
     }
 
     /// Whether a program may have this directory for its working directory.

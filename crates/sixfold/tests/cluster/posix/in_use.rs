@@ -606,7 +606,6 @@ fn dot_dot_is_the_new_parent_during_and_after_an_outage_of_a_set_further_up() {
 
 /// The removal has the old parent's lock while it waits for the paused set.
 #[test]
-#[ignore = "known issue: dot-dot-behind-a-lock"]
 fn dot_dot_is_the_new_parent_although_a_slow_call_has_locked_the_old_one() {
     let cluster = Cluster::up("--sets 2");
     for (name, set) in [("old", 0), ("new", 0), ("old/job", 0), ("old/slow", 1)] {
@@ -615,14 +614,16 @@ fn dot_dot_is_the_new_parent_although_a_slow_call_has_locked_the_old_one() {
     let [job, new] = ["old/job", "new"].map(|name| hold(&cluster.path(0, name)));
     let number = |dir, path| rustix::fs::statat(dir, path, AtFlags::empty()).map(|it| it.st_ino);
     (6..12).for_each(|server| cluster.pause(Node::Server(server)));
-    thread::scope(|scope| {
+    let during = thread::scope(|scope| {
         scope.spawn(|| rmdir(cluster.path(0, "old/slow")));
         thread::sleep(Duration::from_millis(300));
         rename(cluster.path(1, "old/job"), cluster.path(1, "new/job")).unwrap();
-        scope.spawn(|| number(&job, ".."));
+        let during = scope.spawn(|| number(&job, ".."));
         thread::sleep(Duration::from_secs(3));
         (6..12).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+        during.join().unwrap()
     });
+    assert!([number(&new, "."), Err(Errno::STALE)].contains(&during), "{during:?} is the old parent");
     assert_eq!(number(&job, ".."), number(&new, "."), "the kernel went by the directory's old place");
 }
 

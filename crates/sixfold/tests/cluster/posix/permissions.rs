@@ -172,7 +172,6 @@ fn a_chmod_just_after_another_machines_chgrp_succeeds() {
 }
 
 #[test]
-#[ignore = "known issue: empty-chown-allowed"]
 fn a_stranger_may_not_chown_a_set_group_id_file_to_nobody_new() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     let file = open(&cluster, 0);

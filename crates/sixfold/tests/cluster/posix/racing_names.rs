@@ -1,7 +1,7 @@
 //! Calls on names that another machine is changing give only the errors that a local disk could.
 
 use std::fs::{self, File};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -75,9 +75,8 @@ fn a_create_follows_a_symlink_that_comes_and_goes() {
     assert_eq!(beside(come_and_go, || turns().try_for_each(create)), Ok(()), "a create");
 }
 
-#[test]
-#[ignore = "known issue: hidden-rename-eexist"]
-fn a_hidden_rename_is_not_refused_for_its_own_source() {
+/// Two mounts claim a file by renames whose flags they cannot see. Each lost claim must give one of these `errors`.
+fn lose_hidden_claims(errors: &[Errno]) {
     let cluster = cluster("touch free");
     together(2, |mount| {
         hide_own_calls();
@@ -85,14 +84,37 @@ fn a_hidden_rename_is_not_refused_for_its_own_source() {
         for _ in turns() {
             match renameat_with(CWD, &free, CWD, &taken, RenameFlags::NOREPLACE) {
                 Ok(()) => rename(&taken, &free).unwrap(),
-                Err(errno) => assert_eq!(errno, Errno::NOENT, "a lost claim"),
+                Err(errno) => assert!(errors.contains(&errno), "a lost claim gives {errno:?}"),
             }
         }
     });
 }
 
 #[test]
-#[ignore = "known issue: live-directory-marked-dead"]
+fn a_hidden_rename_is_not_refused_for_its_own_source() {
+    lose_hidden_claims(&[Errno::NOENT, Errno::INTR]);
+}
+
+#[test]
+#[ignore = "known issue: racing-names-refused"]
+fn a_hidden_rename_that_loses_a_race_is_not_interrupted() {
+    lose_hidden_claims(&[Errno::NOENT]);
+}
+
+#[test]
+fn removals_that_race_with_other_removals_are_not_refused() {
+    let cluster = cluster("true");
+    together(4, |index| {
+        let [name, own] = ["name".into(), index.to_string()].map(|name| cluster.path(index % 2, &name));
+        for _ in turns() {
+            mkdir(&own, Mode::RWXU).unwrap();
+            assert_eq!(rename(&own, &name), Ok(()));
+            assert!(matches!(rmdir(&name), Ok(()) | Err(Errno::NOENT)));
+        }
+    });
+}
+
+#[test]
 fn a_held_directory_outlives_the_removal_of_another_that_took_its_name() {
     let cluster = cluster("mkdir name; touch name/file");
     let held = hold(&cluster.path(0, "name"));
@@ -153,13 +175,40 @@ fn an_open_directory_can_be_opened_at_its_new_path_while_its_old_parent_is_locke
     assert_eq!(second.map(drop), Ok(()), "an open of the new path");
 }
 
+/// Holds the directory as `chdir` would.
+fn enter(path: &Path) -> Result<OwnedFd, Errno> {
+    rustix::fs::open(path, OFlags::PATH, Mode::empty())
+}
+
 #[test]
-#[ignore = "known issue: second-directory-inode"]
 fn a_working_directory_follows_a_move_although_another_program_has_entered_it_first() {
     let cluster = Cluster::up("--sets 2 --hard");
-    let (first, _second) = move_behind_a_lock(&cluster, Worker::start, Worker::start);
+    let (first, second) = move_behind_a_lock(&cluster, Worker::start, enter);
     fs::write(cluster.path(1, "new/state"), "").unwrap();
     assert!(first.dir().join("../state").exists(), "the kernel went by the directory's old place");
+    let second = second.or_else(|errno| {
+        assert_eq!(errno, Errno::STALE);
+        enter(&cluster.path(0, "new/job"))
+    });
+    statat(second.unwrap(), "../state", AtFlags::empty()).unwrap();
+}
+
+/// `/proc` shows no working directory there, so the newcomer is let in.
+#[test]
+fn a_held_directory_that_is_left_behind_by_a_move_does_not_lead_to_its_old_parent() {
+    let cluster = Cluster::up("--sets 2 --hard");
+    let (first, _second) = move_behind_a_lock(&cluster, hold, enter);
+    fs::write(cluster.path(1, "new/state"), "").unwrap();
+    let look = statat(&first, "../state", AtFlags::empty()).map(drop);
+    assert!(matches!(look, Ok(()) | Err(Errno::STALE)), "the kernel went by the directory's old place");
+}
+
+#[test]
+#[ignore = "known issue: racing-names-refused"]
+fn a_working_directory_can_be_entered_at_its_new_path_while_its_old_parent_is_locked() {
+    let cluster = Cluster::up("--sets 2 --hard");
+    let (_first, second) = move_behind_a_lock(&cluster, Worker::start, enter);
+    assert_eq!(second.map(drop), Ok(()), "an open of the new path");
 }
 
 #[test]

@@ -1,0 +1,43 @@
+# An error where the mount guessed about names
+
+Status: current. It supersedes parts of [nodes](nodes.md).
+
+Five known issues had one shape. The mount could not learn something, chose the likelier answer, and was silently wrong in the other case.
+Each had a test that showed it. A false error is the lesser evil, as long as ordinary programs do not meet it.
+
+| The guess | What went wrong | Now |
+|---|---|---|
+| A move that failed once will always fail, so stop trying | `..` led to the old parent for good | Each call in the directory tries, three times for 750 ms, and then gets `ESTALE` |
+| Whoever enters a moved directory last matters most | Earlier programs kept the old `..` | The newcomer gets `ESTALE` if `/proc` shows a working directory there. Any node that is left behind gives `ESTALE` |
+| Nobody holds a directory that is neither open nor in `/proc` | The kernel took a live directory for removed | Every live directory is spared |
+| A hidden rename has no flags | `EEXIST` for its own source | `ENOENT` if the source is missing, which is right for any flags. `EINTR` if it has changed in another way |
+| An empty `SETATTR` comes from a write | A stranger's `chown(-1, -1)` succeeded | The leader refuses, and the mount passes that on if the call is a `chown` |
+
+## Sparing every directory
+
+After a removal the kernel marks the directory that it had looked up as dead, whichever one the servers removed. So the removal names the one that it expects.
+
+| Option for the kernel's one repeat | |
+|---|---|
+| Spare what `/proc` shows in use | What we had. It misses `O_PATH`, and reads an entry of every process |
+| Spare every directory | Tried. A plain rename over a name that another machine keeps removing and making got `ESTALE`, in `an_open_directory_outlives_the_removal_of_another_that_took_its_name` |
+| **Spare every directory that still has a link** | Chosen |
+
+We had asked who holds the directory, which the mount cannot know. Whether it is dead can be known, and never changes back. If another machine has removed it, the kernel's mark is true,
+and the removal goes on with whatever has the name now. So a race between removals gives no `ESTALE` at all, not even to the kernel. Only a directory that is *moved* away during both tries does.
+
+## The newcomer
+
+To refuse every alias that may be kept would need no search. But the kernel remembers directories that nobody uses, and any rename between directories holds the lock that a move needs.
+So an `open` beneath a freshly moved directory would fail on a machine that is merely busy. The search stays, and now decides only who gets the error.
+A newcomer first waits 750 ms for the move, as it did only for an open directory.
+
+## What it costs
+
+- While a slow call has the old parent locked, each call in the moved directory waits, and fails after some seconds. Most of them never use `..`, but the kernel asks the same for all.
+- A hidden rename whose target exists reads its source's name once more.
+
+## What is left
+
+- A hidden `chown(-1, -1)` of a stranger's set-id file still succeeds, and changes nothing. To refuse it would refuse hidden writes to such files, and `chmod -R g+s` makes those common.
+- `getcwd` sends no request, so it cannot be refused.

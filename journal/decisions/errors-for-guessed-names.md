@@ -9,7 +9,7 @@ Each had a test that showed it. A false error is the lesser evil, as long as ord
 |---|---|---|
 | A move that failed once will always fail, so stop trying | `..` led to the old parent for good | Each call in the directory tries, three times for 750 ms, and then gets `ESTALE` |
 | Whoever enters a moved directory last matters most | Earlier programs kept the old `..` | The newcomer gets `ESTALE` if `/proc` shows a working directory there. Any node that is left behind gives `ESTALE` |
-| Nobody holds a directory that is neither open nor in `/proc` | The kernel took a live directory for removed | Every live directory is spared |
+| Nobody holds a directory that is neither open nor in `/proc` | The kernel took a live directory for removed | A repeated removal gets a node of its own to mark |
 | A hidden rename has no flags | `EEXIST` for its own source | `ENOENT` if the source is missing, which is right for any flags. `EINTR` if it has changed in another way |
 | An empty `SETATTR` comes from a write | A stranger's `chown(-1, -1)` succeeded | The leader refuses, and the mount passes that on if the call is a `chown` |
 
@@ -21,10 +21,14 @@ After a removal the kernel marks the directory that it had looked up as dead, wh
 |---|---|
 | Spare what `/proc` shows in use | What we had. It misses `O_PATH`, and reads an entry of every process |
 | Spare every directory | Tried. A plain rename over a name that another machine keeps removing and making got `ESTALE`, in `an_open_directory_outlives_the_removal_of_another_that_took_its_name` |
-| **Spare every directory that still has a link** | Chosen |
+| Spare every directory that still has a link | Built, and passed those tests, since a victim that has been removed may well be marked. But a rename of which nobody holds the target still fails if that is moved twice, which our model of histories rightly forbids |
+| Go on as before, and give the holder `ESTALE` at its next check of permissions | Not built. A call that is already past that check still gets `ENOENT` |
+| **Answer the repeat's lookup of the victim with a private node** | Chosen |
 
-We had asked who holds the directory, which the mount cannot know. Whether it is dead can be known, and never changes back. If another machine has removed it, the kernel's mark is true,
-and the removal goes on with whatever has the name now. So a race between removals gives no `ESTALE` at all, not even to the kernel. Only a directory that is *moved* away during both tries does.
+The kernel then marks a node that nobody else has, and the removal can take whatever has the name. Any node that is shared is spared, with no exception.
+The price is that the kernel drops the name of the shared node, so `/proc` shows an `O_PATH` descriptor as deleted until the next lookup. A directory that is open, worked in or has mounts keeps its name, and its remover gets `ESTALE`, as before.
+
+The first try tells the repeat which name is the victim. If that try failed further up the path, an `rmdir` does not know, and gets `ESTALE` should it also lose its race.
 
 ## The newcomer
 

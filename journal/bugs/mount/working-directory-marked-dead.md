@@ -12,6 +12,6 @@ A racing `rmdir` had the kernel take a live working directory for removed.
 
 **Cost.** Such a repeat reads an entry of `/proc` for each process. A process that `/proc` hides is not spared, nor an `O_PATH` descriptor. To spare all would fail ordinary racing removals with `ESTALE`.
 
-Since then [every live directory is spared](../../decisions/errors-for-guessed-names.md), with no search, and without that failure.
+Since then [those are spared too](../../decisions/errors-for-guessed-names.md), without that failure.
 
 **Test.** `posix::in_use::a_working_directory_outlives_the_removal_of_another_that_took_its_name`.

@@ -20,7 +20,7 @@ use sixfold_protocol::hash::HashSet;
 use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::{FOLLOW_NOTICE_MAX, THREAD_POLL};
 
-use super::Syscall;
+use super::{Syscall, is_removing};
 use crate::failure;
 use crate::kernel::Goal;
 use crate::mount::Mount;
@@ -41,7 +41,7 @@ const LEVELS_PER_WAIT: usize = 64;
 /// A walk that leases answer lets other tasks run after so many levels.
 const LEVELS_PER_TURN: usize = 256;
 
-pub(super) fn false_if_gone(error: Error) -> Result<bool> {
+fn false_if_gone(error: Error) -> Result<bool> {
     if matches!(error, Error::Gone(_) | Error::NotFound) { Ok(false) } else { Err(error) }
 }
 
@@ -67,7 +67,8 @@ impl Mount {
                 self.walk_to(found.inode, FOLLOW_OPEN_MAX).await;
             }
             if uses_stand_in || found.node == due.node {
-                self.tree.note_risk(thread).await;
+                let may_be_victim = is_removing(thread, &self.proc).await == Some(true);
+                self.tree.note_risk(thread, may_be_victim.then_some(found.place)).await;
             }
         }
         // The kernel then walks the path again.
@@ -110,11 +111,17 @@ impl Mount {
         // A rename takes the locks that a move needs only after its walks. Any other call has locked at most this directory.
         let is_past_walks = self.tree.history.lock().is_past_target(thread)
             && Syscall::of(thread, &self.proc).await.is_none_or(|call| call.rename_flags().is_some());
+        // An alias cannot follow, and need not for a call that has just come to it by its name.
+        let is_alias = self.place_to_follow_from(node).is_none();
+        let has_just_found = self.tree.history.lock().has_just_found(thread, node);
+        if is_alias && (is_past_walks || has_just_found && self.tree.is_repeat(thread).await) {
+            return Ok(());
+        }
         let has_followed = || self.nodes.lock().place_of(node) != Some(&place);
         for _ in 0..FOLLOW_TRIES_MAX {
             self.reach(dir).await?;
-            let has_a_way = self.place_to_follow_from(node).is_some()
-                && self.walk_to(dir, if is_past_walks { FOLLOW_MAX } else { FOLLOW_OPEN_MAX }).await;
+            let limit = if is_past_walks { FOLLOW_MAX } else { FOLLOW_OPEN_MAX };
+            let has_a_way = !is_alias && self.walk_to(dir, limit).await;
             if has_a_way && is_past_walks || has_followed() {
                 return Ok(());
             } else if !has_a_way {
@@ -206,7 +213,7 @@ impl Mount {
             return Ok(());
         }
         let dir = self.tree.inode(node);
-        let is_alive = || self.tree.is_alive(dir);
+        let is_alive = async || self.client.stat(dir).await.map(|it| it.links > 0).or_else(false_if_gone);
         let may_follow =
             self.in_time(is_alive()).await != Some(false) && self.nodes.lock().may_refusal_help(node);
         // For the sake of a mount, the lookup waits through an outage, or fails with it.

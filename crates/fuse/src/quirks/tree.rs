@@ -14,7 +14,6 @@ use sixfold_protocol::InodeId;
 use super::ProcReaders;
 use super::history::{Context, DueMove, Lookup, RequestHistory, Risk};
 use super::link_count::LinkCount;
-use super::moves::false_if_gone;
 use super::repeats::Repeats;
 use super::searches::{self, IsLate};
 use super::syscall::Syscall;
@@ -79,6 +78,11 @@ impl KernelTree {
             // The kernel would skip a rename between equal nodes, and takes a replaced node for deleted.
             found.is_private = source.inode == inode;
         }
+        // The kernel will take the victim for dead, whichever directory has the name by then. Nobody else must have that node.
+        found.is_private |= is_repeat
+            && inode.is_directory()
+            && self.is_victim(place, thread, context)
+            && !self.is_in_use(inode, self.directory_at(place), place).await;
         found.false_ancestor = self.false_ancestor(inode, context.other_dir, thread).await?;
         let moved = self.nodes.lock().node_to_move(inode, place);
         let gets_stand_in = match &moved {
@@ -136,7 +140,7 @@ impl KernelTree {
     }
 
     /// Whether the kernel may be repeating the thread's call after `ESTALE`.
-    async fn is_repeat(&self, thread: u32) -> bool {
+    pub(super) async fn is_repeat(&self, thread: u32) -> bool {
         let Some(risk) = self.history.lock().risk(thread) else { return false };
         let is_repeat = Syscall::of(thread, &self.proc).await == risk.call;
         if !is_repeat {
@@ -145,10 +149,18 @@ impl KernelTree {
         is_repeat
     }
 
+    /// Whether the call that is being repeated removes or replaces this name.
+    fn is_victim(&self, place: &Place, thread: u32, context: &Context) -> bool {
+        self.history.lock().risk(thread).is_some_and(|Risk { call, victim, .. }| {
+            victim.is_some_and(|it| (it.dir, &it.name) == (place.dir, &place.name))
+                || context.source.is_some() && call.and_then(|it| it.rename_flags()) == Some(0)
+        })
+    }
+
     /// Notes that the thread's call must not meet `ESTALE` again.
-    pub(super) async fn note_risk(&self, thread: u32) {
+    pub(super) async fn note_risk(&self, thread: u32, victim: Option<Place>) {
         let call = Syscall::of(thread, &self.proc).await;
-        self.history.lock().set_risk(thread, Some(Risk { call, at: Instant::now() }));
+        self.history.lock().set_risk(thread, Some(Risk { call, victim, at: Instant::now() }));
     }
 
     /// Notes that the thread's next request must have the kernel follow this directory.
@@ -245,7 +257,7 @@ impl KernelTree {
         &self,
         place: &Place,
         thread: u32,
-        remove: impl Fn(Option<InodeId>) -> F,
+        remove: impl FnOnce(Option<InodeId>) -> F,
     ) -> Result<()> {
         let victim = self.history.lock().found_at(thread, place);
         self.change_names(victim.as_ref(), &[], thread, remove).await?;
@@ -259,7 +271,7 @@ impl KernelTree {
         [from, to]: [&Place; 2],
         how: Rename,
         thread: u32,
-        rename: impl Fn(Option<InodeId>) -> F,
+        rename: impl FnOnce(Option<InodeId>) -> F,
     ) -> Result<Vec<InodeId>> {
         let names = [from, to].map(|place| self.history.lock().found_at(thread, place));
         self.change_names(names[1].as_ref().filter(|_| how == Rename::Replace), &names, thread, rename)
@@ -283,13 +295,13 @@ impl KernelTree {
     /// - After `ENOENT` the kernel drops both of a rename's `names`, although only one may be gone, and detaches the
     ///   mounts beneath them (`fuse_rename_common`).
     ///
-    /// The program would see a second `ESTALE`. So a repeat gets one only to spare a live directory or a mount.
+    /// The program would see a second `ESTALE`. So a repeat gets one only to spare a directory in use or a mount.
     async fn change_names<F: Future<Output = sixfold_fs::Result<()>>>(
         &self,
         victim: Option<&Lookup>,
         names: &[Option<Lookup>],
         thread: u32,
-        change: impl Fn(Option<InodeId>) -> F,
+        change: impl FnOnce(Option<InodeId>) -> F,
     ) -> Result<()> {
         let is_repeat = self.is_repeat(thread).await;
         self.history.lock().end_call(thread);
@@ -303,29 +315,21 @@ impl KernelTree {
             Err(Error::Gone(_)) => {}
             result => return Ok(result?),
         }
-        self.note_risk(thread).await;
+        self.note_risk(thread, victim.map(|it| it.place.clone())).await;
         Err(Errno::ESTALE.into())
     }
 
     async fn remove_victim<F: Future<Output = sixfold_fs::Result<()>>>(
         &self,
         &Lookup { node, inode, links, .. }: &Lookup,
-        change: impl Fn(Option<InodeId>) -> F,
+        change: impl FnOnce(Option<InodeId>) -> F,
     ) -> sixfold_fs::Result<()> {
         let must_spare = inode.is_directory() && {
             let nodes = self.nodes.lock();
             nodes.is_shared(node) || nodes.is_open_directory(node)
         };
         let is_awaited = self.with_link_count(node, |count| count.begin_unlink(links));
-        let result = match change(must_spare.then_some(inode)).await {
-            // Another machine has removed the victim, so the kernel may take it for dead.
-            Err(Error::Gone(gone))
-                if must_spare && gone == inode && self.is_alive(inode).await == Ok(false) =>
-            {
-                change(None).await
-            }
-            result => result,
-        };
+        let result = change(must_spare.then_some(inode)).await;
         if is_awaited == Some(true) {
             // The remover has the file's lock until it has subtracted the link.
             let (kernel, nodes) = (self.kernel.clone(), self.nodes.clone());
@@ -467,10 +471,6 @@ impl KernelTree {
             Err(Error::NotFound) => Ok(None),
             entry => Ok(entry?.map(|entry| entry.inode)),
         }
-    }
-
-    pub(super) async fn is_alive(&self, dir: InodeId) -> sixfold_fs::Result<bool> {
-        self.client.stat(dir).await.map(|it| it.links > 0).or_else(false_if_gone)
     }
 
     /// Whether a program has this directory open, or may be working in it.

@@ -28,7 +28,8 @@ After a removal the kernel marks the directory that it had looked up as dead, wh
 The kernel then marks a node that nobody else has, and the removal can take whatever has the name. Any node that is shared is spared, with no exception.
 The price is that the kernel drops the name of the shared node, so `/proc` shows an `O_PATH` descriptor as deleted until the next lookup. A directory that is open, worked in or has mounts keeps its name, and its remover gets `ESTALE`, as before.
 
-The first try tells the repeat which name is the victim. If that try failed further up the path, an `rmdir` does not know, and gets `ESTALE` should it also lose its race.
+At first every repeat did this, and `a_lost_rename_leaves_its_target_in_place` saw a name dropped for a rename that could only fail. Now it takes a first try that has lost its victim, or a rename onto an empty directory.
+A call that has spent its first try on another race, and then loses this one, can still get `ESTALE`.
 
 ## The newcomer
 

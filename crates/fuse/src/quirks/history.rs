@@ -63,7 +63,7 @@ pub(crate) struct DueMove {
 pub(crate) struct Risk {
     /// The call, unless `/proc` hides it. The thread's requests belong to it until `/proc` shows another.
     pub(crate) call: Option<Syscall>,
-    /// The name that it removes or replaces.
+    /// The name that it has failed to remove or replace.
     pub(crate) victim: Option<Place>,
     pub(crate) at: Instant,
 }

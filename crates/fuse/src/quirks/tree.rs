@@ -81,7 +81,7 @@ impl KernelTree {
         // The kernel will take the victim for dead, whichever directory has the name by then. Nobody else must have that node.
         found.is_private |= is_repeat
             && inode.is_directory()
-            && self.is_victim(place, thread, context)
+            && self.may_lose_victim(place, thread, context.source.is_some() && attrs.size == 0)
             && !self.is_in_use(inode, self.directory_at(place), place).await;
         found.false_ancestor = self.false_ancestor(inode, context.other_dir, thread).await?;
         let moved = self.nodes.lock().node_to_move(inode, place);
@@ -149,11 +149,12 @@ impl KernelTree {
         is_repeat
     }
 
-    /// Whether the call that is being repeated removes or replaces this name.
-    fn is_victim(&self, place: &Place, thread: u32, context: &Context) -> bool {
+    /// Whether the call that is being repeated has lost its victim at this name already, or is about to replace one.
+    /// A call that will fail anyway should not make the kernel drop the name.
+    fn may_lose_victim(&self, place: &Place, thread: u32, is_empty_target: bool) -> bool {
         self.history.lock().risk(thread).is_some_and(|Risk { call, victim, .. }| {
             victim.is_some_and(|it| (it.dir, &it.name) == (place.dir, &place.name))
-                || context.source.is_some() && call.and_then(|it| it.rename_flags()) == Some(0)
+                || is_empty_target && call.and_then(|it| it.rename_flags()) == Some(0)
         })
     }
 
@@ -309,13 +310,16 @@ impl KernelTree {
             Some(victim) => self.remove_victim(victim, change).await,
             None => change(None).await,
         };
-        match result {
+        let lost = match result {
             Err(Error::NotFound)
-                if self.is_any_live(names).await && (!is_repeat || self.has_submounts().await) => {}
-            Err(Error::Gone(_)) => {}
+                if self.is_any_live(names).await && (!is_repeat || self.has_submounts().await) =>
+            {
+                None
+            }
+            Err(Error::Gone(_)) => victim.map(|it| it.place.clone()),
             result => return Ok(result?),
-        }
-        self.note_risk(thread, victim.map(|it| it.place.clone())).await;
+        };
+        self.note_risk(thread, lost).await;
         Err(Errno::ESTALE.into())
     }
 

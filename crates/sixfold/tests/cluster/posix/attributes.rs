@@ -102,9 +102,12 @@ fn a_chown_that_names_nobody_drops_the_set_id_bits_but_not_for_a_stranger() {
         ("", "mkdir it; chmod 6755 it", "6755\n"),
         (AS_NOBODY, "touch it; chown 65534:65534 it; chmod 6755 it", "755\n"),
         (AS_NOBODY, "touch it; chown 65534:1 it; chmod 2745 it", "745\n"),
-        (AS_NOBODY, "touch it; chmod 6777 it", "6777\n"),
+        (AS_NOBODY, "touch it; chmod 6777 it", "refused\n6777\n"),
     ] {
-        let script = format!("rm -rf it; {setup}; {user} chown : it; stat -c %a {:?}", cluster.path(1, "it"));
+        let script = format!(
+            "rm -rf it; {setup}; {user} chown : it || echo refused; stat -c %a {:?}",
+            cluster.path(1, "it")
+        );
         assert_eq!(shell(&cluster.path(0, ""), &script), expected, "after {setup}; {user}");
     }
 }

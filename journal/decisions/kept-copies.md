@@ -37,6 +37,8 @@ No address is written twice, so hard links to the segments are a copy, provided 
   later generation, and its own copy would then count as old. Each pauses for at least a second. Two rounds of requests would be exact, but a command that died between them would leave a set paused.
 - **Postponed punches** are in a file for each segment. The checkpoint's mark is one row, and cannot hold a month's. Rows of their own would need a
   second writer of the index, and room on a full disk. Each entry has a checksum, since a wrong one would free live data.
+- **Forgotten copies.** We first erased only what the salvage wrote off. An old disk that had forgotten a large file a moment before then stayed full for ever,
+  since nothing may be given up during a salvage. So the last step erases those too.
 - **Noticing a removal.** A store that has other stores beside it lists its folder each second, and goes through the lists only when the names change. Looking at each shared segment would be 200,000 calls.
 
 ## The price

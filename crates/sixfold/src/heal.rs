@@ -149,7 +149,7 @@ fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>]) -> String {
                 "; server {server} is full, so enlarge its disk, or move or remove its {}",
                 folder.escape_debug()
             );
-        } else if health.is_full() && health.quarantined > 0 {
+        } else if health.is_full() && health.quarantined > 0 && health.salvage.is_none() {
             line += &format!(
                 "; server {server} is full, so enlarge its disk or free its quarantine with {give_up}"
             );

@@ -167,6 +167,7 @@ impl Set<'_> {
             mixes_sides,
             damaged,
             set_aside,
+            forgotten: health.iter().map(|health| health.forgotten).sum(),
             whole: 0,
             writes_off_whole: false,
             losses: Losses::default(),
@@ -324,6 +325,8 @@ struct Forecast {
     damaged: [bool; SET_SIZE],
     /// By slot, the stores that may have started empty beside a folder with their data.
     set_aside: [bool; SET_SIZE],
+    /// The copies in quarantine that are no evidence of their inodes.
+    forgotten: u64,
     /// How many files and directories lose nothing that the kept stores have.
     whole: u64,
     /// Whether it takes for deleted an inode that is on enough stores to be read.
@@ -460,6 +463,13 @@ impl fmt::Display for Forecast {
             "Files that come back, but whatever their latest writes have changed may be unreadable: {short_of_fragments}."
         )?;
         write!(f, "Files and directories that are taken for deleted, and erased: {written_off}.")?;
+        if self.forgotten > 0 {
+            write!(
+                f,
+                "\nCopies in quarantine that are erased too, unless their files come back: {}.",
+                self.forgotten
+            )?;
+        }
         if self.plan.roles.contains(&Role::Rejected) {
             write!(
                 f,

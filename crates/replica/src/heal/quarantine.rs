@@ -82,7 +82,8 @@ pub(super) fn restore(local: &mut Local, inode: InodeId) -> crate::Result<()> {
 /// Why copies may leave the quarantine now.
 #[derive(Clone, Copy, Default, PartialEq)]
 struct Grounds {
-    is_salvage: bool,
+    /// A salvage begins by restoring copies, and in its last step erases those that it has found no use for.
+    salvage: Option<Step>,
     is_given_up: bool,
     has_expired: bool,
 }
@@ -94,7 +95,7 @@ impl Grounds {
         let is_over = kept >= local.store().options().quarantine && local.peering().are_all_peers_intact();
         let needs_room = local.store().space().free_bytes == 0 && local.peering().may_free_quarantine();
         Self {
-            is_salvage: local.peering().is_at(Step::Prepare),
+            salvage: [Step::Prepare, Step::Run].into_iter().find(|step| local.peering().is_at(*step)),
             is_given_up: local.backlog().is_quarantine_given_up() && !local.peering().is_choosing(),
             has_expired: (is_over || needs_room)
                 && local.peering().dispute().is_none()
@@ -115,6 +116,7 @@ fn due(local: &mut Local, inode: InodeId) -> crate::Result<Option<WalRecord>> {
     let copy = local.copy(inode)?;
     Ok(match copy.quarantined {
         Some(_) if grounds.is_given_up || grounds.has_expired && expires => Some(WalRecord::Erase),
+        Some(_) if grounds.salvage == Some(Step::Run) && copy.is_written_off() => Some(WalRecord::Erase),
         Some(_) if grounds.has_expired && !copy.is_written_off() => Some(WalRecord::WriteOff),
         _ => None,
     })
@@ -179,7 +181,9 @@ impl Healer {
                 if matches!(record, WalRecord::Erase) && !Grounds::of(local).is_given_up {
                     views.retain(|(peer, _)| local.peering().has_outlived(*peer));
                 }
-                if is_forgotten(&views) {
+                // A salvage may have too few voters to confirm what it has itself decided.
+                let is_decided = local.peering().is_at(Step::Run) && local.copy(inode)?.is_written_off();
+                if is_decided || is_forgotten(&views) {
                     local.log(inode, record)?;
                 } else {
                     local.backlog().want(inode, false);

@@ -180,6 +180,37 @@ fn sets_of_format_9_from_different_times_are_mended_before_they_serve() {
     cluster.tool("fsck").succeeded();
 }
 
+/// The last release of format 10 made this volume. A salvage rejected servers 4 and 5, which have asides of each kind and the file
+/// `rejected` in quarantine. The first five then went back to before `disputed` was overwritten, and server 5 has that aside.
+#[test]
+fn a_volume_of_format_10_with_a_dispute_stays_stopped_and_keeps_its_asides_until_an_operator_decides() {
+    for decision in ["--give-up 0", "--salvage 0 --keep 0,1,2,3,4"] {
+        let cluster = unpack("10-disputed");
+        let count_asides = || [0, 4, 5].map(|server| open_store(&cluster, server).asides().len());
+        let asides = count_asides();
+        assert!(asides.iter().all(|count| *count > 0), "{asides:?}");
+        let up = |mounts| {
+            cluster.dev(&format!("up --host {} --base-port {BASE_PORT} --mounts {mounts}", cluster.host))
+        };
+        up(0);
+        cluster.tool("heal --wait 60").failed_with(&["disputed"]);
+        cluster.tool("status").failed_with(&["set 0: stopped", "quarantine on server"]);
+        cluster.dev("down").succeeded();
+        assert_eq!(count_asides(), asides);
+
+        up(0);
+        cluster.tool(&format!("heal {decision} --force --wait 120")).succeeded();
+        up(1).succeeded();
+        for (name, bytes) in [("disputed", "old"), ("kept", "kept"), ("dir/a", "a"), ("dir/b", "b")] {
+            assert_eq!(fs::read_to_string(cluster.path(0, name)).unwrap(), bytes);
+        }
+        assert!(fs::read(cluster.path(0, "bulk")).unwrap() == pattern(200_000));
+        assert!(cluster.tool("fsck").succeeded().contains("Files: 5,"));
+        cluster.tool("heal --give-up 0 --force --wait 120").succeeded();
+        eventually("nothing is left aside", || !cluster.tool("status").succeeded().contains("quarantine"));
+    }
+}
+
 #[test]
 fn a_backup_of_an_older_format_is_noticed_over_the_store_that_has_been_migrated() {
     for format in OLDEST_FORMAT..FORMAT {

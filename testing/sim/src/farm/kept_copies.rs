@@ -119,7 +119,7 @@ fn a_version_outlasts_a_salvage_and_a_giving_up_on_disks_with_no_room_for_a_seco
 fn a_server_without_room_for_a_copy_says_so_and_serves_on() {
     let mut farm = Farm::new(0);
     let file = make_large(&mut farm, "large");
-    farm.world.drive(2).leave_only(1 << 20);
+    farm.world.drive(2).leave_only(256 << 10);
     farm.pass(SECOND);
     assert_eq!(
         farm.order_copies().map(|it| matches!(it, KeptCopy::Failed(_))),

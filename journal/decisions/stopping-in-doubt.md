@@ -44,13 +44,16 @@ That took 580 lines, and a dozen entries under `bugs/restores` are about it. Two
 | **Two counters, begun and ended, and the whole set stops** | Chosen. Each only rises, so greetings merge them in any order |
 
 The holder keeps its copy where it is. While it has one, it begins a dispute whenever none is open. So a peer that ends one wrongly, or has other counts after a restore, costs only a moment.
+We first kept that in memory. A holder that was down while the others gave up then came back to peers that had written past its commit, and was repaired like any server that is behind.
+So its superblock has a third number, the dispute since which it has held something. If that one has ended without it, it disputes every commit that a repair would replace.
 
 **Nobody gets a lock,** not even the clients inside servers, which a set that is being mended lets in. Another set's mend or garbage collection would otherwise act on the older version.
-Nothing is deleted, and no inode counts as ruined meanwhile.
+Nothing is deleted, and a new disk waits for any unsettled entry.
 
 **A stop must rest on more than a refusal did.** The old code refused an inode on first sight, and took that back if a repair proved a lie. A stop cannot be taken back, so:
 
 - The lists that peers give before they vote begin a dispute only if three of them have an earlier commit and no [alibi](alibis.md). A list does not show a prepared deletion, which an old disk within the budget can meet.
+  A peer that has only just started shows its alibi one sync later. Not waiting for that stopped the set in 7 of 12 cases of a provable lie.
 - Nothing is disputed while a peer is in a salvage, since the first store to finish is ahead of the rest.
 - Too many copies for the quarantine still stop nothing. A long run could reach that count within the budget.
 

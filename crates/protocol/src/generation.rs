@@ -203,6 +203,8 @@ pub struct Superblock {
     pub salvage: Option<(Step, Plan)>,
     /// How often the set has stopped for a commit that only some stores have.
     pub disputes: Disputes,
+    /// The dispute since which this store has held a commit that no operator has decided about. Peers are not told.
+    pub held_since: Option<u64>,
 }
 
 impl Superblock {

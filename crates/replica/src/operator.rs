@@ -27,7 +27,7 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Hea
         behind: backlog.size(),
         repairable: backlog.count_repairable(),
         unrepairable: backlog.count_unrepairable(),
-        disputed: backlog.count_disputed(),
+        disputed: backlog.count_disputed().max(cx.peering.is_holding().into()),
         dispute: cx.peering.dispute(),
         last_kept_at: backlog.last_kept_at(),
         ruined: backlog.count_ruined(),

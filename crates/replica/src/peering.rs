@@ -551,6 +551,7 @@ impl Peering {
     pub(crate) fn note_salvaged(&mut self) {
         if let Some((_, plan)) = self.salvage() {
             self.take_step(Step::Done, plan);
+            self.note_holding(false);
             self.end_dispute(self.superblock.disputes.begun);
         }
         if self.superblock.loss.is_some() {

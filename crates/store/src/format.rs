@@ -142,7 +142,7 @@ forms! {
         #[default] 4 chronicle: Shared<Chronicle>,
         #[default] 5 matched_runs: [Option<BootId>; 6], #[default] 6 stint_signatures: [Option<Blob>; 6],
         8 timelines: Sparse<Timelines>, 9 salvage: Option<(Step, Plan)>, 10 leftover: Sparse<Leftover>,
-        11 outlived_by: Sparse<[bool; 6]>, 12 disputes: Sparse<Disputes>,
+        11 outlived_by: Sparse<[bool; 6]>, 12 disputes: Sparse<Disputes>, 13 held_since: Option<u64>,
     }
     struct Disputes for generation::Disputes { 0 begun: u64, 1 ended: u64 }
     struct Leftover for admission::Leftover { 0 serial: u64, 1 full_set: Option<SetId>, 2 is_whole: bool, 3 was_alone: bool }

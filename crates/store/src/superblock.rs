@@ -230,6 +230,7 @@ mod tests {
             chronicle,
             stint_signatures,
             timelines: Timelines { begun: u64::MAX, mended: u64::MAX },
+            held_since: Some(u64::MAX),
             leftover: Leftover {
                 serial: u64::MAX,
                 full_set: Some(SetId(u16::MAX)),

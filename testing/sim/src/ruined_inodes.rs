@@ -19,7 +19,7 @@ use sixfold_protocol::access::Role;
 
 use crate::Verdict;
 use crate::fault::some_of_set;
-use crate::harness::on_cases;
+use crate::harness::{Farm, SECOND, on_cases};
 use crate::hostile::{Attacker, Forge};
 use crate::plan::{Plan, Scenario};
 use crate::trace::{Detail, Trace};
@@ -106,10 +106,16 @@ fn replace_disks(seed: u64) -> Verdict {
             attack(&mut world);
             world.attack_with(Role::Client, |attacker, _| attacker.leave());
         }
-        let has_caught_up = (0..180).any(|_| {
-            pass(&mut world, 1000);
-            world.server(server).health().loss.is_none()
+        let mut farm = Farm { world, rng: rng.clone(), patience: 60 * SECOND };
+        let has_caught_up = (0..180).any(|second| {
+            pass(&mut farm.world, 1000);
+            // A lie may have stopped the set, and then no entry can be settled.
+            if second % 60 == 59 && farm.world.server(server).health().dispute.is_some() {
+                farm.give_up();
+            }
+            farm.world.server(server).health().loss.is_none()
         });
+        world = farm.world;
         if !has_caught_up {
             return Err(format!("server {server} has not caught up: {:?}", world.server(server).health()));
         }

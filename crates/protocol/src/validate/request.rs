@@ -324,6 +324,7 @@ pub(super) fn greeting(
         salvage: _,
         leftover: _,
         disputes: _,
+        held_since: _,
         outlived_by: _,
     } = superblock;
     chronicle(told)?;

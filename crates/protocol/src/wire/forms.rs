@@ -247,7 +247,7 @@ forms! {
         0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6], 3 chronicle: Shared<Chronicle>,
         4 stint_signatures: [Option<Blob>; 6], 5 timelines: Timelines, 6 salvage: Option<(Step, Plan)>,
         7 leftover: Sparse<Leftover>, 8 disputes: Sparse<Disputes>;
-        without last_pass, matched_runs, outlived_by
+        without last_pass, matched_runs, outlived_by, held_since
     }
     struct Greeting for generation::Greeting {
         0 boot: BootId, 1 votes: bool, 2 superblock: Superblock, 3 batches: u64, 4 standing: Standing,

@@ -19,9 +19,8 @@ use sixfold_protocol::timing::rest_after;
 use sixfold_protocol::{BootId, FORGETFUL_MAX, InodeId, SET_SIZE, ServerId, Version};
 
 use super::backlog::REPAIRS_MAX;
-use super::repair::{Found, has_no_trace, may_be_committed};
+use super::repair::{Found, has_no_trace, is_beyond_proof, may_be_committed};
 use super::{Healer, Result, RetryReason};
-use crate::node::Local;
 use crate::peering::{Peering, WITNESSES_MIN};
 use crate::sync_point::SyncPoint;
 
@@ -100,6 +99,9 @@ impl Healer {
     fn end_pass(&self, occasion: Occasion, result: &Result<Vec<ServerId>>) {
         let local = &mut self.local();
         local.backlog().end_pass(result.is_ok());
+        if result.is_ok() {
+            local.review_holding();
+        }
         let subject =
             local.backlog().failed_on.take().map_or("the list of inodes".into(), |it| format!("inode {it}"));
         local.backlog().obstacle = result.as_ref().err().map(|reason| format!("{subject}: {reason}"));
@@ -170,10 +172,14 @@ impl Healer {
             for (&inode, &ours) in &ours.inodes {
                 let theirs = states_of(inode, &theirs);
                 was_ahead |= !may_be_committed(ours.last, &theirs);
-                if may_dispute && !ours.partial && !may_be_committed(ours.committed, &theirs) {
-                    self.with_local(|local| {
-                        dispute_unless_provable(local, inode, ours.committed, peers.iter().zip(&theirs))
-                    })?;
+                // A list does not show which of the peers that have committed nothing are deleting the inode.
+                let theirs =
+                    peers.iter().copied().zip(theirs).filter(|(_, it)| it.committed != Version::ZERO);
+                if may_dispute
+                    && !ours.partial
+                    && self.with_local(|it| is_beyond_proof(it, inode, ours.committed, theirs))?
+                {
+                    self.local().dispute(inode, ours.committed);
                 }
             }
             tally.buckets_left = cursor.buckets_left();
@@ -287,24 +293,6 @@ impl Healer {
         self.local().backlog().unclaim(inode);
         (found? == Found::Deleted || reached()?).then_some(()).ok_or(RetryReason::Unsettled)
     }
-}
-
-/// Disputes a commit that so many peers lack without an alibi that no repair could prove it false. Only those count that
-/// have an earlier commit, since a list does not show which of the others are deleting the inode.
-fn dispute_unless_provable<'a>(
-    local: &mut Local,
-    inode: InodeId,
-    committed: Version,
-    theirs: impl Iterator<Item = (&'a ServerId, &'a ReplicaState)>,
-) -> crate::Result<()> {
-    let (commit, runs) = (local.last_commit(inode)?, local.peering().runs());
-    let has_alibi =
-        |peer: ServerId| runs[peer.slot()].is_some_and(|boot| local.peering().has_alibi(peer, boot, commit));
-    let suspects = theirs.filter(|(peer, copy)| copy.committed != Version::ZERO && !has_alibi(**peer));
-    if !may_be_committed(committed, suspects.map(|(_, copy)| copy)) {
-        local.dispute(inode, committed);
-    }
-    Ok(())
 }
 
 /// A writer can tell a store that is catching up of a commit that never was. The store then keeps its copy, as an intact one

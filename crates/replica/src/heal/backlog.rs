@@ -359,6 +359,10 @@ impl Backlog {
         !self.contested.is_empty()
     }
 
+    pub(super) fn is_contested(&self, inode: InodeId) -> bool {
+        self.contested.contains_key(&inode)
+    }
+
     pub(super) fn is_given_up(&self, inode: InodeId, committed: Version) -> bool {
         self.given_up.get(&inode) == Some(&committed)
     }

@@ -201,6 +201,10 @@ impl Healer {
     ) -> Result<Found> {
         let Evidence { views, is_forgotten, is_salvage, may_dispute } = evidence;
         let (target, metadata) = decided_version(views, *is_salvage).ok_or(RetryReason::TooFewSources)?;
+        if !is_salvage && self.with_local(|local| would_lose_held_commit(local, inode, target))? {
+            self.local().dispute(inode, ours.committed);
+            return Err(RetryReason::Disputed);
+        }
         // A target that no peer has committed is a recovery entry on four servers, and still needs a fifth copy.
         let committed = whole(views).any(|(_, view)| view.replica_state.committed == target);
         if metadata.life == Life::Gone {
@@ -232,7 +236,7 @@ impl Healer {
             }
             // The fifth peer may have the third alibi, and so spare an operator.
             let all = self.inspect(&[inode], |_| false).await.concat();
-            if !self.with_local(|local| discard_or_dispute(local, inode, ours.committed, &all))? {
+            if !self.with_local(|local| discard_or_dispute(local, inode, ours.committed, has_forked, &all))? {
                 return Err(RetryReason::Disputed);
             }
         }
@@ -358,12 +362,35 @@ pub(super) fn decided_version(views: &[View], is_salvage: bool) -> Option<(Versi
     tombstone.or(newest).map(|(version, metadata)| (version, metadata.clone()))
 }
 
+/// Whether so many peers lack a commit, and have no alibi, that the rest could not prove it false.
+pub(super) fn is_beyond_proof(
+    local: &mut Local,
+    inode: InodeId,
+    committed: Version,
+    theirs: impl Iterator<Item = (ServerId, ReplicaState)>,
+) -> crate::Result<bool> {
+    let mut lacking = Vec::from_iter(theirs.filter(|(_, copy)| !copy.partial && copy.last < committed));
+    if lacking.len() > LACKING_MAX {
+        let commit = local.last_commit(inode)?;
+        lacking.retain(|(peer, _)| !local.peering().may_have_alibi(*peer, commit));
+    }
+    Ok(lacking.len() > LACKING_MAX)
+}
+
+/// Whether the peers may have written past a disputed commit, which then looks like any that is merely old.
+fn would_lose_held_commit(local: &mut Local, inode: InodeId, target: Version) -> crate::Result<bool> {
+    let ReplicaState { committed, partial, .. } = local.copy(inode)?.replica_state;
+    let may_be_held = local.peering().was_passed_over() || local.backlog().is_contested(inode);
+    Ok(may_be_held && !partial && committed != Version::ZERO && is_behind(local, inode, target)?)
+}
+
 /// Discards a copy whose `committed` version three peers lack although they cannot have lost it. That version then never
 /// was on five servers. Any other is disputed, until an operator gives it up. Returns whether the copy is gone.
 fn discard_or_dispute(
     local: &mut Local,
     inode: InodeId,
     committed: Version,
+    has_forked: bool,
     views: &[View],
 ) -> crate::Result<bool> {
     let commit = local.last_commit(inode)?;
@@ -371,7 +398,11 @@ fn discard_or_dispute(
         |(peer, view): &&View| view.voter.is_some_and(|boot| local.peering().has_alibi(*peer, boot, commit));
     let steady = views.iter().filter(has_alibi).map(|(_, view)| &view.replica_state);
     if may_be_committed(committed, steady) && !local.backlog().is_given_up(inode, committed) {
-        local.dispute(inode, committed);
+        // A peer that has yet to answer may bring the proof.
+        let theirs = views.iter().map(|(peer, view)| (*peer, view.replica_state));
+        if has_forked || four_agree(views) || is_beyond_proof(local, inode, committed, theirs)? {
+            local.dispute(inode, committed);
+        }
         return Ok(false);
     }
     // A repair needs four sources. Until it has them, the copy may be one of too few that have the version before.

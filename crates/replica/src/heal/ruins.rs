@@ -114,8 +114,9 @@ impl Healer {
         let are_peers_sound = views.iter().filter(|(_, view)| !view.is_impaired).count() == SET_SIZE - 1;
         let is_ruined = self.with_local(|local| {
             let now = local.now();
+            // Nobody can settle an entry during a dispute.
             let is_ruined = if !(are_peers_sound
-                && local.peering().dispute().is_none()
+                && !(is_unsettled && local.peering().dispute().is_some())
                 && local.peering().are_all_peers_intact()
                 && local.store().has_room())
             {

@@ -51,8 +51,11 @@ impl ServerState {
             Query::Salvage(plan) if self.peering.agree_to(plan) => Answer::Done,
             Query::Salvage(_) => Answer::Unable,
             Query::GiveUp(_) | Query::EndDispute(_) if self.peering.salvage().is_some() => Answer::Unable,
-            Query::GiveUp(shown) if self.shard.backlog.give_up(shown) => Answer::Done,
-            Query::EndDispute(number) if !self.shard.backlog.has_dispute() => {
+            Query::GiveUp(shown) if self.shard.backlog.give_up(shown) => {
+                self.peering.note_holding(false);
+                Answer::Done
+            }
+            Query::EndDispute(number) if !self.peering.is_holding() => {
                 self.peering.end_dispute(number);
                 self.review_voting();
                 Answer::Done

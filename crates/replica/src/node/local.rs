@@ -237,6 +237,15 @@ impl<'a> Local<'a> {
     pub(crate) fn dispute(&mut self, inode: InodeId, committed: Version) {
         let now = self.now();
         self.backlog().note_dispute(inode, committed, now);
+        if self.backlog().has_dispute() {
+            self.review_holding();
+        }
+    }
+
+    /// What was held before a restart is known only once a pass has been through all inodes.
+    pub(crate) fn review_holding(&mut self) {
+        let holds = self.backlog().has_dispute();
+        self.0.peering.note_holding(holds);
         self.0.review_voting();
     }
 

@@ -126,9 +126,7 @@ impl ServerState {
 
     pub(super) fn review_voting(&mut self) {
         self.review_participation();
-        if self.shard.backlog.has_dispute() && self.peering.salvage().is_none() {
-            self.peering.begin_dispute();
-        }
+        self.peering.review_dispute();
         self.peering.review_accusations(&self.store);
         self.peering.review_admission(self.now);
         let admission = self.peering.admission_for_mounts();

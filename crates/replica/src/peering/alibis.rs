@@ -42,6 +42,14 @@ impl Peering {
         }
     }
 
+    /// Whether a peer has an alibi, or has only just started and has yet to show where its last run ended.
+    pub(crate) fn may_have_alibi(&self, peer: ServerId, commit: u64) -> bool {
+        self.peers[peer.slot()].greeting.as_ref().is_none_or(|Greeting { boot, superblock, .. }| {
+            superblock.history.latest().is_some_and(|run| run.boot != *boot && run.ended_at.is_none())
+                || self.has_alibi(peer, *boot, commit)
+        })
+    }
+
     /// Whether a peer, in the run `boot`, cannot have lost the version that was this store's `commit` by
     /// count.
     pub(crate) fn has_alibi(&self, peer: ServerId, boot: BootId, commit: u64) -> bool {

@@ -4,10 +4,11 @@
 //! disks may not show which. So its holder keeps it in place, and begins a [dispute](Disputes). Greetings spread the two
 //! counters, and every superblock has them. The dispute therefore outlasts its holder, and needs no room on a disk.
 //!
-//! Only an operator ends it, by a salvage or by giving the commit up. A holder that was not told begins the next.
+//! Only an operator ends it, by a salvage or by giving the commit up. A holder that was not told begins the next. Its
+//! peers may have written past its commit meanwhile, so it then lets no repair replace any commit.
 
 use sixfold_protocol::Instant;
-use sixfold_protocol::generation::Disputes;
+use sixfold_protocol::generation::{Disputes, Superblock};
 use sixfold_store::Store;
 
 use super::{Peering, believable};
@@ -26,8 +27,31 @@ impl Peering {
         self
     }
 
-    pub(crate) fn begin_dispute(&mut self) {
-        self.merge_disputes(Disputes { begun: self.superblock.disputes.ended.saturating_add(1), ended: 0 });
+    /// Notes whether the store holds a commit that no operator has decided about.
+    pub(crate) fn note_holding(&mut self, holds: bool) {
+        let Superblock { held_since, disputes, .. } = self.superblock;
+        self.superblock.held_since = holds.then(|| held_since.unwrap_or(disputes.ended.saturating_add(1)));
+        if self.superblock.held_since != held_since {
+            self.written_at = Instant(0);
+        }
+    }
+
+    pub(crate) fn is_holding(&self) -> bool {
+        self.superblock.held_since.is_some()
+    }
+
+    /// Whether the set has gone on without the commit that this store holds.
+    pub(crate) fn was_passed_over(&self) -> bool {
+        self.superblock.held_since.is_some_and(|since| since <= self.superblock.disputes.ended)
+    }
+
+    pub(crate) fn review_dispute(&mut self) {
+        if self.is_holding() && self.salvage().is_none() {
+            self.merge_disputes(Disputes {
+                begun: self.superblock.disputes.ended.saturating_add(1),
+                ended: 0,
+            });
+        }
     }
 
     pub(crate) fn end_dispute(&mut self, number: u64) {

@@ -269,6 +269,7 @@ fn list_superblocks_and_checksums(listing: &mut Listing) {
                 timelines: Timelines { begun: 2, mended: 1 },
                 leftover: Default::default(),
                 disputes: Default::default(),
+                held_since: None,
                 salvage: Some((
                     Step::Prepared,
                     Plan { roles: [Role::Incomplete; 6], boots: [BootId(3); 6], timeline: 2 },
@@ -276,7 +277,11 @@ fn list_superblocks_and_checksums(listing: &mut Listing) {
             },
         );
     }
-    let disputed = Superblock { disputes: Disputes { begun: 2, ended: 1 }, ..Superblock::default() };
+    let disputed = Superblock {
+        disputes: Disputes { begun: 2, ended: 1 },
+        held_since: Some(2),
+        ..Superblock::default()
+    };
     listing.value::<format::Superblock>("disputed superblock", &disputed);
     let notes = Some(Notes {
         wal_synced_below: 2,

@@ -133,7 +133,7 @@ impl Farm {
     }
 
     /// What `sixfold heal --give-up` asks of the servers.
-    pub(super) fn give_up(&mut self) {
+    pub(crate) fn give_up(&mut self) {
         self.give_up_on(0..SET_SIZE);
     }
 

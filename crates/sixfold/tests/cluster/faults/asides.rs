@@ -7,10 +7,10 @@ use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::{InodeId, Version};
 use sixfold_store::{Aside, FolderDisk, Options, Store, WalRecord};
 
-use crate::support::{Cluster, eventually};
+use crate::support::{Cluster, Node, eventually};
 
 fn restart_with_aside(cluster: &Cluster, inode: InodeId, is_disputed: bool) {
-    cluster.dev("down").succeeded();
+    cluster.kill((0..6).map(Node::Server));
     let identity = FolderDisk::identify(&cluster.data(0)).unwrap();
     let mut store =
         Store::open(FolderDisk::open(cluster.data(0)).unwrap(), identity, Options::default()).unwrap();
@@ -24,7 +24,7 @@ fn restart_with_aside(cluster: &Cluster, inode: InodeId, is_disputed: bool) {
         store.handle_done(job.run()).unwrap();
     }
     drop(store);
-    cluster.dev("up");
+    cluster.dev("start --servers").succeeded();
 }
 
 /// Release 0.2.0 marks none.

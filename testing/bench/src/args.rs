@@ -1,4 +1,4 @@
-//! The command line. Results are compared across versions, so a default here must never change.
+//! The command line. To compare two versions, run one build's generator against both.
 
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -34,7 +34,7 @@ pub struct Args {
     #[serde(skip)]
     pub json: bool,
 
-    /// Writing clients [manifest, log, publish, floor: 40; frames: 8].
+    /// Writing clients [frames: 8; others: 40].
     #[arg(long, value_parser = value_parser!(u32).range(1..=100_000))]
     pub writers: Option<u32>,
     /// Reading clients [manifest, log, publish: 3; frames: 8].
@@ -56,6 +56,9 @@ pub struct Args {
     /// The share of writes to a hot file for which it is opened and closed (manifest, log, peak).
     #[arg(long, value_name = "PERCENT", default_value_t = 25, value_parser = value_parser!(u32).range(0..=100))]
     pub reopening: u32,
+    /// Writers open the hot file only to write, and not to read too (manifest, log).
+    #[arg(long)]
+    pub write_only: bool,
     /// Where each new version is written before it is renamed (publish).
     #[arg(long, default_value = "apart")]
     pub drafts: Drafts,
@@ -113,6 +116,12 @@ pub enum Workload {
     Manifest,
     /// Many clients append lines to one file, while a few follow it.
     Log,
+    /// Many clients append lines to a log that is renamed away each second.
+    Rotation,
+    /// Many clients rewrite one small file in turn, under flock.
+    Flock,
+    /// The same, under a lock file.
+    LockFile,
     /// Many clients move files between busy directories.
     Rename,
     /// Many clients replace one name by rename, while a few read it.
@@ -136,7 +145,7 @@ pub enum Workload {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Drafts {
-    /// In one of a few other directories.
+    /// In one other directory.
     Apart,
     /// In the name's own directory.
     Beside,
@@ -199,7 +208,7 @@ impl Args {
             Workload::Peak => self.clients.or(given).unwrap_or(600),
             Workload::FarmFloor => self.clients.unwrap_or(600),
             Workload::Smallfiles => self.clients.unwrap_or(1),
-            Workload::Floor => self.writers(),
+            Workload::Floor | Workload::Rotation | Workload::Flock | Workload::LockFile => self.writers(),
         }
     }
 

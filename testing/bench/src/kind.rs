@@ -17,6 +17,8 @@ pub enum Kind {
     HotRead,
     HotStat,
     Tail,
+    RotatedAppend,
+    Rotation,
     // On files that nobody else is changing.
     Write,
     Append,
@@ -45,6 +47,10 @@ pub enum Kind {
     SpoolCreate,
     SpoolUnlink,
     SpoolList,
+    // Under locks.
+    FlockTurn,
+    LockFileTurn,
+    OwnLockFile,
     // In jobs.
     TaskStart,
     JobAppend,
@@ -71,6 +77,9 @@ impl Kind {
             }
             Workload::Rename => &[Self::Rename, Self::Replace, Self::RaceWon, Self::MoveDirectory],
             Workload::Publish => &[Self::Publish],
+            Workload::Rotation => &[Self::RotatedAppend],
+            Workload::Flock => &[Self::FlockTurn],
+            Workload::LockFile => &[Self::LockFileTurn],
             Workload::Frames => &[Self::FrameWrite],
             Workload::Paths => &[Self::Stat],
             Workload::Smallfiles => &[Self::Untar],

@@ -19,7 +19,7 @@ use std::path::PathBuf;
 pub use args::{Args, Drafts, Greedy, Part, Stage, Workload};
 pub use cost::{Cost, Costs, Meter, combine_costs};
 pub use kind::Kind;
-pub use report::{Cpu, Figures, Floor, Report, Second};
+pub use report::{Cpu, Figures, Floor, Machine, Report, Second};
 
 /// Runs a workload in a directory of its own on the volume that `mounts` show. A run that only sets up has no report.
 ///

@@ -41,6 +41,10 @@ pub struct Report {
     pub offered_per_second: Option<f64>,
     /// What the load cost the machines.
     pub cpu: Cpu,
+    /// Each machine of the run by itself.
+    pub machines: Vec<Machine>,
+    /// The cores that each server on this machine kept busy, if the caller has measured that.
+    pub server_cores: Vec<f64>,
     /// What the mean operation cost the file system, as far as that could be counted. A server's machine has no
     /// operations, and gives its totals.
     pub costs_per_operation: Costs,
@@ -88,6 +92,23 @@ pub struct Cpu {
     pub generator_us_per_operation: f64,
 }
 
+/// How one machine spent the run, in cores, and what its own clients saw.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Machine {
+    /// Such as "part 3" or "server 0".
+    pub name: String,
+    /// Kept busy by anything at all.
+    pub busy_cores: f64,
+    /// Taken by the host of a virtual machine.
+    pub stolen_cores: f64,
+    /// Idle while a thread waited for a disk.
+    pub disk_wait_cores: f64,
+    /// The median latency of its headline operations, if it has clients.
+    pub p50_ms: Option<f64>,
+    /// Their 99th percentile.
+    pub p99_ms: Option<f64>,
+}
+
 /// The operations that ended in one second of the run.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Second {
@@ -123,6 +144,8 @@ impl Report {
             underserved: kinds.keys().copied().filter(is_underserved).collect(),
             kinds,
             floor: None,
+            machines: tally.machines.clone(),
+            server_cores: Vec::new(),
             fairness: fairness(&tally.scores.iter().flatten().copied().collect::<Vec<_>>()),
             offered_per_second: (all.offered > 0).then(|| all.offered as f64 / seconds),
             costs_per_operation: tally
@@ -181,6 +204,30 @@ impl Report {
                     "The run does not count. Of {offered:.0} operations/s, too few were served: {shares}."
                 )
             }
+        }
+    }
+
+    fn write_machines(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let servers = Vec::from_iter(self.machines.iter().filter(|machine| machine.p99_ms.is_none()));
+        let mut list = |what, cores: Vec<f64>| match cores.is_empty() {
+            true => Ok(()),
+            false => {
+                writeln!(out, "{what}:{}.", String::from_iter(cores.iter().map(|it| format!(" {it:.2}"))))
+            }
+        };
+        list("Each server here kept so many cores busy", self.server_cores.clone())?;
+        list(
+            "Each server's machine kept so many cores busy",
+            servers.iter().map(|it| it.busy_cores).collect(),
+        )?;
+        list("Their hosts stole", servers.iter().map(|it| it.stolen_cores).collect())?;
+        match self.machines.iter().max_by(|left, right| left.stolen_cores.total_cmp(&right.stolen_cores)) {
+            Some(worst) => writeln!(
+                out,
+                "The most that a host stole was {:.2} cores, from {}.",
+                worst.stolen_cores, worst.name
+            ),
+            None => Ok(()),
         }
     }
 
@@ -268,6 +315,7 @@ impl fmt::Display for Report {
             "{:.1} cores were busy: {:.1} µs an operation, {:.1} µs of it in the generator.",
             cpu.machine_cores, cpu.machine_us_per_operation, cpu.generator_us_per_operation
         )?;
+        self.write_machines(out)?;
         let exception = if args.allow_torn_reads { ", with torn reads allowed" } else { "" };
         writeln!(out, "Every answer passed its check{exception}.")?;
         self.write_verdict(out)?;

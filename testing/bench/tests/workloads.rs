@@ -50,6 +50,10 @@ fn every_workload_passes_on_a_sound_file_system_and_leaves_nothing_behind() {
         ("lone", Kind::OpenWriteClose),
         ("manifest --writers 5 --greedy stream", Kind::GreedyWrite),
         ("log --writers 6 --files 2 --rate 500 --greedy threads", Kind::Tail),
+        ("log --writers 3 --write-only", Kind::HotAppend),
+        ("rotation --writers 5", Kind::Rotation),
+        ("flock --writers 5", Kind::FlockTurn),
+        ("lock-file --writers 5", Kind::LockFileTurn),
         ("rename --clients 5", Kind::Rename),
         ("frames --writers 1 --readers 2", Kind::FrameRead),
         ("peak --clients 12", Kind::FailedLookup),
@@ -83,7 +87,15 @@ fn peak_runs_in_parts_on_files_that_an_earlier_stage_made() {
             > second.offered_per_second.unwrap() + third.offered_per_second.unwrap()
     );
     assert!(total.all.max_ms >= second.all.max_ms.max(third.all.max_ms));
-    for kind in [Kind::TaskEnd, Kind::Release, Kind::Publish, Kind::SpoolUnlink] {
+    for kind in [
+        Kind::TaskEnd,
+        Kind::Release,
+        Kind::Publish,
+        Kind::SpoolUnlink,
+        Kind::FlockTurn,
+        Kind::LockFileTurn,
+        Kind::RotatedAppend,
+    ] {
         assert!(total.kinds.contains_key(&kind), "{total}");
     }
     assert!(entries(volume.path()).is_empty());
@@ -119,6 +131,7 @@ fn the_farms_floor_runs_on_separate_machines_and_a_cost_that_one_lacks_is_missin
         };
         run_metered(&format!("{line} {role}"), volume.path(), &meter).unwrap().unwrap()
     });
+    assert_eq!(reports[0].machines.iter().filter(|it| it.name.starts_with("server")).count(), 6);
     assert!(reports[0].headline.served > 0, "{}", reports[0]);
     assert_eq!(Vec::from_iter(reports[0].costs_per_operation.keys()), [&Cost::Syncs]);
     assert!(reports[0].to_string().contains("messages=missing"), "{}", reports[0]);

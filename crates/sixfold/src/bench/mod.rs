@@ -1,14 +1,17 @@
 //! `sixfold bench`: runs a workload, on a cluster of its own if it is given no mounts.
 
+mod distance;
 mod nodes;
 mod own_cluster;
 
+use std::cell::RefCell;
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use sixfold_bench::{Costs, Floor, Report, Stage, Workload};
 
 use self::nodes::Nodes;
@@ -30,6 +33,13 @@ pub(crate) struct Args {
     /// For all but processor time they must serve metrics.
     #[arg(long, value_name = "FOLDER")]
     nodes: Option<PathBuf>,
+    /// Add this much to every round trip, in its own cluster and in the floors.
+    #[arg(long, value_name = "MICROSECONDS", conflicts_with = "meet")]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=1_000_000))]
+    round_trip: Option<u64>,
+    /// Stop this server of its own cluster for 10 ms in every 20, while the load runs.
+    #[arg(long, value_name = "I", conflicts_with = "mounts")]
+    slow_server: Option<usize>,
     /// Also write the report to this file, as JSON.
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
@@ -40,7 +50,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
-    let Args { load, cluster, nodes, save, floor } = args;
+    let Args { load, cluster, nodes, round_trip, slow_server, save, floor } = args;
     load.mounts.iter().try_for_each(|mount| trust::check_mount_point(mount))?;
     let read = |path: PathBuf| {
         trust::check_file(&path)?;
@@ -59,8 +69,19 @@ pub(crate) fn run(args: Args) -> Result<()> {
             written.with_context(|| format!("cannot write {}", path.display()))
         })
     };
+    if let Some(micros) = round_trip {
+        ensure!(
+            load.mounts.is_empty() || load.mounts_needed() == 0,
+            "--round-trip cannot reach mounts that run already"
+        );
+        distance::add(Duration::from_micros(micros))?;
+    }
     if !load.mounts.is_empty() || load.mounts_needed() == 0 {
-        return publish(measure(&load, &load.mounts, nodes.as_deref())?);
+        return publish(measure(
+            &load,
+            &load.mounts,
+            nodes.as_deref().map(Nodes::find).transpose()?.as_ref(),
+        )?);
     }
 
     let (end, ended) = mpsc::channel();
@@ -73,8 +94,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
         // The whole cluster is about to go, so removing the files one by one would only waste time.
         let load = sixfold_bench::Args { keep: true, ..load };
         drop(end.send(match load.workload {
-            Workload::Peak => peak_from_cold(&measured, load, wants_floor),
-            _ => start_and_measure(&measured, &load),
+            Workload::Peak => peak_from_cold(&measured, load, wants_floor, slow_server),
+            _ => start_and_measure(&measured, &load, slow_server),
         }));
     })?;
     let outcome = ended.recv()?.and_then(publish);
@@ -86,6 +107,7 @@ fn peak_from_cold(
     cluster: &OwnCluster,
     load: sixfold_bench::Args,
     wants_floor: bool,
+    slow_server: Option<usize>,
 ) -> Result<Option<Report>> {
     let run_name = load.run_name.clone().or(Some("peak".into()));
     let stage =
@@ -96,15 +118,37 @@ fn peak_from_cold(
     // While the cluster is down, since hundreds of idle mounts would raise the floor.
     let floor = sixfold_bench::Args { workload: Workload::FarmFloor, ..load.clone() };
     let floor = if wants_floor { measure(&floor, &[cluster.dir().into()], None)? } else { None };
-    let report = start_and_measure(cluster, &stage(Stage::Load))?;
+    let report = start_and_measure(cluster, &stage(Stage::Load), slow_server)?;
     Ok(report.map(|report| Report { floor: floor.map(Floor::from), ..report }))
 }
 
-fn start_and_measure(cluster: &OwnCluster, load: &sixfold_bench::Args) -> Result<Option<Report>> {
-    measure(load, &cluster.up(load.mounts_needed())?, Some(cluster.dir()))
+fn start_and_measure(
+    cluster: &OwnCluster,
+    load: &sixfold_bench::Args,
+    slow_server: Option<usize>,
+) -> Result<Option<Report>> {
+    let mounts = cluster.up(load.mounts_needed())?;
+    let nodes = Nodes::find(cluster.dir())?;
+    let _slowed = slow_server.map(|server| nodes.slow_down(server)).transpose()?;
+    measure(load, &mounts, Some(&nodes))
 }
 
-fn measure(load: &sixfold_bench::Args, mounts: &[PathBuf], nodes: Option<&Path>) -> Result<Option<Report>> {
-    let nodes = nodes.map(Nodes::find).transpose()?;
-    sixfold_bench::run(load, mounts, &|| nodes.as_ref().map_or_else(Costs::new, Nodes::costs))
+fn measure(load: &sixfold_bench::Args, mounts: &[PathBuf], nodes: Option<&Nodes>) -> Result<Option<Report>> {
+    let Some(nodes) = nodes else { return sixfold_bench::run(load, mounts, &Costs::new) };
+    let readings = RefCell::new(Vec::new());
+    let report = sixfold_bench::run(load, mounts, &|| {
+        readings.borrow_mut().push((Instant::now(), nodes.servers_processor_seconds()));
+        nodes.costs()
+    })?;
+    // The last two readings enclose the measured part of the load.
+    let server_cores = match &readings.borrow()[..] {
+        [.., (began, before), (ended, after)] => Vec::from_iter(
+            after
+                .iter()
+                .zip(before)
+                .map(|(after, before)| (after - before) / (*ended - *began).as_secs_f64()),
+        ),
+        _ => Vec::new(),
+    };
+    Ok(report.map(|report| Report { server_cores, ..report }))
 }

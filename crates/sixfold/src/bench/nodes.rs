@@ -4,14 +4,18 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use nix::time::clock_getcpuclockid;
 use nix::unistd::Pid;
+use rustix::process::{self, Signal, kill_process};
 use sixfold_bench::{Cost, Costs, combine_costs};
 
+/// A slowed server is stopped for this long, and then runs for as long.
+const SLOW_PHASE: Duration = Duration::from_millis(10);
 const READERS: usize = 16;
 /// After this a node's counts are missing, as when it is paused.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -21,6 +25,8 @@ pub(super) struct Nodes(Vec<MeasuredProcess>);
 struct MeasuredProcess {
     pid: Pid,
     is_server: bool,
+    /// The number that a server has been given with `--id`.
+    id: Option<usize>,
     metrics: Option<String>,
 }
 
@@ -28,10 +34,36 @@ impl Nodes {
     /// Those whose command lines name a path in `folder`.
     pub(super) fn find(folder: &Path) -> Result<Self> {
         let processes = fs::read_dir("/proc").context("cannot list the processes")?.flatten();
-        let nodes: Vec<_> =
+        let mut nodes: Vec<_> =
             processes.filter_map(|process| MeasuredProcess::at(&process.path(), folder)).collect();
         ensure!(!nodes.is_empty(), "no server or mount names a path in {}", folder.display());
+        nodes.sort_by_key(|node| node.id);
         Ok(Self(nodes))
+    }
+
+    /// Leaves a server half of the time, until the result is dropped.
+    pub(super) fn slow_down(&self, server: usize) -> Result<Sender<()>> {
+        let found = self
+            .0
+            .iter()
+            .find(|node| node.id == Some(server))
+            .and_then(|node| process::Pid::from_raw(node.pid.as_raw()));
+        let pid = found.with_context(|| format!("the cluster has no server {server}"))?;
+        let (keep_on, dropped) = mpsc::channel::<()>();
+        thread::spawn(move || {
+            while dropped.recv_timeout(SLOW_PHASE) == Err(RecvTimeoutError::Timeout) {
+                _ = kill_process(pid, Signal::STOP);
+                thread::sleep(SLOW_PHASE);
+                _ = kill_process(pid, Signal::CONT);
+            }
+        });
+        Ok(keep_on)
+    }
+
+    /// In the order of the servers. One that has ended has no number.
+    pub(super) fn servers_processor_seconds(&self) -> Vec<f64> {
+        let servers = self.0.iter().filter(|node| node.is_server);
+        servers.map(|node| node.processor_micros().map_or(f64::NAN, |micros| micros / 1e6)).collect()
     }
 
     pub(super) fn costs(&self) -> Costs {
@@ -56,9 +88,11 @@ impl MeasuredProcess {
         let command_line = fs::read_to_string(process.join("cmdline")).ok()?;
         let words: Vec<_> = command_line.split('\0').flat_map(|word| word.splitn(2, '=')).collect();
         let role = *words.get(1).filter(|role| ["server", "mount"].contains(role))?;
-        let metrics = words.iter().skip_while(|&&word| word != "--metrics").nth(1).map(|&at| at.into());
+        let value_of = |flag| words.iter().skip_while(|&&word| word != flag).nth(1).copied();
+        let (metrics, id) =
+            (value_of("--metrics").map(Into::into), value_of("--id").and_then(|id| id.parse().ok()));
         let is_ours = words[2..].iter().any(|word| Path::new(word).starts_with(folder));
-        is_ours.then_some(Self { pid, is_server: role == "server", metrics })
+        is_ours.then_some(Self { pid, is_server: role == "server", id, metrics })
     }
 
     fn costs(&self) -> Costs {

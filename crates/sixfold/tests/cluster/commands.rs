@@ -88,6 +88,20 @@ fn bench_starts_and_removes_a_cluster_of_its_own_and_counts_what_peak_costs_it()
 }
 
 #[test]
+fn bench_adds_a_round_trip_to_its_cluster_and_its_floor_and_slows_a_server() {
+    let place = Cluster::planned();
+    let line = "bench peak --seconds 1 --clients 3 --library 160 --sets 1 --round-trip 5000 --slow-server 2 --json --dir {}";
+    let report: Value = serde_json::from_str(&sixfold(line, &[&place.dir]).succeeded()).unwrap();
+    for figures in [&report["headline"], &report["floor"]["headline"]] {
+        assert!(figures["p50_ms"].as_f64() > Some(5.0), "{report}");
+    }
+    let server_cores = report["server_cores"].as_array().unwrap();
+    assert!(server_cores.len() == 6 && server_cores.iter().all(|it| it.as_f64() > Some(0.0)), "{report}");
+    sixfold("bench lone --sets 1 --slow-server 6 --dir {}", &[&place.dir]).failed_with(&["has no server 6"]);
+    assert_eq!(place.dir.read_dir().unwrap().count(), 0);
+}
+
+#[test]
 fn advice_can_be_pasted_as_it_stands() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     std::fs::write(cluster.path(0, "file"), "work").unwrap();

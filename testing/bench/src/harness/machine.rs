@@ -14,6 +14,10 @@ const TICKS_PER_SECOND: f64 = 100.0;
 pub(crate) struct CpuTime {
     /// Everything on the machine, so the mounts and any local servers too.
     pub(crate) machine_seconds: f64,
+    /// What the host of a virtual machine has given to others, while this one had work.
+    pub(crate) stolen_seconds: f64,
+    /// Idleness while a thread waited for a disk.
+    pub(crate) disk_wait_seconds: f64,
     /// This process, with the kernel's work on its calls.
     pub(crate) generator_seconds: f64,
 }
@@ -30,14 +34,18 @@ impl CpuTime {
         Ok(Self {
             machine_seconds: cores * seconds(ClockId::Monotonic)
                 - (idle + waiting + stolen) / TICKS_PER_SECOND,
+            stolen_seconds: stolen / TICKS_PER_SECOND,
+            disk_wait_seconds: waiting / TICKS_PER_SECOND,
             generator_seconds: seconds(ClockId::ProcessCPUTime),
         })
     }
 
-    pub(super) fn since(self, earlier: Self) -> Self {
+    pub(super) fn combined(self, other: Self, combine: fn(f64, f64) -> f64) -> Self {
         Self {
-            machine_seconds: self.machine_seconds - earlier.machine_seconds,
-            generator_seconds: self.generator_seconds - earlier.generator_seconds,
+            machine_seconds: combine(self.machine_seconds, other.machine_seconds),
+            stolen_seconds: combine(self.stolen_seconds, other.stolen_seconds),
+            disk_wait_seconds: combine(self.disk_wait_seconds, other.disk_wait_seconds),
+            generator_seconds: combine(self.generator_seconds, other.generator_seconds),
         }
     }
 }

@@ -10,6 +10,7 @@ pub(crate) mod parts;
 mod sighting;
 pub(crate) mod tally;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -37,7 +38,11 @@ pub(crate) struct Plan {
     programs: Vec<Planned>,
     audits: Vec<Job<()>>,
     sightings: Vec<Job<Sighting>>,
+    shared_threads: SharedThreads,
 }
+
+/// In each row are the kinds by which those programs of a client are known that take turns on one thread.
+type SharedThreads = &'static [&'static [Kind]];
 
 struct Planned {
     client: u32,
@@ -45,7 +50,6 @@ struct Planned {
     start: Job<Box<dyn Program>>,
 }
 
-/// A program with a thread of its own, as on a real machine: its slow call delays nobody else's.
 struct Runner {
     program: Box<dyn Program>,
     schedule: Schedule,
@@ -67,6 +71,11 @@ impl Plan {
         self.programs.push(Planned { client, schedule, start: Box::new(move || Ok(Box::new(start()?))) });
     }
 
+    /// Every other program has a thread of its own, so its slow call delays nobody else's.
+    pub(crate) fn share_threads(&mut self, rows: SharedThreads) {
+        self.shared_threads = rows;
+    }
+
     /// Keeps only some kinds of operation.
     pub(crate) fn retain(&mut self, keep: impl Fn(Kind) -> bool) {
         self.programs.retain_mut(|planned| planned.schedule.retain(&keep));
@@ -74,7 +83,8 @@ impl Plan {
 
     /// Keeps only the schedules, and has each followed by a stand-in for its client.
     pub(crate) fn replace_programs<P: Program + 'static>(&mut self, stand_in: impl Fn(u32) -> P) {
-        for Planned { client, schedule, .. } in std::mem::take(self).programs {
+        let fresh = Self { shared_threads: self.shared_threads, ..Self::default() };
+        for Planned { client, schedule, .. } in std::mem::replace(self, fresh).programs {
             let program = stand_in(client);
             self.program(client, schedule, move || Ok(program));
         }
@@ -129,7 +139,8 @@ fn run_stages(
     plan: Plan,
     meter: Meter,
 ) -> Result<Option<Tally>> {
-    let (Plan { fixtures, programs, mut audits, sightings }, patience) = (plan, args.patience());
+    let (Plan { fixtures, programs, mut audits, sightings, shared_threads }, patience) =
+        (plan, args.patience());
     parts.meet()?;
     let look = |root: PathBuf| Box::new(move || Ok(fs::metadata(root).map(drop)?)) as Job<()>;
     Crew::start_with_at_most(FIXTURES_PER_MOUNT, site.roots().iter().cloned().map(look).collect())?
@@ -146,12 +157,12 @@ fn run_stages(
     }
 
     eprintln!("starting {} programs", programs.len());
-    let start = |Planned { schedule, start, .. }| {
-        Box::new(move || Ok(Runner { program: start()?, schedule })) as Job<Runner>
+    let start = |Planned { client, schedule, start }| {
+        Box::new(move || Ok((client, Runner { program: start()?, schedule }))) as Job<_>
     };
     let runners = Crew::start_with_at_most(UNTIMED_JOBS_MAX, programs.into_iter().map(start).collect())?;
-    let runners = runners.finish(patience).context("starting the programs")?;
-    let (programs, mut tally) = load::apply(args, runners, meter, || parts.meet()).context("under load")?;
+    let threads = deal(runners.finish(patience).context("starting the programs")?, shared_threads);
+    let (programs, mut tally) = load::apply(args, threads, meter, || parts.meet()).context("under load")?;
     parts.meet()?;
 
     eprintln!("checking what is left on the volume");
@@ -162,8 +173,19 @@ fn run_stages(
     // The servers' machines have no audits, and whoever ran them may stop the servers as soon as they return.
     parts.meet()?;
     tally.mounts = site.roots().len().min(args.mounts_needed());
+    tally.note_machine(args);
     let total = parts.add_up(tally)?;
     sighting::compare(&total.sightings).map(|()| Some(total))
+}
+
+/// Sorts the clients' programs into threads.
+fn deal(runners: Vec<(u32, Runner)>, rows: SharedThreads) -> Vec<Vec<Runner>> {
+    let mut threads = BTreeMap::<_, Vec<_>>::new();
+    for (index, (client, runner)) in runners.into_iter().enumerate() {
+        let row = rows.iter().position(|kinds| kinds.iter().any(|&kind| runner.schedule.has(kind)));
+        threads.entry(row.map(|row| (client, row)).ok_or(index)).or_default().push(runner);
+    }
+    threads.into_values().collect()
 }
 
 /// Removes the run's directory, with the subtrees two levels down shared out among the mounts.

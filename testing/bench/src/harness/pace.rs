@@ -43,6 +43,13 @@ impl Schedule {
         }
     }
 
+    pub(super) fn has(&self, kind: Kind) -> bool {
+        match self {
+            Self::Drawn { mix, .. } => mix.iter().any(|&(its, _)| its == kind),
+            Self::Fixed { kinds, .. } => kinds.contains(&kind),
+        }
+    }
+
     /// The operation after the one due at `last`. In a closed loop it has no time.
     pub(super) fn next(&mut self, mut last: Duration, random: &mut SmallRng) -> (Option<Duration>, Kind) {
         match self {

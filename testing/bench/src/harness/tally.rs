@@ -10,7 +10,7 @@ use super::machine::CpuTime;
 use super::sighting::Sighting;
 use crate::kind::Kind;
 use crate::programs::Done;
-use crate::{Args, Costs, combine_costs};
+use crate::{Args, Costs, Machine, combine_costs};
 
 /// Keeps every latency to within 1%.
 const SIGNIFICANT_DIGITS: u8 = 2;
@@ -39,6 +39,7 @@ pub(crate) struct Tally {
     pub(crate) cpu: CpuTime,
     pub(crate) costs: Costs,
     pub(crate) mounts: usize,
+    pub(crate) machines: Vec<Machine>,
     pub(super) sightings: Vec<Sighting>,
 }
 
@@ -95,6 +96,21 @@ impl Tally {
         self.timeline.push(interval);
     }
 
+    /// Keeps this machine's own figures, before they are added to the others'.
+    pub(super) fn note_machine(&mut self, args: &Args) {
+        let (cores, headline) =
+            (|seconds| seconds / args.seconds as f64, self.total(|kind| self.headline.contains(kind)));
+        let quantile_ms = |quantile| args.server.is_none().then(|| headline.latencies.quantile_ms(quantile));
+        self.machines.push(Machine {
+            name: args.server.map_or(format!("part {}", args.part.index), |index| format!("server {index}")),
+            busy_cores: cores(self.cpu.machine_seconds),
+            stolen_cores: cores(self.cpu.stolen_seconds),
+            disk_wait_cores: cores(self.cpu.disk_wait_seconds),
+            p50_ms: quantile_ms(0.5),
+            p99_ms: quantile_ms(0.99),
+        });
+    }
+
     pub(super) fn add(&mut self, other: Self) {
         for (kind, count) in &other.kinds {
             self.kinds.entry(*kind).or_default().add(count);
@@ -106,8 +122,8 @@ impl Tally {
         self.scores.extend(other.scores);
         self.in_time += other.in_time;
         self.costs = combine_costs(&self.costs, &other.costs, |ours, theirs| ours + theirs);
-        self.cpu.machine_seconds += other.cpu.machine_seconds;
-        self.cpu.generator_seconds += other.cpu.generator_seconds;
+        self.cpu = self.cpu.combined(other.cpu, |ours, theirs| ours + theirs);
+        self.machines.extend(other.machines);
         self.mounts += other.mounts;
         self.sightings.extend(other.sightings);
     }

@@ -11,9 +11,10 @@ use fs_err::os::unix::fs::{FileExt, OpenOptionsExt};
 use fs_err::{self as fs, File, OpenOptions};
 use rustix::fs::OFlags;
 
+/// Opens a file to write, and to read too unless `flags` has `O_WRONLY`.
 pub(super) fn open(path: &Path, flags: OFlags) -> Result<File> {
-    let flags = (flags | OFlags::DSYNC).bits() as i32;
-    Ok(OpenOptions::new().read(true).write(true).custom_flags(flags).open(path)?)
+    let (reads, flags) = (!flags.contains(OFlags::WRONLY), (flags | OFlags::DSYNC).bits() as i32);
+    Ok(OpenOptions::new().read(reads).write(true).custom_flags(flags).open(path)?)
 }
 
 /// Unlike dropping the file, this reports an error, which is how some file systems refuse a write.

@@ -24,6 +24,8 @@ pub(crate) struct Spec {
     pub(crate) salt: Salt,
     pub(crate) part: Part,
     pub(crate) allow_torn_reads: bool,
+    /// Its writers open it with `O_WRONLY`, and not `O_RDWR`.
+    pub(crate) is_write_only: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,7 +57,7 @@ pub(crate) trait HotFile: Send + Sync + 'static {
 
 /// A writer's way to its file. Every writer mixes the two ways alike, so their counts can be compared.
 pub(super) struct Handle {
-    kept_open: Option<File>,
+    pub(super) kept_open: Option<File>,
     path: PathBuf,
     flags: OFlags,
     reopening_percent: u32,
@@ -63,7 +65,8 @@ pub(super) struct Handle {
 
 impl Handle {
     pub(super) fn new(spec: &Spec, root: &Path, flags: OFlags, habit: Habit) -> Result<Self> {
-        let path = root.join(&spec.path);
+        let (path, flags) =
+            (root.join(&spec.path), if spec.is_write_only { flags | OFlags::WRONLY } else { flags });
         let reopening_percent =
             if let Habit::Ordinary { reopening_percent } = habit { reopening_percent } else { 0 };
         let kept_open = (reopening_percent < 100).then(|| files::open(&path, flags)).transpose()?;

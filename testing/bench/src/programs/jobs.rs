@@ -80,6 +80,15 @@ impl Timetable {
         })
     }
 
+    /// When `client` takes its turns at its group's files: as each task starts and ends, like all the job's others.
+    pub(crate) fn turns(&self, client: u32) -> impl Iterator<Item = (Duration, Kind)> + Send + use<> {
+        self.steps(client).filter_map(|(due, kind)| match kind {
+            Kind::TaskStart => Some((due, Kind::FlockTurn)),
+            Kind::TaskEnd => Some((due, Kind::LockFileTurn)),
+            _ => None,
+        })
+    }
+
     /// The jobs in which `client` has a task.
     fn jobs(&self, client: u32) -> impl Iterator<Item = Job> + Send + use<> {
         let (seed, size, place) = (self.seed, self.clients.len() as u32, client - self.clients.start);

@@ -32,9 +32,9 @@ pub(crate) struct Log {
     largest_size_seen: AtomicUsize,
 }
 
-struct Writer {
+pub(super) struct Writer {
     log: Arc<Log>,
-    handle: Handle,
+    pub(super) handle: Handle,
     habit: Habit,
     author: u32,
     acknowledged_lines: Arc<AtomicU32>,
@@ -54,6 +54,25 @@ impl Log {
         let mut follower = Follower::new(self.clone(), root)?;
         follower.catch_up(self.spec.allow_torn_reads)?;
         Ok(follower.lines_seen.values().sum())
+    }
+
+    /// Checks files that together are this log, once nobody is writing.
+    pub(super) fn audit_in_turn(self: Arc<Self>, paths: impl Iterator<Item = PathBuf>) -> Result<()> {
+        let mut lines_seen = BTreeMap::new();
+        for path in paths {
+            let mut follower =
+                Follower { log: self.clone(), file: File::open(&path)?, offset: 0, lines_seen };
+            follower
+                .read_to_end()
+                .with_context(|| format!("at byte {} of {}", follower.offset, path.display()))?;
+            files::expect_stat(&path, follower.offset)?;
+            lines_seen = follower.lines_seen;
+        }
+        for (author, lines) in self.acknowledged() {
+            let (seen, path) = (lines_seen.get(&author).copied().unwrap_or(0), self.spec.path.display());
+            ensure!(seen == lines, "{path} has {seen} of the {lines} lines of author {author}");
+        }
+        Ok(())
     }
 
     fn acknowledged(&self) -> Vec<(u32, u32)> {
@@ -93,10 +112,7 @@ impl HotFile for Log {
     }
 
     fn writer(self: Arc<Self>, root: PathBuf, author: u32, habit: Habit) -> Result<impl Program + 'static> {
-        let handle = Handle::new(&self.spec, &root, OFlags::APPEND, habit)?;
-        let acknowledged_lines = Arc::new(AtomicU32::new(0));
-        self.acknowledged_lines.lock().push((author, acknowledged_lines.clone()));
-        Ok(Writer { log: self, handle, habit, author, acknowledged_lines })
+        Writer::new(self, &root, author, habit)
     }
 
     fn watcher(self: Arc<Self>, root: PathBuf) -> Result<impl Program + 'static> {
@@ -104,12 +120,17 @@ impl HotFile for Log {
     }
 
     fn audit(self: Arc<Self>, root: PathBuf) -> Result<()> {
-        let mut follower = Follower::new(self.clone(), &root)?;
-        follower.catch_up(false)?;
-        for (author, lines) in self.acknowledged() {
-            ensure!(follower.seen(author) == lines, "author {author} has more lines than it wrote");
-        }
-        files::expect_stat(follower.file.path(), follower.offset)
+        let path = root.join(&self.spec.path);
+        self.audit_in_turn([path].into_iter())
+    }
+}
+
+impl Writer {
+    pub(super) fn new(log: Arc<Log>, root: &Path, author: u32, habit: Habit) -> Result<Self> {
+        let handle = Handle::new(&log.spec, root, OFlags::APPEND, habit)?;
+        let acknowledged_lines = Arc::new(AtomicU32::new(0));
+        log.acknowledged_lines.lock().push((author, acknowledged_lines.clone()));
+        Ok(Self { log, handle, habit, author, acknowledged_lines })
     }
 }
 

@@ -19,10 +19,12 @@ pub(crate) mod published;
 pub(crate) mod queues;
 mod race;
 pub(crate) mod releases;
+pub(crate) mod rotation;
 pub(crate) mod spool;
 #[cfg(test)]
 mod testing;
 pub(crate) mod tree;
+pub(crate) mod turns;
 
 use anyhow::Result;
 use rand::rngs::SmallRng;

@@ -20,10 +20,11 @@ use crate::{Drafts, Part};
 pub(crate) const MIX: Mix = &[(Kind::Publish, 1), (Kind::PublishedRead, 2)];
 pub(crate) const WRITING: Mix = &[(Kind::Publish, 1)];
 pub(crate) const READING: Mix = &[(Kind::PublishedRead, 1)];
-pub(crate) const DIRECTORIES: usize = 8;
 
-pub(crate) const NAMES: usize = 64;
+pub(crate) const NAMES: usize = 6;
 const FILE_BYTES: usize = 700;
+/// The whole farm writes its drafts here.
+const DRAFTS: &str = "published/drafts";
 
 /// What the clients of one part know about the names.
 pub(crate) struct Published {
@@ -43,16 +44,15 @@ impl Published {
         Self { salt, part, drafts, histories: (0..names).map(|_| Mutex::default()).collect() }
     }
 
-    pub(crate) fn create_directory(&self, root: &Path, directory: usize) -> Result<()> {
-        fs::create_dir_all(drafts(root, directory))?;
-        (directory..self.histories.len())
-            .step_by(DIRECTORIES)
+    pub(crate) fn create(&self, root: &Path) -> Result<()> {
+        fs::create_dir_all(root.join(DRAFTS))?;
+        (0..self.histories.len())
             .try_for_each(|name| files::create_deep(&path(root, name), &self.encode(name, 0)))
     }
 
     pub(crate) fn audit(&self, root: &Path) -> Result<()> {
         (0..self.histories.len()).try_for_each(|name| self.read(root, name))?;
-        (0..DIRECTORIES).try_for_each(|directory| files::expect_names(&drafts(root, directory), |_| true, []))
+        files::expect_names(&root.join(DRAFTS), |_| true, [])
     }
 
     fn encode(&self, name: usize, sequence: u32) -> Vec<u8> {
@@ -71,11 +71,7 @@ impl Published {
 }
 
 fn path(root: &Path, name: usize) -> PathBuf {
-    root.join(format!("published/show-{}/latest-{name}", name % DIRECTORIES))
-}
-
-fn drafts(root: &Path, directory: usize) -> PathBuf {
-    root.join(format!("published/drafts-{}", directory % DIRECTORIES))
+    root.join(format!("published/show/latest-{name}"))
 }
 
 impl Program for Publisher {
@@ -84,7 +80,7 @@ impl Program for Publisher {
             (&self.view, keys::zipf(random, self.published.histories.len()));
         if kind == Kind::Publish {
             let draft = match self.published.drafts {
-                Drafts::Apart => drafts(root, *client as usize).join(format!("client-{client}")),
+                Drafts::Apart => root.join(DRAFTS).join(format!("client-{client}")),
                 Drafts::Beside => path(root, name).with_extension(format!("client-{client}")),
             };
             let write = self.published.histories[name].lock().begin();
@@ -108,7 +104,7 @@ mod tests {
         let scratch = Scratch::new();
         let (root, published) =
             (scratch.root(), Arc::new(Published::new(Scratch::SALT, Scratch::PART, NAMES, Drafts::Apart)));
-        (0..DIRECTORIES).for_each(|directory| published.create_directory(&root, directory).unwrap());
+        published.create(&root).unwrap();
         let mut publisher = Publisher { published: published.clone(), view: scratch.view(0) };
         scratch.repeat(&mut publisher, Kind::Publish).unwrap();
         published.audit(&root).unwrap();

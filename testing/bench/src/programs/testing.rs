@@ -33,7 +33,13 @@ impl Scratch {
     }
 
     pub(super) fn spec(&self) -> Spec {
-        Spec { path: "hot".into(), salt: Self::SALT, part: Self::PART, allow_torn_reads: false }
+        Spec {
+            path: "hot".into(),
+            salt: Self::SALT,
+            part: Self::PART,
+            allow_torn_reads: false,
+            is_write_only: false,
+        }
     }
 
     pub(super) fn hot_file<F: HotFile>(&self) -> (Arc<F>, PathBuf) {

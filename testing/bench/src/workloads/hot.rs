@@ -2,16 +2,19 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
 use super::Planner;
-use crate::Greedy;
-use crate::harness::pace::Pace;
+use crate::harness::pace::{Pace, Schedule};
 use crate::kind::Kind;
 use crate::programs::content::Salt;
 use crate::programs::hot::{Habit, HotFile, Spec};
+use crate::programs::log::Log;
+use crate::programs::rotation::{self, Logger, Rotator};
 use crate::site::View;
+use crate::{Args, Greedy};
 
 /// Paced, so that a quicker file system does not bring more readers upon itself.
 pub(super) const READS_PER_SECOND: f64 = 100.0;
@@ -75,7 +78,29 @@ impl Planner<'_> {
     }
 
     pub(super) fn spec(&self, path: String, salt: Salt) -> Spec {
-        Spec { path: path.into(), salt, part: self.site.part, allow_torn_reads: self.args.allow_torn_reads }
+        let Args { allow_torn_reads, write_only, .. } = *self.args;
+        Spec { path: path.into(), salt, part: self.site.part, allow_torn_reads, is_write_only: write_only }
+    }
+
+    /// A log to which `writers` only append, and which the first of them rotates.
+    pub(super) fn rotated_log(&mut self, writers: Range<u32>, pace: Pace, period: Duration) {
+        let spec = self
+            .spec(format!("logs/group-{}/log", writers.start), self.site.salt("rotated").with(writers.start));
+        let log = Arc::new(Log::new(Spec { is_write_only: true, ..spec }));
+        if let Some(View { client, root, .. }) = self.site.view(writers.start) {
+            let (made, rotator) = (log.clone(), Rotator::new(&log, &root));
+            self.plan.fixture(move || made.create(&root));
+            let schedule =
+                Schedule::Fixed { kinds: &[Kind::Rotation], steps: Box::new(rotation::steps(period)) };
+            self.plan.program(client, schedule, move || Ok(rotator));
+        }
+        for View { client, root, .. } in self.site.views(writers.clone()) {
+            let log = log.clone();
+            self.plan.program(client, pace.of(rotation::WRITING), move || Logger::new(log, &root, client));
+        }
+        if let Some(View { witness, .. }) = self.site.views(writers).next() {
+            self.plan.audit(move || rotation::audit(log, &witness));
+        }
     }
 
     fn audit_hot_file<F: HotFile>(&mut self, file: Arc<F>, writer: View) {

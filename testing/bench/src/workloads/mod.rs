@@ -7,12 +7,13 @@ mod peak;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 
 use crate::harness::Plan;
-use crate::harness::pace::Pace;
+use crate::harness::pace::{Pace, Schedule};
 use crate::programs::floor::{self, Floor};
 use crate::programs::frames::{self, Shelf};
 use crate::programs::log::Log;
@@ -22,6 +23,7 @@ use crate::programs::paths::{self, Walker};
 use crate::programs::published::{self, Published, Publisher};
 use crate::programs::queues::{self, Mover, Queues};
 use crate::programs::tree::{self, Tree};
+use crate::programs::turns::{self, Taker};
 use crate::site::{Site, View};
 use crate::{Args, Workload};
 
@@ -47,6 +49,9 @@ pub(crate) fn plan(args: &Args, site: &Site) -> Result<Plan> {
         Workload::Lone => planner.own_files(0..clients, LONE_FILES, pace),
         Workload::Manifest => planner.hot_files::<Manifest>("manifest")?,
         Workload::Log => planner.hot_files::<Log>("log")?,
+        Workload::Rotation => planner.rotated_log(0..clients, pace, Duration::from_secs(1)),
+        Workload::Flock => planner.turns(0..clients, |_| pace.of(turns::FLOCK)),
+        Workload::LockFile => planner.turns(0..clients, |_| pace.of(turns::LOCK_FILE)),
         Workload::Rename => planner.queues(0, 0..clients, pace),
         Workload::Publish => planner.one_published_name(),
         Workload::Frames => planner.frames(
@@ -91,14 +96,23 @@ impl Planner<'_> {
         }
     }
 
+    fn turns(&mut self, clients: Range<u32>, schedule: impl Fn(u32) -> Schedule) {
+        if let Some(view) = self.site.view(clients.start) {
+            let maker = Taker::new(view, clients.clone());
+            self.plan.fixture(move || maker.create());
+        }
+        for view in self.site.views(clients.clone()) {
+            let (client, taker) = (view.client, Taker::new(view, clients.clone()));
+            self.plan.program(client, schedule(client), move || Ok(taker));
+        }
+    }
+
     fn one_published_name(&mut self) {
         let published =
             Arc::new(Published::new(self.site.salt("published"), self.site.part, 1, self.args.drafts));
         if let Some(View { root, witness, .. }) = self.site.view(0) {
             let (maker, auditor) = (published.clone(), published.clone());
-            let create =
-                move || (0..published::DIRECTORIES).try_for_each(|it| maker.create_directory(&root, it));
-            self.plan.fixture(create);
+            self.plan.fixture(move || maker.create(&root));
             self.plan.audit(move || auditor.audit(&witness));
         }
         let writers = self.args.writers();

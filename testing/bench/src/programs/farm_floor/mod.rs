@@ -114,7 +114,7 @@ impl Program for Caller {
         use Kind::*;
         let key = match kind {
             HotWrite | HotRead => 2 * self.group,
-            HotAppend | Tail | JobAppend => 2 * self.group + 1,
+            HotAppend | Tail | JobAppend | RotatedAppend => 2 * self.group + 1,
             _ => random.random(),
         };
         let (verb, body_bytes, answer_bytes) = match kind {
@@ -126,7 +126,7 @@ impl Program for Caller {
             Stat | LibraryStat | FailedLookup | HotStat | Look => (LOOK, 0, SMALL_BYTES),
             Read | OpenReadClose | LibraryRead | List | ToolRead => (LOOK, 0, FILE_BYTES),
             HotRead | Tail | PublishedRead | SpoolList => (LOOK, 0, FILE_BYTES),
-            Rename | Replace | RaceWon | MoveDirectory | Publish => (RENAME, SMALL_BYTES, 0),
+            Rename | Replace | RaceWon | MoveDirectory | Publish | Rotation => (RENAME, SMALL_BYTES, 0),
             _ => (WRITE, SMALL_BYTES, 0),
         };
         self.pool.ask(key, Header { verb, ticket: 0, body_bytes, answer_bytes })?;

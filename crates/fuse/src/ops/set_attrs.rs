@@ -16,6 +16,7 @@ use crate::failure::{Failure, Result};
 use crate::mount::Mount;
 use crate::notices::{Ticket, Truncation};
 use crate::order::Lock;
+use crate::quirks::Syscall;
 
 const SET_GROUP_ID: u16 = 0o2000;
 
@@ -28,16 +29,14 @@ impl Mount {
         handle: Option<FileHandle>,
         caller: Requester,
     ) -> Result<FileAttr> {
-        if self.kernel.is_own_thread(caller.thread) {
-            self.end_burst(node);
-        }
         if self.is_holder(caller.thread) {
             self.keep_hold(node).await;
             return Err(Errno::EINTR.into());
         }
         let (group, mut turn) = (self.kernels_group(node), None);
         // This is how `chown(-1, -1)` comes. The kernel sends the same before a write that must drop the bits too.
-        changes.drop_set_id |= changes == SetAttrs::default() && !inode.is_directory();
+        let is_empty = changes == SetAttrs::default() && !inode.is_directory();
+        changes.drop_set_id |= is_empty;
         let change = async {
             if let Some(group) =
                 group.filter(|_| caller.uid != 0 && changes.mode.is_some_and(|it| it & SET_GROUP_ID == 0))
@@ -57,7 +56,15 @@ impl Mount {
                     // A later write-back of earlier stores would move the time again.
                     self.save_stores(node).await?;
                 }
-                self.act(caller, async |client| client.set_attrs(inode, changes).await).await?
+                let is_chown =
+                    async || Syscall::of(caller.thread, &self.proc).await.is_some_and(|it| it.is_chown());
+                match self.act(caller, async |client| client.set_attrs(inode, changes).await).await {
+                    // A stranger's write drops the bits by itself.
+                    Err(Error::NotPermitted) if is_empty && !is_chown().await => {
+                        self.client.stat(inode).await?
+                    }
+                    changed => changed?,
+                }
             };
             self.note_own_change(node, &attrs);
             Ok(attrs)
@@ -84,6 +91,9 @@ impl Mount {
             Some(handle) => self.truncation(node, handle, size, caller.thread).await,
             None => Truncation::Programs,
         };
+        if truncation == Truncation::Unknown {
+            self.admit_hidden(inode, caller.thread).await?;
+        }
         // This is how `O_TRUNC` comes.
         let (empties, own) = (size == 0 && handle.is_none(), self.left_empty_at(node));
         let commit = async |pass| {
@@ -106,7 +116,6 @@ impl Mount {
             if let Some(conflict) = conflict {
                 // Other machines' holds may be behind appends that wait for the lease.
                 self.end_edits(node);
-                self.end_burst(node);
                 let last = std::mem::replace(&mut ticket, Pass::Plain.into()).pass;
                 ticket =
                     Box::pin(self.next_ticket(node, (last, conflict), BeginTurn { empties, own })).await?;

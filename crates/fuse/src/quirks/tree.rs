@@ -78,6 +78,11 @@ impl KernelTree {
             // The kernel would skip a rename between equal nodes, and takes a replaced node for deleted.
             found.is_private = source.inode == inode;
         }
+        // The kernel will take the victim for dead, whichever directory has the name by then. Nobody else must have that node.
+        found.is_private |= is_repeat
+            && inode.is_directory()
+            && self.may_lose_victim(place, thread, context.source.is_some() && attrs.size == 0)
+            && !self.is_in_use(inode, self.directory_at(place), place).await;
         found.false_ancestor = self.false_ancestor(inode, context.other_dir, thread).await?;
         let moved = self.nodes.lock().node_to_move(inode, place);
         let gets_stand_in = match &moved {
@@ -86,7 +91,7 @@ impl KernelTree {
                 false
             }
             Some((node, from)) => {
-                self.plan_move(&mut found, (*node, from), (thread, context), is_repeat).await
+                self.plan_move(&mut found, (*node, from), (thread, context), is_repeat).await?
             }
             None => false,
         };
@@ -117,23 +122,25 @@ impl KernelTree {
         (node, from): (INodeNo, &Place),
         (thread, context): (u32, &Context),
         is_repeat: bool,
-    ) -> bool {
+    ) -> Result<bool> {
         let call = Syscall::of(thread, &self.proc).await;
         // A rename between two directories holds the lock that a move needs. An alias would hide a mount.
         if context.other_dir.is_some() || is_repeat && !self.has_mount_at(from).await {
             found.may_keep = !found.is_private && !call.as_ref().is_some_and(Syscall::keeps_no_node);
-            return false;
+            // Those who are in the directory already would lose its name to an alias that is kept.
+            let is_refused = found.may_keep && self.is_worked_in(node).await;
+            return if is_refused { Err(Errno::ESTALE.into()) } else { Ok(false) };
         }
         // The kernel would drop a node that it has moved already. Only for one in use is that worse than `ESTALE`.
         found.may_move = context.source.is_some()
             || call.is_some_and(|call| !call.makes_a_name())
             || self.is_in_use(found.inode, Some(node), found.place).await;
         found.is_private |= !found.may_move;
-        !found.may_move
+        Ok(!found.may_move)
     }
 
     /// Whether the kernel may be repeating the thread's call after `ESTALE`.
-    async fn is_repeat(&self, thread: u32) -> bool {
+    pub(super) async fn is_repeat(&self, thread: u32) -> bool {
         let Some(risk) = self.history.lock().risk(thread) else { return false };
         let is_repeat = Syscall::of(thread, &self.proc).await == risk.call;
         if !is_repeat {
@@ -142,10 +149,19 @@ impl KernelTree {
         is_repeat
     }
 
+    /// Whether the call that is being repeated has lost its victim at this name already, or is about to replace one.
+    /// A call that will fail anyway should not make the kernel drop the name.
+    fn may_lose_victim(&self, place: &Place, thread: u32, is_empty_target: bool) -> bool {
+        self.history.lock().risk(thread).is_some_and(|Risk { call, victim, .. }| {
+            victim.is_some_and(|it| (it.dir, &it.name) == (place.dir, &place.name))
+                || is_empty_target && call.and_then(|it| it.rename_flags()) == Some(0)
+        })
+    }
+
     /// Notes that the thread's call must not meet `ESTALE` again.
-    pub(super) async fn note_risk(&self, thread: u32) {
+    pub(super) async fn note_risk(&self, thread: u32, victim: Option<Place>) {
         let call = Syscall::of(thread, &self.proc).await;
-        self.history.lock().set_risk(thread, Some(Risk { call, at: Instant::now() }));
+        self.history.lock().set_risk(thread, Some(Risk { call, victim, at: Instant::now() }));
     }
 
     /// Notes that the thread's next request must have the kernel follow this directory.
@@ -291,29 +307,31 @@ impl KernelTree {
         let is_repeat = self.is_repeat(thread).await;
         self.history.lock().end_call(thread);
         let result = match victim {
-            Some(victim) => self.remove_victim(victim, is_repeat, change).await,
+            Some(victim) => self.remove_victim(victim, change).await,
             None => change(None).await,
         };
-        match result {
+        let lost = match result {
             Err(Error::NotFound)
-                if self.is_any_live(names).await && (!is_repeat || self.has_submounts().await) => {}
-            Err(Error::Gone(_)) => {}
+                if self.is_any_live(names).await && (!is_repeat || self.has_submounts().await) =>
+            {
+                None
+            }
+            Err(Error::Gone(_)) => victim.map(|it| it.place.clone()),
             result => return Ok(result?),
-        }
-        self.note_risk(thread).await;
+        };
+        self.note_risk(thread, lost).await;
         Err(Errno::ESTALE.into())
     }
 
     async fn remove_victim<F: Future<Output = sixfold_fs::Result<()>>>(
         &self,
         &Lookup { node, inode, links, .. }: &Lookup,
-        is_repeat: bool,
         change: impl FnOnce(Option<InodeId>) -> F,
     ) -> sixfold_fs::Result<()> {
-        let is_shared = self.nodes.lock().is_shared(node);
-        let is_open = self.nodes.lock().is_open_directory(node);
-        let must_spare =
-            is_open || inode.is_directory() && is_shared && (!is_repeat || self.is_worked_in(node).await);
+        let must_spare = inode.is_directory() && {
+            let nodes = self.nodes.lock();
+            nodes.is_shared(node) || nodes.is_open_directory(node)
+        };
         let is_awaited = self.with_link_count(node, |count| count.begin_unlink(links));
         let result = change(must_spare.then_some(inode)).await;
         if is_awaited == Some(true) {
@@ -385,7 +403,8 @@ impl KernelTree {
     ) -> Result<bool> {
         let would_refuse = match Syscall::of(thread, &self.proc).await.and_then(|call| call.rename_flags()) {
             Some(0) => source.inode.is_directory() != target.is_directory(),
-            flags => flags == Some(libc::RENAME_NOREPLACE),
+            Some(flags) => flags == libc::RENAME_NOREPLACE,
+            None => return self.may_hide_unseen_target(source, place, target).await,
         };
         if !would_refuse || source.inode == target {
             return Ok(would_refuse);
@@ -400,13 +419,22 @@ impl KernelTree {
         if has_stayed { Ok(false) } else { Err(Errno::EINTR.into()) }
     }
 
+    /// The same if `/proc` hides the rename's flags. An exchange would fail for a hidden target, which is right only if its source is missing.
+    async fn may_hide_unseen_target(&self, source: &Lookup, place: &Place, target: InodeId) -> Result<bool> {
+        match self.inode_at(&source.place).await? {
+            Some(inode) if inode == source.inode && inode != target => Ok(false),
+            None if !self.is_in_use(target, self.directory_at(place), place).await => Ok(true),
+            _ => Err(Errno::EINTR.into()),
+        }
+    }
+
     /// Whether it would do harm if the kernel dropped this name of an inode. `dir` is its node, if it is a directory.
     async fn is_in_use(&self, inode: InodeId, dir: Option<INodeNo>, place: &Place) -> bool {
         if !self.nodes.lock().may_have_at(inode, place) {
             return false;
         }
         let is_used = match dir {
-            Some(node) => self.nodes.lock().is_open_directory(node) || self.is_worked_in(node).await,
+            Some(node) => self.is_occupied(node).await,
             None => false,
         };
         is_used || self.has_mount_at(place).await
@@ -439,10 +467,19 @@ impl KernelTree {
     }
 
     pub(super) async fn leads_to(&self, place: &Place, inode: InodeId) -> sixfold_fs::Result<bool> {
+        Ok(self.inode_at(place).await? == Some(inode))
+    }
+
+    async fn inode_at(&self, place: &Place) -> sixfold_fs::Result<Option<InodeId>> {
         match self.client.entry(place.dir, &place.name).await {
-            Err(Error::NotFound) => Ok(false),
-            entry => Ok(entry?.is_some_and(|entry| entry.inode == inode)),
+            Err(Error::NotFound) => Ok(None),
+            entry => Ok(entry?.map(|entry| entry.inode)),
         }
+    }
+
+    /// Whether a program has this directory open, or may be working in it.
+    pub(super) async fn is_occupied(&self, node: INodeNo) -> bool {
+        self.nodes.lock().is_open_directory(node) || self.is_worked_in(node).await
     }
 
     /// Whether a program may have this directory for its working directory.

@@ -400,7 +400,10 @@ fn discard_or_dispute(
     if may_be_committed(committed, steady) && !local.backlog().is_given_up(inode, committed) {
         // A peer that has yet to answer may bring the proof.
         let theirs = views.iter().map(|(peer, view)| (*peer, view.replica_state));
-        if has_forked || four_agree(views) || is_beyond_proof(local, inode, committed, theirs)? {
+        if has_forked
+            || whole(views).count() == SET_SIZE - 1 && four_agree(views)
+            || is_beyond_proof(local, inode, committed, theirs)?
+        {
             local.dispute(inode, committed);
         }
         return Ok(false);

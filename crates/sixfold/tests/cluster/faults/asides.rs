@@ -11,6 +11,7 @@ use crate::support::{Cluster, Node, eventually};
 
 fn restart_with_aside(cluster: &Cluster, inode: InodeId, is_disputed: bool) {
     cluster.kill((0..6).map(Node::Server));
+    eventually("the server has ended", || FolderDisk::open(cluster.data(0)).is_ok());
     let identity = FolderDisk::identify(&cluster.data(0)).unwrap();
     let mut store =
         Store::open(FolderDisk::open(cluster.data(0)).unwrap(), identity, Options::default()).unwrap();

@@ -53,7 +53,8 @@ Nothing is deleted, and a new disk waits for any unsettled entry.
 **A stop must rest on more than a refusal did.** The old code refused an inode on first sight, and took that back if a repair proved a lie. A stop cannot be taken back, so:
 
 - The lists that peers give before they vote begin a dispute only if three of them have an earlier commit and no [alibi](alibis.md). A list does not show a prepared deletion, which an old disk within the budget can meet.
-  A peer that has only just started shows its alibi one sync later. Not waiting for that stopped the set in 7 of 12 cases of a provable lie.
+- A store that sees another chain waits until four peers agree on it. Without that, honest servers that had just restarted took a liar's commit for the true one, and stopped the set in 7 of 12 cases.
+  We first blamed alibis that came late, and changed that to no effect.
 - Nothing is disputed while a peer is in a salvage, since the first store to finish is ahead of the rest.
 - Too many copies for the quarantine still stop nothing. A long run could reach that count within the budget.
 

@@ -398,12 +398,10 @@ fn discard_or_dispute(
         |(peer, view): &&View| view.voter.is_some_and(|boot| local.peering().has_alibi(*peer, boot, commit));
     let steady = views.iter().filter(has_alibi).map(|(_, view)| &view.replica_state);
     if may_be_committed(committed, steady) && !local.backlog().is_given_up(inode, committed) {
-        // A peer that has yet to answer may bring the proof.
+        // A peer that has yet to answer may bring the proof, or show that the other chain is the false one.
         let theirs = views.iter().map(|(peer, view)| (*peer, view.replica_state));
-        if has_forked
-            || whole(views).count() == SET_SIZE - 1 && four_agree(views)
-            || is_beyond_proof(local, inode, committed, theirs)?
-        {
+        let is_outvoted = four_agree(views) && (has_forked || whole(views).count() == SET_SIZE - 1);
+        if is_outvoted || is_beyond_proof(local, inode, committed, theirs)? {
             local.dispute(inode, committed);
         }
         return Ok(false);

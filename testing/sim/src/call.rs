@@ -398,7 +398,7 @@ impl From<Result<Output>> for Ending {
                 | Error::Log(LogError::ReadOnly { .. })
                 | Error::Log(LogError::Unreachable { .. })
                 | Error::Log(LogError::RolledBack { .. } | LogError::Mending(_) | LogError::Unadmitted(_))
-                | Error::Log(LogError::LostData { .. }) => Self::Failed(error),
+                | Error::Log(LogError::LostData { .. } | LogError::Disputed(_)) => Self::Failed(error),
                 Error::Log(LogError::Undecided { .. })
                 | Error::Log(LogError::Stalled(_))
                 | Error::Log(LogError::Silent(_)) => Self::Failed(error),

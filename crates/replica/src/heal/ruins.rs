@@ -15,7 +15,7 @@ use sixfold_protocol::timing::SLOW_ENTRY_MAX;
 use sixfold_protocol::{DATA_FRAGMENTS, InodeId, Instant, SET_SIZE, Version};
 use sixfold_store::WalRecord;
 
-use super::repair::whole;
+use super::repair::{may_be_committed, whole};
 use super::{Healer, Result, RetryReason, View};
 
 /// An inode counts as ruined once its repair has failed for this many of garbage collection's grace periods, although no
@@ -114,9 +114,12 @@ impl Healer {
         let are_peers_sound = views.iter().filter(|(_, view)| !view.is_impaired).count() == SET_SIZE - 1;
         let is_ruined = self.with_local(|local| {
             let now = local.now();
-            // Nobody can settle an entry during a dispute.
+            // Nobody can settle an entry during a dispute, though one that rivals the disputed commit never would.
+            let awaits_operator = is_unsettled
+                && local.peering().dispute().is_some()
+                && may_be_committed(committed, views.iter().map(|(_, view)| &view.replica_state));
             let is_ruined = if !(are_peers_sound
-                && !(is_unsettled && local.peering().dispute().is_some())
+                && !awaits_operator
                 && local.peering().are_all_peers_intact()
                 && local.store().has_room())
             {

@@ -341,7 +341,7 @@ fn a_store_that_heal_has_called_healed_is_intact_after_a_crash() {
 
 /// Takes each server's last salvage back, as the manual says.
 fn put_kept_copies_back(cluster: &Cluster) {
-    cluster.dev("down").succeeded();
+    cluster.kill((0..6).map(Node::Server));
     for data in (0..6).map(|server| cluster.data(server)) {
         let kept = |number: usize| data.join(format!("sixfold-kept.{number}"));
         let last = (1..10).rfind(|&number| kept(number).exists()).unwrap();
@@ -350,7 +350,7 @@ fn put_kept_copies_back(cluster: &Cluster) {
         fs::rename(kept(last).join("sixfold-store"), data.join("sixfold-store")).unwrap();
         fs::remove_dir(kept(last)).unwrap();
     }
-    cluster.dev("start --servers");
+    cluster.dev("start --servers").succeeded();
     await_stop(cluster);
 }
 

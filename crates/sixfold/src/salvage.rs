@@ -88,9 +88,11 @@ pub(crate) fn begin(args: &Args, survey: &Survey) -> Result<Duration> {
     let takes_back = id.servers().zip(&health).any(|(server, it)| takes_back(server, it));
     let is_sound = !health.iter().any(Health::may_need_salvage);
     if is_sound && !takes_back {
-        // Whoever names a side expects a change.
+        // Whoever names another side than the last salvage has kept expects a change.
+        let mut plans = set.greetings()?.into_iter().filter_map(|server| server.superblock.salvage);
         ensure!(
-            args.keep.is_empty() || health.iter().all(|it| it.kept_copies.is_empty()),
+            plans.all(|(_, plan)| set.is_as_named(plan, &args.keep))
+                || health.iter().all(|it| it.kept_copies.is_empty()),
             "set {id} is sound, so nothing has been changed. To take a salvage back, first stop its servers, and put \
              the sixfold-store in each one's sixfold-kept.N in the place of its own"
         );
@@ -142,9 +144,13 @@ impl Set<'_> {
         let Some((_, plan)) = salvages.into_iter().flatten().find(|(step, _)| *step != Step::Done) else {
             return Ok(false);
         };
-        let is_as_named = |it: ServerId| keep.contains(&it.0) == (plan.roles[it.slot()] != Role::Rejected);
         Ok(salvages.iter().all(|salvage| salvage.is_some_and(|(_, followed)| followed == plan))
-            && (keep.is_empty() || self.id.servers().all(is_as_named)))
+            && self.is_as_named(plan, keep))
+    }
+
+    fn is_as_named(&self, plan: Plan, keep: &[u16]) -> bool {
+        let agrees = |it: ServerId| keep.contains(&it.0) == (plan.roles[it.slot()] != Role::Rejected);
+        keep.is_empty() || self.id.servers().all(agrees)
     }
 
     fn forecast(&self, args: &Args) -> Result<Forecast> {

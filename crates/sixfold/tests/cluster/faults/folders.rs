@@ -500,6 +500,8 @@ fn files_show_again_after_a_salvage_is_taken_back_at_the_second_try() {
 #[test]
 fn a_salvage_of_the_wrong_side_can_be_taken_back_only_with_the_kept_copies() {
     let (cluster, lost) = cluster_salvaged_on_the_wrong_side();
+    // The same command may be run again.
+    cluster.tool("heal --salvage 0 --keep 4,5 --force").succeeded();
     cluster
         .tool("heal --salvage 0 --keep 0,1,2,3 --force")
         .failed_with(&["nothing has been changed", "sixfold-kept.N"]);

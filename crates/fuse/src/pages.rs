@@ -177,6 +177,9 @@ impl Drop for PageUser {
             }
             state.readers == 0 && std::mem::take(&mut state.is_used)
         };
+        if self.mode == OpenAccMode::O_RDWR {
+            mount.remove_mapper(node);
+        }
         if mount.pages(node).is_some_and(|pages| pages.update(close)) {
             self.mount.client.spawn(async move {
                 mount.recall_shared_pages(node).await;
@@ -218,6 +221,9 @@ impl Mount {
         let (pages, mode) = (self.pages_or_new(node)?, flags.acc_mode());
         // The kernel then looks the name up again, and gets a new node.
         pages.check_alive().map_err(|_| Errno::ESTALE)?;
+        if mode == OpenAccMode::O_RDWR {
+            self.add_mapper(node).await;
+        }
         pages.update(|state| {
             state.readers += u32::from(mode != OpenAccMode::O_WRONLY);
             state.mappers += u32::from(mode == OpenAccMode::O_RDWR);

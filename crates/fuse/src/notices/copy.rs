@@ -12,6 +12,7 @@ use sixfold_fs::ops::Phase;
 use sixfold_protocol::reference::Flags;
 use sixfold_protocol::{InodeId, WallTime};
 
+use super::cuts::CutLease;
 use super::gaps::Lag;
 use super::holds::Hold;
 use super::permissions::ToldPermissions;
@@ -47,6 +48,9 @@ pub(crate) struct NodeCopy {
     pub(super) has_barrier: bool,
     /// How many [calls](super::locked_calls) have the inode's lock, and may be waiting for the leader.
     pub(super) locked_calls: u32,
+    /// How many open files have `O_RDWR`. With any, each page-in needs the exclusive lease.
+    pub(super) mappers: u32,
+    pub(super) cut_lease: CutLease,
     /// A page has been served that a cut is about to zero.
     pub(super) has_cut_page: bool,
     /// How many page-ins are waiting for the size, and how many of them hold the exclusive lease.
@@ -104,6 +108,8 @@ impl NodeCopy {
             excess: None,
             has_barrier: false,
             locked_calls: 0,
+            mappers: 0,
+            cut_lease: CutLease::None,
             has_cut_page: false,
             page_ins: 0,
             exclusive_page_ins: 0,

@@ -3,20 +3,33 @@
 //! A cut waits for each locked page, a raise for the cut, the leader for the raise, and a page-in for the leader. A truncation's
 //! [turn](super::turns) breaks that circle, since the file does not grow until its cuts are over.
 //!
-//! Some cuts have no turn, as after a gap or below level 3. None of those begins beside a page-in that has yet to get its bytes.
-//! If one comes to hold up a cut all the same, it is answered without the leader.
+//! Some cuts have no turn, as after a gap or a rival truncation. None of those begins beside a page-in that has yet to get its bytes.
+//! If one comes to hold up a cut all the same, it is answered without the leader. A page that could take a store cannot be, so
+//! its cut begins only under the exclusive lease, which keeps the file from growing.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::INodeNo;
+use futures::future::{Either, select};
 use sixfold_protocol::reference::Flags;
 
 use super::NodeCopy;
 use super::resize::FIT_MAX;
+use super::size::Step;
 use crate::kernel::page_bytes;
 use crate::mount::Mount;
+
+/// The exclusive lease for a cut outside a turn.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum CutLease {
+    None,
+    Sought,
+    /// Or else the set is unable to give it, and so is unlikely to let the file grow.
+    Held,
+}
 
 /// Counts a page-in that has its bytes and waits for the size. One that holds up a cut is dropped in that wait.
 struct Fitting<'a> {
@@ -70,6 +83,34 @@ impl Mount {
         };
         self.until_copy(node, |copy| answer(copy).is_some()).await;
         self.with_copy(node, |copy| answer(copy)?.inspect(|_| copy.has_cut_page = true))?
+    }
+
+    pub(super) async fn cut_under_lease(self: Arc<Self>, node: INodeNo) {
+        let needless = pin!(self.until_copy(node, |copy| !copy.awaits_cut_lease()));
+        if let Either::Left((_hold, _)) = select(pin!(self.hold_lease_for_cut(node)), needless).await {
+            self.change_copy(node, |copy| copy.cut_lease = CutLease::Held);
+            self.until_copy(node, |copy| copy.size.cuts == 0).await;
+        }
+        self.change_copy(node, |copy| copy.cut_lease = CutLease::None);
+    }
+
+    /// Must come before an `open` with `O_RDWR` is answered. The first waits for the cuts that have needed no lease.
+    pub(crate) async fn add_mapper(self: &Arc<Self>, node: INodeNo) {
+        self.until_copy(node, |copy| copy.mappers > 0 || copy.size.cuts == 0).await;
+        self.with_copy(node, |copy| copy.mappers += 1);
+    }
+
+    pub(crate) fn remove_mapper(self: &Arc<Self>, node: INodeNo) {
+        self.change_copy(node, |copy| copy.mappers = copy.mappers.saturating_sub(1));
+    }
+
+    /// Returns once no cut would zero any of this `data`, if others have been shown that the file has grown behind it.
+    pub(crate) async fn until_cut_spares(self: &Arc<Self>, node: INodeNo, offset: u64, data: &[u8]) {
+        let would_zero = |copy: &NodeCopy| {
+            let kept = data.len().min(copy.size.least.saturating_sub(offset) as usize);
+            copy.size.is_cutting() && copy.lags() && data[kept..].iter().any(|byte| *byte != 0)
+        };
+        self.until_copy(node, |copy| !would_zero(copy)).await;
     }
 
     pub(crate) fn is_cutting(&self, node: INodeNo) -> bool {
@@ -155,7 +196,29 @@ impl NodeCopy {
     /// A cut zeroes a cached page in place, also for a pipe that has been given that page. So the pages are dropped first.
     pub(super) fn may_cut(&self) -> bool {
         let has_bytes = self.page_ins > 0 && !self.lacks_cut_page(self.goal());
-        self.recalls == 0 && (has_bytes || !self.is_cut_put_off())
+        self.recalls == 0 && !self.lacks_cut_lease() && (has_bytes || !self.is_cut_put_off())
+    }
+
+    /// A page that lies wholly beyond the new end is answered without a lease.
+    pub(super) fn cut_needs_lease(&self) -> bool {
+        self.mappers > 0 && !self.goal().is_multiple_of(page_bytes()) && !self.heeds_cut_in_turn()
+    }
+
+    fn lacks_cut_lease(&self) -> bool {
+        self.cut_needs_lease() && self.cut_lease != CutLease::Held
+    }
+
+    fn awaits_cut_lease(&self) -> bool {
+        self.lacks_cut_lease() && self.due_step() == Some(Step::Lower)
+    }
+
+    /// Must follow every change. Returns whether the lease must be [sought](Mount::cut_under_lease) from now on.
+    pub(super) fn follow_cut_lease(&mut self) -> bool {
+        let seeks = self.cut_lease == CutLease::None && self.awaits_cut_lease();
+        if seeks {
+            self.cut_lease = CutLease::Sought;
+        }
+        seeks
     }
 
     /// No raise can come until that page-in is answered, which may be waiting for whoever needs the raise.
@@ -164,7 +227,8 @@ impl NodeCopy {
     }
 
     fn is_cut_put_off(&self) -> bool {
-        !self.heeds_cut_in_turn() && self.locked_pages.iter().any(|pages| pages.end > self.goal())
+        let meets_page_in = self.locked_pages.iter().any(|pages| pages.end > self.goal());
+        meets_page_in && !self.heeds_cut_in_turn() && self.cut_lease != CutLease::Held
     }
 
     /// Whether a cut to `size` meets a page-in that needs bytes which the mount does not have.
@@ -173,6 +237,7 @@ impl NodeCopy {
         size < end
             && self.locked_pages.iter().any(|pages| pages.contains(&size))
             && self.exclusive_page_ins == 0
+            && self.cut_lease != CutLease::Held
             && self.bytes_at(end - page_bytes()).is_none()
     }
 
@@ -184,6 +249,7 @@ impl NodeCopy {
             size.is_being_set || size.failures > 0 || self.has_barrier && !self.locked_pages.is_empty();
         let is_put_off = is_locked && !self.is_held()
             || self.is_cut_put_off() && !size.is_lowering()
+            || self.awaits_cut_lease()
             || size.has_given_up();
         self.opens.all == 0
             || size.least >= goal && is_put_off

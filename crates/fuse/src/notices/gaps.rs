@@ -186,8 +186,12 @@ impl NodeCopy {
         lag.shutter.take_if(|_| has_caught_up || self.opens.readers == 0);
     }
 
+    pub(super) fn lags(&self) -> bool {
+        self.lag.shutter.is_some()
+    }
+
     /// Whether a gap keeps this file's readers at the fence.
     pub(super) fn is_fenced_by_gap(&self) -> bool {
-        self.lag.is_after_gap && self.lag.shutter.is_some()
+        self.lag.is_after_gap && self.lags()
     }
 }

@@ -265,7 +265,9 @@ impl Mount {
                 copy.size.least
             } else if !is_leased
                 && copy.goal() > 0
-                && (!copy.locked_pages.is_empty() || is_refresh && copy.opens.readers > 0)
+                && (!copy.locked_pages.is_empty()
+                    || is_refresh && copy.opens.readers > 0
+                    || copy.cut_needs_lease())
             {
                 // After a new size the caller would wait for every locked page. Those of an empty file need no leader.
                 copy.size.most.max(copy.goal())

@@ -49,7 +49,7 @@ impl Mount {
         node: INodeNo,
         work: impl FnOnce(&mut NodeCopy) -> T,
     ) -> Option<T> {
-        let (result, hold, watches_turn, next, waiters) = self.with_copy(node, |copy| {
+        let (result, hold, watches_turn, next, seeks_lease, waiters) = self.with_copy(node, |copy| {
             let result = work(copy);
             copy.follow_lag(self);
             (
@@ -57,6 +57,7 @@ impl Mount {
                 copy.follow_hold(),
                 copy.follow_turn(),
                 copy.begin_step(),
+                copy.follow_cut_lease(),
                 std::mem::take(&mut copy.waiters),
             )
         })?;
@@ -66,6 +67,9 @@ impl Mount {
         }
         if watches_turn {
             self.client.spawn(self.clone().watch_turn(node));
+        }
+        if seeks_lease {
+            self.client.spawn(self.clone().cut_under_lease(node));
         }
         match next {
             Some((Step::AwaitCaller, callers)) => self.client.spawn(self.clone().pass_caller(node, callers)),
@@ -321,18 +325,22 @@ impl NodeCopy {
         self.size.is(self.goal()) || self.size.has_given_up() && self.size.least >= self.goal()
     }
 
+    /// The step that the size calls for, whether or not it is allowed yet.
+    pub(super) fn due_step(&self) -> Option<Step> {
+        self.size.next_step(self.goal(), self.opens.all > 0, self.page_ins > 0)
+    }
+
     fn next_step(&self) -> Option<Step> {
         if self.attrs.kind != Kind::File {
             return None;
         }
-        let step = self.size.next_step(self.goal(), self.opens.all > 0, self.page_ins > 0);
         let is_allowed = |step: &Step| match step {
             Step::AwaitCaller => !self.has_barrier,
             Step::Raise(_) => self.recalls == 0,
             Step::Lower => self.may_cut(),
             Step::Look => true,
         };
-        step.into_iter().chain(self.has_old_ends().then_some(Step::AwaitCaller)).find(is_allowed)
+        self.due_step().into_iter().chain(self.has_old_ends().then_some(Step::AwaitCaller)).find(is_allowed)
     }
 
     /// Whether a notice has left a write or a truncation at an earlier size [in doubt](super::intentions).

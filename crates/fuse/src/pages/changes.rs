@@ -326,6 +326,20 @@ impl Mount {
         if self.await_return(pages, is_clear).await { Ok(()) } else { Err(Errno::EINTR.into()) }
     }
 
+    /// The same for a cut that neither a turn nor the lease has kept the file from outgrowing.
+    pub(super) async fn keep_clear_of_cut(
+        self: &Arc<Self>,
+        node: INodeNo,
+        offset: u64,
+        data: &[u8],
+    ) -> Result<()> {
+        let overdue = pin!(async { self.client.sleep(EDIT_RETURNS_WITHIN).await });
+        match select(pin!(self.until_cut_spares(node, offset, data)), overdue).await {
+            Either::Left(_) => Ok(()),
+            Either::Right(_) => Err(Errno::EINTR.into()),
+        }
+    }
+
     /// Gives false if the edit seems to be waiting for the caller.
     async fn await_return(&self, pages: &Pages, is_ready: impl Fn(&State) -> bool) -> bool {
         if !pages.look(&is_ready) {

@@ -89,6 +89,18 @@ impl Mount {
         Ok(self.hold_or_take(&self.pages_or_new(node)?, Holder::Call).await?)
     }
 
+    /// Keeps the file from growing. Gives nothing if the set cannot grant the lease.
+    pub(crate) async fn hold_lease_for_cut(self: &Arc<Self>, node: INodeNo) -> Option<impl Send + use<>> {
+        let pages = self.pages(node)?;
+        // A page-in that has the lease may be waiting for this cut.
+        if pages.look(|state| state.holds > 0)
+            && let Some(hold) = pages.hold(Holder::Call)
+        {
+            return Some(hold);
+        }
+        self.hold_or_take(&pages, Holder::Call).await.ok()
+    }
+
     /// For shared memory that its programs never sync, and that they rebuild when they find the byte at `seal` zero.
     /// Any loss of the node's stores then zeroes it. This must come before a program is told that it has the lock.
     pub(crate) async fn seal_pages(self: &Arc<Self>, node: INodeNo, seal: u64) -> Result<()> {

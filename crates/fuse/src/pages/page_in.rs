@@ -174,6 +174,7 @@ impl Mount {
             self.end_outage(inode);
             self.meter.note(|usage| usage.read_bytes += data.len() as u64);
             self.keep_clear_of_hole(pages, asked.start, &data).await?;
+            self.keep_clear_of_cut(node, asked.start, &data).await?;
             pages.until(|state| state.sweeps == 0).await;
             let is_current = |state: &State| {
                 let is_covered = matches!(lease, Lease::Exclusive(_))

@@ -286,6 +286,16 @@ impl SimKernel {
         Ok(old)
     }
 
+    /// A load that reads its page three times before it gives up (`filemap_fault`).
+    pub(super) async fn fault(&self, offset: u64) -> Result<u8> {
+        for _ in 0..2 {
+            if let Ok(byte) = self.touch(offset, |byte| byte).await {
+                return Ok(byte);
+            }
+        }
+        self.touch(offset, |byte| byte).await
+    }
+
     /// Writes the stores back and keeps their pages, which it zeroes beyond the size (`iomap_writeback_handle_eof`).
     pub(super) async fn msync(&self) -> Result<()> {
         for (start, slot) in self.pages_of(0..self.size()) {

@@ -33,10 +33,7 @@ where
                         edit(machine.clone()).await?;
                     } else {
                         kernel.map().await;
-                        // A fault reads its page a second time before it gives up (`filemap_fault`).
-                        if kernel.touch(0, |byte| byte).await.is_err() {
-                            kernel.touch(0, |byte| byte).await?;
-                        }
+                        kernel.fault(0).await?;
                     }
                     kernel.wake().await;
                 }
@@ -48,7 +45,13 @@ where
         is_over.store(true, Ordering::Relaxed);
         studio.on(1, async move |machine| write_at(&machine, offset, 7).await);
         studio.stage.pause(paused.host, false);
-        let resumed_at = studio.stage.now();
+        let (resumed_at, kernel) = (studio.stage.now(), paused.kernel.clone());
+        let first_load = studio.stage.start(paused.host, async move {
+            while kernel.has_pages() {
+                kernel.wake().await;
+            }
+            kernel.fault(offset).await
+        });
         for thread in threads {
             succeed(studio.stage.finish(thread));
         }
@@ -58,6 +61,7 @@ where
         let mut contents = studio.contents().to_vec();
         let loaded = studio.on(0, async move |it| it.kernel.touch(offset, |byte| byte).await);
         assert_eq!(loaded, *contents.get(offset as usize).unwrap_or(&0), "the page lacks a write");
+        assert!(succeed(studio.stage.finish(first_load)) >= loaded, "the first load has missed a write");
         studio.on(0, async |it| it.kernel.open(libc::O_RDWR).await);
         studio.on(0, async |it| it.kernel.touch(0, |_| 1).await.and(it.kernel.msync().await));
         contents[0] = 1;

@@ -261,7 +261,6 @@ fn a_mapping_has_a_write_that_has_raced_with_a_truncation() {
 }
 
 #[test]
-#[ignore = "known issue: raise-behind-cut"]
 fn so_it_has_if_the_truncation_took_no_turn() {
     write_beside_a_truncation(false, |has_size, _| assert!(has_size, "a load would fail"));
 }

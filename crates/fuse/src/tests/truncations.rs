@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use sixfold_fs::ops::TurnId;
+use sixfold_fs::ops::{SetAttrs, TurnId};
 use sixfold_fs::{Error, HardWait, Locking};
 
 use super::{Machine, READ_ONLY_CREDENTIAL, ROUNDS, Studio, on_seeds, resize, succeed, write_at};
@@ -330,4 +330,69 @@ fn nor_does_it_if_the_truncation_took_no_turn() {
 #[ignore = "known issue: append-lands-in-a-hole"]
 fn nor_does_it_if_that_truncation_had_another_leader() {
     append_beside_a_cut_and_an_extension(false, Locking::PerOp);
+}
+
+/// In each round, the machines with these `flags` play their `parts` at about one time, beside a last machine that keeps
+/// mapping the file afresh. A part gets that machine too.
+fn beside_a_mapper<F>(flags: &[i32], part: impl Fn(Machine, Machine) -> F + Copy + Send + Sync + 'static)
+where
+    F: Future<Output = Result<()>> + Send + 'static,
+{
+    on_seeds(|seed| {
+        let mut studio = Studio::new(seed, 3001, &[flags, &[libc::O_RDWR]].concat());
+        let mapper = studio.machines[flags.len()].clone();
+        for _ in 0..ROUNDS / 2 {
+            studio.on(0, async |machine| write_at(&machine, 3000, 1).await);
+            studio.everywhere(2, |machine, thread| {
+                let mapper = mapper.clone();
+                async move {
+                    dawdle(&machine).await;
+                    if thread == 0 {
+                        return part(machine, mapper).await;
+                    }
+                    for _ in (0..4).filter(|_| machine.index == mapper.index) {
+                        machine.kernel.map().await;
+                        machine.kernel.fault(0).await?;
+                        dawdle(&machine).await;
+                    }
+                    Ok(())
+                }
+            });
+        }
+    });
+}
+
+/// The mapper's kernel takes no smaller size during its own truncation or `chmod`, and so cuts after the other's turn.
+#[test]
+fn a_mapping_has_a_write_that_follows_rival_changes() {
+    beside_a_mapper(&[libc::O_WRONLY; 2], async |machine, mapper| {
+        let kernel = &machine.kernel;
+        match machine.index {
+            0 => kernel.set_attrs(resize(100)).await,
+            1 => {
+                for offset in 3000..3004 {
+                    write_at(&machine, offset, 1).await?;
+                    let loaded = mapper.kernel.size();
+                    assert!(loaded >= kernel.stat().await?, "a load would fail");
+                    dawdle(&machine).await;
+                }
+                Ok(())
+            }
+            _ if kernel.below(2) == 0 => kernel.set_attrs(resize(200)).await,
+            _ => kernel.set_attrs(SetAttrs { mode: Some(0o666), ..SetAttrs::default() }).await,
+        }
+    });
+}
+
+/// The first machine keeps its lease while it has stores and a truncation is unanswered, so the mapper's cut cannot end.
+#[test]
+fn a_mapping_has_an_extension_by_a_machine_that_has_stores() {
+    beside_a_mapper(&[libc::O_RDWR], async |Machine { index, kernel, .. }, mapper| {
+        for size in [100, 3001].repeat(4).into_iter().filter(|_| index == 0) {
+            kernel.touch(0, |byte| !byte).await?;
+            kernel.set_attrs(resize(size)).await?;
+            assert!(mapper.kernel.size() >= size, "a load would fail");
+        }
+        Ok(())
+    });
 }

@@ -8,7 +8,6 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::Deserialize;
 use sixfold_protocol::metadata::{self, AdvisoryLockId, Metadata};
-use sixfold_protocol::reference::Flags;
 use sixfold_protocol::wire::{self, Malformed};
 use sixfold_protocol::{ClientId, InodeId, Instant, OpId, STRIPE, WallTime};
 
@@ -35,7 +34,7 @@ pub struct InodeState {
     pub file_locks: u32,
     /// How many of those have [lapsed](LockRecord::lapsed_at), if any have.
     pub lapsed_locks: Option<u32>,
-    /// How many exclusive file locks have been granted, from level 3 on.
+    /// How many exclusive file locks have been granted.
     pub exclusive_grants: u64,
     /// Who has the exclusive page lease, which is among those records.
     pub page_holder: Option<PageHolder>,
@@ -183,14 +182,6 @@ impl InodeState {
 pub struct Extender {
     /// The client.
     pub client: ClientId,
-    /// Those calls have taken the size to a new [bound](Flags::BOUND).
-    pub has_passed_bound: bool,
-}
-
-impl Extender {
-    pub(crate) fn concerns(self) -> Flags {
-        if self.has_passed_bound { Flags::SIZE | Flags::BOUND } else { Flags::SIZE }
-    }
 }
 
 /// An inode passes through these once, in order.

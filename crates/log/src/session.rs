@@ -32,7 +32,8 @@ use sixfold_protocol::level::{Level, Stage};
 use sixfold_protocol::message::{Participation, Space};
 use sixfold_protocol::timing::{CLIENT_PAUSE_MIN, CUT_OFF_AFTER, surely_within};
 use sixfold_protocol::{
-    BootId, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, SetId, Ticket, WRITE_QUORUM, unless_planted,
+    BootId, ClientId, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, SetId, Ticket, WRITE_QUORUM,
+    unless_planted,
 };
 
 pub(crate) use self::credits::Class;
@@ -275,13 +276,17 @@ impl Sessions {
         (0..self.sessions.len() as u16).map(ServerId)
     }
 
+    pub(crate) fn client(&self) -> ClientId {
+        self.config.id
+    }
+
     pub(crate) fn note_stage(&mut self, stage: Stage) {
         self.config.stage = stage;
     }
 
     /// The level that says what this client may send and store.
     pub(crate) fn level(&self) -> Level {
-        let newest = self.config.levels.newest;
+        let newest = self.config.release.level;
         sixfold_protocol::unless_planted!(
             self.config.stage.level.min(newest),
             "upgrade-write-at-the-releases-level",

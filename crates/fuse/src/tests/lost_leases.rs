@@ -47,9 +47,8 @@ where
         studio.stage.pause(paused.host, false);
         let (resumed_at, kernel) = (studio.stage.now(), paused.kernel.clone());
         let first_load = studio.stage.start(paused.host, async move {
-            while kernel.has_pages() {
-                kernel.wake().await;
-            }
+            // A simulated mount has no keeper to drop its pages.
+            kernel.map().await;
             kernel.fault(offset).await
         });
         for thread in threads {

@@ -13,6 +13,7 @@ mod lease;
 mod loans;
 mod mappings;
 mod page_in;
+mod room;
 mod saving;
 mod sweep;
 mod write_back;
@@ -90,6 +91,7 @@ struct State {
     /// Where the file ended in a page that was served. The kernel has filled that page up with zeroes.
     tail: Option<u64>,
     ahead: Option<page_in::Ahead>,
+    room: room::Room,
     sweeps: u32,
     /// Counts the events after which a read that is under way may be out of date.
     epoch: u64,

@@ -31,7 +31,7 @@ impl Client {
 
     /// Fails unless five servers of a set have room for their shares of `bytes`. The space of a file that has just been
     /// removed takes a while to come back, so this waits for as long as that could help.
-    async fn await_room(&self, set: SetId, bytes: u64) -> Result<()> {
+    pub async fn await_room(&self, set: SetId, bytes: u64) -> Result<()> {
         let (share, began) = (bytes.div_ceil(DATA_FRAGMENTS as u64), self.now());
         loop {
             let mut answers =

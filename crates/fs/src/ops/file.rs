@@ -174,11 +174,17 @@ impl Operation for Write {
     }
 
     fn apply(&self, inode: &mut View) -> Step<u64> {
+        self.apply_within(inode, Growth::Data)
+    }
+}
+
+impl Write {
+    pub(super) fn apply_within(&self, inode: &mut View, room: Growth) -> Step<u64> {
         let attrs = inode.file()?;
         let start = self.offset.unwrap_or(attrs.size);
         let end = checked_size(start.saturating_add(self.data.len() as u64))?;
         if !self.data.is_empty() {
-            inode.check_room(Growth::Data)?;
+            inode.check_room(room)?;
             let mode = if self.drop_set_id { inode.permission()?.mode_after_write()? } else { attrs.mode };
             let touched = stripes_of(start..end);
             // Both are asked for before either is awaited, so that they share a round trip.

@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::Deserialize;
-use sixfold_log::{Data, Object, Properties, Stop};
+use sixfold_log::{Data, Growth, Object, Properties, Stop};
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::{FAILED_ATTEMPTS_MAX, INTENT_PATIENCE, OUTAGE_GRACE};
@@ -316,6 +316,9 @@ impl Operation for WriteBack {
     fn apply(&self, inode: &mut View) -> Step<()> {
         let length = inode.file()?.size.saturating_sub(self.offset).min(self.data.len() as u64);
         let data = self.data.slice(..length as usize);
-        Write { offset: Some(self.offset), data, drop_set_id: false }.apply(inode).map(drop)
+        // These stores have been accepted, and a refusal would lose them.
+        Write { offset: Some(self.offset), data, drop_set_id: false }
+            .apply_within(inode, Growth::Slight)
+            .map(drop)
     }
 }

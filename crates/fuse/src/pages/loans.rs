@@ -152,14 +152,18 @@ impl Mount {
         while is_full()
             && let Some((pages, bytes)) = self.move_hand()
         {
-            // A sweep must run to its end, even if the page-in gives up.
-            let (this, (report, swept)) = (self.clone(), oneshot::channel());
-            self.client.spawn(async move {
-                this.sweep(&pages, bytes).await;
-                _ = report.send(());
-            });
-            _ = swept.await;
+            self.sweep_apart(pages, bytes).await;
         }
+    }
+
+    /// A sweep must run to its end, even if the page-in that waits for it gives up.
+    pub(super) async fn sweep_apart(self: &Arc<Self>, pages: Arc<Pages>, bytes: Range<u64>) {
+        let (this, (report, swept)) = (self.clone(), oneshot::channel());
+        self.client.spawn(async move {
+            this.sweep(&pages, bytes).await;
+            _ = report.send(());
+        });
+        _ = swept.await;
     }
 
     /// Gives what it has passed.

@@ -15,6 +15,7 @@ use sixfold_protocol::timing::OUTAGE_GRACE;
 use sixfold_protocol::{IO_BYTES_MAX, InodeId};
 
 use super::lease::{Hold, Holder};
+use super::room::blank_bytes;
 use super::{Pages, State};
 use crate::failure::Result;
 use crate::kernel::page_bytes;
@@ -144,6 +145,7 @@ impl Mount {
     async fn serve(self: &Arc<Self>, pages: &Arc<Pages>, asked: &Range<u64>) -> Result<Bytes> {
         let Pages { inode, node, .. } = **pages;
         let (mut tries, mut misfits, mut was_unsure, mut lull) = (0, 0, false, None);
+        let mut has_room = false;
         // The kernel does without what it cannot read ahead, and asks again for the one page that it needs.
         let may_fail = asked.end - asked.start > page_bytes();
         if may_fail && self.client.is_out_of_reach(inode.set()) {
@@ -167,6 +169,12 @@ impl Mount {
                     continue;
                 }
             };
+            if !has_room && self.lacks_room(pages, &data) {
+                drop(lease);
+                Box::pin(self.find_room(pages, asked, !may_fail)).await?;
+                has_room = true;
+                continue;
+            }
             if lease.needs_lull(tries) {
                 lull.get_or_insert_with(|| Lull(&self.client, inode));
             }
@@ -311,6 +319,9 @@ impl Mount {
             }
             state.served.insert(asked.clone());
             state.served_at = now;
+            if state.mappers > 0 {
+                state.room.blank_bytes += blank_bytes(data);
+            }
             shared.and_then(|shared| state.shared.replace(shared))
         }));
     }

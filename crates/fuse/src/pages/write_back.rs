@@ -54,6 +54,7 @@ impl Mount {
     pub(crate) async fn write_back(self: Arc<Self>, to: Position, data: Bytes) -> Result<u32> {
         let (pages, page) = (self.pages_or_new(to.node)?, page_bytes() as usize);
         pages.check_alive()?;
+        self.note_write_back(&pages);
         let (number, is_first) = pages.update(|state| {
             let each = data.chunks(page).map(|page| data.slice_ref(page));
             state.unsaved.extend((to.offset..).step_by(page).zip(each));

@@ -22,8 +22,8 @@ const STUCK_FROM: Timeout = Timeout::new(150, 2);
 pub enum Growth {
     /// New data, or a new object.
     Data,
-    /// Something small that programs need in order to get on with other sets, or to clean up. It may use a part of the
-    /// servers' reserve.
+    /// Something small that programs need in order to get on with other sets, or to clean up, or stores that a mapping
+    /// has taken. It may use a part of the servers' reserve.
     Slight,
 }
 

@@ -4,6 +4,10 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::process::Command;
 
+use memmap2::MmapMut;
+
+use crate::posix::edits::store;
+use crate::posix::programs::Sqlite;
 use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, noise};
 
 const PIECE: usize = 1 << 19;
@@ -83,6 +87,55 @@ fn only_live_data_fills_the_disks() {
 #[test]
 fn status_calls_a_full_set_full() {
     let cluster = cluster_on_small_disks();
-    assert!((0..1000).any(|piece| write_piece(&cluster, piece).is_err()));
+    fill(&cluster);
     cluster.tool("status").failed_with(&["set 0: full", "delete some files"]);
+}
+
+fn fill(cluster: &Cluster) {
+    assert!((0..1000).any(|piece| write_piece(cluster, piece).is_err()));
+}
+
+/// A new file of so many bytes, which are all a hole.
+fn map_hole(cluster: &Cluster, name: &str, bytes: u64) -> MmapMut {
+    let file = File::options().read(true).write(true).create_new(true).open(cluster.path(0, name)).unwrap();
+    file.set_len(bytes).unwrap();
+    // SAFETY: any bytes will do, and the file never shrinks.
+    unsafe { MmapMut::map_mut(&file) }.unwrap()
+}
+
+/// Stores into page after page until a fault fails. Each store before that must be saved.
+fn assert_stores_end_with_the_room(cluster: &Cluster, mut pages: MmapMut) {
+    let stored = pages.chunks_mut(4096).position(|page| store(&mut page[0]).is_err());
+    let stored = stored.expect("no store was refused");
+    drop(pages);
+    let saved = fs::read(cluster.path(1, "mapped")).unwrap();
+    assert_eq!(saved.chunks(4096).position(|page| page[0] == 0), Some(stored), "a store is lost");
+}
+
+#[test]
+fn a_full_set_refuses_a_store_that_it_could_not_save() {
+    let cluster = cluster_on_small_disks();
+    let pages = map_hole(&cluster, "mapped", 32 << 20);
+    fill(&cluster);
+    assert_stores_end_with_the_room(&cluster, pages);
+}
+
+#[test]
+fn so_does_one_that_the_stores_have_filled() {
+    let cluster = cluster_on_small_disks();
+    assert_stores_end_with_the_room(&cluster, map_hole(&cluster, "mapped", 300 << 20));
+}
+
+/// Each of SQLite's readers stores into the index of its log.
+#[test]
+fn loads_and_sqlites_reads_go_on_in_a_full_set() {
+    let cluster = cluster_on_small_disks();
+    let pages = map_hole(&cluster, "mapped", 16 << 20);
+    let mut users = [0, 1].map(|mount| Sqlite::open_in(&cluster.path(mount, "")));
+    users[0].run("pragma journal_mode = wal; create table takes (number); insert into takes values (7);");
+    fill(&cluster);
+    assert!(pages.iter().all(|byte| *byte == 0));
+    for user in [1, 0, 1, 0] {
+        assert_eq!(users[user].run("select * from takes;"), "7");
+    }
 }

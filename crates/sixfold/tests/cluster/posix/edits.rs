@@ -44,10 +44,10 @@ fn once_seen<T>(file: &File, edit: impl FnOnce() + Send, then: impl FnOnce() -> 
 }
 
 /// The kernel makes this store, and gives an error where a program would get `SIGBUS`.
-fn store(pages: &mut MmapMut) -> io::Result<()> {
+pub(crate) fn store(byte: &mut u8) -> io::Result<()> {
     let (mut from, mut into) = io::pipe()?;
     into.write_all(b"s")?;
-    from.read_exact(&mut pages[AT..=AT])
+    from.read_exact(std::slice::from_mut(byte))
 }
 
 fn assert_stored(file: &File, pages: &MmapMut) {
@@ -98,7 +98,7 @@ fn store_first_into_holes() -> usize {
         let file = open_named(&cluster, 0, &round.to_string());
         file.write_all_at(&[b'o'; PAGE], 0).unwrap();
         let mut pages = map_untouched(&file);
-        let stored = once_seen(&file, || punch_unless_refused(&file, length), || store(&mut pages));
+        let stored = once_seen(&file, || punch_unless_refused(&file, length), || store(&mut pages[AT]));
         stored.map(|()| assert_stored(&file, &pages)).is_err()
     };
     [PAGE, 100].repeat(ROUNDS).into_iter().enumerate().filter(fails).count()

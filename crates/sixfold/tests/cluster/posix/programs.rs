@@ -84,14 +84,14 @@ fn sqlite_written_from_several_mounts_at_once_stays_whole() {
 }
 
 /// A `sqlite3` that keeps its connection to `db` from one statement to the next.
-pub(super) struct Sqlite(Child, BufReader<ChildStdout>);
+pub(crate) struct Sqlite(Child, BufReader<ChildStdout>);
 
 impl Sqlite {
     fn open(cluster: &Cluster, mount: usize) -> Self {
         Self::open_in(&cluster.path(mount, ""))
     }
 
-    pub(super) fn open_in(dir: &Path) -> Self {
+    pub(crate) fn open_in(dir: &Path) -> Self {
         Self::open_with(dir, None)
     }
 
@@ -105,7 +105,7 @@ impl Sqlite {
     }
 
     /// Gives what the statements print, errors too.
-    pub(super) fn run(&mut self, statements: &str) -> String {
+    pub(crate) fn run(&mut self, statements: &str) -> String {
         writeln!(self.0.stdin.as_ref().unwrap(), "{statements}\n.print done").unwrap();
         let lines = self.1.by_ref().lines().map(Result::unwrap);
         Vec::from_iter(lines.take_while(|line| line != "done")).join("\n")

@@ -1,0 +1,89 @@
+//! Keeps a mapping from taking more stores than its set has room for.
+//!
+//! Write-backs may use a part of the servers' reserve, and a fault in a hole fails on a full set. But a page-in does not say
+//! whether it is for a store, and loads must go on. So a node gets only so many pages of zeroes before a sweep shows whether
+//! it stores, and only one that does is refused.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use sixfold_fs::ops::Seek;
+use sixfold_fs::{Error, LogError};
+
+use super::Pages;
+use super::sweep::END;
+use crate::kernel::page_bytes;
+use crate::mount::Mount;
+
+/// With fewer, an access to several pages might never have them all.
+const BLANK_BYTES_MIN: u64 = 1 << 20;
+
+#[derive(Default)]
+pub(super) struct Room {
+    /// The pages of zeroes that could take a store, and have been served since the last sweep for room.
+    pub(super) blank_bytes: u64,
+    /// The set was full at the last write-back.
+    has_stored_when_full: bool,
+}
+
+pub(super) fn blank_bytes(data: &[u8]) -> u64 {
+    data.chunks(page_bytes() as usize).filter(|page| page.iter().all(|byte| *byte == 0)).count() as u64
+        * page_bytes()
+}
+
+impl Mount {
+    /// Whether a page-in of `data` must first [find room](Self::find_room).
+    pub(super) fn lacks_room(&self, pages: &Pages, data: &[u8]) -> bool {
+        pages.look(|state| state.mappers > 0)
+            && (self.has_too_many_blanks(pages) || self.stores_when_full(pages))
+            && blank_bytes(data) > 0
+    }
+
+    /// Fails if these pages have a hole, and a store there would not fit. A page-in that `may_wait` allows for room to come back.
+    pub(super) async fn find_room(
+        self: &Arc<Self>,
+        pages: &Arc<Pages>,
+        asked: &Range<u64>,
+        may_wait: bool,
+    ) -> sixfold_fs::Result<()> {
+        if self.has_too_many_blanks(pages) {
+            self.sweep_apart(pages.clone(), 0..END).await;
+            pages.update(|state| state.room.blank_bytes = 0);
+        }
+        if !self.stores_when_full(pages) || !self.has_hole(pages, asked).await {
+            Ok(())
+        } else if may_wait {
+            self.client.await_room(pages.inode.set(), page_bytes()).await
+        } else {
+            Err(Error::Log(LogError::Full(pages.inode.set())))
+        }
+    }
+
+    /// Once the set is full, the pages that have been served already must take no more stores unasked.
+    pub(super) fn note_write_back(&self, pages: &Pages) {
+        let is_full = self.client.is_full(pages.inode.set());
+        pages.update(|state| {
+            let was_full = std::mem::replace(&mut state.room.has_stored_when_full, is_full);
+            state.is_recalled |= is_full && !was_full && state.exclusive.is_some();
+        });
+    }
+
+    /// Each server takes a quarter of the bytes, so one node may use a quarter of what is left.
+    fn has_too_many_blanks(&self, pages: &Pages) -> bool {
+        let blank_bytes = pages.look(|state| state.room.blank_bytes);
+        blank_bytes >= BLANK_BYTES_MIN
+            && self.client.room(pages.inode.set()).is_some_and(|space| blank_bytes >= space.spare_bytes)
+    }
+
+    fn stores_when_full(&self, pages: &Pages) -> bool {
+        pages.look(|state| state.room.has_stored_when_full) && self.client.is_full(pages.inode.set())
+    }
+
+    /// Any error is left for the read to meet.
+    async fn has_hole(&self, pages: &Pages, bytes: &Range<u64>) -> bool {
+        let seek = Seek { from: bytes.start, wants_data: false, unsaved: 0..0 };
+        let Ok(hole) = self.client.apply(pages.inode, seek).await else { return false };
+        hole.start < bytes.end
+            && self.client.stat(pages.inode).await.is_ok_and(|attrs| hole.start < attrs.size)
+    }
+}

@@ -12,3 +12,5 @@
 and so make the cut, but only one's return was awaited before the raise. Now only that one is given it. The same script then found none in 1,340 rounds. `a_mapping_has_a_tail_that_is_cut_and_written_again_beside_unlinks` failed in one of three runs without the holds.
 
 **Tests.** `a_mapping_has_a_write_that_has_raced_with_a_truncation` and `appends_and_mappings_are_right_beside_a_truncation`. Both were seen to fail without the fix.
+
+**Later.** Such a cut now [takes the exclusive lease](../../decisions/cuts-under-the-lease.md).

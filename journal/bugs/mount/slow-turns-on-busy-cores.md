@@ -17,3 +17,11 @@ None helped. On busier cores, the code before the holds took 1.0 and 1.8 s, and 
 **Not tried.** A write could keep the lease until it has returned, as a truncation does. That adds a barrier, and such barriers have closed circles.
 
 **Tests.** The three that have failed so keep their limits, as tests of the known issue. Two of their loads also run with a limit of 5 s, which only a circle of waits reaches.
+
+**A long write.** `a_long_write_gets_its_turn_beside_stores_on_other_machines` once broke its 3 s on a crowded machine. We could not repeat that: on two cores beside six spinning processes, its slowest call took 1.0 s. Two more cures made it worse, in one run each on two cores.
+
+| | Calls in 40 s | The slowest |
+|---|---|---|
+| Nothing | 9,167 | 0.65 s |
+| A recalled lease stays for up to 0.1 s while writes keep coming | 9,348 | 2.05 s |
+| No read ahead while the lease changes hands, so that a write meets fewer locked pages | 7,108 | 1.03 s |

@@ -47,7 +47,10 @@ pub enum Error {
     NothingAhead,
     #[error("inode {0} has been deleted")]
     Gone(InodeId),
-    #[error("the file lock on inode {0} has been lost, and its holder has yet to unlock or close that file")]
+    #[error(
+        "the file lock on inode {0} has been lost, or another mount on this machine cannot vouch for it, and its holder has yet \
+         to unlock or close that file"
+    )]
     FileLockLost(InodeId),
     #[error("the file or this client would have too many file locks")]
     TooManyFileLocks,

@@ -1,11 +1,11 @@
 //! Finds the processes that keep a mount [fenced](sixfold_fs::Client::fenced), and names or kills them.
 //!
 //! The kernel reports when this mount's own locks are let go, so safety does not rest on what is found about those.
-//! Nothing reports it of an earlier mount's locks. For these, the fence stays until nobody can have the files open.
+//! Nothing reports it of a dead mount's locks. For these, the fence stays until nobody can have the files open.
 
+mod fate;
 mod holders;
 mod list;
-mod neighbours;
 
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -16,11 +16,11 @@ use sixfold_protocol::InodeId;
 use sixfold_protocol::activity::LostLock;
 use sixfold_protocol::hash::HashMap;
 
+pub(crate) use self::fate::{Fate, PAGES};
 use self::holders::{Evidence, Holder, Origin, Sought};
 pub(crate) use self::holders::{HAS_LOST_LOCK, LockedFile};
 pub(crate) use self::list::LockList;
 use self::list::Predecessor;
-pub(crate) use self::neighbours::DeadNeighbours;
 use crate::mount::Mount;
 use crate::ops::FileLocks;
 
@@ -35,8 +35,11 @@ pub(crate) struct Warden {
     mount: Arc<Mount>,
     locks: Arc<FileLocks>,
     list: Arc<LockList>,
+    fate: Arc<Fate>,
     kills: bool,
     predecessors: Vec<Predecessor>,
+    /// The mounts that have died beside this one, and whose locked files are still open.
+    dead_neighbours: Vec<Predecessor>,
     /// The processes that the last look has found.
     named: Vec<u32>,
     /// Those that have been killed, and may not have closed their files yet. `/proc` no longer shows those.
@@ -49,16 +52,18 @@ impl Warden {
         mount: Arc<Mount>,
         locks: Arc<FileLocks>,
         list: Arc<LockList>,
+        fate: Arc<Fate>,
         kills: bool,
     ) -> io::Result<impl Future<Output = ()>> {
         let (client, predecessors) = (mount.client.clone(), list.predecessors()?);
-        neighbours::watch(Arc::downgrade(&mount), Arc::downgrade(&list))?;
         let mut warden = Self {
             mount: mount.clone(),
             locks,
             list,
+            fate: fate.clone(),
             kills,
             predecessors,
+            dead_neighbours: Vec::new(),
             named: Vec::new(),
             dying: Vec::new(),
         };
@@ -71,6 +76,9 @@ impl Warden {
                 client.renew_file_locks();
                 if !client.may_start_changes() {
                     mount.stop_stores();
+                }
+                if !fate.dead_slots().is_empty() {
+                    _ = alarm.try_send(());
                 }
                 let now = Instant::now();
                 if client.are_file_locks_sure()
@@ -85,7 +93,7 @@ impl Warden {
     }
 
     fn run(mut self, alarms: &mpsc::Receiver<()>) {
-        while !(self.named.is_empty() && self.dying.is_empty() && self.predecessors.is_empty())
+        while !(self.named.is_empty() && self.dying.is_empty() && self.earlier_mounts().next().is_none())
             || alarms.recv().is_ok()
         {
             let began = Instant::now();
@@ -99,14 +107,38 @@ impl Warden {
         }
     }
 
+    fn earlier_mounts(&self) -> impl Iterator<Item = &Predecessor> {
+        let is_known = |old: &&Predecessor| self.predecessors.iter().any(|it| it.is_same_as(old));
+        self.predecessors.iter().chain(self.dead_neighbours.iter().filter(move |old| !is_known(old)))
+    }
+
+    /// Drops the mounts of whose locks no process has any.
+    fn keep_held(&self, mut mounts: Vec<Predecessor>) -> Vec<Predecessor> {
+        mounts
+            .extract_if(.., |old| !self.list.is_held(old, &self.named))
+            .for_each(|old| self.list.dismiss(&old));
+        mounts
+    }
+
+    /// Frees all the machine's mounts from each dead one whose locks have been let go.
+    fn bury_neighbours(&mut self) {
+        self.dead_neighbours.clear();
+        for slot in self.fate.dead_slots() {
+            let Ok(held) = self.list.left_in(slot.number).map(|lists| self.keep_held(lists)) else {
+                continue;
+            };
+            if held.is_empty() {
+                self.fate.clear(&slot);
+            }
+            self.dead_neighbours.extend(held);
+        }
+    }
+
     /// Tells the client whether any process still has a lock of an earlier mount.
     fn look_for_heirs(&mut self) {
-        let is_over = |old: &mut Predecessor| {
-            !(self.list.has_live_locks(old) || self.list.sought(old).has_holder(&self.named))
-        };
-        for old in self.predecessors.extract_if(.., is_over) {
-            self.list.dismiss(&old);
-        }
+        self.bury_neighbours();
+        let predecessors = std::mem::take(&mut self.predecessors);
+        self.predecessors = self.keep_held(predecessors);
         let mut inherited = self.predecessors.iter().flat_map(|old| self.list.sought(old).files);
         self.mount.client.inherit_lost_file_lock(inherited.next().map(|(_, file)| file.inode));
     }
@@ -137,7 +169,7 @@ impl Warden {
         }
         let sees_any = found.iter().any(|holder| holder.evidence != Evidence::Hidden);
         found.retain(|it| it.evidence == best[&it.inode] && (it.evidence != Evidence::Hidden) == sees_any);
-        for old in &self.predecessors {
+        for old in self.earlier_mounts() {
             found.extend(self.list.sought(old).holders(processes));
         }
         found
@@ -154,7 +186,7 @@ impl Warden {
                 Evidence::InSocket => {
                     "has files waiting in a socket; end it, or whatever still uses the earlier mount"
                 }
-                Evidence::StillLocked => "must close that file on the earlier mount",
+                Evidence::OnAnotherMount => "must close that file on the earlier mount, or be ended",
                 _ => "must close that file, or be ended",
             };
             tracing::error!(%inode, "the mount is cut off by the file lock on {path:?}: process {pid} ({command:?}) {cure}");
@@ -192,19 +224,25 @@ impl Mount {
         let mut began = None;
         while !self.client.are_file_locks_sure() {
             let began = *began.get_or_insert_with(|| self.client.now());
+            // A wait for a neighbour takes seconds.
+            if !may_store && !self.client.are_neighbours_sure() && self.has_stayed(inode).await? {
+                break;
+            }
             let confirmed = self.client.confirm_read().await;
             let Err(Error::FileLockLost(_)) = confirmed else { return confirmed };
-            let stood_at = self.locks_stood_at.lock().filter(|_| !may_store);
-            if let Some(stood_at) = stood_at {
-                let ctime = self.client.stat(inode).await?.ctime;
-                if self.nodes.lock().has_stayed(inode, ctime, stood_at) {
-                    break;
-                }
+            if !may_store && self.has_stayed(inode).await? {
+                break;
             }
             if self.client.now() - began >= patience {
                 return confirmed;
             }
         }
         Ok(())
+    }
+
+    async fn has_stayed(&self, inode: InodeId) -> sixfold_fs::Result<bool> {
+        let Some(stood_at) = *self.locks_stood_at.lock() else { return Ok(false) };
+        let ctime = self.client.stat(inode).await?.ctime;
+        Ok(self.nodes.lock().has_stayed(inode, ctime, stood_at))
     }
 }

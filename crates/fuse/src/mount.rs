@@ -37,7 +37,6 @@ pub(crate) struct Mount {
     pub(crate) squashes_root: bool,
     /// When every file lock was last seen to stand.
     pub(crate) locks_stood_at: Mutex<Option<Instant>>,
-    pub(crate) dead_neighbours: crate::lost_locks::DeadNeighbours,
     /// Present if calls wait through any outage.
     pub(crate) hard: OnceLock<Arc<HardRequests>>,
 
@@ -101,7 +100,6 @@ impl Mount {
             will,
             squashes_root,
             locks_stood_at: Mutex::default(),
-            dead_neighbours: Default::default(),
             hard: OnceLock::new(),
         })
     }

@@ -78,12 +78,17 @@ pub(crate) struct Args {
     /// Changes nothing, since every mount lets all users in.
     #[arg(long, hide = true)]
     allow_other: bool,
-    /// Kill the processes that hold on to a lost file lock. Until they let go, every call on the mount fails.
+    /// Kill the processes that hold on to a lost file lock. Until they let go, every call on this machine's mounts fails.
     // Gains a mount that works again within two seconds of finding a loss. Off because such a process may be an editor
     // with unsaved work. Turn it on for machines that nobody attends, such as render nodes. See
     // journal/decisions/lost-lock-is-a-crash.md.
     #[arg(long)]
     kill_on_lost_lock: bool,
+    /// Act as a machine of its own: share lost file locks only with the mounts that have this name too.
+    // Gains that one computer can play several, as `sixfold dev` has it do. Off because a program that has lost its lock could
+    // then write on through a mount with another name. Turn it on only if no program uses both. See journal/decisions/one-fate.md.
+    #[arg(long, value_name = "NAME", env = "SIXFOLD_MACHINE", value_parser = parse_machine)]
+    machine: Option<String>,
     /// Vouch that this virtual machine is never paused, or that its clock goes on meanwhile.
     // Gains a round trip for each request, in a virtual machine whose servers run elsewhere. Off because a guest whose
     // clock has stood still would answer from leases that have run out. Turn it on where the hypervisor keeps the clock
@@ -116,6 +121,14 @@ pub(crate) struct Args {
     /// The directory to mount on.
     #[arg(value_name = "MOUNT")]
     at: PathBuf,
+}
+
+/// The name becomes a part of files' names.
+fn parse_machine(name: &str) -> Result<String> {
+    let is_plain =
+        name.len() <= 32 && name.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_".contains(&it));
+    ensure!(is_plain, "a machine's name has up to 32 letters, digits, dashes and underscores");
+    Ok(name.into())
 }
 
 enum End {
@@ -168,6 +181,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         set_id: args.allow_suid,
         devices: args.allow_dev,
         kill_on_lost_lock: args.kill_on_lost_lock,
+        machine: args.machine.clone().unwrap_or_default(),
         is_backup: args.opened_backup,
         hard: args.hard,
     };

@@ -27,7 +27,7 @@ use crate::inode::{FileLock, FileLockOwner};
 use crate::ops::{Output, Request, TestFileLock};
 use crate::{Client, Conflict, Error, Result};
 
-const FOR_EVER: Instant = Instant(u64::MAX);
+pub(super) const FOR_EVER: Instant = Instant(u64::MAX);
 /// A read waits this long for a lost lock to be let go. The kernel reports a last `close` only after it has returned.
 const CLOSE_REPORTED_WITHIN: Duration = Duration::from_millis(100);
 /// The same for an earlier client's lock, whose end takes a search to notice.
@@ -47,11 +47,15 @@ pub(super) struct Looks {
 }
 
 /// While this lives, an owner's locks are in doubt.
-pub(super) struct Stop<'a>(&'a LockState);
+pub(super) struct Stop<'a> {
+    state: &'a LockState,
+    /// The neighbours have known of it since then.
+    pub(super) since: Instant,
+}
 
 impl Drop for Stop<'_> {
     fn drop(&mut self) {
-        self.0.belief.lock().stops -= 1;
+        self.state.belief.lock().stops -= 1;
     }
 }
 
@@ -86,9 +90,10 @@ impl Client {
         }
     }
 
-    /// Whether every file lock of this client's is known to stand at this moment. It is cheap to ask.
+    /// Whether every file lock of this client's and its neighbours' is known to stand at this moment. It is cheap to ask.
     pub fn are_file_locks_sure(&self) -> bool {
         self.file_locks().inherited.lock().is_none()
+            && self.are_neighbours_sure()
             && if self.is_read_only() {
                 !self.has_file_locks_in_use()
             } else {
@@ -98,7 +103,9 @@ impl Client {
 
     /// Whether they also cannot lapse within the time that a change may take to start.
     pub fn may_start_changes(&self) -> bool {
-        self.file_locks().inherited.lock().is_none() && self.sort_locks(Permit::is_in_time).1.is_empty()
+        self.file_locks().inherited.lock().is_none()
+            && self.neighbours_sure_until(Permit::is_in_time).is_ok()
+            && self.sort_locks(Permit::is_in_time).1.is_empty()
     }
 
     /// The locks that may have been lost by now.
@@ -116,7 +123,7 @@ impl Client {
         self.is_read_only() || state.is_unrecorded() || self.now() >= self.sure_until(inode, state)
     }
 
-    /// Must come between a read and its answer. Fails unless all this client's file locks have stood until now.
+    /// Must come between a read and its answer. Fails unless all this machine's file locks have stood until now.
     pub async fn confirm_read(&self) -> Result<()> {
         self.confirm_read_under(|_, _| true).await
     }
@@ -143,7 +150,8 @@ impl Client {
             if !matches!(confirmed, Err(Error::FileLockLost(_)))
                 || self.now() - *first_failed_at.get_or_insert(self.now()) >= patience
             {
-                return confirmed;
+                confirmed?;
+                return self.await_neighbours(|now, until| now < until).await.map(drop);
             }
             self.sleep(RECHECK_AFTER).await;
         }
@@ -238,6 +246,7 @@ impl Client {
     /// Begins to give new serials to the locks that are in doubt, so that they are not left lapsed for others to take. It does
     /// the same for those that few servers still vouch for, or one more restart would put them all in doubt at once.
     pub fn renew_file_locks(&self) {
+        self.review_file_locks();
         let mut due = BTreeMap::<SetId, Vec<_>>::new();
         for (&inode, states) in self.file_locks().states.lock().iter() {
             for state in states.iter().filter(|state| self.is_due(inode, state)) {
@@ -257,6 +266,7 @@ impl Client {
                 // Calls begin at the other end.
                 stream::iter(locks.into_iter().rev()).for_each_concurrent(AT_ONCE, renew).await;
                 client.file_locks().renewing.lock().remove(&set);
+                client.review_file_locks();
             });
         }
     }
@@ -301,9 +311,9 @@ impl Client {
     /// Must come before locks are given up that their program may count on. Returns once no change can start.
     pub(super) async fn stop_changes<'a>(&self, inode: InodeId, state: &'a LockState) -> Stop<'a> {
         state.belief.lock().stops += 1;
-        let stop = Stop(state);
+        self.note_change_of_locks(inode, state);
+        let stop = Stop { state, since: self.now() };
         if state.is_relied_on() {
-            self.note_change_of_locks(inode, state);
             let permits = self.file_locks().permits.lock().clone();
             // The token fences the changes to the locked file.
             let others = permits.iter().filter(|(changed, _)| *changed != inode);
@@ -322,16 +332,17 @@ impl Client {
         self.file_locks().states.lock().values().flatten().any(|state| state.is_relied_on())
     }
 
-    /// Until when this client's locks are sure to stand, apart from those on the file that is to be `changed`.
+    /// Until when this machine's locks are sure to stand, apart from this client's on the file that is to be `changed`.
     pub async fn confirm_locks(&self, changed: InodeId) -> Result<Instant> {
         loop {
             if let Some(locked) = *self.file_locks().inherited.lock() {
                 return Err(Error::FileLockLost(locked));
             }
+            let neighbours_sure_until = self.await_neighbours(Permit::is_in_time).await?;
             let (sure_until, mut doubtful) = self.sort_locks(Permit::is_in_time);
             doubtful.retain(|(inode, _)| *inode != changed);
             if doubtful.is_empty() {
-                return Ok(sure_until);
+                return Ok(sure_until.min(neighbours_sure_until));
             }
             // Other locks may come into doubt meanwhile.
             for some in doubtful.chunks(AT_ONCE) {
@@ -411,7 +422,20 @@ impl Client {
     pub(super) fn note_change_of_locks(&self, inode: InodeId, state: &LockState) {
         let (until, earliest) =
             (self.sure_until(inode, state), &mut *self.file_locks().all_sure_until.lock());
-        *earliest = until.min(*earliest);
+        if until < *earliest {
+            *earliest = until;
+            self.publish(inode, until);
+        }
+    }
+
+    /// Tells the neighbours of what has made the locks surer: pongs, renewals and unlocks.
+    pub(super) fn review_file_locks(&self) {
+        let (mut earliest, all) = (self.file_locks().all_sure_until.lock(), self.file_locks().states.lock());
+        let each = all.iter().flat_map(|(&inode, states)| states.iter().map(move |state| (inode, state)));
+        let weakest = each.map(|(inode, state)| (self.sure_until(inode, state), inode)).min();
+        let (until, inode) = weakest.unwrap_or((FOR_EVER, InodeId::ROOT));
+        *earliest = until;
+        self.publish(inode, until);
     }
 
     /// Until when an owner's locks cannot have lapsed.
@@ -435,7 +459,9 @@ impl Client {
 impl FileLocks {
     /// Whether a change that begins now may be one that a program makes under a lock.
     pub(crate) fn may_be_relied_on(&self) -> bool {
-        !self.states.lock().is_empty() || self.inherited.lock().is_some()
+        !self.states.lock().is_empty()
+            || self.inherited.lock().is_some()
+            || self.neighbours.get().is_some_and(|it| it.weakest_lock().is_some())
     }
 
     /// The change counts as under way for as long as the result lives.

@@ -19,9 +19,7 @@ use crate::mount_point::{Device, control_file, device_of};
 /// An `ioctl` that succeeds only on an open file through which a lost lock was taken. `/proc` does not tell.
 pub(crate) const HAS_LOST_LOCK: u32 = libc::_IO(b'6' as u32, 1) as u32;
 
-/// Fields of `/proc/PID/stat`, numbered as in proc(5).
-const PARENT: usize = 4;
-const GROUP: usize = 5;
+/// A field of `/proc/PID/stat`, numbered as in proc(5).
 const STARTED_AT: usize = 22;
 
 #[derive(Clone, Copy)]
@@ -30,8 +28,6 @@ pub(crate) struct LockedFile {
     pub(crate) node: INodeNo,
     pub(crate) user: u32,
     pub(crate) taker: u32,
-    /// The taker's process group, or 0.
-    pub(crate) group: u32,
     /// Otherwise the taker's children share its open file, but not its lock.
     pub(crate) is_flock: bool,
     pub(crate) opening: Opening,
@@ -52,11 +48,12 @@ impl LockedFile {
 
 /// The mount through which files were locked.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Origin {
+pub(super) enum Origin<'a> {
     This,
     /// An earlier one that still serves its open files.
     Detached,
-    Dead,
+    /// It was of the volume with this name in the table of mounts.
+    Dead(&'a str),
 }
 
 /// Why a process counts as a holder, from the weakest reason to the strongest.
@@ -64,10 +61,10 @@ pub(super) enum Origin {
 pub(super) enum Evidence {
     /// It runs as the lock's user and may have the file, but its files cannot be seen.
     Hidden,
-    /// It belongs to the taker's job, and descriptors wait in one of its sockets. Nothing shows of which files they are.
+    /// It can reach the volume, and descriptors wait in one of its sockets. Nothing shows of which files they are.
     InSocket,
-    /// It has the file through a mount that has not lost the lock yet.
-    StillLocked,
+    /// It has the file through another mount, which does not say whose the lock is.
+    OnAnotherMount,
     Mapped,
     Open,
     /// It has the very open file through which the lock was taken.
@@ -85,7 +82,7 @@ pub(super) struct Holder {
 
 impl Holder {
     pub(super) fn may_be_killed(&self) -> bool {
-        self.evidence > Evidence::StillLocked
+        self.evidence > Evidence::OnAnotherMount
     }
 
     pub(super) fn has_exited(&self) -> bool {
@@ -99,8 +96,8 @@ impl Holder {
     }
 }
 
-pub(super) struct Sought {
-    origin: Origin,
+pub(super) struct Sought<'a> {
+    origin: Origin<'a>,
     device: Device,
     /// By each number under which `/proc` may show the file.
     pub(super) files: HashMap<u64, LockedFile>,
@@ -108,8 +105,12 @@ pub(super) struct Sought {
     all: HashMap<InodeId, Vec<LockedFile>>,
 }
 
-impl Sought {
-    pub(super) fn new(origin: Origin, device: Device, files: impl IntoIterator<Item = LockedFile>) -> Self {
+impl<'a> Sought<'a> {
+    pub(super) fn new(
+        origin: Origin<'a>,
+        device: Device,
+        files: impl IntoIterator<Item = LockedFile>,
+    ) -> Self {
         let mut sought = Self { origin, device, files: HashMap::default(), all: HashMap::default() };
         for file in files {
             sought.files.extend([(file.inode.0, file), (file.node.0, file)]);
@@ -138,12 +139,12 @@ impl Sought {
         known.iter().chain(&first).any(holds) || processes().iter().filter(is_suspect).any(holds)
     }
 
-    pub(super) fn is_taker(&self, pid: u32) -> bool {
-        self.all.values().flatten().any(|file| file.is_taker_or_opener(pid))
+    pub(super) fn is_void(&self) -> bool {
+        self.files.is_empty() || self.is_dead() && has_ended(self.device)
     }
 
-    fn is_void(&self) -> bool {
-        self.files.is_empty() || self.origin == Origin::Dead && has_ended(self.device)
+    fn is_dead(&self) -> bool {
+        matches!(self.origin, Origin::Dead(_))
     }
 
     fn holder(&self, pid: u32) -> Option<Holder> {
@@ -186,17 +187,16 @@ impl Sought {
         let mut best = self.mapped_in(thread, &text_of(format!("/proc/{thread}/maps"))?);
         for descriptor in numbers_in(format!("/proc/{thread}/fd"))? {
             let Ok(info) = text_of(format!("/proc/{thread}/fdinfo/{descriptor}")) else { continue };
-            if self.origin == Origin::Dead && field(&info, "scm_fds:").is_some_and(|count| count != "0") {
-                let group = stat_field(pid, GROUP).filter(|group| *group != 0);
-                let is_its =
-                    |file: &&LockedFile| group == Some(file.group.into()) || file.is_taker_or_opener(pid);
-                best =
-                    best.max(self.files.values().find(is_its).map(|file| (Evidence::InSocket, file.inode)));
+            if let Origin::Dead(source) = self.origin
+                && field(&info, "scm_fds:").is_some_and(|count| count != "0")
+            {
+                let sees_volume = text_of(format!("/proc/{thread}/mounts"))?.contains(source);
+                let file = self.files.values().find(|file| sees_volume || file.is_taker_or_opener(pid));
+                best = best.max(file.map(|file| (Evidence::InSocket, file.inode)));
             }
             let Some(file) = self.opened_as(thread, pid, descriptor, &info) else { continue };
             let evidence = match self.origin {
-                Origin::Detached => Evidence::StillLocked,
-                Origin::Dead => Evidence::Open,
+                Origin::Detached | Origin::Dead(_) => Evidence::OnAnotherMount,
                 Origin::This if !file.is_flock && file.taker == pid => Evidence::Took,
                 Origin::This => match process.and_then(|process| has_lost_lock(process, descriptor)) {
                     Some(true) => Evidence::Shares,
@@ -221,7 +221,7 @@ impl Sought {
         let is_it = flags & libc::O_PATH == 0
             && self.all[&file.inode].iter().any(is_like_a_locked_one)
             && device_of(CWD, &link) == Ok(self.device);
-        (is_it && (self.origin != Origin::Dead || may_be_dead(&link))).then_some(file)
+        (is_it && (!self.is_dead() || may_be_dead(&link))).then_some(file)
     }
 
     fn mapped_in(&self, thread: u32, maps: &str) -> Option<(Evidence, InodeId)> {
@@ -233,9 +233,9 @@ impl Sought {
             let (start, end) = addresses.split_once('-')?;
             let [start, end] = [start, end].map(|address| address.trim_start_matches('0'));
             let link = format!("/proc/{thread}/map_files/{start}-{end}");
-            (self.origin != Origin::Dead || may_be_dead(&link)).then_some(file)
+            (!self.is_dead() || may_be_dead(&link)).then_some(file)
         })?;
-        let evidence = if self.origin == Origin::Detached { Evidence::StillLocked } else { Evidence::Mapped };
+        let evidence = if self.origin == Origin::This { Evidence::Mapped } else { Evidence::OnAnotherMount };
         Some((evidence, file.inode))
     }
 }
@@ -271,11 +271,6 @@ fn has_lost_lock(process: &OwnedFd, descriptor: u32) -> Option<bool> {
 /// Every process but the mount's own.
 pub(super) fn processes() -> Vec<u32> {
     numbers_in("/proc").into_iter().flatten().filter(|&pid| pid != std::process::id()).collect()
-}
-
-/// A thread, and then its ancestors.
-pub(super) fn lineage(thread: u32) -> impl Iterator<Item = u32> {
-    iter::successors(Some(thread), |&child| Some(stat_field(child, PARENT)? as u32).filter(|pid| *pid != 0))
 }
 
 pub(super) fn command_of(pid: u32) -> String {

@@ -475,9 +475,7 @@ impl FileLocks {
 
     fn note_owner(&self, &SetLock { inode, node, handle, owner, pid, user, .. }: &SetLock) -> LockedFile {
         let opening = self.mount.handles.opening(handle);
-        // SAFETY: the call takes only a number. It gives 0 for a group outside the PID namespace, which `rustix` does not allow for.
-        let group = unsafe { libc::getpgid(pid as i32) }.try_into().unwrap_or(0);
-        let file = LockedFile { inode, node, user, taker: pid, group, is_flock: owner.flock, opening };
+        let file = LockedFile { inode, node, user, taker: pid, is_flock: owner.flock, opening };
         let local = &mut *self.local.lock();
         local.note(inode, owner, handle);
         local.shares.add((inode, owner), file);

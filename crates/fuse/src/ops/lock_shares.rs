@@ -64,7 +64,6 @@ mod tests {
             node: fuser::INodeNo::ROOT,
             user,
             taker: 0,
-            group: 0,
             is_flock: true,
             opening: Default::default(),
         };

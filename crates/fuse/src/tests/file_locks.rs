@@ -23,25 +23,25 @@ fn begin_flock(studio: &mut Studio, index: usize, kind: LockType, wait: Option<R
 }
 
 pub(super) fn set_flock(
-    Machine { mount, handle, .. }: &Machine,
-    (inode, program): (InodeId, u64),
+    machine: &Machine,
+    holder: (InodeId, u64),
     kind: LockType,
     wait: Option<RequestId>,
 ) -> impl Future<Output = Result<()>> + use<> {
-    let (node, locks) = (mount.handles.node(*handle).unwrap(), Arc::new(FileLocks::new(mount.clone(), None)));
-    let (owner, handle) = (locks.owner(LockOwner(program), true), *handle);
-    locks.set(SetLock {
-        inode,
-        node,
-        handle,
-        owner,
-        bytes: WHOLE_FILE,
-        kind,
-        pid: 0,
-        thread: 0,
-        user: 0,
-        wait,
-    })
+    let locks = Arc::new(FileLocks::new(machine.mount.clone(), None));
+    let request = flock_request(machine, &locks, holder, kind, wait);
+    locks.set(request)
+}
+
+pub(super) fn flock_request(
+    Machine { mount, handle, .. }: &Machine,
+    locks: &FileLocks,
+    (inode, program): (InodeId, u64),
+    kind: LockType,
+    wait: Option<RequestId>,
+) -> SetLock {
+    let (node, owner) = (mount.handles.node(*handle).unwrap(), locks.owner(LockOwner(program), true));
+    SetLock { inode, node, handle: *handle, owner, bytes: WHOLE_FILE, kind, pid: 0, thread: 0, user: 0, wait }
 }
 
 #[test]

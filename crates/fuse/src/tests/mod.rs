@@ -5,6 +5,7 @@ mod kernel;
 mod lost_leases;
 mod many_files;
 mod missed_changes;
+mod neighbours;
 mod programs;
 mod sizes;
 mod tears;

@@ -1,11 +1,14 @@
 //! Shared locks that are taken with four servers in reach.
 
 use fuser::LockType::{Read, Unlock, Write};
+use fuser::{LockOwner, RequestId};
 use parking_lot::Mutex;
+use sixfold_fs::inode::FileLock;
 use sixfold_protocol::reference::Flags;
 
-use super::file_locks::{flock, set_flock, try_flock};
+use super::file_locks::{flock, flock_request, set_flock, try_flock};
 use super::*;
+use crate::ops::{FileLocks, WHOLE_FILE};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -201,4 +204,39 @@ fn a_reader_that_only_two_servers_hear_stops_its_changes() {
     studio.stage.pass(7 * SECOND);
     let may_change = studio.on(0, async |machine| Ok(machine.mount.client.may_start_changes()));
     assert!(!may_change, "four servers may have let a writer in");
+}
+
+#[test]
+fn a_question_about_locks_misses_no_silent_reader_after_a_restart() {
+    let mut studio = locked_on_four(0, libc::O_RDONLY);
+    let (file, reader, asker) = (studio.file, studio.machines[0].host, studio.machines[1].clone());
+    studio.stage.cut_off(reader, true);
+    studio.stage.stop_servers(2..6);
+    studio.stage.start_servers(2..6);
+    let locks = Arc::new(FileLocks::new(asker.mount, None));
+    let owner = locks.owner(LockOwner(1), true);
+    let lock = FileLock { owner, bytes: WHOLE_FILE, exclusive: true, pid: 0, serial: 0 };
+    let answer = studio.stage.start(asker.host, locks.test(file, lock));
+    studio.stage.pass(3 * SECOND);
+    studio.stage.cut_off(reader, false);
+    assert_eq!(studio.stage.finish(answer).map_err(|failure| failure.errno()), Err(Errno::ENOLCK));
+    assert!(may_read(&mut studio));
+}
+
+#[test]
+fn a_signal_ends_a_writers_wait_for_readers_that_a_restart_has_forgotten() {
+    let mut studio = Studio::new(0, 0, &[libc::O_RDWR]);
+    studio.stage.pass(8 * SECOND);
+    studio.stage.stop_servers(0..6);
+    studio.stage.start_servers(0..6);
+    studio.on(0, async |machine| write_at(&machine, 0, 1).await);
+    let machine = studio.machines[0].clone();
+    let locks = Arc::new(FileLocks::new(machine.mount.clone(), None));
+    let request = flock_request(&machine, &locks, (studio.file, 1), Write, Some(RequestId(1)));
+    let writer = studio.stage.start(machine.host, locks.clone().set(request));
+    studio.stage.pass(SECOND / 10);
+    locks.interrupt(RequestId(1));
+    studio.stage.pass(SECOND);
+    let outcome = writer.try_recv().expect("the wait goes on");
+    assert_eq!(outcome.map_err(|failure| failure.errno()), Err(Errno::EINTR));
 }

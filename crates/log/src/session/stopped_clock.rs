@@ -25,6 +25,8 @@ pub(super) struct StoppedClock {
     has_foreign_server: bool,
     /// What is added to the machine's clock.
     missed: Duration,
+    /// What that was before the latest stops, and until when a time from before them may seem to lie ahead.
+    missed_before: (Duration, Instant),
     anchors: BTreeMap<ServerId, Anchor>,
     /// The one server that has shown a stop so far, and when it first did.
     claim: Option<(ServerId, Instant)>,
@@ -56,6 +58,11 @@ impl StoppedClock {
     /// A deadline on such a server's clock would be in time, although the permit that it rests on may have run out.
     pub(super) fn is_doubted_by(&self, server: ServerId) -> bool {
         self.claim.is_some_and(|(claimant, _)| claimant == server)
+    }
+
+    fn missed_long_before(&self, now: Instant) -> Duration {
+        let (before, until) = self.missed_before;
+        if now < until { before } else { self.missed }
     }
 
     /// Whether whatever rested on the time before an unnoticed stop has run out anyway.
@@ -113,8 +120,10 @@ impl Sessions {
         }
         let since = anchor.map_or(if is_fresh_start { clock.checked_through } else { now }, |it| it.since);
         clock.anchors.insert(server, Anchor { theirs, lead, since });
+        let missed_before = clock.missed_long_before(now);
         clock.missed += counted;
         if stop > 0 {
+            clock.missed_before = (missed_before, now + counted + OPEN_REF_LEASE);
             // A call's deadline is reckoned from these, and must not be late even if two servers have moved at once.
             for (_, ours) in self.sessions.iter_mut().filter_map(|session| session.clocks.as_mut()) {
                 *ours = *ours + counted;
@@ -130,6 +139,11 @@ impl Sessions {
 
     pub(crate) fn missed_time(&self) -> Duration {
         self.stopped_clock.missed
+    }
+
+    /// See [`Leader::on_own_clock`](crate::Leader::on_own_clock).
+    pub(crate) fn on_own_clock(&self, end: Instant, now: Instant) -> Instant {
+        end + self.stopped_clock.missed_long_before(now)
     }
 
     /// Returns where to wait until every stop before `now` has been made up for, unless there is no need.

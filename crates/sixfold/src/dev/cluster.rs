@@ -242,6 +242,7 @@ impl Cluster {
         }
         node::start_all(clients, |index, command| {
             command.args(["mount", "--locking", &locking, "--volume"]).arg(self.volume_file());
+            command.args(["--machine", &format!("dev-{}", first + index)]);
             command.args(self.metrics_flag(first_place + index));
             command.args(self.hard_file().exists().then_some("--hard"));
             if self.read_only_file().exists() {

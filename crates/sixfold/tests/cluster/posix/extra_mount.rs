@@ -17,15 +17,23 @@ pub(super) struct ExtraMount {
 
 impl ExtraMount {
     pub(super) fn start(cluster: &Cluster, options: &[&str]) -> Self {
+        Self::by(Command::new(PROGRAM), cluster, options)
+    }
+
+    /// The `command` must run the program with the arguments that are added to it.
+    pub(super) fn by(mut command: Command, cluster: &Cluster, options: &[&str]) -> Self {
         let path = cluster.dir.join(format!("extra-{}", fastrand::u32(..)));
         fs::create_dir(&path).unwrap();
-        let mut command = Command::new(PROGRAM);
         command.args(["mount", "--volume"]).arg(cluster.volume_file()).args(options).arg(&path);
         let (process, mut line) = (command.stdout(Stdio::piped()).spawn().unwrap(), String::new());
         let mut mount = Self { path, process };
         BufReader::new(mount.process.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
         assert!(line.starts_with("Mounted"), "the mount has failed");
         mount
+    }
+
+    pub(super) fn kill(mut self) {
+        self.process.kill().unwrap();
     }
 }
 

@@ -25,7 +25,9 @@ use super::unlinked::wait_until_deleted;
 use super::{may_switch_user, open_named, shell, together};
 use crate::support::{Cluster, Node, eventually};
 
-const TRY: FlockOperation = FlockOperation::NonBlockingLockExclusive;
+pub(super) const TRY: FlockOperation = FlockOperation::NonBlockingLockExclusive;
+/// Puts a mount on the machine of a cluster's first.
+pub(super) const BESIDE_MOUNT_0: [&str; 2] = ["--machine", "dev-0"];
 const CHANGES: [&str; 10] = [
     "echo ours >&8",
     "echo ours >> data",
@@ -41,10 +43,10 @@ const CHANGES: [&str; 10] = [
 const LOOKS: [&str; 4] = ["grep --quiet theirs data", "read -n 1 -u 7", "ls > /dev/null", "test -e data"];
 
 /// A shell on mount 0 that runs one line after another.
-struct Script(Child, BufReader<ChildStdout>);
+pub(super) struct Script(Child, BufReader<ChildStdout>);
 
 impl Script {
-    fn start(cluster: &Cluster, launch: &str) -> Self {
+    pub(super) fn start(cluster: &Cluster, launch: &str) -> Self {
         let mut shell = Command::new("bash");
         shell.args(["-c", launch]).current_dir(cluster.path(0, "")).stderr(Stdio::null());
         let mut child = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
@@ -54,7 +56,7 @@ impl Script {
 
     /// A Python program that maps `file` and then runs `setup`. For each line, it stores into the mapping and calls `msync`.
     /// The lines `keep` and `sync` each do only one of the two.
-    fn mapping(cluster: &Cluster, file: &str, setup: &str) -> Self {
+    pub(super) fn mapping(cluster: &Cluster, file: &str, setup: &str) -> Self {
         let program = format!(
             "import ctypes, fcntl, mmap, os, sys
 libc, data = ctypes.CDLL(None), os.open('{file}', os.O_RDWR)
@@ -71,7 +73,7 @@ for line in sys.stdin:
     }
 
     /// A Python program that runs `setup`, and then one line after another.
-    fn python(cluster: &Cluster, setup: &str) -> Self {
+    pub(super) fn python(cluster: &Cluster, setup: &str) -> Self {
         let program = format!(
             "import ctypes, fcntl, mmap, os, sys
 def mapped(name): return mmap.mmap(os.open(name, os.O_RDWR), 0)
@@ -90,7 +92,11 @@ for line in sys.stdin:
         script
     }
 
-    fn succeeds(&mut self, line: &str) -> bool {
+    pub(super) fn id(&self) -> u32 {
+        self.0.id()
+    }
+
+    pub(super) fn succeeds(&mut self, line: &str) -> bool {
         writeln!(self.0.stdin.as_ref().unwrap(), "{line}; echo $?").unwrap();
         let mut status = String::new();
         self.1.read_line(&mut status).unwrap();
@@ -106,7 +112,7 @@ impl Drop for Script {
 }
 
 /// Pauses mount 0 until mount 1 has had each of these locks.
-fn lose(cluster: &Cluster, locks: &[&str], meanwhile: impl FnOnce()) {
+pub(super) fn lose(cluster: &Cluster, locks: &[&str], meanwhile: impl FnOnce()) {
     cluster.pause(Node::Client(0));
     for name in locks {
         eventually("the lock is free", || flock(open_named(cluster, 1, name), TRY).is_ok());
@@ -435,32 +441,42 @@ fn a_mount_that_may_kill_ends_just_the_holders_and_works_again() {
     assert!(third.succeeds("change()") && fourth.succeeds("change()"));
 }
 
-/// Whether a program that has opened a locked file by this `redirection` outlives a successor that may kill.
-fn outlives_a_successor(redirection: &str) -> bool {
+/// A lock's mount dies, and one that may kill follows it. Gives whether that works once the holder has let go, although a stranger has
+/// opened the locked file by this `redirection`.
+fn successor_works_beside_a_stranger(redirection: &str) -> bool {
     let cluster = Cluster::up("--sets 1");
     let mut holder = Script::start(&cluster, "exec 9> lock; flock 9; exec bash");
     assert!(holder.succeeds("true"));
     let mut stranger = Script::start(&cluster, &format!("exec bash {redirection} lock"));
     assert!(stranger.succeeds("true"));
     cluster.kill([Node::Client(0)]);
-    let mut command = Command::new("sh");
-    command.args(["-c", r#"exec "$0" "$@" --kill-on-lost-lock"#]);
-    let mount = BlindMount::under(command, &cluster, "render");
-    eventually("the mount works", || fs::write(mount.0.join("data"), "").is_ok());
-    assert_eq!(holder.0.wait().unwrap().signal(), Some(libc::SIGKILL));
-    thread::sleep(Duration::from_millis(500));
-    stranger.0.try_wait().unwrap().is_none()
+    let mount = ExtraMount::start(&cluster, &[&BESIDE_MOUNT_0[..], &["--kill-on-lost-lock"]].concat());
+    let works = || fs::write(mount.path.join("data"), "").is_ok();
+    assert!(!works(), "the next holder's data is overwritten");
+    assert!(
+        [&mut holder, &mut stranger].map(|it| it.0.try_wait().unwrap()) == [None; 2],
+        "a program is killed"
+    );
+    assert!(holder.succeeds("exec 9>&-"));
+    let has_worked = works();
+    assert!(stranger.succeeds("exec 8>&-") && works());
+    has_worked
 }
 
 #[test]
-fn a_successor_kills_no_program_that_has_opened_a_locked_file_in_another_way() {
-    assert!(!may_switch_user() || outlives_a_successor("8<"), "a stranger is killed");
+fn a_successor_waits_for_no_program_that_has_opened_a_locked_file_in_another_way() {
+    assert!(successor_works_beside_a_stranger("8<"), "a stranger keeps the mount cut off");
 }
 
 #[test]
-#[ignore = "known issue: successor-kills-a-stranger"]
 fn a_successor_kills_no_program_that_has_opened_a_locked_file_in_the_same_way() {
-    assert!(!may_switch_user() || outlives_a_successor("8>"), "a stranger is killed");
+    successor_works_beside_a_stranger("8>");
+}
+
+#[test]
+#[ignore = "known issue: dead-mounts-lock-stops-its-machine"]
+fn a_successor_waits_for_no_program_that_has_opened_a_locked_file_in_the_same_way() {
+    assert!(successor_works_beside_a_stranger("8>"), "a stranger keeps the mount cut off");
 }
 
 #[test]
@@ -855,9 +871,12 @@ fn a_lock_that_is_lost_with_its_mount_stops_a_new_mount_on_any_directory() {
     let mut script = Script::start(&cluster, "exec 9> lock; flock 9; exec bash");
     assert!(script.succeeds("true"));
     let change = |mount: &ExtraMount| format!("echo ours > {:?}", mount.path.join("data"));
-    assert!(script.succeeds(&change(&ExtraMount::start(&cluster, &[]))), "a lock that stands stops a mount");
+    assert!(
+        script.succeeds(&change(&ExtraMount::start(&cluster, &BESIDE_MOUNT_0))),
+        "a lock that stands stops a mount"
+    );
     cluster.kill([Node::Client(0)]);
-    let elsewhere = ExtraMount::start(&cluster, &[]);
+    let elsewhere = ExtraMount::start(&cluster, &BESIDE_MOUNT_0);
     assert!(!script.succeeds(&change(&elsewhere)), "the next holder's data is overwritten");
     assert!(script.succeeds("exec 9>&-"));
     eventually("the mount works", || script.succeeds(&change(&elsewhere)));
@@ -878,36 +897,18 @@ ends, lock = socket.socketpair(), locked('sent'); socket.send_fds(ends[0], [b'.'
 }
 
 #[test]
-#[ignore = "known issue: holder-on-a-running-mount"]
-fn a_lock_that_a_live_mount_has_lost_stops_its_program_on_another_mount() {
+fn a_new_mount_waits_for_a_locked_file_that_is_on_its_way_to_another_job() {
     let cluster = Cluster::up("--sets 1");
-    let mut script = Script::start(&cluster, "exec 9> lock; flock 9; exec bash");
-    assert!(script.succeeds("true"));
-    lose(&cluster, &["lock"], || {});
-    let change = format!("echo ours > {:?}", cluster.path(1, "data"));
-    assert!(!script.succeeds(&change), "the next holder's data is overwritten");
-}
-
-#[test]
-fn a_lock_that_is_lost_with_its_mount_stops_a_helper_on_a_mount_that_was_running() {
-    let cluster = Cluster::up("--sets 1");
-    let mut script = Script::start(&cluster, "exec flock --close lock bash");
-    assert!(script.succeeds("true"));
-    cluster.kill([Node::Client(0)]);
-    eventually("the lock is free", || flock(open_named(&cluster, 1, "lock"), TRY).is_ok());
-    let change = format!("echo ours > {:?}", cluster.path(1, "data"));
-    assert!(!script.succeeds(&change), "the next holder's data is overwritten");
-}
-
-#[test]
-fn a_lock_that_is_lost_with_its_mount_stops_its_program_on_a_mount_that_was_running() {
-    let cluster = Cluster::up("--sets 1");
-    let mut script = Script::start(&cluster, "exec 9> lock; flock 9; exec bash");
-    assert!(script.succeeds("true"));
-    cluster.kill([Node::Client(0)]);
-    eventually("the lock is free", || flock(open_named(&cluster, 1, "lock"), TRY).is_ok());
-    let change = format!("echo ours > {:?}", cluster.path(1, "data"));
-    assert!(!script.succeeds(&change), "the next holder's data is overwritten");
+    let address = format!("\\0{}", cluster.dir.display());
+    let bind = "import socket; os.setpgid(0, 0); end = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)";
+    let mut receiver = Script::python(&cluster, &format!("{bind}; end.bind('{address}')"));
+    let send = format!("{bind}; end.connect('{address}'); socket.send_fds(end, [b'.'], [locked('sent')])");
+    drop(Script::python(&cluster, &send));
+    cluster.crash_and_remount(0);
+    let change = format!("open({:?}, 'w').close()", cluster.path(0, "data"));
+    assert!(!receiver.succeeds(&change), "the next holder's data is overwritten");
+    assert!(receiver.succeeds("end.close()"));
+    eventually("the mount works", || receiver.succeeds(&change));
 }
 
 /// Each list names a file that a program has mapped on a live mount.

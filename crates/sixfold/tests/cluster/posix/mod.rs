@@ -32,6 +32,7 @@ mod mapped_mutexes;
 mod mappings;
 mod mixed_load;
 mod moves;
+mod neighbours;
 mod notices;
 mod other_sets;
 mod outages;

@@ -8,7 +8,7 @@ use sixfold_protocol::reference::Flags;
 use crate::inode::{Attrs, InodeState};
 use crate::ops::StatSettled;
 use crate::retries::Retries;
-use crate::{Client, Result};
+use crate::{Client, HardWait, LogError, Result};
 
 /// While this lives, what concerns its flags comes up in [`Client::notices`].
 pub struct Reference {
@@ -100,6 +100,9 @@ impl Client {
                 return Ok(is_unopposed.then_some(held));
             }
             drop(held);
+            if HardWait::is_over() {
+                return Err(LogError::Interrupted { inode, down: self.down(inode.set()) }.into());
+            }
             // This waits for the servers, or fails as any call in an outage does.
             self.apply(inode, StatSettled).await?;
             retries.next(self, inode).await?;

@@ -141,6 +141,11 @@ impl Client {
         self.own_file_lock(inode, self.lock_state(inode, is_in_the_way)?.owner, bytes)
     }
 
+    /// Whether another client has one on any byte of a file.
+    pub async fn have_others_unrecorded_locks(&self, inode: InodeId) -> Result<bool> {
+        Ok(self.try_claim(inode, Flags::EXCLUDES, || ()).await?.is_none())
+    }
+
     /// Whether this client has any unrecorded lock on a file.
     pub fn has_unrecorded_locks(&self, inode: InodeId) -> bool {
         self.file_locks().has_unrecorded() && self.lock_state(inode, LockState::is_unrecorded).is_some()

@@ -176,7 +176,7 @@ impl FileLocks {
     async fn gain(&self, request: SetLock, interrupt: Interrupt) -> Result<()> {
         let for_servers =
             if self.mount.hard.get().is_some() { HardWait::default() } else { HardWait::soft() };
-        let given_up = pin!(self.lose_patience(request.inode, interrupt.clone()));
+        let given_up = pin!(self.lose_patience(request.inode, interrupt.clone(), &for_servers));
         let change = for_servers.clone().around(Box::pin(self.change(request, Some(interrupt))));
         match select(change, given_up).await {
             Either::Left((result, _)) => result,
@@ -191,8 +191,9 @@ impl FileLocks {
     }
 
     /// Waits for a signal, and then for as long as the call may still succeed soon. On Linux no signal fails a call for a free lock.
-    async fn lose_patience(&self, inode: InodeId, interrupt: Interrupt) {
+    async fn lose_patience(&self, inode: InodeId, interrupt: Interrupt, for_servers: &HardWait) {
         _ = interrupt.await;
+        for_servers.interrupt_in_outage();
         let until = self.client.now() + OUTAGE_GRACE;
         while self.client.is_writable(inode.set()) && self.client.now() < until {
             self.client.sleep(GIVE_UP_AFTER).await;

@@ -6,7 +6,6 @@ use fuser::Errno;
 use sixfold_fs::inode::FileLock;
 use sixfold_fs::{Conflict, Error, LogError};
 use sixfold_protocol::InodeId;
-use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::HELD_UP;
 
 use crate::failure::Result;
@@ -78,7 +77,7 @@ impl Mount {
         if let Some(own) = self.client.unrecorded_conflict(inode, lock).filter(|_| may_meet) {
             return Ok(Some(own));
         }
-        let is_shared = may_meet && self.client.announce(inode, Flags::SHARES).await;
+        let is_shared = may_meet && self.client.have_others_unrecorded_locks(inode).await?;
         match self.client.test_file_lock(inode, lock.clone()).await? {
             None if is_shared => Err(Errno::ENOLCK.into()),
             found => Ok(found),

@@ -111,14 +111,16 @@ fn a_lock_is_given_up_only_once_no_change_of_a_neighbours_can_start() {
     let mut studio = locked_beside_a_neighbour(0);
     let (file, holder) = (studio.file, studio.machines[0].clone());
     studio.stage.cut_off_from(holder.host, 0..2, true);
+    studio.stage.pass(2 * SECOND);
     let owner = FileLocks::new(holder.mount.clone(), None).owner(LockOwner(1), true);
     let (client, lock) = (
         holder.mount.client.clone(),
         FileLock { owner, bytes: WHOLE_FILE, exclusive: true, pid: 0, serial: 0 },
     );
     let slow = HardWait::default().around(Box::pin(async move { client.try_file_lock(file, lock).await }));
-    studio.stage.start(holder.host, slow);
-    studio.stage.pass(SECOND / 10);
+    let slow = studio.stage.start(holder.host, slow);
+    studio.stage.pass(SECOND);
+    assert!(slow.try_recv().is_err(), "the call has not waited");
     studio.stage.start(holder.host, set_flock(&holder, (file, 1), Unlock, None));
     let (began, next) = (studio.stage.now(), flock(&mut studio, 2, Write));
     let (neighbour, mut allowed_at) = (studio.machines[1].mount.client.clone(), began);

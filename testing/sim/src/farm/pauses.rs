@@ -307,6 +307,29 @@ fn a_machine_whose_clocks_stood_still_sees_what_was_written_meanwhile() {
     }
 }
 
+/// That client may be paused still, and so have had no chance to take its word back.
+#[test]
+fn a_time_that_another_client_has_published_runs_out_while_their_machines_clock_stands_still() {
+    let mut farm = Farm::new(0);
+    let (file, guest) = (farm.make_file(), farm.mount());
+    farm.client(guest).doubt_clock();
+    let look = async move |client: Client| {
+        OptionFuture::from(client.check_clock()).await;
+        client.stat(file).await
+    };
+    farm.call(guest, look);
+    farm.pass(2 * SECOND);
+    let publish = |client: &Client| client.on_machine_clock(client.now() + SILENT_CLIENT_MAX);
+    let (client, published) = (farm.client(guest).clone(), publish(&farm.client(guest)));
+    farm.world.pause(guest);
+    farm.pass(10 * SECOND);
+    farm.world.thaw(guest);
+    farm.call(guest, look);
+    assert!(client.on_own_clock(published) < client.now(), "a lock that has lapsed passes for sure");
+    farm.pass(OPEN_REF_LEASE + SECOND);
+    assert_eq!(client.on_own_clock(publish(&client)), client.now() + SILENT_CLIENT_MAX);
+}
+
 /// The home goes on before it hears from its peers again.
 #[test]
 #[ignore = "known issue: server-with-a-stopped-clock"]

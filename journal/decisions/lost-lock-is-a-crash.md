@@ -2,6 +2,8 @@
 
 Status: current.
 
+[One fate](one-fate.md) has since widened the fence to all of a machine's mounts.
+
 ## The problem
 
 A fencing token protects the locked file, but most locks guard other files. At 1bebff9 the mount read `/proc` to guess which processes

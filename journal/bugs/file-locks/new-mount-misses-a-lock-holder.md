@@ -20,7 +20,7 @@ That is no guess, but it misses helpers, and stores into mappings. While a dead 
 It also refuses the descendants of a lock's taker or opener, while that one has the file open, as under `flock --close`. A process that has the lock again frees its own descendants.
 That costs each change a walk up its caller's ancestors, and stops a child that never counted on the lock. `a_lock_that_is_lost_with_its_mount_stops_a_helper_on_a_mount_that_was_running` was expected to fail until then.
 
-**What stays** is the known issue `holder-on-a-running-mount`.
+**What stayed** was the known issue `holder-on-a-running-mount`, until [a machine's mounts shared one fate](../../decisions/one-fate.md).
 
 | Tried or weighed | Why not |
 |---|---|

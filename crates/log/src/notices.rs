@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use futures::channel::{mpsc, oneshot};
-use sixfold_protocol::level::Level;
 use sixfold_protocol::message::InodeRequest;
 use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::reference::{Flags, NOTICE_QUORUM, Notice, Notified};
@@ -18,7 +17,7 @@ const HEARD_MAX: usize = 4;
 /// What the holder of a reference is told about its inode.
 #[derive(Clone, Debug, PartialEq)]
 pub enum News<Value = Metadata> {
-    /// Another client has changed the inode. Nobody is shown that until this has been heeded, so the holder
+    /// Another client has changed the inode, or any has extended it. Nobody is shown that until this has been heeded, so the holder
     /// must not wait for any call on the inode meanwhile. But if the servers have given up on the holder, this comes **late,**
     /// and newer changes bring no news.
     Changed {
@@ -120,7 +119,11 @@ impl Notices {
         (now, vouched_until): (Instant, Instant),
     ) {
         let (id, mut unreferenced) = (OpId { client: sender, counter: serial }, Heard::default());
-        let (heard, concerns) = (heard.unwrap_or(&mut unreferenced), change.concerns);
+        let (heard, mut concerns) = (heard.unwrap_or(&mut unreferenced), change.concerns);
+        if value.is_some() && change.author == Some(sessions.client()) {
+            // An author has dropped the pages that it changes, and keeps the others.
+            concerns -= Flags::PAGES;
+        }
         let due = (value.is_some() || concerns.intersects(Flags::COPIES)).then_some(vouched_until);
         let heard_at = (value.is_none() && concerns.intersects(Flags::OF_ENTRIES)).then_some(now);
         let unheeded = Unheeded { inode, concerns, heard_at, due, owed: Vec::new(), asked: 0 };
@@ -222,7 +225,6 @@ impl Notices {
 
     /// Tells the servers which announcements the user is slow to heed. If it has let one run out, it gets no time for that inode's next.
     fn ask_for_time(&mut self, sessions: &mut Sessions, now: Instant) -> Option<Instant> {
-        (sessions.level() >= Level::THIRD).then_some(())?;
         let mut stuck = Vec::new();
         for unheeded in self.unheeded.values_mut() {
             let Unheeded { inode, heard_at: Some(heard_at), .. } = *unheeded else { continue };

@@ -186,9 +186,7 @@ impl Notices {
     fn deadline(&self, cx: &Context, link: LinkId, pending: &Pending, vouched_until: Instant) -> Instant {
         let (vouch, sent_at) = (cx.sessions.vouch(link), pending.sent_at);
         let outdated = cx.sessions.references.flags(link, pending.inode) & pending.change.concerns;
-        let times = [(Flags::PAGES, SWEEP_TIME), (Flags::COPIES, vouch.sweep_time)];
-        let needed = times.into_iter().filter(|(flags, _)| outdated.intersects(*flags));
-        let sweep_time = needed.map(|(_, time)| time).max().unwrap_or_default();
+        let sweep_time = if outdated.intersects(Flags::PAGES) { SWEEP_TIME } else { Duration::ZERO };
         let deadline = unless_planted!(
             vouch.until.min(vouched_until.max(sent_at + NOTICE_PATIENCE)) + sweep_time,
             "notice-give-up-while-vouching",
@@ -236,8 +234,10 @@ impl Notices {
 
 /// The sessions that a change concerns.
 fn others(cx: &Context, inode: InodeId, change: Change) -> impl Iterator<Item = LinkId> {
-    let holders = cx.sessions.references.holders(inode, change.concerns);
-    holders.filter(move |&link| Some(cx.sessions.client(link)) != change.author)
+    let must_hear = move |&(link, flags): &(LinkId, Flags)| {
+        Some(cx.sessions.client(link)) != change.author || (flags & change.concerns).contains(Flags::GROWTH)
+    };
+    cx.sessions.references.of(inode, change.concerns).filter(must_hear).map(|(link, _)| link)
 }
 
 fn is_read_only(cx: &Context, link: LinkId) -> bool {

@@ -178,16 +178,17 @@ impl FileLocks {
             if self.mount.hard.get().is_some() { HardWait::default() } else { HardWait::soft() };
         let given_up = pin!(self.lose_patience(request.inode, interrupt.clone(), &for_servers));
         let change = for_servers.clone().around(Box::pin(self.change(request, Some(interrupt))));
-        match select(change, given_up).await {
-            Either::Left((result, _)) => result,
+        let (result, is_given_up) = match select(change, given_up).await {
+            Either::Left((result, _)) => (result, for_servers.has_given_up()),
             Either::Right(((), change)) => {
                 for_servers.kill();
-                change.await.map_err(|failure| match failure.cluster_error() {
-                    Some(Error::Log(_)) => Errno::EINTR.into(),
-                    _ => failure,
-                })
+                (change.await, true)
             }
-        }
+        };
+        result.map_err(|failure| match failure.cluster_error() {
+            Some(Error::Log(_)) if is_given_up => Errno::EINTR.into(),
+            _ => failure,
+        })
     }
 
     /// Waits for a signal, and then for as long as the call may still succeed soon. On Linux no signal fails a call for a free lock.

@@ -3,11 +3,10 @@
 use fuser::LockOwner;
 use fuser::LockType::{Unlock, Write};
 use parking_lot::Mutex;
-use sixfold_fs::inode::FileLock;
 use sixfold_fs::{Error, HardWait, Neighbours, WeakestLock};
 use sixfold_protocol::timing::FORWARD_OVER_AFTER;
 
-use super::file_locks::{flock, set_flock, try_flock};
+use super::file_locks::{set_flock, try_flock};
 use super::*;
 use crate::ops::{FileLocks, WHOLE_FILE};
 
@@ -110,26 +109,24 @@ fn no_change_lands_after_a_silent_neighbours_lock_has_gone_to_another_machine() 
 fn a_lock_is_given_up_only_once_no_change_of_a_neighbours_can_start() {
     let mut studio = locked_beside_a_neighbour(0);
     let (file, holder) = (studio.file, studio.machines[0].clone());
-    studio.stage.cut_off_from(holder.host, 0..2, true);
+    studio.stage.stop_servers(0..2);
     studio.stage.pass(2 * SECOND);
+    let [client, neighbour] = [0, 1].map(|index| studio.machines[index].mount.client.clone());
     let owner = FileLocks::new(holder.mount.clone(), None).owner(LockOwner(1), true);
-    let (client, lock) = (
-        holder.mount.client.clone(),
-        FileLock { owner, bytes: WHOLE_FILE, exclusive: true, pid: 0, serial: 0 },
-    );
-    let slow = HardWait::default().around(Box::pin(async move { client.try_file_lock(file, lock).await }));
-    let slow = studio.stage.start(holder.host, slow);
+    let lock = client.own_file_lock(file, owner, &WHOLE_FILE).unwrap();
+    let (serial, caller) = (lock.serial, client.clone());
+    let slow = Box::pin(async move { caller.try_file_lock(file, lock).await });
+    studio.stage.start(holder.host, HardWait::default().around(slow));
     studio.stage.pass(SECOND);
-    assert!(slow.try_recv().is_err(), "the call has not waited");
     studio.stage.start(holder.host, set_flock(&holder, (file, 1), Unlock, None));
-    let (began, next) = (studio.stage.now(), flock(&mut studio, 2, Write));
-    let (neighbour, mut allowed_at) = (studio.machines[1].mount.client.clone(), began);
-    while next.try_recv().is_err() {
+    let (began, mut allowed_at) = (studio.stage.now(), None);
+    while !client.with_held_locks(|held| held.has_dropped(serial)) {
         if neighbour.may_start_changes() {
-            allowed_at = studio.stage.now();
+            allowed_at = Some(studio.stage.now());
         }
         studio.stage.pass(SECOND / 100);
-        assert!(studio.stage.now() - began < 10 * SECOND, "the lock is kept");
+        assert!(studio.stage.now() - began < 7 * SECOND, "the lock is kept");
     }
-    assert!(studio.stage.now() - allowed_at > FORWARD_OVER_AFTER, "a change can start under the next holder");
+    let margin = studio.stage.now() - allowed_at.unwrap();
+    assert!(margin > FORWARD_OVER_AFTER, "a change can start under the next holder");
 }

@@ -34,6 +34,7 @@ A client that writes one thing at a time leaves one row in each store. Beyond 1,
 ## What stays
 
 The counts that servers remember in memory stay as they were, with their limit of 16,384 clients. They now matter only to a mount that has read newer bytes and written none.
+Since then, such a mount also [borrows receipts](borrowed-receipts.md).
 
 Receipts are never deleted, since no store can know that a sleeping mount is dead. Each is one small row, and a server reads its peers' rows once at each start.
 A writer could at first [forge another client's receipt](../bugs/restores/forged-receipts.md).

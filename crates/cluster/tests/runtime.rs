@@ -395,6 +395,7 @@ fn a_request_beyond_the_callers_principal_never_reaches_the_server() {
             name,
             read_only: false,
             release: Default::default(),
+            borrowed: Vec::new(),
         })
     };
     let refusal = |role, request: &dyn Fn(ClientId) -> Request| {

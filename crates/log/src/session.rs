@@ -3,6 +3,7 @@
 //! Grants belong to a session. They can be trusted only while that same session is open and its lease runs, and the
 //! lease counts from when the client sent a ping, so it ends here before it ends at the server.
 
+mod borrowed;
 mod connection;
 mod credits;
 mod exhaustion;
@@ -392,6 +393,7 @@ mod tests {
                 queue,
                 vouches_for: Duration::ZERO,
                 lacks_peers: false,
+                receipt: None,
             }
         };
         let (mut sessions, later) = (open_sessions(), START + Duration::from_millis(400));

@@ -267,6 +267,8 @@ pub struct Lineage {
     pub told_max: Option<u64>,
     /// The client's [receipts](crate::ledger) in the order of their lanes, if the store is known to be intact.
     pub receipts: Option<Vec<OpId>>,
+    /// The store seems intact, yet lacks one that the client has [borrowed](crate::message::Hello::borrowed).
+    pub lacks_borrowed: bool,
 }
 
 /// How far one server's write-ahead log has come.

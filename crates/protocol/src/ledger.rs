@@ -19,6 +19,9 @@ use crate::{ClientId, FORGETFUL_MAX, OpId, SET_SIZE, SetId, WRITE_QUORUM};
 /// How many lanes a client has. Further writes that are under way at once share the last.
 pub const LANES: u16 = 1024;
 
+/// The most receipts of other clients that one may ask a store about.
+pub const BORROWED_MAX: usize = 4;
+
 /// The most receipts in one [`LedgerPage`].
 pub const PAGE_RECEIPTS_MAX: usize = 8192;
 

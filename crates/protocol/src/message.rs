@@ -146,6 +146,8 @@ pub struct Hello {
     pub read_only: bool,
     /// The program that it runs.
     pub release: Release,
+    /// The last few receipts that this server's pongs have named.
+    pub borrowed: Vec<OpId>,
 }
 
 /// A time for which a client trusts its locks.
@@ -385,6 +387,8 @@ pub enum Reply {
         vouches_for: Duration,
         /// It hears too few of its peers, or has too much garbage to collect, to let a silent client's advisory locks lapse in time.
         lacks_peers: bool,
+        /// The newest [receipt](crate::ledger) of a mount's that its store has synced in this run.
+        receipt: Option<OpId>,
     },
     /// How full the disk is. Sent after the welcome, and again when it has changed enough to matter.
     Space(Space),

@@ -24,7 +24,7 @@ use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{InodeReply, Promise};
 use sixfold_protocol::timing::BUFFERED_MAX;
 use sixfold_protocol::validate::STEP_MAX;
-use sixfold_protocol::{GrantId, InodeId, Instant, Version, unless_planted};
+use sixfold_protocol::{GrantId, InodeId, Instant, OpId, Version, unless_planted};
 use sixfold_store::{Position, Replica, Store, WalRecord};
 
 pub(crate) use self::buffer::Buffer;
@@ -60,6 +60,8 @@ pub(crate) struct Acceptor {
 struct Unsynced {
     position: Position,
     reply: Option<(LinkId, InodeReply)>,
+    /// One that clients may borrow once the record is synced.
+    receipt: Option<OpId>,
     /// When the record was logged, until its wait has been reported as a stall.
     since: Option<Instant>,
 }
@@ -318,9 +320,23 @@ impl Acceptor {
         record: WalRecord,
         reply: Option<(LinkId, InodeReply)>,
     ) -> Result<()> {
+        // A server's own clients are reverted with it, and would then raise their receipts again.
+        let hosted = reply.as_ref().filter(|(link, _)| cx.sessions.host(*link).is_some());
+        let hosted = hosted.map(|(link, _)| cx.sessions.client(*link));
+        let receipt = match &record {
+            WalRecord::Accept(entry) => {
+                entry.change.receipts.iter().copied().rfind(|it| Some(it.client) != hosted)
+            }
+            _ => None,
+        };
         invariants::append_checked(cx.store, inode, record)?;
         let position = cx.store.position(inode).expect("what was logged a moment ago is not synced");
-        self.unsynced.entry(inode).or_default().push_back(Unsynced { position, reply, since: Some(cx.now) });
+        self.unsynced.entry(inode).or_default().push_back(Unsynced {
+            position,
+            reply,
+            receipt,
+            since: Some(cx.now),
+        });
         Ok(())
     }
 
@@ -330,6 +346,7 @@ impl Acceptor {
             let Some(unsynced) = self.unsynced.get_mut(&inode) else { continue };
             while let Some(synced) = unsynced.pop_front_if(|first| cx.store.is_synced(inode, first.position))
             {
+                told.newest_receipt = synced.receipt.or(told.newest_receipt);
                 let Some((link, mut reply)) = synced.reply else { continue };
                 if let InodeReply::Accepted(_, batches, audiences) = &mut reply {
                     *batches = cx.store.synced_batches();

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sixfold_protocol::ClientId;
+use sixfold_protocol::{ClientId, OpId};
 
 /// Costs about a megabyte. A studio's mounts and commands take weeks to fill it.
 const CLIENTS_MAX: usize = 1 << 14;
@@ -16,6 +16,8 @@ pub(crate) struct Told {
     by_batches: BTreeSet<(u64, ClientId)>,
     /// The highest count that has had to make room.
     forgotten_max: u64,
+    /// Every client is told this one. It outlasts a restart in the store, which the counts do not.
+    pub(crate) newest_receipt: Option<OpId>,
 }
 
 impl Told {

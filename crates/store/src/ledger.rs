@@ -102,8 +102,7 @@ impl Ledger {
 
     /// Prepares to compare some debts of the store's own `set` with its receipts.
     pub fn arrears(&self, set: SetId, mut debts: Vec<OpId>) -> Deferred<Arrears> {
-        let in_memory = |lane| self.receipts.get(&lane).max(self.frozen.receipts.get(&lane));
-        debts.retain(|debt| in_memory(debt.lane()) < Some(&debt.counter));
+        debts.retain(|debt| !self.covers_in_memory(debt));
         let forgiven = debts.extract_if(.., |debt| self.debts.has_in_memory(set, *debt)).collect();
         let (mut arrears, storage) = (Arrears { forgiven, ..Arrears::default() }, self.storage.clone());
         Deferred::new(!debts.is_empty(), move || {
@@ -147,6 +146,20 @@ impl Ledger {
     /// One client's receipts, in the order of their lanes. This reads the index.
     pub fn receipts_of(&self, client: ClientId) -> Result<Vec<OpId>> {
         self.receipts_in((client, 0)..=(client, LANES)).load()
+    }
+
+    /// Whether the store has no receipt that covers one of these. This reads the index.
+    pub fn lacks_any(&self, writes: &[OpId]) -> Result<bool> {
+        for write in writes.iter().filter(|write| !self.covers_in_memory(write)) {
+            if !row_covers(&self.storage, &row::receipt(write.lane()), *write)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn covers_in_memory(&self, write: &OpId) -> bool {
+        self.receipts.get(&write.lane()).max(self.frozen.receipts.get(&write.lane())) >= Some(&write.counter)
     }
 
     /// Prepares to read the first receipts from a lane on, with all the marks.

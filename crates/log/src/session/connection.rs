@@ -109,6 +109,7 @@ impl Sessions {
                 queue,
                 vouches_for: _,
                 lacks_peers,
+                receipt: _,
             } => {
                 let was_leased = session.is_leased(now);
                 session.arrived_through = lease.from.min(now);
@@ -250,8 +251,8 @@ impl Sessions {
         };
         let Config { volume, id: client, host, read_only, .. } = self.config;
         let (name, release) = (self.config.name.clone(), self.config.release);
-        let hello = Hello { volume, server, client, serial, host, read_only, name, release };
-        self.rollbacks[usize::from(server.set().0)].receipts.note_calling(server.slot());
+        let borrowed = self.rollbacks[usize::from(server.set().0)].note_calling(server.slot());
+        let hello = Hello { volume, server, client, serial, host, read_only, name, release, borrowed };
         self.act(Action::Connect(server));
         self.act(Action::Send(server, Request::Hello(hello)));
         self.ping(server, now);

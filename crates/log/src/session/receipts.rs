@@ -20,6 +20,8 @@ pub(super) struct Receipts {
     expected: [Vec<OpId>; SET_SIZE],
     /// By slot, those that the store lacked when it was last seen intact.
     lacked: [Option<BTreeSet<u64>>; SET_SIZE],
+    /// By slot, whether the server has been found reverted, and no other has been found sound since.
+    pub(super) is_suspect: [bool; SET_SIZE],
 }
 
 impl Receipts {
@@ -62,10 +64,10 @@ impl Sessions {
             .flat_map(|it| it.receipts.acknowledged.values().copied())
     }
 
-    /// Doubts a server that has just shown that it lacks a write. It may be the first of a reverted set to
+    /// Doubts a server that has just shown that it lacks a write, or has been reverted. It may be the first of a reverted set to
     /// answer, and its home would then read old bytes, or raise the others' receipts before they were shown.
     pub(super) fn doubt_if_lacking(&mut self, server: ServerId, now: Instant) {
-        self.get(server).is_doubted = !self.is_borne_out(server);
+        self.judge_doubt(server);
         if self[server].is_doubted {
             for other in server.set().servers().filter(|other| *other != server) {
                 self.ping(other, now);
@@ -76,22 +78,31 @@ impl Sessions {
 
     pub(super) fn review_doubts(&mut self, set: SetId, now: Instant) {
         for server in set.servers() {
-            if self[server].is_doubted && self.is_borne_out(server) {
-                self.get(server).is_doubted = false;
+            if self[server].is_doubted && !self.judge_doubt(server) {
                 self.note_change(set, now);
             }
         }
     }
 
-    /// Whether each write that a server lacks is on another, whose session has outlasted the call to this one.
+    /// Returns whether the server is doubted from now on.
+    fn judge_doubt(&mut self, server: ServerId) -> bool {
+        let is_doubted = !self.is_borne_out(server);
+        self.get(server).is_doubted = is_doubted;
+        self.rollbacks[usize::from(server.set().0)].receipts.is_suspect[server.slot()] &= is_doubted;
+        is_doubted
+    }
+
+    /// Whether each write that a server lacks is on another, whose session has outlasted the call to this one. If the server
+    /// has been reverted, such another must not have been.
     fn is_borne_out(&self, server: ServerId) -> bool {
         let receipts = &self.rollbacks[usize::from(server.set().0)].receipts;
-        let vouches = |other: ServerId, write| {
-            self[other].serial().is_some()
-                && self[other].arrived_through >= self[server].connected_at
-                && receipts.has(other.slot(), write) == Some(true)
+        let has_outlasted = |other: &ServerId| {
+            self[*other].serial().is_some() && self[*other].arrived_through >= self[server].connected_at
         };
+        let witnesses = || server.set().servers().filter(has_outlasted).map(ServerId::slot);
+        let is_sound = |slot: usize| !receipts.is_suspect[slot] && receipts.lacked[slot].is_some();
         let mut lacked = receipts.lacked[server.slot()].iter().flatten();
-        lacked.all(|&write| server.set().servers().any(|other| vouches(other, write)))
+        lacked.all(|&write| witnesses().any(|other| receipts.has(other, write) == Some(true)))
+            && (!receipts.is_suspect[server.slot()] || witnesses().any(is_sound))
     }
 }

@@ -9,7 +9,7 @@
 //! Whatever neither can prove counts against the set.
 //!
 //! A virtual machine that is reverted with its memory does not restart, so the chronicle has nothing on it unless its peers
-//! notice. But it has forgotten what it told this client.
+//! notice. But it has forgotten what it told this client, and the receipts that this client has [borrowed](super::borrowed).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -18,8 +18,9 @@ use sixfold_protocol::chronicle::{Chronicle, Spell, Stint};
 use sixfold_protocol::generation::{Lineage, Loss, Synced};
 use sixfold_protocol::machine::Action;
 use sixfold_protocol::message::{Forwarded, InodeReply, Participation, Reply, Request};
-use sixfold_protocol::{BootId, Instant, LogError, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
+use sixfold_protocol::{BootId, Instant, LogError, OpId, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
+use super::borrowed::Borrowed;
 use super::receipts::Receipts;
 use super::{Sessions, State};
 
@@ -58,6 +59,7 @@ struct Store {
     stint: u32,
     /// The slot of another server that has been found reverted since this one last told its count.
     reverted_peer: Option<usize>,
+    borrowed: Borrowed,
 }
 
 struct Lack {
@@ -86,7 +88,7 @@ impl Sessions {
     }
 
     pub(super) fn note_synced(&mut self, server: ServerId, reply: &Reply, now: Instant) {
-        let (boot, is_hosted) = (self[server].boot, self.config.host.is_some());
+        let (boot, is_hosted, own) = (self[server].boot, self.config.host.is_some(), self.config.id);
         let votes = self[server].participation == Participation::Voting;
         let rollbacks = &mut self.rollbacks[usize::from(server.set().0)];
         // A server's own clients go by its peering. Nobody could mount them again.
@@ -100,6 +102,9 @@ impl Sessions {
             ) => {
                 let store = &mut rollbacks.stores[server.slot()];
                 (store.synced, store.reverted_peer) = (Some(Synced { boot, batches }), None);
+                if let Reply::Pong { receipt, .. } = reply {
+                    store.borrowed.note_pong(receipt.filter(|it| !is_hosted && it.client != own));
+                }
                 rollbacks.note_synced(server.slot(), Synced { boot, batches });
             }
             (Reply::Inode(_, InodeReply::Forwarded(_, Forwarded::Done { synced, .. })), _) => {
@@ -183,6 +188,12 @@ impl Sessions {
 }
 
 impl Rollbacks {
+    /// Gives the borrowed receipts that the hello must name.
+    pub(super) fn note_calling(&mut self, slot: usize) -> Vec<OpId> {
+        self.receipts.note_calling(slot);
+        self.stores[slot].borrowed.ask()
+    }
+
     /// A client that was paused may read an acknowledgement only after the news that its sender has restarted.
     fn note_synced(&mut self, slot: usize, synced: Synced) {
         let store = &mut self.stores[slot];
@@ -198,7 +209,9 @@ impl Rollbacks {
         let remembered = lineage.told_max.map(|batches| Synced { boot: lineage.boot, batches });
         let has_forgotten =
             remembered.zip(store.synced).is_some_and(|(theirs, ours)| theirs.falls_short_of(ours));
-        if self.is_watching && is_unnoticed && has_forgotten {
+        let lacks_borrowed = store.borrowed.is_forgotten(lineage, &chronicle.stints[slot], store.synced);
+        if self.is_watching && (is_unnoticed && has_forgotten || lacks_borrowed) {
+            self.receipts.is_suspect[slot] = true;
             self.reverted.extend(store.reverted_peer.into_iter().flat_map(|peer| [peer, slot]));
             let others = (0..SET_SIZE).filter(|&other| other != slot);
             others.for_each(|other| self.stores[other].reverted_peer = Some(slot));

@@ -10,6 +10,7 @@ use crate::activity::{FileLockWait, FileUsage, LostLock, Usage};
 use crate::chronicle::Chronicle;
 use crate::generation::{Greeting, History, Superblock};
 use crate::inventory::{SCOPE_BUCKETS_MAX, Scope};
+use crate::ledger::BORROWED_MAX;
 use crate::ledger::PAGE_RECEIPTS_MAX;
 use crate::message::{
     BulkFetch, Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Request, Want,
@@ -93,7 +94,9 @@ impl Validator {
 
     /// The server compares the volume, the server and the serial with what it knows.
     fn hello(&mut self, hello: &Hello) -> Checked {
-        let Hello { volume: _, server: _, client, serial: _, host, name, read_only, release: _ } = hello;
+        let Hello { volume: _, server: _, client, serial: _, host, name, read_only, release: _, borrowed } =
+            hello;
+        count("the number of borrowed receipts", borrowed.len(), BORROWED_MAX)?;
         ensure(self.client.is_none(), "a connection has only one hello")?;
         self.own(*client)?;
         if !read_only {

@@ -41,7 +41,7 @@ forms! {
     struct HeldAdvisoryLocks for message::HeldAdvisoryLocks { 0 issued: u64, 1 serials: Set<u64> }
     struct Hello for message::Hello {
         0 volume: VolumeId, 1 server: ServerId, 2 client: ClientId, 3 serial: u64, 4 host: Option<ServerId>,
-        5 name: String, 6 read_only: bool, 7 release: Release,
+        5 name: String, 6 read_only: bool, 7 release: Release, 8 borrowed: Sparse<Vec<OpId>>,
     }
     struct Lease for message::Lease { 0 from: Instant, 1 lasts: Duration }
     enum InodeRequest for message::InodeRequest {
@@ -107,7 +107,7 @@ forms! {
         0 Welcome, 1 Rejected(0 reason: String), 2 Evicted,
         3 Pong {
             0 lease: Lease, 1 clock: Instant, 2 ticket: Ticket, 3 disk_time: Duration, 4 sync_age: Duration, 5 batches: u64,
-            6 queue: Duration, 7 vouches_for: Duration, 8 lacks_peers: Sparse<bool>,
+            6 queue: Duration, 7 vouches_for: Duration, 8 lacks_peers: Sparse<bool>, 9 receipt: Option<OpId>,
         },
         4 Space(0 space: Space), 5 Participation(0 participation: Participation),
         6 Inode(0 inode: InodeId, 1 reply: InodeReply), 7 Answer(0 serial: u64, 1 answer: Answer),
@@ -235,7 +235,7 @@ forms! {
     struct Generation for generation::Generation { 0 rebuilds: u64, 1 boot: BootId, 2 number: u64, 3 ended_at: Option<u64> }
     struct Lineage for generation::Lineage {
         0 boot: BootId, 1 chronicle: Option<Shared<Chronicle>>, 2 is_stored: bool, 3 told_max: Option<u64>,
-        4 receipts: Option<Vec<OpId>>,
+        4 receipts: Option<Vec<OpId>>, 5 lacks_borrowed: Sparse<bool>,
     }
     struct Chronicle for chronicle::Chronicle { 0 stints: [Vec<Stint>; 6] }
     struct Stint for chronicle::Stint {

@@ -115,6 +115,7 @@ impl ServerState {
             queue,
             vouches_for,
             lacks_peers,
+            receipt: self.told.newest_receipt,
         };
         self.outbox.reply(link, pong);
     }

@@ -82,8 +82,10 @@ impl ServerState {
         if let (Some(receipts), Some(hello)) =
             (&mut lineage.receipts, self.sessions.hello(link).filter(may_expect))
         {
-            match self.store.ledger().receipts_of(hello.client) {
-                Ok(found) => *receipts = found,
+            let ledger = self.store.ledger();
+            let borrowed = ledger.lacks_any(&hello.borrowed);
+            match ledger.receipts_of(hello.client).and_then(|own| Ok((own, borrowed?))) {
+                Ok(found) => (*receipts, lineage.lacks_borrowed) = found,
                 Err(error) => (self.failure, lineage.receipts) = (Some(error), None),
             }
         }

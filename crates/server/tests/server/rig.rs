@@ -148,6 +148,7 @@ impl Rig {
                 Reply::Pong {
                     vouches_for: Duration::ZERO,
                     lacks_peers: false,
+                    receipt: None,
                     lease,
                     clock: lease.from,
                     ticket: Ticket(0),
@@ -294,6 +295,7 @@ impl Rig {
             name,
             read_only,
             release: Default::default(),
+            borrowed: Vec::new(),
         };
         let replies = self.send(link, Request::Hello(hello));
         if replies.iter().any(|(_, reply)| *reply == Reply::Welcome) {

@@ -56,6 +56,7 @@ impl Deaf {
             name,
             read_only: true,
             release: Default::default(),
+            borrowed: Vec::new(),
         })]);
         session
     }

@@ -73,6 +73,7 @@ impl Peer {
             host: None,
             name: "peer".into(),
             release: Default::default(),
+            borrowed: Vec::new(),
         };
         let greet = |server| [Action::Connect(server), Action::Send(server, Request::Hello(hello(server)))];
         let (actions, (sender, replies)) = (SetId(0).servers().flat_map(greet).collect(), mpsc::channel());

@@ -151,14 +151,80 @@ fn a_read_only_client_notices_reverted_servers_that_have_lost_its_file_lock() {
     writer.check_refuses().unwrap();
 }
 
-#[test]
-#[ignore = "known issue: reader-misses-a-revert"]
-fn a_client_that_has_only_read_notices_reverted_servers_that_have_restarted() {
-    let mut reader = writer_of(0);
-    reader.mount = reader.farm.mount();
+/// Its mount is a new one, which has read all the appends.
+fn reader_of(case: u64) -> Writer {
+    let mut reader = writer_of(case);
+    reader.mount = reader.farm.world.add_node(None, [Locking::Home, Locking::Eager][case as usize / 4 % 2]);
     assert!(!reader.read().unwrap().is_empty());
-    reader.sleep_through(revert_and_restart, SECOND);
-    reader.check_refuses().unwrap();
+    reader
+}
+
+#[test]
+fn a_client_that_has_only_read_notices_reverted_servers_that_have_restarted() {
+    on_cases(16, |case| {
+        let mut reader = reader_of(case);
+        reader.sleep_through(revert_and_restart, SECOND);
+        reader.check_refuses()
+    });
+}
+
+#[test]
+fn a_client_that_has_only_read_goes_on_after_any_losses_that_come_in_turn() {
+    on_cases(12, |case| {
+        let mut reader = reader_of(case);
+        let in_turn = |reader: &mut Writer| {
+            for server in 0..SET_SIZE {
+                match case % 3 {
+                    0 if server < 3 => reader.revert([server]),
+                    kind => {
+                        reader.farm.world.stop(server, Stop::PowerCut);
+                        if kind == 1 {
+                            reader.farm.world.drive(server).disk.restore(&Default::default());
+                        }
+                        reader.farm.world.start(server);
+                    }
+                }
+                reader.farm.pass(30 * SECOND);
+            }
+        };
+        if case < 6 {
+            in_turn(&mut reader)
+        } else {
+            reader.sleep_through(in_turn, SECOND)
+        }
+        let read = reader.read().map(|bytes| bytes.len());
+        if read == Ok(100 * LINE.len()) { Ok(()) } else { Err(format!("the read gave {read:?}")) }
+    });
+}
+
+/// Each store's newest receipt is of a write that has reached no other, and so goes with its disk.
+#[test]
+fn a_client_goes_on_after_disks_are_replaced_that_alone_had_the_receipts_that_it_has_borrowed() {
+    let mut reader = reader_of(0);
+    let farm = &mut reader.farm;
+    let writers = [0, 1, 2].map(|server| {
+        let (file, node) =
+            (farm.make_named(["a", "b", "c"][server]), farm.world.add_node(None, Locking::Eager));
+        farm.call(node, async move |client| client.append(file, LINE).await);
+        (server, file, node)
+    });
+    for (server, file, node) in writers {
+        let links = Vec::from_iter((0..SET_SIZE).filter(|it| *it != server).map(|it| (node, it)));
+        farm.world.network.block(&links);
+        farm.start(node, async move |client| client.append(file, LINE).await);
+    }
+    farm.pass(SECOND);
+    farm.world.pause(reader.mount);
+    writers.into_iter().for_each(|(_, _, node)| farm.world.stop(node, Stop::Crash));
+    for server in 0..3 {
+        farm.world.stop(server, Stop::PowerCut);
+        farm.world.drive(server).disk.restore(&Default::default());
+        farm.world.start(server);
+        farm.pass(20 * SECOND);
+    }
+    farm.world.resume(reader.mount);
+    farm.pass(3 * SECOND);
+    assert_eq!(reader.read().map(|bytes| bytes.len()), Ok(100 * LINE.len()));
 }
 
 #[test]

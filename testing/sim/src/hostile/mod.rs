@@ -472,6 +472,7 @@ impl Attacker {
             name: "attacker".into(),
             read_only: self.principal.role == Role::ReadOnly,
             release: Default::default(),
+            borrowed: Vec::new(),
         };
         self.actions.extend([Action::Connect(server), Action::Send(server, Request::Hello(hello))]);
     }

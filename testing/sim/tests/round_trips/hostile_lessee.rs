@@ -32,6 +32,7 @@ impl Siege {
             name: String::new(),
             read_only: false,
             release: Default::default(),
+            borrowed: Vec::new(),
         };
         world.send_as_stranger(home, Request::Hello(hello));
         world.round();

@@ -154,6 +154,7 @@ impl Lockstep {
                     name: String::new(),
                     read_only: false,
                     release: Default::default(),
+                    borrowed: Vec::new(),
                 };
                 let greeting = Greeting {
                     boot: BootId(1),

@@ -1,0 +1,39 @@
+# A reader borrows other mounts' receipts
+
+Status: current.
+
+It adds to [receipts](receipts.md).
+
+## The problem
+
+A mount that has only read has no receipt. If its set was reverted with its memory while it slept, only the count that each server remembered telling it could show that, and a restart
+empties that memory. In the simulator, such a mount read a file of 100 lines, slept through a revert, other writes and six restarts, and then read the file as empty.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Treat a store's newest receipt as the reader's own, and refuse the set if three stores lack it | The plan that we began with, and unsound. That write may be on one store only, and never be committed. Five stores then lack it with no fault at all |
+| Lend only committed receipts | A mount's recovery cannot pass others' receipts on, so a committed write's receipt can be on three stores or fewer. And one writer's false commit would have stopped every mount |
+| Borrow a receipt once five servers have named it | Under load no two pongs name the same one. An echo in the next ping would do, a whole ping later |
+| Store the counts that were told | A row for each client at each pong |
+| **Hold each store only to the receipts that it has named itself** | Chosen. It needs no agreement, and no knowledge of commits |
+
+A pong names the newest receipt that its store has synced. The mount keeps the last of each of four writers, for each store, and names them in its next hello. A store that lacks one has lost synced data.
+If the chronicle shows any loss or short start since that pong, the mount forgets what it had borrowed, and leaves the verdict to the chronicle. Otherwise the server was reverted with its memory, unnoticed.
+That is the finding that the told counts give, so the same rule follows: two such servers, with no word from the second in between, and the mount refuses the set.
+
+- **The receipts of a server's own clients are not lent.** Those are reverted too, and would count up to the same ids again.
+- **A server that is found reverted is doubted until another is found sound.** It may be the first of six to answer, and its home would have served the waiting read.
+
+## What it costs
+
+A pong grows by about 15 bytes, and a later hello by up to four such ids, each a look in the index. Nothing is stored. Receipts [are never deleted](receipts.md#what-stays). Whoever changes that must first keep a deleted one from passing for lost.
+
+## What stays
+
+Only pongs lend, so a mount that sleeps within a ping's gap of the first write that a revert undoes, 0.7 s, has borrowed nothing newer than the snapshot. The counts of batches have the same gap after a plain restore of disks.
+To close it, every grant, lease and forwarded answer would have to carry six receipts.
+
+**Tests.** `a_client_that_has_only_read_notices_reverted_servers_that_have_restarted`, `a_client_that_has_only_read_goes_on_after_any_losses_that_come_in_turn`
+and `a_client_goes_on_after_disks_are_replaced_that_alone_had_the_receipts_that_it_has_borrowed`.

@@ -54,10 +54,10 @@ need_test_programs() {
   need promtool promtool
 }
 
-# Usage: need_crate NAME VERSION
+# Usage: need_crate NAME VERSION. To optimize such a tool would take far longer than all its work here.
 need_crate() {
   PATH=$PATH:$PWD/target/tools/bin
-  has "$1" || cargo install --locked --root target/tools "$1@$2"
+  has "$1" || cargo install --locked --debug --root target/tools "$1@$2"
 }
 
 # Their versions are fixed, since each release finds new faults.

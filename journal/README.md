@@ -17,6 +17,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [append-positions](decisions/append-positions.md) | The position after an append | current |
 | [appends-wait](decisions/appends-wait.md) | Appends wait while the kernel's size is false | superseded |
 | [audits](decisions/audits.md) | A move leaves its receipts with the other set | current |
+| [borrowed-receipts](decisions/borrowed-receipts.md) | A reader borrows other mounts' receipts | current |
 | [bulk-data](decisions/bulk-data.md) | Bulk data: where the time goes | current |
 | [confined-mounts](decisions/confined-mounts.md) | Mounting a subfolder, and squashing root | current |
 | [credentials](decisions/credentials.md) | Credentials, and a description that spreads by itself | current |
@@ -63,6 +64,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [nodes](decisions/nodes.md) | Which kernel inode a lookup gets | current |
 | [notices](decisions/notices.md) | One notice for each log entry | current |
 | [old-stores](decisions/old-stores.md) | Format 10, and what a server does with an older store | current |
+| [one-fate](decisions/one-fate.md) | A machine's mounts share one fate | current |
 | [one-order-of-locks](decisions/one-order-of-locks.md) | The mount takes its locks in one order | current |
 | [one-protocol](decisions/one-protocol.md) | One protocol: 0.3.0 speaks only level 4 | current |
 | [one-sets-outage](decisions/one-sets-outage.md) | What one set's outage must cost the others | current |

@@ -30,6 +30,14 @@ That is the finding that the told counts give, so the same rule follows: two suc
 
 A pong grows by about 15 bytes, and a later hello by up to four such ids, each a look in the index. Nothing is stored. Receipts [are never deleted](receipts.md#what-stays). Whoever changes that must first keep a deleted one from passing for lost.
 
+## Can it refuse a sound set?
+
+We printed every verdict of the simulator's first 330 seeds or so, which revert no server. Of 34,000 questions, ten found a receipt missing. The chronicle explained nine. Without that check they would have counted.
+
+The tenth, in seed 327, was a disk that lied about its syncs twice within a second, in runs that no chronicle recorded. Each start skips two batches, so the count seemed whole again. That is one finding, and a refusal takes two.
+Within the fault budget the first store has copied its peers' receipts before the second fails. So a refusal needs two such hidden losses, the first of a write that no other store took, while the mount hears nothing from the second.
+We have not seen that, and have not ruled it out. It would give `EIO` until the next mount. To count a store only once it has caught up would narrow it further, and was not built.
+
 ## What stays
 
 Only pongs lend, so a mount that sleeps within a ping's gap of the first write that a revert undoes, 0.7 s, has borrowed nothing newer than the snapshot. The counts of batches have the same gap after a plain restore of disks.

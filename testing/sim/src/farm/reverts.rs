@@ -197,7 +197,7 @@ fn a_client_that_has_only_read_goes_on_after_any_losses_that_come_in_turn() {
     });
 }
 
-/// Each store's newest receipt is of a write that has reached no other, and so goes with its disk.
+/// The newest receipt of each of three stores is of a write that has reached no other.
 #[test]
 fn a_client_goes_on_after_disks_are_replaced_that_alone_had_the_receipts_that_it_has_borrowed() {
     let mut reader = reader_of(0);

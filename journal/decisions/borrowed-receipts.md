@@ -32,9 +32,9 @@ A pong grows by about 15 bytes, and a later hello by up to four such ids, each a
 
 ## Can it refuse a sound set?
 
-We printed every verdict of the simulator's first 330 seeds or so, which revert no server. Of 34,000 questions, ten found a receipt missing. The chronicle explained nine. Without that check they would have counted.
+We printed every verdict of the simulator's first 700 seeds or so, which revert no server. Of 70,000 questions, 19 found a receipt missing. The chronicle explained 18. Without that check they would have counted.
 
-The tenth, in seed 327, was a disk that lied about its syncs twice within a second, in runs that no chronicle recorded. Each start skips two batches, so the count seemed whole again. That is one finding, and a refusal takes two.
+The last, in seed 327, was a disk that lied about its syncs twice within a second, in runs that no chronicle recorded. Each start skips two batches, so the count seemed whole again. That is one finding, and a refusal takes two.
 Within the fault budget the first store has copied its peers' receipts before the second fails. So a refusal needs two such hidden losses, the first of a write that no other store took, while the mount hears nothing from the second.
 We have not seen that, and have not ruled it out. It would give `EIO` until the next mount. To count a store only once it has caught up would narrow it further, and was not built.
 

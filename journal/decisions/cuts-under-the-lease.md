@@ -35,4 +35,4 @@ and for a size inside a page: a page wholly beyond the end is answered without t
 ## What is left
 
 The file can still outgrow a cut if the lease is lost or refused, or if a machine with unsaved stores lengthens the file inside its own turn. That machine can neither wait nor give its lease up.
-A load can then get `SIGBUS`, but no wrong byte.
+A load can then get `SIGBUS`, but no wrong byte. That keeps the name `raise-behind-cut`. Its test passed on the usual 40 seeds, which nearly had us delete the entry, and failed on 4 of the first 217.

@@ -140,6 +140,11 @@ impl SimKernel {
         self.pages.iter().any(|page| page.try_lock().is_ok_and(|page| page.is_some()))
     }
 
+    /// The first page as the next fault would find it.
+    pub(super) async fn first_page(&self) -> Option<Vec<u8>> {
+        self.pages[0].lock().await.as_ref().map(|page| page.bytes.clone())
+    }
+
     pub(super) fn below(&self, bound: u64) -> u64 {
         self.rng.lock().u64(..bound)
     }

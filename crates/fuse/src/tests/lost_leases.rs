@@ -44,12 +44,13 @@ where
         studio.stage.pause(paused.host, true);
         is_over.store(true, Ordering::Relaxed);
         studio.on(1, async move |machine| write_at(&machine, offset, 7).await);
+        studio.on(1, async move |machine| write_at(&machine, 50, 7).await);
         studio.stage.pause(paused.host, false);
         let (resumed_at, kernel) = (studio.stage.now(), paused.kernel.clone());
-        let first_load = studio.stage.start(paused.host, async move {
-            // A simulated mount has no keeper to drop its pages.
-            kernel.map().await;
-            kernel.fault(offset).await
+        // A page that has the second write must have the first.
+        let misses_write = studio.stage.start(paused.host, async move {
+            let page = kernel.first_page().await;
+            page.is_some_and(|page| page[50] == 7 && page[offset as usize] != 7)
         });
         for thread in threads {
             succeed(studio.stage.finish(thread));
@@ -60,7 +61,7 @@ where
         let mut contents = studio.contents().to_vec();
         let loaded = studio.on(0, async move |it| it.kernel.touch(offset, |byte| byte).await);
         assert_eq!(loaded, *contents.get(offset as usize).unwrap_or(&0), "the page lacks a write");
-        assert!(succeed(studio.stage.finish(first_load)) >= loaded, "the first load has missed a write");
+        assert!(loaded != 7 || !studio.stage.finish(misses_write), "a load would miss a write");
         studio.on(0, async |it| it.kernel.open(libc::O_RDWR).await);
         studio.on(0, async |it| it.kernel.touch(0, |_| 1).await.and(it.kernel.msync().await));
         contents[0] = 1;

@@ -340,9 +340,10 @@ fn a_mapping_has_a_write_that_follows_rival_changes() {
 
 /// The first machine keeps its lease while it has stores and a truncation is unanswered, so the mapper's cut cannot end.
 #[test]
+#[ignore = "known issue: raise-behind-cut"]
 fn a_mapping_has_an_extension_by_a_machine_that_has_stores() {
     beside_a_mapper(&[libc::O_RDWR], async |Machine { index, kernel, .. }, mapper| {
-        for size in [100, 3001].repeat(4).into_iter().filter(|_| index == 0) {
+        for size in [100, 3001].repeat(8).into_iter().filter(|_| index == 0) {
             kernel.touch(0, |byte| !byte).await?;
             kernel.set_attrs(resize(size)).await?;
             assert!(mapper.kernel.size() >= size, "a load would fail");

@@ -22,6 +22,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [confined-mounts](decisions/confined-mounts.md) | Mounting a subfolder, and squashing root | current |
 | [credentials](decisions/credentials.md) | Credentials, and a description that spreads by itself | current |
 | [credits](decisions/credits.md) | Credits for reads and for forwarded calls, and a connection for bulk | current |
+| [cuts-under-the-lease](decisions/cuts-under-the-lease.md) | A cut outside a turn takes the lease | current |
 | [dead-relays](decisions/dead-relays.md) | A dead client's write that lands late | current |
 | [disputed-commits](decisions/disputed-commits.md) | Keeping a disputed commit aside | current |
 | [diverged-stores](decisions/diverged-stores.md) | When a diverged store may catch up | current |
@@ -96,6 +97,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [store-heap](decisions/store-heap.md) | The heap: addresses that are never used twice | current |
 | [store-log](decisions/store-log.md) | The log: two files, one frame in flight | current |
 | [store-table](decisions/store-table.md) | The table: an LSM tree that only ever takes whole checkpoints | current |
+| [stores-on-a-full-set](decisions/stores-on-a-full-set.md) | Stores on a full set | current |
 | [sweep-time](decisions/sweep-time.md) | A mount keeps only the pages that it can drop in a fixed time | current |
 | [takeover](decisions/takeover.md) | Taking over from a dead holder | current |
 | [tokio](decisions/tokio.md) | The runtime on tokio, and why the hand-made one stays | current |

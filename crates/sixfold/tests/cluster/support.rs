@@ -9,6 +9,7 @@ use std::sync::{Condvar, LazyLock, Mutex};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 use rustix::process::{Pid, Signal, kill_process};
 use sixfold_cluster::Access;
 use sixfold_protocol::access::Role;
@@ -85,6 +86,13 @@ impl Cluster {
     /// Starts a cluster. `flags` are for `sixfold dev up`, such as "--sets 1 --mounts 3".
     pub(crate) fn up(flags: &str) -> Self {
         Self::planned().bring_up(flags)
+    }
+
+    /// The same with its folder in memory, for a test that would take a slow disk for a stall.
+    pub(crate) fn in_memory(flags: &str) -> Self {
+        let cluster = Self::planned();
+        mount("tmpfs", &cluster.dir, "tmpfs", MountFlags::empty(), c"mode=755").unwrap();
+        cluster.bring_up(flags)
     }
 
     /// Starts another volume, which shares this cluster's seat.
@@ -256,6 +264,8 @@ impl Drop for Cluster {
         }
         let down = self.dev("down");
         if down.output.status.success() {
+            // It may be in memory.
+            _ = unmount(&self.dir, UnmountFlags::DETACH);
             fs::remove_dir_all(&self.dir).unwrap();
         } else if !thread::panicking() {
             down.succeeded();

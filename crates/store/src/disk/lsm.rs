@@ -694,7 +694,7 @@ mod tests {
 
     #[test]
     fn no_flipped_bit_gives_a_wrong_or_missing_row() {
-        let folder = tempfile::tempdir().unwrap();
+        let folder = tempfile::tempdir_in("/dev/shm").unwrap();
         let index = LsmIndex::open(folder.path()).unwrap();
         for commit in 1..3 {
             let row = |key: u8| (vec![key], (key != commit).then(|| Bytes::from(vec![commit, key])));

@@ -18,7 +18,7 @@ use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open};
 use sixfold_protocol::access::Role;
-use sixfold_protocol::timing::FORWARD_OVER_AFTER;
+use sixfold_protocol::timing::{FORWARD_OVER_AFTER, LEASE_MAX};
 use sixfold_protocol::{SET_SIZE, ServerId};
 
 use crate::posix::may_switch_user;
@@ -62,16 +62,15 @@ fn stopping_a_mount_spares_another_that_covers_it() {
     unmount(cluster.path(0, ""), UnmountFlags::DETACH).unwrap();
 }
 
-/// Whether the mount stays in a notification to the kernel.
-fn is_stuck(cluster: &Cluster) -> bool {
-    let threads = format!("/proc/{}/task", cluster.pid(Node::Client(0)).unwrap().as_raw_nonzero());
-    let waits = |thread: DirEntry| {
-        fs::read_to_string(thread.path().join("stat")).is_ok_and(|it| it.contains("notifier) D "))
-    };
-    (0..3).all(|_| {
-        thread::sleep(Duration::from_millis(50));
-        fs::read_dir(&threads).unwrap().flatten().any(waits)
-    })
+/// Whether a thread, given by its folder in `/proc`, stays in a notification to the kernel that waits for a page.
+fn is_stuck(thread: &Path) -> bool {
+    let has = |file, text| fs::read_to_string(thread.join(file)).is_ok_and(|it| it.contains(text));
+    let waits = || has("stat", "notifier) D ") && (has("wchan", "folio") || has("wchan", "page"));
+    waits()
+        && (0..3).all(|_| {
+            thread::sleep(Duration::from_millis(50));
+            waits()
+        })
 }
 
 fn signal_servers(cluster: &Cluster, signal: Signal) {
@@ -97,7 +96,7 @@ fn with_requests_unread(cluster: &Cluster, work: impl FnOnce()) {
 }
 
 /// A mount that loses touch drops the pages that it has served, which waits for one that the kernel has just begun to read
-/// again. With the servers paused, the mount cannot answer that read.
+/// again. With the servers paused and its leases over, the mount cannot answer that read.
 ///
 /// That read comes after `reads_ahead` others. Leaves the servers paused, and returns the threads that are in those calls.
 fn catch_mount_waiting(cluster: &Cluster, reads_ahead: u64) -> Vec<JoinHandle<()>> {
@@ -111,18 +110,24 @@ fn catch_mount_waiting(cluster: &Cluster, reads_ahead: u64) -> Vec<JoinHandle<()
     };
     read_page(&file, 0).join().unwrap();
     fadvise(&file, 0, None, Advice::DontNeed).unwrap();
-    let mut calls = Vec::new();
+    let threads = format!("/proc/{}/task", cluster.pid(Node::Client(0)).unwrap().as_raw_nonzero());
+    let (mut calls, mut stuck) = (Vec::new(), None);
     with_requests_unread(cluster, || {
         calls.extend((0..reads_ahead).map(|page| read_page(&other, page)));
         thread::sleep(Duration::from_millis(100));
         calls.push(read_page(&file, 0));
         thread::sleep(Duration::from_millis(100));
-        signal_servers(cluster, Signal::STOP);
-        eventually("the mount is caught waiting", || is_stuck(cluster));
+        (0..SET_SIZE).for_each(|server| cluster.pause(Node::Server(server)));
+        thread::sleep(LEASE_MAX);
+        eventually("the mount is caught waiting", || {
+            stuck = fs::read_dir(&threads).unwrap().flatten().map(|it| it.path()).find(|it| is_stuck(it));
+            stuck.is_some()
+        });
     });
     // The mount has read the earlier requests once it has answered this one.
     drop(file.try_clone());
-    assert!(is_stuck(cluster));
+    let stuck = stuck.unwrap();
+    assert!(is_stuck(&stuck), "the notifier has gone on to {:?}", fs::read_to_string(stuck.join("stack")));
     calls
 }
 

@@ -5,7 +5,7 @@ use crate::entry::{Change, LogEntry, Redundancy};
 use crate::level::{Level, Release, ReleaseNumber};
 use crate::message::{Hello, InodeReply, InodeRequest, Reply, Request};
 use crate::reference::Flags;
-use crate::{ClientId, FRAGMENT, InodeId, ServerId, TermId, Version, VolumeId};
+use crate::{ClientId, FRAGMENT, InodeId, OpId, ServerId, TermId, Version, VolumeId};
 
 const AT: Version = Version { epoch: 1, seq: 2, term: TermId(3) };
 
@@ -64,10 +64,13 @@ fn the_zeros_at_the_end_of_a_few_runs_are_not_sent() {
 
 #[test]
 fn a_field_from_a_later_release_is_skipped() {
-    let mut bytes = encode(&hello());
+    let Request::Hello(hello) = hello() else { panic!() };
+    // A last field that is empty would not be sent.
+    let hello = Request::Hello(Hello { borrowed: vec![OpId { client: ClientId(1), counter: 2 }], ..hello });
+    let mut bytes = encode(&hello);
     bytes[3] += 1; // This is the number of the hello's fields.
     bytes.extend([0x82, 1, 2]);
-    assert_eq!(decode_bounded::<Request>(&bytes).unwrap(), hello());
+    assert_eq!(decode_bounded::<Request>(&bytes).unwrap(), hello);
 }
 
 #[test]

@@ -50,7 +50,6 @@ pub struct Client {
     identity: Identity,
     umask: u16,
     is_fenced: bool,
-    may_tear: bool,
     pass: Option<Pass>,
     /// The calls are steps of a larger one, which has been admitted as a whole.
     is_admitted: bool,
@@ -84,7 +83,6 @@ impl Client {
             identity,
             umask: 0,
             is_fenced: false,
-            may_tear: false,
             pass: None,
             is_admitted: false,
             rests_on,
@@ -101,7 +99,6 @@ impl Client {
             identity,
             umask: self.umask,
             is_fenced: self.is_fenced,
-            may_tear: self.may_tear,
             pass: self.pass,
             is_admitted: self.is_admitted,
             rests_on: self.rests_on.clone(),
@@ -124,11 +121,6 @@ impl Client {
     /// A clone whose changes fail only for a lost lock on the very file.
     pub fn unfenced(&self) -> Self {
         Self { is_fenced: false, ..self.clone() }
-    }
-
-    /// The same client, for a write under a page lease that [`may_tear`](Request::may_tear) a stripe.
-    pub fn tearing(self, may_tear: bool) -> Self {
-        Self { may_tear, ..self }
     }
 
     /// A clone whose changes leave [marks](sixfold_protocol::admission) of these sets in any other that they
@@ -197,7 +189,7 @@ impl Client {
 
     pub(crate) fn request(&self, op: impl Into<Op>) -> Request {
         let mut request = Request::new(op, self.identity.clone());
-        (request.may_pause, request.may_tear) = (!self.is_read_only(), self.may_tear);
+        request.may_pause = !self.is_read_only();
         request.pass = self.pass.filter(|_| request.op.meets_turns());
         request
     }

@@ -37,8 +37,6 @@ pub enum Error {
     TooManyLinks,
     #[error("the file would be too large")]
     FileTooLarge,
-    #[error("the file does not end where the write was to start")]
-    NotAtEnd,
     #[error("the value is too large")]
     ValueTooLarge,
     #[error("no such extended attribute")]

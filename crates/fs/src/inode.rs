@@ -49,15 +49,9 @@ pub struct InodeState {
     /// The `seq` after which this leader last changed the mode, owner, group or lists. It is not stored.
     #[serde(skip)]
     pub permissions_changed_after: Option<u64>,
-    /// The `seq` after which this leader last shortened the file, and to what size. It is not stored.
-    #[serde(skip)]
-    pub last_cut: Option<(u64, u64)>,
     /// The lulls that this leader has granted. They are not stored.
     #[serde(skip)]
     pub lulls: Option<Box<Lulls>>,
-    /// The `seq` at which a read has met a tear that its set could not mend, and since when. It is not stored.
-    #[serde(skip)]
-    pub tear_met: Option<(u64, Instant)>,
     /// The [`LockRecord`]s, if this leader has decoded them. It is not stored.
     #[serde(skip)]
     pub decoded_locks: DecodedLocks,

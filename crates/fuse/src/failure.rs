@@ -65,7 +65,6 @@ fn errno(error: &Error) -> Errno {
         Error::FileTooLarge => Errno::EFBIG,
         Error::ValueTooLarge => Errno::E2BIG,
         Error::TooManyFileLocks => Errno::ENOLCK,
-        Error::NotAtEnd => Errno::EINTR,
         Error::NothingAhead => Errno::ENXIO,
         Error::NoXattr => Errno::ENODATA,
         // The kernel answers this by walking the path again, if the call had one.

@@ -49,7 +49,6 @@ pub struct Object<'a, S> {
     pub(crate) may_park: bool,
     /// The client whose operation is running.
     pub(crate) caller: ClientId,
-    pub(crate) seen_by_caller: Option<u64>,
     /// The items whose parked reads are to run again, although they have not changed.
     pub(crate) woken: Vec<Key>,
 }
@@ -71,7 +70,6 @@ impl<'a, S: StateMachine> Object<'a, S> {
             company: None,
             may_park: false,
             caller: ClientId::default(),
-            seen_by_caller: None,
             woken: Vec::new(),
             committed,
             cache,
@@ -246,11 +244,6 @@ impl<'a, S: StateMachine> Object<'a, S> {
     /// The client whose operation is running.
     pub fn caller(&self) -> ClientId {
         self.caller
-    }
-
-    /// Whether that client sent the operation before it knew of any log entry after `seq`.
-    pub fn was_sent_by(&self, seq: u64) -> bool {
-        self.seen_by_caller.is_some_and(|seen| seen <= seq)
     }
 
     /// Sets an item, or removes it.

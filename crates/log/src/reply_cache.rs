@@ -94,7 +94,7 @@ pub(crate) fn run_once<S: StateMachine>(
         Ok(replies) => replies,
         Err(tried) => return tried,
     };
-    (object.caller, object.seen_by_caller) = (call.id.client, call.seen);
+    object.caller = call.id.client;
     object.may_park = call.may_stay_parked(object.now());
     let step = S::apply(&mut call.op, object);
     call.blocked_by = if let Err(Stop::Blocked(id)) = step { Some(id) } else { None };

@@ -192,37 +192,6 @@ impl Operation for Write {
     }
 }
 
-/// Like [`Write`], for bytes that may have been meant as an append. This fails with [`Error::NotAtEnd`], unless the file ends at
-/// their offset or has a gap there.
-///
-/// Machines that each write a part of one file fill such gaps. An append that does so has only come before the write that left
-/// the gap, and replaces nothing. That is no gap which a truncation has made while the write was on its way.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct WriteAtEnd(pub Write);
-
-impl Operation for WriteAtEnd {
-    type Output = u64;
-    const PROPERTIES: Properties = Write::PROPERTIES;
-
-    fn properties(&self) -> Properties {
-        self.0.properties()
-    }
-
-    fn validate(&self, sender: Sender) -> Checked {
-        self.0.validate(sender)
-    }
-
-    fn apply(&self, inode: &mut View) -> Step<u64> {
-        let size = inode.file()?.size;
-        let start = self.0.offset.unwrap_or(size);
-        let end = start.saturating_add(self.0.data.len() as u64);
-        let is_cut_off = inode.state().last_cut.is_some_and(|(seq, to)| to < start && inode.was_sent_by(seq));
-        let may_land =
-            start == size || start < size && !is_cut_off && is_gap(inode, start..end.min(size), size)?;
-        if may_land { self.0.apply(inode) } else { Err(Error::NotAtEnd.into()) }
-    }
-}
-
 /// Appends the bytes up to the last edge of a stripe among them, and gives where they lie. It is for a part of a longer append, whose
 /// client cannot know where the file will end.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -246,16 +215,6 @@ impl Operation for AppendToEdge {
         Write { data: self.0.data.slice(..length as usize), ..self.0 }.apply(inode)?;
         Ok(start..start + length)
     }
-}
-
-/// Whether nothing has been written to these bytes of a file: all are zero, and the whole stripes are holes. Only a hole tells a
-/// gap from zeroes that were appended, so the first stripe from their start on must be one in any case.
-fn is_gap(inode: &mut View, bytes: Range<u64>, size: u64) -> Step<bool> {
-    let first_whole = bytes.start.div_ceil(STRIPE_BYTES);
-    let whole = first_whole..(first_whole + 1).max(bytes.end / STRIPE_BYTES);
-    Ok(first_whole < stripes_of(0..size).end
-        && inode.count_allocated(whole)? == 0
-        && inode.read(bytes)?.iter().all(|&byte| byte == 0))
 }
 
 /// Changes the attributes that are given, and gives them all. With none, only the ctime moves.
@@ -317,12 +276,8 @@ impl SetAttrs {
         let mut attrs = inode.attrs()?;
         if let Some(size) = self.size {
             inode.file()?;
-            let shrinks = size < attrs.size;
             attrs = zero(inode, checked_size(size)?..u64::MAX, attrs)?;
             attrs = store_contents(inode, attrs, size);
-            if shrinks {
-                inode.state_mut().last_cut = Some((inode.seq(), size));
-            }
         }
         let time = |time: SetTime| if let SetTime::To(time) = time { time } else { inode.wall() };
         let attrs = Attrs {

@@ -14,7 +14,7 @@ use serde::Deserialize;
 use sixfold_log::{Data, Object, Properties, Stop};
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::reference::Flags;
-use sixfold_protocol::timing::{FAILED_ATTEMPTS_MAX, INTENT_PATIENCE, OUTAGE_GRACE};
+use sixfold_protocol::timing::INTENT_PATIENCE;
 use sixfold_protocol::validate::{Checked, Sender, count};
 use sixfold_protocol::{IO_BYTES_MAX, Instant, OpId, unless_planted};
 
@@ -37,8 +37,6 @@ pub struct PageHolder {
     pub is_recalled: bool,
     /// The holder has fallen silent, so whoever needs the file may end the lease.
     pub has_lapsed: bool,
-    /// The holder has committed what may be only a part of a write.
-    pub hides_tear: bool,
     /// The offset of the seal.
     pub seal: Option<u64>,
 }
@@ -53,7 +51,7 @@ impl PageHolder {
         let (token, has_lapsed) = (record.locks[0].id(), record.lapsed_at.is_some());
         Some(match before {
             Some(before) if before.token == token => Self { has_lapsed, ..before },
-            _ => Self { token, is_recalled: false, has_lapsed, hides_tear: false, seal: None },
+            _ => Self { token, is_recalled: false, has_lapsed, seal: None },
         })
     }
 }
@@ -74,7 +72,6 @@ impl Op {
             | Self::ReadPages(_)
             | Self::Seek(_)
             | Self::Write(_)
-            | Self::WriteAtEnd(_)
             | Self::AppendToEdge(_)
             | Self::WriteBack(_) => true,
             Self::Allocate(_) | Self::EmptyInTurn(_) | Self::TakePageLease(_) => true,
@@ -107,7 +104,6 @@ pub(super) fn wait_for_pages(
     // Nothing can be saved or ended, so the read gets what is committed. That has every acknowledged store.
     let cannot_end = match holder {
         PageHolder { has_lapsed: true, .. } => !inode.is_writable(set) || !may_write,
-        PageHolder { hides_tear: true, .. } => !inode.is_writable(set) && has_write_ended(inode),
         _ => inode.refuses_writes(set),
     };
     if !is_write && unless_planted!(cannot_end, "pages-read-past-a-lease", true) {
@@ -121,24 +117,6 @@ pub(super) fn wait_for_pages(
         return refuse(Conflict::PageLease);
     }
     Err(Stop::Blocked(OpId { client: holder.token.client, counter: holder.token.serial }))
-}
-
-/// Notes that the caller's lease, if it has one, hides a tear from now on.
-pub(super) fn note_tear(inode: &mut Object<InodeState>) {
-    let is_news = |holder: &PageHolder| holder.token.client == inode.caller() && !holder.hides_tear;
-    if let Some(holder) = inode.state().page_holder.filter(is_news) {
-        inode.state_mut().page_holder = Some(PageHolder { hides_tear: true, ..holder });
-    }
-}
-
-/// Whether the file has not changed for longer than the rest of a write waits for its set. That write has ended short.
-fn has_write_ended(inode: &mut Object<InodeState>) -> bool {
-    let (seq, now) = (inode.seq(), inode.now());
-    let (_, since) = inode.with_notes(|state| {
-        state.tear_met.take_if(|(met_after, _)| *met_after != seq);
-        *state.tear_met.get_or_insert((seq, now))
-    });
-    now - since > OUTAGE_GRACE + FAILED_ATTEMPTS_MAX
 }
 
 /// Takes the exclusive lease, under this token and with the seal at this offset.

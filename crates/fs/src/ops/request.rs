@@ -19,7 +19,7 @@ use sixfold_protocol::{InodeId, Instant, OpId, WallTime, unless_planted, wire};
 use super::earlier::Earlier;
 use super::file_lock::check_tokens;
 use super::lulls::note_try;
-use super::pages::{note_tear, wait_for_pages};
+use super::pages::wait_for_pages;
 use super::turns::{Pass, check_pass, enter, wait_for_refill};
 use super::{Edit, Op, OpForm, Operation, Output, Resolve, Stat, StatPermissions, StatToRead, Step, View};
 use crate::identity::Identity;
@@ -46,8 +46,6 @@ pub struct Request {
     /// The client can write. So it can end a lapsed page lease or pause a directory, and would rather hear
     /// [`Conflict::Busy`] than have a `stat` wait again and again.
     pub may_pause: bool,
-    /// The write may be only the first part of a program's, so its page lease [hides a tear](super::PageHolder::hides_tear).
-    pub may_tear: bool,
     /// For a mount's change of a file's contents.
     pub pass: Option<Pass>,
     /// What a change rests on in other sets.
@@ -74,7 +72,7 @@ sixfold_format::forms! {
         3 verdicts: Vec<(wire::forms::OpId, bool)>, 4 may_pause: bool,
         5 dependencies: sixfold_format::Sparse<sixfold_format::Map<wire::forms::SetId, [Option<wire::forms::Synced>; 6]>>,
         6 debts: sixfold_format::Sparse<sixfold_format::Set<(wire::forms::SetId, wire::forms::OpId)>>,
-        20 may_tear: sixfold_format::Sparse<bool>, 21 pass: Option<forms::Pass>;
+        21 pass: Option<forms::Pass>;
         without is_guarded, earlier, extra_waits, held_up_at
     }
 }
@@ -90,7 +88,6 @@ impl Request {
             lock_tokens,
             verdicts,
             may_pause,
-            may_tear: false,
             pass: None,
             dependencies,
             debts: Debts::new(),
@@ -118,7 +115,6 @@ impl Request {
             lock_tokens,
             verdicts,
             may_pause: _,
-            may_tear: _,
             pass: _,
             dependencies,
             debts,
@@ -190,9 +186,6 @@ impl Request {
             object.with_notes(|state| state.keep_back(Edit::changes_links));
         }
         let mut output = self.op.apply(&mut View::new(object, &self.identity, self.earlier.as_ref()))?;
-        if self.may_tear && matches!(self.op, Op::Write(_) | Op::WriteAtEnd(_) | Op::AppendToEdge(_)) {
-            note_tear(object);
-        }
         if let (Some(phase), Output::Attrs(attrs)) = (next_phase, &mut output) {
             attrs.turn = enter(object, phase);
         }

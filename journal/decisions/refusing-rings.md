@@ -31,6 +31,25 @@ Every round of fixes had added to the list.
   That matters now: a plain write from a buffer that keeps changing used to fall back on a cover, and would otherwise have been refused.
 - **The option `io-uring` lets every hidden call pass,** as its request stands. It is one test in one function. [The manual](../../docs/guarantees.md#hidden-callers) lists what that gives up.
 
+## What plain calls pay
+
+Two mounts of one set, the old and the new optimized debug build, took turns of ten calls on a machine with a load of 200 on 32 cores. Each figure is a run's median in µs, old against new.
+
+| Call | First run | Second | Third |
+|---|---|---|---|
+| A cached read of 4 KiB | 74, 75 | 45, 43 | 19, 20 |
+| The same with `O_NONBLOCK` | 69, 70 | 19, 21 | 19, 20 |
+| An open with `O_NONBLOCK`, a short cached read and a close | 838, 924 | 640, 580 | 195, 312 |
+| An overwrite of 100 bytes | 936, 956 | 2,514, 2,750 | 2,427, 2,394 |
+| An overwrite of 4 KiB | 1,285, 1,276 | 2,976, 3,019 | 2,053, 2,078 |
+| An append of 100 bytes | 1,751, 1,713 | 2,647, 2,578 | 2,195, 2,232 |
+| An unaligned write of 4 MiB | 29,335, 30,898 | 40,958, 39,251 | 30,481, 29,017 |
+
+Only the third row has a cause, which is its one look. We found no way round it. The ring's request for the rest comes after a poll, but an error then leaves the position before the first part,
+and a count of 0 could be a false end. So the look is left out only where `kernel.io_uring_disabled` is 2. That, and keeping the look's state out of a plain read's task, came after these runs.
+
+A first comparison showed every call 5 to 20% slower. It had set a debug build against a release build.
+
 ## The cost
 
 - Programs that insist on rings need the option, and get less than they did: a ring's `RWF_APPEND` can overwrite another machine's append again.
@@ -41,6 +60,7 @@ Every round of fixes had added to the list.
 
 ## What stays
 
+- A write through a stacked file system is matched by its bytes. No test does that: overlayfs refuses the volume as its upper layer, and did before.
 - A failed asynchronous write at the end makes the kernel send a truncation, and a refused one does too. Under the option the mount still tells that from an `ftruncate` by the file's size.
 - Machines still take turns at emptying a file, which was built for hidden first writes. It is bound up with the turns of truncations.
 - A file that is registered with a ring while it has `O_NONBLOCK`, and loses that flag later, is read with no poll and no flag. If such a read at offset -1 meets the end of a growing file, the position can stay.

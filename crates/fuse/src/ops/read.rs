@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::{FileHandle, OpenFlags};
-use futures::future::{OptionFuture, join};
+use futures::future::join;
 use sixfold_fs::Capacity;
 use sixfold_protocol::{IO_BYTES_MAX, InodeId};
 
@@ -12,7 +12,7 @@ use super::Position;
 use crate::failure::Result;
 use crate::kernel::behaviour;
 use crate::mount::Mount;
-use crate::quirks::RingSigns;
+use crate::quirks::{MAY_HAVE_RINGS, RingSigns};
 
 impl Mount {
     /// Reads into a thread's buffer.
@@ -25,13 +25,17 @@ impl Mount {
         length: u32,
         (handle, flags, thread): (FileHandle, OpenFlags, u32),
     ) -> Result<Bytes> {
-        let (signs, may_skip_poll) = (self.handles.ring_signs(handle), flags.0 & libc::O_NONBLOCK != 0);
+        let signs = self.handles.ring_signs(handle);
+        let may_skip_poll = flags.0 & libc::O_NONBLOCK != 0 && *MAY_HAVE_RINGS;
         let looks_first = signs == RingSigns::Polled
             || may_skip_poll && (signs == RingSigns::Unknown || !behaviour().moves_position);
         let look = || Box::pin(self.refuse_rings_read(from.inode, handle, thread));
-        let (looked, data) = join(OptionFuture::from(looks_first.then(look)), self.fetch(from, length)).await;
-        looked.transpose()?;
-        let data = data?;
+        let data = if looks_first {
+            let (looked, data) = Box::pin(join(look(), self.fetch(from, length))).await;
+            looked.and(data)?
+        } else {
+            self.fetch(from, length).await?
+        };
         if may_skip_poll && !looks_first && (1..length as usize).contains(&data.len()) {
             look().await?;
         }

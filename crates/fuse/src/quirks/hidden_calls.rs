@@ -5,6 +5,7 @@
 //! if it needs those facts, or the request may be a ring's. A ring polls a file before it uses it, unless that has `O_NONBLOCK`.
 
 use std::fs;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use fuser::{Errno, FileHandle, PollEvents};
@@ -19,6 +20,10 @@ use crate::mount::Mount;
 
 /// A ring sends a refused request again over a hundred times.
 const LOGGED_EVERY: Duration = Duration::from_secs(10);
+
+/// Whether the machine's settings let anybody make a ring. That the mount itself cannot would prove nothing.
+pub(crate) static MAY_HAVE_RINGS: LazyLock<bool> =
+    LazyLock::new(|| !fs::read("/proc/sys/kernel/io_uring_disabled").is_ok_and(|it| it.starts_with(b"2")));
 
 /// What the requests through one handle have shown.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -60,6 +60,7 @@ A first comparison showed every call 5 to 20% slower. It had set a debug build a
 
 ## What stays
 
+- `ring-append-stall`, under the option. We had blamed the covers, but without them a ring's truncation still took over 1 s beside writes from mappings, on a busy machine.
 - A write through a stacked file system is matched by its bytes. No test does that: overlayfs refuses the volume as its upper layer, and did before.
 - A failed asynchronous write at the end makes the kernel send a truncation, and a refused one does too. Under the option the mount still tells that from an `ftruncate` by the file's size.
 - Machines still take turns at emptying a file, which was built for hidden first writes. It is bound up with the turns of truncations.

@@ -176,23 +176,25 @@ impl FileLocks {
     async fn gain(&self, request: SetLock, interrupt: Interrupt) -> Result<()> {
         let for_servers =
             if self.mount.hard.get().is_some() { HardWait::default() } else { HardWait::soft() };
-        let given_up = pin!(self.lose_patience(request.inode, interrupt.clone()));
+        let given_up = pin!(self.lose_patience(request.inode, interrupt.clone(), &for_servers));
         let change = for_servers.clone().around(Box::pin(self.change(request, Some(interrupt))));
-        match select(change, given_up).await {
-            Either::Left((result, _)) => result,
+        let (result, is_given_up) = match select(change, given_up).await {
+            Either::Left((result, _)) => (result, for_servers.has_given_up()),
             Either::Right(((), change)) => {
                 for_servers.kill();
-                change.await.map_err(|failure| match failure.cluster_error() {
-                    Some(Error::Log(_)) => Errno::EINTR.into(),
-                    _ => failure,
-                })
+                (change.await, true)
             }
-        }
+        };
+        result.map_err(|failure| match failure.cluster_error() {
+            Some(Error::Log(_)) if is_given_up => Errno::EINTR.into(),
+            _ => failure,
+        })
     }
 
     /// Waits for a signal, and then for as long as the call may still succeed soon. On Linux no signal fails a call for a free lock.
-    async fn lose_patience(&self, inode: InodeId, interrupt: Interrupt) {
+    async fn lose_patience(&self, inode: InodeId, interrupt: Interrupt, for_servers: &HardWait) {
         _ = interrupt.await;
+        for_servers.interrupt_in_outage();
         let until = self.client.now() + OUTAGE_GRACE;
         while self.client.is_writable(inode.set()) && self.client.now() < until {
             self.client.sleep(GIVE_UP_AFTER).await;
@@ -475,9 +477,7 @@ impl FileLocks {
 
     fn note_owner(&self, &SetLock { inode, node, handle, owner, pid, user, .. }: &SetLock) -> LockedFile {
         let opening = self.mount.handles.opening(handle);
-        // SAFETY: the call takes only a number. It gives 0 for a group outside the PID namespace, which `rustix` does not allow for.
-        let group = unsafe { libc::getpgid(pid as i32) }.try_into().unwrap_or(0);
-        let file = LockedFile { inode, node, user, taker: pid, group, is_flock: owner.flock, opening };
+        let file = LockedFile { inode, node, user, taker: pid, is_flock: owner.flock, opening };
         let local = &mut *self.local.lock();
         local.note(inode, owner, handle);
         local.shares.add((inode, owner), file);

@@ -72,6 +72,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [overload](decisions/overload.md) | Overload | current |
 | [page-leases](decisions/page-leases.md) | Cached pages are leased | current |
 | [parallel-changes](decisions/parallel-changes.md) | A tree that many changes can edit at once | current |
+| [parallel-checks](decisions/parallel-checks.md) | The checks run side by side | current |
 | [parent-pointers](decisions/parent-pointers.md) | Inodes list their names | current |
 | [permissions](decisions/permissions.md) | Checking permissions where the operation runs | current |
 | [permits](decisions/permits.md) | Checking permissions on a hot directory | current |

@@ -24,7 +24,7 @@ They are single runs, in this order. The generator was 6191f347's throughout. [T
 
 **The two large p99s measure a backlog, and not a call.** Both builds fall behind from the first second, so a longer run would give a larger figure. Their difference is within the noise. The 5.4 s that was known for b0e84e99 came from another generator and other hosts, and is not comparable.
 
-**The floor at 90,000 is itself overloaded on these hosts.** A thread makes one call at a time, so when a starved server takes 30 ms for a sync, a burst queues behind it. Twice such a floor is no target worth meeting. Take the floor of a run whose hosts steal under a core, or at least quote its p50.
+**The floor at 90,000 is itself overloaded on these hosts.** A thread makes one call at a time, so once a write takes 20 to 40 ms, a burst queues behind it. Twice such a floor is no target worth meeting. Take the floor of a run whose hosts steal under a core, or at least quote its p50.
 
 ## When the machines finished
 

@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{InodeReply, InodeRequest, Lease, Reply};
@@ -122,7 +123,7 @@ impl Lessor {
         let longest = unless_planted!(
             out.sessions.own_leases_end(),
             "lease-01-renew-for-a-fixed-time",
-            out.now + std::time::Duration::from_millis(600)
+            out.now + Duration::from_millis(600)
         )
         .min(earned);
         let owed_by = lessee.unanswered.front().map(|(_, until)| *until);
@@ -274,6 +275,27 @@ impl Lessor {
         let releasing = self.releasing.remove(&inode)?;
         self.release_times.remove(&(releasing.end()?, inode));
         Some(releasing)
+    }
+
+    /// Keeps every lease as long as it had left before the home's clock was put forward by `time`. What looked like a stop
+    /// of that clock may have been a leap of two others, and the clients have then missed nothing.
+    pub(crate) fn postpone(&mut self, time: Duration) {
+        if time.is_zero() {
+            return;
+        }
+        let of_lessees = self.lessees.values_mut().flat_map(|Lessee { trusts_until, unanswered }| {
+            unanswered.iter_mut().map(|(_, until)| until).chain([trusts_until])
+        });
+        let records = self.inodes.values_mut().flat_map(Records::values_mut);
+        for until in of_lessees.chain(records.filter_map(|record| record.recalled_until.as_mut())) {
+            *until = *until + time;
+        }
+        for releasing in self.releasing.values_mut() {
+            for ((link, serial), until) in std::mem::take(releasing).awaited {
+                releasing.expect(link, serial, until + time);
+            }
+        }
+        self.release_times = self.release_times.iter().map(|&(at, inode)| (at + time, inode)).collect();
     }
 
     /// Drops the records of leases on items once no lease on the stable part is left for them to rest on.

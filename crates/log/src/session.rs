@@ -178,7 +178,7 @@ impl Session {
             )
     }
 
-    /// A time that the server's clock has surely reached, even if it runs 3% slower than ours.
+    /// A time that the clock of the server's home has surely reached, even if it runs 3% slower than ours.
     pub(crate) fn their_time(&self, now: Instant) -> Option<Instant> {
         self.clocks.map(|(theirs, ours)| theirs + surely_within(now - ours))
     }
@@ -392,6 +392,7 @@ mod tests {
                 queue,
                 vouches_for: Duration::ZERO,
                 lacks_peers: false,
+                missed: Duration::ZERO,
             }
         };
         let (mut sessions, later) = (open_sessions(), START + Duration::from_millis(400));

@@ -385,6 +385,8 @@ pub enum Reply {
         vouches_for: Duration,
         /// It hears too few of its peers, or has too much garbage to collect, to let a silent client's advisory locks lapse in time.
         lacks_peers: bool,
+        /// How far its home's clock is ahead of `clock`, for the time in which that has stood still.
+        missed: Duration,
     },
     /// How full the disk is. Sent after the welcome, and again when it has changed enough to matter.
     Space(Space),

@@ -198,9 +198,9 @@ impl ReplicaServer {
         self.node.lock().handle_pong(peer, sent, ticket);
     }
 
-    /// Notes how long this server's own pings to its set have lately been queued, for its pongs to pass on.
-    pub fn note_queue(&mut self, queue: Duration) {
-        self.node.lock().note_queue(queue);
+    /// Notes how long this server's own pings to its set have lately been queued, and how much time its home has `missed`.
+    pub fn note_for_pongs(&mut self, queue: Duration, missed: Duration) {
+        self.node.lock().note_for_pongs(queue, missed);
     }
 
     /// Does all that can be done now, and returns when to run next, or `None` once the store has failed.

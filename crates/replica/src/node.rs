@@ -83,8 +83,9 @@ pub(crate) struct ServerState {
     shard: Shard,
     room: Room,
     findings: Findings,
-    /// The queueing delay that pongs tell of.
+    /// The queueing delay, and the home's missed time, that pongs tell of.
     queue: Duration,
+    missed: Duration,
     surrenders: Surrenders,
     roll_call: RollCall,
     signer: Arc<dyn Signer>,
@@ -124,6 +125,7 @@ impl ServerState {
             room: Room::default(),
             findings: Findings::default(),
             queue: Duration::ZERO,
+            missed: Duration::ZERO,
             surrenders: Surrenders::default(),
             roll_call: RollCall::default(),
             signer,
@@ -372,8 +374,8 @@ impl ServerState {
         }
     }
 
-    pub(crate) fn note_queue(&mut self, queue: Duration) {
-        self.queue = queue;
+    pub(crate) fn note_for_pongs(&mut self, queue: Duration, missed: Duration) {
+        (self.queue, self.missed) = (queue, missed);
     }
 
     pub(crate) fn drain(&mut self) -> bool {

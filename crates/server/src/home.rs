@@ -1,9 +1,10 @@
 //! The client inside a server that runs the operations forwarded to it.
 //!
 //! The home is a machine of its own, with its own connections, and all that it shares with its server is the list of
-//! open sessions and one count for `sixfold heal`. So it can have a thread to itself, and a hot file does not wait even
+//! open sessions and two counts. So it can have a thread to itself, and a hot file does not wait even
 //! for its home's server: its log entries need only the five quickest.
 
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -57,6 +58,10 @@ pub struct Home {
     client: Client,
     sessions: OpenSessions,
     short_of_grants: Arc<AtomicU64>,
+    /// How far its clock is ahead of the server's. Pongs pass that on, since forwarded writes have their deadlines on this clock.
+    pub(crate) missed_nanos: Arc<AtomicU64>,
+    /// The renewals of read leases that wait for a check of the clock, each with its client's time and its arrival.
+    renewals: BTreeMap<LinkId, (Instant, Instant)>,
     refusals: Vec<Action>,
     /// The forwarded requests that have not been answered. A caller may repeat a serial, so each has a list.
     unanswered: HashMap<(LinkId, u64), Vec<Unanswered>>,
@@ -77,11 +82,13 @@ fn weight(forward: &Forward, request: &ops::Request) -> usize {
 impl Home {
     pub(crate) fn new(client: Client, set: SetId, replica: &ReplicaServer, limits: Limits) -> Self {
         client.connect(set);
-        let (refusals, unanswered, kept, forward_bytes) = Default::default();
+        let (missed_nanos, renewals, refusals, unanswered, kept, forward_bytes) = Default::default();
         Self {
             client,
             sessions: replica.open_sessions(),
             short_of_grants: replica.short_of_grants(),
+            missed_nanos,
+            renewals,
             refusals,
             unanswered,
             kept,
@@ -90,6 +97,12 @@ impl Home {
             sweep_at: Instant(0),
             is_retired: false,
         }
+    }
+
+    /// Says that the machine's clock may stand still while the machine is paused. From then on, no answer comes from the
+    /// cache before another server has shown the time.
+    pub fn doubt_clock(&self) {
+        self.client.doubt_clock();
     }
 
     /// Roughly the memory of the forwarded requests that it has taken and not yet answered, from all credentials.
@@ -154,6 +167,13 @@ impl Home {
         self.client.execute(link, inode, forward, request);
     }
 
+    fn renew(&self, link: LinkId, from: Instant) {
+        // A session that has ended may have been forgotten, and its leases with it.
+        if self.sessions.client(link).is_some() {
+            self.client.renew_read_leases(link, from);
+        }
+    }
+
     fn refuse(&mut self, link: LinkId, inode: InodeId, serial: u64, reply: Forwarded) {
         self.refusals.push(Action::Reply(link, Reply::Inode(inode, InodeReply::Forwarded(serial, reply))));
     }
@@ -186,9 +206,12 @@ impl Machine<Sixfold> for Home {
             Event::Request(link, Request::Inode(inode, InodeRequest::ReturnLease(part, serial))) => {
                 self.client.handle_returned_lease(link, inode, part, serial)
             }
-            // A session that has ended may have been forgotten, and its leases with it.
-            Event::Request(link, Request::RenewReadLeases(from)) if self.sessions.client(link).is_some() => {
-                self.client.renew_read_leases(link, from)
+            Event::Request(link, Request::RenewReadLeases(from)) => {
+                let now = self.client.now();
+                match self.client.has_checked_clock(now) {
+                    true => self.renew(link, from),
+                    false => _ = self.renewals.insert(link, (from, now)),
+                }
             }
             event => self.client.handle(event),
         }
@@ -205,6 +228,10 @@ impl Machine<Sixfold> for Home {
             self.client.forget_lessees(|link| self.sessions.client(link).is_some());
             self.sweep_kept(now);
         }
+        let checked =
+            self.renewals.extract_if(.., |_, (_, arrived_at)| self.client.has_checked_clock(*arrived_at));
+        Vec::from_iter(checked).into_iter().for_each(|(link, (from, _))| self.renew(link, from));
+        self.missed_nanos.store(self.client.missed_time().as_nanos() as u64, Ordering::Relaxed);
         let first = actions.len();
         let due = self.client.run(actions);
         self.short_of_grants.store(self.client.count_short_of_grants() as u64, Ordering::Relaxed);

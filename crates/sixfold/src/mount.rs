@@ -1,6 +1,6 @@
 //! `sixfold mount`: one client, serving one mount point.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::os::fd::FromRawFd;
 use std::path::PathBuf;
 use std::sync::mpsc;
@@ -14,6 +14,7 @@ use sixfold_fs::Locking;
 use sixfold_fuse::{MountError, Site, Top, Unmounter};
 use sixfold_protocol::access::Role;
 
+use crate::clock;
 use crate::metrics::{self, Page};
 use crate::process::{MOUNT_NICENESS, ask_for_priority, on_termination, say};
 use crate::{allocator, trust};
@@ -84,12 +85,8 @@ pub(crate) struct Args {
     // journal/decisions/lost-lock-is-a-crash.md.
     #[arg(long)]
     kill_on_lost_lock: bool,
-    /// Vouch that this virtual machine is never paused, or that its clock goes on meanwhile.
-    // Gains a round trip for each request, in a virtual machine whose servers run elsewhere. Off because a guest whose
-    // clock has stood still would answer from leases that have run out. Turn it on where the hypervisor keeps the clock
-    // running. See journal/decisions/stopped-clocks.md.
-    #[arg(long)]
-    trust_clock: bool,
+    #[command(flatten)]
+    clock: clock::Args,
     /// Have calls wait through any outage, instead of failing after 5 s. A signal ends the wait, as the manual's guarantees say.
     // Gains jobs that outlive any outage. Off because a studio wants changes refused below five servers, and a person is
     // better served by an error than by a window that hangs. Turn it on for render nodes. See journal/decisions/hard-mounts.md.
@@ -234,7 +231,7 @@ fn connect(args: &Args) -> Result<(Access, Connection, Top)> {
     let until = Instant::now() + Duration::from_secs(seconds.into());
     let access = keep_trying(until, || args.access.load(Role::Client))?;
     let cache_bytes = args.cache.map(|mebibytes| (mebibytes as usize) << 20);
-    let (doubts_clock, name) = (!args.trust_clock && is_virtual_machine(), args.at.display().to_string());
+    let (doubts_clock, name) = (args.clock.is_doubted(), args.at.display().to_string());
     let connection =
         Connection::start(&access, Options { doubts_clock, locking: args.locking, cache_bytes, name })?;
     let top = keep_trying(until, || {
@@ -280,11 +277,4 @@ fn end_parked_connection() {
     for (_, name) in &files {
         _ = sd_notify::notify(&[NotifyState::FdStoreRemove, NotifyState::FdName(name)]);
     }
-}
-
-/// Only an x86 processor says for sure that it has no hypervisor.
-fn is_virtual_machine() -> bool {
-    let processors = fs::read_to_string("/proc/cpuinfo").unwrap_or_default();
-    let flags = processors.lines().find(|line| line.starts_with("flags"));
-    flags.is_none_or(|flags| flags.split_whitespace().any(|flag| flag == "hypervisor"))
 }

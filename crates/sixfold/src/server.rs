@@ -19,7 +19,7 @@ use self::releases::check_no_old_peer_runs;
 use crate::access::{load_credential, load_volume};
 use crate::metrics::{self, Page};
 use crate::process::{SERVER_NICENESS, ask_for_priority, on_termination, say};
-use crate::trust;
+use crate::{clock, trust};
 
 /// How long a server that is told to stop may wait for its disk, and for the pings with which leaders announce commits.
 const DRAIN_MAX: Duration = Duration::from_secs(1);
@@ -67,6 +67,8 @@ pub(crate) struct Args {
     /// Listen here, if this server's address in the volume file leads here but cannot be listened on.
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
+    #[command(flatten)]
+    clock: clock::Args,
     #[command(flatten)]
     metrics: metrics::Args,
 }
@@ -146,7 +148,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         &listener,
         (&args.data, &kept),
         format,
-        options,
+        (options, args.clock.is_doubted()),
         Box::new(ready),
     );
     let error = match error {

@@ -6,7 +6,7 @@ use sixfold_protocol::entry::Batch;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::message::{Forwarded, Want};
 use sixfold_protocol::reference::Change;
-use sixfold_protocol::{InodeId, TermId, Version, unless_planted};
+use sixfold_protocol::{InodeId, Instant, TermId, Version, unless_planted};
 
 use super::Results;
 use super::queue::Queue;
@@ -28,6 +28,8 @@ pub(super) struct Limits {
     /// Only calls with lower serials run.
     pub(super) cutoff: u64,
     pub(super) may_write: bool,
+    /// See [`Call::awaits_clock`].
+    pub(super) checked_through: Instant,
     /// The lock term in which they run.
     pub(super) term: Option<TermId>,
     pub(super) company: Company,
@@ -82,7 +84,8 @@ pub(super) fn run<S: StateMachine>(
         let has_room = results.len() + deferrable.len() < limits.calls
             && bytes < BATCH_BYTES
             && object.count_debts() < BATCH_DEBTS;
-        if !(is_allowed && has_room && call.serial < limits.cutoff && call.is_permitted(object.now())) {
+        let is_due = call.serial < limits.cutoff && !call.awaits_clock(limits.checked_through);
+        if !(is_allowed && has_room && is_due && call.is_permitted(object.now())) {
             return Some(call);
         }
         let remote = call.remote_caller().map(|remote| remote.caller);

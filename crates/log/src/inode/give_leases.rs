@@ -187,6 +187,7 @@ impl<S: StateMachine> Inode<S> {
     /// Whether a lease should go to this client, if it is safe.
     fn is_worth(&self, cx: &Context, part: &Part, (client, asked): (ClientId, Asked)) -> bool {
         unless_planted!(!self.usage.is_changing(part, client, cx.now), "lease-09-lease-a-hot-file", true)
+            && cx.sessions.may_lease_from(asked.arrived_at, cx.now)
             && cx.lessor.may_give(self.id, part, asked.link, cx.now)
             && cx.lessor.bytes() < cx.config.cache_bytes
     }

@@ -109,6 +109,7 @@ impl Sessions {
                 queue,
                 vouches_for: _,
                 lacks_peers,
+                missed,
             } => {
                 let was_leased = session.is_leased(now);
                 session.arrived_through = lease.from.min(now);
@@ -122,8 +123,8 @@ impl Sessions {
                 (session.ticket_clock, session.disk_hangs) = (Some((ticket, now)), sync_age >= HANGS_AFTER);
                 (session.sync_age, session.disk_time) = (sync_age, disk_time);
                 session.delay = (now - lease.from).saturating_add(disk_time.max(sync_age));
-                if session.their_time(now) < Some(clock) && !doubts_our_clock {
-                    session.clocks = Some((clock, now));
+                if session.their_time(now) < Some(clock + missed) && !doubts_our_clock {
+                    session.clocks = Some((clock + missed, now));
                 }
                 // The calls that have waited for this session would otherwise all go at once, with no queue measured yet.
                 if session.latency.round_trip().is_zero() && now - lease.from > QUEUE_MAX {

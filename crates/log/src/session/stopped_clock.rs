@@ -5,13 +5,14 @@
 //! becomes an ordinary pause. So whoever cannot trust the clock waits for one pong before it answers from any cache.
 //!
 //! One server's clock also jumps when that server moves to another machine. So a stop counts only once a second shows it.
+//! A server on the client's own machine is paused with it, and so can show nothing.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use futures::channel::oneshot::{self, Receiver};
 use sixfold_protocol::timing::{HEDGE_AFTER, OPEN_REF_LEASE};
-use sixfold_protocol::{Instant, ServerId};
+use sixfold_protocol::{InodeId, Instant, ServerId};
 
 use super::Sessions;
 
@@ -21,10 +22,12 @@ const DRIFT: i128 = 500;
 #[derive(Default)]
 pub(super) struct StoppedClock {
     is_possible: bool,
-    /// Some server's clock is not this machine's own. Those that share it are paused together with this client.
-    has_foreign_server: bool,
+    /// The servers whose clocks are not this machine's own.
+    foreign: BTreeSet<ServerId>,
     /// What is added to the machine's clock.
     missed: Duration,
+    /// When that has last grown.
+    made_up_at: Instant,
     anchors: BTreeMap<ServerId, Anchor>,
     /// The one server that has shown a stop so far, and when it first did.
     claim: Option<(ServerId, Instant)>,
@@ -32,9 +35,13 @@ pub(super) struct StoppedClock {
     checked_through: Instant,
     /// The checks that wait for a pong, each with the time at which it began.
     waiting: VecDeque<(Instant, oneshot::Sender<()>)>,
+    /// On a home, the inodes whose calls wait for a pong.
+    waiting_inodes: BTreeSet<InodeId>,
+    /// When the last check began.
+    wanted_through: Instant,
     /// When the last ping for them went out.
     asked_at: Instant,
-    /// The server that has answered last.
+    /// The server that was the first to answer the last pings.
     witness: Option<ServerId>,
 }
 
@@ -50,7 +57,7 @@ struct Anchor {
 
 impl StoppedClock {
     pub(super) fn needs_checks(&self) -> bool {
-        self.is_possible && self.has_foreign_server
+        self.is_possible && !self.foreign.is_empty()
     }
 
     /// A deadline on such a server's clock would be in time, although the permit that it rests on may have run out.
@@ -61,6 +68,11 @@ impl StoppedClock {
     /// Whether whatever rested on the time before an unnoticed stop has run out anyway.
     fn has_outlasted_leases(&self, now: Instant) -> bool {
         now - self.checked_through >= OPEN_REF_LEASE
+    }
+
+    /// The checks that began up to this time have passed.
+    fn passed_through(&self, now: Instant) -> Instant {
+        if self.needs_checks() && !self.has_outlasted_leases(now) { self.checked_through } else { now }
     }
 }
 
@@ -77,20 +89,22 @@ impl Sessions {
         if !clock.is_possible {
             return now;
         }
-        if !clock.has_foreign_server && !(sent_at..=now).contains(&theirs) {
-            clock.has_foreign_server = true;
+        let was_alone = clock.foreign.is_empty();
+        if !(sent_at..=now).contains(&(theirs + clock.missed)) && clock.foreign.insert(server) && was_alone {
             tracing::warn!(
                 "this is a virtual machine, whose clock may stand still while it is paused, so every call waits for a \
-                 server; mount with --trust-clock if it is never paused, or its clock goes on meanwhile"
+                 server; give --trust-clock if it is never paused, or its clock goes on meanwhile"
             );
         }
+        let can_tell = clock.foreign.is_empty() || clock.foreign.contains(&server);
         let lead_over = |ours: Instant| i128::from(theirs.0) - i128::from(ours.0);
         // A clock that has gone back is that of a machine which has restarted.
         let anchor = clock.anchors.get(&server).copied().filter(|anchor| anchor.theirs <= theirs);
         let expected = anchor.map(|anchor| anchor.lead + lead_over(anchor.theirs) / DRIFT);
         let stop = expected.map_or(0, |lead| (lead_over(now) - lead).max(0));
-        let is_fresh_start = clock.anchors.is_empty() || clock.has_outlasted_leases(now);
-        let is_witness = anchor.is_some_and(|anchor| anchor.since <= clock.checked_through);
+        let is_first = was_alone && !clock.anchors.contains_key(&server);
+        let is_fresh_start = can_tell && (is_first || clock.has_outlasted_leases(now));
+        let is_witness = can_tell && anchor.is_some_and(|anchor| anchor.since <= clock.checked_through);
         if stop > 0 {
             if clock.claim.get_or_insert((server, now)).0 == server {
                 return now;
@@ -107,14 +121,14 @@ impl Sessions {
         for other in clock.anchors.values_mut() {
             other.lead += uncounted;
         }
-        if is_witness || is_fresh_start {
-            (clock.checked_through, clock.witness) =
-                (clock.checked_through.max(sent_at.min(now)), Some(server));
+        if (is_witness || is_fresh_start) && sent_at.min(now) > clock.checked_through {
+            (clock.checked_through, clock.witness) = (sent_at.min(now), Some(server));
         }
         let since = anchor.map_or(if is_fresh_start { clock.checked_through } else { now }, |it| it.since);
         clock.anchors.insert(server, Anchor { theirs, lead, since });
         clock.missed += counted;
         if stop > 0 {
+            clock.made_up_at = now + counted;
             // A call's deadline is reckoned from these, and must not be late even if two servers have moved at once.
             for (_, ours) in self.sessions.iter_mut().filter_map(|session| session.clocks.as_mut()) {
                 *ours = *ours + counted;
@@ -139,18 +153,45 @@ impl Sessions {
         }
         let (done, checked) = oneshot::channel();
         self.stopped_clock.waiting.push_back((now, done));
+        self.begin_clock_check(now);
         Some(checked)
+    }
+
+    /// Asks for a pong that shows every stop before `time`.
+    pub(crate) fn begin_clock_check(&mut self, time: Instant) {
+        self.stopped_clock.wanted_through = self.stopped_clock.wanted_through.max(time);
+    }
+
+    /// The latest arrival of a call that may be answered from the cache. Only a home is held back so, since a mount
+    /// checks before each request.
+    pub(crate) fn clock_checked_through(&self, now: Instant) -> Instant {
+        if self.config.host.is_some() { self.stopped_clock.passed_through(now) } else { now }
+    }
+
+    /// Whether a read lease can be counted from this time. It would last too long from one that lacks a stop.
+    pub(crate) fn may_lease_from(&self, time: Instant, now: Instant) -> bool {
+        (self.stopped_clock.made_up_at..=self.clock_checked_through(now)).contains(&time)
+    }
+
+    /// Has an inode woken by the next pong, for a call that arrived at `time`.
+    pub(crate) fn await_clock_check(&mut self, inode: InodeId, time: Instant) {
+        self.stopped_clock.waiting_inodes.insert(inode);
+        self.begin_clock_check(time);
+    }
+
+    pub(crate) fn take_inodes_awaiting_clock(&mut self) -> BTreeSet<InodeId> {
+        std::mem::take(&mut self.stopped_clock.waiting_inodes)
     }
 
     /// Ends the checks that have passed, asks for a pong for the rest, and returns when to look again.
     pub(crate) fn run_clock_checks(&mut self, now: Instant) -> Option<Instant> {
         let clock = &mut self.stopped_clock;
-        let through = if clock.has_outlasted_leases(now) { now } else { clock.checked_through };
+        let through = clock.passed_through(now);
         while let Some((_, done)) = clock.waiting.pop_front_if(|(began, _)| *began <= through) {
             // A caller that has gone away needs no answer.
             _ = done.send(());
         }
-        let (_, witness) = clock.waiting.front().zip(clock.witness)?;
+        let witness = clock.witness.filter(|_| clock.wanted_through > through)?;
         let (asked_at, is_answered) = (clock.asked_at, clock.asked_at <= clock.checked_through);
         let patience = self.allow_ping(HEDGE_AFTER, witness, now);
         if is_answered {

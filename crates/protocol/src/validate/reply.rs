@@ -51,6 +51,7 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
             queue: _,
             vouches_for,
             lacks_peers: _,
+            missed: _,
         } => ensure(*vouches_for <= LEASE_MAX, "a vouch is too long").and_then(|()| lease(given)),
         Reply::Lineage(given) => {
             count("the number of receipts", given.receipts.as_ref().map_or(0, Vec::len), LANES.into())?;

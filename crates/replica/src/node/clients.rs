@@ -115,6 +115,7 @@ impl ServerState {
             queue,
             vouches_for,
             lacks_peers,
+            missed: self.missed,
         };
         self.outbox.reply(link, pong);
     }

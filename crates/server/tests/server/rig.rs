@@ -148,6 +148,7 @@ impl Rig {
                 Reply::Pong {
                     vouches_for: Duration::ZERO,
                     lacks_peers: false,
+                    missed: Duration::ZERO,
                     lease,
                     clock: lease.from,
                     ticket: Ticket(0),

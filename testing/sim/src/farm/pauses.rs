@@ -307,24 +307,107 @@ fn a_machine_whose_clocks_stood_still_sees_what_was_written_meanwhile() {
     }
 }
 
-/// The home goes on before it hears from its peers again.
-#[test]
-#[ignore = "known issue: server-with-a-stopped-clock"]
-fn a_home_whose_clocks_stood_still_serves_nothing_stale() {
-    for seed in 0..12 {
-        let mut farm = Farm::new(seed);
-        let (file, reader, writer) = (farm.make_file(), farm.mount(), farm.mount());
-        let home = home_of(file);
-        farm.call(reader, async move |client| client.append(file, LINE).await);
+impl Farm {
+    /// A set whose servers run in virtual machines.
+    fn of_guests(seed: u64) -> Self {
+        let mut farm = Self::new(seed);
+        farm.world.doubt_servers_clocks();
+        farm.pass(SECOND);
+        farm
+    }
+
+    /// Has `writer` make a change while the `home` stands still with its clocks. The home goes on before it hears from its
+    /// peers again, and `reader` has noticed nothing.
+    fn change_behind<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &mut self,
+        [home, reader, writer]: [NodeId; 3],
+        change: impl FnOnce(Client) -> F,
+    ) {
         let cut = both_ways((0..SET_SIZE).chain([writer]).filter(|it| *it != home).map(|it| (home, it)));
-        farm.world.pause(home);
-        farm.world.pause(reader);
+        self.world.pause(home);
+        self.world.pause(reader);
+        self.world.network.block(&cut);
+        self.call(writer, change);
+        self.world.thaw(home);
+        self.world.resume(reader);
+    }
+}
+
+#[test]
+fn a_home_whose_clocks_stood_still_serves_nothing_stale() {
+    for seed in 0..24 {
+        let mut farm = Farm::of_guests(seed);
+        let (file, reader, writer) = (farm.make_file(), farm.mount(), farm.mount());
+        farm.call(reader, async move |client| client.append(file, LINE).await);
+        if seed >= 12 {
+            // The reader gets a lease, and will only ask for a renewal.
+            farm.pass(2 * SECOND);
+            farm.read_line(reader, file);
+        }
+        farm.change_behind([home_of(file), reader, writer], async move |it| it.append(file, LINE).await);
+        for _ in 0..2 {
+            let size = farm.attempt(reader, async move |client| Ok(client.read(file, 0, 1000).await?.len()));
+            assert_eq!(size, Ok(2 * LINE.len()), "seed {seed}: the read went by an old lease");
+        }
+    }
+}
+
+/// No commit shows that its lock has gone.
+#[test]
+fn nor_does_it_refuse_a_write_by_its_old_cache() {
+    for seed in 0..12 {
+        let mut farm = Farm::of_guests(seed);
+        let (file, remover, setter) = (farm.make_file(), farm.mount(), farm.mount());
+        let remove = async move |client: Client| client.remove_xattr(file, "user.note".into()).await;
+        assert!(farm.attempt(remover, remove).is_err());
+        farm.change_behind([home_of(file), remover, setter], async move |client| {
+            client.set_xattr(file, "user.note".into(), "a".into(), None).await
+        });
+        assert_eq!(farm.attempt(remover, remove), Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_home_whose_clocks_stood_still_starts_new_writes_and_none_whose_deadline_has_passed() {
+    for seed in 0..24 {
+        let mut farm = Farm::of_guests(seed);
+        let (file, late, writer) = (farm.make_file(), farm.mount(), farm.mount());
+        let home = home_of(file);
+        farm.call(late, async move |client| client.append(file, LINE).await);
+        let cut = both_ways([(late, home)].into_iter());
         farm.world.network.block(&cut);
-        farm.call(writer, async move |client| client.append(file, LINE).await);
+        let _append = farm.begin(late, async move |client| client.append(file, LINE).await);
+        farm.pass(10 * MILLISECOND);
+        farm.world.pause(late);
+        farm.world.pause(home);
+        farm.pass(FORWARD_OVER_AFTER);
+        let size = async move |client: Client| Ok(client.stat(file).await?.size);
+        let found = farm.call(writer, size).0;
         farm.world.thaw(home);
-        farm.world.resume(reader);
-        let size = farm.attempt(reader, async move |client| Ok(client.read(file, 0, 1000).await?.len()));
-        assert_ne!(size, Ok(LINE.len()), "seed {seed}: the read went by an old lease");
+        farm.pass([0, 300][seed as usize % 2] * MILLISECOND);
+        farm.world.network.unblock(&cut);
+        farm.pass(20 * SECOND);
+        assert_eq!(farm.call(writer, size).0, found, "seed {seed}: the append has landed late");
+        let newcomer = farm.mount();
+        let took = farm.call(newcomer, async move |client| client.append(file, LINE).await).1;
+        assert!(took < 50 * MILLISECOND, "seed {seed}: a new append has taken {took:?}");
+    }
+}
+
+/// The home takes the leap for a stop of its own.
+#[test]
+fn two_clocks_that_leap_at_once_end_no_read_lease_early() {
+    for seed in 0..24 {
+        let mut farm = Farm::of_guests(seed);
+        let (file, reader, writer) = (farm.make_file(), farm.mount(), farm.mount());
+        let [home, first, second, others @ ..] = file.group().homes();
+        others.iter().for_each(|&it| farm.world.network.set_flaw(it, Some(Flaw::Delay(3 * MILLISECOND))));
+        farm.pass(SECOND);
+        farm.read_line(reader, file);
+        farm.world.network.block(&both_ways([(reader, home)].into_iter()));
+        [first, second].into_iter().for_each(|it| farm.world.leap(it, 300 * MILLISECOND));
+        farm.call(writer, async move |client| client.append(file, LINE).await);
+        assert_eq!(farm.read_line(reader, file), LINE, "seed {seed}: the read went by an old lease");
     }
 }
 

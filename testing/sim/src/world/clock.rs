@@ -32,7 +32,7 @@ impl TrueTime {
 
 pub(super) struct MachineClock {
     time: TrueTime,
-    origin: u64,
+    origin: AtomicU64,
     drift: u64,
     wall_error: AtomicI64,
     /// For how many nanoseconds the steady clock has stood still.
@@ -44,7 +44,7 @@ impl MachineClock {
         let origin = if rng.bool() { 0 } else { rng.u64(..1 << 52) };
         let wall_error = AtomicI64::new(rng.i64(-2_000_000..2_000_000));
         let drift = if drifts { DRIFT_ALLOWED * rng.u64(..=1) } else { rng.u64(..=DRIFT_MAX) };
-        Self { time, origin, drift, wall_error, missed: AtomicU64::new(0) }
+        Self { time, origin: origin.into(), drift, wall_error, missed: AtomicU64::new(0) }
     }
 
     pub(super) fn jump(&self, nanos: i64) {
@@ -58,9 +58,14 @@ impl MachineClock {
         self.jump(-(time.as_nanos() as i64));
     }
 
+    #[cfg(test)]
+    pub(super) fn leap(&self, time: Duration) {
+        self.origin.fetch_add(time.as_nanos() as u64, Relaxed);
+    }
+
     /// A true time by which this clock will show `instant`.
     pub(super) fn true_time_of(&self, instant: Instant) -> Duration {
-        let elapsed = u128::from(instant.0.saturating_sub(self.origin));
+        let elapsed = u128::from(instant.0.saturating_sub(self.origin.load(Relaxed)));
         let running = elapsed * u128::from(MILLION) / u128::from(MILLION + self.drift) + 2;
         Duration::from_nanos_u128(running + u128::from(self.missed.load(Relaxed)))
     }
@@ -69,7 +74,7 @@ impl MachineClock {
 impl Clock for MachineClock {
     fn now(&self) -> Instant {
         let elapsed = self.time.0.load(Relaxed) - self.missed.load(Relaxed);
-        Instant(self.origin + elapsed + elapsed * self.drift / MILLION)
+        Instant(self.origin.load(Relaxed) + elapsed + elapsed * self.drift / MILLION)
     }
 
     fn wall(&self) -> WallTime {

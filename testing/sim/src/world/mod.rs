@@ -328,6 +328,23 @@ impl World {
         self.resume(node);
     }
 
+    /// Puts a node's steady clock forward, as a hypervisor may after a pause.
+    #[cfg(test)]
+    pub(crate) fn leap(&mut self, node: NodeId, time: Duration) {
+        self.nodes[node].clock.leap(time);
+    }
+
+    /// Has every server run as in a virtual machine, also after a restart.
+    #[cfg(test)]
+    pub(crate) fn doubt_servers_clocks(&mut self) {
+        for node in &mut self.nodes {
+            if let Some(Process::Server(_, home)) = &node.process {
+                node.doubts_clock = true;
+                home.doubt_clock();
+            }
+        }
+    }
+
     /// Moves a stopped node to another machine, whose clocks have nothing to do with the old ones.
     #[cfg(test)]
     pub(crate) fn replace_machine(&mut self, node: NodeId) {

@@ -126,6 +126,8 @@ pub(super) struct Node {
     pub(super) tamperer: Option<Tamperer>,
     /// Its answers to the recalls of read leases never leave.
     pub(super) loses_returned_leases: bool,
+    /// It is a server in a virtual machine.
+    pub(super) doubts_clock: bool,
     pub(super) leases: Leases,
     pub(super) forwards: Forwards,
     pub(super) votes: Votes,
@@ -152,6 +154,7 @@ impl Node {
             false_ticket: None,
             tamperer: None,
             loses_returned_leases: false,
+            doubts_clock: false,
             leases: Leases::default(),
             forwards: Forwards::default(),
             votes: Votes::default(),
@@ -183,6 +186,9 @@ impl Node {
         let config = sixfold_server::Config { client: config, boot, limits: self.limits, signer };
         let (server, home) =
             Server::new(config, store.map_err(|error| error.to_string())?, self.clock.clone());
+        if self.doubts_clock {
+            home.doubt_clock();
+        }
         self.process = Some(Process::Server(Box::new(server), Box::new(home)));
         Ok(())
     }

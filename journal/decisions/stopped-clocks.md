@@ -32,6 +32,40 @@ A small write took 1.7 and 2.0 ms against 1.4 and 1.6. A time namespace gave the
 These are paused with the mount, and need no check. Addresses do not show that, because of network namespaces, and clones of a snapshot share a boot id. The clock itself does:
 each pong's time lies between the sending of the ping and its arrival. One pong outside that range turns the checks on for good.
 
+One server can share a mount's kernel while five do not. Its pong then proves nothing, and at first we counted it.
+
+## Homes
+
+A home is a client too. In the simulator, one that was paused with its clock served old bytes until it heard from its peers.
+
+| Option | Verdict |
+|---|---|
+| Wait for the pong before each forwarded call | Every write pays a round trip. A home that is cut off would hold its callers for 6.9 s, where it declines within a second |
+| Run each call, and hold its answer back | Answers and leases that were made before a jump would have to be unmade |
+| Ask a peer whether each inode's grant stands | A second mechanism, which leaves the deadlines of forwarded writes on the stopped clock |
+| Restart the server after a stop | A live migration of 50 ms would cost a restart |
+| **Keep a call in its inode's queue until the pong** | Chosen. The lock lapses there as usual, so every other rule still holds |
+
+A write runs at once, since five servers accept its entry only if the lock has stood. If it sends none, as when it is refused, it goes back to wait and runs again.
+
+We first thought that `check_clock` ahead of each call would be all. Four more things were needed, and the tests fail without each.
+
+| Without | What happened |
+|---|---|
+| Passing over the pong of its own server | A stale read |
+| Holding back renewals too | A reader's suspended lease was revived, and gave old bytes |
+| Telling callers of the added time, in pongs | Every deadline looked passed from then on, and one append took 97 s. To add it at the home would revive old deadlines |
+| Putting off the leases that it has given by the same time | A home is a grantor too. Two peers' clocks leapt by 0.3 s, it took that for a stop of its own, and a write passed a lease that still stood |
+
+We also took the client for healing and garbage collection to need nothing. But it reads whether an intent is left before it forgets a transaction, so it doubts too.
+
+With every server doubting, one of 49 older tests stalled for over a second. Only the first peer that a new home had heard could vouch for its time, and that one's clock ran 3% fast.
+Now the first three can, since no lock is older than those.
+
+The server's own clock never jumps. A stop only makes it keep its clients' grants longer, and a jump would spread from pong to pong.
+
+COST
+
 ## Not covered
 
-A server in a paused guest, and what the kernel answers without a request in the moment before the next pong.
+What the kernel answers without a request in the moment before the next pong.

@@ -60,7 +60,7 @@ Other models then gave each a verdict. A row with several cases has the verdict 
 | hidden-noappend | listed | [`hidden-noappend`](../../docs/known-issues.md#wrong-answers) |
 | seek-hole-at-data | fixed | [A seek saves the stores first](../bugs/mount/tar-archives-mapped-file-as-a-hole.md) |
 | empty-chown-allowed | listed | [`empty-chown-allowed`](../../docs/known-issues.md#wrong-answers) |
-| stopped-clocks | listed | [`server-with-a-stopped-clock`](../../docs/known-issues.md#wrong-answers). What a client's kernel answers unasked is [impossible](../decisions/unasked-calls.md#no-request) |
+| stopped-clocks | listed | `server-with-a-stopped-clock`, [since fixed](../decisions/stopped-clocks.md#homes). What a client's kernel answers unasked is [impossible](../decisions/unasked-calls.md#no-request) |
 | reader-misses-a-revert | listed | [`reader-misses-a-revert`](../../docs/known-issues.md#wrong-answers) |
 | copy-between-two-syncs | listed | It takes two disks that go back by a moment, to [between the same two syncs](../bugs/restores/mounts-read-older-bytes.md). That is a case of [`young-rollback`](../../docs/known-issues.md#lost-data), whose test does not stage it |
 | inode-number-reused | listed | [`inode-number-reused`](../../docs/known-issues.md#wrong-answers) |

@@ -277,12 +277,8 @@ impl Lessor {
         Some(releasing)
     }
 
-    /// Keeps every lease as long as it had left before the home's clock was put forward by `time`. What looked like a stop
-    /// of that clock may have been a leap of two others, and the clients have then missed nothing.
+    /// Keeps every lease as long as it had left before the home's clock was put forward by `time`.
     pub(crate) fn postpone(&mut self, time: Duration) {
-        if time.is_zero() {
-            return;
-        }
         let of_lessees = self.lessees.values_mut().flat_map(|Lessee { trusts_until, unanswered }| {
             unanswered.iter_mut().map(|(_, until)| until).chain([trusts_until])
         });

@@ -99,12 +99,6 @@ impl Home {
         }
     }
 
-    /// Says that the machine's clock may stand still while the machine is paused. From then on, no answer comes from the
-    /// cache before another server has shown the time.
-    pub fn doubt_clock(&self) {
-        self.client.doubt_clock();
-    }
-
     /// Roughly the memory of the forwarded requests that it has taken and not yet answered, from all credentials.
     pub fn unanswered_bytes(&self) -> usize {
         self.unanswered.values().flatten().map(|(.., weight)| weight).sum()

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot::{self, Receiver};
 use sixfold_protocol::timing::{HEDGE_AFTER, OPEN_REF_LEASE};
-use sixfold_protocol::{InodeId, Instant, ServerId};
+use sixfold_protocol::{InodeId, Instant, READ_QUORUM, ServerId};
 
 use super::Sessions;
 
@@ -35,7 +35,7 @@ pub(super) struct StoppedClock {
     checked_through: Instant,
     /// The checks that wait for a pong, each with the time at which it began.
     waiting: VecDeque<(Instant, oneshot::Sender<()>)>,
-    /// On a home, the inodes whose calls wait for a pong.
+    /// In a server, the inodes whose calls wait for a pong.
     waiting_inodes: BTreeSet<InodeId>,
     /// When the last check began.
     wanted_through: Instant,
@@ -90,7 +90,8 @@ impl Sessions {
             return now;
         }
         let was_alone = clock.foreign.is_empty();
-        if !(sent_at..=now).contains(&(theirs + clock.missed)) && clock.foreign.insert(server) && was_alone {
+        let is_new = !(sent_at..=now).contains(&(theirs + clock.missed)) && clock.foreign.insert(server);
+        if is_new && was_alone {
             tracing::warn!(
                 "this is a virtual machine, whose clock may stand still while it is paused, so every call waits for a \
                  server; give --trust-clock if it is never paused, or its clock goes on meanwhile"
@@ -102,7 +103,9 @@ impl Sessions {
         let anchor = clock.anchors.get(&server).copied().filter(|anchor| anchor.theirs <= theirs);
         let expected = anchor.map(|anchor| anchor.lead + lead_over(anchor.theirs) / DRIFT);
         let stop = expected.map_or(0, |lead| (lead_over(now) - lead).max(0));
-        let is_first = was_alone && !clock.anchors.contains_key(&server);
+        // A server has no lock that could rest on the time before it has heard from a quorum.
+        let had_no_lock = is_new && self.config.host.is_some() && clock.foreign.len() < READ_QUORUM;
+        let is_first = (was_alone || had_no_lock) && !clock.anchors.contains_key(&server);
         let is_fresh_start = can_tell && (is_first || clock.has_outlasted_leases(now));
         let is_witness = can_tell && anchor.is_some_and(|anchor| anchor.since <= clock.checked_through);
         if stop > 0 {
@@ -162,8 +165,8 @@ impl Sessions {
         self.stopped_clock.wanted_through = self.stopped_clock.wanted_through.max(time);
     }
 
-    /// The latest arrival of a call that may be answered from the cache. Only a home is held back so, since a mount
-    /// checks before each request.
+    /// The latest arrival of a call that may be answered from the cache. Only a server's clients are held back so, since a
+    /// mount checks before each request.
     pub(crate) fn clock_checked_through(&self, now: Instant) -> Instant {
         if self.config.host.is_some() { self.stopped_clock.passed_through(now) } else { now }
     }

@@ -315,9 +315,7 @@ fn a_virtual_machine_asks_for_the_time_at_each_call_unless_its_clock_can_be_trus
         return;
     }
     let cluster = Cluster::up("--sets 1 --mounts 1");
-    let is_guest =
-        !cfg!(target_arch = "x86_64") || fs::read_to_string("/proc/cpuinfo").unwrap().contains("hypervisor");
-    let cases = [("0", None, false), ("1000", None, is_guest), ("1000", Some("--trust-clock"), false)];
+    let cases = [("0", None, false), ("1000", None, is_guest()), ("1000", Some("--trust-clock"), false)];
     for (offset, flag, must_ask) in cases {
         let (at, mut command) = (cluster.dir.join("guest"), Command::new("unshare"));
         command.args(["--time", "--boottime", offset, PROGRAM]).args(mount_command(&cluster, &at).get_args());
@@ -333,4 +331,29 @@ fn a_virtual_machine_asks_for_the_time_at_each_call_unless_its_clock_can_be_trus
         stop_mount(&mut mount);
         assert_eq!((size, answered_at > resumed_at), (5, must_ask), "{offset} {flag:?}");
     }
+}
+
+#[test]
+fn so_does_a_server_and_it_serves_all_the_same() {
+    let cluster = Cluster::up("--sets 1 --mounts 2");
+    let log = cluster.dir.join("guest.log");
+    cluster.kill([Node::Server(0)]);
+    for (flag, must_ask) in [(None, is_guest()), (Some("--trust-clock"), false)] {
+        let mut command = Command::new("unshare");
+        command.args(["--time", "--boottime", "1000", PROGRAM, "server", "--id", "0", "--volume"]);
+        command.arg(cluster.volume_file()).arg("--data").arg(cluster.data(0)).args(flag);
+        let mut server = command.stdout(Stdio::null()).stderr(File::create(&log).unwrap()).spawn().unwrap();
+        cluster.tool("heal --wait 120").succeeded();
+        for number in 0..30 {
+            let folder = format!("{flag:?} {number}");
+            fs::create_dir(cluster.path(0, &folder)).unwrap();
+            assert_eq!(fs::read_dir(cluster.path(1, &folder)).unwrap().count(), 0);
+        }
+        server.kill().and_then(|()| server.wait()).unwrap();
+        assert_eq!(fs::read_to_string(&log).unwrap().contains("--trust-clock"), must_ask, "{flag:?}");
+    }
+}
+
+fn is_guest() -> bool {
+    !cfg!(target_arch = "x86_64") || fs::read_to_string("/proc/cpuinfo").unwrap().contains("hypervisor")
 }

@@ -338,9 +338,9 @@ impl World {
     #[cfg(test)]
     pub(crate) fn doubt_servers_clocks(&mut self) {
         for node in &mut self.nodes {
-            if let Some(Process::Server(_, home)) = &node.process {
+            if let Some(Process::Server(server, _)) = &node.process {
                 node.doubts_clock = true;
-                home.doubt_clock();
+                server.doubt_clock();
             }
         }
     }

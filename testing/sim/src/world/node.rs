@@ -187,7 +187,7 @@ impl Node {
         let (server, home) =
             Server::new(config, store.map_err(|error| error.to_string())?, self.clock.clone());
         if self.doubts_clock {
-            home.doubt_clock();
+            server.doubt_clock();
         }
         self.process = Some(Process::Server(Box::new(server), Box::new(home)));
         Ok(())

@@ -148,6 +148,7 @@ impl Rig {
                 Reply::Pong {
                     vouches_for: Duration::ZERO,
                     lacks_peers: false,
+                    receipt: None,
                     missed: Duration::ZERO,
                     lease,
                     clock: lease.from,
@@ -295,6 +296,7 @@ impl Rig {
             name,
             read_only,
             release: Default::default(),
+            borrowed: Vec::new(),
         };
         let replies = self.send(link, Request::Hello(hello));
         if replies.iter().any(|(_, reply)| *reply == Reply::Welcome) {

@@ -62,7 +62,7 @@ We first thought that `check_clock` ahead of each call would be all. Four more t
 We also took the client for healing and garbage collection to need nothing. But it reads whether an intent is left before it forgets a transaction, so it doubts too.
 
 With every server doubting, one of 49 older tests stalled for over a second. Only the first peer that a new home had heard could vouch for its time, and that one's clock ran 3% fast.
-Now the first three can, since no lock is older than those.
+Now the first three can, since no lock is older than those. Beside such a clock a read still goes without its lease now and then. The random seeds have no server that doubts.
 
 The server's own clock never jumps. A stop only makes it keep its clients' grants longer, and a jump would spread from pong to pong.
 

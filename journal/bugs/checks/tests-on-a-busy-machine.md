@@ -8,7 +8,7 @@
 
 **The likely cause** is the disk. With 50 ms added to each sync, 8 of its 11 pairs failed, since a contended truncation waits for about eight syncs in a row. The failed runs left no times of their disks.
 
-**Fix.** Its cluster is on a tmpfs, with the same calls and limit. We did not count the mount's expired waits instead, since that would miss a stall of any new kind.
+**Fix.** Its cluster is on a tmpfs, with the same calls and limit. With the count of locked calls taken out of the mount, it still fails, for two pairs. We did not count the mount's expired waits instead, since that would miss a stall of any new kind.
 
 ## Flipped bits took five minutes
 

@@ -116,6 +116,7 @@ impl ServerState {
             vouches_for,
             lacks_peers,
             receipt: self.told.newest_receipt,
+            missed: self.missed,
         };
         self.outbox.reply(link, pong);
     }

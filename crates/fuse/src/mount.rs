@@ -38,7 +38,6 @@ pub(crate) struct Mount {
     pub(crate) serves_hidden_calls: bool,
     /// When every file lock was last seen to stand.
     pub(crate) locks_stood_at: Mutex<Option<Instant>>,
-    pub(crate) dead_neighbours: crate::lost_locks::DeadNeighbours,
     /// Present if calls wait through any outage.
     pub(crate) hard: OnceLock<Arc<HardRequests>>,
 
@@ -100,7 +99,6 @@ impl Mount {
             squashes_root,
             serves_hidden_calls,
             locks_stood_at: Mutex::default(),
-            dead_neighbours: Default::default(),
             hard: OnceLock::new(),
         })
     }

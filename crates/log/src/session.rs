@@ -3,6 +3,7 @@
 //! Grants belong to a session. They can be trusted only while that same session is open and its lease runs, and the
 //! lease counts from when the client sent a ping, so it ends here before it ends at the server.
 
+mod borrowed;
 mod connection;
 mod credits;
 mod exhaustion;
@@ -175,7 +176,7 @@ impl Session {
             )
     }
 
-    /// A time that the server's clock has surely reached, even if it runs 3% slower than ours.
+    /// A time that the clock of the server's home has surely reached, even if it runs 3% slower than ours.
     pub(crate) fn their_time(&self, now: Instant) -> Option<Instant> {
         self.clocks.map(|(theirs, ours)| theirs + surely_within(now - ours))
     }
@@ -389,6 +390,8 @@ mod tests {
                 queue,
                 vouches_for: Duration::ZERO,
                 lacks_peers: false,
+                receipt: None,
+                missed: Duration::ZERO,
             }
         };
         let (mut sessions, later) = (open_sessions(), START + Duration::from_millis(400));

@@ -245,6 +245,7 @@ impl Cluster {
         }
         node::start_all(clients, |index, command| {
             command.args(["mount", "--locking", &locking, "--volume"]).arg(self.volume_file());
+            command.args(["--machine", &format!("dev-{}", first + index)]);
             command.args(self.metrics_flag(first_place + index));
             command.args(
                 MOUNT_SWITCHES.iter().filter(|it| self.dir.join(it).exists()).map(|it| format!("--{it}")),

@@ -227,7 +227,6 @@ impl Op {
         matches!(
             self,
             Self::Write(_)
-                | Self::WriteAtEnd(_)
                 | Self::AppendToEdge(_)
                 | Self::Allocate(_)
                 | Self::BeginTurn(_)

@@ -1,7 +1,7 @@
 //! The **fd keeper**, a small process that acts for a mount which is paused, starved or dead.
 //!
 //! - It shuts the [fence](crate::fence) at the time that the mount has last set, and puts each [read that waits](readers) to the mount.
-//! - It [drops the pages](sweep) that the mount has failed to drop in time.
+//! - It [drops the pages](sweep) that the mount has failed to drop in time, or [cannot drop any more](spares).
 //! - It holds the device, so that the calls on a killed mount wait until nothing that the mount sent can take effect. A change
 //!   that is on its way to a home outlives its client for a while. If its call failed at once, another machine could read the
 //!   file, miss the change, and see the change appear later.
@@ -12,9 +12,11 @@
 //!
 //! This file is the mount's side.
 
+mod halt;
 mod last_requests;
 mod life;
 mod readers;
+mod spares;
 mod sweep;
 mod watch;
 
@@ -36,9 +38,11 @@ use procfs_core::FromRead;
 use procfs_core::process::Stat;
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
+use sixfold_protocol::InodeId;
 
 pub use self::life::{fail_calls_in_time, keep_device};
 pub(crate) use self::readers::{MAY_PASS, Question};
+pub(crate) use self::spares::Orders;
 pub(crate) use self::watch::Watch;
 use crate::mount_point::{MountPoint, control_file};
 use crate::quirks::IS_PROC_OURS;
@@ -64,6 +68,7 @@ struct Estate {
     device: OwnedFd,
     abort: OwnedFd,
     watch: Arc<Watch>,
+    spares: OwnedFd,
 }
 
 /// The pages that the keeper may have to drop. The default has no keeper, and keeps nothing.
@@ -76,6 +81,7 @@ type Bequests = Slots<(INodeNo, u64), 4>;
 /// A run of pages that have been served.
 pub(crate) struct Bequest {
     pub(crate) node: INodeNo,
+    pub(crate) inode: InodeId,
     pub(crate) bytes: Range<u64>,
     /// They are under a shared lease, and so have no stores.
     pub(crate) is_shared: bool,
@@ -83,9 +89,11 @@ pub(crate) struct Bequest {
 
 impl LastWill {
     /// This replaces any run with the same start.
-    pub(crate) fn add(&self, Bequest { node, bytes: Range { start, end }, is_shared }: Bequest) {
+    pub(crate) fn add(&self, Bequest { node, inode, bytes: Range { start, end }, is_shared }: Bequest) {
         let Some(slots) = &self.0 else { return };
-        if let Err(error) = slots.lock().set((node, start), [node.0, start, end, is_shared.into()]) {
+        if let Err(error) =
+            slots.lock().set((node, start), [node.0, start, end, inode.0 << 1 | u64::from(is_shared)])
+        {
             tracing::error!(%error, "cannot tell the fd keeper of a file's pages");
         }
     }
@@ -100,10 +108,12 @@ impl FdKeeper {
         device: OwnedFd,
         mount_point: &MountPoint,
         watch: Arc<Watch>,
+        spares: OwnedFd,
+        after_replacement: impl Fn() + Send + 'static,
     ) -> io::Result<(Self, LastWill)> {
         let abort = control_file(mount_point.device)?.ok_or(io::ErrorKind::NotConnected)?;
         let will = File::from(memfd_create("last-will", MemfdFlags::CLOEXEC)?);
-        let estate = Arc::new(Estate { will: will.try_clone()?, device, abort, watch });
+        let estate = Arc::new(Estate { will: will.try_clone()?, device, abort, watch, spares });
         let (own, (erected, report_erected)) = (estate.clone(), io::pipe()?);
         let first = vec![mount_point.open_top()?, report_erected.into()];
         let ((report, reported), (dismissal, dismissed)) = (mpsc::channel(), mpsc::channel());
@@ -111,7 +121,7 @@ impl FdKeeper {
             thread::Builder::new().name(FD_KEEPER.into()).spawn(move || match own.spawn_keeper(first) {
                 Ok(keeper) => {
                     _ = report.send(Ok(()));
-                    own.keep_a_keeper(keeper, &dismissed);
+                    own.keep_a_keeper(keeper, &dismissed, after_replacement);
                 }
                 Err(error) => _ = report.send(Err(error)),
             })?;
@@ -143,7 +153,7 @@ impl FdKeeper {
 }
 
 impl Estate {
-    fn keep_a_keeper(&self, mut keeper: Child, dismissed: &mpsc::Receiver<()>) {
+    fn keep_a_keeper(&self, mut keeper: Child, dismissed: &mpsc::Receiver<()>, after_replacement: impl Fn()) {
         let mut dead = Vec::<Child>::new();
         loop {
             match dismissed.recv_timeout(REPLACED_WITHIN) {
@@ -158,7 +168,10 @@ impl Estate {
             if has_died(&mut keeper) {
                 tracing::warn!("the fd keeper has ended; starting another");
                 match self.spawn_keeper(Vec::new()) {
-                    Ok(next) => dead.push(std::mem::replace(&mut keeper, next)),
+                    Ok(next) => {
+                        dead.push(std::mem::replace(&mut keeper, next));
+                        after_replacement();
+                    }
                     Err(error) => {
                         tracing::error!(%error, "cannot start an fd keeper, and reads may wait for one")
                     }
@@ -179,7 +192,8 @@ impl Estate {
     /// The keeper is this very program. Its name and its process group are its own, so that signals for the mount spare it.
     fn spawn_keeper(&self, further: Vec<OwnedFd>) -> io::Result<Child> {
         let (mut command, mount) = (Command::new("/proc/self/exe"), getpid());
-        let numbers = Vec::from_iter(self.watch.files().into_iter().chain(&further).map(AsRawFd::as_raw_fd));
+        let files = self.watch.files().into_iter().chain([&self.spares]).chain(&further);
+        let numbers = Vec::from_iter(files.map(AsRawFd::as_raw_fd));
         command.arg0(FD_KEEPER).args(numbers.iter().map(i32::to_string)).current_dir("/").process_group(0);
         command
             .stdin(self.will.try_clone()?)

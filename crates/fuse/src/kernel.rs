@@ -3,13 +3,14 @@
 //! [`Linux`] is the real thing. Nothing else in the mount holds the device or starts a call that may wait for
 //! the mount itself, so a simulated kernel can take its place.
 
-mod aborted;
+mod door;
 mod linux;
 mod marks;
 pub(crate) mod notifications;
 mod privileges;
 mod probes;
 mod refresher;
+mod supplier;
 mod terms;
 mod waiters;
 
@@ -22,12 +23,11 @@ use futures::future::BoxFuture;
 use sixfold_fs::identity::Permissions;
 use sixfold_protocol::{InodeId, Instant};
 
-pub(crate) use self::aborted::drop_pages_after_abort;
 pub(crate) use self::linux::Linux;
 pub(crate) use self::marks::{Marks, Reader};
 pub(crate) use self::privileges::missing_privilege;
 pub(crate) use self::probes::{behaviour, probe};
-pub(crate) use self::refresher::{Goal, Miss, Route};
+pub(crate) use self::refresher::Goal;
 pub(crate) use self::terms::{OPEN_FLAGS, REQUEST_PAGES, may_fill_a_request, negotiate, page_bytes};
 use crate::mount_point::Device;
 
@@ -47,6 +47,12 @@ pub(crate) trait Kernel: Send + Sync {
     /// This waits for those that are being read, and voids replies too.
     fn drop_pages(&self, node: INodeNo, runs: Vec<Range<u64>>) -> BoxFuture<'_, ()>;
 
+    /// Makes sure that a file's pages can be dropped even after an abort. This waits for no server and no page.
+    fn keep_spare(&self, node: INodeNo, generation: u32) -> BoxFuture<'_, ()>;
+
+    /// Must follow once no program has that file, or the volume could never be unmounted.
+    fn release_spare(&self, node: INodeNo);
+
     /// Waits until the write, truncation or `lseek` that has a file's lock has let go of it.
     fn barrier(&self, file: INodeNo) -> BoxFuture<'_, ()>;
 
@@ -58,9 +64,9 @@ pub(crate) trait Kernel: Send + Sync {
         &self,
         inode: InodeId,
         node: INodeNo,
-        route: Route,
+        generation: u32,
         goal: Goal,
-    ) -> BoxFuture<'_, Result<KernelCopy, Miss>>;
+    ) -> BoxFuture<'_, Option<KernelCopy>>;
 
     /// Returns once the mount has read every request that the kernel has queued by now.
     fn drain(&self) -> BoxFuture<'_, ()>;

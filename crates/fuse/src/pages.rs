@@ -177,6 +177,7 @@ impl Drop for PageUser {
             state.readers == 0 && std::mem::take(&mut state.is_used)
         };
         if mount.pages(node).is_some_and(|pages| pages.update(close)) {
+            mount.kernel.release_spare(node);
             self.mount.client.spawn(async move {
                 mount.recall_shared_pages(node).await;
                 mount.forget_idle_pages(node);
@@ -196,7 +197,7 @@ impl Mount {
         let pages = self.nodes.with(node, |record| {
             let new = || {
                 let (state, changed, turn, page_read, taking) = Default::default();
-                let loan = Loan::new(self, node).into();
+                let loan = Loan::new(self, record.inode, node).into();
                 Arc::new(Pages { inode: record.inode, node, state, loan, changed, turn, page_read, taking })
             };
             record.pages.get_or_insert_with(new).clone()

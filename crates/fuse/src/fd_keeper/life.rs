@@ -9,11 +9,15 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::mount::{UnmountFlags, unmount};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sixfold_protocol::Instant;
 use sixfold_protocol::timing::FORWARD_OVER_AFTER;
 
-use super::{Watch, last_requests, readers, sweep};
+use super::spares::Spares;
+use super::sweep::Sweeper;
+use super::{Watch, last_requests, readers};
 use crate::dead_mount::leave_mount_namespace;
+use crate::quirks::IS_PROC_OURS;
 
 const LOOKS_FOR_UNMOUNT_EVERY: Duration = Duration::from_millis(200);
 
@@ -27,7 +31,12 @@ pub fn keep_device() {
     let Ok(watched) = Vec::from_iter(files.by_ref().take(4)).try_into() else { return };
     let watch: &Watch = Box::leak(Box::new(Watch::of_files(watched)));
     watch.keeper.store(std::process::id(), Ordering::Relaxed);
-    let proc = leave_all_mounts().map(|proc| &*Box::leak(Box::new(proc)));
+    let Some(spares) = files.next().map(|socket| &*Box::leak(Box::new(Spares::new(socket)))) else { return };
+    let (is_proc_ours, proc) = (*IS_PROC_OURS, leave_all_mounts().map(|proc| &*Box::leak(Box::new(proc))));
+    let sweeper = Sweeper { watch, spares, proc: proc.filter(|_| is_proc_ours) };
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    thread::spawn(|| spares.serve());
 
     let of_first_keeper = (files.next(), files.next());
     thread::spawn(move || {
@@ -53,7 +62,7 @@ pub fn keep_device() {
         thread::spawn(move || {
             loop {
                 alarm.wait();
-                sweep::drop_pages(|pages| pages.is_shared == is_shared, || alarm.is_pending());
+                sweeper.drop_pages(is_shared, || alarm.is_pending());
             }
         });
     }
@@ -62,9 +71,12 @@ pub fn keep_device() {
     unsafe { libc::sigwait(&signals(&[libc::SIGUSR1]), &mut 0) };
     watch.fence_alarm.set(Instant(0));
     watch.marks.shut();
-    _ = thread::Builder::new().spawn(|| sweep::drop_pages(|_| true, || false));
+    for is_shared in [true, false] {
+        _ = thread::Builder::new().spawn(move || sweeper.drop_pages(is_shared, || false));
+    }
     _ = thread::Builder::new().spawn(|| last_requests::answer(watch));
     fail_calls_in_time(io::stderr());
+    spares.drop_pages_after_abort();
     // The kernel of a dead mount goes on ending reads at its old sizes.
     while watch.stands(proc) {
         thread::sleep(LOOKS_FOR_UNMOUNT_EVERY);

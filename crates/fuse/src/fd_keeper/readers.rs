@@ -6,7 +6,6 @@ use std::os::fd::{AsFd, AsRawFd};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sixfold_protocol::{Clock, Instant};
 use sixfold_transport::{Pool, SystemClock};
 
@@ -41,8 +40,6 @@ pub(super) fn fail_those_of_last_keeper(watch: &Watch) {
 }
 
 pub(super) fn serve(watch: &'static Watch, proc: Option<&'static File>) -> ! {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     let mut askers =
         Pool::new("asker", READERS_MAX as usize, move |(reader, since)| ask(watch, proc, reader, since));
     let has_readers = |limit| poll(&mut [PollFd::new(&watch.marks.0, PollFlags::IN)], limit) == Ok(1);

@@ -3,8 +3,11 @@
 //! The will leaves out the pages that are being read. But the kernel may read a page again, or have to write it back, and a drop
 //! waits there for the mount. So a drop that is slow is split, and its parts
 //! are made by other threads. Those that have no such page come to their end.
+//!
+//! Exclusive leases have no limit on their pages, and each page with stores keeps a thread for as long as the mount is paused.
+//! So if their sweep is late, the programs that map those files are [halted](super::halt) until it ends.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::fs::File;
 use std::io::{self, Seek};
 use std::ops::Range;
@@ -15,15 +18,21 @@ use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
+use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::SWEEP_TIME_MAX;
 
-use super::Bequest;
+use super::halt::Halt;
+use super::spares::Spares;
+use super::{Bequest, Watch};
 use crate::kernel::{notifications, page_bytes};
+use crate::mount_point::is_connected;
 use crate::slots::read_rows;
 
 const LOOK_EVERY: Duration = Duration::from_micros(200);
 const SLOW_DROP: Duration = Duration::from_millis(1);
+/// An exclusive lease can lapse 1.3 s after its alarm, and a halt may take half of that.
+const LATE_AFTER: Duration = Duration::from_millis(300);
 const PARTS: u64 = 8;
 /// How many threads are at work besides those whose drops have been split, and how many there may be in all.
 const WORKERS: usize = 8;
@@ -38,25 +47,50 @@ struct Work {
     slow_threads: usize,
 }
 
-/// Drops those pages in the will that are `wanted`, until the mount `is_back`.
-pub(super) fn drop_pages(wanted: impl Fn(&Bequest) -> bool, is_back: impl Fn() -> bool) {
-    let queue = will().filter(wanted).map(|pages| (pages.node, pages.bytes)).collect();
-    let (shared, began) = (Arc::new(Mutex::new(Work { queue, ..Work::default() })), Instant::now());
-    while began.elapsed() < SWEEP_TIME_MAX && !is_back() {
+#[derive(Clone, Copy)]
+pub(super) struct Sweeper {
+    pub(super) watch: &'static Watch,
+    pub(super) spares: &'static Spares,
+    pub(super) proc: Option<&'static File>,
+}
+
+impl Sweeper {
+    /// Drops the pages in the will that are under one kind of lease. Unless it is late, the sweep is left to a mount that `is_back`.
+    pub(super) fn drop_pages(self, is_shared: bool, is_back: impl Fn() -> bool) {
+        let runs = Vec::from_iter(will().filter(|it| it.is_shared == is_shared));
+        let queue = runs.iter().map(|it| (it.node, it.bytes.clone())).collect();
+        let (shared, began) = (Arc::new(Mutex::new(Work { queue, ..Work::default() })), Instant::now());
+        let mut halt = None;
+        while halt.is_some() || began.elapsed() < SWEEP_TIME_MAX && !is_back() {
+            if !self.keep_busy(&shared) {
+                return;
+            }
+            if !is_shared && began.elapsed() >= LATE_AFTER {
+                halt = halt.or_else(|| self.halt(&runs));
+            }
+            halt.iter_mut().for_each(Halt::keep_up);
+            thread::sleep(if halt.is_some() { SLOW_DROP } else { LOOK_EVERY });
+        }
+        shared.lock().queue.clear();
+    }
+
+    /// Starts the threads that the work needs. Returns whether any is left.
+    fn keep_busy(self, shared: &Arc<Mutex<Work>>) -> bool {
         let mut work = shared.lock();
         work.split_slow_drops();
-        if work.queue.is_empty() && work.fresh.is_empty() {
-            return;
-        }
-        let wanted = THREADS_MAX.min(work.slow_threads + WORKERS.min(work.queue.len() + work.fresh.len()));
-        for _ in work.threads..wanted {
+        let left = work.queue.len() + work.fresh.len();
+        for _ in work.threads..THREADS_MAX.min(work.slow_threads + WORKERS.min(left)) {
             let shared = shared.clone();
-            work.threads += usize::from(thread::Builder::new().spawn(move || work_off(&shared)).is_ok());
+            work.threads +=
+                usize::from(thread::Builder::new().spawn(move || work_off(&shared, self.spares)).is_ok());
         }
-        drop(work);
-        thread::sleep(LOOK_EVERY);
+        left > 0
     }
-    shared.lock().queue.clear();
+
+    fn halt(self, runs: &[Bequest]) -> Option<Halt> {
+        let numbers = HashSet::from_iter(runs.iter().flat_map(|it| [it.node.0, it.inode.0]));
+        Some(Halt::new(self.watch, self.proc?, self.watch.fenced_device(self.proc)?, numbers))
+    }
 }
 
 fn will() -> impl Iterator<Item = Bequest> {
@@ -65,10 +99,11 @@ fn will() -> impl Iterator<Item = Bequest> {
         let (_position, mut file) = (POSITION.lock(), File::from(io::stdin().as_fd().try_clone_to_owned()?));
         file.rewind().and_then(|()| read_rows(file))
     };
-    let bequest = |[node, start, end, is_shared]: [u64; 4]| Bequest {
+    let bequest = |[node, start, end, rest]: [u64; 4]| Bequest {
         node: INodeNo(node),
         bytes: start..end,
-        is_shared: is_shared != 0,
+        inode: InodeId(rest >> 1),
+        is_shared: rest & 1 != 0,
     };
     read().unwrap_or_default().into_iter().map(bequest)
 }
@@ -87,12 +122,15 @@ impl Work {
     }
 }
 
-fn work_off(shared: &Mutex<Work>) {
+fn work_off(shared: &Mutex<Work>, spares: &Spares) {
     let (mut work, own) = (shared.lock(), thread::current().id());
     while let Some((node, bytes)) = work.queue.pop_front() {
         work.fresh.insert(own, (node, bytes.clone(), Instant::now()));
         drop(work);
-        _ = notifications::drop_pages(io::stdout().as_raw_fd(), node, bytes);
+        let has_failed = notifications::drop_pages(io::stdout().as_raw_fd(), node, bytes).is_err();
+        if has_failed && !is_connected(io::stdout().as_fd()) {
+            spares.drop_pages_after_abort();
+        }
         work = shared.lock();
         work.slow_threads -= usize::from(work.fresh.remove(&own).is_none());
     }

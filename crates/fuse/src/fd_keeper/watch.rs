@@ -1,7 +1,7 @@
 //! What a mount shares with its keeper: the fence's marks, and three alarms that the mount keeps putting off.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
@@ -13,6 +13,7 @@ use rustix::time::{
 use sixfold_protocol::Instant;
 
 use crate::kernel::Marks;
+use crate::mount_point::Device;
 
 pub(crate) struct Watch {
     pub(crate) marks: Marks,
@@ -48,15 +49,24 @@ impl Watch {
         unsafe { libc::syscall(libc::SYS_tgkill, self.keeper.load(Ordering::Relaxed), thread, 0) == 0 }
     }
 
-    /// Whether the fence is known to stand. The kernel removes its mark once nothing uses the file system.
     pub(super) fn stands(&self, proc: Option<&File>) -> bool {
-        read_proc(proc, &format!("self/fdinfo/{}", self.marks.0.as_raw_fd()))
-            .is_some_and(|it| it.contains("fanotify sdev:"))
+        self.fenced_device(proc).is_some()
+    }
+
+    /// The file system's device, while the fence is known to stand. The kernel removes its mark once nothing uses the file system.
+    pub(super) fn fenced_device(&self, proc: Option<&File>) -> Option<Device> {
+        let marks = read_proc(proc, &format!("self/fdinfo/{}", self.marks.0.as_raw_fd()))?;
+        let number =
+            u32::from_str_radix(marks.split_once("fanotify sdev:")?.1.split(' ').next()?, 16).ok()?;
+        Some((number >> 20, number & 0xf_ffff))
     }
 }
 
 pub(super) fn read_proc(proc: Option<&File>, name: &str) -> Option<String> {
-    io::read_to_string(File::from(openat(proc?, name, OFlags::CLOEXEC, Mode::empty()).ok()?)).ok()
+    let mut bytes = Vec::new();
+    File::from(openat(proc?, name, OFlags::CLOEXEC, Mode::empty()).ok()?).read_to_end(&mut bytes).ok()?;
+    // The name of a file or of a thread need not be text.
+    Some(String::from_utf8_lossy(&bytes).into_owned())
 }
 
 impl Alarm {

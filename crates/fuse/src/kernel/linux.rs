@@ -12,10 +12,12 @@ use futures::future::BoxFuture;
 use sixfold_cluster::Connection;
 use sixfold_protocol::{InodeId, Instant};
 
+use super::door::Door;
 use super::refresher::Refresher;
+use super::supplier::Supplier;
 use super::waiters::{Waiters, own_thread};
-use super::{Goal, Kernel, KernelCopy, Lane, Miss, Route, drop_pages_after_abort, notifications};
-use crate::fd_keeper::Watch;
+use super::{Goal, Kernel, KernelCopy, Lane, notifications};
+use crate::fd_keeper::{Orders, Watch};
 use crate::mount_point::{Device, MountPoint, is_connected};
 
 /// For each kind of [`Wait`]. Sweeps limit their own drops.
@@ -36,7 +38,10 @@ pub(crate) struct Linux {
     /// A notification keeps its descriptor open, so this is one from which no request is read.
     channel: OwnedFd,
     notifiers: [Waiters; 3],
+    door: Arc<Door>,
     refresher: Refresher,
+    supplier: Supplier,
+    orders: Arc<Orders>,
     watch: Arc<Watch>,
     /// By lane.
     proc_readers: [Waiters; 4],
@@ -49,19 +54,29 @@ impl Linux {
         channel: OwnedFd,
         connection: &Connection,
         watch: Arc<Watch>,
+        orders: Arc<Orders>,
     ) -> Self {
         let channel = notifications::open_again(&channel).unwrap_or(channel);
-        let notifiers = |most| Waiters::new("notifier", most, Some(channel.as_raw_fd()), connection.clone());
-        let readers = |name| Waiters::new(name, PROC_READERS_MAX, None, connection.clone());
+        let door = Arc::new(Door::new(mount_point, top, channel.as_raw_fd()));
+        let notifiers =
+            |most| Waiters::new("notifier", most, &[door.channel, orders.descriptor()], connection.clone());
+        let readers = |name| Waiters::new(name, PROC_READERS_MAX, &[], connection.clone());
         Self {
             path: mount_point.path.clone(),
             device: mount_point.device,
             notifiers: NOTIFIERS_MAX.map(notifiers),
             channel,
             watch,
-            refresher: Refresher::new(mount_point, top, connection.clone()),
+            refresher: Refresher::new(door.clone(), connection.clone()),
+            supplier: Supplier::new(door.clone(), orders.clone(), connection.clone()),
+            door,
+            orders,
             proc_readers: ["call-reader", "proc-reader", "memory-reader", "searcher"].map(readers),
         }
+    }
+
+    pub(crate) fn supply_new_keeper(&self) {
+        self.supplier.send_all_again();
     }
 
     fn notify<T: Send + 'static>(
@@ -91,16 +106,24 @@ impl Kernel for Linux {
     }
 
     fn drop_pages(&self, node: INodeNo, runs: Vec<Range<u64>>) -> BoxFuture<'_, ()> {
-        let device = self.device;
+        let orders = self.orders.clone();
         self.notify(Wait::Pages, move |channel| {
             for bytes in runs {
                 let has_failed = notifications::drop_pages(channel, node, bytes).is_err();
                 // SAFETY: this thread keeps that descriptor.
                 if has_failed && !is_connected(unsafe { BorrowedFd::borrow_raw(channel) }) {
-                    return drop_pages_after_abort(device);
+                    return orders.drop_pages_after_abort();
                 }
             }
         })
+    }
+
+    fn keep_spare(&self, node: INodeNo, generation: u32) -> BoxFuture<'_, ()> {
+        self.supplier.keep(node, generation).boxed()
+    }
+
+    fn release_spare(&self, node: INodeNo) {
+        self.supplier.release(node);
     }
 
     fn barrier(&self, file: INodeNo) -> BoxFuture<'_, ()> {
@@ -111,10 +134,10 @@ impl Kernel for Linux {
         &self,
         inode: InodeId,
         node: INodeNo,
-        route: Route,
+        generation: u32,
         goal: Goal,
-    ) -> BoxFuture<'_, Result<KernelCopy, Miss>> {
-        self.refresher.refresh(inode, node, route, goal).boxed()
+    ) -> BoxFuture<'_, Option<KernelCopy>> {
+        self.refresher.refresh(inode, node, generation, goal).boxed()
     }
 
     fn prune(&self, nodes: Vec<INodeNo>) -> BoxFuture<'_, ()> {
@@ -128,7 +151,7 @@ impl Kernel for Linux {
     }
 
     fn goal_of(&self, thread: u32) -> Option<Goal> {
-        self.refresher.goal_of(thread)
+        self.door.goal_of(thread)
     }
 
     fn has_fence(&self) -> bool {

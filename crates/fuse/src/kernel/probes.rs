@@ -86,7 +86,7 @@ fn try_on(at: &Path) -> io::Result<Behaviour> {
     _ = channel.set(notifications::open_again(&own).unwrap_or(own));
     let (_mounted, path) = (session.spawn()?, at.join("file"));
     thread::spawn(move || {
-        _ = give_up_descriptors(None);
+        _ = give_up_descriptors(&[]);
         let mut file = File::options().write(true).open(&path)?;
         // Whoever owns a folder above `$TMPDIR` could have turned the path to a file of root's.
         if *lookups.lock() == 0 {
@@ -152,7 +152,7 @@ impl Filesystem for Scratch {
         let channel = self.channel.wait().as_raw_fd();
         _ = notifications::raise(channel, FILE, RAISED_TO);
         let barrier = thread::spawn(move || {
-            _ = give_up_descriptors(Some(channel));
+            _ = give_up_descriptors(&[channel]);
             notifications::barrier(channel, FILE)
         });
         thread::sleep(BARRIER_WATCHED_FOR);

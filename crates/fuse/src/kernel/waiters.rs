@@ -24,7 +24,7 @@ pub(super) struct Waiters {
     /// Wakes the tasks. That may run them, which takes the process's sockets.
     waker: Arc<Mutex<Pool<Job>>>,
     connection: Connection,
-    kept: Option<RawFd>,
+    kept: Arc<[RawFd]>,
 }
 
 impl Waiters {
@@ -32,11 +32,11 @@ impl Waiters {
     pub(super) fn new(
         name: &'static str,
         threads_max: usize,
-        kept: Option<RawFd>,
+        kept: &[RawFd],
         connection: Connection,
     ) -> Self {
         let pool = |name, threads_max| Mutex::new(Pool::new(name, threads_max, |job: Job| job()));
-        Self { pool: pool(name, threads_max), waker: pool("waker", 1).into(), connection, kept }
+        Self { pool: pool(name, threads_max), waker: pool("waker", 1).into(), connection, kept: kept.into() }
     }
 
     /// Runs `work`, unless the future is dropped before its turn.
@@ -45,18 +45,25 @@ impl Waiters {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
         let (report, reported) = oneshot::channel();
-        let (waker, connection, kept) = (self.waker.clone(), self.connection.clone(), self.kept);
+        let (waker, connection) = (self.waker.clone(), self.connection.clone());
+        self.submit(move || {
+            let result = (!report.is_canceled()).then(work);
+            // A task that is woken from outside the client would not be run.
+            waker.lock().submit(Box::new(move || connection.spawn(async move { _ = report.send(result) })));
+        });
+        reported.await.ok()?
+    }
+
+    pub(super) fn submit(&self, work: impl FnOnce() + Send + 'static) {
+        let kept = self.kept.clone();
         self.pool.lock().submit(Box::new(move || {
             thread_local!(static HAS_DESCRIPTORS: Cell<bool> = const { Cell::new(true) });
             if HAS_DESCRIPTORS.replace(false) {
                 // Where this fails, a mount that is killed depends on its fd keeper.
-                _ = give_up_descriptors(kept);
+                _ = give_up_descriptors(&kept);
             }
-            let result = (!report.is_canceled()).then(work);
-            // A task that is woken from outside the client would not be run.
-            waker.lock().submit(Box::new(move || connection.spawn(async move { _ = report.send(result) })));
+            work();
         }));
-        reported.await.ok()?
     }
 }
 
@@ -66,12 +73,19 @@ pub(super) fn own_thread() -> u32 {
 }
 
 /// Leaves this thread only `kept` and the standard descriptors. It needs Linux 5.9.
-pub(super) fn give_up_descriptors(kept: Option<RawFd>) -> io::Result<()> {
+pub(super) fn give_up_descriptors(kept: &[RawFd]) -> io::Result<()> {
     let close = |first: u32, last: u32| {
         // SAFETY: the descriptors are closed for this thread alone, which uses only `kept` and those that it opens itself.
         let result = unsafe { libc::syscall(libc::SYS_close_range, first, last, libc::CLOSE_RANGE_UNSHARE) };
         if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
     };
-    close(kept.map_or(FIRST, |kept| kept as u32 + 1), u32::MAX)?;
-    kept.map_or(Ok(()), |kept| close(FIRST, kept as u32 - 1))
+    // The highest come first, which spares the kernel a copy of them.
+    let mut last = u32::MAX;
+    while let Some(below) = kept.iter().map(|it| *it as u32).filter(|it| *it <= last).max() {
+        if below < last {
+            close(below + 1, last)?;
+        }
+        last = below - 1;
+    }
+    if FIRST <= last { close(FIRST, last) } else { Ok(()) }
 }

@@ -188,11 +188,14 @@ impl Mount {
     }
 
     /// The keeper drops no page that the mount would keep. A pong may have lengthened a lease since this last ran.
+    /// But it is not put off while pages are left under a lease in doubt, since only it can halt their programs.
     fn put_keeper_off(&self) {
-        let leases = Vec::from_iter(self.page_cache.leases.lock().values().cloned());
-        let first_doubt = leases.iter().map(|lease| lease.sure_until()).min();
-        let until =
-            first_doubt.map_or(Instant(u64::MAX), |doubt| doubt.max(self.client.now()) + PING_GAP_MAX);
+        let leases = self.page_cache.leases.lock().clone();
+        let doubts = leases.iter().map(|(node, lease)| match lease.sure_until() {
+            doubt if self.may_have_pages(*node) => doubt,
+            doubt => doubt.max(self.client.now()),
+        });
+        let until = doubts.min().map_or(Instant(u64::MAX), |doubt| doubt + PING_GAP_MAX);
         self.kernel.keep_exclusive_pages_until(until);
     }
 

@@ -11,6 +11,7 @@ use fuser::INodeNo;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
+use sixfold_protocol::InodeId;
 
 use super::Pages;
 use super::sweep::{END, PIECE_BYTES};
@@ -89,6 +90,7 @@ pub(super) struct Loans {
 /// One node's part.
 pub(super) struct Loan {
     all: Arc<Mutex<Loans>>,
+    inode: InodeId,
     node: INodeNo,
     will: LastWill,
     /// The start of each run that the will has.
@@ -98,9 +100,9 @@ pub(super) struct Loan {
 }
 
 impl Loan {
-    pub(super) fn new(mount: &Mount, node: INodeNo) -> Self {
+    pub(super) fn new(mount: &Mount, inode: InodeId, node: INodeNo) -> Self {
         let (all, will) = (mount.page_cache.loans.clone(), mount.will.clone());
-        Self { all, node, will, bequeathed: BTreeSet::new(), is_shared: true, weight: 0 }
+        Self { all, inode, node, will, bequeathed: BTreeSet::new(), is_shared: true, weight: 0 }
     }
 
     pub(super) fn follow(&mut self, served: &mut Runs, is_shared: bool) {
@@ -121,10 +123,10 @@ impl Loan {
 
     /// Rewrites the runs that have any of these bytes. The mount may stop at any moment, so no page that stays is ever left out.
     fn bequeath(&mut self, served: &Runs, bytes: Range<u64>) {
-        let Self { node, is_shared, .. } = *self;
+        let Self { inode, node, is_shared, .. } = *self;
         for run in served.overlapping(&bytes).collect::<Vec<_>>().into_iter().rev() {
             self.bequeathed.insert(run.start);
-            self.will.add(Bequest { node, bytes: run.clone(), is_shared });
+            self.will.add(Bequest { node, inode, bytes: run.clone(), is_shared });
         }
         let is_gone = |start: &u64| served.get(start).is_none_or(|run| run.start != *start);
         self.bequeathed.extract_if(bytes, is_gone).for_each(|start| self.will.remove(node, start));

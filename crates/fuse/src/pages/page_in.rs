@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::Errno;
-use futures::future::{pending, select};
+use futures::future::{join, pending, select};
 use sixfold_fs::ops::{Read, ReadPages};
 use sixfold_fs::{Client, Error, HardWait, LogError, Reference};
 use sixfold_protocol::reference::Flags;
@@ -159,14 +159,16 @@ impl Mount {
         self.make_room_for_pages().await;
         loop {
             pages.check_alive()?;
-            let (lease, epoch, data) = match self.read_leased(pages, asked.clone(), tries).await {
-                Ok(read) => read,
-                Err(error) if may_fail => return Err(error.into()),
-                Err(error) => {
-                    self.wait_out(inode, error).await?;
-                    continue;
-                }
-            };
+            let spare = self.kernel.keep_spare(node, self.generation(node));
+            let (lease, epoch, data) =
+                match join(self.read_leased(pages, asked.clone(), tries), spare).await.0 {
+                    Ok(read) => read,
+                    Err(error) if may_fail => return Err(error.into()),
+                    Err(error) => {
+                        self.wait_out(inode, error).await?;
+                        continue;
+                    }
+                };
             if lease.needs_lull(tries) {
                 lull.get_or_insert_with(|| Lull(&self.client, inode));
             }

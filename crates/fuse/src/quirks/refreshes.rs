@@ -1,4 +1,4 @@
-//! Finds a way to the node that a refresh is for, and limits the wait.
+//! Limits the wait for a refresh.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use futures::future::{Either, select};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::PERMISSION_REFRESH_MAX;
 
-use crate::kernel::{Goal, KernelCopy, Miss, Route};
+use crate::kernel::{Goal, KernelCopy};
 use crate::mount::Mount;
 
 const WAIT_STEPS: u32 = 8;
@@ -49,12 +49,12 @@ impl Mount {
         node: INodeNo,
         goal: Goal,
     ) -> Option<KernelCopy> {
-        let by = |route| self.kernel.refresh(inode, node, route, goal.clone());
-        let mut taken = by(Route::Number(self.with_copy(node, |copy| copy.generation()).unwrap_or(0))).await;
-        if taken == Err(Miss::Unreached) && self.handles.is_open(inode) {
-            taken = by(Route::Descriptor).await;
-        }
-        taken.ok()
+        self.kernel.refresh(inode, node, self.generation(node), goal).await
+    }
+
+    /// The kernel opens a node by its number only together with this.
+    pub(crate) fn generation(&self, node: INodeNo) -> u32 {
+        self.with_copy(node, |copy| copy.generation()).unwrap_or(0)
     }
 }
 

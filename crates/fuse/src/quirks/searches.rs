@@ -1,7 +1,7 @@
 //! Finds what no request tells of: the mounts on the volume's files and directories, and the working directories.
 //!
-//! These searches read an entry of every process in `/proc`, so no task may call them. Any user can have as many processes,
-//! descriptors and mounts as it likes, so each search gives up when it is told to.
+//! These searches read an entry of every process in `/proc`, so no task may call them. Any user can have as many processes
+//! and mounts as it likes, so each search gives up when it is told to.
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
@@ -9,7 +9,6 @@ use std::fs::{self, File};
 use std::io::Read;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
@@ -17,8 +16,6 @@ use sixfold_fs::item::Name;
 
 use crate::mount_point::Device;
 
-/// For the searches of a refresh, which has nothing safe to assume in their place.
-const THOROUGH_SEARCH_MAX: Duration = Duration::from_secs(10);
 /// The most that is read of one namespace's table of mounts, and how much of it between two looks at the clock.
 const TABLE_BYTES_MAX: usize = 64 << 20;
 const TABLE_STEP_BYTES: u64 = 16 << 10;
@@ -40,34 +37,11 @@ pub(super) fn may_exist_at(device: Device, names: &[Name], is_late: IsLate) -> b
     })
 }
 
-/// Where this mount namespace shows the top of the volume, which may have been moved since it was mounted.
-pub(crate) fn tops(device: Device) -> Vec<PathBuf> {
-    let began = Instant::now();
-    let table =
-        table_of("/proc/self".as_ref(), &|| began.elapsed() >= THOROUGH_SEARCH_MAX).unwrap_or_default();
-    let tops = mounts_in(&table, device).filter(|it| it.is_of_volume && it.root == b"/");
-    tops.map(|top| unescape(top.point)).collect()
-}
-
 /// The kernel's number for each program's working directory on the volume, unless the search gives up.
 pub(super) fn working_directories(device: Device, is_late: IsLate) -> Option<HashSet<INodeNo>> {
     let processes = list("/proc".as_ref()).take_while(|_| !is_late());
     let found = processes.filter_map(|process| number_behind(&process.join("cwd"), device)).collect();
     (!is_late()).then_some(found)
-}
-
-/// The links of the programs' descriptors that lead to a file with one of these numbers.
-pub(crate) fn descriptors_of(device: Device, numbers: [u64; 2]) -> impl Iterator<Item = PathBuf> {
-    descriptors(device).filter(move |(_, number)| numbers.contains(&number.0)).map(|(link, _)| link)
-}
-
-/// The links of all those that lead into the volume, each with its file's number.
-pub(crate) fn descriptors(device: Device) -> impl Iterator<Item = (PathBuf, INodeNo)> {
-    let until = Instant::now() + THOROUGH_SEARCH_MAX;
-    list("/proc".as_ref())
-        .flat_map(|process| list(&process.join("fd")))
-        .take_while(move |_| Instant::now() < until)
-        .filter_map(move |link| number_behind(&link, device).map(|number| (link, number)))
 }
 
 /// The kernel's number for a file on the volume, which is that of its inode or of its node. This sends no request.
@@ -138,6 +112,8 @@ fn has_mount_at(table: &[u8], device: Device, path: &Path) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::time::{Duration, Instant};
+
     use super::*;
 
     #[test]

@@ -23,7 +23,7 @@ use sixfold_protocol::InodeId;
 use crate::caller::Requester;
 use crate::failure::Result;
 use crate::fd_keeper::Question;
-use crate::kernel::{Goal, Kernel, KernelCopy, Lane, Miss, Route, page_bytes};
+use crate::kernel::{Goal, Kernel, KernelCopy, Lane, page_bytes};
 use crate::mount::Mount;
 use crate::mount_point::Device;
 use crate::ops::{Piece, Place, Position};
@@ -512,9 +512,9 @@ impl Kernel for SimKernel {
         &self,
         inode: InodeId,
         node: INodeNo,
-        _: Route,
+        _: u32,
         goal: Goal,
-    ) -> BoxFuture<'_, std::result::Result<KernelCopy, Miss>> {
+    ) -> BoxFuture<'_, Option<KernelCopy>> {
         async move {
             self.wake().await;
             let starved = self.copy.lock().starved_until - self.client.now();
@@ -522,16 +522,22 @@ impl Kernel for SimKernel {
                 self.client.sleep(starved).await;
             }
             if !self.has(node) {
-                return Err(Miss::Unreached);
+                return None;
             }
-            self.meet(goal).await.map_err(|_| Miss::Failed)?;
+            self.meet(goal).await.ok()?;
             let FileAttr { perm: mode, uid, gid, .. } = self.attr();
             let copy = KernelCopy { permissions: Permissions { inode, mode, uid, gid }, size: self.size() };
             self.wake().await;
-            Ok(copy)
+            Some(copy)
         }
         .boxed()
     }
+
+    fn keep_spare(&self, _: INodeNo, _: u32) -> BoxFuture<'_, ()> {
+        async {}.boxed()
+    }
+
+    fn release_spare(&self, _: INodeNo) {}
 
     fn prune(&self, _: Vec<INodeNo>) -> BoxFuture<'_, ()> {
         unreachable!("this kernel has only one directory")

@@ -29,7 +29,6 @@ impl Drop for Bind {
 }
 
 #[test]
-#[ignore = "known issue: bind-without-its-mount"]
 fn an_unlock_saves_stores_in_a_bound_folder_whose_mount_point_is_gone() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     fs::create_dir(cluster.path(0, "show")).unwrap();

@@ -22,7 +22,7 @@ use sixfold_protocol::{InodeId, SetId};
 
 use super::extra_mount::ExtraMount;
 use super::stale_ends::BlindMount;
-use super::unprivileged::{mount_without, mount_without_open_tree};
+use super::unprivileged::{mount_without, mount_without_private_mounts};
 use super::{may_switch_user, shell, together};
 use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, unshare};
 
@@ -399,7 +399,7 @@ fn a_rename_that_looks_like_a_loop_is_not_refused_for_ever() {
         return;
     }
     let cluster = cluster("mkdir -p outer/inner/deep outer/scratch closed");
-    let mount = mount_without_open_tree(&cluster);
+    let mount = mount_without_private_mounts(&cluster);
     shell(&mount.0, "mount -t tmpfs none closed");
     let _container = Container::start(&mount.0.join("outer/scratch"));
     let inner = hold(&mount.0.join("outer/inner/deep"));
@@ -495,7 +495,7 @@ fn a_working_directory_follows_a_move_to_beneath_another_mount() {
 #[test]
 fn a_working_directory_is_refused_while_it_lies_where_its_mount_may_not_go() {
     let cluster = cluster("mkdir -p queue/job closed/today; touch queue/state");
-    let mount = mount_without_open_tree(&cluster);
+    let mount = mount_without_private_mounts(&cluster);
     shell(&mount.0, "mount -t tmpfs none closed");
     let job = hold(&mount.0.join("queue/job"));
     let look = || openat(&job, "../state", OFlags::PATH, Mode::empty()).map(drop);

@@ -16,6 +16,7 @@ mod extra_mount;
 mod fence;
 mod file_locks;
 mod guarded_mappings;
+mod halts;
 pub(crate) mod hidden_callers;
 mod holes;
 mod hot;

@@ -212,7 +212,6 @@ fn a_working_directory_can_be_entered_at_its_new_path_while_its_old_parent_is_lo
 }
 
 #[test]
-#[ignore = "known issue: barred-getcwd"]
 fn a_working_directory_shows_its_new_place_where_its_mount_may_not_go() {
     let cluster = cluster("mkdir -p queue/job closed/today");
     let mount = mount_without_open_tree(&cluster);

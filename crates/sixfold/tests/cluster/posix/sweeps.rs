@@ -2,17 +2,21 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::process::Command;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use memmap2::{Advice, Mmap, MmapOptions};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::mount::{UnmountFlags, unmount};
-use rustix::process::Signal;
+use rustix::process::{PidfdFlags, Signal, kill_process, pidfd_open, test_kill_process};
 
 use super::fence::is_cached;
 use super::mappings::map;
 use super::{open, together};
-use crate::support::{Cluster, Node};
+use crate::lifetime::children;
+use crate::support::{Cluster, Node, eventually};
 
 /// Gives a file of zeroes on mount 1, and a mapping of it on mount 0 that has room for one more page.
 fn map_to_read(cluster: &Cluster, size: usize) -> (File, Mmap) {
@@ -108,42 +112,70 @@ fn stores_outlast_such_a_pause_if_nobody_else_uses_their_file() {
     let mut mapping = map(&here);
     mapping.fill(1);
     cluster.pause(Node::Client(0));
-    sleep(sixfold_protocol::timing::OPEN_REF_LEASE);
-    cluster.signal(Node::Client(0), Signal::CONT);
+    // This process is halted meanwhile.
+    let (pause, mount) = (sixfold_protocol::timing::OPEN_REF_LEASE, cluster.pid(Node::Client(0)).unwrap());
+    let script = format!("sleep {}; kill -CONT {mount}", pause.as_secs_f32());
+    assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
     mapping.flush().unwrap();
     assert!(std::fs::read(cluster.path(1, "file")).unwrap() == vec![1; 8 << 20]);
 }
 
-fn assert_a_forced_unmount_leaves_no_page(is_open: bool) {
+/// The mapping's descriptor is closed, as a library's is.
+fn assert_a_forced_unmount_leaves_no_page(before: impl FnOnce(&Cluster)) {
     let cluster = Cluster::up("--sets 1");
     let (writer, mapping) = map_to_read(&cluster, 4096);
-    let _file = is_open.then(|| File::open(cluster.path(0, "file")).unwrap());
+    before(&cluster);
     _ = unmount(cluster.path(0, ""), UnmountFlags::FORCE);
     writer.write_all_at(&[1], 0).unwrap();
     assert!(!is_cached(&mapping[0]), "a page is stale");
 }
 
 #[test]
-#[ignore = "known issue: forced-unmount-keeps-old-pages"]
 fn a_forced_unmount_leaves_no_page() {
-    assert_a_forced_unmount_leaves_no_page(false);
+    assert_a_forced_unmount_leaves_no_page(|_| {});
 }
 
 #[test]
 fn no_page_of_an_open_file_outlasts_a_forced_unmount() {
-    assert_a_forced_unmount_leaves_no_page(true);
+    let mut _file = None;
+    assert_a_forced_unmount_leaves_no_page(|cluster| {
+        _file = Some(File::open(cluster.path(0, "file")).unwrap())
+    });
 }
 
 #[test]
-#[ignore = "known issue: many-writable-pages"]
-fn a_paused_mount_keeps_no_page_between_thousands_with_stores() {
+fn a_forced_unmount_of_a_paused_mount_leaves_no_page() {
+    assert_a_forced_unmount_leaves_no_page(|cluster| cluster.pause(Node::Client(0)));
+}
+
+/// What the files of a mount's keeper lead to.
+fn files_of_keeper(cluster: &Cluster) -> Vec<PathBuf> {
+    let keepers = children(cluster.pid(Node::Client(0)).unwrap()).into_iter();
+    let links = keepers.flat_map(|it| std::fs::read_dir(format!("/proc/{it}/fd"))).flatten().flatten();
+    links.filter_map(|link| link.path().read_link().ok()).collect()
+}
+
+#[test]
+fn a_forced_unmount_leaves_no_page_after_the_fd_keeper_has_been_replaced() {
+    assert_a_forced_unmount_leaves_no_page(|cluster| {
+        let has_spare = || files_of_keeper(cluster).contains(&"/file".into());
+        eventually("the keeper has the file", has_spare);
+        let keeper = children(cluster.pid(Node::Client(0)).unwrap())[0];
+        kill_process(keeper, Signal::KILL).unwrap();
+        eventually("another keeper has the file", || test_kill_process(keeper).is_err() && has_spare());
+    });
+}
+
+#[test]
+fn a_plain_unmount_ends_the_mount_and_its_keeper_straight_after_a_mapping() {
     let cluster = Cluster::up("--sets 1");
-    let [here, there] = [0, 1].map(|mount| open(&cluster, mount));
-    here.set_len(16 << 20).unwrap();
-    let mut mapping = map(&here);
-    mapping.iter_mut().step_by(8192).for_each(|byte| *byte = 1);
-    cluster.pause(Node::Client(0));
-    let is_kept = there.write_all_at(&[2], 0).map(|()| mapping[4096..].iter().step_by(8192).any(is_cached));
-    cluster.signal(Node::Client(0), Signal::CONT);
-    assert!(!is_kept.unwrap(), "a page is stale");
+    let mount = cluster.pid(Node::Client(0)).unwrap();
+    let processes = [mount, children(mount)[0]].map(|it| pidfd_open(it, PidfdFlags::empty()).unwrap());
+    (0..100).for_each(|_| drop(map_to_read(&cluster, 4096)));
+    unmount(cluster.path(0, ""), UnmountFlags::empty()).unwrap();
+    for process in processes {
+        let has_ended =
+            || poll(&mut [PollFd::new(&process, PollFlags::IN)], Some(&Timespec::default())) == Ok(1);
+        eventually("the process ends", has_ended);
+    }
 }

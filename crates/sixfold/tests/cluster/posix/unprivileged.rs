@@ -35,24 +35,43 @@ pub(super) fn blindfolded(program: &str) -> Command {
     command
 }
 
-/// A mount that a filter of calls keeps from going beneath other mounts.
-pub(super) fn mount_without_open_tree(cluster: &Cluster) -> BlindMount {
-    let confine = || {
-        let step = |code: u32, k: u32, jf| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+/// Has a filter fail a program's `call` with `errno`, unless its second argument is the `spared` one.
+fn refuse(command: &mut Command, call: libc::c_long, spared: u32, errno: i32) {
+    let confine = move || {
+        let step = |code: u32, k: u32, jt, jf| libc::sock_filter { code: code as u16, jt, jf, k };
+        let (load, compare) = (libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, libc::BPF_JMP | libc::BPF_JEQ);
         let mut steps = [
-            step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0),
-            step(libc::BPF_JMP | libc::BPF_JEQ, libc::SYS_open_tree as u32, 1),
-            step(libc::BPF_RET, libc::SECCOMP_RET_ERRNO | libc::EPERM as u32, 0),
-            step(libc::BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
+            step(load, 0, 0, 0),
+            step(compare, call as u32, 0, 3),
+            step(load, 24, 0, 0),
+            step(compare, spared, 1, 0),
+            step(libc::BPF_RET, libc::SECCOMP_RET_ERRNO | errno as u32, 0, 0),
+            step(libc::BPF_RET, libc::SECCOMP_RET_ALLOW, 0, 0),
         ];
-        let filter = libc::sock_fprog { len: 4, filter: steps.as_mut_ptr() };
+        let filter = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
         // SAFETY: the kernel only reads the filter.
         let result = unsafe { libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, 0, &filter) };
         if result == 0 { Ok(()) } else { Err(std::io::Error::last_os_error()) }
     };
-    let mut command = Command::new("env");
     // SAFETY: the child only makes a system call.
     unsafe { command.pre_exec(confine) };
+}
+
+fn without_call(call: libc::c_long) -> Command {
+    let mut command = Command::new("env");
+    refuse(&mut command, call, u32::MAX, libc::EPERM);
+    command
+}
+
+pub(super) fn mount_without_open_tree(cluster: &Cluster) -> BlindMount {
+    BlindMount::under(without_call(libc::SYS_open_tree), cluster, "filtered")
+}
+
+/// A mount that cannot go beneath other mounts, as if the machine had no room for one more.
+pub(super) fn mount_without_private_mounts(cluster: &Cluster) -> BlindMount {
+    const FSCONFIG_CMD_CREATE: u32 = 6;
+    let mut command = without_call(libc::SYS_open_tree);
+    refuse(&mut command, libc::SYS_fsconfig, FSCONFIG_CMD_CREATE, libc::ENOMEM);
     BlindMount::under(command, cluster, "filtered")
 }
 
@@ -96,6 +115,17 @@ fn a_mount_that_lacks_a_capability_is_refused() {
         command.args(["mount", "--volume", "volume.toml", "at"]).current_dir(&cluster.dir);
         Ran::new(&mut command).failed_with(&[words, &format!("--cap-add {}", capability.to_uppercase())]);
     }
+}
+
+#[test]
+fn a_mount_that_may_not_mount_itself_again_is_refused() {
+    let cluster = Cluster::up("--sets 1 --mounts 0");
+    fs::create_dir(cluster.dir.join("at")).unwrap();
+    let mut command = without_call(libc::SYS_fsopen);
+    command
+        .args(["timeout", "20", PROGRAM, "mount", "--volume", "volume.toml", "at"])
+        .current_dir(&cluster.dir);
+    Ran::new(&mut command).failed_with(&["without the system call fsopen"]);
 }
 
 #[test]
@@ -174,7 +204,6 @@ fn a_hidden_callers_fchmod_works_after_a_write_has_dropped_a_set_id_bit() {
 }
 
 #[test]
-#[ignore = "known issue: unreachable-node"]
 fn a_detached_mount_gives_its_kernel_the_size_of_a_file_that_is_inside_a_socket() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     let mount = super::extra_mount::ExtraMount::start(&cluster, &[]);

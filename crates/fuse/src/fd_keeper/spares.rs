@@ -1,0 +1,129 @@
+//! Drops the pages that an abort of the connection has left, as after `umount -f`.
+//!
+//! The kernel then takes no notification, and opens no file. But it empties a file's cache at every `mmap`, with no request
+//! (`fuse_file_mmap`). So the keeper holds a **spare** descriptor of each file that has pages, for as long as any program has
+//! that file open or mapped. Spares are of a private mount, and so keep nobody from unmounting.
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::ptr::null_mut;
+use std::sync::{Arc, Once};
+
+use fuser::INodeNo;
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::retry_on_intr;
+use rustix::net::sockopt::{Timeout, set_socket_timeout};
+use rustix::net::{
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, SocketFlags, SocketType, recv, recvmsg, send, sendmsg, socketpair,
+};
+use sixfold_protocol::hash::HashMap;
+use sixfold_protocol::timing::OPEN_REF_LEASE;
+
+/// No node has this number. It stands for the order to drop all pages, which is the only one with an answer.
+const ABORTED: INodeNo = INodeNo(0);
+const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(1));
+
+/// The mount's side.
+pub(crate) struct Orders {
+    socket: OwnedFd,
+    dropped: Once,
+}
+
+/// The keeper's side.
+pub(super) struct Spares {
+    socket: OwnedFd,
+    files: Mutex<HashMap<INodeNo, OwnedFd>>,
+}
+
+impl Orders {
+    /// Also gives the keeper's end of the socket.
+    pub(crate) fn new() -> io::Result<(Arc<Self>, OwnedFd)> {
+        let (socket, keepers) =
+            socketpair(AddressFamily::UNIX, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?;
+        // By then other machines have stopped waiting for the mount.
+        set_socket_timeout(&socket, Timeout::Recv, Some(OPEN_REF_LEASE))?;
+        Ok((Arc::new(Self { socket, dropped: Once::new() }), keepers))
+    }
+
+    pub(crate) fn descriptor(&self) -> RawFd {
+        self.socket.as_raw_fd()
+    }
+
+    /// Replaces a node's spare. This may wait for the keeper.
+    pub(crate) fn send(&self, node: INodeNo, spare: Option<BorrowedFd>) -> io::Result<()> {
+        let (mut space, number) = ([MaybeUninit::uninit(); CONTROL_BYTES], node.0.to_ne_bytes());
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(spare.as_slice()));
+        retry_on_intr(|| sendmsg(&self.socket, &[IoSlice::new(&number)], &mut control, SendFlags::empty()))?;
+        Ok(())
+    }
+
+    /// No page can come after an abort, so later calls only wait for the first. No task may call this.
+    pub(crate) fn drop_pages_after_abort(&self) {
+        self.dropped.call_once(|| {
+            let answer = || Ok(retry_on_intr(|| recv(&self.socket, &mut [0], RecvFlags::empty()))?);
+            if let Err(error) = self.send(ABORTED, None).and_then(|()| answer()) {
+                tracing::error!(%error, "the fd keeper has dropped no pages, so mappings may show old bytes");
+            }
+        });
+    }
+}
+
+impl Spares {
+    pub(super) fn new(socket: OwnedFd) -> Self {
+        Self { socket, files: Mutex::default() }
+    }
+
+    pub(super) fn serve(&self) -> ! {
+        loop {
+            _ = poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], None);
+            self.take_orders(&mut self.files.lock());
+        }
+    }
+
+    /// This also lets the file system go.
+    pub(super) fn drop_pages_after_abort(&self) {
+        let files = &mut self.files.lock();
+        self.take_orders(files);
+        empty(files);
+    }
+
+    fn take_orders(&self, files: &mut HashMap<INodeNo, OwnedFd>) {
+        while let Some(order) = self.next_order() {
+            match order {
+                (ABORTED, _) => {
+                    empty(files);
+                    _ = send(&self.socket, &[0], SendFlags::DONTWAIT);
+                }
+                (node, Some(spare)) => drop(files.insert(node, spare)),
+                (node, None) => drop(files.remove(&node)),
+            }
+        }
+    }
+
+    fn next_order(&self) -> Option<(INodeNo, Option<OwnedFd>)> {
+        let (mut space, mut number) = ([MaybeUninit::uninit(); CONTROL_BYTES], [0; 8]);
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        recvmsg(&self.socket, &mut [IoSliceMut::new(&mut number)], &mut control, RecvFlags::DONTWAIT).ok()?;
+        let spare = control.drain().find_map(|message| match message {
+            RecvAncillaryMessage::ScmRights(mut files) => files.next(),
+            _ => None,
+        });
+        Some((INodeNo(u64::from_ne_bytes(number)), spare))
+    }
+}
+
+fn empty(files: &mut HashMap<INodeNo, OwnedFd>) {
+    for (_, file) in files.drain() {
+        // SAFETY: the kernel chooses the address, and nothing uses the memory.
+        unsafe {
+            let at = libc::mmap(null_mut(), 1, libc::PROT_NONE, libc::MAP_PRIVATE, file.as_raw_fd(), 0);
+            if at != libc::MAP_FAILED {
+                libc::munmap(at, 1);
+            }
+        }
+    }
+}

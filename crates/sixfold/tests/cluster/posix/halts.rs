@@ -1,0 +1,136 @@
+//! A program whose pages cannot be dropped in time is halted until they are gone, and no longer.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::FileExt;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Child, ChildStdout, Command, Stdio};
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::open;
+use crate::lifetime::children;
+use crate::support::{Cluster, Node, eventually};
+
+/// Stores into every other page. When it is asked, a second thread says how many of the rest it could load without a request.
+const MAPPER: &str = "import ctypes, mmap, os, sys, threading
+pages, states = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0), ctypes.create_string_buffer(4096)
+pages[::8192] = b'1' * 2048
+def count():
+    print(flush=True), input()
+    at = ctypes.byref(ctypes.c_char.from_buffer(pages))
+    assert ctypes.CDLL(None).mincore(at, ctypes.c_size_t(len(pages)), states) == 0
+    print(sum(state & 1 for state in states.raw[1::2]), flush=True), os._exit(0)
+threading.Thread(target=count).start()";
+
+/// A program on mount 0 that has stores in more pages than a keeper has threads.
+struct Mapper {
+    process: Child,
+    output: BufReader<ChildStdout>,
+    /// The same file on mount 1.
+    there: File,
+}
+
+impl Mapper {
+    fn start(cluster: &Cluster) -> Self {
+        let there = open(cluster, 1);
+        there.set_len(16 << 20).unwrap();
+        let mut python = Command::new("python3");
+        python.args(["-c", MAPPER]).arg(cluster.path(0, "file"));
+        let mut process = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let mut output = BufReader::new(process.stdout.take().unwrap());
+        output.read_line(&mut String::new()).unwrap();
+        Self { process, output, there }
+    }
+
+    fn halted(cluster: &Cluster) -> Self {
+        let mapper = Self::start(cluster);
+        cluster.pause(Node::Client(0));
+        eventually("the mapper is halted", || mapper.state() == 't');
+        mapper
+    }
+
+    fn state(&self) -> char {
+        let line = fs::read_to_string(format!("/proc/{}/stat", self.process.id())).unwrap();
+        line.rsplit_once(") ").unwrap().1.chars().next().unwrap()
+    }
+
+    fn ask(&mut self) {
+        self.process.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
+    }
+
+    fn answer(&mut self) -> String {
+        let mut line = String::new();
+        self.output.read_line(&mut line).unwrap();
+        line
+    }
+}
+
+impl Drop for Mapper {
+    fn drop(&mut self) {
+        _ = self.process.kill();
+    }
+}
+
+#[test]
+fn a_paused_mount_shows_no_page_between_thousands_with_stores() {
+    let cluster = Cluster::up("--sets 1");
+    let mut mapper = Mapper::start(&cluster);
+    cluster.pause(Node::Client(0));
+    let written = mapper.there.write_all_at(&[2], 0);
+    mapper.ask();
+    sleep(Duration::from_secs(1));
+    cluster.signal(Node::Client(0), Signal::CONT);
+    written.unwrap();
+    assert_eq!(mapper.answer(), "0\n", "a page is stale");
+}
+
+#[test]
+fn a_halted_program_goes_on_without_its_pages_when_its_mount_is_killed() {
+    let cluster = Cluster::up("--sets 1");
+    let mut mapper = Mapper::halted(&cluster);
+    mapper.ask();
+    cluster.signal(Node::Client(0), Signal::KILL);
+    assert_eq!(mapper.answer(), "0\n", "a page is stale");
+}
+
+#[test]
+fn a_halted_program_goes_on_when_the_fd_keeper_is_killed() {
+    let cluster = Cluster::up("--sets 1");
+    let mapper = Mapper::halted(&cluster);
+    let keeper = children(cluster.pid(Node::Client(0)).unwrap())[0];
+    kill_process(keeper, Signal::KILL).unwrap();
+    eventually("the mapper goes on", || mapper.state() == 'S');
+    cluster.signal(Node::Client(0), Signal::CONT);
+}
+
+#[test]
+fn a_program_that_was_stopped_before_a_halt_is_still_stopped_after_it() {
+    let cluster = Cluster::up("--sets 1");
+    let mapper = Mapper::start(&cluster);
+    kill_process(Pid::from_child(&mapper.process), Signal::STOP).unwrap();
+    cluster.pause(Node::Client(0));
+    eventually("the mapper is halted", || mapper.state() == 't');
+    cluster.signal(Node::Client(0), Signal::CONT);
+    eventually("the halt ends", || mapper.state() == 'T');
+    sleep(Duration::from_secs(1));
+    assert_eq!(mapper.state(), 'T');
+}
+
+#[test]
+fn a_program_that_cannot_be_halted_is_killed() {
+    let cluster = Cluster::up("--sets 1");
+    let mut mapper = Mapper::start(&cluster);
+    // SAFETY: the request takes no pointer.
+    assert_eq!(unsafe { libc::ptrace(libc::PTRACE_SEIZE, mapper.process.id(), 0_usize, 0_usize) }, 0);
+    cluster.pause(Node::Client(0));
+    let written = mapper.there.write_all_at(&[2], 0);
+    // Its exit may be waiting for the mount.
+    _ = mapper.process.stdin.as_ref().unwrap().write_all(b"\n");
+    cluster.signal(Node::Client(0), Signal::CONT);
+    written.unwrap();
+    assert_eq!(mapper.answer(), "", "it has run");
+    assert_eq!(mapper.process.wait().unwrap().signal(), Some(libc::SIGKILL));
+}

@@ -62,5 +62,5 @@ The raise also took work for each open file, within 50 ms, from a process that m
 - **`copy_file_range` cuts its length before it waits.** A short count is allowed, and a false zero is refused with `EAGAIN`. That refusal misses a hidden
   caller, and one that loses its processor between those two steps until the size has risen.
 - **A keeper that is stopped with its mount** shuts nothing. One that is killed with it takes the fence along. A paused virtual machine is like the first for a moment.
-- **A paused mount with stores in about 1,000 pages keeps some pages under exclusive leases,** since each such page holds one of the keeper's threads.
+- **A paused mount with stores in about 1,000 pages keeps some pages under exclusive leases,** since each such page holds one of the keeper's threads. Their programs are [now halted](ways-to-pages.md).
 - If the keeper loses its processor just as it opens the fence, and for long enough that the fence should be shut, a read can slip through before it looks again.

@@ -1,6 +1,6 @@
 # After `umount -f`, mappings keep their old bytes
 
-**Found by** a model that checked real mounts against the promises. It is only narrowed, and 0.2.0 has it too.
+**Found by** a model that checked real mounts against the promises. 0.2.0 has it too. This is the first, partial fix, which [spares](../../decisions/ways-to-pages.md) have replaced.
 
 **How it shows.** A read-only mapping gives its old bytes 10 s after another machine has overwritten them. On a killed mount it gets `SIGBUS`.
 
@@ -19,4 +19,4 @@ At first the mount went on confirming notices meanwhile, since it took a drop th
 | Page out each process's mappings with `process_madvise` | That spares pages which two processes share, or which are locked in memory |
 | Stay alive and keep others from changing those files | Their wait would have no end |
 
-**Tests.** `no_page_of_an_open_file_outlasts_a_forced_unmount`, which was seen to fail without the fix, and `a_forced_unmount_leaves_no_page`, which is expected to fail.
+**Tests.** `no_page_of_an_open_file_outlasts_a_forced_unmount`, which was seen to fail without the fix, and `a_forced_unmount_leaves_no_page`.

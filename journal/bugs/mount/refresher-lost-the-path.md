@@ -17,6 +17,8 @@ A read for the page cache then took "cannot look at the kernel's size" for "the 
 
 **What is left.** If the mount's own user may not search the path, or the mount is off its mount point, only a descriptor that `/proc` shows to the mount will do. For a file that path is just the volume's root.
 
+The search for a descriptor [has since gone](../../decisions/ways-to-pages.md).
+
 **Cost.** Such a mount makes one lookup before it says that it is mounted. A node that was reached by its number stays in the kernel's cache until memory is needed.
 
 **Tests.** `posix::unprivileged`.

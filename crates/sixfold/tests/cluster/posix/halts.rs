@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::FileExt;
-use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::thread::sleep;
 use std::time::Duration;
@@ -58,7 +57,19 @@ impl Mapper {
     }
 
     fn ask(&mut self) {
-        self.process.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
+        // It may have been killed.
+        _ = self.process.stdin.as_ref().unwrap().write_all(b"\n");
+    }
+
+    /// The question comes once another machine has changed the file, and a second before the mount runs again.
+    fn answer_after_a_pause(&mut self, cluster: &Cluster) -> String {
+        cluster.pause(Node::Client(0));
+        let written = self.there.write_all_at(&[2], 0);
+        self.ask();
+        sleep(Duration::from_secs(1));
+        cluster.signal(Node::Client(0), Signal::CONT);
+        written.unwrap();
+        self.answer()
     }
 
     fn answer(&mut self) -> String {
@@ -77,14 +88,7 @@ impl Drop for Mapper {
 #[test]
 fn a_paused_mount_shows_no_page_between_thousands_with_stores() {
     let cluster = Cluster::up("--sets 1");
-    let mut mapper = Mapper::start(&cluster);
-    cluster.pause(Node::Client(0));
-    let written = mapper.there.write_all_at(&[2], 0);
-    mapper.ask();
-    sleep(Duration::from_secs(1));
-    cluster.signal(Node::Client(0), Signal::CONT);
-    written.unwrap();
-    assert_eq!(mapper.answer(), "0\n", "a page is stale");
+    assert_eq!(Mapper::start(&cluster).answer_after_a_pause(&cluster), "0\n", "a page is stale");
 }
 
 #[test]
@@ -119,18 +123,22 @@ fn a_program_that_was_stopped_before_a_halt_is_still_stopped_after_it() {
     assert_eq!(mapper.state(), 'T');
 }
 
-#[test]
-fn a_program_that_cannot_be_halted_is_killed() {
+/// What a mapper that has a tracer answers, once its mount has been paused for longer than its lease.
+fn answer_under_a_tracer() -> String {
     let cluster = Cluster::up("--sets 1");
     let mut mapper = Mapper::start(&cluster);
     // SAFETY: the request takes no pointer.
     assert_eq!(unsafe { libc::ptrace(libc::PTRACE_SEIZE, mapper.process.id(), 0_usize, 0_usize) }, 0);
-    cluster.pause(Node::Client(0));
-    let written = mapper.there.write_all_at(&[2], 0);
-    // Its exit may be waiting for the mount.
-    _ = mapper.process.stdin.as_ref().unwrap().write_all(b"\n");
-    cluster.signal(Node::Client(0), Signal::CONT);
-    written.unwrap();
-    assert_eq!(mapper.answer(), "", "it has run");
-    assert_eq!(mapper.process.wait().unwrap().signal(), Some(libc::SIGKILL));
+    mapper.answer_after_a_pause(&cluster)
+}
+
+#[test]
+fn a_program_that_cannot_be_halted_sees_no_old_page_either() {
+    assert!(["", "0\n"].contains(&&*answer_under_a_tracer()), "a page is stale");
+}
+
+#[test]
+#[ignore = "known issue: traced-mapper-is-killed"]
+fn a_traced_program_outlives_a_pause_of_its_mount() {
+    assert_ne!(answer_under_a_tracer(), "", "it has been killed");
 }

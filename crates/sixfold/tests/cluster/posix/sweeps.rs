@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
@@ -107,15 +107,17 @@ fn a_paused_mount_keeps_no_page_of_a_writable_mapping_once_its_lease_has_ended()
 #[test]
 fn stores_outlast_such_a_pause_if_nobody_else_uses_their_file() {
     let cluster = Cluster::up("--sets 1");
+    // This process is halted in the pause. A child that had the file would wait for the mount as it closed that.
+    let (pause, mount) = (sixfold_protocol::timing::OPEN_REF_LEASE, cluster.pid(Node::Client(0)).unwrap());
+    let script = format!("cat; sleep {}; kill -CONT {mount}", pause.as_secs_f32());
+    let mut resumer = Command::new("sh").args(["-c", &script]).stdin(Stdio::piped()).spawn().unwrap();
     let here = open(&cluster, 0);
     here.set_len(8 << 20).unwrap();
     let mut mapping = map(&here);
     mapping.fill(1);
     cluster.pause(Node::Client(0));
-    // This process is halted meanwhile.
-    let (pause, mount) = (sixfold_protocol::timing::OPEN_REF_LEASE, cluster.pid(Node::Client(0)).unwrap());
-    let script = format!("sleep {}; kill -CONT {mount}", pause.as_secs_f32());
-    assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
+    // This closes its input first.
+    assert!(resumer.wait().unwrap().success());
     mapping.flush().unwrap();
     assert!(std::fs::read(cluster.path(1, "file")).unwrap() == vec![1; 8 << 20]);
 }

@@ -31,6 +31,9 @@ The price is that the kernel drops the name of the shared node, so `/proc` shows
 At first every repeat did this, and `a_lost_rename_leaves_its_target_in_place` saw a name dropped for a rename that could only fail. Now it takes a first try that has lost its victim, or a rename onto an empty directory.
 A call that has spent its first try on another race, and then loses this one, can still get `ESTALE`.
 
+We took the test for a link out again, as needless beside this. On an overloaded machine `removals_that_race_with_other_removals_are_not_refused` then failed once, with an error that it did not print.
+A search for users that runs out of time would explain that, since it counts as a find. So both stay: a victim that is dead needs no search and no repeat.
+
 ## The newcomer
 
 To refuse every alias that may be kept would need no search. But the kernel remembers directories that nobody uses, and any rename between directories holds the lock that a move needs.

@@ -32,7 +32,8 @@ So each file gets such a **spare** before its first page, until its last program
 | Nobody: kill the mappers | Not built. It costs nothing beforehand, but ends programs that would never have touched a page again |
 | **The fd keeper** | Chosen. The mount sends them all again to a keeper that replaces a dead one |
 
-COST
+**Cost.** The open runs beside the first page-in's read. In debug builds on a busy machine, with two runs of each, the median first fault of a small file took 1.2 and 1.3 ms where it had taken 0.8 ms, if no other file had pages.
+Just after such a round, with the files' bytes at hand and other files mapped, it took 0.14 and 0.28 ms, against 0.05 and 0.06.
 
 ## Pages that cannot be dropped in time
 

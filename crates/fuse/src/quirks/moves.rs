@@ -41,7 +41,7 @@ const LEVELS_PER_WAIT: usize = 64;
 /// A walk that leases answer lets other tasks run after so many levels.
 const LEVELS_PER_TURN: usize = 256;
 
-fn false_if_gone(error: Error) -> Result<bool> {
+pub(super) fn false_if_gone(error: Error) -> Result<bool> {
     if matches!(error, Error::Gone(_) | Error::NotFound) { Ok(false) } else { Err(error) }
 }
 
@@ -213,7 +213,7 @@ impl Mount {
             return Ok(());
         }
         let dir = self.tree.inode(node);
-        let is_alive = async || self.client.stat(dir).await.map(|it| it.links > 0).or_else(false_if_gone);
+        let is_alive = || self.tree.is_alive(dir);
         let may_follow =
             self.in_time(is_alive()).await != Some(false) && self.nodes.lock().may_refusal_help(node);
         // For the sake of a mount, the lookup waits through an outage, or fails with it.

@@ -14,6 +14,7 @@ use sixfold_protocol::InodeId;
 use super::ProcReaders;
 use super::history::{Context, DueMove, Lookup, RequestHistory, Risk};
 use super::link_count::LinkCount;
+use super::moves::false_if_gone;
 use super::repeats::Repeats;
 use super::searches::{self, IsLate};
 use super::syscall::Syscall;
@@ -258,7 +259,7 @@ impl KernelTree {
         &self,
         place: &Place,
         thread: u32,
-        remove: impl FnOnce(Option<InodeId>) -> F,
+        remove: impl Fn(Option<InodeId>) -> F,
     ) -> Result<()> {
         let victim = self.history.lock().found_at(thread, place);
         self.change_names(victim.as_ref(), &[], thread, remove).await?;
@@ -272,7 +273,7 @@ impl KernelTree {
         [from, to]: [&Place; 2],
         how: Rename,
         thread: u32,
-        rename: impl FnOnce(Option<InodeId>) -> F,
+        rename: impl Fn(Option<InodeId>) -> F,
     ) -> Result<Vec<InodeId>> {
         let names = [from, to].map(|place| self.history.lock().found_at(thread, place));
         self.change_names(names[1].as_ref().filter(|_| how == Rename::Replace), &names, thread, rename)
@@ -302,7 +303,7 @@ impl KernelTree {
         victim: Option<&Lookup>,
         names: &[Option<Lookup>],
         thread: u32,
-        change: impl FnOnce(Option<InodeId>) -> F,
+        change: impl Fn(Option<InodeId>) -> F,
     ) -> Result<()> {
         let is_repeat = self.is_repeat(thread).await;
         self.history.lock().end_call(thread);
@@ -326,14 +327,22 @@ impl KernelTree {
     async fn remove_victim<F: Future<Output = sixfold_fs::Result<()>>>(
         &self,
         &Lookup { node, inode, links, .. }: &Lookup,
-        change: impl FnOnce(Option<InodeId>) -> F,
+        change: impl Fn(Option<InodeId>) -> F,
     ) -> sixfold_fs::Result<()> {
         let must_spare = inode.is_directory() && {
             let nodes = self.nodes.lock();
             nodes.is_shared(node) || nodes.is_open_directory(node)
         };
         let is_awaited = self.with_link_count(node, |count| count.begin_unlink(links));
-        let result = change(must_spare.then_some(inode)).await;
+        let result = match change(must_spare.then_some(inode)).await {
+            // Somebody else has removed the victim, so the kernel may take it for dead.
+            Err(Error::Gone(gone))
+                if must_spare && gone == inode && self.is_alive(inode).await == Ok(false) =>
+            {
+                change(None).await
+            }
+            result => result,
+        };
         if is_awaited == Some(true) {
             // The remover has the file's lock until it has subtracted the link.
             let (kernel, nodes) = (self.kernel.clone(), self.nodes.clone());
@@ -475,6 +484,10 @@ impl KernelTree {
             Err(Error::NotFound) => Ok(None),
             entry => Ok(entry?.map(|entry| entry.inode)),
         }
+    }
+
+    pub(super) async fn is_alive(&self, dir: InodeId) -> sixfold_fs::Result<bool> {
+        self.client.stat(dir).await.map(|it| it.links > 0).or_else(false_if_gone)
     }
 
     /// Whether a program has this directory open, or may be working in it.

@@ -109,7 +109,7 @@ fn removals_that_race_with_other_removals_are_not_refused() {
         for _ in turns() {
             mkdir(&own, Mode::RWXU).unwrap();
             assert_eq!(rename(&own, &name), Ok(()));
-            assert!(matches!(rmdir(&name), Ok(()) | Err(Errno::NOENT)));
+            assert_eq!(rmdir(&name).err().filter(|errno| *errno != Errno::NOENT), None);
         }
     });
 }

@@ -13,6 +13,7 @@ mod lease;
 mod loans;
 mod mappings;
 mod page_in;
+mod room;
 mod saving;
 mod sweep;
 mod write_back;
@@ -89,6 +90,7 @@ struct State {
     /// Where the file ended in a page that was served. The kernel has filled that page up with zeroes.
     tail: Option<u64>,
     ahead: Option<page_in::Ahead>,
+    room: room::Room,
     sweeps: u32,
     /// Counts the events after which a read that is under way may be out of date.
     epoch: u64,
@@ -176,6 +178,9 @@ impl Drop for PageUser {
             }
             state.readers == 0 && std::mem::take(&mut state.is_used)
         };
+        if self.mode == OpenAccMode::O_RDWR {
+            mount.remove_mapper(node);
+        }
         if mount.pages(node).is_some_and(|pages| pages.update(close)) {
             mount.kernel.release_spare(node);
             self.mount.client.spawn(async move {
@@ -218,6 +223,9 @@ impl Mount {
         let (pages, mode) = (self.pages_or_new(node)?, flags.acc_mode());
         // The kernel then looks the name up again, and gets a new node.
         pages.check_alive().map_err(|_| Errno::ESTALE)?;
+        if mode == OpenAccMode::O_RDWR {
+            self.add_mapper(node).await;
+        }
         pages.update(|state| {
             state.readers += u32::from(mode != OpenAccMode::O_WRONLY);
             state.mappers += u32::from(mode == OpenAccMode::O_RDWR);

@@ -389,6 +389,8 @@ pub enum Reply {
         lacks_peers: bool,
         /// The newest [receipt](crate::ledger) of a mount's that its store has synced in this run.
         receipt: Option<OpId>,
+        /// How far its home's clock is ahead of `clock`, for the time in which that has stood still.
+        missed: Duration,
     },
     /// How full the disk is. Sent after the welcome, and again when it has changed enough to matter.
     Space(Space),

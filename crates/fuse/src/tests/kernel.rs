@@ -140,6 +140,11 @@ impl SimKernel {
         self.pages.iter().any(|page| page.try_lock().is_ok_and(|page| page.is_some()))
     }
 
+    /// The first page as the next fault would find it.
+    pub(super) async fn first_page(&self) -> Option<Vec<u8>> {
+        self.pages[0].lock().await.as_ref().map(|page| page.bytes.clone())
+    }
+
     pub(super) fn below(&self, bound: u64) -> u64 {
         self.rng.lock().u64(..bound)
     }
@@ -270,6 +275,16 @@ impl SimKernel {
         page.bytes[within] = change(old);
         page.is_dirty |= page.bytes[within] != old;
         Ok(old)
+    }
+
+    /// A load that reads its page three times before it gives up (`filemap_fault`).
+    pub(super) async fn fault(&self, offset: u64) -> Result<u8> {
+        for _ in 0..2 {
+            if let Ok(byte) = self.touch(offset, |byte| byte).await {
+                return Ok(byte);
+            }
+        }
+        self.touch(offset, |byte| byte).await
     }
 
     /// Writes the stores back and keeps their pages, which it zeroes beyond the size (`iomap_writeback_handle_eof`).

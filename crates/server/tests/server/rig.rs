@@ -149,6 +149,7 @@ impl Rig {
                     vouches_for: Duration::ZERO,
                     lacks_peers: false,
                     receipt: None,
+                    missed: Duration::ZERO,
                     lease,
                     clock: lease.from,
                     ticket: Ticket(0),

@@ -18,7 +18,7 @@ use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open};
 use sixfold_protocol::access::Role;
-use sixfold_protocol::timing::FORWARD_OVER_AFTER;
+use sixfold_protocol::timing::{FORWARD_OVER_AFTER, LEASE_MAX};
 use sixfold_protocol::{SET_SIZE, ServerId};
 
 use crate::posix::may_switch_user;
@@ -62,16 +62,15 @@ fn stopping_a_mount_spares_another_that_covers_it() {
     unmount(cluster.path(0, ""), UnmountFlags::DETACH).unwrap();
 }
 
-/// Whether the mount stays in a notification to the kernel.
-fn is_stuck(cluster: &Cluster) -> bool {
-    let threads = format!("/proc/{}/task", cluster.pid(Node::Client(0)).unwrap().as_raw_nonzero());
-    let waits = |thread: DirEntry| {
-        fs::read_to_string(thread.path().join("stat")).is_ok_and(|it| it.contains("notifier) D "))
-    };
-    (0..3).all(|_| {
-        thread::sleep(Duration::from_millis(50));
-        fs::read_dir(&threads).unwrap().flatten().any(waits)
-    })
+/// Whether a thread, given by its folder in `/proc`, stays in a notification to the kernel that waits for a page.
+fn is_stuck(thread: &Path) -> bool {
+    let has = |file, text| fs::read_to_string(thread.join(file)).is_ok_and(|it| it.contains(text));
+    let waits = || has("stat", "notifier) D ") && (has("wchan", "folio") || has("wchan", "page"));
+    waits()
+        && (0..3).all(|_| {
+            thread::sleep(Duration::from_millis(50));
+            waits()
+        })
 }
 
 fn signal_servers(cluster: &Cluster, signal: Signal) {
@@ -97,7 +96,7 @@ fn with_requests_unread(cluster: &Cluster, work: impl FnOnce()) {
 }
 
 /// A mount that loses touch drops the pages that it has served, which waits for one that the kernel has just begun to read
-/// again. With the servers paused, the mount cannot answer that read.
+/// again. With the servers paused and its leases over, the mount cannot answer that read.
 ///
 /// That read comes after `reads_ahead` others. Leaves the servers paused, and returns the threads that are in those calls.
 fn catch_mount_waiting(cluster: &Cluster, reads_ahead: u64) -> Vec<JoinHandle<()>> {
@@ -111,18 +110,24 @@ fn catch_mount_waiting(cluster: &Cluster, reads_ahead: u64) -> Vec<JoinHandle<()
     };
     read_page(&file, 0).join().unwrap();
     fadvise(&file, 0, None, Advice::DontNeed).unwrap();
-    let mut calls = Vec::new();
+    let threads = format!("/proc/{}/task", cluster.pid(Node::Client(0)).unwrap().as_raw_nonzero());
+    let (mut calls, mut stuck) = (Vec::new(), None);
     with_requests_unread(cluster, || {
         calls.extend((0..reads_ahead).map(|page| read_page(&other, page)));
         thread::sleep(Duration::from_millis(100));
         calls.push(read_page(&file, 0));
         thread::sleep(Duration::from_millis(100));
-        signal_servers(cluster, Signal::STOP);
-        eventually("the mount is caught waiting", || is_stuck(cluster));
+        (0..SET_SIZE).for_each(|server| cluster.pause(Node::Server(server)));
+        thread::sleep(LEASE_MAX);
+        eventually("the mount is caught waiting", || {
+            stuck = fs::read_dir(&threads).unwrap().flatten().map(|it| it.path()).find(|it| is_stuck(it));
+            stuck.is_some()
+        });
     });
     // The mount has read the earlier requests once it has answered this one.
     drop(file.try_clone());
-    assert!(is_stuck(cluster));
+    let stuck = stuck.unwrap();
+    assert!(is_stuck(&stuck), "the notifier has gone on to {:?}", fs::read_to_string(stuck.join("stack")));
     calls
 }
 
@@ -315,9 +320,7 @@ fn a_virtual_machine_asks_for_the_time_at_each_call_unless_its_clock_can_be_trus
         return;
     }
     let cluster = Cluster::up("--sets 1 --mounts 1");
-    let is_guest =
-        !cfg!(target_arch = "x86_64") || fs::read_to_string("/proc/cpuinfo").unwrap().contains("hypervisor");
-    let cases = [("0", None, false), ("1000", None, is_guest), ("1000", Some("--trust-clock"), false)];
+    let cases = [("0", None, false), ("1000", None, is_guest()), ("1000", Some("--trust-clock"), false)];
     for (offset, flag, must_ask) in cases {
         let (at, mut command) = (cluster.dir.join("guest"), Command::new("unshare"));
         command.args(["--time", "--boottime", offset, PROGRAM]).args(mount_command(&cluster, &at).get_args());
@@ -333,4 +336,29 @@ fn a_virtual_machine_asks_for_the_time_at_each_call_unless_its_clock_can_be_trus
         stop_mount(&mut mount);
         assert_eq!((size, answered_at > resumed_at), (5, must_ask), "{offset} {flag:?}");
     }
+}
+
+#[test]
+fn so_does_a_server_and_it_serves_all_the_same() {
+    let cluster = Cluster::up("--sets 1 --mounts 2");
+    let log = cluster.dir.join("guest.log");
+    cluster.kill([Node::Server(0)]);
+    for (flag, must_ask) in [(None, is_guest()), (Some("--trust-clock"), false)] {
+        let mut command = Command::new("unshare");
+        command.args(["--time", "--boottime", "1000", PROGRAM, "server", "--id", "0", "--volume"]);
+        command.arg(cluster.volume_file()).arg("--data").arg(cluster.data(0)).args(flag);
+        let mut server = command.stdout(Stdio::null()).stderr(File::create(&log).unwrap()).spawn().unwrap();
+        cluster.tool("heal --wait 120").succeeded();
+        for number in 0..30 {
+            let folder = format!("{flag:?} {number}");
+            fs::create_dir(cluster.path(0, &folder)).unwrap();
+            assert_eq!(fs::read_dir(cluster.path(1, &folder)).unwrap().count(), 0);
+        }
+        server.kill().and_then(|()| server.wait()).unwrap();
+        assert_eq!(fs::read_to_string(&log).unwrap().contains("--trust-clock"), must_ask, "{flag:?}");
+    }
+}
+
+fn is_guest() -> bool {
+    !cfg!(target_arch = "x86_64") || fs::read_to_string("/proc/cpuinfo").unwrap().contains("hypervisor")
 }

@@ -110,6 +110,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [unmarked-requests](decisions/unmarked-requests.md) | What the kernel's requests leave out | current |
 | [unrecorded-locks](decisions/unrecorded-locks.md) | Shared file locks on four servers | current |
 | [volume-changes](decisions/volume-changes.md) | Commands that check first, and can be run again | current |
+| [ways-to-pages](decisions/ways-to-pages.md) | A way to every node and page | current |
 | [who-combines](decisions/who-combines.md) | Who combines: a server, although the holder is quicker on one hot file | current |
 | [write-flags-and-blocks](decisions/write-flags-and-blocks.md) | `RWF_APPEND`, `RWF_NOAPPEND` and `st_blocks` | current |
 | [wrong-folders](decisions/wrong-folders.md) | Empty and old data folders on several servers | current |

@@ -24,7 +24,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [credits](decisions/credits.md) | Credits for reads and for forwarded calls, and a connection for bulk | current |
 | [cuts-under-the-lease](decisions/cuts-under-the-lease.md) | A cut outside a turn takes the lease | current |
 | [dead-relays](decisions/dead-relays.md) | A dead client's write that lands late | current |
-| [disputed-commits](decisions/disputed-commits.md) | Keeping a disputed commit aside | current |
+| [disputed-commits](decisions/disputed-commits.md) | Keeping a disputed commit aside | superseded |
 | [diverged-stores](decisions/diverged-stores.md) | When a diverged store may catch up | current |
 | [encryption](decisions/encryption.md) | Encryption: rustls for the records, and handshakes on other threads | current |
 | [errors-for-guessed-names](decisions/errors-for-guessed-names.md) | An error where the mount guessed about names | current |
@@ -44,6 +44,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [index-library](decisions/index-library.md) | The index stays on its library, at a pinned release | current |
 | [inode-numbers](decisions/inode-numbers.md) | Inode numbers without a clock | current |
 | [keeping-the-device](decisions/keeping-the-device.md) | Keeping the device when a mount is killed | current |
+| [kept-copies](decisions/kept-copies.md) | A salvage keeps a copy of each store, and has no undo of its own | current |
 | [kept-replies](decisions/kept-replies.md) | Replies that outlive their inodes | current |
 | [kernel-modes](decisions/kernel-modes.md) | Which of the kernel's modes to take | current |
 | [last-copies](decisions/last-copies.md) | Only an operator gives up a last copy | current |
@@ -77,7 +78,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [parent-pointers](decisions/parent-pointers.md) | Inodes list their names | current |
 | [permissions](decisions/permissions.md) | Checking permissions where the operation runs | current |
 | [permits](decisions/permits.md) | Checking permissions on a hot directory | current |
-| [putting-back](decisions/putting-back.md) | When a salvage puts a version back | current |
+| [putting-back](decisions/putting-back.md) | When a salvage puts a version back | superseded |
 | [read-leases](decisions/read-leases.md) | Read leases | current |
 | [readers-locks](decisions/readers-locks.md) | File locks for a read-only credential | current |
 | [receipts](decisions/receipts.md) | Receipts | current |
@@ -95,6 +96,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [stat-in-doubt](decisions/stat-in-doubt.md) | What a `stat` shows while a change across sets is in doubt | current |
 | [state-machine](decisions/state-machine.md) | Parting the file system from the log | current |
 | [stopped-clocks](decisions/stopped-clocks.md) | A clock that stands still | current |
+| [stopping-in-doubt](decisions/stopping-in-doubt.md) | In doubt, a set stops and keeps everything | current |
 | [store-heap](decisions/store-heap.md) | The heap: addresses that are never used twice | current |
 | [store-log](decisions/store-log.md) | The log: two files, one frame in flight | current |
 | [store-table](decisions/store-table.md) | The table: an LSM tree that only ever takes whole checkpoints | current |

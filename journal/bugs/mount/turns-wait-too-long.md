@@ -18,3 +18,5 @@ We suspect a lease that was kept for a barrier behind one of those, and have not
 **Cost.** An append that is queued behind that long write can count from the old size, which is `cut-without-a-hold`.
 
 **Tests.** `a_truncation_does_not_wait_for_all_of_a_long_write_elsewhere` and `truncations_that_wait_for_one_set_hold_up_none_on_another`.
+
+**Since then,** the rule of 8 MiB [has gone](../../decisions/limits.md#what-fell), and the truncation waits again.

@@ -19,17 +19,13 @@ use super::turns::MAPPINGS_WAIT_MAX;
 use crate::kernel::Goal;
 use crate::mount::Mount;
 
-/// A turn waits for so much of the long writes that are ahead of its hold. Every other machine waits with it.
-const BYTES_AHEAD_MAX: u32 = 8 << 20;
-
 #[derive(Default)]
 pub(super) struct Hold {
     /// A refresher is on its way to the lock, or has it.
     is_sought: bool,
-    bytes_ahead: u32,
     /// The turn in which the present hold has arrived. The next turn needs another, so that the appends in between get the lock.
     taken_in: Option<TurnId>,
-    /// No hold is taken until this turn and every other reason are over. The node is out of reach or in a long write, or calls must get the errors of an outage.
+    /// No hold is taken until this turn and every other reason are over. The node is out of reach, or calls must get the errors of an outage.
     given_up_in: Option<TurnId>,
 }
 
@@ -55,7 +51,7 @@ impl Mount {
         let sought = select(sought, stuck).map(|first| first.factor_first().0);
         let has_failed = matches!(select(sought, needless).await, Either::Left((None, _)));
         self.change_copy(node, |copy| {
-            (copy.hold.is_sought, copy.hold.bytes_ahead) = (false, 0);
+            copy.hold.is_sought = false;
             has_failed.then(|| copy.give_hold_up())
         });
     }
@@ -83,17 +79,6 @@ impl Mount {
             });
         }
         self.with_copy(node, |copy| copy.hold.taken_in = None);
-    }
-
-    /// Notes a piece of a write that is not its first. The call keeps the inode's lock, however long it is.
-    pub(crate) fn note_sequel(self: &Arc<Self>, node: INodeNo, bytes: u32) {
-        self.change_copy(node, |copy| {
-            let is_ahead = copy.hold.is_sought && !copy.is_held() && copy.turn.id.phase() == Phase::Holding;
-            copy.hold.bytes_ahead = copy.hold.bytes_ahead.saturating_add(if is_ahead { bytes } else { 0 });
-            if is_ahead && copy.hold.bytes_ahead >= BYTES_AHEAD_MAX {
-                copy.give_hold_up();
-            }
-        });
     }
 
     /// Notes an append, which may have come through a file that was not opened for that.

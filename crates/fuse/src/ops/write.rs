@@ -41,9 +41,7 @@ impl Mount {
         caller: Requester,
     ) -> Result<u32> {
         let (&Piece { to, drop_set_id, .. }, began, is_sequel) = (piece, Instant::now(), earlier.is_some());
-        if is_sequel {
-            self.note_sequel(to.node, piece.data.len() as u32);
-        } else {
+        if !is_sequel {
             self.long_writes.report_doubt(piece)?;
         }
         let mut call = self.call_of(piece, earlier).await?;

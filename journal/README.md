@@ -49,6 +49,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [last-copies](decisions/last-copies.md) | Only an operator gives up a last copy | current |
 | [leader](decisions/leader.md) | The leader of a log, in parts | current |
 | [levels](decisions/levels.md) | Levels: upgrades without a stop | current |
+| [limits](decisions/limits.md) | Which bugs are limits | current |
 | [limping-servers](decisions/limping-servers.md) | A server that limps | current |
 | [loans](decisions/loans.md) | What the kernel may remember | superseded |
 | [lock-queue](decisions/lock-queue.md) | A queue for file locks | current |

@@ -1,4 +1,4 @@
-"""Reads testing/known-issues/, where each open bug has a file. docs/contributing.md describes the keys."""
+"""Reads testing/known-issues/, where each open bug and each limit has a file. docs/contributing.md describes the keys."""
 
 import tomllib
 from dataclasses import dataclass
@@ -7,13 +7,12 @@ from pathlib import Path
 from project import PROJECT
 
 # The kinds of bug, worst first, with their names in the manual.
-KINDS = {
-    "lost-data": "Lost data",
-    "wrong-answer": "Wrong answers",
-    "hole-or-hang": "Security holes and hangs",
-    "error": "False errors",
-    "wait": "Long waits",
-}
+GRAVE = {"lost-data": "Lost data", "wrong-answer": "Wrong answers", "hole-or-hang": "Security holes and hangs"}
+MILD = {"error": "False errors", "wait": "Long waits"}
+# The kinds of limit, by what it takes to meet one.
+PLAIN_LIMITS = {"plain-limit": "With no fault"}
+LIMITS = PLAIN_LIMITS | {"fault-limit": "When a mount or a set fails", "restore-limit": "After a restore or a revert"}
+KINDS = GRAVE | MILD | LIMITS
 
 
 @dataclass(frozen=True)
@@ -44,6 +43,8 @@ def read_issue(path: Path) -> Issue:
         raise SystemExit(f"{path}: {error}") from None
     if issue.kind not in KINDS:
         raise SystemExit(f"{path}: the kind must be one of {', '.join(KINDS)}")
+    if issue.kind in LIMITS and not tests:
+        raise SystemExit(f"{path}: a limit must have a test")
     return issue
 
 

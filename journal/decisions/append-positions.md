@@ -1,6 +1,6 @@
 # The position after an append
 
-Status: current. No option is in use, so these positions are known issues.
+Status: current. No option is in use, so these positions are [limits](limits.md).
 
 ## The problem
 

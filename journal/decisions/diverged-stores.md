@@ -40,7 +40,7 @@ absence failed no seed in two minutes. The first rule has a planted bug, which s
 
 ## The price
 
-12659 cannot be told from five disks that all go back by under half a second, after which one right folder returns alone. That is the first [stated limit](../../docs/guarantees.md#two-limits), and the old cases did keep such a folder
+12659 cannot be told from five disks that all go back by under half a second, after which one right folder returns alone. That is the first [stated limit](../../docs/limits.md#disks-that-go-back-unnoticed), and the old cases did keep such a folder
 untouched. Now it catches up, and loses those last writes on every inode that the peers have recovered or written since. The same goes for two folders. Three or more that return together still stop the set.
 
 ## What is left

@@ -2,7 +2,7 @@
 
 Status: current.
 
-Proofs for the [kernel's limits](../../docs/kernel-limits.md) on directories. Those on writes and positions hold only for a mount that cannot [read the ring](forecasting-hidden-writes.md).
+Proofs for the [kernel's limits](../../docs/limits.md) on directories. Those on writes and positions hold only for a mount that cannot [read the ring](forecasting-hidden-writes.md).
 
 ## A ring's position
 

@@ -26,4 +26,4 @@ Each of those bugs has [an entry](../bugs) and a test.
 | 6828ed5 | Mostly one machine | 16 scenarios, 20 power cuts, 180 rounds of restarts, and 70 mixes of wrong folders | Beyond the fault budget, old folders and a salvage lost data, the salvage in silence |
 | b2f44fc, ff5ff52, 638077e | Mostly one machine | The same, with 34 power cuts and 40 restored snapshots | Three folders that went back by 0.1 s cost data. A rename landed under a file lock's next holder in 2 of 576 tries |
 
-What broke there has since been fixed, or is among the known issues, or is one of the [two limits](../../docs/guarantees.md#two-limits).
+What broke there has since been fixed, or is among the known issues, or is one of the [two limits](../../docs/limits.md#disks-that-go-back-unnoticed).

@@ -1,7 +1,7 @@
 # What no server can know after a restore
 
 Open. Each argument gives two histories that leave the same bytes in every node within reach, and demand different answers. So no rule is right in both.
-A model wrote them, and nobody else has tried to refute them yet. They stay known issues, each with a test that fails.
+A model wrote them, and [another has tried to refute them](../../decisions/limits.md). Each keeps a test that fails.
 
 ## The last writes
 

@@ -98,7 +98,7 @@ pub(crate) fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
     config.add_capabilities(flags).map_err(|lack| too_old(format!("{lack:?}")))
 }
 
-/// What programs must do without. docs/kernel-limits.md has more on each.
+/// What programs must do without. docs/limits.md has more on each.
 fn lacks(found: Behaviour) -> impl Iterator<Item = &'static str> {
     let all = [
         (

@@ -208,7 +208,7 @@ fn no_fault_starves_beside_truncations_by_threads_that_proc_hides() {
     });
 }
 
-/// In each round the file is cut, and a byte is written beyond the cut a moment later. Below level 3, no cut `has_turn`.
+/// In each round the file is cut, and a byte is written beyond the cut a moment later. An urgent cut never `has_turn`.
 fn write_beside_a_truncation(has_turn: bool, check: fn(bool, bool)) {
     on_seeds(|seed| {
         let mut studio = Studio::new(seed, 3001, &[libc::O_WRONLY, libc::O_WRONLY, libc::O_RDWR]);

@@ -75,7 +75,7 @@ fn on_a_hard_mount_such_an_append_gets_its_position() {
 }
 
 #[test]
-#[ignore = "known issue: append-in-a-gap"]
+#[ignore = "known issue: append-position-after-a-pause"]
 fn an_append_gets_its_position_after_an_extension_that_its_mount_has_missed() {
     let mut studio = Studio::new(0, 100, &[libc::O_WRONLY, libc::O_WRONLY | libc::O_APPEND]);
     let appender = studio.machines[1].clone();

@@ -369,6 +369,25 @@ fn a_set_whose_notes_show_no_restore_removes_names_and_deletes_no_moved_file() {
     });
 }
 
+/// The old version lies on set 1, and its name and the new version on set 0, which is restored.
+#[test]
+#[ignore = "known issue: one-sets-restore-loses-both-versions"]
+fn a_file_that_was_saved_by_a_rename_has_a_version_after_a_restore() {
+    let Move { mut farm, dirs, .. } = Move::made(0);
+    let dir = dirs[0];
+    farm.pass(3 * SECOND);
+    let backup = farm.copy_folders(0);
+    let saved = farm.make(async move |client| {
+        let saved = create(&client, dir, "draft", Kind::File).await?;
+        client.rename(dir, "draft".into(), dir, "file".into(), Rename::Replace).await.map(|_| saved)
+    });
+    assert_eq!(saved.set(), SetId(0));
+    farm.pass(30 * SECOND);
+    farm.start_on(0, &backup);
+    farm.await_admission(0).unwrap();
+    assert!(farm.make(names).keys().any(|inode| !inode.is_directory()), "neither version has a name");
+}
+
 #[test]
 #[ignore = "known issue: old-name-comes-back"]
 fn a_file_that_was_moved_by_a_link_and_an_unlink_has_one_name_after_a_restore() {

@@ -169,6 +169,21 @@ fn a_client_that_has_only_read_notices_reverted_servers_that_have_restarted() {
 }
 
 #[test]
+#[ignore = "known issue: reader-misses-a-revert"]
+fn a_client_that_has_slept_since_its_one_read_notices_reverted_servers() {
+    on_cases(4, |seed| {
+        let mut scene = Writer::at_snapshot(seed, Locking::Home, true);
+        let (reader, file) = (scene.farm.mount(), scene.file);
+        scene.farm.call(reader, async move |client| client.stat(file).await);
+        scene.append();
+        scene.mount = reader;
+        assert_eq!(scene.read().unwrap(), LINE);
+        scene.sleep_through(revert_and_restart, SECOND);
+        scene.check_refuses()
+    });
+}
+
+#[test]
 fn a_client_that_has_only_read_goes_on_after_any_losses_that_come_in_turn() {
     on_cases(12, |case| {
         let mut reader = reader_of(case);

@@ -133,7 +133,7 @@ fn a_new_owner_is_refused_only_while_the_mount_is_paused() {
     assert_eq!(
         changed,
         Err(Errno::PERM),
-        "docs/kernel-limits.md says that the kernel answers this by itself"
+        "docs/limits.md says that the kernel answers this by itself"
     );
     eventually("the kernel has the new owner", || change_mode_after(|| (), &held, Mode::RUSR).is_ok());
 }

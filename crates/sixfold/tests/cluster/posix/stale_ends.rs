@@ -491,7 +491,7 @@ fn a_mount_that_was_paused_gives_the_kernel_what_it_has_missed() {
     log.append_elsewhere();
     let in_pause = ioctl_fionread(&log.file);
     cluster.signal(Node::Client(0), Signal::CONT);
-    assert_eq!(in_pause, Ok(4), "docs/kernel-limits.md says that the kernel answers this by itself");
+    assert_eq!(in_pause, Ok(4), "docs/limits.md says that the kernel answers this by itself");
     eventually("the kernel has the true size", || ioctl_fionread(&log.file) == Ok(8));
 }
 

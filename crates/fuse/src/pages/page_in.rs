@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::Errno;
-use futures::future::{pending, select};
+use futures::future::{join, pending, select};
 use sixfold_fs::ops::{Read, ReadPages};
 use sixfold_fs::{Client, Error, HardWait, LogError, Reference};
 use sixfold_protocol::reference::Flags;
@@ -161,7 +161,9 @@ impl Mount {
         self.make_room_for_pages().await;
         loop {
             pages.check_alive()?;
-            let (lease, epoch, data) = match self.read_leased(pages, asked.clone(), tries).await {
+            let spare = self.kernel.keep_spare(node, self.generation(node));
+            let (read, ()) = join(self.read_leased(pages, asked.clone(), tries), spare).await;
+            let (lease, epoch, data) = match read {
                 Ok(read) => read,
                 Err(error) if may_fail => return Err(error.into()),
                 Err(error) => {

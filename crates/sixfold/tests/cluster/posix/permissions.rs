@@ -130,11 +130,7 @@ fn a_new_owner_is_refused_only_while_the_mount_is_paused() {
             .spawn(|| (thread::sleep(Duration::from_secs(1)), cluster.signal(Node::Client(0), Signal::CONT)));
         change_mode_after(|| (), &held, Mode::RUSR)
     });
-    assert_eq!(
-        changed,
-        Err(Errno::PERM),
-        "docs/limits.md says that the kernel answers this by itself"
-    );
+    assert_eq!(changed, Err(Errno::PERM), "docs/limits.md says that the kernel answers this by itself");
     eventually("the kernel has the new owner", || change_mode_after(|| (), &held, Mode::RUSR).is_ok());
 }
 

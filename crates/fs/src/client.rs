@@ -160,6 +160,10 @@ impl Client {
         self.leader.is_writable(set)
     }
 
+    pub(crate) fn is_unadmitted(&self, set: SetId) -> bool {
+        self.leader.is_unadmitted(set)
+    }
+
     /// What the client has done so far.
     pub fn stats(&self) -> Stats {
         Stats { log: self.leader.stats(), ..self.shared.stats.lock().clone() }

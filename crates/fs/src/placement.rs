@@ -22,7 +22,8 @@ const FAR_STEP_WITHIN: Timeout = Timeout::new(400, 6);
 /// for as long as there is no real need to leave.
 pub(crate) fn may_join(client: &Client, set: SetId) -> bool {
     let must_leave = |space| is_cramped(space) && space.free_bytes < roomy_from(client, true);
-    is_fit(client, set) && !client.room(set).is_some_and(must_leave)
+    // An unsure set is waited for, since it would refuse the name anyway.
+    can_store(client, set) && !client.room(set).is_some_and(must_leave)
 }
 
 /// Whether a new inode that was meant for `set`, and whose directory is on `near`, would go elsewhere if it were placed again.
@@ -76,8 +77,12 @@ fn is_cramped(space: Space) -> bool {
 }
 
 /// Whether a set is not known to be full, or short of servers.
-fn is_fit(client: &Client, set: SetId) -> bool {
+fn can_store(client: &Client, set: SetId) -> bool {
     client.is_writable(set) && !client.is_full(set)
+}
+
+fn is_fit(client: &Client, set: SetId) -> bool {
+    can_store(client, set) && !client.is_unadmitted(set)
 }
 
 fn sets(client: &Client) -> impl Iterator<Item = SetId> {

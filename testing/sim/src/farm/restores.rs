@@ -358,6 +358,31 @@ fn a_set_that_cannot_ask_the_other_serves_reads_and_takes_no_change() {
     });
 }
 
+/// Set 1 restarts while set 2 is down. In the odd cases it has far more room than set 0.
+#[test]
+fn a_sound_set_makes_its_files_and_directories_without_a_set_that_is_unsure() {
+    on_cases(4, |seed| {
+        let mut farm = Farm::of_sets(seed, 3);
+        let dir = farm.make_dirs()[0];
+        if seed % 2 == 1 {
+            servers_of(0).for_each(|server| farm.world.drive(server).leave_only(64 << 20));
+        }
+        (1..3).for_each(|set| farm.cut_power(set));
+        farm.start_set(1);
+        farm.pass(10 * SECOND);
+        let mount = farm.mount();
+        for count in 0..60 {
+            let (began, kind) = (farm.world.now(), [Kind::File, Kind::Directory][count % 2]);
+            farm.attempt(mount, async move |client| create(&client, dir, format!("{count}"), kind).await)?;
+            // A mount learns of a set by trying it once.
+            if count >= 30 && farm.world.now() - began > 200 * MILLISECOND {
+                return Err(format!("a create takes {:?}", farm.world.now() - began));
+            }
+        }
+        Ok(())
+    });
+}
+
 /// The machines go back whole, so their notes agree with their stores, as after a power cut. The operator takes it for one.
 #[test]
 fn a_set_that_is_wrongly_admitted_removes_names_and_deletes_no_moved_file() {

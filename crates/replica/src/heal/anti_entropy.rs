@@ -19,7 +19,7 @@ use sixfold_protocol::timing::rest_after;
 use sixfold_protocol::{BootId, FORGETFUL_MAX, InodeId, SET_SIZE, ServerId, Version};
 
 use super::backlog::REPAIRS_MAX;
-use super::repair::{Found, has_no_trace, is_beyond_proof, may_be_committed};
+use super::repair::{Found, has_no_trace, is_beyond_proof, is_contradicted, may_be_committed};
 use super::{Healer, Result, RetryReason};
 use crate::peering::{Peering, WITNESSES_MIN};
 use crate::sync_point::SyncPoint;
@@ -171,7 +171,7 @@ impl Healer {
             // Peers that have just started list their inodes before they vote, so this comes before their first reader.
             for (&inode, &ours) in &ours.inodes {
                 let theirs = states_of(inode, &theirs);
-                was_ahead |= !may_be_committed(ours.last, &theirs);
+                was_ahead |= !may_be_committed(ours.last, &theirs) || is_contradicted(ours, &theirs);
                 // A list does not show which of the peers that have committed nothing are deleting the inode.
                 let theirs =
                     peers.iter().copied().zip(theirs).filter(|(_, it)| it.committed != Version::ZERO);

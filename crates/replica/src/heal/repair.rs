@@ -82,6 +82,18 @@ fn has_forked(ours: ReplicaState, theirs: Version) -> bool {
     !ours.partial && theirs > ours.committed && theirs.seq <= ours.committed.seq
 }
 
+/// Whether too many of these copies lack what `ours` has committed, or are on another chain, for it to be a true commit.
+pub(super) fn is_contradicted<'a>(
+    ours: ReplicaState,
+    copies: impl IntoIterator<Item = &'a ReplicaState>,
+) -> bool {
+    let lacks = |copy: &&ReplicaState| {
+        !copy.partial
+            && (copy.last < ours.committed || has_forked(ours, copy.committed) || has_forked(ours, copy.last))
+    };
+    copies.into_iter().filter(lacks).count() > LACKING_MAX
+}
+
 /// What the peers show of one inode.
 struct Evidence {
     views: Vec<View>,
@@ -236,12 +248,14 @@ impl Healer {
             }
             // The fifth peer may have the third alibi, and so spare an operator.
             let all = self.inspect(&[inode], |_| false).await.concat();
-            if !self.with_local(|local| discard_or_dispute(local, inode, ours.committed, has_forked, &all))? {
+            if !self.with_local(|local| discard_or_dispute(local, inode, ours, has_forked, &all))? {
                 return Err(RetryReason::Disputed);
             }
         }
-        // Two whole copies on new disks would make four that lack the entry.
-        let is_undecided = !is_salvage && ours.last == Version::ZERO && self.is_undecided(None, views, false);
+        let has_loss = self.local().peering().loss().is_some();
+        // Two whole copies on new disks would make four that lack the entry. An intact store's lack of it is evidence.
+        let may_have_lost = ours.last == Version::ZERO && (ours.partial || has_loss);
+        let is_undecided = !is_salvage && may_have_lost && self.is_undecided(None, views, false);
         if is_undecided && !ours.partial {
             self.with_local(|local| local.restate(inode, WalRecord::Partial))?;
         }
@@ -260,7 +274,6 @@ impl Healer {
         }
         // Two new disks need a fourth source. So the server that had missed a commit takes it from the three that are left,
         // with its stripes as damaged. Those three keep their fragments, and one right folder would still be the fourth.
-        let has_loss = self.local().peering().loss().is_some();
         let is_fourth = committed && !has_loss && self.local().backlog().has_given_up_two_disks(now);
         if sources.len() + usize::from(is_fourth) < DATA_FRAGMENTS && !is_salvage {
             return Err(RetryReason::TooFewSources);
@@ -384,24 +397,26 @@ fn would_lose_held_commit(local: &mut Local, inode: InodeId, target: Version) ->
     Ok(may_be_held && !partial && committed != Version::ZERO && is_behind(local, inode, target)?)
 }
 
-/// Discards a copy whose `committed` version three peers lack although they cannot have lost it. That version then never
+/// Discards a copy whose committed version three peers lack although they cannot have lost it. That version then never
 /// was on five servers. Any other is disputed, until an operator gives it up. Returns whether the copy is gone.
 fn discard_or_dispute(
     local: &mut Local,
     inode: InodeId,
-    committed: Version,
+    ours: ReplicaState,
     has_forked: bool,
     views: &[View],
 ) -> crate::Result<bool> {
-    let commit = local.last_commit(inode)?;
+    let (committed, commit) = (ours.committed, local.last_commit(inode)?);
     let has_alibi =
         |(peer, view): &&View| view.voter.is_some_and(|boot| local.peering().has_alibi(*peer, boot, commit));
-    let steady = views.iter().filter(has_alibi).map(|(_, view)| &view.replica_state);
-    if may_be_committed(committed, steady) && !local.backlog().is_given_up(inode, committed) {
+    let steady = Vec::from_iter(views.iter().filter(has_alibi).map(|(_, view)| &view.replica_state));
+    // A true commit is not lost with one store.
+    let may_be_lost = views.len() - steady.len() > FORGETFUL_MAX;
+    if !is_contradicted(ours, steady) && !local.backlog().is_given_up(inode, committed) {
         // A peer that has yet to answer may bring the proof, or show that the other chain is the false one.
         let theirs = views.iter().map(|(peer, view)| (*peer, view.replica_state));
         let is_outvoted = four_agree(views) && (has_forked || whole(views).count() == SET_SIZE - 1);
-        if is_outvoted || is_beyond_proof(local, inode, committed, theirs)? {
+        if is_outvoted && may_be_lost || is_beyond_proof(local, inode, committed, theirs)? {
             local.dispute(inode, committed);
         }
         return Ok(false);

@@ -1,6 +1,7 @@
 //! Beyond the fault budget, only an operator gives up what may be the last copy of a write.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use sixfold_disk::Snapshot;
@@ -307,6 +308,29 @@ fn a_write_is_not_dropped_unasked_because_two_disks_are_lost_and_a_third_goes_ba
     scene.assert_hides_no_loss();
     scene.put_in(&right, 0..2);
     scene.assert_reads(&NEW);
+}
+
+/// The power fails while a new file's first entry is on servers 2 and 3 alone, and server 1 comes back late.
+#[test]
+fn two_disks_that_were_replaced_long_ago_leave_no_later_write_undecided() {
+    on_cases(8, |seed| {
+        let mut scene = Scene::new(seed);
+        scene.stop_all();
+        scene.replace_disks(0..2);
+        let (mount, slow) = (scene.farm.world.add_node(None, Locking::Eager), [0, 1, 4, 5]);
+        scene.farm.call(mount, async |client| create(&client, ROOT, "a", Kind::File).await);
+        scene.farm.pass(SECOND);
+        slow.into_iter().for_each(|server| scene.farm.world.drive(server).slow_down_syncs(SECOND));
+        let _cut_short = scene.farm.begin(mount, async |client| create(&client, ROOT, "b", Kind::File).await);
+        scene.farm.pass(100 * MILLISECOND);
+        scene.stop_all();
+        slow.into_iter().for_each(|server| scene.farm.world.drive(server).slow_down_syncs(Duration::ZERO));
+        [0, 2, 3, 4, 5].into_iter().for_each(|server| scene.farm.world.start(server));
+        scene.farm.pass(30 * SECOND);
+        scene.put_in(&[], 0..0);
+        let health = Vec::from_iter((0..SET_SIZE).map(|server| scene.farm.world.server(server).health()));
+        health.iter().find(|it| it.ruined > 0).map_or(Ok(()), |it| Err(format!("a file waits: {it:?}")))
+    });
 }
 
 #[test]

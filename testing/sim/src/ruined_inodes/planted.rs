@@ -112,3 +112,18 @@ fn a_move_into_a_directory_with_a_false_parent_fails_at_once() {
         assert_eq!(farm.wait(rename, SECOND), Some(Err(LogError::Damaged(ruined).into())));
     }
 }
+
+#[test]
+fn a_rival_commit_on_one_server_is_discarded_if_nobody_has_restarted() {
+    let (mut farm, file) = (Farm::slower(0), Attacker::inodes()[0]);
+    let attrs = Attrs::new(Kind::File, 0o777, WallTime(0));
+    let state = InodeState { life: Life::Alive(attrs), ..InodeState::default() };
+    farm.pass(5 * SECOND);
+    farm.world.attack_with(Role::Client, |attacker, _| {
+        attacker.plant(file, 1, 0..1, &state);
+        attacker.plant(file, 2, 1..SET_SIZE, &state);
+    });
+    farm.pass(120 * SECOND);
+    let health = farm.world.server(0).health();
+    assert!(health.dispute.is_none() && health.disputed == 0 && health.repaired_inodes == 1, "{health:?}");
+}

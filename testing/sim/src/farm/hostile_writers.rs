@@ -222,6 +222,12 @@ fn a_set_goes_on_once_a_server_that_has_called_all_stores_old_is_gone() {
 }
 
 #[test]
+#[ignore = "known issue: dispute-stops-its-set"]
+fn a_set_goes_on_once_a_server_that_has_made_up_a_dispute_is_gone() {
+    outlast_thief(|lies| lies.disputes.begun = 1);
+}
+
+#[test]
 fn a_thiefs_own_signature_proves_nothing_of_other_stores() {
     outlast_thief(|lies| {
         for (accused, history) in SetId(0).servers().zip(&mut lies.peers) {

@@ -444,9 +444,11 @@ impl Attacker {
 
     fn send(&mut self, server: ServerId, mut request: Request) {
         // One server's word that the others are old must stop a set, or five old folders would outvote the sixth.
-        // So only `slander`, whose run expects no service, lies about other servers.
+        // So must its word that it has a commit which they lack. Only `slander`, whose run expects no service, tells such lies.
         if let Request::Query(_, Query::Greet(greeting)) = &mut request {
             greeting.superblock.peers = Default::default();
+            let disputes = &mut greeting.superblock.disputes;
+            disputes.begun = disputes.begun.min(disputes.ended);
         }
         self.send_as_is(server, request);
     }

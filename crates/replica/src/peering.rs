@@ -16,6 +16,7 @@
 
 mod admission;
 mod alibis;
+mod disputes;
 mod lacks;
 mod proofs;
 mod salvage;
@@ -294,12 +295,6 @@ impl Peering {
         self.id.set().servers().filter(|&it| it != self.id && !self.peers[it.slot()].is_reachable).collect()
     }
 
-    /// Whether a peer is in reach, and knows all that it disputes.
-    pub(crate) fn shows_own_disputes(&self, peer: ServerId) -> bool {
-        let Peer { greeting, is_reachable, .. } = &self.peers[peer.slot()];
-        *is_reachable && greeting.as_ref().is_some_and(|it| it.disputed.is_complete)
-    }
-
     pub(crate) fn are_all_peers_in_reach(&self) -> bool {
         self.peers.iter().filter(|peer| peer.is_reachable).count() == SET_SIZE - 1
     }
@@ -311,17 +306,12 @@ impl Peering {
         new == SET_SIZE - READ_QUORUM && self.losses() == new && self.are_all_peers_in_reach()
     }
 
-    /// Whether a full disk may be rid of what is kept aside. With one server down, the set cannot write without this one.
-    /// So four intact peers are enough, if no store at all is known to have lost data.
-    fn may_free_what_is_aside(&self) -> bool {
-        self.are_all_peers_intact() || self.count_intact_in_reach() >= READ_QUORUM && self.losses() == 0
-    }
-
-    /// The same for the quarantine, which a store that is catching up may also free. It cannot finish without room, and
-    /// erases only what three intact peers lack.
+    /// Whether a full disk may be rid of the copies that expire. With one server down, the set cannot write without this one.
+    /// So four intact peers are enough, if no store at all is known to have lost data, or this one needs room to catch up.
     pub(crate) fn may_free_quarantine(&self) -> bool {
         let is_catching_up = self.loss().is_some() && self.may_catch_up();
-        self.may_free_what_is_aside() || is_catching_up && self.count_intact_in_reach() >= READ_QUORUM
+        self.are_all_peers_intact()
+            || self.count_intact_in_reach() >= READ_QUORUM && (self.losses() == 0 || is_catching_up)
     }
 
     /// Whether a peer has heard the original of this folder go on, after the folder was copied from it. An inode that the
@@ -347,6 +337,7 @@ impl Peering {
     /// Takes note of a peer's greeting, and says whether that has shown this store to have lost data.
     pub(crate) fn handle_greeting(&mut self, peer: ServerId, greeting: &Greeting) -> bool {
         self.check_salvage(peer, greeting);
+        self.merge_disputes(greeting.superblock.disputes);
         // The store's own timeline is all that shows this after a restart.
         if !self.is_left_behind_by(greeting) && !self.was_left_behind() {
             self.follow_timelines(peer, greeting);
@@ -503,10 +494,6 @@ impl Peering {
             self.written_at = now;
             store.write_superblock(&self.superblock);
         }
-        // Files that were set aside as damaged may be all that is left of some data, unless the peers have it all.
-        if store.space().free_bytes == 0 && self.may_free_what_is_aside() {
-            store.discard_aside();
-        }
     }
 
     /// Notes that the store has all that three intact peers have of an inode. Returns whether that is news.
@@ -564,6 +551,8 @@ impl Peering {
     pub(crate) fn note_salvaged(&mut self) {
         if let Some((_, plan)) = self.salvage() {
             self.take_step(Step::Done, plan);
+            self.note_holding(false);
+            self.end_dispute(self.superblock.disputes.begun);
         }
         if self.superblock.loss.is_some() {
             self.rebuilds = self.rebuilds.max(self.superblock.history.rebuilds().saturating_add(1));
@@ -660,7 +649,6 @@ mod tests {
                     batches: 0,
                     standing: Default::default(),
                     evicted: Vec::new(),
-                    disputed: Default::default(),
                     superblock,
                 },
             );
@@ -690,7 +678,6 @@ mod tests {
             batches: 0,
             standing: Default::default(),
             evicted: Vec::new(),
-            disputed: Default::default(),
             superblock,
         }
     }

@@ -3,19 +3,22 @@
 use std::fs::{self, File};
 use std::io::{IoSlice, Seek, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use libc::{O_APPEND, O_DIRECT, O_NONBLOCK, RWF_APPEND, RWF_NOAPPEND};
 use rustix::fs::copy_file_range;
-use rustix::io::{Errno, ReadWriteFlags, pwritev2};
+use rustix::io::{Errno, ReadWriteFlags, pwritev, pwritev2};
+use sixfold_protocol::STRIPE;
 
 use super::fence::{after_a_missed_append, four_bytes, lock};
 use super::hidden_callers::hide_own_calls;
 use super::notices::lose_touch;
 use super::stale_ends::BlindMount;
 use super::unprivileged::blindfolded;
-use super::{may_switch_user, open, open_named, shell};
-use crate::asynchronous_io::Interface::{LinkedRing, Native, Ring};
-use crate::asynchronous_io::{has_rings, read_registered, truncate_through_ring};
+use super::{may_switch_user, open, open_named, shell, together};
+use crate::asynchronous_io::Interface::{self, LinkedRing, Native, Ring};
+use crate::asynchronous_io::{has_rings, read_registered, ring_list, submit_list, truncate_through_ring};
 use crate::support::{Cluster, Node};
 
 const REFUSED: rustix::io::Result<usize> = Err(Errno::OPNOTSUPP);
@@ -109,6 +112,70 @@ fn a_write_whose_flags_or_further_bytes_are_hidden_is_refused_and_changes_nothin
     assert_eq!(write(&[IoSlice::new(&large)], ReadWriteFlags::empty()), REFUSED);
     assert_eq!(Native.write(&file, &large, 1, 0), REFUSED);
     assert_eq!(fs::read_to_string(blind.0.join("file")).unwrap(), "old.");
+}
+
+/// Gives each hidden caller's way to write, and the mount that it goes through.
+fn with_hidden_writers(cluster: &Cluster, check: impl Fn(Interface, &Path)) {
+    if may_switch_user() {
+        check(Native, &BlindMount::under(blindfolded("env"), cluster, "blind").0);
+    }
+    if has_rings() {
+        check(Ring, &cluster.path(0, ""));
+    }
+}
+
+/// The first request of such a call has 2 KiB, and lies well inside the file.
+#[test]
+fn a_hidden_list_of_tiny_buffers_does_not_pass_for_a_small_overwrite() {
+    let (cluster, old) = (Cluster::up("--sets 1"), vec![1; 4 * STRIPE]);
+    fs::write(cluster.path(1, "file"), &old).unwrap();
+    with_hidden_writers(&cluster, |interface, mount| {
+        let file = File::options().write(true).open(mount.join("file")).unwrap();
+        let list = [IoSlice::new(&[2; 8]); STRIPE / 8];
+        if interface == Ring {
+            assert_eq!(ring_list(&file, &list, 0), REFUSED);
+        } else {
+            assert_eq!([submit_list(&file, &list, 0), pwritev(&file, &list, 0)], [REFUSED; 2]);
+        }
+        assert!(fs::read(cluster.path(1, "file")).unwrap() == old, "{interface:?}");
+    });
+}
+
+/// A notice or a `stat` can raise the kernel's size between the moment at which an append reads that size and its request.
+#[test]
+fn nor_does_a_hidden_append_that_races_with_appends_or_truncations() {
+    const ROUNDS: usize = 150;
+    let cluster = Cluster::up("--sets 1");
+    with_hidden_writers(&cluster, |interface, mount| {
+        for (flags, cuts) in [(0, false), (0, true), (O_NONBLOCK, false), (O_DIRECT, true)] {
+            let name = format!("{interface:?} {flags} {cuts}");
+            let other = File::options().create(true).append(true).open(cluster.path(1, &name)).unwrap();
+            let open = || File::options().write(true).custom_flags(flags).open(mount.join(&name)).unwrap();
+            let (watched, is_over) = (open(), AtomicBool::new(false));
+            let extend = |round| {
+                if cuts && round % 3 == 0 {
+                    other.set_len(0).unwrap();
+                }
+                (&other).write_all(b"new.").unwrap();
+            };
+            together(3, |role| {
+                if role == 0 {
+                    (0..ROUNDS).for_each(extend);
+                    is_over.store(true, Ordering::Relaxed);
+                }
+                while !is_over.load(Ordering::Relaxed) {
+                    if role == 1 {
+                        watched.metadata().unwrap();
+                    } else {
+                        assert_eq!(interface.write(open(), b"own.", 0, RWF_APPEND), REFUSED, "{name}");
+                        interface.append_from_nowhere(&watched).unwrap_err();
+                    }
+                }
+            });
+            let expected = "new.".repeat(if cuts { 3 } else { ROUNDS });
+            assert_eq!(fs::read_to_string(cluster.path(1, &name)).unwrap(), expected, "{name}");
+        }
+    });
 }
 
 #[test]

@@ -28,6 +28,10 @@ fn restart_with_aside(cluster: &Cluster, inode: InodeId, is_disputed: bool) {
     cluster.dev("start --servers").succeeded();
 }
 
+fn assert_asks_before_it_gives_up(cluster: &Cluster) {
+    cluster.tool("heal --give-up 0").failed_with(&["would be erased", "nothing has been changed", "--force"]);
+}
+
 /// Release 0.2.0 marks none.
 #[test]
 fn only_an_aside_that_is_marked_as_disputed_stops_its_set_until_it_is_given_up() {
@@ -40,9 +44,13 @@ fn only_an_aside_that_is_marked_as_disputed_stops_its_set_until_it_is_given_up()
     restart_with_aside(&cluster, inode, false);
     cluster.tool("heal --wait 120").succeeded();
     assert_eq!(fs::read(&file).unwrap(), b"data");
+    cluster.tool("heal --salvage 0 --keep 0,1,2,3,4,5 --force").failed_with(&["Nothing has been changed"]);
+    assert_asks_before_it_gives_up(&cluster);
+    assert!(cluster.tool("status").succeeded().contains("quarantine"));
 
     restart_with_aside(&cluster, inode, true);
     cluster.tool("heal --wait 120").failed_with(&["disputed"]);
+    assert_asks_before_it_gives_up(&cluster);
     assert!(fs::read(&file).is_err());
     cluster.tool("fsck").failed_with(&["is disputed"]);
     cluster.tool("status").failed_with(&["set 0: stopped", "heal --give-up 0"]);

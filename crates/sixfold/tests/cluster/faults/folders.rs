@@ -495,6 +495,7 @@ fn files_show_again_after_a_salvage_is_taken_back_at_the_second_try() {
     std::thread::sleep(Duration::from_secs(3));
     cluster.tool("heal --salvage 0 --keep 0,1,2,3 --force --wait 30");
     assert!(is_there(&cluster, lost), "a file that has come back still shows as deleted");
+    assert_files(&cluster, &["old", "new"]);
 }
 
 #[test]
@@ -503,6 +504,7 @@ fn a_salvage_of_the_wrong_side_can_be_taken_back_only_with_the_kept_copies() {
     cluster
         .tool("heal --salvage 0 --keep 0,1,2,3 --force")
         .failed_with(&["nothing has been changed", "sixfold-kept.N"]);
+    cluster.tool("heal --give-up 0 --force --wait 120").succeeded();
     put_kept_copies_back(&cluster);
     cluster.tool("heal --salvage 0 --keep 0,1,2,3 --force --wait 120").succeeded();
     assert!(is_there(&cluster, lost), "a file that has come back still shows as deleted");

@@ -95,6 +95,18 @@ fn fill(cluster: &Cluster) {
     assert!((0..1000).any(|piece| write_piece(cluster, piece).is_err()));
 }
 
+#[test]
+fn a_full_disk_keeps_a_store_that_was_set_aside_as_damaged() {
+    let cluster = cluster_on_small_disks();
+    let server = cluster.pid(Node::Server(0)).unwrap();
+    let aside = format!("/proc/{server}/root{}/sixfold-damaged.1", cluster.data(0).display());
+    fs::create_dir(&aside).and_then(|()| fs::write(format!("{aside}/wal"), "a last copy")).unwrap();
+    fill(&cluster);
+    cluster.tool("status").failed_with(&["set 0: full"]);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert_eq!(fs::read_to_string(format!("{aside}/wal")).unwrap(), "a last copy");
+}
+
 /// A new file of so many bytes, which are all a hole.
 fn map_hole(cluster: &Cluster, name: &str, bytes: u64) -> MmapMut {
     let file = File::options().read(true).write(true).create_new(true).open(cluster.path(0, name)).unwrap();

@@ -66,6 +66,8 @@ pub(super) struct Mix {
     pub(super) is_hidden: bool,
     /// The threads get signals that they handle, and now and then a program is killed and started again.
     pub(super) has_signals: bool,
+    /// Its mounts lack the option `io-uring`, even if it has hidden calls.
+    pub(super) meets_refusals: bool,
 }
 
 impl Mix {
@@ -86,6 +88,7 @@ pub(super) struct Step {
     /// The file and the offset of the mapping, or of a copy's source.
     other: (usize, usize),
     may_store: bool,
+    may_be_refused: bool,
 }
 
 impl Step {
@@ -95,13 +98,15 @@ impl Step {
         let length = if mix.has_long_calls && rng.u8(..8) == 0 { LONG } else { rng.usize(1..10_000) };
         let mut place = || (rng.usize(..mix.files), rng.usize(..BUSY));
         let ((file, offset), other) = (place(), place());
-        Self { call, through, file, offset, length, other, may_store: mix.may_store() }
+        let may_be_refused = mix.meets_refusals && (mix.is_hidden || through == Some(Interface::Ring));
+        Self { call, through, file, offset, length, other, may_store: mix.may_store(), may_be_refused }
     }
 
-    /// Whether the call is only to be repeated, or a local disk could give that error too.
+    /// Whether the call is only to be repeated, is hidden from its mount, or a local disk could give that error too.
     pub(super) fn may_fail_with(&self, error: Errno) -> bool {
         match error {
             Errno::INTR => true,
+            Errno::OPNOTSUPP | Errno::AGAIN | Errno::NOLCK if self.may_be_refused => true,
             Errno::FAULT => matches!(self.call, Call::ReadIntoMapping | Call::WriteFromMapping),
             Errno::AGAIN => self.call == Call::Flock,
             Errno::OPNOTSUPP => self.call == Call::Punch && self.may_store,

@@ -25,8 +25,9 @@ fn check(seconds_each: u64, mixes: impl IntoIterator<Item = Mix>) {
 }
 
 fn check_within(limit: Duration, seconds_each: u64, mixes: impl IntoIterator<Item = Mix>) {
-    let has_hidden_calls = |mix: &Mix| mix.is_hidden || mix.interfaces.contains(&Some(Interface::Ring));
-    let (hidden, shown): (Vec<_>, _) = mixes.into_iter().partition(has_hidden_calls);
+    let needs_option =
+        |mix: &Mix| !mix.meets_refusals && (mix.is_hidden || mix.interfaces.contains(&Some(Interface::Ring)));
+    let (hidden, shown): (Vec<_>, _) = mixes.into_iter().partition(needs_option);
     for (mixes, option) in [(shown, ""), (hidden, "--io-uring")].iter().filter(|it| !it.0.is_empty()) {
         let cluster = Cluster::up(&format!("--sets 1 --mounts 3 {option}"));
         let views = [0, 1, 2].map(|mount| cluster.path(mount, ""));
@@ -48,8 +49,16 @@ fn conclude(outcome: Result<String, String>, mounts: &[PathBuf]) {
 }
 
 fn plain(calls: &[Call]) -> Mix {
-    let (has_long_calls, is_hidden, has_signals) = Default::default();
-    Mix { calls: calls.into(), interfaces: vec![None], files: 1, has_long_calls, is_hidden, has_signals }
+    let (has_long_calls, is_hidden, has_signals, meets_refusals) = Default::default();
+    Mix {
+        calls: calls.into(),
+        interfaces: vec![None],
+        files: 1,
+        has_long_calls,
+        is_hidden,
+        has_signals,
+        meets_refusals,
+    }
 }
 
 fn all_interfaces() -> Vec<Option<Interface>> {
@@ -61,6 +70,13 @@ fn every_call_returns_beside_all_the_others() {
     let all = Mix { has_signals: true, ..plain(&Call::ALL) };
     let asynchronous = Mix { interfaces: all_interfaces(), ..all.clone() };
     check(5, [Mix { files: 2, ..all }, Mix { is_hidden: true, ..asynchronous.clone() }, asynchronous]);
+}
+
+#[test]
+fn so_it_does_on_mounts_that_refuse_hidden_calls() {
+    let all =
+        Mix { interfaces: all_interfaces(), has_signals: true, meets_refusals: true, ..plain(&Call::ALL) };
+    check(5, [Mix { is_hidden: true, ..all.clone() }, all]);
 }
 
 /// `MIXES` asks for more of them.
@@ -76,7 +92,7 @@ fn every_call_returns_beside_a_few_others() {
         let calls = calls[..rng.usize(2..=6)].to_vec();
         // Writes from another file's mapping have the tests below.
         let files = if calls.contains(&Call::WriteFromMapping) { 1 } else { files };
-        Mix { calls, interfaces, files, has_long_calls, is_hidden, has_signals }
+        Mix { interfaces, files, has_long_calls, is_hidden, has_signals, ..plain(&calls) }
     };
     check(2, (0..env::var("MIXES").map_or(15, |count| count.parse().unwrap())).map(mix));
 }

@@ -127,9 +127,4 @@ only notification that writes into a page raises the size first (`fuse_notify_st
 **`syncfs` and `sync`.** The kernel starts a FUSE mount's write-backs and does not wait for them, so the call returns even while
 the mount is paused. It sends `FUSE_SYNCFS` only if it has offered `FUSE_HAS_SYNCFS`, which protocol 7.47 does for a mount by root.
 The mount asks for that, and then commits every store. Linux 7.3 does not offer it, so that path has not been run.
-A `fuseblk` mount also gets the request, but needs a block device of its own, which a user or a container does not have.
-Root can use a loop device, so for root's mounts this is no limit, but the known issue `early-syncfs`.
-
-We looked at that again and left it. `fuse_sync_fs` returns at once unless `sync_fs` is set, and the mount's write-backs are not waited for, so no
-answer of the mount's can hold the call. To be a `fuseblk` mount, each would need a loop device, and would change its type for every tool that
-looks for it. The kernel's patch for `FUSE_HAS_SYNCFS` sets that field for a privileged mount, which ends the issue with no change here.
+A `fuseblk` mount also gets the request, and [ours now is one](fuseblk.md).

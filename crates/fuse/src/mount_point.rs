@@ -9,7 +9,7 @@ use std::{fs, io};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, fstatfs, open, openat, statx};
-use rustix::io::Errno;
+use rustix::io::{Errno, retry_on_intr};
 use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, UnmountFlags, fsconfig_create, fsmount, fsopen, unmount,
 };
@@ -44,6 +44,13 @@ impl MountPoint {
     /// Whether the kernel still sends this mount its requests.
     pub(crate) fn is_connected(&self) -> bool {
         is_connected(self.channel.as_fd())
+    }
+
+    /// Whether the connection ends within so many seconds.
+    pub(crate) fn ends_within(&self, tv_sec: i64) -> bool {
+        let mut polled = [PollFd::new(&self.channel, PollFlags::empty())];
+        _ = retry_on_intr(|| poll(&mut polled, Some(&Timespec { tv_sec, tv_nsec: 0 })));
+        !self.is_connected()
     }
 
     /// Its top directory as a path, unless something else has taken its place.
@@ -121,17 +128,20 @@ pub(crate) fn device_of(from: impl AsFd, path: impl AsRef<Path>) -> rustix::io::
     statx(from, path.as_ref(), flags, StatxFlags::empty()).map(|it| (it.stx_dev_major, it.stx_dev_minor))
 }
 
+/// The top of a new file system, which goes with the descriptor.
+pub(crate) fn mount_nowhere(kind: &str) -> rustix::io::Result<OwnedFd> {
+    let context = fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
+    fsconfig_create(&context)?;
+    fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())
+}
+
 /// The file that aborts a connection, unless nothing uses that mount any more. The descriptor stays with this
 /// connection, whichever mount gets its device number later.
 pub(crate) fn control_file((major, minor): Device) -> rustix::io::Result<Option<OwnedFd>> {
     let control = match open(CONTROL, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
         Ok(control) if fstatfs(&control)?.f_type == CONTROL_MAGIC => control,
         // Root can have the control file system without attaching it anywhere.
-        _ => {
-            let context = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
-            fsconfig_create(&context)?;
-            fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?
-        }
+        _ => mount_nowhere("fusectl")?,
     };
     let name = format!("{}/abort", major << 20 | minor);
     match openat(control, name, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty()) {

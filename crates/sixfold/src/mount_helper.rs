@@ -153,7 +153,14 @@ impl Wanted {
 /// The kernel's options of the volume that is mounted on a directory, if one is.
 fn flags_in_force(directory: &Path) -> Result<Option<BTreeSet<String>>> {
     let mut findmnt = Command::new("findmnt");
-    findmnt.args(["--noheadings", "--output", "OPTIONS", "--types", "fuse.sixfold", "--mountpoint"]);
+    findmnt.args([
+        "--noheadings",
+        "--output",
+        "OPTIONS",
+        "--types",
+        "fuse.sixfold,fuseblk.sixfold",
+        "--mountpoint",
+    ]);
     let found = findmnt.arg(directory).output().context("cannot run findmnt")?.stdout;
     Ok(String::from_utf8_lossy(&found).lines().last().map(|line| line.split(',').map(String::from).collect()))
 }

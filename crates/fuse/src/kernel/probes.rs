@@ -44,6 +44,8 @@ pub(crate) struct Behaviour {
     /// A name stays, with the mounts beneath it, when its lookup fails with `EIO`.
     /// Older kernels spare it only after `EINTR` or `ENOMEM` (`fuse_dentry_revalidate`).
     pub(crate) spares_mounts: bool,
+    /// A `close` does not wait for its `RELEASE`, even on a `fuseblk` mount. That came with protocol 7.45.
+    pub(crate) releases_in_background: bool,
 }
 
 impl Behaviour {
@@ -54,6 +56,7 @@ impl Behaviour {
         has_barrier: true,
         moves_position: false,
         spares_mounts: false,
+        releases_in_background: false,
     };
 }
 
@@ -126,6 +129,7 @@ struct Scratch {
 impl Filesystem for Scratch {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         self.seen.lock().offers = config.capabilities();
+        self.seen.lock().releases_in_background = config.kernel_abi() >= Version(7, 45);
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         Ok(())
     }

@@ -21,6 +21,7 @@ mod hostile;
 mod hostile_readers;
 mod interruptions;
 mod lifetime;
+mod loop_devices;
 mod monitoring;
 mod mount_options;
 mod packages;

@@ -40,7 +40,7 @@ case $kind in
     rpmbuild -bb --quiet --define "_topdir $work/rpm" --define "_rpmdir $work" --define "_rpmfilename locate.rpm" locate.spec
     ;;
 esac
-is_pruned() { test "$(grep ^PRUNEFS /etc/updatedb.conf)" = "${1:-PRUNEFS = \"fuse.sixfold nfs tmpfs\"}"; }
+is_pruned() { test "$(grep ^PRUNEFS /etc/updatedb.conf)" = "${1:-PRUNEFS = \"fuseblk.sixfold fuse.sixfold nfs tmpfs\"}"; }
 
 package=$("$source/packaging/build-$kind" "$program" .)
 add "$package"
@@ -63,4 +63,4 @@ remove sixfold
 for path in /usr/bin/sixfold /usr/lib/sixfold /usr/share/doc/sixfold; do test ! -e $path; done
 printf 'PRUNE_BIND_MOUNTS="yes"' >/etc/updatedb.conf
 add "$package"
-is_pruned 'PRUNEFS="fuse.sixfold"'
+is_pruned 'PRUNEFS="fuseblk.sixfold fuse.sixfold"'

@@ -115,7 +115,9 @@ fn a_long_read_ahead_gives_way_to_another_machines_writes() {
     let (cluster, _, there) = shared_file(b"");
     there.set_len(8 << 20).unwrap();
     let device = fs::metadata(cluster.path(0, "file")).unwrap().dev();
-    fs::write(format!("/sys/class/bdi/{}:{}/read_ahead_kb", major(device), minor(device)), "4096").unwrap();
+    let suffix = if major(device) == 0 { "" } else { "-fuseblk" };
+    fs::write(format!("/sys/class/bdi/{}:{}{suffix}/read_ahead_kb", major(device), minor(device)), "4096")
+        .unwrap();
     let (here, began) = (File::open(cluster.path(0, "file")).unwrap(), Instant::now());
     // SAFETY: any bytes will do, and the file never shrinks.
     let map = || unsafe { Mmap::map(&here) }.unwrap();

@@ -84,7 +84,6 @@ fn a_write_back_leaves_an_mtime_that_was_set_after_its_store() {
 }
 
 #[test]
-#[ignore = "known issue: early-syncfs"]
 fn a_syncfs_on_roots_mount_waits_until_stores_are_saved() {
     if !may_switch_user() {
         return;
@@ -100,6 +99,17 @@ fn a_syncfs_on_roots_mount_waits_until_stores_are_saved() {
         cluster.signal(Node::Client(0), Signal::CONT);
         assert!(has_waited, "syncfs has returned before the store was saved");
     });
+}
+
+#[test]
+fn stores_outlive_a_crash_of_their_mount_right_after_a_syncfs() {
+    const BYTES: usize = 4 << 20;
+    let (cluster, here, _) = shared_file(&vec![0; BYTES]);
+    let mut pages = map(&here);
+    pages.fill(b'x');
+    rustix::fs::syncfs(&here).unwrap();
+    cluster.signal(Node::Client(0), Signal::KILL);
+    assert!(fs::read(cluster.path(1, "file")).unwrap() == vec![b'x'; BYTES], "stores have been lost");
 }
 
 #[test]

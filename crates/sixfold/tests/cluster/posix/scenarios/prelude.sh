@@ -76,7 +76,7 @@ for view in a b c; do
 done
 # This namespace's copies of other tests' mounts would keep those from ending. Only root may drop them.
 if $HAS_OTHER_USERS; then
-  findmnt --list --noheadings --types fuse.sixfold --output TARGET | grep -vx '/tmp/[abc]' |
+  findmnt --list --noheadings --types fuse.sixfold,fuseblk.sixfold --output TARGET | grep -vx '/tmp/[abc]' |
     xargs -rd '\n' umount --lazy --no-canonicalize 2>/dev/null || true
 fi
 

@@ -1,0 +1,63 @@
+//! A mount of the type `fuseblk` leaves no loop device behind, and no process waiting for its last request.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::process::Command;
+use std::thread;
+
+use rustix::fs::{major, minor, syncfs};
+use rustix::mount::{UnmountFlags, unmount};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::lifetime::{children, mount_command, start_mount};
+use crate::support::{Cluster, Node, PROGRAM, eventually};
+
+/// Gives a test of whether the mount's loop device has been detached since. A mount of the type `fuse` has none.
+fn watch_device(top: &Path) -> impl Fn() -> bool + use<> {
+    let device = top.metadata().unwrap().dev();
+    let path = format!("/sys/dev/block/{}:{}/diskseq", major(device), minor(device));
+    let attachment = fs::read(&path).ok();
+    move || attachment.is_none() || fs::read(&path).ok() != attachment
+}
+
+#[test]
+fn a_paused_mount_holds_up_neither_its_unmount_nor_the_sync_of_another_file_system() {
+    let cluster = Cluster::up("--sets 1 --mounts 3");
+    for (mount, flags) in [UnmountFlags::empty(), UnmountFlags::DETACH].into_iter().enumerate() {
+        let (top, other) = (cluster.path(mount, ""), File::open(cluster.path(2, "")).unwrap());
+        let is_detached = watch_device(&top);
+        cluster.pause(Node::Client(mount));
+        let calls = thread::spawn(move || syncfs(other).and_then(|()| unmount(top, flags)));
+        eventually("the calls return", || calls.is_finished());
+        calls.join().unwrap().unwrap();
+        cluster.signal(Node::Client(mount), Signal::CONT);
+        eventually("the mount ends", || cluster.pid(Node::Client(mount)).is_none());
+        eventually("its loop device is detached", &is_detached);
+    }
+}
+
+#[test]
+fn the_loop_device_of_a_killed_mount_goes_when_that_is_replaced() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let is_detached = watch_device(&cluster.path(0, ""));
+    cluster.crash_and_remount(0);
+    eventually("the loop device is detached", is_detached);
+}
+
+/// As when a container is killed.
+#[test]
+fn a_mount_ends_when_it_is_killed_with_its_keeper_as_the_last_of_its_namespace() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let (at, mut command) = (cluster.dir.join("apart"), Command::new("unshare"));
+    let mut mount =
+        start_mount(command.args(["--mount", PROGRAM]).args(mount_command(&cluster, &at).get_args()));
+    let pid = Pid::from_child(&mount);
+    let is_detached = watch_device(format!("/proc/{}/root{}", mount.id(), at.display()).as_ref());
+    let [keeper] = children(pid)[..] else { panic!("the mount has no child but its fd keeper") };
+    for (process, signal) in [(pid, Signal::STOP), (keeper, Signal::KILL), (pid, Signal::KILL)] {
+        kill_process(process, signal).unwrap();
+    }
+    eventually("the mount ends", || mount.try_wait().unwrap().is_some());
+    eventually("its loop device is detached", is_detached);
+}

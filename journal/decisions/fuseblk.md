@@ -1,0 +1,50 @@
+# Mounting as `fuseblk`, so that `syncfs` waits
+
+Status: current.
+
+## The problem
+
+`syncfs` and `sync` started the write-backs of stores into mappings, and returned at once, even on a paused mount. A crash just then lost stores that a program took for saved.
+The kernel sends `FUSE_SYNCFS` only to a `fuseblk` mount, or to one that has taken `FUSE_HAS_SYNCFS`. Linux 7.3 does not offer that.
+
+| Option | Verdict |
+|---|---|
+| Wait for the kernel's flag | What we did, twice. It leaves a known way to lose data |
+| Refuse the call | It sends no request |
+| Hold its write-backs | It waits for none |
+| **Mount as `fuseblk` where the flag is missing** | Chosen |
+
+Each mount attaches a loop device of one page, marked to be cleared at its last close. So no exit can leak one. Its source stays `sixfold:VOLUME`, since the mounting
+thread works in a scratch directory where that name is the device. A mount that gets no loop device refuses to start.
+
+## The last request
+
+Whoever lets go of a `fuseblk` file system last sends `FUSE_DESTROY`, and waits for the answer even after `SIGKILL`. Meanwhile it has a lock that the whole machine's `sync` needs.
+
+| Who is last | Without a cure |
+|---|---|
+| `umount`, even with `-l`, of a paused mount | It waits until the mount goes on. That is why the first attempt was shelved |
+| The mount itself, killed with its keeper as the last process of its mount namespace | It waits for ever. A toy server showed that at the first try |
+
+The second is an ordinary `docker kill`, and we had not foreseen it. An exit defers its closes, and runs the deferred work last in, first out. So the namespace is torn down while the device is still open.
+
+We had looked for a way for the keeper to answer, and there is none, since it would take a paused mount's other requests too. The cure is that nobody else is last.
+The mount keeps a detached copy of itself, the **pin,** until its namespace no longer lists the volume. `umount` then returns at once. At an exit the pin is one more descriptor, and its teardown is deferred
+behind the device's close. Threads with descriptors of their own hold the namespace open, to the same end. That race was found by reading, and did not show in 15 tries.
+
+The keeper needed no change. It aborts a dead mount's connection after 3 s, which ends both kinds of wait.
+
+## What it costs
+
+| Call | Waits |
+|---|---|
+| `syncfs` of the mount, and the machine's `sync` | While the mount is paused. For 3 s after it is killed, and through `killed-keeper-hang`. In an outage only for unsaved stores, as `fsync` does |
+| `syncfs` or `fsync` of any other file system | Never |
+| `umount` | Never, unless the mount's own namespace has lost the volume already |
+| The last `close` or exit after `umount -l` | While the mount is paused, if it had run since the unmount |
+
+`umount -f` ends them all. With `FUSE_HAS_SYNCFS` the first row is the same.
+
+The type becomes `fuseblk.sixfold`, which tools may take for a local disk, and a container needs loop devices.
+
+Before Linux 6.18, each `close` on a `fuseblk` mount also waits for its `RELEASE`. The keeper closes files for a mount that may be paused, and we have no such kernel to try. So those kernels keep the type `fuse`, and their `syncfs` does not wait.

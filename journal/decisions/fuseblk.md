@@ -32,6 +32,8 @@ We had looked for a way for the keeper to answer, and there is none, since it wo
 The mount keeps a detached copy of itself, the **pin,** until its namespace no longer lists the volume. `umount` then returns at once. At an exit the pin is one more descriptor, and its teardown is deferred
 behind the device's close. Threads with descriptors of their own hold the namespace open, to the same end. That race was found by reading, and did not show in 15 tries.
 
+A private mount of a volume that has left its path is made through the loop device too. So the mount keeps that open, or its number could pass to another volume.
+
 The keeper needed no change. It aborts a dead mount's connection after 3 s, which ends both kinds of wait.
 
 ## What it costs
@@ -47,4 +49,4 @@ The keeper needed no change. It aborts a dead mount's connection after 3 s, whic
 
 The type becomes `fuseblk.sixfold`, which tools may take for a local disk, and a container needs loop devices.
 
-Before Linux 6.18, each `close` on a `fuseblk` mount also waits for its `RELEASE`. The keeper closes files for a mount that may be paused, and we have no such kernel to try. So those kernels keep the type `fuse`, and their `syncfs` does not wait.
+Before Linux 6.18, each `close` on a `fuseblk` mount also waits for its `RELEASE`, unless the cure has been taken back to that kernel. The keeper closes files for a mount that may be paused, and we have no such kernel to try. So those kernels keep the type `fuse`, and their `syncfs` does not wait.

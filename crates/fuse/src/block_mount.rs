@@ -9,7 +9,7 @@
 //! long as its namespace has the volume. A process that exits lets go of that after the device.
 
 use std::ffi::CString;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Read, Seek};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
@@ -19,10 +19,8 @@ use std::time::Duration;
 
 use fuser::InitFlags;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::{
-    CWD, FileType, MemfdFlags, Mode, OFlags, makedev, memfd_create, mknodat, openat, symlinkat,
-};
-use rustix::mount::{MountFlags, OpenTreeFlags, UnmountFlags, open_tree, unmount};
+use rustix::fs::{CWD, FileType, MemfdFlags, Mode, makedev, memfd_create, mknodat, symlinkat};
+use rustix::mount::{MountFlags, UnmountFlags, unmount};
 use rustix::process::{fchdir, getegid, geteuid};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use sixfold_protocol::IO_BYTES_MAX;
@@ -32,6 +30,7 @@ use crate::mount_point::{MountPoint, device_of, mount_nowhere};
 use crate::quirks::searches::mounts_in;
 use crate::{DEVICE, Options};
 
+const NAME: &str = "device";
 const LOOP_MAJOR: u32 = 7;
 const LOOP_CTL_GET_FREE: libc::Ioctl = 0x4C82;
 const LOOP_CONFIGURE: libc::Ioctl = 0x4C0A;
@@ -44,17 +43,14 @@ pub(crate) fn is_needed() -> bool {
     !behaviour().offers.contains(InitFlags::FUSE_HAS_SYNCFS) && behaviour().releases_in_background
 }
 
-/// A loop device that stays attached while this lives, or a mount has it.
+/// While this is open, the device cannot pass to another mount.
 pub(crate) struct LoopDevice {
-    /// A directory in which `name` is the device. The kernel takes a mount's source for that path.
-    folder: OwnedFd,
-    name: String,
-    _open: OwnedFd,
+    pub(crate) number: u32,
+    _open: File,
 }
 
 impl LoopDevice {
-    /// The table of mounts will show `name` as the source.
-    pub(crate) fn attach(name: String) -> io::Result<Self> {
+    pub(crate) fn attach() -> io::Result<Self> {
         let control = File::open("/dev/loop-control")?;
         let backing = File::from(memfd_create("sixfold", MemfdFlags::CLOEXEC)?);
         backing.set_len(page_bytes())?;
@@ -65,18 +61,10 @@ impl LoopDevice {
             // SAFETY: this takes no argument.
             let free = unsafe { libc::ioctl(control.as_raw_fd(), LOOP_CTL_GET_FREE) };
             let number = u32::try_from(free).map_err(|_| io::Error::last_os_error())?;
-            let (folder, path) = (mount_nowhere("tmpfs")?, format!("/dev/loop{number}"));
-            if Path::new(&path).exists() {
-                symlinkat(path, &folder, &name)?;
-            } else {
-                // A container's `/dev` gets no new devices.
-                let device = makedev(LOOP_MAJOR, number);
-                mknodat(&folder, &name, FileType::BlockDevice, Mode::RUSR | Mode::WUSR, device)?;
-            }
-            let open = openat(&folder, &name, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
+            let open = with_device(number, NAME, || File::options().read(true).write(true).open(NAME))?;
             // SAFETY: the kernel only reads, and no more than the array has.
             if unsafe { libc::ioctl(open.as_raw_fd(), LOOP_CONFIGURE, config.as_ptr()) } == 0 {
-                return Ok(Self { folder, name, _open: open });
+                return Ok(Self { number, _open: open });
             }
             // Another process may have been quicker.
             let error = io::Error::last_os_error();
@@ -86,8 +74,8 @@ impl LoopDevice {
         }
     }
 
-    /// Gives the mount's descriptor of `/dev/fuse`. The path must be absolute.
-    pub(crate) fn mount(self, at: &Path, options: &Options) -> io::Result<(OwnedFd, Pin)> {
+    /// Gives the mount's descriptor of `/dev/fuse`. The table of mounts shows `source`, and `at` must be absolute.
+    pub(crate) fn mount(&self, source: &str, at: &Path, options: &Options) -> io::Result<(OwnedFd, Pin)> {
         let channel = File::options().read(true).write(true).open(DEVICE)?;
         let mut flags = MountFlags::NOATIME;
         flags.set(MountFlags::RDONLY, options.read_only);
@@ -100,16 +88,46 @@ impl LoopDevice {
             "fd={fd},rootmode=40000,user_id={user},group_id={group},subtype=sixfold,default_permissions,allow_other,\
              max_read={IO_BYTES_MAX},blksize={page}"
         ))?;
-        let mount_from_folder = || {
-            // SAFETY: the thread goes on sharing the process's descriptors.
-            unsafe { unshare_unsafe(UnshareFlags::FS) }?;
-            fchdir(&self.folder)?;
-            rustix::mount::mount(&self.name, at, "fuseblk", flags, &*terms)
-        };
-        thread::scope(|scope| scope.spawn(mount_from_folder).join().expect("mounting does not panic"))?;
-        let copy = open_tree(CWD, at, OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC)?;
+        with_device(self.number, source, || {
+            Ok(rustix::mount::mount(source, at, "fuseblk", flags, &*terms)?)
+        })?;
+        let copy = mount_again(self.number)?;
         Ok((channel.into(), Pin { at: at.into(), copy: Some(copy) }))
     }
+}
+
+/// Mounts the file system that is on a loop device again, attached nowhere.
+pub(crate) fn mount_again(number: u32) -> io::Result<OwnedFd> {
+    // The kernel refuses whichever mode the file system does not have now.
+    let mount = |mode| mount_nowhere("fuseblk", &[("source", NAME), (mode, "")]);
+    with_device(number, NAME, || Ok(mount("rw").or_else(|_| mount("ro"))?))
+}
+
+/// Runs `work` in a directory where `name` is a loop device. The kernel takes a mount's source for the path of its device.
+fn with_device<T: Send>(
+    number: u32,
+    name: &str,
+    work: impl FnOnce() -> io::Result<T> + Send,
+) -> io::Result<T> {
+    let (folder, path) = (mount_nowhere("tmpfs", &[])?, format!("/dev/loop{number}"));
+    if Path::new(&path).exists() {
+        symlinkat(path, &folder, name)?;
+    } else {
+        // A container's `/dev` gets no new devices.
+        let listed = fs::read_to_string(format!("/sys/block/loop{number}/dev"))?;
+        let minor = listed.trim().split_once(':').and_then(|(_, minor)| minor.parse().ok());
+        let device = makedev(LOOP_MAJOR, minor.ok_or(io::ErrorKind::InvalidData)?);
+        mknodat(&folder, name, FileType::BlockDevice, Mode::RUSR | Mode::WUSR, device)?;
+    }
+    let work_there = || {
+        // SAFETY: the thread goes on sharing its parent's descriptors.
+        unsafe { unshare_unsafe(UnshareFlags::FS) }?;
+        fchdir(&folder)?;
+        work()
+    };
+    thread::scope(|scope| {
+        thread::Builder::new().spawn_scoped(scope, work_there)?.join().expect("mounting does not panic")
+    })
 }
 
 /// If this is dropped, the mount has failed to start, and is taken off its path.

@@ -11,8 +11,11 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, fstatfs, open, openat, statx};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::mount::{
-    FsMountFlags, FsOpenFlags, MountAttrFlags, UnmountFlags, fsconfig_create, fsmount, fsopen, unmount,
+    FsMountFlags, FsOpenFlags, MountAttrFlags, UnmountFlags, fsconfig_create, fsconfig_set_flag,
+    fsconfig_set_string, fsmount, fsopen, unmount,
 };
+
+use crate::block_mount::LoopDevice;
 
 /// Where the FUSE control file system is usually mounted.
 pub(crate) const CONTROL: &str = "/sys/fs/fuse/connections";
@@ -27,6 +30,7 @@ pub(crate) struct MountPoint {
     pub(crate) device: Device,
     /// The mount's descriptor of `/dev/fuse`.
     channel: OwnedFd,
+    pub(crate) loop_device: Option<LoopDevice>,
 }
 
 /// Whether the kernel still sends requests on a channel, and takes notifications from it.
@@ -37,8 +41,8 @@ pub(crate) fn is_connected(channel: BorrowedFd) -> bool {
 
 impl MountPoint {
     /// `path` must be absolute, and the volume just mounted there.
-    pub(crate) fn new(path: PathBuf, channel: OwnedFd) -> io::Result<Self> {
-        Ok(Self { device: Top::at(&path)?.device()?, path, channel })
+    pub(crate) fn new(path: PathBuf, channel: OwnedFd, loop_device: Option<LoopDevice>) -> io::Result<Self> {
+        Ok(Self { device: Top::at(&path)?.device()?, path, channel, loop_device })
     }
 
     /// Whether the kernel still sends this mount its requests.
@@ -128,9 +132,16 @@ pub(crate) fn device_of(from: impl AsFd, path: impl AsRef<Path>) -> rustix::io::
     statx(from, path.as_ref(), flags, StatxFlags::empty()).map(|it| (it.stx_dev_major, it.stx_dev_minor))
 }
 
-/// The top of a new file system, which goes with the descriptor.
-pub(crate) fn mount_nowhere(kind: &str) -> rustix::io::Result<OwnedFd> {
+/// The top of a mount that is attached nowhere, and goes with the descriptor. An option with no value is a flag.
+pub(crate) fn mount_nowhere(kind: &str, options: &[(&str, &str)]) -> rustix::io::Result<OwnedFd> {
     let context = fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
+    for &(key, value) in options {
+        if value.is_empty() {
+            fsconfig_set_flag(&context, key)
+        } else {
+            fsconfig_set_string(&context, key, value)
+        }?;
+    }
     fsconfig_create(&context)?;
     fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())
 }
@@ -141,7 +152,7 @@ pub(crate) fn control_file((major, minor): Device) -> rustix::io::Result<Option<
     let control = match open(CONTROL, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
         Ok(control) if fstatfs(&control)?.f_type == CONTROL_MAGIC => control,
         // Root can have the control file system without attaching it anywhere.
-        _ => mount_nowhere("fusectl")?,
+        _ => mount_nowhere("fusectl", &[])?,
     };
     let name = format!("{}/abort", major << 20 | minor);
     match openat(control, name, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty()) {

@@ -11,22 +11,21 @@ use std::path::PathBuf;
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, openat, statx};
-use rustix::mount::{
-    FsMountFlags, FsOpenFlags, MountAttrFlags, OpenTreeFlags, fsconfig_create, fsconfig_set_string, fsmount,
-    fsopen, open_tree,
-};
+use rustix::mount::{OpenTreeFlags, open_tree};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
 
 use super::Goal;
 use super::waiters::own_thread;
-use crate::mount_point::{Device, MountPoint};
+use crate::block_mount;
+use crate::mount_point::{Device, MountPoint, mount_nowhere};
 
 pub(super) struct Door {
     path: PathBuf,
     top: InodeId,
     /// Something else may have been mounted at the path since.
     device: Device,
+    loop_device: Option<u32>,
     /// A descriptor of the connection. A thread needs it to open the top.
     pub(super) channel: RawFd,
     /// The threads that are using the mount now.
@@ -34,8 +33,13 @@ pub(super) struct Door {
 }
 
 impl Door {
-    pub(super) fn new(MountPoint { path, device, .. }: &MountPoint, top: InodeId, channel: RawFd) -> Self {
-        Self { path: path.clone(), top, device: *device, channel, threads: Mutex::default() }
+    pub(super) fn new(
+        MountPoint { path, device, loop_device, .. }: &MountPoint,
+        top: InodeId,
+        channel: RawFd,
+    ) -> Self {
+        let loop_device = loop_device.as_ref().map(|it| it.number);
+        Self { path: path.clone(), top, device: *device, loop_device, channel, threads: Mutex::default() }
     }
 
     /// Says what this thread's requests are for, until it [leaves](Self::leave).
@@ -69,10 +73,10 @@ impl Door {
     }
 
     fn mount_again(&self) -> Option<OwnedFd> {
-        let context = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC).ok()?;
-        fsconfig_set_string(&context, "fd", self.channel.to_string()).ok()?;
-        fsconfig_create(&context).ok()?;
-        fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty()).ok()
+        match self.loop_device {
+            Some(number) => block_mount::mount_again(number).ok(),
+            None => mount_nowhere("fuse", &[("fd", &self.channel.to_string())]).ok(),
+        }
     }
 
     /// This sends no request. After a lookup the kernel shows an alias's own number.

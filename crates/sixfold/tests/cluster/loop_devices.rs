@@ -10,8 +10,8 @@ use rustix::fs::{major, minor, syncfs};
 use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::lifetime::{children, mount_command, start_mount};
-use crate::support::{Cluster, Node, PROGRAM, eventually};
+use crate::lifetime::{children, mount_command, start_mount, stop_mount};
+use crate::support::{Cluster, Node, PROGRAM, Ran, eventually};
 
 /// Gives a test of whether the mount's loop device has been detached since. A mount of the type `fuse` has none.
 fn watch_device(top: &Path) -> impl Fn() -> bool + use<> {
@@ -60,4 +60,24 @@ fn a_mount_ends_when_it_is_killed_with_its_keeper_as_the_last_of_its_namespace()
     }
     eventually("the mount ends", || mount.try_wait().unwrap().is_some());
     eventually("its loop device is detached", is_detached);
+}
+
+#[test]
+fn a_mount_needs_only_the_control_device_and_says_so_if_that_is_missing() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let needs_one = major(cluster.path(0, "").metadata().unwrap().dev()) != 0;
+    let in_container = |devices: &str| {
+        let script = format!(
+            "cd $0; mkdir -p dev; mount -t tmpfs none dev; cp -a /dev/{{null,{devices}}} dev
+            mkdir dev/shm; mount --rbind /dev/shm dev/shm; mount --rbind dev /dev; exec \"$@\""
+        );
+        let mut command = Command::new("unshare");
+        command.args(["--mount", "bash", "-ec", &script]).arg(&cluster.dir).arg(PROGRAM);
+        command.args(mount_command(&cluster, &cluster.dir.join("apart")).get_args());
+        command
+    };
+    stop_mount(&mut start_mount(&mut in_container("fuse,loop-control")));
+    if needs_one {
+        Ran::new(&mut in_container("fuse")).failed_with(&["loop device", "--device /dev/loop-control"]);
+    }
 }

@@ -33,6 +33,8 @@ These are paused with the mount, and need no check. Addresses do not show that, 
 each pong's time lies between the sending of the ping and its arrival. One pong outside that range turns the checks on for good.
 
 One server can share a mount's kernel while five do not. Its pong then proves nothing, and at first we counted it.
+To count no such pong was wrong too. When one of six moved away, nobody could deny its claim of a stop, and calls to that home waited until they failed.
+So they count where two of each set are on that kernel, since no set can then write during a stop.
 
 ## Homes
 

@@ -5,14 +5,14 @@
 //! becomes an ordinary pause. So whoever cannot trust the clock waits for one pong before it answers from any cache.
 //!
 //! One server's clock also jumps when that server moves to another machine. So a stop counts only once a second shows it.
-//! A server on the client's own machine is paused with it, and so can show nothing.
+//! A server on the client's own machine is paused with it, so its pong counts only if no set can write without that machine.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use futures::channel::oneshot::{self, Receiver};
 use sixfold_protocol::timing::{HEDGE_AFTER, OPEN_REF_LEASE};
-use sixfold_protocol::{InodeId, Instant, READ_QUORUM, ServerId};
+use sixfold_protocol::{InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, WRITE_QUORUM};
 
 use super::Sessions;
 
@@ -70,6 +70,14 @@ impl StoppedClock {
         now - self.checked_through >= OPEN_REF_LEASE
     }
 
+    /// Whether so many servers are paused with this client that no set could change meanwhile.
+    fn stops_every_set(&self) -> bool {
+        let is_here = |server: &ServerId| self.anchors.contains_key(server) && !self.foreign.contains(server);
+        self.foreign
+            .iter()
+            .all(|server| server.set().servers().filter(is_here).count() > SET_SIZE - WRITE_QUORUM)
+    }
+
     /// The checks that began up to this time have passed.
     fn passed_through(&self, now: Instant) -> Instant {
         if self.needs_checks() && !self.has_outlasted_leases(now) { self.checked_through } else { now }
@@ -97,7 +105,9 @@ impl Sessions {
                  server; give --trust-clock if it is never paused, or its clock goes on meanwhile"
             );
         }
-        let can_tell = clock.foreign.is_empty() || clock.foreign.contains(&server);
+        let can_tell = clock.foreign.contains(&server)
+            || clock.foreign.is_empty()
+            || Some(server) != self.config.host && clock.stops_every_set();
         let lead_over = |ours: Instant| i128::from(theirs.0) - i128::from(ours.0);
         // A clock that has gone back is that of a machine which has restarted.
         let anchor = clock.anchors.get(&server).copied().filter(|anchor| anchor.theirs <= theirs);

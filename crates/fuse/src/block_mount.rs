@@ -15,7 +15,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fuser::InitFlags;
 use rustix::event::{PollFd, PollFlags, poll};
@@ -35,6 +35,7 @@ const LOOP_MAJOR: u32 = 7;
 const LOOP_CTL_GET_FREE: libc::Ioctl = 0x4C82;
 const LOOP_CONFIGURE: libc::Ioctl = 0x4C0A;
 const LO_FLAGS_AUTOCLEAR: u32 = 4;
+const TURN_AWAITED_FOR: Duration = Duration::from_secs(5);
 /// How often a mount looks at its path, if it cannot watch the table of mounts.
 const LOOKS_EVERY: Duration = Duration::from_millis(200);
 
@@ -52,6 +53,11 @@ pub(crate) struct LoopDevice {
 impl LoopDevice {
     pub(crate) fn attach() -> io::Result<Self> {
         let control = File::open("/dev/loop-control")?;
+        // Mounts that start together are all offered the same device, so they take turns. A paused one is not waited for.
+        let began = Instant::now();
+        while control.try_lock().is_err() && began.elapsed() < TURN_AWAITED_FOR {
+            thread::sleep(TURN_AWAITED_FOR / 1000);
+        }
         let backing = File::from(memfd_create("sixfold", MemfdFlags::CLOEXEC)?);
         backing.set_len(page_bytes())?;
         // The kernel's `loop_config`, with its descriptor and its flags.

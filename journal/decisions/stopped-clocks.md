@@ -66,7 +66,14 @@ Now the first three can, since no lock is older than those.
 
 The server's own clock never jumps. A stop only makes it keep its clients' grants longer, and a jump would spread from pong to pong.
 
-COST
+Six writers and three readers used one file, with each server in a time namespace of its own, on loopback. These are two runs of 4 s, with mounts that trust their clocks.
+
+| | With `--trust-clock` | Without |
+|---|---|---|
+| Writes a second | 1,901 and 1,834 | 1,769 and 1,686 |
+| A write's median, in ms | 2.46 and 2.59 | 2.52 and 2.64 |
+| Its 99th percentile | 8.8 and 8.8 | 10.9 and 11.2 |
+| A read's median | 2.08 and 2.18 | 2.54 and 2.57 |
 
 ## Not covered
 

@@ -29,7 +29,16 @@ To hold raises back from the start would deadlock: the read can be ordered behin
 ## Cost
 
 One round trip before the first extension, and a notice after each, on a machine that has the file open to read. Writers with `O_WRONLY`, as for `>>`, pay nothing.
-In a crowd the notice is sent anyway. On an overloaded machine, a lone append through `O_RDWR` went from 1.75 and 1.79 ms to 2.38 and 2.36.
+In a crowd the notice is sent anyway. These runs alternated on a quiet machine, and `bench log` opens with `O_RDWR`. The output of a third run with the change was lost.
+
+| | Before | After |
+|---|---|---|
+| `bench log`, 40 writers, appends a second | 4,423, 3,600 and 4,054 | 4,054 and 4,211 |
+| The same with 2 writers | 572, 363 and 516 | 520 and 541 |
+| A lone append with `O_WRONLY`, in ms | 1.39, 2.32 and 1.55 | 1.46 and 1.67 |
+| With `O_RDWR` | 1.31, 2.29 and 1.47 | 1.95 and 1.77 |
+| A new file of 4,000 bytes with `O_WRONLY` | 3.58, 5.73 and 3.70 | 3.74 and 3.84 |
+| With `O_RDWR`, as from `mkstemp` | 3.57, 5.28 and 3.88 | 5.18 and 4.86 |
 
 ## What it leaves
 

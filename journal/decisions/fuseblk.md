@@ -29,12 +29,18 @@ Whoever lets go of a `fuseblk` file system last sends `FUSE_DESTROY`, and waits 
 The second is an ordinary `docker kill`, and we had not foreseen it. An exit defers its closes, and runs the deferred work last in, first out. So the namespace is torn down while the device is still open.
 
 We had looked for a way for the keeper to answer, and there is none, since it would take a paused mount's other requests too. The cure is that nobody else is last.
-The mount keeps a detached copy of itself, the **pin,** until its namespace no longer lists the volume. `umount` then returns at once. At an exit the pin is one more descriptor, and its teardown is deferred
-behind the device's close. Threads with descriptors of their own hold the namespace open, to the same end. That race was found by reading, and did not show in 15 tries.
+The mount keeps a detached copy of itself, the **pin,** until it is unmounted, so `umount` returns at once. And each table of descriptors that has the device
+also has the mount namespace open, so that is torn down only after the device's close.
 
 A private mount of a volume that has left its path is made through the loop device too. So the mount keeps that open, or its number could pass to another volume.
 
-The keeper needed no change. It aborts a dead mount's connection after 3 s, which ends both kinds of wait.
+The keeper aborts a dead mount's connection after 3 s, which ends both kinds of wait. We thought that it needed no change. But when 600 mounts were stopped, one of the
+first 128 outlived `SIGKILL`, in 2 of 2 runs. We have no stack of it. By reading, the keeper's signal comes when one certain thread has ended, and that thread may be the one that waits.
+So the keeper now also takes the end of a pipe for the mount's death.
+
+The pin at first looked at its path after each change of the table of mounts. That makes a mount busy for a moment, which could fail an `umount`. It now asks `statmount`.
+
+600 mounts start in 7 s, against 5 s, and a `sync` beside them takes 0.2 s either way.
 
 ## What it costs
 
@@ -42,7 +48,7 @@ The keeper needed no change. It aborts a dead mount's connection after 3 s, whic
 |---|---|
 | `syncfs` of the mount, and the machine's `sync` | While the mount is paused. For 3 s after it is killed, and through `killed-keeper-hang`. In an outage only for unsaved stores, as `fsync` does |
 | `syncfs` or `fsync` of any other file system | Never |
-| `umount` | Never, unless the mount's own namespace has lost the volume already |
+| `umount` | Only for the last bind of a paused mount whose first mount point has gone |
 | The last `close` or exit after `umount -l` | While the mount is paused, if it had run since the unmount |
 
 `umount -f` ends them all. With `FUSE_HAS_SYNCFS` the first row is the same.

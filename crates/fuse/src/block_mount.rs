@@ -3,31 +3,32 @@
 //! That type needs a block device, which it never reads. So each mount gets a loop device of one page, which the kernel
 //! frees with the file system, however the mount ends.
 //!
-//! Whoever lets go of such a file system last waits, even after `SIGKILL`, until the mount has answered `FUSE_DESTROY`. That
-//! would be an `umount` of a paused mount. Or it would be the mount itself, killed as the last process of its mount
-//! namespace, which it leaves before it closes the device. So the mount keeps a **pin**, a detached copy of itself, for as
-//! long as its namespace has the volume. A process that exits lets go of that after the device.
+//! Whoever lets go of such a file system last waits, even after `SIGKILL`, until the mount has answered `FUSE_DESTROY`.
+//!
+//! - That must not be an `umount` of a paused mount. So the mount keeps a **pin,** a detached copy of itself, until it is unmounted.
+//! - Nor may it be a thread of the mount that has yet to close the device. An exit leaves its mount namespace first, which may
+//!   be the end of that. So each table of descriptors that has the device also holds the namespace.
 
 use std::ffi::CString;
 use std::fs::{self, File};
-use std::io::{self, Read, Seek};
+use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use fuser::InitFlags;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::{CWD, FileType, MemfdFlags, Mode, makedev, memfd_create, mknodat, symlinkat};
+use rustix::fs::{
+    AtFlags, CWD, FileType, MemfdFlags, Mode, StatxFlags, makedev, memfd_create, mknodat, statx, symlinkat,
+};
 use rustix::mount::{MountFlags, UnmountFlags, unmount};
-use rustix::process::{fchdir, getegid, geteuid};
+use rustix::process::{PidfdFlags, fchdir, getegid, geteuid, getpid, pidfd_open};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use sixfold_protocol::IO_BYTES_MAX;
 
 use crate::kernel::{behaviour, page_bytes};
-use crate::mount_point::{MountPoint, device_of, mount_nowhere};
-use crate::quirks::searches::mounts_in;
+use crate::mount_point::{device_of, mount_nowhere};
 use crate::{DEVICE, Options};
 
 const NAME: &str = "device";
@@ -36,8 +37,6 @@ const LOOP_CTL_GET_FREE: libc::Ioctl = 0x4C82;
 const LOOP_CONFIGURE: libc::Ioctl = 0x4C0A;
 const LO_FLAGS_AUTOCLEAR: u32 = 4;
 const TURN_AWAITED_FOR: Duration = Duration::from_secs(5);
-/// How often a mount looks at its path, if it cannot watch the table of mounts.
-const LOOKS_EVERY: Duration = Duration::from_millis(200);
 
 /// Older kernels have each `close` on a `fuseblk` mount wait for its `RELEASE`.
 pub(crate) fn is_needed() -> bool {
@@ -94,6 +93,7 @@ impl LoopDevice {
             "fd={fd},rootmode=40000,user_id={user},group_id={group},subtype=sixfold,default_permissions,allow_other,\
              max_read={IO_BYTES_MAX},blksize={page}"
         ))?;
+        hold_mount_namespace();
         with_device(self.number, source, || {
             Ok(rustix::mount::mount(source, at, "fuseblk", flags, &*terms)?)
         })?;
@@ -143,16 +143,16 @@ pub(crate) struct Pin {
 }
 
 impl Pin {
-    /// The mount must be answering requests from now on.
-    pub(crate) fn keep_until_unmounted(mut self, mount_point: Arc<MountPoint>) -> io::Result<()> {
-        let (copy, table) = (self.copy.take(), File::open("/proc/self/mountinfo").ok());
+    /// The mount must be answering requests from now on. Where it cannot see its unmount, it keeps no pin.
+    pub(crate) fn keep_until_unmounted(mut self) -> io::Result<()> {
+        const MNT_ID_UNIQUE: StatxFlags = StatxFlags::from_bits_retain(0x4000);
+        let id = statx(CWD, &self.at, AtFlags::STATX_DONT_SYNC, MNT_ID_UNIQUE)?.stx_mnt_id;
+        let (copy, table) = (self.copy.take(), File::open("/proc/self/mountinfo"));
         let keep = move || {
-            let is_listed = |table: &File| lists(table, &mount_point);
-            while mount_point.is_in_place() || table.as_ref().is_some_and(is_listed) {
-                match &table {
-                    Some(table) => _ = poll(&mut [PollFd::new(table, PollFlags::PRI)], None),
-                    None => thread::sleep(LOOKS_EVERY),
-                }
+            while let Ok(table) = &table
+                && is_mounted(id)
+            {
+                _ = poll(&mut [PollFd::new(table, PollFlags::PRI)], None);
             }
             drop(copy);
         };
@@ -168,9 +168,30 @@ impl Drop for Pin {
     }
 }
 
-/// Whether the volume is still mounted under another mount, or at another path.
-fn lists(mut table: &File, mount_point: &MountPoint) -> bool {
-    let mut rows = Vec::new();
-    _ = table.rewind().and_then(|()| table.read_to_end(&mut rows));
-    mounts_in(&rows, mount_point.device).any(|row| row.is_of_volume)
+/// A look at the path would make the mount busy for a moment, and so could fail an `umount`.
+fn is_mounted(id: u64) -> bool {
+    const SYS_STATMOUNT: libc::c_long = libc::SYS_open_tree + 29;
+    // The kernel's `mnt_id_req`, which asks for no field, and room for its `statmount`.
+    let (request, mut answer) = (MountRequest { size: 24, spare: 0, id, fields: 0 }, [0_u64; 128]);
+    // SAFETY: both are as long as they are said to be.
+    unsafe {
+        libc::syscall(SYS_STATMOUNT, &raw const request, answer.as_mut_ptr(), size_of_val(&answer), 0) == 0
+    }
+}
+
+#[repr(C)]
+struct MountRequest {
+    size: u32,
+    spare: u32,
+    id: u64,
+    fields: u64,
+}
+
+/// Lasts as long as this thread's table of descriptors.
+pub(crate) fn hold_mount_namespace() {
+    const PIDFD_GET_MNT_NAMESPACE: libc::Ioctl = 0xFF03;
+    if let Ok(process) = pidfd_open(getpid(), PidfdFlags::empty()) {
+        // SAFETY: this takes no argument, and the descriptor that it gives is never closed.
+        unsafe { libc::ioctl(process.as_raw_fd(), PIDFD_GET_MNT_NAMESPACE, 0) };
+    }
 }

@@ -69,6 +69,9 @@ struct Estate {
     abort: OwnedFd,
     watch: Arc<Watch>,
     spares: OwnedFd,
+    /// A pipe that ends with the mount's descriptors.
+    pulse: OwnedFd,
+    _beat: io::PipeWriter,
 }
 
 /// The pages that the keeper may have to drop. The default has no keeper, and keeps nothing.
@@ -113,7 +116,16 @@ impl FdKeeper {
     ) -> io::Result<(Self, LastWill)> {
         let abort = control_file(mount_point.device)?.ok_or(io::ErrorKind::NotConnected)?;
         let will = File::from(memfd_create("last-will", MemfdFlags::CLOEXEC)?);
-        let estate = Arc::new(Estate { will: will.try_clone()?, device, abort, watch, spares });
+        let (pulse, _beat) = io::pipe()?;
+        let estate = Arc::new(Estate {
+            will: will.try_clone()?,
+            device,
+            abort,
+            watch,
+            spares,
+            pulse: pulse.into(),
+            _beat,
+        });
         let (own, (erected, report_erected)) = (estate.clone(), io::pipe()?);
         let first = vec![mount_point.open_top()?, report_erected.into()];
         let ((report, reported), (dismissal, dismissed)) = (mpsc::channel(), mpsc::channel());
@@ -192,7 +204,7 @@ impl Estate {
     /// The keeper is this very program. Its name and its process group are its own, so that signals for the mount spare it.
     fn spawn_keeper(&self, further: Vec<OwnedFd>) -> io::Result<Child> {
         let (mut command, mount) = (Command::new("/proc/self/exe"), getpid());
-        let files = self.watch.files().into_iter().chain([&self.spares]).chain(&further);
+        let files = self.watch.files().into_iter().chain([&self.spares, &self.pulse]).chain(&further);
         let numbers = Vec::from_iter(files.map(AsRawFd::as_raw_fd));
         command.arg0(FD_KEEPER).args(numbers.iter().map(i32::to_string)).current_dir("/").process_group(0);
         command

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::mount::{UnmountFlags, unmount};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit};
 use sixfold_protocol::Instant;
 use sixfold_protocol::timing::FORWARD_OVER_AFTER;
 
@@ -37,6 +37,12 @@ pub fn keep_device() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     thread::spawn(|| spares.serve());
+    let Some(pulse) = files.next() else { return };
+    thread::spawn(move || {
+        // The thread whose end sends the signal may be waiting for `FUSE_DESTROY`, but the mount's descriptors have closed by then.
+        _ = io::copy(&mut File::from(pulse), &mut io::sink());
+        _ = kill_process(getpid(), Signal::USR1);
+    });
 
     let of_first_keeper = (files.next(), files.next());
     thread::spawn(move || {

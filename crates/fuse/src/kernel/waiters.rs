@@ -6,14 +6,15 @@
 
 use std::cell::Cell;
 use std::io;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::RawFd;
 use std::sync::Arc;
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use rustix::process::{PidfdFlags, getpid, pidfd_open};
 use sixfold_cluster::Connection;
 use sixfold_transport::Pool;
+
+use crate::block_mount::hold_mount_namespace;
 
 /// The first descriptor after standard input, output and error.
 const FIRST: u32 = 3;
@@ -95,13 +96,4 @@ pub(super) fn give_up_descriptors(kept: &[RawFd]) -> io::Result<()> {
         hold_mount_namespace();
     }
     Ok(())
-}
-
-/// Keeps this thread's exit from [unmounting the volume](crate::block_mount) before it has closed the device.
-fn hold_mount_namespace() {
-    const PIDFD_GET_MNT_NAMESPACE: libc::Ioctl = 0xFF03;
-    if let Ok(process) = pidfd_open(getpid(), PidfdFlags::empty()) {
-        // SAFETY: this takes no argument. The descriptor that it gives lasts as long as the thread.
-        unsafe { libc::ioctl(process.as_raw_fd(), PIDFD_GET_MNT_NAMESPACE, 0) };
-    }
 }

@@ -65,15 +65,15 @@ fn table_of(process: &Path, is_late: IsLate) -> Option<Vec<u8>> {
 }
 
 /// A line of `mountinfo`, with its fields as they stand there.
-pub(crate) struct MountLine<'a> {
+struct MountLine<'a> {
     id: &'a [u8],
     parent: &'a [u8],
-    pub(crate) is_of_volume: bool,
+    is_of_volume: bool,
     root: &'a [u8],
     point: &'a [u8],
 }
 
-pub(crate) fn mounts_in(table: &[u8], (major, minor): Device) -> impl Iterator<Item = MountLine<'_>> {
+fn mounts_in(table: &[u8], (major, minor): Device) -> impl Iterator<Item = MountLine<'_>> {
     let device = format!("{major}:{minor}");
     table.split(|byte| *byte == b'\n').filter_map(move |line| {
         let mut fields = line.split(|byte| *byte == b' ');

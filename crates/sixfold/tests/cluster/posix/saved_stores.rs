@@ -132,6 +132,9 @@ os.ftruncate(file, 1); libc.mmap.restype = ctypes.c_void_p; page = libc.mmap(Non
 fcntl.lockf(lock, fcntl.LOCK_EX); ctypes.memset(page, 7, 1); os._exit(0)";
     let inode = super::open(&cluster, 0).metadata().unwrap().ino();
     let ended = Command::new("python3").args(["-c", program]).current_dir(cluster.path(0, "")).status();
+    // The exit itself waits for no save, but the lock's next holder does.
+    let lock = open_named(&cluster, 0, "lock");
+    fcntl_lock(&lock, FlockOperation::LockExclusive).unwrap();
     let saved = saved_stripes(&cluster, inode);
     thread::sleep(Duration::from_secs(5));
     assert!(ended.unwrap().success());

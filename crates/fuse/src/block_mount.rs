@@ -28,7 +28,7 @@ use rustix::thread::{UnshareFlags, unshare_unsafe};
 use sixfold_protocol::IO_BYTES_MAX;
 
 use crate::kernel::{behaviour, page_bytes};
-use crate::mount_point::{device_of, mount_nowhere};
+use crate::mount_point::{Device, device_of, mount_nowhere};
 use crate::{DEVICE, Options};
 
 const NAME: &str = "device";
@@ -97,8 +97,9 @@ impl LoopDevice {
         with_device(self.number, source, || {
             Ok(rustix::mount::mount(source, at, "fuseblk", flags, &*terms)?)
         })?;
-        let copy = mount_again(self.number)?;
-        Ok((channel.into(), Pin { at: at.into(), copy: Some(copy) }))
+        let pin =
+            Pin { at: at.into(), device: Some(device_of(CWD, at)?), copy: mount_again(self.number).ok() };
+        Ok((channel.into(), pin))
     }
 }
 
@@ -139,14 +140,16 @@ fn with_device<T: Send>(
 /// If this is dropped, the mount has failed to start, and is taken off its path.
 pub(crate) struct Pin {
     at: PathBuf,
+    device: Option<Device>,
     copy: Option<OwnedFd>,
 }
 
 impl Pin {
-    /// The mount must be answering requests from now on. Where it cannot see its unmount, it keeps no pin.
+    /// The mount must be answering requests from now on. Where it has got no copy or cannot see its unmount, it keeps no pin.
     pub(crate) fn keep_until_unmounted(mut self) -> io::Result<()> {
         const MNT_ID_UNIQUE: StatxFlags = StatxFlags::from_bits_retain(0x4000);
         let id = statx(CWD, &self.at, AtFlags::STATX_DONT_SYNC, MNT_ID_UNIQUE)?.stx_mnt_id;
+        self.device = None;
         let (copy, table) = (self.copy.take(), File::open("/proc/self/mountinfo"));
         let keep = move || {
             while let Ok(table) = &table
@@ -162,7 +165,7 @@ impl Pin {
 
 impl Drop for Pin {
     fn drop(&mut self) {
-        if self.copy.as_ref().is_some_and(|copy| device_of(copy, "") == device_of(CWD, &self.at)) {
+        if self.device.is_some_and(|own| device_of(CWD, &self.at) == Ok(own)) {
             _ = unmount(&self.at, UnmountFlags::FORCE | UnmountFlags::DETACH);
         }
     }

@@ -162,15 +162,15 @@ impl Mount {
         loop {
             pages.check_alive()?;
             let spare = self.kernel.keep_spare(node, self.generation(node));
-            let (lease, epoch, data) =
-                match join(self.read_leased(pages, asked.clone(), tries), spare).await.0 {
-                    Ok(read) => read,
-                    Err(error) if may_fail => return Err(error.into()),
-                    Err(error) => {
-                        self.wait_out(inode, error).await?;
-                        continue;
-                    }
-                };
+            let (read, ()) = join(self.read_leased(pages, asked.clone(), tries), spare).await;
+            let (lease, epoch, data) = match read {
+                Ok(read) => read,
+                Err(error) if may_fail => return Err(error.into()),
+                Err(error) => {
+                    self.wait_out(inode, error).await?;
+                    continue;
+                }
+            };
             if !has_room && self.lacks_room(pages, &data) {
                 drop(lease);
                 Box::pin(self.find_room(pages, asked, !may_fail)).await?;

@@ -36,11 +36,19 @@ A private mount of a volume that has left its path is made through the loop devi
 
 The keeper aborts a dead mount's connection after 3 s, which ends both kinds of wait. We thought that it needed no change. But when 600 mounts were stopped, one of the
 first 128 outlived `SIGKILL`, in 2 of 2 runs. We have no stack of it. By reading, the keeper's signal comes when one certain thread has ended, and that thread may be the one that waits.
-So the keeper now also takes the end of a pipe for the mount's death.
+So the keeper now also takes the end of a pipe for the mount's death. Since then, 3 of 3 runs have left no process and no loop device.
+In a fourth, tests had copied the mount namespace, and kept 576 devices and keepers until they ended.
 
 The pin at first looked at its path after each change of the table of mounts. That makes a mount busy for a moment, which could fail an `umount`. It now asks `statmount`.
 
 600 mounts start in 7 s, against 5 s, and a `sync` beside them takes 0.2 s either way.
+
+## A `syncfs` that waited for itself
+
+On a mount that was covered or had left its path, a `syncfs` with unsaved stores did not return: 2 of 2 tries were still waiting after 12 s. The call holds the superblock's lock, and
+the thread that was to write the pages back needed that lock to make its private mount. The machine's `sync` would have hung with it, and a kernel with `FUSE_HAS_SYNCFS` has the same lock.
+
+The pin is no way in, since it is gone after `umount -l`. But no page is served before the keeper has a spare, and the thread that sends spares keeps a private mount for as long. The others now borrow that one.
 
 ## What it costs
 
@@ -53,6 +61,10 @@ The pin at first looked at its path after each change of the table of mounts. Th
 
 `umount -f` ends them all. With `FUSE_HAS_SYNCFS` the first row is the same.
 
-The type becomes `fuseblk.sixfold`, which tools may take for a local disk, and a container needs loop devices.
+With all servers paused, a hard mount answered `syncfs` within 10 ms, with clean mappings too. `blkid`, `partx`, `blockdev --flushbufs` and `losetup -d` on the device left the mount working.
+No udev and no real shutdown were tried. A shutdown kills the mount or its keeper, which ends the wait.
+
+The type becomes `fuseblk.sixfold`, which tools may take for a local disk. `df -l` does not, and `lsblk` lists it. A container needs loop devices.
+Its `read_ahead_kb` moves to `/sys/class/bdi/7:N-fuseblk`. The name without that ending is the loop device's, so an old script writes there with no error and no effect.
 
 Before Linux 6.18, each `close` on a `fuseblk` mount also waits for its `RELEASE`, unless the cure has been taken back to that kernel. The keeper closes files for a mount that may be paused, and we have no such kernel to try. So those kernels keep the type `fuse`, and their `syncfs` does not wait.

@@ -3,6 +3,9 @@
 //! The mount point may be covered or unmounted while programs go on using the volume. The kernel then mounts the same file
 //! system again, attached nowhere, for whoever shows it the connection. Such a **private mount** has no others on it, and
 //! never makes the mount point busy. But it keeps the file system alive, so none is held while no program has a file open.
+//!
+//! To mount again waits until no `syncfs` is under way, and that call waits for stores. So while any file has pages, one
+//! thread **lends** its private mount to the others.
 
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
@@ -12,6 +15,8 @@ use fuser::INodeNo;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, openat, statx};
 use rustix::mount::{OpenTreeFlags, open_tree};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+use rustix::thread::gettid;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
 
@@ -30,6 +35,8 @@ pub(super) struct Door {
     pub(super) channel: RawFd,
     /// The threads that are using the mount now.
     threads: Mutex<HashMap<u32, Goal>>,
+    /// A thread, and the number of a private top in its table of descriptors.
+    lent: Mutex<Option<(Pid, RawFd)>>,
 }
 
 impl Door {
@@ -39,7 +46,8 @@ impl Door {
         channel: RawFd,
     ) -> Self {
         let loop_device = loop_device.as_ref().map(|it| it.number);
-        Self { path: path.clone(), top, device: *device, loop_device, channel, threads: Mutex::default() }
+        let (threads, lent) = Default::default();
+        Self { path: path.clone(), top, device: *device, loop_device, channel, threads, lent }
     }
 
     /// Says what this thread's requests are for, until it [leaves](Self::leave).
@@ -57,14 +65,27 @@ impl Door {
 
     /// The top directory as a path, by the quickest way.
     pub(super) fn open_top(&self) -> Option<OwnedFd> {
-        self.open_mount_point().or_else(|| self.mount_again())
+        self.open_mount_point().or_else(|| self.borrow_top()).or_else(|| self.mount_again())
     }
 
-    /// The same on a private mount. A copy of the mount point comes first, since to mount again waits for a `sync`.
+    /// The same on a private mount.
     pub(super) fn open_private_top(&self) -> Option<OwnedFd> {
         let how =
             OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC | OpenTreeFlags::AT_EMPTY_PATH;
-        self.open_mount_point().and_then(|top| open_tree(top, "", how).ok()).or_else(|| self.mount_again())
+        let copy = self.open_mount_point().and_then(|top| open_tree(top, "", how).ok());
+        copy.or_else(|| self.borrow_top()).or_else(|| self.mount_again())
+    }
+
+    /// This thread must keep `top` open until it lends none.
+    pub(super) fn lend_top(&self, top: Option<&OwnedFd>) {
+        *self.lent.lock() = top.map(|top| (gettid(), top.as_raw_fd()));
+    }
+
+    fn borrow_top(&self) -> Option<OwnedFd> {
+        const PIDFD_THREAD: PidfdFlags = PidfdFlags::from_bits_retain(libc::O_EXCL as u32);
+        let lent = self.lent.lock();
+        let (thread, number) = (*lent)?;
+        pidfd_getfd(pidfd_open(thread, PIDFD_THREAD).ok()?, number, PidfdGetfdFlags::empty()).ok()
     }
 
     fn open_mount_point(&self) -> Option<OwnedFd> {

@@ -92,6 +92,7 @@ impl Shared {
             None => {
                 _ = self.orders.send(node, None);
                 if self.wanted.lock().is_empty() {
+                    self.door.lend_top(None);
                     WAY.take();
                 }
             }
@@ -103,7 +104,9 @@ impl Shared {
             Some(way) => way,
             None => {
                 let top = self.door.open_private_top().ok_or(io::ErrorKind::NotFound)?;
-                way.insert(Way { last_opened: self.door.enter(&top)?, _top: top })
+                let last_opened = self.door.enter(&top)?;
+                self.door.lend_top(Some(&top));
+                way.insert(Way { last_opened, _top: top })
             }
         };
         *last_opened = open_node(last_opened, node, generation, OFlags::RDONLY | OFlags::NONBLOCK)?;

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{Seek, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -14,8 +14,9 @@ use rustix::process::Signal;
 
 use super::mappings::{contents, map, shared_file};
 use super::programs::Sqlite;
-use super::{errno, may_switch_user, open, together};
-use crate::support::{Cluster, Node, noise};
+use super::saved_stores::saved_stripes;
+use super::{errno, may_switch_user, open, shell, together};
+use crate::support::{Cluster, Node, eventually, noise};
 
 fn rounds(seconds: u64) -> impl Iterator<Item = u64> {
     let began = Instant::now();
@@ -102,6 +103,27 @@ fn a_syncfs_on_roots_mount_waits_until_stores_are_saved() {
 }
 
 #[test]
+fn a_syncfs_saves_stores_on_a_mount_that_is_covered_or_has_left_its_path() {
+    if !may_switch_user() {
+        return;
+    }
+    for hide in ["mount -t tmpfs none 0", "umount -l 0"] {
+        let (cluster, here, _) = shared_file(b"");
+        here.set_len(1).unwrap();
+        let (inode, mut page) = (here.metadata().unwrap().ino(), map(&here));
+        shell(&cluster.dir.join("mnt"), hide);
+        page[0] = b'x';
+        let sync = thread::spawn(move || rustix::fs::syncfs(here));
+        eventually("syncfs returns", || sync.is_finished());
+        assert_eq!(sync.join().unwrap(), Ok(()));
+        assert_eq!(saved_stripes(&cluster, inode), 1, "the store is unsaved");
+        if hide.starts_with("mount") {
+            shell(&cluster.dir.join("mnt"), "umount 0");
+        }
+    }
+}
+
+#[test]
 fn stores_outlive_a_crash_of_their_mount_right_after_a_syncfs() {
     const BYTES: usize = 4 << 20;
     let (cluster, here, _) = shared_file(&vec![0; BYTES]);
@@ -184,7 +206,7 @@ fn a_mapping_with_no_unsaved_store_outlives_its_lease() {
     cluster.pause(Node::Client(0));
     there.write_all_at(b"new", 0).unwrap();
     cluster.signal(Node::Client(0), Signal::CONT);
-    crate::support::eventually("the page is dropped", || std::hint::black_box(&page)[..] == *b"new");
+    eventually("the page is dropped", || std::hint::black_box(&page)[..] == *b"new");
     page[0] = b'f';
     page.flush().unwrap();
     assert_eq!(contents(&cluster), b"few");
@@ -212,7 +234,7 @@ fn a_store_that_cannot_be_saved_fails_every_later_call_through_its_file() {
     assert_eq!(errno(here.unlock()), Errno::IO);
     there.try_lock().unwrap();
     // The kernel copies the bytes for this call, and gives an error where a program would get a signal.
-    crate::support::eventually("the page is gone", || fs::write(cluster.dir.join("copy"), &page).is_err());
+    eventually("the page is gone", || fs::write(cluster.dir.join("copy"), &page).is_err());
     assert_eq!(nix::unistd::close(reader), Err(nix::Error::EIO));
 
     let mut again = map(&open(&cluster, 0));

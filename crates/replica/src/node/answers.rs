@@ -47,22 +47,35 @@ impl ServerState {
             Query::Holdings(scope) => {
                 return self.list(Lister { link, serial, with_quarantined: true }, scope);
             }
+            Query::KeepCopy(order) => Answer::KeptCopy(self.store.keep_copy(order)),
             Query::Salvage(plan) if self.peering.agree_to(plan) => Answer::Done,
             Query::Salvage(_) => Answer::Unable,
-            Query::GiveUp(_) if self.peering.is_choosing() => {
-                self.shard.backlog.disputes.overwrites_for = self.peering.salvage().map(|(_, plan)| plan);
+            Query::GiveUp(_) | Query::EndDispute(_) if self.peering.salvage().is_some() => Answer::Unable,
+            Query::GiveUp(shown) if self.shard.backlog.give_up(shown) => {
+                self.peering.note_holding(false);
                 Answer::Done
             }
-            Query::GiveUp(disputed) => {
-                self.shard.backlog.give_up(&disputed);
-                self.heard_disputes.give_up(&disputed);
+            Query::EndDispute(number) if !self.peering.is_holding() => {
+                self.peering.end_dispute(number);
+                self.review_voting();
                 Answer::Done
             }
+            Query::GiveUp(_) | Query::EndDispute(_) => Answer::Unable,
+            Query::Admit if self.peering.waive_inquiry() => {
+                self.review_voting();
+                Answer::Done
+            }
+            Query::Admit => Answer::Unable,
             Query::Testimony => {
                 // The asker relies on a new timeline being kept, which is logged under the counter's id.
                 shown = SyncPoint::of(&self.store, &[InodeId::counter(self.peering.id().set())]);
                 let testify = |host: ServerId| {
-                    Box::new(self.peering.testify(host.set(), &self.store, self.accounts(link, host.set())))
+                    Box::new(self.peering.testify(
+                        host.set(),
+                        &self.store,
+                        self.accounts(link, host.set()),
+                        self.now,
+                    ))
                 };
                 self.sessions.host(link).map(testify).map_or(Answer::Unable, Answer::Testimony)
             }

@@ -31,3 +31,8 @@ All three are closed, and a failure now prints the thread's stack.
 
 The tests behind [the staggered start](../healing/recovery-at-a-staggered-start.md), [the late notice](../mount/late-notice-hides-a-gap.md) and
 [the slow search](../file-locks/slow-search-refuses-a-call.md) each passed three times on two cores beside twelve spinning loops, and in two whole runs. That does not prove their causes.
+
+## The flipped bits timed out again
+
+In memory, `no_flipped_bit_gives_a_wrong_or_missing_row` passed its 300 s once more, so syncs had not been the whole cause. Its stack showed it joining the index's deleter thread, which was ready and had no core.
+It opens the index thousands of times, and each new thread waited behind servers that run at nice -20. Its pass, which computes for only 200 s in all, now runs at their priority.

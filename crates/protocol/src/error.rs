@@ -29,8 +29,8 @@ pub enum LogError {
     #[error("set {0} has gone back in time, and serves nobody until it is mended; see `sixfold status`")]
     Mending(SetId),
     #[error(
-        "set {0} has just started, and removes or moves no name until the other sets have shown that it has not \
-         gone back in time; see `sixfold status`"
+        "set {0} has just started, and takes no change until the other sets have shown that it has not gone back \
+         in time; see `sixfold status`"
     )]
     Unadmitted(SetId),
     #[error("too few servers agree on inode {inode} ({}); see `sixfold status`", silent(.down))]
@@ -48,9 +48,9 @@ pub enum LogError {
     )]
     Damaged(InodeId),
     #[error(
-        "one server has a change to inode {0} that the others lack, so an operator must decide; see `sixfold status`"
+        "set {0} has stopped, because one server has a change that the others lack; see `sixfold status`"
     )]
-    Disputed(InodeId),
+    Disputed(SetId),
     #[error("server {0} does not answer")]
     Silent(ServerId),
     #[error("server {server} turned this client away: {reason}")]

@@ -6,7 +6,7 @@ use sixfold_protocol::ledger::LedgerPage;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Hello, Reply};
 use sixfold_protocol::query::Answer;
-use sixfold_protocol::{InodeId, ServerId};
+use sixfold_protocol::{InodeId, Instant, ServerId};
 use sixfold_store::WalRecord;
 
 use super::ServerState;
@@ -29,15 +29,13 @@ impl ServerState {
     }
 
     pub(super) fn greeting_for_peers(&mut self) -> Greeting {
-        let (evicted, disputed) = (self.evictions.all(), self.shard.backlog.disputes.for_peers());
-        Greeting { evicted, disputed, ..self.peering.greeting(&self.store, &*self.signer) }
+        Greeting { evicted: self.evictions.all(), ..self.peering.greeting(&self.store, &*self.signer) }
     }
 
     pub(super) fn handle_greeting(&mut self, peer: ServerId, greeting: &Greeting) {
         for client in self.evictions.hear(peer, &greeting.evicted) {
             self.handle_evict(client);
         }
-        self.heard_disputes.hear(peer, &greeting.disputed);
         let greeting = &self.peering.without_slander(peer, greeting, &*self.signer);
         let is_found_old = self.peering.handle_greeting(peer, greeting);
         if is_found_old && self.peering.votes() {
@@ -93,8 +91,13 @@ impl ServerState {
     }
 
     /// Takes what a server of another set says of its own store, and of this one.
-    pub(super) fn handle_testimony(&mut self, from: ServerId, said: &Testimony) -> Result<()> {
-        self.peering.handle_testimony(from, said, &self.store)?;
+    pub(super) fn handle_testimony(
+        &mut self,
+        from: ServerId,
+        said: &Testimony,
+        asked_at: Instant,
+    ) -> Result<()> {
+        self.peering.handle_testimony(from, said, asked_at, &self.store)?;
         let timeline = self.peering.timeline_of(from.set());
         if timeline > self.store.ledger().marks(from.set()).timeline {
             let marks = [(from.set(), Marks { timeline, ..Marks::default() })].into();
@@ -125,6 +128,7 @@ impl ServerState {
 
     pub(super) fn review_voting(&mut self) {
         self.review_participation();
+        self.peering.review_dispute();
         self.peering.review_accusations(&self.store);
         self.peering.review_admission(self.now);
         let admission = self.peering.admission_for_mounts();

@@ -32,6 +32,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [file-locks](decisions/file-locks.md) | File locks that are lost | superseded |
 | [forecasting-hidden-writes](decisions/forecasting-hidden-writes.md) | Forecasting a hidden write | superseded |
 | [formats](decisions/formats.md) | Formats that can change, and an index used through its public interface | current |
+| [fuseblk](decisions/fuseblk.md) | Mounting as `fuseblk`, so that `syncfs` waits | current |
 | [handoff](decisions/handoff.md) | Handing the lock on, and what goes in a record | current |
 | [hard-mounts](decisions/hard-mounts.md) | Hard mounts | current |
 | [hiding-tears](decisions/hiding-tears.md) | Hiding a write that comes in pieces | superseded |
@@ -50,6 +51,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [last-copies](decisions/last-copies.md) | Only an operator gives up a last copy | current |
 | [leader](decisions/leader.md) | The leader of a log, in parts | current |
 | [levels](decisions/levels.md) | Levels: upgrades without a stop | current |
+| [limits](decisions/limits.md) | Which bugs are limits | current |
 | [limping-servers](decisions/limping-servers.md) | A server that limps | current |
 | [loans](decisions/loans.md) | What the kernel may remember | superseded |
 | [lock-queue](decisions/lock-queue.md) | A queue for file locks | current |

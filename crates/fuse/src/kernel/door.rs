@@ -3,6 +3,9 @@
 //! The mount point may be covered or unmounted while programs go on using the volume. The kernel then mounts the same file
 //! system again, attached nowhere, for whoever shows it the connection. Such a **private mount** has no others on it, and
 //! never makes the mount point busy. But it keeps the file system alive, so none is held while no program has a file open.
+//!
+//! To mount again waits until no `syncfs` is under way, and that call waits for stores. So while any file has pages, one
+//! thread **lends** its private mount to the others.
 
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
@@ -11,31 +14,40 @@ use std::path::PathBuf;
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, openat, statx};
-use rustix::mount::{
-    FsMountFlags, FsOpenFlags, MountAttrFlags, OpenTreeFlags, fsconfig_create, fsconfig_set_string, fsmount,
-    fsopen, open_tree,
-};
+use rustix::mount::{OpenTreeFlags, open_tree};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+use rustix::thread::gettid;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
 
 use super::Goal;
 use super::waiters::own_thread;
-use crate::mount_point::{Device, MountPoint};
+use crate::block_mount;
+use crate::mount_point::{Device, MountPoint, mount_nowhere};
 
 pub(super) struct Door {
     path: PathBuf,
     top: InodeId,
     /// Something else may have been mounted at the path since.
     device: Device,
+    loop_device: Option<u32>,
     /// A descriptor of the connection. A thread needs it to open the top.
     pub(super) channel: RawFd,
     /// The threads that are using the mount now.
     threads: Mutex<HashMap<u32, Goal>>,
+    /// A thread, and the number of a private top in its table of descriptors.
+    lent: Mutex<Option<(Pid, RawFd)>>,
 }
 
 impl Door {
-    pub(super) fn new(MountPoint { path, device, .. }: &MountPoint, top: InodeId, channel: RawFd) -> Self {
-        Self { path: path.clone(), top, device: *device, channel, threads: Mutex::default() }
+    pub(super) fn new(
+        MountPoint { path, device, loop_device, .. }: &MountPoint,
+        top: InodeId,
+        channel: RawFd,
+    ) -> Self {
+        let loop_device = loop_device.as_ref().map(|it| it.number);
+        let (threads, lent) = Default::default();
+        Self { path: path.clone(), top, device: *device, loop_device, channel, threads, lent }
     }
 
     /// Says what this thread's requests are for, until it [leaves](Self::leave).
@@ -53,14 +65,27 @@ impl Door {
 
     /// The top directory as a path, by the quickest way.
     pub(super) fn open_top(&self) -> Option<OwnedFd> {
-        self.open_mount_point().or_else(|| self.mount_again())
+        self.open_mount_point().or_else(|| self.borrow_top()).or_else(|| self.mount_again())
     }
 
-    /// The same on a private mount. A copy of the mount point comes first, since to mount again waits for a `sync`.
+    /// The same on a private mount.
     pub(super) fn open_private_top(&self) -> Option<OwnedFd> {
         let how =
             OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC | OpenTreeFlags::AT_EMPTY_PATH;
-        self.open_mount_point().and_then(|top| open_tree(top, "", how).ok()).or_else(|| self.mount_again())
+        let copy = self.open_mount_point().and_then(|top| open_tree(top, "", how).ok());
+        copy.or_else(|| self.borrow_top()).or_else(|| self.mount_again())
+    }
+
+    /// This thread must keep `top` open until it lends none.
+    pub(super) fn lend_top(&self, top: Option<&OwnedFd>) {
+        *self.lent.lock() = top.map(|top| (gettid(), top.as_raw_fd()));
+    }
+
+    fn borrow_top(&self) -> Option<OwnedFd> {
+        const PIDFD_THREAD: PidfdFlags = PidfdFlags::from_bits_retain(libc::O_EXCL as u32);
+        let lent = self.lent.lock();
+        let (thread, number) = (*lent)?;
+        pidfd_getfd(pidfd_open(thread, PIDFD_THREAD).ok()?, number, PidfdGetfdFlags::empty()).ok()
     }
 
     fn open_mount_point(&self) -> Option<OwnedFd> {
@@ -69,10 +94,10 @@ impl Door {
     }
 
     fn mount_again(&self) -> Option<OwnedFd> {
-        let context = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC).ok()?;
-        fsconfig_set_string(&context, "fd", self.channel.to_string()).ok()?;
-        fsconfig_create(&context).ok()?;
-        fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty()).ok()
+        match self.loop_device {
+            Some(number) => block_mount::mount_again(number).ok(),
+            None => mount_nowhere("fuse", &[("fd", &self.channel.to_string())]).ok(),
+        }
     }
 
     /// This sends no request. After a lookup the kernel shows an alias's own number.

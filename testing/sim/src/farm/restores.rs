@@ -404,6 +404,25 @@ fn a_set_that_is_wrongly_admitted_removes_names_and_deletes_no_moved_file() {
     });
 }
 
+/// The old version lies on set 1, and its name and the new version on set 0, which is restored.
+#[test]
+#[ignore = "known issue: one-sets-restore-loses-both-versions"]
+fn a_file_that_was_saved_by_a_rename_has_a_version_after_a_restore() {
+    let Move { mut farm, dirs, .. } = Move::made(0);
+    let dir = dirs[0];
+    farm.pass(3 * SECOND);
+    let backup = farm.copy_folders(0);
+    let saved = farm.make(async move |client| {
+        let saved = create(&client, dir, "draft", Kind::File).await?;
+        client.rename(dir, "draft".into(), dir, "file".into(), Rename::Replace).await.map(|_| saved)
+    });
+    assert_eq!(saved.set(), SetId(0));
+    farm.pass(30 * SECOND);
+    farm.start_on(0, &backup);
+    farm.await_admission(0).unwrap();
+    assert!(farm.make(names).keys().any(|inode| !inode.is_directory()), "neither version has a name");
+}
+
 #[test]
 fn a_write_that_meets_a_restart_of_every_set_waits_no_longer_than_for_that_of_a_lone_set() {
     on_cases(24, |seed| {

@@ -14,6 +14,8 @@ use parking_lot::Mutex;
 use sixfold_cluster::Connection;
 use sixfold_transport::Pool;
 
+use crate::block_mount::hold_mount_namespace;
+
 /// The first descriptor after standard input, output and error.
 const FIRST: u32 = 3;
 
@@ -87,5 +89,11 @@ pub(super) fn give_up_descriptors(kept: &[RawFd]) -> io::Result<()> {
         }
         last = below - 1;
     }
-    if FIRST <= last { close(FIRST, last) } else { Ok(()) }
+    if FIRST <= last {
+        close(FIRST, last)?;
+    }
+    if !kept.is_empty() {
+        hold_mount_namespace();
+    }
+    Ok(())
 }

@@ -18,14 +18,14 @@ Other models then gave each a verdict. A row with several cases has the verdict 
 
 | Row | Verdict | Evidence |
 |---|---|---|
-| munmap-before-commit | fixed | [A write-back is answered once it is committed](../bugs/mount/munmap-returns-before-the-commit.md). A cut-off mount's is [`silent-munmap`](../../docs/known-issues.md#lost-data) |
+| munmap-before-commit | fixed | [A write-back is answered once it is committed](../bugs/mount/munmap-returns-before-the-commit.md). A cut-off mount's is [`silent-munmap`](../../docs/known-issues.md) |
 | lock-file-saves-no-stores | fixed | [Any unlock saves its process's stores](../bugs/mount/lock-file-saves-no-stores.md) |
-| unsaved-stores-dropped | listed | [They outlast an outage now](../bugs/mount/unsaved-stores-dropped.md). The rest is [`silent-munmap`](../../docs/known-issues.md#lost-data) |
-| read-into-mapping | listed | [`read-into-mapping`](../../docs/known-issues.md#lost-data) |
-| ring-position | listed | [Such calls are refused](../bugs/mount/ring-position.md), but for [`unseen-ring-position`](../../docs/known-issues.md#lost-data) |
-| successor-misses-holder | listed | [Narrowed](../bugs/file-locks/new-mount-misses-a-lock-holder.md) to [`holder-on-a-running-mount`](../../docs/known-issues.md#lost-data) |
-| young-rollback | listed | [`young-rollback`](../../docs/known-issues.md#lost-data) |
-| right-folders-overwritten | fixed | [They are kept after a salvage](../bugs/restores/right-folders-overwritten.md). After an unnoticed loss it is [`young-rollback`](../../docs/known-issues.md#lost-data) |
+| unsaved-stores-dropped | listed | [They outlast an outage now](../bugs/mount/unsaved-stores-dropped.md). The rest is [`silent-munmap`](../../docs/known-issues.md) |
+| read-into-mapping | listed | [`read-into-mapping`](../../docs/known-issues.md) |
+| ring-position | listed | [Such calls are refused](../bugs/mount/ring-position.md), but for [`unseen-ring-position`](../../docs/known-issues.md) |
+| successor-misses-holder | listed | [Narrowed](../bugs/file-locks/new-mount-misses-a-lock-holder.md) to [`holder-on-a-running-mount`](../../docs/known-issues.md) |
+| young-rollback | listed | [`young-rollback`](../../docs/known-issues.md) |
+| right-folders-overwritten | fixed | [They are kept after a salvage](../bugs/restores/right-folders-overwritten.md). After an unnoticed loss it is [`young-rollback`](../../docs/known-issues.md) |
 | two-new-disks-drop-writes | no bug | [Nothing is erased](../decisions/last-copies.md#two-new-disks-stay-as-they-were): the files are named, give errors, and come back with the folders |
 | two-lost-and-one-back | fixed | [The write is kept](../bugs/restores/two-lost-and-one-back.md), at the price of [`undecided-file-needs-a-salvage`](../../docs/known-issues.md#false-errors) |
 | salvage-overwrites | fixed | [Rejected versions are kept](../bugs/restores/salvage-overwrites-the-rest.md), at the price of [`salvage-fills-a-rejected-disk`](../../docs/known-issues.md#false-errors) |
@@ -33,44 +33,44 @@ Other models then gave each a verdict. A row with several cases has the verdict 
 | quarantine-erased | fixed | [Once](../bugs/restores/quarantine-erased.md), and [again](../bugs/restores/quarantine-erased-again.md) |
 | backup-unreadable | fixed | [The folders are aligned](../bugs/commands/backup-unreadable.md), and what cannot be decoded is named |
 | unresolved-rename-in-a-restore | fixed | [The mend counts that name](../bugs/restores/unresolved-rename-in-a-restore.md) |
-| lost-wal-tail-unnoticed | listed | [That disk has gone back by a moment](../bugs/store/lost-wal.md). One is within the fault budget, and more are [`young-rollback`](../../docs/known-issues.md#lost-data) |
+| lost-wal-tail-unnoticed | listed | [That disk has gone back by a moment](../bugs/store/lost-wal.md). One is within the fault budget, and more are [`young-rollback`](../../docs/known-issues.md) |
 
 ### Wrong answers
 
 | Row | Verdict | Evidence |
 |---|---|---|
 | old-disks-serve | impossible | [They equal a sound set with two servers down](../bugs/restores/mounts-read-older-bytes.md#what-no-rule-can-see) |
-| local-locks | listed | [`local-locks`](../../docs/known-issues.md#wrong-answers) |
-| torn-hidden-write | listed | [Narrowed](../bugs/mount/killed-mount-tears-a-ring-write.md) to [`torn-unforecast-write`](../../docs/known-issues.md#wrong-answers) |
+| local-locks | listed | [`local-locks`](../../docs/known-issues.md) |
+| torn-hidden-write | listed | [Narrowed](../bugs/mount/killed-mount-tears-a-ring-write.md) to [`torn-unforecast-write`](../../docs/known-issues.md) |
 | large-calls-not-atomic | no bug | Calls of over 1 MiB are [promised only whole stripes](../../docs/guarantees.md#large-and-scattered-calls) |
 | append-seen-then-missed | listed | `append-seen-then-missed`, [since fixed](../bugs/mount/append-seen-then-missed.md) |
 | sendfile-sees-a-part | no bug | It [takes no lock](../../docs/guarantees.md#large-and-scattered-calls) on a local disk either |
 | sendfile-zeroes | impossible | Beside an append, [the kernel makes them unasked](../decisions/page-leases.md#the-kernels-limits). Beside a truncation it is [fixed](../bugs/mount/cut-zeroes-a-pipe.md) |
-| paused-mount-stale | listed | [Narrowed](../bugs/mount/silent-mount-serves-old-bytes.md) to [`many-writable-pages`](../../docs/known-issues.md#wrong-answers) |
+| paused-mount-stale | listed | [Narrowed](../bugs/mount/silent-mount-serves-old-bytes.md) to [`many-writable-pages`](../../docs/known-issues.md) |
 | stale-fionread | impossible | [The kernel sends no request](../decisions/unasked-calls.md#no-request) |
-| racing-appenders | fixed | [The mode is deleted](../bugs/mount/racing-appenders.md). An append that itself overlaps another is [`append-position-beside-a-write`](../../docs/known-issues.md#wrong-answers) |
+| racing-appenders | fixed | [The mode is deleted](../bugs/mount/racing-appenders.md). An append that itself overlaps another is [`append-position-beside-a-write`](../../docs/known-issues.md) |
 | append-beyond-256-gates | fixed | [No size is raised any more](../bugs/mount/raised-sizes.md) |
 | stale-load-after-a-cut | not reproduced | It was seen once, with no trace. [Later records](checking-true-sizes-and-the-tools.md) under cuts found stale loads with known causes, and we cannot tell whether it was one |
-| failed-write-lands | listed | [`failed-write-lands`](../../docs/known-issues.md#wrong-answers) |
-| stale-getcwd | listed | Behind a locked parent it is [`dot-dot-behind-a-lock`](../../docs/known-issues.md#wrong-answers). On a silent mount it is [impossible](../decisions/unmarked-requests.md#a-moved-directory) |
-| second-directory-inode | listed | [`second-directory-inode`](../../docs/known-issues.md#wrong-answers) |
-| stat-in-doubt | listed | [`stat-in-doubt`](../../docs/known-issues.md#wrong-answers) |
+| failed-write-lands | listed | [`failed-write-lands`](../../docs/known-issues.md) |
+| stale-getcwd | listed | Behind a locked parent it is [`dot-dot-behind-a-lock`](../../docs/known-issues.md). On a silent mount it is [impossible](../decisions/unmarked-requests.md#a-moved-directory) |
+| second-directory-inode | listed | [`second-directory-inode`](../../docs/known-issues.md) |
+| stat-in-doubt | listed | [`stat-in-doubt`](../../docs/known-issues.md) |
 | late-stat | not reproduced | We staged [the old case](../bugs/mount/late-stat-sees-a-false-size.md) with a wait of 61 s, and the kernel had the true size. The limit of a minute is still in the code, so a closer race may show it |
-| unreachable-node | listed | [Narrowed](../bugs/mount/unprivileged-mounts.md) to [`unreachable-node`](../../docs/known-issues.md#wrong-answers) |
-| hidden-noappend | listed | [`hidden-noappend`](../../docs/known-issues.md#wrong-answers) |
+| unreachable-node | listed | [Narrowed](../bugs/mount/unprivileged-mounts.md) to [`unreachable-node`](../../docs/known-issues.md) |
+| hidden-noappend | listed | [`hidden-noappend`](../../docs/known-issues.md) |
 | seek-hole-at-data | fixed | [A seek saves the stores first](../bugs/mount/tar-archives-mapped-file-as-a-hole.md) |
-| empty-chown-allowed | listed | [`empty-chown-allowed`](../../docs/known-issues.md#wrong-answers) |
+| empty-chown-allowed | listed | [`empty-chown-allowed`](../../docs/known-issues.md) |
 | stopped-clocks | listed | `server-with-a-stopped-clock`, [since fixed](../decisions/stopped-clocks.md#homes). What a client's kernel answers unasked is [impossible](../decisions/unasked-calls.md#no-request) |
-| reader-misses-a-revert | listed | [`reader-misses-a-revert`](../../docs/known-issues.md#wrong-answers) |
-| copy-between-two-syncs | listed | It takes two disks that go back by a moment, to [between the same two syncs](../bugs/restores/mounts-read-older-bytes.md). That is a case of [`young-rollback`](../../docs/known-issues.md#lost-data), whose test does not stage it |
-| inode-number-reused | listed | [`inode-number-reused`](../../docs/known-issues.md#wrong-answers) |
-| overlaid-backup | listed | [`overlaid-backup`](../../docs/known-issues.md#wrong-answers) |
-| old-name-comes-back | listed | [`old-name-comes-back`](../../docs/known-issues.md#wrong-answers) |
+| reader-misses-a-revert | listed | [`reader-misses-a-revert`](../../docs/known-issues.md) |
+| copy-between-two-syncs | listed | It takes two disks that go back by a moment, to [between the same two syncs](../bugs/restores/mounts-read-older-bytes.md). That is a case of [`young-rollback`](../../docs/known-issues.md), whose test does not stage it |
+| inode-number-reused | listed | [`inode-number-reused`](../../docs/known-issues.md) |
+| overlaid-backup | listed | [`overlaid-backup`](../../docs/known-issues.md) |
+| old-name-comes-back | listed | [`old-name-comes-back`](../../docs/known-issues.md) |
 | two-processes-one-server | listed | [Three trials](../bugs/healing/two-processes-one-server.md) gave no wrong answer, but a set that does not heal: [`two-processes-one-server`](../../docs/known-issues.md#false-errors) |
 | forked-description | no bug | [The next command merges them](../bugs/commands/commands-not-repeatable.md), as a test shows |
 | damage-not-reported | open, untried | A disk that fails only reads is [fixed](../bugs/commands/status-counts-servers-that-cannot-work.md), and nothing can report unread rot. A crash can still [forget the last 0.25 s of finds](../bugs/commands/status-forgets-damage.md) |
-| hidden-rename-eexist | listed | [`hidden-rename-eexist`](../../docs/known-issues.md#wrong-answers) |
-| live-directory-marked-dead | listed | [`live-directory-marked-dead`](../../docs/known-issues.md#wrong-answers) |
+| hidden-rename-eexist | listed | [`hidden-rename-eexist`](../../docs/known-issues.md) |
+| live-directory-marked-dead | listed | [`live-directory-marked-dead`](../../docs/known-issues.md) |
 | bare-folder-shows | fixed | It took a mount without root, and [there are none now](../decisions/fence.md#what-it-costs) |
 
 ### Crashes and hangs
@@ -126,9 +126,9 @@ Other models then gave each a verdict. A row with several cases has the verdict 
 | hidden-write-refused | listed | [`hidden-calls-refused`](../../docs/known-issues.md#false-errors) |
 | ring-read-refused | listed | [`hidden-calls-refused`](../../docs/known-issues.md#false-errors) |
 | sendfile-interrupted | not reproduced | With [holds](../decisions/holds.md), 20 rounds of [its race](../bugs/mount/racing-truncations.md) gave no `EINTR`. The code can still give it |
-| raised-size-refusals | listed | Fixed for [gaps](../bugs/mount/raised-sizes.md) and for [appends](../bugs/mount/refused-append.md). The copy's `EINVAL` is part of [`cut-without-a-hold`](../../docs/known-issues.md#wrong-answers) |
+| raised-size-refusals | listed | Fixed for [gaps](../bugs/mount/raised-sizes.md) and for [appends](../bugs/mount/refused-append.md). The copy's `EINVAL` is part of [`cut-without-a-hold`](../../docs/known-issues.md) |
 | racing-names-refused | listed | [`racing-names-refused`](../../docs/known-issues.md#false-errors), [a little narrowed](../bugs/names/racing-names-refused.md) |
-| barred-directory | listed | [Narrowed](../bugs/mount/unprivileged-mounts.md) to [`barred-getcwd`](../../docs/known-issues.md#wrong-answers) |
+| barred-directory | listed | [Narrowed](../bugs/mount/unprivileged-mounts.md) to [`barred-getcwd`](../../docs/known-issues.md) |
 | new-owner-refused | listed | [`new-owner-refused`](../../docs/known-issues.md#false-errors). On a silent mount it is [impossible](../decisions/unasked-calls.md#no-request) |
 | open-unlinked-file-goes | listed | [`open-unlinked-file-goes`](../../docs/known-issues.md#false-errors) |
 | submount-detached | listed | [`submount-detached`](../../docs/known-issues.md#false-errors) |

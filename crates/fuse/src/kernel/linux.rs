@@ -20,7 +20,9 @@ use crate::mount_point::{Device, MountPoint, is_connected};
 
 /// For each kind of [`Wait`]. Sweeps limit their own drops.
 const NOTIFIERS_MAX: [usize; 3] = [512, usize::MAX, 512];
-const PROC_READERS_MAX: usize = 16;
+/// For each [`Lane`]. Every write whose buffer is slow to fault in keeps a reader of memory.
+const PROC_READERS: [(&str, usize); 4] =
+    [("call-reader", 16), ("proc-reader", 16), ("memory-reader", 512), ("searcher", 16)];
 
 /// What a notification may wait for. Each can be behind a call that waits for its servers, and must not use up the others' threads.
 #[derive(Clone, Copy)]
@@ -52,7 +54,7 @@ impl Linux {
     ) -> Self {
         let channel = notifications::open_again(&channel).unwrap_or(channel);
         let notifiers = |most| Waiters::new("notifier", most, Some(channel.as_raw_fd()), connection.clone());
-        let readers = |name| Waiters::new(name, PROC_READERS_MAX, None, connection.clone());
+        let readers = |(name, most)| Waiters::new(name, most, None, connection.clone());
         Self {
             path: mount_point.path.clone(),
             device: mount_point.device,
@@ -60,7 +62,7 @@ impl Linux {
             channel,
             watch,
             refresher: Refresher::new(mount_point, top, connection.clone()),
-            proc_readers: ["call-reader", "proc-reader", "memory-reader", "searcher"].map(readers),
+            proc_readers: PROC_READERS.map(readers),
         }
     }
 

@@ -166,6 +166,16 @@ impl WriteCall {
         end < self.bytes.end
     }
 
+    /// What can be committed of the bytes in hand while the rest is slow to fault in. The call may then end short, and the
+    /// kernel waits for that memory when the program goes on.
+    fn up_to_edge(&self, sent: Bytes) -> Result<Bytes> {
+        if sent.len() < STRIPE {
+            return Err(Errno::EINTR.into());
+        }
+        let beyond = if self.is_append { 0 } else { (self.committed + sent.len() as u64) % STRIPE as u64 };
+        Ok(sent.slice(..sent.len() - beyond as usize))
+    }
+
     /// Where the next commit must stop.
     fn next_cut(&self) -> u64 {
         let most = self.committed + IO_BYTES_MAX as u64;
@@ -224,7 +234,8 @@ impl Mount {
             earlier => earlier.is_some(),
         };
         let arguments = OptionFuture::from(seen.as_ref().map(|it| self.arguments(piece, it, may_be_later)));
-        let (Some(Arguments { flags, whole }), Some(seen)) = (arguments.await.flatten(), seen) else {
+        let arguments = arguments.await.transpose()?.flatten();
+        let (Some(Arguments { flags, whole }), Some(seen)) = (arguments, seen) else {
             Box::pin(self.admit_hidden(inode, piece.thread)).await?;
             let call = WriteCall::of(piece, !is_inside && piece.appends_with(0));
             return Ok(WriteCall { is_open_ended: may_go_on, ..call });
@@ -239,9 +250,14 @@ impl Mount {
     }
 
     /// Gives nothing unless the `call` shows the piece's flags, and any bytes that follow it.
-    async fn arguments(&self, piece: &Piece, call: &Syscall, may_be_later: bool) -> Option<Arguments> {
+    async fn arguments(
+        &self,
+        piece: &Piece,
+        call: &Syscall,
+        may_be_later: bool,
+    ) -> Result<Option<Arguments>> {
         let (thread, length) = (piece.thread, piece.data.len());
-        match call.write(thread) {
+        Ok(match call.write(thread) {
             Some(write) if !may_fill_a_request(length) || write.is_one_request_of(length as u64) => {
                 Some(Arguments { flags: write.flags & APPEND_FLAGS, whole: None })
             }
@@ -250,9 +266,10 @@ impl Mount {
             _ => {
                 let (piece, call, device) = (piece.clone(), call.clone(), self.kernel.device());
                 self.read_memory(move || Arguments::find(&piece, call.writes(thread)?, may_be_later, device))
-                    .await?
+                    .await
+                    .ok_or(Errno::EINTR)?
             }
-        }
+        })
     }
 
     /// The bytes to commit next, unless the piece has been committed as far as it can be.
@@ -266,7 +283,9 @@ impl Mount {
             return Ok(Some(sent.slice(..(end - start) as usize)));
         };
         let unsent = piece.end() - call.bytes.start..end - call.bytes.start;
-        let rest = self.read_memory(move || source.read(unsent)).await.ok_or(Errno::EFAULT)?;
+        let Some(rest) = self.read_memory(move || source.read(unsent)).await else {
+            return call.up_to_edge(sent).map(Some);
+        };
         if piece.end() + (rest.len() as u64) < end {
             // The call ends at a bad address, even if the kernel should find that good again.
             (call.bytes.end, call.is_open_ended) = (piece.end() + rest.len() as u64, true);

@@ -5,7 +5,7 @@
 //! empties the cache without a request, so the mount cannot keep the pages in place, and must commit such bytes itself.
 
 use bytes::Bytes;
-use fuser::INodeNo;
+use fuser::{Errno, INodeNo};
 use sixfold_fs::ops::WriteBack;
 
 use super::mappings::Mapping;
@@ -40,7 +40,7 @@ impl Mount {
             let is_in_doubt = fitting.len() > 1 && fitting.iter().any(|parts| !parts.is_empty());
             (!is_in_doubt).then(|| fitting.pop().unwrap_or_default())
         };
-        let Some(parts) = self.read_memory(find).await.unwrap_or(Some(Vec::new())) else {
+        let Some(parts) = self.read_memory(find).await.ok_or(Errno::EINTR)? else {
             return self.admit_hidden(from.inode, thread).await;
         };
         for (file, part) in parts {

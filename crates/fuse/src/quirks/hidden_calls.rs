@@ -14,8 +14,9 @@ use procfs_core::FromRead;
 use procfs_core::process::{Stat, StatFlags};
 use sixfold_protocol::InodeId;
 
-use super::syscall::{MAY_READ_PROC, Syscall};
+use super::syscall::{MAY_READ_PROC, Syscall, is_in_a_fault};
 use crate::failure::Result;
+use crate::kernel::Lane;
 use crate::mount::Mount;
 
 /// A ring sends a refused request again over a hundred times.
@@ -38,9 +39,20 @@ pub(crate) enum RingSigns {
 /// What a thread is that makes no call of a program's.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Worker {
-    /// It works for a loop device, say, or dumps its process's core.
+    /// It works for a loop device, say, dumps its process's core, or is in a page fault on a stacked file system.
     Kernels,
     Rings,
+}
+
+impl Worker {
+    /// This reads `/proc`, so no task may call it.
+    fn of(thread: u32) -> Option<Self> {
+        let flags = Stat::from_file(format!("/proc/{thread}/task/{thread}/stat")).ok()?.flags;
+        if flags & (StatFlags::PF_KTHREAD | StatFlags::PF_DUMPCORE).bits() != 0 || is_in_a_fault(thread) {
+            return Some(Self::Kernels);
+        }
+        (flags & libc::PF_IO_WORKER as u32 != 0).then_some(Self::Rings)
+    }
 }
 
 impl Mount {
@@ -68,13 +80,8 @@ impl Mount {
     }
 
     pub(crate) async fn worker(&self, thread: u32) -> Option<Worker> {
-        let read =
-            move || MAY_READ_PROC.then(|| fs::read(format!("/proc/{thread}/task/{thread}/stat")).ok())?;
-        let flags = Stat::from_read(&*self.read_memory(read).await??).ok()?.flags;
-        if flags & libc::PF_IO_WORKER as u32 != 0 {
-            return Some(Worker::Rings);
-        }
-        (flags & (StatFlags::PF_KTHREAD | StatFlags::PF_DUMPCORE).bits() != 0).then_some(Worker::Kernels)
+        MAY_READ_PROC.then_some(())?;
+        self.proc.read(Lane::Caller, move || Worker::of(thread)).await?
     }
 
     /// Lets a hidden call pass only if it is the kernel's own, which means just what its request says.

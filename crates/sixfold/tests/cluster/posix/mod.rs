@@ -48,6 +48,7 @@ mod rings;
 mod saved_stores;
 mod scenarios;
 mod setters;
+mod slow_buffers;
 mod slow_mappers;
 mod stale_copies;
 mod stale_ends;

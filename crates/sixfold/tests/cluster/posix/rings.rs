@@ -3,20 +3,23 @@
 use std::fs::{self, File};
 use std::io::{IoSlice, Seek, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::process::Command;
 
 use libc::{O_APPEND, O_DIRECT, O_NONBLOCK, RWF_APPEND, RWF_NOAPPEND};
 use rustix::fs::copy_file_range;
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
+use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 
 use super::fence::{after_a_missed_append, four_bytes, lock};
 use super::hidden_callers::hide_own_calls;
+use super::mappings::map;
 use super::notices::lose_touch;
 use super::stale_ends::BlindMount;
 use super::unprivileged::blindfolded;
 use super::{may_switch_user, open, open_named, shell};
 use crate::asynchronous_io::Interface::{LinkedRing, Native, Ring};
 use crate::asynchronous_io::{has_rings, read_registered, truncate_through_ring};
-use crate::support::{Cluster, Node};
+use crate::support::{Cluster, Node, Ran};
 
 const REFUSED: rustix::io::Result<usize> = Err(Errno::OPNOTSUPP);
 const AT_POSITION: u64 = u64::MAX;
@@ -149,6 +152,41 @@ fn a_loop_device_and_a_core_dump_are_not_refused() {
         shell(&cluster.path(0, ""), &format!("mkdir dumps; cd dumps; {crash}"));
         shell(&cluster.path(1, ""), "test $(cat dumps/* | wc -c) -gt 1000000; rm -r dumps");
     }
+}
+
+/// An EROFS image whose one file `f` has these bytes. Its three blocks hold the superblock and the inodes, the root, and the file.
+fn erofs_image(bytes: &[u8]) -> Vec<u8> {
+    let mut image = vec![0; 3 << 12];
+    let mut put = |at: usize, words: &[u32]| {
+        image.splice(at..at + 4 * words.len(), words.iter().flat_map(|word| word.to_le_bytes()));
+    };
+    put(1024, &[0xE0F5_E1E2, 0, 0, 36 << 16 | 12, 2, 0, 0, 0, 0, 3]);
+    put(36 * 32, &[0, 2 << 16 | 0o40755, 13, 0, 1]);
+    put(37 * 32, &[0, 1 << 16 | 0o100644, bytes.len() as u32, 0, 2]);
+    put(1 << 12, &[37, 0, 1 << 16 | 12, b'f'.into()]);
+    image[2 << 12..][..bytes.len()].copy_from_slice(bytes);
+    image
+}
+
+/// The thread is in no system call, and a writable mapping makes the mount look at every read.
+#[test]
+fn a_fault_in_an_image_that_needs_no_loop_device_is_not_refused() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = four_bytes();
+    let (image, inside) = (cluster.path(0, "image"), cluster.dir.join("inside"));
+    fs::write(&image, erofs_image(b"seen")).and_then(|()| fs::create_dir(&inside)).unwrap();
+    match mount(&image, &inside, "erofs", MountFlags::RDONLY, None) {
+        Err(Errno::NODEV | Errno::NOTBLK) => return eprintln!("this kernel mounts no such image"),
+        mounted => mounted.unwrap(),
+    }
+    let file = File::open(inside.join("f"));
+    unmount(&inside, UnmountFlags::DETACH).unwrap();
+    let mut stores = map(&open(&cluster, 0));
+    stores[0] = b'N';
+    let load = "import mmap; assert mmap.mmap(0, 0, prot=mmap.PROT_READ)[:] == b'seen'";
+    Ran::new(Command::new("python3").args(["-c", load]).stdin(file.unwrap())).succeeded();
 }
 
 #[test]

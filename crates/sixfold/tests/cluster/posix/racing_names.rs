@@ -109,7 +109,7 @@ fn removals_that_race_with_other_removals_are_not_refused() {
         for _ in turns() {
             mkdir(&own, Mode::RWXU).unwrap();
             assert_eq!(rename(&own, &name), Ok(()));
-            assert!(matches!(rmdir(&name), Ok(()) | Err(Errno::NOENT)));
+            assert_eq!(rmdir(&name).err().filter(|errno| *errno != Errno::NOENT), None);
         }
     });
 }
@@ -212,7 +212,6 @@ fn a_working_directory_can_be_entered_at_its_new_path_while_its_old_parent_is_lo
 }
 
 #[test]
-#[ignore = "known issue: barred-getcwd"]
 fn a_working_directory_shows_its_new_place_where_its_mount_may_not_go() {
     let cluster = cluster("mkdir -p queue/job closed/today");
     let mount = mount_without_open_tree(&cluster);

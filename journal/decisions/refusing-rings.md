@@ -56,7 +56,7 @@ A first comparison showed every call 5 to 20% slower. It had set a debug build a
 - A mount that may not trace its callers can hardly write without the option. So can one before Linux 5.11.
 - The kernel takes `EOPNOTSUPP` from a ring's first try for "would block", and tries about 128 times before it believes it. A refusal therefore takes milliseconds, and the log has one line in 10 s.
 - On kernels that took `FUSE_ASYNC_DIO`, `io_submit` now serves its requests one after the other. We had no such kernel to measure.
-- A plain write ends short, or gets `EFAULT`, if the rest of its buffer cannot be read within 5 s. A cover used to stand in.
+- A plain write [ends short](../bugs/mount/plain-calls-taken-for-hidden.md) if the rest of its buffer cannot be read within 5 s. A cover used to stand in.
 
 ## What stays
 

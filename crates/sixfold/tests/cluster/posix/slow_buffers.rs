@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, IoSlice, Write};
 use std::os::unix::fs::FileExt;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use memmap2::Mmap;
 use rustix::process::Signal;
@@ -94,7 +94,10 @@ fn a_write_waits_for_its_buffer_however_long_that_takes() {
     let count = with_slow_memory(&cluster, |slow| {
         thread::scope(|scope| {
             let writer = scope.spawn(|| write_then(&file, &quick, slow));
-            thread::sleep(Duration::from_secs(12));
+            let began = Instant::now();
+            while !writer.is_finished() && began.elapsed() < Duration::from_secs(30) {
+                thread::sleep(Duration::from_millis(100));
+            }
             cluster.signal(Node::Client(1), Signal::CONT);
             writer.join().unwrap()
         })

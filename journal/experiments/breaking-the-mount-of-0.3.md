@@ -1,0 +1,1 @@
+# Trying to break the mount of 0.3.0

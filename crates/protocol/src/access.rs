@@ -74,8 +74,11 @@ impl Query {
             Self::AntiEntropy
             | Self::Superblock
             | Self::Holdings(_)
+            | Self::KeepCopy(_)
             | Self::Salvage(..)
             | Self::GiveUp(_)
+            | Self::EndDispute(_)
+            | Self::Admit
             | Self::Compare(_)
             | Self::Inventory(_)
             | Self::Inspect(_)

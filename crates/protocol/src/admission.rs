@@ -6,6 +6,7 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -134,28 +135,37 @@ pub enum Standing {
     Admitted,
     /// It is running its set's mend.
     Mends,
+    /// It has yet to hear some other set, and an operator has told it to serve without that.
+    Waived,
 }
 
-/// What a server lets mounts do, as far as that depends on the other sets.
+/// What a server lets mounts do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Admission {
     /// Everything.
     #[default]
     Admitted,
-    /// The set cannot tell whether it has gone back, because another is silent. No inode is deleted. Unless the server has
-    /// noted how far its store had come, no name is removed or moved.
+    /// The set cannot tell whether it has gone back, because another is silent. A name may lead to a file that has moved, so
+    /// mounts only read.
     Unsure,
     /// Nothing. This store has gone back, and the server has yet to hear whether its peers have too.
     Suspect,
     /// Nothing. The set has gone back, and has yet to be mended.
     Mending,
+    /// Nothing, and nor may the clients inside servers. The set has an open [dispute](crate::generation::Disputes).
+    Disputed,
 }
 
 impl Admission {
     /// Whether the server works for clients that are not inside servers.
     pub fn serves_mounts(self) -> bool {
         matches!(self, Self::Admitted | Self::Unsure)
+    }
+
+    /// Whether it works for a client, which may be inside a server.
+    pub fn serves(self, is_hosted: bool) -> bool {
+        self.serves_mounts() || is_hosted && self != Self::Disputed
     }
 
     /// Whether the server knows if its set has gone back.
@@ -175,6 +185,8 @@ pub struct Testimony {
     pub timeline: u64,
     /// How far it is admitted.
     pub admission: Admission,
+    /// How long ago it first let mounts make changes in this run, or zero.
+    pub writable_for: Duration,
     /// Its position. That counts only if its store is intact and its admission is decided.
     pub word: Word,
     /// Where the audits stand.

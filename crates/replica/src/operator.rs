@@ -10,14 +10,11 @@ use sixfold_store::Store;
 
 use crate::context::Context;
 use crate::heal::Backlog;
-use crate::heard_disputes::HeardDisputes;
 use crate::locks::LockTable;
 use crate::queries::as_many_as_fit;
 
-pub(crate) fn health(cx: &Context, backlog: &Backlog, heard: &HeardDisputes, sync_age: Duration) -> Health {
-    let (held, set_aside) = (cx.store.stats().held, backlog.disputes.set_aside());
-    let decided = cx.store.asides().values().filter(|aside| !aside.is_disputed);
-    let silent = cx.peering.id().set().servers().filter(|peer| !cx.peering.shows_own_disputes(*peer));
+pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Health {
+    let held = cx.store.stats().held;
     Health {
         participation: cx.peering.participation(),
         loss: cx.peering.loss(),
@@ -30,23 +27,22 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog, heard: &HeardDisputes, syn
         behind: backlog.size(),
         repairable: backlog.count_repairable(),
         unrepairable: backlog.count_unrepairable(),
-        disputed: backlog.count_disputed() + set_aside.len() as u64,
-        set_aside: set_aside.iter().copied().collect(),
-        in_place: backlog.disputes.in_place().iter().copied().collect(),
-        heard_disputes: silent.flat_map(|peer| heard.of(peer)).collect(),
-        unkept: backlog.disputes.unkept,
-        spares: backlog.disputes.spares().to_vec(),
+        disputed: backlog.count_disputed().max(cx.peering.is_holding().into()),
+        dispute: cx.peering.dispute(),
+        last_kept_at: backlog.last_kept_at(),
         ruined: backlog.count_ruined(),
         beyond_repair: backlog.beyond_repair(),
-        quarantined: held.quarantined + decided.count() as u64,
+        quarantined: held.quarantined + cx.store.asides().len() as u64,
         forgotten: held.forgotten,
         repaired_inodes: cx.stats.repaired_inodes,
         repaired_bytes: cx.stats.repaired_bytes,
         inodes: held.inodes,
         files: held.files,
         sessions: cx.sessions.open_links().len() as u64,
+        damaged_stores: cx.store.other_stores().damaged.clone(),
+        kept_copies: cx.store.other_stores().kept.clone(),
         salvage: cx.peering.salvage().map(|(step, _)| step),
-        admission: cx.peering.admission(),
+        admission: cx.peering.admission_for_mounts(),
         awaited_set: cx.peering.awaited_set(),
         short_of_grants: backlog.short_of_grants().load(Ordering::Relaxed),
         sync_seconds: sync_age.as_secs(),

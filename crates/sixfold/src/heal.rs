@@ -13,7 +13,7 @@ use sixfold_protocol::admission::Admission;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::Health;
 use sixfold_protocol::timing::LEASE_MAX;
-use sixfold_protocol::{ServerId, SetId};
+use sixfold_protocol::{READ_QUORUM, ServerId, SetId};
 
 use crate::advice::command;
 use crate::process::{Progress, say};
@@ -28,6 +28,9 @@ pub(crate) struct Args {
     /// Give up after this long. The servers carry on healing.
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     wait: u64,
+    /// Let a set that is unsure take changes, although another set is down. Do this only if it has not been restored.
+    #[arg(long, value_name = "SET", group = "decision")]
+    admit: Option<u16>,
     #[command(flatten)]
     salvage: salvage::Args,
 }
@@ -35,6 +38,9 @@ pub(crate) struct Args {
 pub(crate) fn run(args: &Args) -> Result<()> {
     let access = args.inquiry.access.as_admin()?;
     let (survey, mut started) = (Survey::start(&access)?, Instant::now());
+    if let Some(set) = args.admit {
+        return crate::admit::run(SetId(set), args.salvage.force, &survey);
+    }
     let wait = Duration::from_secs(args.wait.min(u32::MAX.into()));
     started += salvage::begin(&args.salvage, &survey)?;
     let deadline = started + wait;
@@ -46,9 +52,10 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         let (unstarted, unfinished): (Vec<_>, Vec<_>) =
             passes.unfinished().iter().partition(|it| is_late && is_unstarted(&survey, it.set(), &health));
         let (waiting, seconds) = (&awaited(&unfinished, &health), started.elapsed().as_secs_f64());
-        let disputed: usize = health.iter().flatten().map(|health| health.set_aside.len()).sum();
-        let healed = waiting.is_empty() && disputed == 0;
-        if waiting.is_empty() || Instant::now() >= deadline {
+        let is_stopped = |health: &Health| health.dispute.is_some() && health.salvage.is_none();
+        let is_disputed = health.iter().flatten().filter(|it| is_stopped(it)).count() >= READ_QUORUM;
+        let healed = waiting.is_empty() && !is_disputed;
+        if waiting.is_empty() || is_disputed || Instant::now() >= deadline {
             if args.inquiry.json {
                 say(json!({ "healed": healed, "seconds": seconds, "waiting_for": waiting }));
             } else if healed {
@@ -61,15 +68,15 @@ pub(crate) fn run(args: &Args) -> Result<()> {
                 }
             }
             ensure!(
+                !is_disputed,
+                "a change is disputed, which only an operator can end; see {}",
+                command("status")
+            );
+            ensure!(
                 waiting.is_empty(),
                 "not healed after {} s: {}",
                 args.wait,
                 describe_wait(waiting, &health)
-            );
-            ensure!(
-                healed,
-                "{disputed} inodes are disputed, which only an operator can end; see {}",
-                command("status")
             );
             return Ok(());
         }
@@ -135,11 +142,14 @@ fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>]) -> String {
             line += &format!("; the disk of server {server} hangs or cannot be read");
         }
         let give_up = command(format!("heal --give-up {}", server.set()));
-        if let Some(inode) = health.unkept {
+        if let Some(folder) = health.kept_copies.iter().chain(&health.damaged_stores).next()
+            && health.is_full()
+        {
             line += &format!(
-                "; server {server} cannot keep its version of inode {inode}, so enlarge its disk, or copy its folder and run {give_up}"
+                "; server {server} is full, so enlarge its disk, or move or remove its {}",
+                folder.escape_debug()
             );
-        } else if health.is_full() && health.quarantined > 0 {
+        } else if health.is_full() && health.quarantined > 0 && health.salvage.is_none() {
             line += &format!(
                 "; server {server} is full, so enlarge its disk or free its quarantine with {give_up}"
             );
@@ -159,7 +169,7 @@ fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>]) -> String {
     if health
         .iter()
         .flatten()
-        .any(|health| health.participation == Participation::LostData || health.count_ahead() > 0)
+        .any(|health| health.participation == Participation::LostData || health.disputed > 0)
     {
         line += &format!("; several servers have lost data, so see {}", command("status"));
     }

@@ -10,7 +10,7 @@ use sixfold_cluster::Volume;
 use sixfold_protocol::admission::Admission;
 use sixfold_protocol::generation::Loss;
 use sixfold_protocol::message::Participation;
-use sixfold_protocol::query::{Health, NAMED_INODES_MAX};
+use sixfold_protocol::query::Health;
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{DATA_FRAGMENTS, FORGETFUL_MAX, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
@@ -78,7 +78,7 @@ impl Condition {
             }
             Self::Unsure => (
                 "unsure",
-                "A set has restarted, and frees no space until the others show that it has lost nothing. It may refuse to remove or move names.",
+                "A set has restarted, and has yet to hear from the others that it has lost nothing. It frees no space, and takes no change unless you admit it.",
             ),
             Self::Mending => (
                 "mending",
@@ -92,7 +92,7 @@ impl Condition {
             }
             Self::Stopped => (
                 "stopped",
-                "Too many servers of one set have lost data. Its files cannot be used, and are left as they are.",
+                "The servers of one set have lost too much data, or disagree about a change. Its files cannot be used, and are left as they are.",
             ),
         }
     }
@@ -156,6 +156,7 @@ impl Set {
             (up().filter(|it| it.takes_changes()).count(), up().filter(|it| it.counts_for_reads()).count());
         let condition = match voters {
             _ if up().any(|health| health.salvage.is_some()) => Condition::Mending,
+            _ if up().any(|health| health.dispute.is_some()) => Condition::Stopped,
             _ if up().filter(|health| health.loss.is_some()).count() > SET_SIZE - READ_QUORUM => {
                 Condition::Stopped
             }
@@ -165,8 +166,7 @@ impl Set {
             _ if complete < READ_QUORUM => Condition::Unavailable,
             ..WRITE_QUORUM => Condition::ReadOnly,
             _ if up().filter(|it| it.awaited_set.is_some()).count() >= SET_SIZE / 2 => Condition::Unsure,
-            _ if up().any(|health| health.count_beyond_repair() + health.disputed > 0) => Condition::Damaged,
-            _ if up().any(|health| !health.heard_disputes.is_empty()) => Condition::Damaged,
+            _ if up().any(|health| health.count_beyond_repair() > 0) => Condition::Damaged,
             _ if up().any(Health::is_full) => Condition::Full,
             WRITE_QUORUM => Condition::Degraded,
             _ if servers.iter().all(|server| server.in_sync) => Condition::Healthy,
@@ -182,16 +182,37 @@ impl Set {
         fitting.map(|server| server.id).collect()
     }
 
+    /// Names the folders that `pick` gives, each with the servers that have it.
+    fn name_folders(&self, pick: impl Fn(&Health) -> Vec<String>) -> Option<String> {
+        let all = BTreeSet::from_iter(self.servers.iter().flat_map(|it| &it.health).flat_map(&pick));
+        let name = |folder: &String| {
+            let servers = self.servers_that(|health| pick(health).contains(folder));
+            format!("{} on {}", folder.escape_debug(), name_servers(servers))
+        };
+        (!all.is_empty()).then(|| Vec::from_iter(all.iter().map(name)).join(" and "))
+    }
+
+    fn advice_on_other_stores(&self) -> impl Iterator<Item = String> {
+        let sure = format!("once set {} is healthy and no file or change is missing", self.id);
+        let damaged = self
+            .name_folders(|it| it.damaged_stores.clone())
+            .map(|folders| format!("check the disks that have damaged a store. Remove {folders} {sure}."));
+        let kept = self.name_folders(|it| it.kept_copies.clone()).map(|folders| {
+            format!("{sure}, remove {folders}. Until then a salvage can be taken back, and deleting older files frees no room.")
+        });
+        damaged.into_iter().chain(kept)
+    }
+
     fn advice_on_room(&self) -> Option<String> {
         let (id, nearly_full) = (self.id, self.servers_that(Health::is_nearly_full));
-        let crowded = self.servers_that(|it| it.is_full() && it.loss == Some(Loss::Damaged));
+        let crowded = self.name_folders(|it| match it.is_full() {
+            true => [&it.damaged_stores[..], &it.kept_copies].concat(),
+            false => Vec::new(),
+        });
         let exhausted = self.servers_that(|health| health.space.exhausted);
         let hoarding = self.servers_that(|it| it.is_full() && it.quarantined > 0);
-        Some(if !crowded.is_empty() {
-            format!(
-                "move any folder sixfold-damaged.N off the disk of {}, where the rebuild has run out of room.",
-                name_servers(crowded)
-            )
+        Some(if let Some(crowded) = crowded {
+            format!("make room by moving {crowded} to another disk, or by removing what you can do without.")
         } else if !exhausted.is_empty() && hoarding.is_empty() {
             format!(
                 "remove whatever else fills the disk of {}, where not even a deletion fits.",
@@ -233,7 +254,7 @@ impl Set {
         let (mut advice, id) = (Vec::new(), self.id);
         let salvage = command(format!("heal --salvage {id}"));
         let lost = self.servers_that(|health| health.loss.is_some());
-        let disputing = self.servers_that(|health| health.count_ahead() > 0);
+        let disputing = self.servers_that(|health| health.disputed > 0 && health.dispute.is_none());
         let diverged = self.servers_that(|health| health.loss == Some(Loss::Diverged));
         let rejected =
             self.servers_that(|health| health.loss == Some(Loss::Rejected) && health.salvage.is_none());
@@ -279,19 +300,10 @@ impl Set {
                 command(format!("heal --salvage {id} --keep {}", Vec::from_iter(others).join(",")))
             ));
         }
-        if !self.servers_that(|it| it.disputed_inodes().next().is_some()).is_empty() {
+        if !self.servers_that(|it| it.dispute.is_some() && it.salvage.is_none()).is_empty() {
             advice.push(format!(
-                "decide about the disputed files of set {id}, which give errors until then. If any folder has been restored \
-                 or reverted, put the right ones back and run {salvage}. To go on without the disputed changes, run {}.",
-                command(format!("heal --give-up {id}"))
-            ));
-        }
-        let cramped = self.servers_that(|health| health.unkept.is_some());
-        if !cramped.is_empty() {
-            advice.push(format!(
-                "let the salvage of set {id} go on. There is no room on {} for the versions that it replaces, or there are \
-                 over 5,000. Enlarge those disks, or copy their folders and run {}.",
-                name_servers(cramped),
+                "decide about the change that is disputed in set {id}. If any folder has been restored or reverted, put the \
+                 right ones back and run {salvage}. To go on without the change, run {}.",
                 command(format!("heal --give-up {id}"))
             ));
         }
@@ -333,6 +345,13 @@ fn advice(sets: &[Set]) -> Vec<String> {
                 set.id
             ));
         }
+        if set.servers_that(|it| it.admission == Admission::Unsure).len() >= SET_SIZE / 2 {
+            advice.push(format!(
+                "if set {} must take changes before that, and has not been restored, run {}.",
+                set.id,
+                command(format!("heal --admit {}", set.id))
+            ));
+        }
     }
     for Server { id, health, .. } in servers() {
         let is_up = |peer: &ServerId| servers().any(|it| it.id == *peer && it.health.is_some());
@@ -352,6 +371,7 @@ fn advice(sets: &[Set]) -> Vec<String> {
     }
     advice.extend(sets.iter().filter_map(Set::advice_on_quarantine));
     advice.extend(sets.iter().filter_map(Set::advice_on_room));
+    advice.extend(sets.iter().flat_map(Set::advice_on_other_stores));
     let is_full =
         |set: &Set| set.condition < Condition::ReadOnly && !set.servers_that(Health::is_full).is_empty();
     if let Some(away) = sets.iter().find(|set| set.condition >= Condition::Mending)
@@ -410,13 +430,14 @@ impl fmt::Display for Set {
                 Some(health) if !health.reaches_quorum() => {
                     write!(f, "comparing its disk with the others, but reaches fewer than three")?
                 }
+                Some(Health { disputed: count @ 1.., .. }) => {
+                    write!(f, "ahead of its peers on {count} inodes")?
+                }
+                Some(Health { dispute: Some(_), .. }) => write!(f, "stopped, because a change is disputed")?,
                 Some(Health { awaited_set: Some(set), .. }) => write!(f, "waiting to hear from set {set}")?,
                 Some(Health { admission: Admission::Mending, .. }) => write!(f, "waiting for the mend")?,
                 Some(Health { admission: Admission::Suspect, .. }) => {
                     write!(f, "older than another set remembers")?
-                }
-                Some(health) if health.count_ahead() > 0 => {
-                    write!(f, "ahead of its peers on {} inodes", health.count_ahead())?
                 }
                 Some(Health { unrepairable: count @ 1.., .. }) => write!(f, "cannot rebuild {count} inodes")?,
                 Some(Health { behind: 0, .. }) => write!(f, "comparing its disk with the others")?,
@@ -426,18 +447,6 @@ impl fmt::Display for Set {
         let up = self.servers.iter().filter_map(|server| server.health.as_ref());
         for inode in BTreeSet::from_iter(up.flat_map(|health| &health.beyond_repair)) {
             write!(f, "\n    inode {inode} is beyond repair")?;
-        }
-        for Server { id, health, .. } in &self.servers {
-            for inode in health.iter().flat_map(|health| &health.set_aside).take(NAMED_INODES_MAX) {
-                write!(
-                    f,
-                    "\n    inode {inode} is disputed: server {id} keeps a version aside that the others lack"
-                )?;
-            }
-        }
-        let heard = self.servers.iter().flat_map(|it| &it.health).flat_map(|health| &health.heard_disputes);
-        for inode in BTreeSet::from_iter(heard).into_iter().take(NAMED_INODES_MAX) {
-            write!(f, "\n    inode {inode} is disputed by a server that is out of reach, or has restarted")?;
         }
         for server in self.servers_that(|health| health.forgotten > 0) {
             write!(f, "\n    server {server} keeps old copies of deleted files in quarantine")?;
@@ -482,12 +491,7 @@ mod tests {
             (3, &abstaining, Condition::Stopped, true),
             (6, &abstaining, Condition::Stopped, true),
             (1, &Health { disputed: 1, behind: 1, ..in_sync.clone() }, Condition::Damaged, true),
-            (
-                1,
-                &Health { disputed: 1, set_aside: vec![InodeId(7)], ..in_sync.clone() },
-                Condition::Damaged,
-                true,
-            ),
+            (1, &Health { disputed: 1, dispute: Some(1), ..in_sync.clone() }, Condition::Stopped, true),
             (1, &Health { unrepairable: 1, behind: 1, ..in_sync.clone() }, Condition::Damaged, false),
         ] {
             let mut health = vec![Ok(odd.clone()); count];
@@ -505,14 +509,15 @@ mod tests {
         let addresses: Vec<_> = (1..=SET_SIZE).map(|port| format!("a:{port}")).collect();
         let mut in_sync = Health { finished_pass: 1, ..Health::default() };
         in_sync.space.total_bytes = 1 << 40;
-        let crowded =
+        let mut crowded =
             Health { loss: Some(Loss::Damaged), participation: Participation::LostData, ..in_sync.clone() };
+        crowded.damaged_stores = vec!["sixfold-damaged.2".into()];
         in_sync.space.free_bytes = 1 << 39;
         let mut health = vec![Ok(crowded); 2];
         health.resize(SET_SIZE, Ok(in_sync));
         let report = Report::new(&Volume::new(VolumeId(1), &addresses).unwrap(), health).to_string();
         assert!(
-            report.contains("sixfold-damaged.N off the disk of servers 0, 1")
+            report.contains("moving sixfold-damaged.2 on servers 0, 1 to another disk")
                 && !report.contains("delete some")
         );
     }

@@ -19,8 +19,7 @@ use sixfold_protocol::timing::rest_after;
 use sixfold_protocol::{BootId, FORGETFUL_MAX, InodeId, SET_SIZE, ServerId, Version};
 
 use super::backlog::REPAIRS_MAX;
-use super::disputes::{end_disputes, review_asides};
-use super::repair::{Found, has_no_trace, is_contradicted, may_be_committed};
+use super::repair::{Found, has_no_trace, is_beyond_proof, may_be_committed};
 use super::{Healer, Result, RetryReason};
 use crate::peering::{Peering, WITNESSES_MIN};
 use crate::sync_point::SyncPoint;
@@ -47,7 +46,7 @@ struct Tally {
     buckets_left: usize,
     /// The inodes that wait for a prepared entry to be committed or dropped.
     unsettled: Targets,
-    disputed: Vec<InodeId>,
+    disputed: BTreeSet<InodeId>,
     /// The first failure of any other kind.
     failure: Option<RetryReason>,
 }
@@ -79,7 +78,6 @@ impl Healer {
                 runs = std::array::from_fn(|slot| runs[slot].or(heard[slot]));
             }
             self.end_pass(occasion, &result);
-            self.weigh_disputes().await;
             failing_since = failing_since.or(Some(self.now())).filter(|_| result.is_err());
             let rest = failing_since
                 .map_or(ANTI_ENTROPY_EVERY, |since| rest_after(self.now() - since).max(REST_MIN));
@@ -100,11 +98,10 @@ impl Healer {
 
     fn end_pass(&self, occasion: Occasion, result: &Result<Vec<ServerId>>) {
         let local = &mut self.local();
-        if occasion.is_salvage && result.is_ok() {
-            local.unless_failed(end_disputes);
-        }
-        local.unless_failed(review_asides);
         local.backlog().end_pass(result.is_ok());
+        if result.is_ok() {
+            local.review_holding();
+        }
         let subject =
             local.backlog().failed_on.take().map_or("the list of inodes".into(), |it| format!("inode {it}"));
         local.backlog().obstacle = result.as_ref().err().map(|reason| format!("{subject}: {reason}"));
@@ -167,14 +164,22 @@ impl Healer {
         let mut cursor = Cursor::new(BTreeSet::from_iter(differing.values().flatten().copied()));
         let mut tally = Tally { repaired_before: self.local().stats().repaired_inodes, ..Tally::default() };
         while let Some(scope) = cursor.scope() {
-            let (mut ours, mut theirs) = self.pages(scope, differing, occasion).await?;
+            let may_dispute = !self.local().peering().is_set_salvaging();
+            let (mut ours, theirs) = self.pages(scope, differing, occasion).await?;
+            let (peers, mut theirs): (Vec<_>, Vec<_>) = theirs.into_iter().unzip();
             cursor.advance(theirs.iter_mut().chain([&mut ours]));
             // Peers that have just started list their inodes before they vote, so this comes before their first reader.
             for (&inode, &ours) in &ours.inodes {
                 let theirs = states_of(inode, &theirs);
                 was_ahead |= !may_be_committed(ours.last, &theirs);
-                if !occasion.is_salvage && is_contradicted(ours, &theirs) {
-                    self.local().backlog().disputes.note_in_place(inode, true);
+                // A list does not show which of the peers that have committed nothing are deleting the inode.
+                let theirs =
+                    peers.iter().copied().zip(theirs).filter(|(_, it)| it.committed != Version::ZERO);
+                if may_dispute
+                    && !ours.partial
+                    && self.with_local(|it| is_beyond_proof(it, inode, ours.committed, theirs))?
+                {
+                    self.local().dispute(inode, ours.committed);
                 }
             }
             tally.buckets_left = cursor.buckets_left();
@@ -199,7 +204,7 @@ impl Healer {
         while let Some((inode, target, repair)) = repairs.next().await {
             match repair {
                 Ok(()) => {}
-                Err(RetryReason::Disputed) => tally.disputed.push(inode),
+                Err(RetryReason::Disputed) => _ = tally.disputed.insert(inode),
                 Err(RetryReason::Unsettled) if may_wait => _ = tally.unsettled.insert(inode, target),
                 Err(reason) => {
                     tally.failure.get_or_insert(reason);
@@ -229,7 +234,7 @@ impl Healer {
         scope: Scope,
         differing: &Differing,
         occasion: Occasion,
-    ) -> Result<(Page, Vec<Page>)> {
+    ) -> Result<(Page, BTreeMap<ServerId, Page>)> {
         let ours = self.own_inventory(&scope).await?;
         let peers: Vec<ServerId> = differing.keys().copied().collect();
         let mut theirs = BTreeMap::new();
@@ -239,7 +244,7 @@ impl Healer {
             }
         }
         self.keep_witnesses(occasion, &mut theirs)?;
-        Ok((ours, theirs.into_values().collect()))
+        Ok((ours, theirs))
     }
 
     /// Does all that a pass owes to one inode. If it `may_wait`, an unsettled inode is not yet suspected of being ruined.

@@ -6,14 +6,12 @@
 //! Repair restores it if the peers turn out to have the inode after all, and so does a salvage.
 //!
 //! On an intact store such a copy shows as partial, since nobody has confirmed the deletion. But any number of stores can
-//! go back in turn, and a salvage can find a deleted inode on four. So many partial copies would leave too few servers to
-//! tell a client, or the next old store, that the inode is gone. So a salvage, and a store that is known to have lost data,
-//! **write off** the copy: it stays on the disk just as long, but shows as absent, and only a salvage restores it.
+//! go back in turn, and so many partial copies would leave too few servers to tell a client, or the next old store, that the
+//! inode is gone. So a store that is known to have lost data **writes off** the copy: it stays on the disk just as long, but
+//! shows as absent, and only a salvage restores it.
 //!
-//! A salvage restores all that an earlier one wrote off, since that may have kept the wrong side. But stores that went back
-//! in turn have each **forgotten** the same deleted inodes, and those copies would add up to a quorum. So they are no evidence
-//! that an inode exists, and are restored only if it outlives the salvage without them. A salvage that rejects no store
-//! has chosen no side, and so forgets too, unless the store has a dispute.
+//! Stores that went back in turn have each **forgotten** the same deleted inodes, and those copies would add up to a quorum. So
+//! they are no evidence that an inode exists, and a salvage restores them only if it outlives the salvage without them.
 //!
 //! Any copy may be the last, so only an operator has it erased. The exception is what an old folder has forgotten on the word of
 //! peers that have [outlived](crate::peering::Peering::has_outlived) it. That **expires** after a day, while all five peers are
@@ -84,7 +82,8 @@ pub(super) fn restore(local: &mut Local, inode: InodeId) -> crate::Result<()> {
 /// Why copies may leave the quarantine now.
 #[derive(Clone, Copy, Default, PartialEq)]
 struct Grounds {
-    is_salvage: bool,
+    /// A salvage begins by restoring copies, and in its last step erases those that it has found no use for.
+    salvage: Option<Step>,
     is_given_up: bool,
     has_expired: bool,
 }
@@ -96,10 +95,10 @@ impl Grounds {
         let is_over = kept >= local.store().options().quarantine && local.peering().are_all_peers_intact();
         let needs_room = local.store().space().free_bytes == 0 && local.peering().may_free_quarantine();
         Self {
-            is_salvage: local.peering().is_at(Step::Prepare),
+            salvage: [Step::Prepare, Step::Run].into_iter().find(|step| local.peering().is_at(*step)),
             is_given_up: local.backlog().is_quarantine_given_up() && !local.peering().is_choosing(),
             has_expired: (is_over || needs_room)
-                && local.backlog().disputes.is_empty()
+                && local.peering().dispute().is_none()
                 && local.peering().salvage().is_none(),
         }
     }
@@ -117,9 +116,16 @@ fn due(local: &mut Local, inode: InodeId) -> crate::Result<Option<WalRecord>> {
     let copy = local.copy(inode)?;
     Ok(match copy.quarantined {
         Some(_) if grounds.is_given_up || grounds.has_expired && expires => Some(WalRecord::Erase),
+        Some(_) if grounds.salvage == Some(Step::Run) && copy.is_written_off() => Some(WalRecord::Erase),
         Some(_) if grounds.has_expired && !copy.is_written_off() => Some(WalRecord::WriteOff),
         _ => None,
     })
+}
+
+/// Releases before disk format 11 kept second copies of inodes, which count as quarantine.
+fn erase_asides(local: &mut Local) -> crate::Result<()> {
+    let ids = Vec::from_iter(local.store().asides().keys().copied());
+    ids.into_iter().try_for_each(|id| local.log(id, WalRecord::Erase))
 }
 
 impl Healer {
@@ -131,6 +137,9 @@ impl Healer {
                 let local = &mut self.local();
                 (Grounds::of(local), local.store().stats().held)
             };
+            if grounds.is_given_up && self.with_local(erase_asides).is_err() {
+                return;
+            }
             let state = Some((grounds, held.quarantined, held.forgotten));
             idle_at = idle_at.filter(|_| idle_at == state);
             if held.quarantined > 0 && grounds != Grounds::default() && idle_at.is_none() {
@@ -172,7 +181,7 @@ impl Healer {
                 if matches!(record, WalRecord::Erase) && !Grounds::of(local).is_given_up {
                     views.retain(|(peer, _)| local.peering().has_outlived(*peer));
                 }
-                // A salvage may have too few voters to confirm what it has itself written off.
+                // A salvage may have too few voters to confirm what it has itself decided.
                 let is_decided = local.peering().is_at(Step::Run) && local.copy(inode)?.is_written_off();
                 if is_decided || is_forgotten(&views) {
                     local.log(inode, record)?;

@@ -115,6 +115,10 @@ impl Handles {
         self.table.lock().open.get(&id).map(|handle| handle.ring_signs).unwrap_or_default()
     }
 
+    pub(crate) fn opened_with(&self, id: FileHandle) -> i32 {
+        self.table.lock().open.get(&id).map_or(0, |handle| handle.following.flags.0)
+    }
+
     pub(crate) fn note_name(&self, place: &Place, inode: InodeId) {
         self.table.lock().paths.remember(place.dir, &place.name, inode);
     }

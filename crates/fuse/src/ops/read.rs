@@ -18,7 +18,7 @@ impl Mount {
     /// Reads into a thread's buffer.
     ///
     /// Many programs read with `O_NONBLOCK`, which also spares a ring its poll. So the mount looks at only the first such
-    /// read, and at those that a ring would get wrong.
+    /// read, and at those that a ring would get wrong. A ring remembers that flag of a registered file after it is cleared.
     pub(crate) async fn read(
         self: Arc<Self>,
         from: Position,
@@ -26,7 +26,8 @@ impl Mount {
         (handle, flags, thread): (FileHandle, OpenFlags, u32),
     ) -> Result<Bytes> {
         let signs = self.handles.ring_signs(handle);
-        let may_skip_poll = flags.0 & libc::O_NONBLOCK != 0 && *MAY_HAVE_RINGS;
+        let may_skip_poll =
+            *MAY_HAVE_RINGS && (flags.0 | self.handles.opened_with(handle)) & libc::O_NONBLOCK != 0;
         let looks_first = signs == RingSigns::Polled
             || may_skip_poll && (signs == RingSigns::Unknown || !behaviour().moves_position);
         let look = || Box::pin(self.refuse_rings_read(from.inode, handle, thread));

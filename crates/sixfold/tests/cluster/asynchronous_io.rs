@@ -9,6 +9,7 @@ use std::sync::atomic::{Ordering, fence};
 use libc::{c_long, syscall};
 use memmap2::MmapOptions;
 use rustix::event::{EventfdFlags, eventfd};
+use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::{Errno, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -114,8 +115,8 @@ pub(crate) fn truncate_through_ring(file: impl AsFd, size: u64) -> Result<usize>
     enter([55 | (file.as_fd().as_raw_fd() as u64) << 32, size, 0, 0, 0, 0, 0, 0])
 }
 
-/// A read from the position of a file that is registered with the ring.
-pub(crate) fn read_registered(file: impl AsFd, buffer: &mut [u8]) -> Result<usize> {
+/// A read from the position of a file that is registered with the ring, and is then given these `flags`.
+pub(crate) fn read_registered(file: impl AsFd, flags: OFlags, buffer: &mut [u8]) -> Result<usize> {
     const REGISTER_FILES: u32 = 2;
     const REGISTERED_FILE: u64 = 1 << 8;
     let (ring, files) = (new_ring()?, [file.as_fd().as_raw_fd()]);
@@ -123,6 +124,7 @@ pub(crate) fn read_registered(file: impl AsFd, buffer: &mut [u8]) -> Result<usiz
     checked(unsafe {
         syscall(libc::SYS_io_uring_register, ring.0.as_raw_fd(), REGISTER_FILES, files.as_ptr(), 1)
     })?;
+    fcntl_setfl(&file, flags)?;
     let address = buffer.as_mut_ptr().expose_provenance() as u64;
     enter_on(ring, &[[22 | REGISTERED_FILE, u64::MAX, address, buffer.len() as u64, 0, 0, 0, 0]], || ())
 }

@@ -4,9 +4,10 @@ use std::fs::{self, File};
 use std::io::{IoSlice, Seek, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::process::Command;
+use std::thread;
 
 use libc::{O_APPEND, O_DIRECT, O_NONBLOCK, RWF_APPEND, RWF_NOAPPEND};
-use rustix::fs::copy_file_range;
+use rustix::fs::{OFlags, copy_file_range, fcntl_setfl};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 
@@ -61,7 +62,9 @@ fn every_kind_of_ring_call_is_refused_and_changes_nothing() {
             refuses("an append", &|file| ring.write(file, b"N", 0, RWF_APPEND));
             refuses("a write at the end", &|file| ring.write(file, b"N", 4, RWF_NOAPPEND));
         }
-        refuses("a registered file's read", &|file| read_registered(file, &mut [0; 9]));
+        for later in [OFlags::from_bits_retain(flags as u32), OFlags::empty()] {
+            refuses("a registered file's read", &|file| read_registered(file, later, &mut [0; 9]));
+        }
     }
     assert_eq!(changed_at(), written_at);
     assert!(cluster.log(Node::Client(0)).contains("the mount option `io-uring`"));
@@ -84,6 +87,22 @@ fn a_ring_is_refused_through_a_descriptor_that_has_served_plain_calls() {
             [REFUSED; 2]
         );
     }
+}
+
+#[test]
+#[ignore = "known issue: ring-read-goes-unnoticed"]
+fn a_rings_read_moves_the_position_if_its_file_was_nonblocking_only_while_it_was_registered() {
+    let (cluster, mut buffer) = (four_bytes(), vec![0; 1 << 19]);
+    let mut log = open_with(&cluster, O_APPEND);
+    thread::scope(|scope| {
+        let appender = scope.spawn(move || (0..5000).for_each(|_| log.write_all(b"+").unwrap()));
+        while !appender.is_finished() {
+            let mut file = File::open(cluster.path(0, "file")).unwrap();
+            fcntl_setfl(&file, OFlags::NONBLOCK).unwrap();
+            let count = read_registered(&file, OFlags::empty(), &mut buffer).unwrap_or(0);
+            assert_eq!(file.stream_position().unwrap(), count as u64, "the position is wrong");
+        }
+    });
 }
 
 /// `/proc` still shows the system call that the thread has just finished.

@@ -264,12 +264,16 @@ fn a_read_into_a_mapping_through_io_uring_counts_while_its_file_is_opened_and_lo
 }
 
 /// Stores into a mapped hole, and makes a `call` while a read from a paused mount waits with that page pinned.
-fn assert_spares_a_pinned_page(call: impl FnOnce(&File, &dyn Fn() -> bool) + Send) {
+fn assert_spares_a_pinned_page(
+    before_mapping: fn(&File),
+    call: impl FnOnce(&File, &dyn Fn() -> bool) + Send,
+) {
     let (cluster, here, there) = shared_file(b"");
     fs::write(cluster.path(1, "source"), "new").unwrap();
     let source = File::open(cluster.path(1, "source")).unwrap();
     here.set_len(4).unwrap();
     let (inode, reader) = (here.metadata().unwrap().ino(), rustix::thread::gettid().as_raw_nonzero());
+    before_mapping(&here);
     let mut page = map(&here);
     page[3] = b'!';
     cluster.pause(Node::Client(1));
@@ -298,10 +302,13 @@ fn a_call_that_saves_stores_spares_a_read_into_their_page() {
     let unlock: fn(&File) = |file| _ = [LockExclusive, Unlock].map(|it| fcntl_lock(file, it).unwrap());
     let unflock: fn(&File) = |file| file.lock().and_then(|()| file.unlock()).unwrap();
     for save in [unlock, unflock, |file| file.set_modified(UNIX_EPOCH).unwrap()] {
-        assert_spares_a_pinned_page(|file, is_saved| {
-            save(file);
-            assert!(is_saved(), "the file is still a hole");
-        });
+        assert_spares_a_pinned_page(
+            |_| {},
+            |file, is_saved| {
+                save(file);
+                assert!(is_saved(), "the file is still a hole");
+            },
+        );
     }
 }
 
@@ -309,12 +316,14 @@ fn a_call_that_saves_stores_spares_a_read_into_their_page() {
 #[test]
 fn an_unlock_that_cannot_save_stores_says_so_and_spares_a_read_into_their_page() {
     const F_SETSIG: i32 = 10;
-    assert_spares_a_pinned_page(|file, is_saved| {
+    let take_lease = |file: &File| {
         for (command, value) in [(F_SETSIG, libc::SIGWINCH), (libc::F_SETLEASE, libc::F_WRLCK)] {
             // SAFETY: neither command takes a pointer.
             let is_set = unsafe { libc::fcntl(file.as_raw_fd(), command, value) } == 0;
             assert!(is_set || fs::read("/proc/sys/fs/leases-enable").unwrap() == b"0\n");
         }
+    };
+    assert_spares_a_pinned_page(take_lease, |file, is_saved| {
         file.lock().unwrap();
         assert!(file.unlock().is_err() || is_saved(), "the unlock has saved nothing");
     });

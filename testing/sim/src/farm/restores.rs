@@ -351,7 +351,6 @@ fn a_set_that_cannot_ask_the_other_serves_reads_and_takes_no_change() {
         });
         assert_eq!(outcomes, [(); 6].map(|()| Err(LogError::Unadmitted(SetId(1)).into())));
         assert_eq!(scene.farm.world.server(SET_SIZE).health().awaited_set, Some(SetId(0)));
-        // What the set has written since must not make up for what it has lost.
         scene.farm.cut_power(1);
         (0..2).for_each(|set| scene.farm.start_set(set));
         scene.check_file_outlasts_its_old_name()

@@ -1,7 +1,7 @@
 # Trying to break the mount of 0.3.0
 
 Somebody who had written none of the mount's changes read them, and tried each suspicion on real processes. The machine had Linux 7.3 and 32 cores, with a load of 40 to 500.
-Each row is one run unless it says otherwise, and none had the change to `fuseblk`.
+Each row is one run unless it says otherwise.
 
 ## What broke
 
@@ -32,7 +32,14 @@ A disk of 8 GiB or more has a reserve of 1 GiB. One run of b0e84e99 kept 8 MiB f
 | Six storers on two mounts, beside copies, cuts and holes in their file | Pauses of up to 2.5 s | No old load and no lost store. Nearly every hole was refused |
 | A mapper with stores in 3,000 pages on a paused mount | It forks, is stopped, continued or killed, or the mount is killed | No old load, and nobody stayed halted |
 
-We did not try 32-bit programs, a clock that really stands still, or the refusals about names.
+## After the fixes, and with `fuseblk`
+
+The plain calls, the programs, the appenders, the locks and the storers ran again, for 25 to 55 s each. Nothing was lost, and no answer was wrong. A shell worked on in a directory that another machine moved 31 times.
+
+**Three storers and a loader got `SIGBUS`** in the run with copies, cuts and holes. That load shortens and lengthens the file beside unsaved stores, which is the case of `raise-behind-cut`, but we did not trace it.
+Three more runs of 30 s, with only cuts, only holes or only copies, had none.
+
+We did not try 32-bit programs, a clock that really stands still, or races of names.
 
 ## The look at a read with `O_NONBLOCK`
 

@@ -47,5 +47,5 @@ A newcomer first waits 750 ms for the move, as it did only for an open directory
 
 ## What is left
 
-- A hidden `chown(-1, -1)` of a stranger's set-id file still succeeds, and changes nothing. To refuse it would refuse hidden writes to such files, and `chmod -R g+s` makes those common.
+- A hidden `chown(-1, -1)` of a stranger's set-id file cannot be told from a hidden write. We first let both pass, for the sake of the writes. But [most of those are refused anyway](refusing-rings.md), so both now get `EOPNOTSUPP`. With the option `io-uring` both pass, and the manual says so.
 - `getcwd` sends no request, so it cannot be refused.

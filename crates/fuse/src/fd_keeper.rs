@@ -15,6 +15,7 @@
 mod halt;
 mod last_requests;
 mod life;
+mod mappers;
 mod readers;
 mod spares;
 mod sweep;
@@ -37,7 +38,7 @@ use parking_lot::Mutex;
 use procfs_core::FromRead;
 use procfs_core::process::Stat;
 use rustix::fs::{MemfdFlags, memfd_create};
-use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
+use rustix::process::{Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal};
 use sixfold_protocol::InodeId;
 
 pub use self::life::{fail_calls_in_time, keep_device};
@@ -176,6 +177,9 @@ impl Estate {
                         tracing::error!(%error, "cannot start an fd keeper, and reads may wait for one")
                     }
                 }
+            } else {
+                // A keeper that somebody has stopped would hold up reads, and keep programs halted.
+                _ = kill_process(Pid::from_child(&keeper), Signal::CONT);
             }
         }
     }

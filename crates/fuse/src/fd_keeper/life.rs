@@ -13,6 +13,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sixfold_protocol::Instant;
 use sixfold_protocol::timing::FORWARD_OVER_AFTER;
 
+use super::mappers::private_proc;
 use super::spares::Spares;
 use super::sweep::Sweeper;
 use super::{Watch, last_requests, readers};
@@ -31,9 +32,11 @@ pub fn keep_device() {
     let Ok(watched) = Vec::from_iter(files.by_ref().take(4)).try_into() else { return };
     let watch: &Watch = Box::leak(Box::new(Watch::of_files(watched)));
     watch.keeper.store(std::process::id(), Ordering::Relaxed);
-    let Some(spares) = files.next().map(|socket| &*Box::leak(Box::new(Spares::new(socket)))) else { return };
+    let Some(socket) = files.next() else { return };
     let (is_proc_ours, proc) = (*IS_PROC_OURS, leave_all_mounts().map(|proc| &*Box::leak(Box::new(proc))));
-    let sweeper = Sweeper { watch, spares, proc: proc.filter(|_| is_proc_ours) };
+    let own_proc = proc.filter(|_| is_proc_ours).or_else(|| Some(Box::leak(Box::new(private_proc()?))));
+    let spares: &Spares = Box::leak(Box::new(Spares::new(socket, watch, own_proc)));
+    let sweeper = Sweeper { watch, spares, proc: own_proc };
     let maximum = getrlimit(Resource::Nofile).maximum;
     _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     thread::spawn(|| spares.serve());

@@ -3,7 +3,10 @@
 //! The kernel then takes no notification, and opens no file. But it empties a file's cache at every `mmap`, with no request
 //! (`fuse_file_mmap`). So the keeper holds a **spare** descriptor of each file that has pages, for as long as any program has
 //! that file open or mapped. Spares are of a private mount, and so keep nobody from unmounting.
+//!
+//! A file may have none: it is under a write lease from `F_SETLEASE`, say, or the keeper has no room. Its mappers are then killed.
 
+use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
@@ -19,8 +22,13 @@ use rustix::net::{
     AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, SocketFlags, SocketType, recv, recvmsg, send, sendmsg, socketpair,
 };
+use rustix::process::{Resource, getrlimit};
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::OPEN_REF_LEASE;
+
+use super::Watch;
+use super::mappers::Mappers;
+use super::sweep::will;
 
 /// No node has this number. It stands for the order to drop all pages, which is the only one with an answer.
 const ABORTED: INodeNo = INodeNo(0);
@@ -35,8 +43,13 @@ pub(crate) struct Orders {
 /// The keeper's side.
 pub(super) struct Spares {
     socket: OwnedFd,
-    files: Mutex<HashMap<INodeNo, OwnedFd>>,
+    watch: &'static Watch,
+    proc: Option<&'static File>,
+    files: Mutex<Files>,
 }
+
+/// None are kept after the abort.
+type Files = Option<HashMap<INodeNo, OwnedFd>>;
 
 impl Orders {
     /// Also gives the keeper's end of the socket.
@@ -73,8 +86,8 @@ impl Orders {
 }
 
 impl Spares {
-    pub(super) fn new(socket: OwnedFd) -> Self {
-        Self { socket, files: Mutex::default() }
+    pub(super) fn new(socket: OwnedFd, watch: &'static Watch, proc: Option<&'static File>) -> Self {
+        Self { socket, watch, proc, files: Some(HashMap::default()).into() }
     }
 
     pub(super) fn serve(&self) -> ! {
@@ -88,20 +101,29 @@ impl Spares {
     pub(super) fn drop_pages_after_abort(&self) {
         let files = &mut self.files.lock();
         self.take_orders(files);
-        empty(files);
+        self.empty(files);
     }
 
-    fn take_orders(&self, files: &mut HashMap<INodeNo, OwnedFd>) {
-        while let Some(order) = self.next_order() {
-            match order {
-                (ABORTED, _) => {
-                    empty(files);
-                    _ = send(&self.socket, &[0], SendFlags::DONTWAIT);
-                }
-                (node, Some(spare)) => drop(files.insert(node, spare)),
-                (node, None) => drop(files.remove(&node)),
+    fn take_orders(&self, files: &mut Files) {
+        while let Some((node, spare)) = self.next_order() {
+            if node == ABORTED {
+                self.empty(files);
+                _ = send(&self.socket, &[0], SendFlags::DONTWAIT);
+            } else if let Some(files) = files {
+                files.remove(&node);
+                // Sweeps, halts and the fence need descriptors too.
+                let has_room =
+                    (files.len() as u64) < getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 2;
+                files.extend(spare.filter(|_| has_room).map(|spare| (node, spare)));
             }
         }
+    }
+
+    fn empty(&self, files: &mut Files) {
+        let Some(files) = files.take() else { return };
+        files.values().for_each(drop_pages_of);
+        let left = Vec::from_iter(will().filter(|run| !files.contains_key(&run.node)));
+        Mappers::of(&left, self.watch, self.proc).into_iter().for_each(Mappers::kill);
     }
 
     fn next_order(&self) -> Option<(INodeNo, Option<OwnedFd>)> {
@@ -116,14 +138,12 @@ impl Spares {
     }
 }
 
-fn empty(files: &mut HashMap<INodeNo, OwnedFd>) {
-    for (_, file) in files.drain() {
-        // SAFETY: the kernel chooses the address, and nothing uses the memory.
-        unsafe {
-            let at = libc::mmap(null_mut(), 1, libc::PROT_NONE, libc::MAP_PRIVATE, file.as_raw_fd(), 0);
-            if at != libc::MAP_FAILED {
-                libc::munmap(at, 1);
-            }
+fn drop_pages_of(file: &OwnedFd) {
+    // SAFETY: the kernel chooses the address, and nothing uses the memory.
+    unsafe {
+        let at = libc::mmap(null_mut(), 1, libc::PROT_NONE, libc::MAP_PRIVATE, file.as_raw_fd(), 0);
+        if at != libc::MAP_FAILED {
+            libc::munmap(at, 1);
         }
     }
 }

@@ -7,7 +7,7 @@
 //! Exclusive leases have no limit on their pages, and each page with stores keeps a thread for as long as the mount is paused.
 //! So if their sweep is late, the programs that map those files are [halted](super::halt) until it ends.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Seek};
 use std::ops::Range;
@@ -23,6 +23,7 @@ use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::SWEEP_TIME_MAX;
 
 use super::halt::Halt;
+use super::mappers::Mappers;
 use super::spares::Spares;
 use super::{Bequest, Watch};
 use crate::kernel::{notifications, page_bytes};
@@ -66,7 +67,8 @@ impl Sweeper {
                 return;
             }
             if !is_shared && began.elapsed() >= LATE_AFTER {
-                halt = halt.or_else(|| self.halt(&runs));
+                halt =
+                    halt.or_else(|| Some(Halt::new(self.watch, Mappers::of(&runs, self.watch, self.proc)?)));
             }
             halt.iter_mut().for_each(Halt::keep_up);
             thread::sleep(if halt.is_some() { SLOW_DROP } else { LOOK_EVERY });
@@ -86,14 +88,9 @@ impl Sweeper {
         }
         left > 0
     }
-
-    fn halt(self, runs: &[Bequest]) -> Option<Halt> {
-        let numbers = HashSet::from_iter(runs.iter().flat_map(|it| [it.node.0, it.inode.0]));
-        Some(Halt::new(self.watch, self.proc?, self.watch.fenced_device(self.proc)?, numbers))
-    }
 }
 
-fn will() -> impl Iterator<Item = Bequest> {
+pub(super) fn will() -> impl Iterator<Item = Bequest> {
     static POSITION: Mutex<()> = Mutex::new(());
     let read = || {
         let (_position, mut file) = (POSITION.lock(), File::from(io::stdin().as_fd().try_clone_to_owned()?));

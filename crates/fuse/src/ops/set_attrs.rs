@@ -56,11 +56,14 @@ impl Mount {
                     // A later write-back of earlier stores would move the time again.
                     self.save_stores(node).await?;
                 }
-                let is_chown =
-                    async || Syscall::of(caller.thread, &self.proc).await.is_some_and(|it| it.is_chown());
                 match self.act(caller, async |client| client.set_attrs(inode, changes).await).await {
                     // A stranger's write drops the bits by itself.
-                    Err(Error::NotPermitted) if is_empty && !is_chown().await => {
+                    Err(Error::NotPermitted) if is_empty => {
+                        match Syscall::of(caller.thread, &self.proc).await {
+                            Some(call) if call.is_chown() => return Err(Error::NotPermitted.into()),
+                            Some(_) => {}
+                            None => self.admit_hidden(inode, caller.thread).await?,
+                        }
                         self.client.stat(inode).await?
                     }
                     changed => changed?,

@@ -5,6 +5,8 @@ use std::fs::{self, File};
 use rustix::fs::{XattrFlags, getxattr, getxattr_query, listxattr, removexattr, setxattr};
 use rustix::io::Errno;
 
+use super::stale_ends::BlindMount;
+use super::unprivileged::blindfolded;
 use super::{AS_NOBODY, errno, may_switch_user, shell};
 use crate::support::Cluster;
 
@@ -110,4 +112,15 @@ fn a_chown_that_names_nobody_drops_the_set_id_bits_but_not_for_a_stranger() {
         );
         assert_eq!(shell(&cluster.path(0, ""), &script), expected, "after {setup}; {user}");
     }
+}
+
+#[test]
+fn a_hidden_chown_that_names_nobody_is_refused_to_a_stranger() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let blind = BlindMount::under(blindfolded("env"), &cluster, "blind");
+    let script = format!("touch it; chmod 6777 it; {AS_NOBODY} chown : it || echo refused; stat -c %a it");
+    assert_eq!(shell(&blind.0, &script), "refused\n6777\n");
 }

@@ -3,15 +3,18 @@
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::thread::sleep;
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
+use sixfold_protocol::timing::OPEN_REF_LEASE;
 
 use super::open;
+use super::stale_ends::BlindMount;
 use crate::lifetime::children;
-use crate::support::{Cluster, Node, eventually};
+use crate::support::{Cluster, Node, eventually, unshare};
 
 /// Stores into every other page. When it is asked, a second thread says how many of the rest it could load without a request.
 const MAPPER: &str = "import ctypes, mmap, os, sys, threading
@@ -34,10 +37,13 @@ struct Mapper {
 
 impl Mapper {
     fn start(cluster: &Cluster) -> Self {
+        Self::under(Command::new("env"), cluster, &cluster.path(0, ""))
+    }
+
+    fn under(mut python: Command, cluster: &Cluster, mount: &Path) -> Self {
         let there = open(cluster, 1);
         there.set_len(16 << 20).unwrap();
-        let mut python = Command::new("python3");
-        python.args(["-c", MAPPER]).arg(cluster.path(0, "file"));
+        python.args(["python3", "-c", MAPPER]).arg(mount.join("file"));
         let mut process = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let mut output = BufReader::new(process.stdout.take().unwrap());
         output.read_line(&mut String::new()).unwrap();
@@ -52,8 +58,7 @@ impl Mapper {
     }
 
     fn state(&self) -> char {
-        let line = fs::read_to_string(format!("/proc/{}/stat", self.process.id())).unwrap();
-        line.rsplit_once(") ").unwrap().1.chars().next().unwrap()
+        state_of(Pid::from_child(&self.process))
     }
 
     fn ask(&mut self) {
@@ -63,11 +68,16 @@ impl Mapper {
 
     /// The question comes once another machine has changed the file, and a second before the mount runs again.
     fn answer_after_a_pause(&mut self, cluster: &Cluster) -> String {
-        cluster.pause(Node::Client(0));
+        self.answer_after_a_pause_of(cluster.pid(Node::Client(0)).unwrap())
+    }
+
+    fn answer_after_a_pause_of(&mut self, mount: Pid) -> String {
+        kill_process(mount, Signal::STOP).unwrap();
+        eventually("the mount stops", || state_of(mount) == 'T');
         let written = self.there.write_all_at(&[2], 0);
         self.ask();
         sleep(Duration::from_secs(1));
-        cluster.signal(Node::Client(0), Signal::CONT);
+        kill_process(mount, Signal::CONT).unwrap();
         written.unwrap();
         self.answer()
     }
@@ -77,6 +87,11 @@ impl Mapper {
         self.output.read_line(&mut line).unwrap();
         line
     }
+}
+
+fn state_of(process: Pid) -> char {
+    let line = fs::read_to_string(format!("/proc/{process}/stat")).unwrap();
+    line.rsplit_once(") ").unwrap().1.chars().next().unwrap()
 }
 
 impl Drop for Mapper {
@@ -108,6 +123,59 @@ fn a_halted_program_goes_on_when_the_fd_keeper_is_killed() {
     kill_process(keeper, Signal::KILL).unwrap();
     eventually("the mapper goes on", || mapper.state() == 'S');
     cluster.signal(Node::Client(0), Signal::CONT);
+}
+
+#[test]
+fn a_halted_program_goes_on_with_its_mount_although_the_fd_keeper_has_been_stopped() {
+    let cluster = Cluster::up("--sets 1");
+    let mapper = Mapper::halted(&cluster);
+    let keeper = children(cluster.pid(Node::Client(0)).unwrap())[0];
+    kill_process(keeper, Signal::STOP).unwrap();
+    eventually("the keeper stops", || state_of(keeper) == 'T');
+    cluster.signal(Node::Client(0), Signal::CONT);
+    eventually("the mapper goes on", || mapper.state() == 'S');
+}
+
+#[test]
+fn a_mount_that_runs_without_its_servers_shows_no_page_and_keeps_thousands_with_stores() {
+    let cluster = Cluster::up("--sets 1");
+    let mut mapper = Mapper::start(&cluster);
+    (0..6).for_each(|server| cluster.pause(Node::Server(server)));
+    sleep(OPEN_REF_LEASE);
+    mapper.ask();
+    sleep(Duration::from_secs(1));
+    (0..6).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+    assert_eq!(mapper.answer(), "0\n", "a page is stale");
+    mapper.process.wait().unwrap();
+    let saved = fs::read(cluster.path(1, "file")).unwrap();
+    assert!(saved.iter().step_by(8192).all(|byte| *byte == b'1'), "a store is lost");
+}
+
+/// Mounts under a `command`, and gives what a mapper answers after a pause. `enter` leads that one to the mount's process.
+fn answer_on_a_mount_under(mut command: Command, enter: impl FnOnce(Pid) -> Command) -> String {
+    let cluster = Cluster::up("--sets 1");
+    let note = cluster.dir.join("number");
+    command.args(["sh", "-c", r#"read own rest </proc/self/stat; echo $own >"$0"; exec "$@""#]).arg(&note);
+    let mount = BlindMount::under(command, &cluster, "apart");
+    let process = Pid::from_raw(fs::read_to_string(note).unwrap().trim().parse().unwrap()).unwrap();
+    Mapper::under(enter(process), &cluster, &mount.0).answer_after_a_pause_of(process)
+}
+
+#[test]
+fn a_paused_mount_shows_no_page_although_its_proc_is_of_another_namespace() {
+    let enter = |mount: Pid| {
+        let mut command = Command::new("nsenter");
+        command.args(["--pid", "--target", &mount.to_string()]);
+        command
+    };
+    assert_eq!(answer_on_a_mount_under(unshare("--pid --fork"), enter), "0\n", "a page is stale");
+}
+
+#[test]
+#[ignore = "known issue: hidden-mapper-keeps-pages"]
+fn a_paused_mount_shows_no_page_to_a_program_that_it_may_not_trace() {
+    let answer = answer_on_a_mount_under(super::unprivileged::blindfolded("env"), |_| Command::new("env"));
+    assert!(["", "0\n"].contains(&&*answer), "a page is stale");
 }
 
 #[test]

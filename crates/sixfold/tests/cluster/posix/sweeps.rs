@@ -1,6 +1,7 @@
 //! A mount that falls silent has lost its pages before another machine's change returns, however many it has been asked for.
 
 use std::fs::File;
+use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
@@ -10,7 +11,9 @@ use std::time::{Duration, Instant};
 use memmap2::{Advice, Mmap, MmapOptions};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::mount::{UnmountFlags, unmount};
-use rustix::process::{PidfdFlags, Signal, kill_process, pidfd_open, test_kill_process};
+use rustix::process::{
+    PidfdFlags, Resource, Rlimit, Signal, kill_process, pidfd_open, prlimit, test_kill_process,
+};
 
 use super::fence::is_cached;
 use super::mappings::map;
@@ -148,6 +151,77 @@ fn no_page_of_an_open_file_outlasts_a_forced_unmount() {
 #[test]
 fn a_forced_unmount_of_a_paused_mount_leaves_no_page() {
     assert_a_forced_unmount_leaves_no_page(|cluster| cluster.pause(Node::Client(0)));
+}
+
+/// Runs a program that maps `file` after some `steps`. Once the `fault` has struck and another machine has changed the file, gives
+/// whether that program could load its page without a request. One that has been killed says nothing.
+fn has_page_after(cluster: &Cluster, steps: &str, fault: impl FnOnce()) -> String {
+    let script = format!(
+        "import ctypes, fcntl, mmap, os, signal
+def load(name):
+    file = os.open(name, os.O_RDONLY)
+    pages = mmap.mmap(file, 0, mmap.MAP_PRIVATE)
+    return pages[0], os.close(file), pages
+{steps}
+pages, state = load('file')[2], ctypes.create_string_buffer(1)
+print(flush=True), input()
+assert ctypes.CDLL(None).mincore(ctypes.byref(ctypes.c_char.from_buffer(pages)), ctypes.c_size_t(1), state) == 0
+print(state.raw[0] & 1 == 1, flush=True)"
+    );
+    let writer = open(cluster, 1);
+    writer.set_len(4096).unwrap();
+    let mut python = Command::new("python3");
+    python.args(["-Ic", &script]).current_dir(cluster.path(0, ""));
+    let mut mapper = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(mapper.stdout.take().unwrap()).lines().map(Result::unwrap);
+    lines.next().unwrap();
+    fault();
+    let written = writer.write_all_at(&[1], 0);
+    _ = mapper.stdin.take().unwrap().write_all(b"\n");
+    let answer = lines.next().unwrap_or_default();
+    _ = cluster.pid(Node::Client(0)).map(|mount| kill_process(mount, Signal::CONT));
+    mapper.wait().unwrap();
+    written.map(|()| answer).unwrap()
+}
+
+/// The program ignores the signal that asks it to give up its lease.
+fn has_leased_page_after_a_forced_unmount() -> String {
+    let cluster = Cluster::up("--sets 1");
+    let steps = "signal.signal(signal.SIGIO, signal.SIG_IGN)
+own = os.open('file', os.O_RDONLY)
+if open('/proc/sys/fs/leases-enable').read() != '0\\n': fcntl.fcntl(own, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+os.open = lambda *_: os.dup(own)";
+    has_page_after(&cluster, steps, || _ = unmount(cluster.path(0, ""), UnmountFlags::FORCE))
+}
+
+#[test]
+fn a_forced_unmount_leaves_no_page_of_a_file_under_a_write_lease() {
+    assert_ne!(has_leased_page_after_a_forced_unmount(), "True", "a page is stale");
+}
+
+#[test]
+#[ignore = "known issue: abort-kills-a-mapper"]
+fn a_program_with_a_write_lease_outlives_a_forced_unmount() {
+    assert_ne!(has_leased_page_after_a_forced_unmount(), "", "it has been killed");
+}
+
+fn has_page_beyond_the_keepers_limit_after(fault: impl FnOnce(&Cluster)) -> String {
+    let cluster = Cluster::up("--sets 1");
+    let keeper = children(cluster.pid(Node::Client(0)).unwrap())[0];
+    prlimit(Some(keeper), Resource::Nofile, Rlimit { current: Some(256), maximum: Some(256) }).unwrap();
+    (0..256).for_each(|name| std::fs::write(cluster.path(0, &name.to_string()), "x").unwrap());
+    has_page_after(&cluster, "others = [load(str(name)) for name in range(256)]", || fault(&cluster))
+}
+
+#[test]
+fn a_paused_mount_keeps_no_page_of_more_files_than_its_keeper_may_open() {
+    assert_eq!(has_page_beyond_the_keepers_limit_after(|it| it.pause(Node::Client(0))), "False");
+}
+
+#[test]
+fn a_forced_unmount_leaves_no_page_of_more_files_than_the_keeper_may_open() {
+    let force = |cluster: &Cluster| _ = unmount(cluster.path(0, ""), UnmountFlags::FORCE);
+    assert_ne!(has_page_beyond_the_keepers_limit_after(force), "True", "a page is stale");
 }
 
 /// What the files of a mount's keeper lead to.

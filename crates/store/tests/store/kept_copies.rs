@@ -97,13 +97,13 @@ fn the_room_of_dead_blocks_comes_back_although_their_list_had_none() {
     let (folder, mut now) = (tempdir().unwrap(), Instant(0));
     let (mut store, live) = (with_file(folder.path()), folder.path().join("sixfold-store"));
     assert_eq!(keep_copy(&mut store, 1, &mut now), KeptCopy::Made(FIRST.into()));
-    let list = live.join("postponed/extents-00000000");
-    fs::create_dir_all(list.with_file_name("")).unwrap();
+    let (list, aside) = (live.join("postponed/extents-00000000"), folder.path().join("aside"));
+    fs::rename(&list, &aside).unwrap();
     std::os::unix::fs::symlink("/dev/full", &list).unwrap();
     sync(&mut store, FILE, WalRecord::Learn(write(2, 0..2000)));
     rest(&mut store, &mut now);
 
-    fs::remove_file(list).unwrap();
+    fs::rename(aside, list).unwrap();
     fs::remove_dir_all(folder.path().join(FIRST)).unwrap();
     rest(&mut store, &mut now);
     assert!(extent_store_bytes(&live) < 4_200_000, "dead blocks keep their room");

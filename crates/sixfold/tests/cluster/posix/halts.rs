@@ -172,10 +172,30 @@ fn a_paused_mount_shows_no_page_although_its_proc_is_of_another_namespace() {
 }
 
 #[test]
-#[ignore = "known issue: hidden-mapper-keeps-pages"]
 fn a_paused_mount_shows_no_page_to_a_program_that_it_may_not_trace() {
     let answer = answer_on_a_mount_under(super::unprivileged::blindfolded("env"), |_| Command::new("env"));
     assert!(["", "0\n"].contains(&&*answer), "a page is stale");
+}
+
+/// The program is handed the file from inside, and maps it. It then starts the usual mapper there, and answers in its place.
+#[test]
+#[ignore = "known issue: hidden-mapper-keeps-pages"]
+fn a_paused_mount_shows_no_page_to_a_program_outside_its_namespace() {
+    const OUTSIDER: &str = "import ctypes, mmap, os, socket, subprocess, sys
+enter, (ours, theirs) = ['nsenter', '--pid', '--target', sys.argv[1]], socket.socketpair()
+send = 'import os, socket, sys; socket.send_fds(socket.socket(fileno=0), [bytes(1)], [os.open(sys.argv[1], os.O_RDWR)])'
+subprocess.run(enter + ['python3', '-c', send, sys.argv[-1]], stdin=theirs, check=True)
+pages, states = mmap.mmap(socket.recv_fds(ours, 1, 1)[1][0], 16 << 20), ctypes.create_string_buffer(4096)
+insider = subprocess.Popen(enter + sys.argv[2:], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+insider.stdout.readline(), print(flush=True), input()
+assert ctypes.CDLL(None).mincore(ctypes.byref(ctypes.c_char.from_buffer(pages)), ctypes.c_size_t(len(pages)), states) == 0
+print(sum(state & 1 for state in states.raw[1::2]), flush=True), insider.communicate(b'\\n')";
+    let stay_outside = |mount: Pid| {
+        let mut command = Command::new("python3");
+        command.args(["-c", OUTSIDER, &mount.to_string()]);
+        command
+    };
+    assert_eq!(answer_on_a_mount_under(unshare("--pid --fork"), stay_outside), "0\n", "a page is stale");
 }
 
 #[test]

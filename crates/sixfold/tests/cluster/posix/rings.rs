@@ -3,20 +3,27 @@
 use std::fs::{self, File};
 use std::io::{IoSlice, Seek, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
 
 use libc::{O_APPEND, O_DIRECT, O_NONBLOCK, RWF_APPEND, RWF_NOAPPEND};
-use rustix::fs::copy_file_range;
-use rustix::io::{Errno, ReadWriteFlags, pwritev2};
+use rustix::fs::{OFlags, copy_file_range, fcntl_setfl};
+use rustix::io::{Errno, ReadWriteFlags, pwritev, pwritev2};
+use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
+use sixfold_protocol::STRIPE;
 
 use super::fence::{after_a_missed_append, four_bytes, lock};
 use super::hidden_callers::hide_own_calls;
+use super::mappings::map;
 use super::notices::lose_touch;
 use super::stale_ends::BlindMount;
 use super::unprivileged::blindfolded;
-use super::{may_switch_user, open, open_named, shell};
-use crate::asynchronous_io::Interface::{LinkedRing, Native, Ring};
-use crate::asynchronous_io::{has_rings, read_registered, truncate_through_ring};
-use crate::support::{Cluster, Node};
+use super::{may_switch_user, open, open_named, shell, together};
+use crate::asynchronous_io::Interface::{self, LinkedRing, Native, Ring};
+use crate::asynchronous_io::{has_rings, read_registered, ring_list, submit_list, truncate_through_ring};
+use crate::support::{Cluster, Node, Ran};
 
 const REFUSED: rustix::io::Result<usize> = Err(Errno::OPNOTSUPP);
 const AT_POSITION: u64 = u64::MAX;
@@ -58,7 +65,9 @@ fn every_kind_of_ring_call_is_refused_and_changes_nothing() {
             refuses("an append", &|file| ring.write(file, b"N", 0, RWF_APPEND));
             refuses("a write at the end", &|file| ring.write(file, b"N", 4, RWF_NOAPPEND));
         }
-        refuses("a registered file's read", &|file| read_registered(file, &mut [0; 9]));
+        for later in [OFlags::from_bits_retain(flags as u32), OFlags::empty()] {
+            refuses("a registered file's read", &|file| read_registered(file, later, &mut [0; 9]));
+        }
     }
     assert_eq!(changed_at(), written_at);
     assert!(cluster.log(Node::Client(0)).contains("the mount option `io-uring`"));
@@ -81,6 +90,22 @@ fn a_ring_is_refused_through_a_descriptor_that_has_served_plain_calls() {
             [REFUSED; 2]
         );
     }
+}
+
+#[test]
+#[ignore = "known issue: ring-read-goes-unnoticed"]
+fn a_rings_read_moves_the_position_if_its_file_was_nonblocking_only_while_it_was_registered() {
+    let (cluster, mut buffer) = (four_bytes(), vec![0; 1 << 19]);
+    let mut log = open_with(&cluster, O_APPEND);
+    thread::scope(|scope| {
+        let appender = scope.spawn(move || (0..5000).for_each(|_| log.write_all(b"+").unwrap()));
+        while !appender.is_finished() {
+            let mut file = File::open(cluster.path(0, "file")).unwrap();
+            fcntl_setfl(&file, OFlags::NONBLOCK).unwrap();
+            let count = read_registered(&file, OFlags::empty(), &mut buffer).unwrap_or(0);
+            assert_eq!(file.stream_position().unwrap(), count as u64, "the position is wrong");
+        }
+    });
 }
 
 /// `/proc` still shows the system call that the thread has just finished.
@@ -109,6 +134,70 @@ fn a_write_whose_flags_or_further_bytes_are_hidden_is_refused_and_changes_nothin
     assert_eq!(write(&[IoSlice::new(&large)], ReadWriteFlags::empty()), REFUSED);
     assert_eq!(Native.write(&file, &large, 1, 0), REFUSED);
     assert_eq!(fs::read_to_string(blind.0.join("file")).unwrap(), "old.");
+}
+
+/// Gives each hidden caller's way to write, and the mount that it goes through.
+fn with_hidden_writers(cluster: &Cluster, check: impl Fn(Interface, &Path)) {
+    if may_switch_user() {
+        check(Native, &BlindMount::under(blindfolded("env"), cluster, "blind").0);
+    }
+    if has_rings() {
+        check(Ring, &cluster.path(0, ""));
+    }
+}
+
+/// The first request of such a call has 2 KiB, and lies well inside the file.
+#[test]
+fn a_hidden_list_of_tiny_buffers_does_not_pass_for_a_small_overwrite() {
+    let (cluster, old) = (Cluster::up("--sets 1"), vec![1; 4 * STRIPE]);
+    fs::write(cluster.path(1, "file"), &old).unwrap();
+    with_hidden_writers(&cluster, |interface, mount| {
+        let file = File::options().write(true).open(mount.join("file")).unwrap();
+        let list = [IoSlice::new(&[2; 8]); STRIPE / 8];
+        if interface == Ring {
+            assert_eq!(ring_list(&file, &list, 0), REFUSED);
+        } else {
+            assert_eq!([submit_list(&file, &list, 0), pwritev(&file, &list, 0)], [REFUSED; 2]);
+        }
+        assert!(fs::read(cluster.path(1, "file")).unwrap() == old, "{interface:?}");
+    });
+}
+
+/// A notice or a `stat` can raise the kernel's size between the moment at which an append reads that size and its request.
+#[test]
+fn nor_does_a_hidden_append_that_races_with_appends_or_truncations() {
+    const ROUNDS: usize = 150;
+    let cluster = Cluster::up("--sets 1");
+    with_hidden_writers(&cluster, |interface, mount| {
+        for (flags, cuts) in [(0, false), (0, true), (O_NONBLOCK, false), (O_DIRECT, true)] {
+            let name = format!("{interface:?} {flags} {cuts}");
+            let other = File::options().create(true).append(true).open(cluster.path(1, &name)).unwrap();
+            let open = || File::options().write(true).custom_flags(flags).open(mount.join(&name)).unwrap();
+            let (watched, is_over) = (open(), AtomicBool::new(false));
+            let extend = |round| {
+                if cuts && round % 3 == 0 {
+                    other.set_len(0).unwrap();
+                }
+                (&other).write_all(b"new.").unwrap();
+            };
+            together(3, |role| {
+                if role == 0 {
+                    (0..ROUNDS).for_each(extend);
+                    is_over.store(true, Ordering::Relaxed);
+                }
+                while !is_over.load(Ordering::Relaxed) {
+                    if role == 1 {
+                        watched.metadata().unwrap();
+                    } else {
+                        assert_eq!(interface.write(open(), b"own.", 0, RWF_APPEND), REFUSED, "{name}");
+                        interface.append_from_nowhere(&watched).unwrap_err();
+                    }
+                }
+            });
+            let expected = "new.".repeat(if cuts { 3 } else { ROUNDS });
+            assert_eq!(fs::read_to_string(cluster.path(1, &name)).unwrap(), expected, "{name}");
+        }
+    });
 }
 
 #[test]
@@ -149,6 +238,41 @@ fn a_loop_device_and_a_core_dump_are_not_refused() {
         shell(&cluster.path(0, ""), &format!("mkdir dumps; cd dumps; {crash}"));
         shell(&cluster.path(1, ""), "test $(cat dumps/* | wc -c) -gt 1000000; rm -r dumps");
     }
+}
+
+/// An EROFS image whose one file `f` has these bytes. Its three blocks hold the superblock and the inodes, the root, and the file.
+fn erofs_image(bytes: &[u8]) -> Vec<u8> {
+    let mut image = vec![0; 3 << 12];
+    let mut put = |at: usize, words: &[u32]| {
+        image.splice(at..at + 4 * words.len(), words.iter().flat_map(|word| word.to_le_bytes()));
+    };
+    put(1024, &[0xE0F5_E1E2, 0, 0, 36 << 16 | 12, 2, 0, 0, 0, 0, 3]);
+    put(36 * 32, &[0, 2 << 16 | 0o40755, 13, 0, 1]);
+    put(37 * 32, &[0, 1 << 16 | 0o100644, bytes.len() as u32, 0, 2]);
+    put(1 << 12, &[37, 0, 1 << 16 | 12, b'f'.into()]);
+    image[2 << 12..][..bytes.len()].copy_from_slice(bytes);
+    image
+}
+
+/// The thread is in no system call, and a writable mapping makes the mount look at every read.
+#[test]
+fn a_fault_in_an_image_that_needs_no_loop_device_is_not_refused() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = four_bytes();
+    let (image, inside) = (cluster.path(0, "image"), cluster.dir.join("inside"));
+    fs::write(&image, erofs_image(b"seen")).and_then(|()| fs::create_dir(&inside)).unwrap();
+    match mount(&image, &inside, "erofs", MountFlags::RDONLY, None) {
+        Err(Errno::NODEV | Errno::NOTBLK) => return eprintln!("this kernel mounts no such image"),
+        mounted => mounted.unwrap(),
+    }
+    let file = File::open(inside.join("f"));
+    unmount(&inside, UnmountFlags::DETACH).unwrap();
+    let mut stores = map(&open(&cluster, 0));
+    stores[0] = b'N';
+    let load = "import mmap; assert mmap.mmap(0, 0, prot=mmap.PROT_READ)[:] == b'seen'";
+    Ran::new(Command::new("python3").args(["-c", load]).stdin(file.unwrap())).succeeded();
 }
 
 #[test]

@@ -46,6 +46,6 @@ No address is written twice, so hard links to the segments are a copy, provided 
 - Deleting data from before the salvage frees no room until the copy is removed. `status` says so, and an alert after a day.
 - A set takes no write while it is copied, nor while a compaction that is under way ends. We guess some minutes for a 50 TB disk, and have not measured it.
 - Taking back needs a stop of the set and a command on six machines.
-- Blocks that die while the disk is too full for their list keep their room.
+- Blocks that die while the disk is too full for their list keep their room: `unlisted-blocks-keep-their-room`.
 - The asides of a salvage by 0.2.0 are no longer put back. They count as quarantine.
 - A rebuild beside a `sixfold-damaged.N` on a disk that is over half full waits for an operator.

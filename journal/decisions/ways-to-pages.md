@@ -54,8 +54,41 @@ The keeper finds the mappers in `/proc`. A thread that waits for the mount can k
 
 **Cost.** A halted program's `epoll_wait` can return `EINTR`, as after any stop. A program that pauses its own mount can no longer resume it, which one of our tests did. One that has a tracer is killed.
 
+## Files without a spare
+
+A write lease from `F_SETLEASE` makes the spare's open fail, and the file then kept its page after `umount -f`. A keeper at its limit on descriptors did worse.
+The kernel dropped further spares without a word, and the keeper could no longer open its will, so a merely paused mount kept its pages too. Each showed in a test, the latter two with a limit of 256.
+
+| Option | |
+|---|---|
+| Fail a page-in that has no spare | Not built. `sendfile` and loads under a lease would fail with no fault anywhere |
+| Wait for the lease to break | Not built. Its holder is the thread that waits, so that takes 45 s, with a page locked |
+| Take the program's own descriptor | Not built. It would make the mount point busy, and a mapping may have none |
+| **Kill those files' mappers after an abort** | Chosen. It needs no reason for the lack, and costs nothing until then |
+
+Spares now take at most half of the keeper's descriptors. The price is `abort-kills-a-mapper`. After a mount's death it also strikes programs whose pages had been dropped in time, since the will does not say.
+
+## A second look
+
+Somebody who had not written this tried it as a user, on a machine with a load of 300. Each trial ran once.
+
+| Trial | Result |
+|---|---|
+| A keeper that is stopped during a halt | The program stayed halted after its mount was back, for all of the 60 s that we waited. The mount now sends its keeper `SIGCONT` twice a second |
+| A mount whose `/proc` is of another PID namespace | Nobody was halted, and 1,610 old pages stayed. Such a keeper now makes a `/proc` of its own, attached nowhere |
+| A mapper that Landlock keeps the mount from tracing | We expected old pages, and saw none. We guess that this kernel shows `maps` to `CAP_SYS_ADMIN` in any case, and that an older one does not |
+| Mappers that fork, run programs, start threads and exit all the time | Held. None ran during the halt, and each parent got its children's statuses |
+| A chain of processes, each of which forks and exits after 2 or 20 ms | Held. But the keeper looks only every 50 ms, so a quicker chain may escape |
+| A running mount whose packets are dropped, with stores in 2,048 pages | Held. No page was left when another machine's write returned after 6.9 s, and `msync` then gave `EIO` |
+| The same with all servers paused | Held, and every store was saved. This is now a test |
+| `umount`, `-l` and `-f`, with no mapping, a past one and a live one | Held. Both processes ended within 0.1 s of the last user. After `-f` with a live mapping that took 3 s |
+| 3,000 mapped files | Held. The keeper went from 9 descriptors to 3,009 and back |
+| Deleting 64 MiB that had been mapped | Held, with the room back in 7 s. The supplier keeps its last file open while any other has pages, which the servers do not hear of |
+| Running a program just after writing it, 300 times, half of them through a mapping | No `ETXTBSY` |
+
 ## What is left
 
-- If the keeper is killed while its mount is paused, the halted programs go on with their old pages. So do those of a mount whose `/proc` is of another PID namespace, or hides them.
-- A file with a write lease from `F_SETLEASE` gets no spare until that lease is given up.
+- If the keeper is killed or stopped while its mount is paused, programs go on with their old pages. The manual has that among the limits.
+- `hidden-mapper-keeps-pages`. A program outside the mount's PID namespace is refused every page-in, but can load the pages that one inside has brought. The keeper can neither see it nor name it to the kernel.
+  To abort the connection at every late sweep would drop those pages, but would lose the stores of ordinary programs, for a pause of 6 s.
 - `killed-keeper-hang` and `old-path-is-interrupted` have other causes, and stay.

@@ -357,6 +357,23 @@ fn a_set_that_cannot_ask_the_other_serves_reads_and_takes_no_change() {
     });
 }
 
+#[test]
+fn what_a_wrongly_admitted_set_writes_does_not_make_up_for_what_it_has_lost() {
+    on_cases(4, |seed| {
+        let mut scene = Move::made(seed);
+        scene.farm.cut_power(0);
+        scene.farm.start_on(1, &scene.backup);
+        scene.farm.admit(1);
+        let (mount, file) = (scene.farm.mount(), scene.file);
+        for _ in 0..[1, 200][seed as usize / 2] {
+            scene.farm.attempt(mount, async move |client| client.append(file, LINE).await)?;
+        }
+        scene.farm.cut_power(1);
+        (0..2).for_each(|set| scene.farm.start_set(set));
+        scene.check_file_outlasts_its_old_name()
+    });
+}
+
 /// The machines go back whole, so their notes agree with their stores, as after a power cut. The operator takes it for one.
 #[test]
 fn a_set_that_is_wrongly_admitted_removes_names_and_deletes_no_moved_file() {

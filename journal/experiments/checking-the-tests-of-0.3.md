@@ -13,6 +13,7 @@ One passing test became a known issue. No seed changed, and no limit on a call's
 | A hidden list of tiny buffers inside a file, whose first request looks like a small overwrite | Its replacement wrote past the end of a file of four bytes | `a_hidden_list_of_tiny_buffers_does_not_pass_for_a_small_overwrite` |
 | Hangs among refused calls | Every mix with a ring or a hidden thread moved to mounts with the option | `so_it_does_on_mounts_that_refuse_hidden_calls` |
 | `heal --give-up` asks first. A salvage of a sound set refuses to keep both sides | Both assertions went with the salvage's quarantine, but both guards stayed | In `faults::asides` |
+| A restored set's own writes do not hide its restore | The write became a refusal, and only its comment stayed | `what_a_wrongly_admitted_set_writes_does_not_make_up_for_what_it_has_lost` |
 | A real kept copy still restores every file after `--give-up` | The real test only looked for the folders' names | In `faults::folders`, where a salvage that is run twice must now restore every file too, and not only one |
 | A full disk keeps `sixfold-damaged.N` | The known issue had no test, and its fix got none | `a_full_disk_keeps_a_store_that_was_set_aside_as_damaged` |
 
@@ -41,9 +42,6 @@ These follow from a decision, so a test cannot be made as strict again.
 | The real histories, and the tests of tears and racing appends | Anything about hidden calls on a mount with `io-uring` | The option promises less |
 | `a_hidden_rename_is_not_refused_for_its_own_source`, `a_working_directory_follows_a_move_although_...` | They accept `EINTR` and one `ESTALE` | `racing-names-refused` |
 | Two tests of a successor mount in `posix::lost_locks` | That it frees itself by killing the holder | `dead-mounts-lock-stops-its-machine` |
-
-One more can be mended. `a_set_that_cannot_ask_the_other_serves_reads_and_takes_no_change` used to write to the restored set and then cut its power, to show that new writes hide no restore.
-That write is now refused, so the case needs `heal --admit` first.
 
 ## The known issues whose files went
 

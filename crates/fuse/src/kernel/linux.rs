@@ -22,7 +22,9 @@ use crate::mount_point::{Device, MountPoint, is_connected};
 
 /// For each kind of [`Wait`]. Sweeps limit their own drops.
 const NOTIFIERS_MAX: [usize; 3] = [512, usize::MAX, 512];
-const PROC_READERS_MAX: usize = 16;
+/// For each [`Lane`]. Every write whose buffer is slow to fault in keeps a reader of memory.
+const PROC_READERS: [(&str, usize); 4] =
+    [("call-reader", 16), ("proc-reader", 16), ("memory-reader", 512), ("searcher", 16)];
 
 /// What a notification may wait for. Each can be behind a call that waits for its servers, and must not use up the others' threads.
 #[derive(Clone, Copy)]
@@ -60,7 +62,7 @@ impl Linux {
         let door = Arc::new(Door::new(mount_point, top, channel.as_raw_fd()));
         let notifiers =
             |most| Waiters::new("notifier", most, &[door.channel, orders.descriptor()], connection.clone());
-        let readers = |name| Waiters::new(name, PROC_READERS_MAX, &[], connection.clone());
+        let readers = |(name, most)| Waiters::new(name, most, &[], connection.clone());
         Self {
             path: mount_point.path.clone(),
             device: mount_point.device,
@@ -71,7 +73,7 @@ impl Linux {
             supplier: Supplier::new(door.clone(), orders.clone(), connection.clone()),
             door,
             orders,
-            proc_readers: ["call-reader", "proc-reader", "memory-reader", "searcher"].map(readers),
+            proc_readers: PROC_READERS.map(readers),
         }
     }
 

@@ -10,6 +10,11 @@ In the runs with load, three or four writers made, overwrote, renamed and delete
 
 None lost data or gave a wrong answer.
 
+After the fixes, two of the seeds from 2500 to 3499 fail, and neither is traced to its end.
+
+- In 3239 a hostile writer tells two servers of a commit, 3.4 s after the set's first start, and the set stops. We guess that no pass had given the peers an alibi yet.
+- In 3229 an append takes 1.05 s in a run that takes three servers down, where 1 s is allowed. It does so at 8a19d08a too.
+
 ## What held
 
 | Trial | Outcome |

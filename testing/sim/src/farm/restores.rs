@@ -351,7 +351,48 @@ fn a_set_that_cannot_ask_the_other_serves_reads_and_takes_no_change() {
         });
         assert_eq!(outcomes, [(); 6].map(|()| Err(LogError::Unadmitted(SetId(1)).into())));
         assert_eq!(scene.farm.world.server(SET_SIZE).health().awaited_set, Some(SetId(0)));
-        // What the set has written since must not make up for what it has lost.
+        scene.farm.cut_power(1);
+        (0..2).for_each(|set| scene.farm.start_set(set));
+        scene.check_file_outlasts_its_old_name()
+    });
+}
+
+/// Set 1 restarts while set 2 is down. In the odd cases it has far more room than set 0.
+#[test]
+fn a_sound_set_makes_its_files_and_directories_without_a_set_that_is_unsure() {
+    on_cases(4, |seed| {
+        let mut farm = Farm::of_sets(seed, 3);
+        let dir = farm.make_dirs()[0];
+        if seed % 2 == 1 {
+            servers_of(0).for_each(|server| farm.world.drive(server).leave_only(64 << 20));
+        }
+        (1..3).for_each(|set| farm.cut_power(set));
+        farm.start_set(1);
+        farm.pass(10 * SECOND);
+        let mount = farm.mount();
+        for count in 0..60 {
+            let (began, kind) = (farm.world.now(), [Kind::File, Kind::Directory][count % 2]);
+            farm.attempt(mount, async move |client| create(&client, dir, format!("{count}"), kind).await)?;
+            // A mount learns of a set by trying it once.
+            if count >= 30 && farm.world.now() - began > 200 * MILLISECOND {
+                return Err(format!("a create takes {:?}", farm.world.now() - began));
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn what_a_wrongly_admitted_set_writes_does_not_make_up_for_what_it_has_lost() {
+    on_cases(4, |seed| {
+        let mut scene = Move::made(seed);
+        scene.farm.cut_power(0);
+        scene.farm.start_on(1, &scene.backup);
+        scene.farm.admit(1);
+        let (mount, file) = (scene.farm.mount(), scene.file);
+        for _ in 0..[1, 200][seed as usize / 2] {
+            scene.farm.attempt(mount, async move |client| client.append(file, LINE).await)?;
+        }
         scene.farm.cut_power(1);
         (0..2).for_each(|set| scene.farm.start_set(set));
         scene.check_file_outlasts_its_old_name()

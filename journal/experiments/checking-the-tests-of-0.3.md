@@ -59,3 +59,35 @@ The other four are ignored, as they were before. So the four passes leave nothin
 
 Two tests moved to tmpfs with the same limits. One is about flipped bits, which need no disk. The other can no longer mistake a slow sync for a stall, but the stall that it is about needs no disk either.
 The set-up of three tests in `lifetime` waits longer, and demands more: the thread that is stuck must wait for a page. What they assert afterwards is the same.
+
+## The last changes
+
+Another reader, who had written none of them, checked the changes that came after that. This was by reading alone.
+
+### The thief's false dispute
+
+In the runs with a stolen server credential, the attacker's greetings no longer carry an open dispute. That alone makes seeds 612 and 1196 pass. **They are not fixed,** and the system is the same.
+
+- **The old expectation was wrong.** Those runs demand service with no operator. But [a dispute](../decisions/stopping-in-doubt.md#a-dispute) must stop its set on one holder's word, and outlast that holder.
+  Peers cannot tell a thief from a holder whose disk has since been lost. The decision named only a lying writer as its cost, but a server's credential may do all that a writer's may.
+- **For that lie alone, the replacement is as strict about data.** `slander` still tells it under load, and about half of its 60 runs then cut the power. After a salvage it demands progress, healing and every acknowledged write.
+  The lost service has a test that is expected to fail.
+- **It is narrower.** No run now has a false dispute beside the attacker's other forgeries, or beside drawn faults. And `slander` ends it by a salvage, so we found no test of `--give-up` for a dispute that has no holder, which is what the manual advises.
+  It would be better to keep the lie, and have the run's operator give the dispute up. That is still to do.
+- **The manual** said that a server's credential can stop its set. Its page on security did not say that a client's can, as in seed 3239, or that the stop outlasts a revocation.
+  Nor did it say that a thief can end a true dispute, since `merge_disputes` believes a greeting's count of ended ones. The set then stops again only if the holder is there. It says all three now.
+
+### The others
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_truncation_does_not_wait_for_all_of_a_long_write_elsewhere` | Expected to fail, with the same body | Right, as a listed step back: a wait replaces a wrong position. Its checks of the size and the write's count come after the failing line, and no longer run. Two new tests check the servers' size and the position, but not that count |
+| `a_traced_program_outlives_a_pause_of_its_mount` | `is_race` | Sound. The mark only lets a lucky pass count as a miss. `a_program_that_cannot_be_halted_sees_no_old_page_either` runs the same case, and must always pass. But a fix would now go unnoticed |
+| `a_paused_mount_shows_no_page_to_a_program_that_it_may_not_trace` | No longer ignored. A new test, with `is_race`, shows its issue | Stricter |
+| `an_exit_saves_stores_before_it_frees_a_lock_although_its_memory_lives_on` | Takes the lock before it counts | The old test asked for more than its name and the guarantees do. A lock that is freed early still fails it, though now only if the count comes before the save. The failure's output was not kept, so the diagnosis is from reading |
+| `an_unlock_that_cannot_save_stores_says_so_and_spares_a_read_into_their_page` | Takes its lease before the first page | The same assertions. The old order is now refused, which the changelog lists as a break |
+| The mappers of `posix::halts` | Started through `env`, and paused by process number | The same load, times and assertions |
+| `every_kind_of_ring_call_is_refused_and_changes_nothing` | One more case | Stricter |
+| `packages.sh`, the scenarios' prelude, `a_long_read_ahead_gives_way_to_another_machines_writes` | They know `fuseblk` | As strict |
+| `an_append_gets_its_position_after_an_extension_that_its_mount_has_missed` | Its issue's name | No change |
+| The simulator's regressions | Six more seeds, and none removed | Stricter |

@@ -72,7 +72,7 @@ In the runs with a stolen server credential, the attacker's greetings no longer 
   Peers cannot tell a thief from a holder whose disk has since been lost. The decision named only a lying writer as its cost, but a server's credential may do all that a writer's may.
 - **For that lie alone, the replacement is as strict about data.** `slander` still tells it under load, and about half of its 60 runs then cut the power. After a salvage it demands progress, healing and every acknowledged write.
   The lost service has a test that is expected to fail.
-- **It is narrower.** No run now has a false dispute beside the attacker's other forgeries, or beside drawn faults. And `slander` ends it by a salvage, so we found no test of `--give-up` for a dispute that has no holder, which is what the manual advises.
+- **It is narrower.** No run now has a false dispute beside the attacker's other forgeries, or beside drawn faults. `slander` ends it by a salvage. Giving up a dispute that has no holder is left to `a_dispute_outlasts_every_disk_until_an_operator_ends_it`.
   It would be better to keep the lie, and have the run's operator give the dispute up. That is still to do.
 - **The manual** said that a server's credential can stop its set. Its page on security did not say that a client's can, as in seed 3239, or that the stop outlasts a revocation.
   Nor did it say that a thief can end a true dispute, since `merge_disputes` believes a greeting's count of ended ones. The set then stops again only if the holder is there. It says all three now.

@@ -7,7 +7,7 @@ Status: current.
 CI had grown from 11 minutes to 41, and finished work was lost for want of time to run it. Its parts ran in turn. The longest, 830 tests on real clocks,
 ran ten at a time and mostly slept, so three quarters of 32 cores were idle.
 
-## The design
+## The first design
 
 All builds and the lints start at once, each in its own folder, since Cargo locks one. When the tests are built, every pass starts:
 
@@ -60,7 +60,18 @@ That is 12.2 minutes of 32 cores, so the processors are now the limit. A run lea
 Those five profiles are otherwise flat, with no function above 8%. But late in `forty_replacers`, which computes for over 1,200 s, 82% goes to checkpoints. With the simulator's tiny options
 a checkpoint may remove three rows, and it still rewrites every deleted inode that it carries over. That is quadratic. A real server's share is 100,000 rows, so we left the store alone.
 
-## The cost
+## Real clocks get the cores to themselves after all
 
-A mount does not poll while the machine has more runnable threads than cores, which is now nearly always. Only `check-shipped`, once the simulations are over, and small machines still test that path.
+Five runs of the first design all failed. Beside tests that were truly red, four failures came from starved cores, each in another test:
+
+| Test | What the load did |
+|---|---|
+| `no_flipped_bit_gives_a_wrong_or_missing_row`, twice | Each of its thousands of threads waited for a core |
+| `removals_that_race_with_other_removals_are_not_refused` | Probably a search of `/proc` ran out of time. That path no longer searches |
+| `thousands_of_locks_are_free_once_their_files_are_closed` | The mount's log says that it did not run for 1.45 s, so the other machine stopped waiting for its unlocks |
+| `no_mount_answers_from_a_read_lease_after_a_change_has_returned` | A `mkdir` got `EINTR` beside another machine's exchange of two directories. By reading, that is the open bug `old-path-is-interrupted`: a search of `/proc` that takes over 0.5 s. We did not confirm it, and the bug is not fixed |
+
+The last came with no other work on the machine, in the minute when the builds, the simulations and the heaviest tests all ran, with 300 runnable threads. A low priority does not make such work harmless.
+So the simulations, the builds and the tests of single parts now end before the first cluster starts. That leaves cores idle for some minutes, but no test's limit changed, and the mount's polling, which busy cores switch off, is tested again.
+
 Priorities count only within one session, so another session's work on the machine slows the tests as an equal.

@@ -35,4 +35,4 @@ The tests behind [the staggered start](../healing/recovery-at-a-staggered-start.
 ## The flipped bits timed out again
 
 In memory, `no_flipped_bit_gives_a_wrong_or_missing_row` passed its 300 s once more, so syncs had not been the whole cause. Its stack showed it joining the index's deleter thread, which was ready and had no core.
-It opens the index thousands of times, and each new thread waited behind servers that run at nice -20. Its pass, which computes for only 200 s in all, now runs at their priority.
+It opens the index thousands of times, and each new thread waited behind servers that run at nice -20. At their priority its pass took 135 s. It now ends before any cluster starts.

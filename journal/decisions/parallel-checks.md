@@ -62,7 +62,7 @@ a checkpoint may remove three rows, and it still rewrites every deleted inode th
 
 ## Real clocks get the cores to themselves after all
 
-Five runs of the first design all failed. Beside tests that were truly red, four failures came from starved cores, each in another test:
+Five runs of the first design all failed. Beside tests that were truly red, these four failed on starved cores:
 
 | Test | What the load did |
 |---|---|

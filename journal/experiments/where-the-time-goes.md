@@ -83,3 +83,22 @@ So the order of work is: fewer entries and messages for each change, first for n
 We changed these together, and did not time each by itself.
 
 `--round-trip` routes TCP through a tun device in a network namespace. `netem` would have been shorter, but this kernel lacks it. A proxy would have needed the servers' addresses changed, and so would not have served other builds or the floors.
+
+## On one machine
+
+These ran in turn on 32 quiet cores, with 50685dc1's generator for both builds. `peak` had 40 mounts 2 ms apart, for 15 s, with a library of 8,192 files. The others ran for 4 s on loopback. Each cell has the three runs in order.
+
+| | b0e84e99 | 50685dc1, with the fixes for lost data |
+|---|---|---|
+| `peak`: hot write p99, ms | 860, 671, 717 | 793, 734, 692 |
+| Its p50 | 31, 18, 22 | 25, 20, 18 |
+| The floor's p99 | 14.5, 13.8, 14.4 | 14.0, 14.3, 13.8 |
+| Cores stolen meanwhile | 1.7, 0.2, 0.6 | 0.6, 0.5, 0.1 |
+| `lone`: write p50, ms | 1.23, 1.20, 1.15 | 1.07, 0.99, 1.08 |
+| `manifest`, a second | 10,239, 10,475, 9,203 | 10,667, 10,803, 10,678 |
+| `log` | 5,085, 5,237, 5,106 | 5,034, 5,417, 5,116 |
+| `rename` | 2,402, 2,413, 2,251 | 2,227, 2,305, 2,409 |
+
+So the fixes cost nothing that these workloads show. A lone write is a tenth quicker, and we did not find out which change did that. An earlier three runs of 082ba45d, for 20 s with twice the library, gave a p99 of 893 to 1,023 ms.
+
+The benchmark was to show at least the 200 ms that an independent generator finds for b0e84e99, and shows over three times that. It keeps about 23 of the 32 cores busy, so bursts may also run out of processors here.

@@ -6,6 +6,7 @@
 mod abandoned;
 mod ancestry;
 mod attempt;
+mod change;
 mod far_votes;
 mod hints;
 mod holds;
@@ -25,6 +26,7 @@ pub(crate) use self::abandoned::get_past;
 pub use self::abandoned::{conclude, resolve_abandoned_if};
 pub use self::ancestry::DEPTH_MAX;
 use self::attempt::Attempt;
+pub use self::change::Change;
 pub(crate) use self::far_votes::FarVotes;
 use self::hints::Hints;
 use self::holds::Holds;
@@ -116,7 +118,17 @@ struct Lessons {
     patience: Duration,
 }
 
-/// Makes the change that `plan` gives, whose target is in `dir`, and returns it. `plan` is told what the `names` lead to, and is asked again
+/// Makes the change of a `target` that `describe` gives, which rests on what the `names` lead to.
+pub(crate) async fn make<F: Future<Output = Result<Change>>>(
+    client: &Client,
+    target: &Place,
+    names: &[Place],
+    describe: impl Fn() -> F,
+) -> Result<()> {
+    run(client, target.0, names, async |entries| describe().await?.plan(client, target, entries).await).await
+}
+
+/// Makes the change that `plan` gives, whose target is in `dir`. `plan` is told what the `names` lead to, and is asked again
 /// before each attempt.
 ///
 /// A change that has no `names` fails with [`Conflict::Outdated`] if a name is not as it expects.
@@ -125,7 +137,7 @@ pub(crate) async fn run<F: Future<Output = Result<Transaction>>>(
     dir: InodeId,
     names: &[Place],
     plan: impl Fn(Vec<Option<DirEntry>>) -> F,
-) -> Result<Transaction> {
+) -> Result<()> {
     // A change without `names` makes calls of its own to plan, so only its attempts are admitted as wholes.
     let (client, _admissions) =
         &client.admit_steps(&Vec::from_iter(names.iter().map(|(dir, _)| *dir))).await?;
@@ -146,7 +158,7 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
     names: &[Place],
     plan: impl Fn(Vec<Option<DirEntry>>) -> F,
     holds: &mut Holds,
-) -> Result<Transaction> {
+) -> Result<()> {
     let look_up = || try_join_all(names.iter().map(|(dir, name)| client.entry(*dir, name)));
     let hints = client.coordinator().hints.take(client, names);
     let mut are_hints = hints.is_some() && !names.is_empty();
@@ -166,7 +178,7 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
             outcome.map_err(Error::not_found_if_gone)
         };
         let (conflict, refusal) = match attempt.await {
-            Ok(transaction) => return Ok(transaction),
+            Ok(()) => return Ok(()),
             Err(Error::Conflict(conflict)) if conflict != Conflict::Outdated || !names.is_empty() => {
                 client.count(|stats| stats.transactions_retried += 1);
                 (conflict, None)

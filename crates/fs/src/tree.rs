@@ -229,7 +229,7 @@ impl<'a> Walk<'a> {
         let plan = |_| std::future::ready(Ok(change.clone()));
         match transaction::run(self.client, change.target.0, &[], plan).await {
             Err(Error::Conflict(Conflict::Outdated) | Error::NotFound | Error::StaleName(_)) => Ok(false),
-            outcome => outcome.map(|_| true),
+            outcome => outcome.map(|()| true),
         }
     }
 }

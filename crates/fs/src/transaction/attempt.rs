@@ -78,8 +78,7 @@ impl<'a> Attempt<'a> {
         }
     }
 
-    /// Gives the transaction back if it has committed.
-    pub(super) async fn run(mut self) -> Result<Transaction> {
+    pub(super) async fn run(mut self) -> Result<()> {
         self.find_parts();
         let outcome = self.collect_votes().await;
         self.client.coordinator().under_way.lock().remove(&self.tx);
@@ -93,7 +92,7 @@ impl<'a> Attempt<'a> {
             self.note_record();
         }
         self.resolve_later((!is_in_doubt).then_some(outcome.is_ok()));
-        outcome.and(shown).map(|()| self.transaction)
+        outcome.and(shown)
     }
 
     /// Carries out the intents that a `stat` would otherwise leave out if it could not reach a decider (rule 14).

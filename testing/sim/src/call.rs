@@ -456,6 +456,7 @@ mod tests {
                 time: WallTime(0),
                 mtime: None,
                 patience_ms: 0,
+                host: None,
             };
             Op::from(Vote { decides, ..Vote::new(intent) })
         };

@@ -35,6 +35,7 @@ fn leave_intent(farm: &mut Farm, mount: NodeId, name: impl Into<Bytes>, decider:
             time: client.wall(),
             mtime: None,
             patience_ms: 0,
+            host: None,
         };
         client.apply(ROOT, Vote::new(intent.clone())).await.map(|_| intent)
     });
@@ -273,6 +274,7 @@ fn a_move_that_two_directories_decide_is_finished_after_its_client_has_died() {
                 time: client.wall(),
                 mtime: None,
                 patience_ms: 0,
+                host: None,
             };
             for (inode, from, to) in [(ROOT, file, None), (dir, None, file)].into_iter().take(voters) {
                 let edits = vec![SetName { name: "file".into(), from, to }.into()];
@@ -489,6 +491,7 @@ fn a_stat_of_a_file_whose_decider_is_ruined_fails() {
                     time,
                     mtime: None,
                     patience_ms: 0,
+                    host: None,
                 }),
             )
             .await?;

@@ -75,6 +75,7 @@ fn intents() -> Vec<Intent> {
         time: WallTime(7),
         mtime: None,
         patience_ms: 0,
+        host: None,
     };
     edits.map(intent).into()
 }

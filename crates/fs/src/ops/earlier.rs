@@ -72,6 +72,7 @@ mod tests {
                 time: WallTime(0),
                 mtime: None,
                 patience_ms: 0,
+                host: None,
             }
         };
         let life = Life::Alive(Attrs { links, ..Attrs::new(Kind::File, 0, WallTime(0)) });

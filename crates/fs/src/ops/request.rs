@@ -373,6 +373,7 @@ mod tests {
             time: WallTime(2),
             mtime: None,
             patience_ms: 0,
+            host: None,
         }];
         let life = Life::Alive(Attrs::new(Kind::File, 0o644, WallTime(1)));
         let state = InodeState { life, intents, ..InodeState::default() };

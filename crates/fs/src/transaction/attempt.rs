@@ -555,6 +555,7 @@ impl<'a> Attempt<'a> {
             time: self.client.wall(),
             mtime: None,
             patience_ms: self.lessons.patience.as_millis() as u16,
+            host: None,
         }
     }
 }

@@ -22,8 +22,17 @@ impl Holds {
         let earlier = std::mem::replace(self, Self(laid));
         let lay = async |(&(dir, tx), (_, name)): (&(InodeId, OpId), &Place)| {
             let (edits, time) = (vec![HoldName(name.clone()).into()], client.wall());
-            let intent =
-                Intent { tx, slot: 0, rank, deciders: Vec::new(), edits, time, mtime: None, patience_ms: 0 };
+            let intent = Intent {
+                tx,
+                slot: 0,
+                rank,
+                deciders: Vec::new(),
+                edits,
+                time,
+                mtime: None,
+                patience_ms: 0,
+                host: None,
+            };
             match client.apply(dir, Vote::new(intent)).await {
                 Ok(_) | Err(Error::Conflict(Conflict::Busy)) => Ok(()),
                 Err(error) => Err(error.nothing_changed().not_found_if_gone()),

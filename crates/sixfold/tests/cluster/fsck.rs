@@ -54,6 +54,7 @@ impl Vandal {
             time: WallTime(0),
             mtime: None,
             patience_ms: 0,
+            host: None,
         };
         let (client, vote) = (self.0.client().clone(), Vote { decides, ..Vote::new(intent) });
         assert_eq!(self.0.block_on(async move { client.apply(inode, vote).await }), Ok(Ballot::Voted));

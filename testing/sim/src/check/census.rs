@@ -270,6 +270,7 @@ mod tests {
             time: WallTime(0),
             mtime: None,
             patience_ms: 0,
+            host: None,
             edits: vec![],
         };
         let intend = |metadata: &mut InodeState| metadata.intents.push(intent.clone());

@@ -8,6 +8,7 @@ mod blackouts;
 mod catching_up;
 mod contended_names;
 mod disputes;
+mod errands;
 mod failover;
 mod hard_waits;
 mod holes;

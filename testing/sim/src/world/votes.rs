@@ -102,6 +102,7 @@ mod tests {
             time: WallTime(0),
             mtime: None,
             patience_ms: 0,
+            host: None,
         };
         (0..tries).for_each(|serial| votes.note_try(InodeId::ROOT, &intent, Some(serial)));
         votes.note_answer(0, &answer);

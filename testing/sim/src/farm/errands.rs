@@ -1,0 +1,223 @@
+//! Changes of names that a directory's home makes for a mount: once under any fault, and at full rate in any crowd.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use sixfold_fs::identity::{Identity, Privileges};
+use sixfold_fs::inode::Kind;
+use sixfold_fs::{Client, Error, Rename, Result};
+use sixfold_protocol::{InodeId, SET_SIZE, SetId};
+
+use super::{Farm, MILLISECOND, Program, SECOND, both_ways, create, on_cases};
+use crate::harness::ROOT;
+use crate::plan::Plan;
+use crate::world::{NodeId, Stop};
+
+const NAME: Bytes = Bytes::from_static(b"name");
+/// A fault strikes at one of so many moments, which cover a whole call.
+const MOMENTS: u64 = 16;
+const MOMENT: Duration = Duration::from_micros(500);
+
+fn home_of(dir: InodeId) -> NodeId {
+    dir.set().server(dir.group().homes()[0]).0.into()
+}
+
+/// Makes a directory on a set, with a file called [`NAME`] that has a second link. Gives both.
+async fn filled_directory(client: &Client, label: &str, set: SetId) -> Result<(InodeId, InodeId)> {
+    for count in 0.. {
+        let dir = create(client, ROOT, format!("{label} {count}"), Kind::Directory).await?;
+        if dir.set() == set {
+            let file = create(client, dir, NAME, Kind::File).await?;
+            return client.link(file, dir, "second".into()).await.map(|_| (dir, file));
+        }
+    }
+    unreachable!("directories are spread over all sets")
+}
+
+#[test]
+fn a_change_happens_once_whenever_its_home_is_lost() {
+    on_cases(MOMENTS * 3 * 4, |case| {
+        let (moment, fault, kind) = (case % MOMENTS, case / MOMENTS % 3, case / MOMENTS / 3);
+        let mut farm = Farm::of_sets(case, 2);
+        let ((source, moved), (dir, victim)) = farm.make(async move |client| {
+            let source = filled_directory(&client, "source", SetId((kind == 3).into())).await?;
+            Ok((source, filled_directory(&client, "anchor", SetId(0)).await?))
+        });
+        let [mount, witness] = farm.mounts(2)[..] else { unreachable!() };
+        farm.call(mount, async move |client| {
+            create(&client, dir, "first", Kind::File).await?;
+            client.lookup(source, NAME).await.and(client.lookup(dir, NAME).await)
+        });
+        let call = farm.start(mount, async move |client| match kind {
+            0 => create(&client, dir, "new", Kind::File).await.map(drop),
+            1 => client.unlink(dir, NAME).await,
+            _ => client.rename(source, NAME, dir, NAME, Rename::Replace).await,
+        });
+        farm.pass(MOMENT * moment as u32);
+        match fault {
+            0 => farm.world.stop(home_of(dir), Stop::PowerCut),
+            1 => farm.world.pause(home_of(dir)),
+            _ => farm.world.network.block(&both_ways([(mount, home_of(dir))].into_iter())),
+        }
+        let outcome = farm.wait(call, 3 * SECOND / 2);
+        if fault == 1 {
+            farm.world.resume(home_of(dir));
+        }
+        farm.pass(5 * SECOND);
+        let (found, _) = farm.call(witness, async move |client| {
+            let at = async |dir| Ok::<_, Error>(client.entry(dir, &NAME).await?.map(|entry| entry.inode));
+            let links = [client.stat(moved).await?.links, client.stat(victim).await?.links];
+            Ok((at(source).await?, at(dir).await?, links, client.list(dir, 0).await?.len()))
+        });
+        let expected = match kind {
+            0 => (Some(moved), Some(victim), [2, 2], 4),
+            1 => (Some(moved), None, [2, 1], 2),
+            _ => (None, Some(moved), [2, 1], 3),
+        };
+        (outcome == Some(Ok(())) && found == expected)
+            .then_some(())
+            .ok_or(format!("{outcome:?}, and {found:?}"))
+    });
+}
+
+/// Rule 14, for a mount that may have had its answer from the reply cache.
+#[test]
+fn a_move_across_sets_whose_home_has_died_shows_without_its_decider() {
+    on_cases(MOMENTS, |moment| {
+        let mut farm = Farm::of_sets(moment, 2);
+        let ((source, moved), (dir, _)) = farm.make(async |client| {
+            Ok((
+                filled_directory(&client, "source", SetId(0)).await?,
+                filled_directory(&client, "anchor", SetId(1)).await?,
+            ))
+        });
+        let [mount, witness] = farm.mounts(2)[..] else { unreachable!() };
+        let ctimes = async move |client: Client| {
+            Ok([client.stat(source).await?.ctime, client.stat(moved).await?.ctime])
+        };
+        let before = farm.call(mount, ctimes).0;
+        farm.call(mount, async move |client| create(&client, dir, "first", Kind::File).await);
+        let call = farm.start(mount, async move |client| {
+            client.rename(source, NAME, dir, "new".into(), Rename::Replace).await
+        });
+        farm.pass(MOMENT * moment as u32);
+        farm.world.stop(home_of(dir), Stop::PowerCut);
+        assert_eq!(farm.wait(call, 10 * SECOND), Some(Ok(())));
+        for node in (SET_SIZE..2 * SET_SIZE).filter(|node| *node != home_of(dir)).chain([mount]) {
+            farm.world.stop(node, Stop::PowerCut);
+        }
+        let after = farm.call(witness, ctimes).0;
+        (after[0] != before[0] && after[1] != before[1]).then_some(()).ok_or("the move does not show".into())
+    });
+}
+
+/// Mounts about 2 ms from the servers, which publish their drafts under one name as fast as they can.
+struct Publishers {
+    farm: Farm,
+    drafts: InodeId,
+    dir: InodeId,
+    programs: Vec<Program>,
+}
+
+impl Publishers {
+    fn new() -> Self {
+        let mut farm = Farm::slower_with(0, |plan| Plan { network_micros: 2000, disk_micros: 1000, ..plan });
+        let ((drafts, _), (dir, _)) = farm.make(async |client| {
+            Ok((
+                filled_directory(&client, "drafts", SetId(0)).await?,
+                filled_directory(&client, "published", SetId(0)).await?,
+            ))
+        });
+        Self { farm, drafts, dir, programs: Vec::new() }
+    }
+
+    fn add(&mut self, mounts: usize, programs_each: usize) {
+        let (drafts, dir) = (self.drafts, self.dir);
+        for mount in self.farm.mounts(mounts).repeat(programs_each) {
+            let draft = Bytes::from(self.programs.len().to_string());
+            self.programs.push(self.farm.repeat(mount, MILLISECOND, move |client| {
+                let draft = draft.clone();
+                async move {
+                    create(&client, drafts, draft.clone(), Kind::File).await?;
+                    client.rename(drafts, draft, dir, NAME, Rename::Replace).await
+                }
+            }));
+        }
+        self.run();
+    }
+
+    /// The replaces of the next second, none of which may fail, and the slowest of them.
+    fn run(&mut self) -> (usize, Duration) {
+        self.farm.pass(SECOND);
+        let times = Vec::from_iter(self.programs.iter().flat_map(Program::times));
+        (times.len(), times.into_iter().max().unwrap_or_default())
+    }
+}
+
+#[test]
+fn forty_mounts_replace_one_name_a_thousand_times_a_second_and_its_readers_hardly_wait() {
+    let mut publishers = Publishers::new();
+    let (dir, reader) = (publishers.dir, publishers.farm.mount());
+    publishers.add(40, 1);
+    let lookups = publishers.farm.repeat(reader, MILLISECOND, move |client| async move {
+        client.entry(dir, &NAME).await?.ok_or(Error::NotFound)
+    });
+    let ((rate, _), slowest) = (publishers.run(), lookups.times().max().unwrap());
+    println!("{rate} replaces a second, and the slowest lookup took {slowest:.1?}");
+    assert!(rate >= 1000 && slowest < 15 * MILLISECOND);
+}
+
+#[test]
+fn a_name_is_replaced_as_often_with_five_hundred_waiting_and_is_quick_again_once_they_have_gone() {
+    let mut publishers = Publishers::new();
+    publishers.add(100, 1);
+    let (busy, _) = publishers.run();
+    publishers.add(100, 5);
+    let (crowded, slowest) = publishers.run();
+    publishers.programs.truncate(1);
+    publishers.run();
+    let (_, afterwards) = publishers.run();
+    println!(
+        "{busy} and then {crowded} a second, the slowest in {slowest:.0?}, and {afterwards:.0?} afterwards"
+    );
+    assert!(crowded >= busy * 9 / 10 && slowest < SECOND && afterwards < 50 * MILLISECOND);
+}
+
+/// If such a call got a place, all behind it would lose theirs.
+#[test]
+fn a_caller_that_is_refused_again_and_again_does_not_slow_the_replacers_of_its_name() {
+    let mut publishers = Publishers::new();
+    publishers.add(40, 1);
+    let ((alone, _), dir) = (publishers.run(), publishers.dir);
+    let _refused = Vec::from_iter(publishers.farm.mounts(4).into_iter().map(|mount| {
+        publishers.farm.repeat(mount, MILLISECOND, move |client| async move {
+            let user = Identity { uid: 7, gid: 7, privileges: Privileges::Known(Default::default()) };
+            assert_eq!(client.acting_as(user).unlink(dir, NAME).await, Err(Error::Denied));
+            Ok(())
+        })
+    }));
+    publishers.run();
+    let (beside, _) = publishers.run();
+    assert!(beside >= alone * 8 / 10, "{alone} replaces a second have become {beside}");
+}
+
+#[test]
+fn forty_mounts_take_one_lock_file_in_turn_within_a_second() {
+    let mut publishers = Publishers::new();
+    let (farm, dir) = (&mut publishers.farm, publishers.dir);
+    let (mounts, began) = (farm.mounts(40), farm.world.now());
+    let turns = Vec::from_iter(mounts.into_iter().map(|mount| {
+        farm.start(mount, async move |client| {
+            while create(&client, dir, "lock", Kind::File).await == Err(Error::Exists) {
+                client.sleep(MILLISECOND).await;
+            }
+            client.unlink(dir, "lock".into()).await
+        })
+    }));
+    for turn in turns {
+        assert_eq!(farm.wait(turn, 60 * SECOND), Some(Ok(())));
+    }
+    let took = farm.world.now() - began;
+    println!("all had had their turns after {took:.0?}");
+    assert!(took < SECOND);
+}

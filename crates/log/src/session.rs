@@ -390,7 +390,6 @@ mod tests {
                 queue,
                 vouches_for: Duration::ZERO,
                 lacks_peers: false,
-                receipt: None,
                 missed: Duration::ZERO,
             }
         };

@@ -275,8 +275,8 @@ pub struct Lineage {
     pub told_max: Option<u64>,
     /// The client's [receipts](crate::ledger) in the order of their lanes, if the store is known to be intact.
     pub receipts: Option<Vec<OpId>>,
-    /// The store seems intact, yet lacks one that the client has [borrowed](crate::message::Hello::borrowed).
-    pub lacks_borrowed: bool,
+    /// Those that the client has [borrowed](crate::message::Hello::borrowed), and that the store lacks although it seems intact.
+    pub lacked_borrowed: Vec<OpId>,
 }
 
 /// How far one server's write-ahead log has come.

@@ -14,10 +14,11 @@ use serde::{Deserialize, Serialize};
 use crate::admission::Admission;
 use crate::chronicle::Stint;
 use crate::entry::{Extent, FragmentRange, LogEntry, ReplicaState};
-use crate::generation::{Lineage, Synced};
+use crate::generation::Lineage;
 use crate::item::{Key, Page};
 use crate::level::Release;
 use crate::metadata::Metadata;
+use crate::progress::SetProgress;
 use crate::query::{Answer, Query};
 use crate::read_lease::{Part, ReadLease};
 use crate::reference::{Audiences, Change, Flags, Notice, Notified};
@@ -146,7 +147,7 @@ pub struct Hello {
     pub read_only: bool,
     /// The program that it runs.
     pub release: Release,
-    /// The last few receipts that this server's pongs have named.
+    /// The last few receipts that this server's store has [lent](Reply::Progress).
     pub borrowed: Vec<OpId>,
 }
 
@@ -289,8 +290,6 @@ pub enum Forwarded {
         take_lock: bool,
         /// The `seq` of a committed entry, for the client's next [`Forward::seen`].
         seen: Option<u64>,
-        /// By slot, how far the home knows each server to have come. The answer rests on nothing later.
-        synced: Box<[Option<Synced>; crate::SET_SIZE]>,
     },
     /// The read has not run, because the client has been sent a lease on the whole inode. This version was the latest
     /// during the request, so the read may be answered from it even if the lease has ended since.
@@ -379,7 +378,7 @@ pub enum Reply {
         disk_time: Duration,
         /// How long the oldest sync that writers wait for has been under way.
         sync_age: Duration,
-        /// How far its store has come, as in [`Synced`].
+        /// How far its store has come, as in [`Synced`](crate::generation::Synced).
         batches: u64,
         /// The longest that its own pings to its set have lately been queued. No client's link adds to that.
         queue: Duration,
@@ -387,8 +386,6 @@ pub enum Reply {
         vouches_for: Duration,
         /// It hears too few of its peers, or has too much garbage to collect, to let a silent client's advisory locks lapse in time.
         lacks_peers: bool,
-        /// The newest [receipt](crate::ledger) of a mount's that its store has synced in this run.
-        receipt: Option<OpId>,
         /// How far its home's clock is ahead of `clock`, for the time in which that has stood still.
         missed: Duration,
     },
@@ -415,6 +412,8 @@ pub enum Reply {
     Stints(u16, Vec<Stint>),
     /// The server has the [`Request::References`] with this number.
     Referenced(u64),
+    /// The answers that follow rest on nothing later than this.
+    Progress(Box<SetProgress>),
 }
 
 /// Whether a server grants locks and accepts log entries. One that does not still answers queries.
@@ -481,7 +480,7 @@ pub enum InodeReply {
     CannotPromise(GrantId),
     /// This log entry, and all before it, are synced here.
     ///
-    /// The number says how far the store had come by then, as in [`Synced`]. The audiences are absent if no log
+    /// The number says how far the store had come by then, as in [`Synced`](crate::generation::Synced). The audiences are absent if no log
     /// entry could concern anybody.
     Accepted(Version, u64, Option<Audiences>),
     /// Answers the fetch with this number; `None` if the server does not have that version.

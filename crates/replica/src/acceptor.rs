@@ -325,7 +325,9 @@ impl Acceptor {
         let hosted = hosted.map(|(link, _)| cx.sessions.client(*link));
         let receipt = match &record {
             WalRecord::Accept(entry) => {
-                entry.change.receipts.iter().copied().rfind(|it| Some(it.client) != hosted)
+                // One that comes a second time says nothing of the writes in between.
+                let is_new = |receipt: &OpId| !cx.store.ledger().covers_in_memory(receipt);
+                entry.change.receipts.iter().copied().rfind(|it| Some(it.client) != hosted && is_new(it))
             }
             _ => None,
         };

@@ -52,7 +52,7 @@ impl Outbox {
         self.0.push(Action::Close(link));
     }
 
-    pub(crate) fn move_to(&mut self, actions: &mut Vec<Action>) {
-        actions.append(&mut self.0);
+    pub(crate) fn drain(&mut self) -> impl Iterator<Item = Action> {
+        self.0.drain(..)
     }
 }

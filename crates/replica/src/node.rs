@@ -34,6 +34,7 @@ use sixfold_protocol::generation::Lineage;
 use sixfold_protocol::level::{Release, Stage};
 use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::{InodeReply, InodeRequest, Reply, Request};
+use sixfold_protocol::progress::Informed;
 use sixfold_protocol::query::Health;
 use sixfold_protocol::relay::Signer;
 use sixfold_protocol::timing::{HANGS_AFTER, REPLICA_IDLE_TICK, REPLICA_TICK};
@@ -73,6 +74,7 @@ pub(crate) struct ServerState {
     admission: Admission,
     audit: Audit,
     told: Told,
+    informed: Informed,
     sessions: Sessions,
     pub(crate) evictions: Evictions,
     stage: Stage,
@@ -112,6 +114,7 @@ impl ServerState {
             admission: Admission::Admitted,
             audit: Audit::default(),
             told: Told::default(),
+            informed: Informed::default(),
             sessions: Sessions::new(volume, id, now).of_first_run(peering.has_never_run()),
             peering,
             store,
@@ -309,7 +312,7 @@ impl ServerState {
                 self.close(link);
             }
         }
-        self.outbox.move_to(actions);
+        self.flush(actions);
         Ok(self.next_tick())
     }
 

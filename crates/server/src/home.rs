@@ -15,6 +15,7 @@ use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::machine::{Action, Event, LinkId, Machine, Sixfold};
 use sixfold_protocol::message::{Forward, Forwarded, InodeReply, InodeRequest, Reply, Request};
+use sixfold_protocol::progress::Informed;
 use sixfold_protocol::quota::Usage;
 use sixfold_protocol::{InodeId, Instant, OpId, SetId, unless_planted, wire};
 use sixfold_replica::{Limits, OpenSessions, ReplicaServer};
@@ -63,6 +64,7 @@ pub struct Home {
     /// The renewals of read leases that wait for a check of the clock, each with its client's time and its arrival.
     renewals: BTreeMap<LinkId, (Instant, Instant)>,
     refusals: Vec<Action>,
+    informed: Informed,
     /// The forwarded requests that have not been answered. A caller may repeat a serial, so each has a list.
     unanswered: HashMap<(LinkId, u64), Vec<Unanswered>>,
     /// The large operations that came too late, and until when each is kept. Over a slow link every copy would be as late.
@@ -90,6 +92,7 @@ impl Home {
             missed_nanos,
             renewals,
             refusals,
+            informed: Informed::default(),
             unanswered,
             kept,
             forward_bytes,
@@ -220,14 +223,17 @@ impl Machine<Sixfold> for Home {
         if now >= self.sweep_at {
             self.sweep_at = now + LESSEE_SWEEP_EVERY;
             self.client.forget_lessees(|link| self.sessions.client(link).is_some());
+            self.informed.sweep(|link| self.sessions.client(link).is_some());
             self.sweep_kept(now);
         }
         let checked =
             self.renewals.extract_if(.., |_, (_, arrived_at)| self.client.has_checked_clock(*arrived_at));
         Vec::from_iter(checked).into_iter().for_each(|(link, (from, _))| self.renew(link, from));
         self.missed_nanos.store(self.client.missed_time().as_nanos() as u64, Ordering::Relaxed);
-        let first = actions.len();
-        let due = self.client.run(actions);
+        let (first, mut outgoing) = (actions.len(), Vec::new());
+        let due = self.client.run(&mut outgoing);
+        let needs = |_, reply: &Reply| matches!(reply, Reply::Inode(..));
+        self.informed.pass_on(self.client.progress(), needs, outgoing.into_iter(), actions);
         self.short_of_grants.store(self.client.count_short_of_grants() as u64, Ordering::Relaxed);
         for action in &actions[first..] {
             if let Action::Reply(link, Reply::Inode(_, InodeReply::Forwarded(serial, _))) = action {

@@ -148,17 +148,19 @@ impl Ledger {
         self.receipts_in((client, 0)..=(client, LANES)).load()
     }
 
-    /// Whether the store has no receipt that covers one of these. This reads the index.
-    pub fn lacks_any(&self, writes: &[OpId]) -> Result<bool> {
+    /// Those of these writes that no receipt covers. This reads the index.
+    pub fn lacked(&self, writes: &[OpId]) -> Result<Vec<OpId>> {
+        let mut lacked = Vec::new();
         for write in writes.iter().filter(|write| !self.covers_in_memory(write)) {
             if !row_covers(&self.storage, &row::receipt(write.lane()), *write)? {
-                return Ok(true);
+                lacked.push(*write);
             }
         }
-        Ok(false)
+        Ok(lacked)
     }
 
-    fn covers_in_memory(&self, write: &OpId) -> bool {
+    /// Whether a receipt that has lately come covers a write.
+    pub fn covers_in_memory(&self, write: &OpId) -> bool {
         self.receipts.get(&write.lane()).max(self.frozen.receipts.get(&write.lane())) >= Some(&write.counter)
     }
 

@@ -85,6 +85,7 @@ impl Sessions {
         let session = self.get(server);
         match reply {
             Reply::Receiving => session.receiving_at = Some(now),
+            Reply::Progress(progress) => self.handle_progress(server.set(), &progress, now),
             Reply::Lineage(lineage) => self.handle_lineage(server, &lineage, now),
             Reply::Stints(slot, stints) => self.handle_stints(server, slot.into(), &stints, now),
             Reply::Inode(_, InodeReply::Leased(ref lease)) => {
@@ -109,7 +110,6 @@ impl Sessions {
                 queue,
                 vouches_for: _,
                 lacks_peers,
-                receipt: _,
                 missed,
             } => {
                 let was_leased = session.is_leased(now);

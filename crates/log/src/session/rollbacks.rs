@@ -17,7 +17,8 @@ use std::sync::Arc;
 use sixfold_protocol::chronicle::{Chronicle, Spell, Stint};
 use sixfold_protocol::generation::{Lineage, Loss, Synced};
 use sixfold_protocol::machine::Action;
-use sixfold_protocol::message::{Forwarded, InodeReply, Participation, Reply, Request};
+use sixfold_protocol::message::{InodeReply, Participation, Reply, Request};
+use sixfold_protocol::progress::{Progress, SetProgress};
 use sixfold_protocol::{BootId, Instant, LogError, OpId, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
 use super::borrowed::Borrowed;
@@ -47,6 +48,7 @@ struct Store {
     synced: Option<Synced>,
     /// What it or a home has last said.
     latest: Option<Synced>,
+    progress: Option<Progress>,
     /// How far each run is known to have come, in the order in which the client heard of them.
     runs: Vec<Synced>,
     /// The keys of the stints that the client has accepted, in that order.
@@ -71,12 +73,13 @@ struct Lack {
 }
 
 impl Sessions {
-    /// By slot, how far this client knows the stores of a set to have come.
-    pub(crate) fn synced(&self, set: SetId) -> [Option<Synced>; SET_SIZE] {
-        self.rollbacks[usize::from(set.0)].stores.each_ref().map(|store| store.synced)
+    /// What a home passes on of its own set.
+    pub(crate) fn progress(&self) -> SetProgress {
+        let rollbacks = self.config.host.and_then(|host| self.rollbacks.get(usize::from(host.set().0)));
+        rollbacks.map(|it| it.stores.each_ref().map(|store| store.progress)).unwrap_or_default()
     }
 
-    /// The same, with what homes have said. No answer that this client has had from the set rests on more.
+    /// By slot, how far this client knows the stores of a set to have come. No answer that this client has had from the set rests on more.
     pub(crate) fn positions(&self, set: SetId) -> [Option<Synced>; SET_SIZE] {
         let rollbacks = self.rollbacks.get(usize::from(set.0));
         rollbacks.map(|it| it.stores.each_ref().map(|store| store.latest)).unwrap_or_default()
@@ -88,7 +91,7 @@ impl Sessions {
     }
 
     pub(super) fn note_synced(&mut self, server: ServerId, reply: &Reply, now: Instant) {
-        let (boot, is_hosted, own) = (self[server].boot, self.config.host.is_some(), self.config.id);
+        let (boot, is_hosted) = (self[server].boot, self.config.host.is_some());
         let votes = self[server].participation == Participation::Voting;
         let rollbacks = &mut self.rollbacks[usize::from(server.set().0)];
         // A server's own clients go by its peering. Nobody could mount them again.
@@ -102,18 +105,23 @@ impl Sessions {
             ) => {
                 let store = &mut rollbacks.stores[server.slot()];
                 (store.synced, store.reverted_peer) = (Some(Synced { boot, batches }), None);
-                if let Reply::Pong { receipt, .. } = reply {
-                    store.borrowed.note_pong(receipt.filter(|it| !is_hosted && it.client != own));
-                }
                 rollbacks.note_synced(server.slot(), Synced { boot, batches });
-            }
-            (Reply::Inode(_, InodeReply::Forwarded(_, Forwarded::Done { synced, .. })), _) => {
-                let known = (0..SET_SIZE).filter_map(|slot| Some((slot, synced[slot]?)));
-                known.for_each(|(slot, synced)| rollbacks.note_synced(slot, synced));
             }
             _ => return,
         }
         self.review_rollbacks(server.set(), now);
+    }
+
+    pub(super) fn handle_progress(&mut self, set: SetId, progress: &SetProgress, now: Instant) {
+        let rollbacks = &mut self.rollbacks[usize::from(set.0)];
+        for (slot, progress) in (0..SET_SIZE).filter_map(|slot| Some((slot, progress[slot]?))) {
+            match self.config.host {
+                Some(_) => rollbacks.stores[slot].progress = Some(progress),
+                None => rollbacks.stores[slot].borrowed.note(progress),
+            }
+            rollbacks.note_synced(slot, progress.synced);
+        }
+        self.review_rollbacks(set, now);
     }
 
     pub(super) fn handle_lineage(&mut self, server: ServerId, lineage: &Lineage, now: Instant) {
@@ -209,7 +217,7 @@ impl Rollbacks {
         let remembered = lineage.told_max.map(|batches| Synced { boot: lineage.boot, batches });
         let has_forgotten =
             remembered.zip(store.synced).is_some_and(|(theirs, ours)| theirs.falls_short_of(ours));
-        let lacks_borrowed = store.borrowed.is_forgotten(lineage, &chronicle.stints[slot], store.synced);
+        let lacks_borrowed = store.borrowed.is_forgotten(&lineage.lacked_borrowed, &chronicle.stints[slot]);
         if self.is_watching && (is_unnoticed && has_forgotten || lacks_borrowed) {
             self.receipts.is_suspect[slot] = true;
             self.reverted.extend(store.reverted_peer.into_iter().flat_map(|peer| [peer, slot]));

@@ -17,7 +17,7 @@ use crate::message::{Data, Forwarded, Grant, InodeReply, Needed, Promise, Reply,
 use crate::query::{Answer, INSPECT_MAX, Inspected};
 use crate::timing::{LAG_MAX, LEASE_MAX};
 
-use crate::ledger::{LANES, LedgerPage, PAGE_RECEIPTS_MAX};
+use crate::ledger::{BORROWED_MAX, LANES, LedgerPage, PAGE_RECEIPTS_MAX};
 use crate::read_lease::{Covered, ReadLease};
 use crate::relay::{Finding, Signed};
 
@@ -31,6 +31,7 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
         | Reply::Evicted
         | Reply::Receiving
         | Reply::Referenced(_)
+        | Reply::Progress(_)
         | Reply::Participation(_)
         | Reply::Admission(_)
         | Reply::Space(Space {
@@ -51,11 +52,11 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
             queue: _,
             vouches_for,
             lacks_peers: _,
-            receipt: _,
             missed: _,
         } => ensure(*vouches_for <= LEASE_MAX, "a vouch is too long").and_then(|()| lease(given)),
         Reply::Lineage(given) => {
             count("the number of receipts", given.receipts.as_ref().map_or(0, Vec::len), LANES.into())?;
+            count("the number of borrowed receipts", given.lacked_borrowed.len(), BORROWED_MAX)?;
             given.chronicle.as_deref().map_or(Ok(()), chronicle)
         }
         Reply::Stints(_, given) => stints(given),
@@ -129,7 +130,7 @@ fn promise<P: Payloads>(
 /// The leader checks an answer as it decodes it.
 fn forwarded(forwarded: &Forwarded) -> Checked {
     match forwarded {
-        Forwarded::Done { result: _, take_lock: _, seen: _, synced: _ } | Forwarded::Leased(_) => Ok(()),
+        Forwarded::Done { result: _, take_lock: _, seen: _ } | Forwarded::Leased(_) => Ok(()),
         Forwarded::BelowLowWaterMark(_)
         | Forwarded::Kept
         | Forwarded::Late { in_doubt: _, has_moved: _ }

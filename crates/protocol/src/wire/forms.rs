@@ -11,8 +11,8 @@ use sixfold_format::{Blob, Flaw, Form, Map, Set, Shared, Sink, Sparse, TokenRead
 
 use crate::{
     FRAGMENT, STRIPE, activity, admission, audit, chronicle, entry, error, generation, histogram, id,
-    inventory, item, ledger, level, message, metadata, query, read_lease, reference, relay, runs, salvage,
-    time,
+    inventory, item, ledger, level, message, metadata, progress, query, read_lease, reference, relay, runs,
+    salvage, time,
 };
 
 crate::encoded! {
@@ -80,9 +80,7 @@ forms! {
         6 start_by: Instant, 7 lease_from: Option<Instant>, 8 reaches_five: bool, 9 is_clean: bool, 10 park_for: Duration,
     }
     enum Forwarded for message::Forwarded {
-        0 Done {
-            0 result: Blob, 1 take_lock: bool, 2 seen: Option<u64>, 3 synced: Box<[Option<Synced>; 6]>,
-        },
+        0 Done { 0 result: Blob, 1 take_lock: bool, 2 seen: Option<u64> },
         1 BelowLowWaterMark(0 mark: u64),
         2 Late { 0 in_doubt: bool, 1 has_moved: bool }, 3 Declined { 0 in_doubt: bool },
         4 Leased(0 version: Version), 5 Kept,
@@ -107,14 +105,15 @@ forms! {
         0 Welcome, 1 Rejected(0 reason: String), 2 Evicted,
         3 Pong {
             0 lease: Lease, 1 clock: Instant, 2 ticket: Ticket, 3 disk_time: Duration, 4 sync_age: Duration, 5 batches: u64,
-            6 queue: Duration, 7 vouches_for: Duration, 8 lacks_peers: Sparse<bool>, 9 receipt: Option<OpId>,
-            10 missed: Sparse<Duration>,
+            6 queue: Duration, 7 vouches_for: Duration, 8 lacks_peers: Sparse<bool>, 9 missed: Sparse<Duration>,
         },
         4 Space(0 space: Space), 5 Participation(0 participation: Participation),
         6 Inode(0 inode: InodeId, 1 reply: InodeReply), 7 Answer(0 serial: u64, 1 answer: Answer),
         8 Renewal(0 lease: Lease), 9 Receiving, 10 Lineage(0 lineage: Box<Lineage>), 11 Lagging(0 peer: Option<ServerId>),
         30 Stints(0 slot: u16, 1 stints: Vec<Stint>), 16 Referenced(0 serial: u64), 20 Admission(0 admission: Admission),
+        12 Progress(0 progress: Box<[Option<Progress>; 6]>),
     }
+    struct Progress for progress::Progress { 0 stint: u32, 1 synced: Synced, 2 receipt: Option<OpId> }
     enum Participation for message::Participation { 0 Voting, 1 Starting, 2 LostData }
     struct Space for message::Space {
         0 total_bytes: u64, 1 free_bytes: u64, 2 reclaiming: bool, 3 spare_bytes: u64, #[default] 4 exhausted: bool,
@@ -234,7 +233,7 @@ forms! {
     struct Generation for generation::Generation { 0 rebuilds: u64, 1 boot: BootId, 2 number: u64, 3 ended_at: Option<u64> }
     struct Lineage for generation::Lineage {
         0 boot: BootId, 1 chronicle: Option<Shared<Chronicle>>, 2 is_stored: bool, 3 told_max: Option<u64>,
-        4 receipts: Option<Vec<OpId>>, 5 lacks_borrowed: Sparse<bool>,
+        4 receipts: Option<Vec<OpId>>, 5 lacked_borrowed: Sparse<Vec<OpId>>,
     }
     struct Chronicle for chronicle::Chronicle { 0 stints: [Vec<Stint>; 6] }
     struct Stint for chronicle::Stint {

@@ -2,9 +2,11 @@
 
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::admission::Admission;
+use sixfold_protocol::generation::Synced;
 use sixfold_protocol::level::Stage;
-use sixfold_protocol::machine::LinkId;
+use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::{Hello, InodeReply, Lease, Reply};
+use sixfold_protocol::progress::{Progress, SetProgress};
 use sixfold_protocol::query::Answer;
 use sixfold_protocol::reference::{Flags, Notice};
 use sixfold_protocol::timing::vouch_under;
@@ -86,10 +88,29 @@ impl ServerState {
             queue,
             vouches_for,
             lacks_peers,
-            receipt: self.told.newest_receipt,
             missed: self.missed,
         };
         self.outbox.reply(link, pong);
+    }
+
+    /// Empties the outbox. A mount's own receipts cover what the acknowledgements of its log entries rest on.
+    pub(super) fn flush(&mut self, actions: &mut Vec<Action>) {
+        let (slot, mut progress) = (self.peering.id().slot(), SetProgress::default());
+        let chronicle = self.lineage.chronicle.as_ref().filter(|_| self.peering.votes());
+        progress[slot] = chronicle.map(|chronicle| Progress {
+            stint: chronicle.latest()[slot],
+            synced: Synced { boot: self.lineage.boot, batches: self.store.synced_batches() },
+            receipt: self.told.newest_receipt,
+        });
+        let needs = |link, reply: &Reply| match reply {
+            Reply::Inode(_, InodeReply::Accepted(..)) => self.sessions.host(link).is_some(),
+            Reply::Inode(_, InodeReply::Granted(..) | InodeReply::CaughtUp(_) | InodeReply::Notice(..)) => {
+                true
+            }
+            Reply::Pong { .. } => self.sessions.is_open(link) && self.sessions.host(link).is_none(),
+            _ => false,
+        };
+        self.informed.pass_on(progress, needs, self.outbox.drain(), actions);
     }
 
     pub(super) fn handle_findings(&mut self, findings: Findings) {
@@ -217,5 +238,6 @@ impl ServerState {
         self.close(link);
         self.shard.locks.release_all(link, &mut self.outbox);
         self.sessions.remove(link);
+        self.informed.sweep(|other| other != link);
     }
 }

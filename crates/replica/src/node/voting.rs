@@ -81,9 +81,9 @@ impl ServerState {
             (&mut lineage.receipts, self.sessions.hello(link).filter(may_expect))
         {
             let ledger = self.store.ledger();
-            let borrowed = ledger.lacks_any(&hello.borrowed);
+            let borrowed = ledger.lacked(&hello.borrowed);
             match ledger.receipts_of(hello.client).and_then(|own| Ok((own, borrowed?))) {
-                Ok(found) => (*receipts, lineage.lacks_borrowed) = found,
+                Ok(found) => (*receipts, lineage.lacked_borrowed) = found,
                 Err(error) => (self.failure, lineage.receipts) = (Some(error), None),
             }
         }

@@ -40,7 +40,7 @@ impl Peering {
             chronicle: self.stint.map(|_| self.superblock.chronicle.clone()),
             is_stored: store.superblock().chronicle.last_run(self.id.slot()) == Some(self.boot),
             told_max: None,
-            lacks_borrowed: false,
+            lacked_borrowed: Vec::new(),
             receipts: (self.is_vouched_for && self.loss().is_none()).then(Vec::new),
         }
     }

@@ -148,7 +148,6 @@ impl Rig {
                 Reply::Pong {
                     vouches_for: Duration::ZERO,
                     lacks_peers: false,
-                    receipt: None,
                     missed: Duration::ZERO,
                     lease,
                     clock: lease.from,

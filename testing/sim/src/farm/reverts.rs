@@ -169,7 +169,6 @@ fn a_client_that_has_only_read_notices_reverted_servers_that_have_restarted() {
 }
 
 #[test]
-#[ignore = "known issue: reader-misses-a-revert"]
 fn a_client_that_has_slept_since_its_one_read_notices_reverted_servers() {
     on_cases(4, |seed| {
         let mut scene = Writer::at_snapshot(seed, Locking::Home, true);

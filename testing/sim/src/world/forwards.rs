@@ -110,15 +110,7 @@ mod tests {
         assert_eq!(last_start(1, Forwarded::Declined { in_doubt: true }), Some(4));
         assert_eq!(last_start(2, Forwarded::Declined { in_doubt: true }), Some(3));
         assert_eq!(
-            last_start(
-                2,
-                Forwarded::Done {
-                    result: Default::default(),
-                    take_lock: false,
-                    seen: None,
-                    synced: Default::default()
-                }
-            ),
+            last_start(2, Forwarded::Done { result: Default::default(), take_lock: false, seen: None }),
             None
         );
     }

@@ -111,7 +111,6 @@ mod tests {
     #[test]
     fn a_vote_that_was_never_sent_never_started_or_was_refused_does_not_count() {
         let done = |answer| Forwarded::Done {
-            synced: Default::default(),
             result: InodeState::encode_answer(&answer),
             take_lock: false,
             seen: None,

@@ -38,10 +38,29 @@ The last, in seed 327, was a disk that lied about its syncs twice within a secon
 Within the fault budget the first store has copied its peers' receipts before the second fails. So a refusal needs two such hidden losses, the first of a write that no other store took, while the mount hears nothing from the second.
 We have not seen that, and have not ruled it out. It would give `EIO` until the next mount. To count a store only once it has caught up would narrow it further, and was not built.
 
+## Every answer lends
+
+At first only pongs lent. A mount that slept within a ping's gap of the first write that a revert undid, 0.7 s, had borrowed nothing newer than the snapshot.
+That was the known issue `reader-misses-a-revert`. The counts of batches had the same gap after a plain restore of disks.
+
+| Option | Verdict |
+|---|---|
+| Six receipts in every grant, lease and forwarded answer | About 170 bytes in each, and each new kind of answer must remember to carry them. A notice shows a size too |
+| **One message, `Progress`, ahead of any answer, if it has changed since that connection had it** | Chosen. It is added where a server or a home empties its outbox, so it comes once for a packet, and never in a quiet set. A forwarded answer loses its six counts |
+
+A home passes on what each store has last told it. That may be older than the client's own news, or come from a stint that the client has not been shown.
+So each receipt now comes with its stint and its count, the server says which ones it lacks, and the chronicle is asked about each by itself.
+
+**The author could raise the receipt again.** We had argued that it never does, since it refuses a set that has lost its write. That holds only if it has had the answer.
+One that has not will retry, or fail the call and use the lane for its next write. With pongs that was hidden by the three other writers that a mount had borrowed from.
+To lend more receipts only makes it rarer, and to lend acknowledged ones misses the write that the reader has just seen.
+So a write that is retried in a later session takes its receipt from a new lane, and the lane of a write with no answer is retired. A receipt that comes a second time is not lent.
+
 ## What stays
 
-Only pongs lend, so a mount that sleeps within a ping's gap of the first write that a revert undoes, 0.7 s, has borrowed nothing newer than the snapshot. The counts of batches have the same gap after a plain restore of disks.
-To close it, every grant, lease and forwarded answer would have to carry six receipts.
+A client keeps 512 lanes retired, and then uses the oldest again. So an author hides its receipt after 512 more writes that each went unanswered across a lost session, all while the reader sleeps.
+Each retired lane costs a row in each store. Writes that leave no receipt, such as garbage collection's, are covered only by the counts.
 
-**Tests.** `a_client_that_has_only_read_notices_reverted_servers_that_have_restarted`, `a_client_that_has_only_read_goes_on_after_any_losses_that_come_in_turn`
+**Tests.** `a_client_that_has_slept_since_its_one_read_notices_reverted_servers`, `a_writer_that_has_had_no_answer_hides_no_revert_from_a_reader`,
+`a_client_that_has_only_read_notices_reverted_servers_that_have_restarted`, `a_client_that_has_only_read_goes_on_after_any_losses_that_come_in_turn`
 and `a_client_goes_on_after_disks_are_replaced_that_alone_had_the_receipts_that_it_has_borrowed`.

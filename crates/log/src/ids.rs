@@ -1,18 +1,24 @@
 //! The source of a client's ids.
 
+use std::collections::VecDeque;
+
 use sixfold_protocol::ledger::LANES;
 use sixfold_protocol::{ClientId, OpId, TermId};
+
+/// Leaves most lanes for the writes that are under way.
+const RETIRED_MAX: usize = LANES as usize / 2;
 
 pub(crate) struct Ids {
     client: ClientId,
     serial: u64,
     /// One bit for each [lane](sixfold_protocol::ledger) that a write is using.
     lanes: [u64; LANES as usize / 64],
+    retired: VecDeque<u16>,
 }
 
 impl Ids {
     pub(crate) fn new(client: ClientId) -> Self {
-        Self { client, serial: 0, lanes: Default::default() }
+        Self { client, serial: 0, lanes: Default::default(), retired: VecDeque::new() }
     }
 
     /// An id above every one before it. Neither a clock nor a peer has any say in it.
@@ -34,6 +40,16 @@ impl Ids {
 
     pub(crate) fn free_lane(&mut self, lane: u16) {
         self.lanes[usize::from(lane / 64)] &= !(1 << (lane % 64));
+    }
+
+    /// Keeps a lane unused, because its last write may have left a receipt that a revert has since taken away.
+    pub(crate) fn retire_lane(&mut self, lane: u16) {
+        self.retired.push_back(lane);
+        if self.retired.len() > RETIRED_MAX
+            && let Some(oldest) = self.retired.pop_front()
+        {
+            self.free_lane(oldest);
+        }
     }
 
     /// A number above every one before it.

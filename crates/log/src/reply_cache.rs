@@ -148,7 +148,7 @@ fn consult<S: StateMachine>(
     if unless_planted!(!(caller.is_clean && call.is_own()), "consult-no-cached-replies", false) {
         if let Some((_, answer)) = replies.answers.iter().find(|(counter, _)| *counter == call.id.counter) {
             // Another client's recovery may have committed the write, and could not pass its receipt on.
-            object.add_receipt(call.id);
+            object.add_receipt(call.receipt);
             return Err(Tried::Repeated(S::decode_answer(answer).unwrap_or_else(|_| Err(unknown()))));
         }
         if call.id.counter < replies.confirmed {
@@ -171,7 +171,7 @@ fn remember<S: StateMachine>(
     replies.answers.retain(|(counter, _)| *counter >= replies.confirmed);
     replies.answers.push((call.id.counter, S::encode_answer(answer)));
     replies.trim();
-    object.add_receipt(call.id);
+    object.add_receipt(call.receipt);
     object.store_item(key_of(call.id.client), Some(wire::encode(&replies).into()));
 }
 

@@ -277,6 +277,8 @@ pub struct Forward {
     pub reaches_five: bool,
     /// For how much longer a read may be parked until an item changes. The time does not start again at another home.
     pub park_for: Duration,
+    /// The counter of the write's [receipt](crate::ledger), if that is not its id's.
+    pub receipt: Option<u64>,
 }
 
 /// What became of a [`Forward`].

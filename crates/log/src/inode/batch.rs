@@ -91,6 +91,7 @@ pub(super) fn run<S: StateMachine>(
         let remote = call.remote_caller().map(|remote| remote.caller);
         if remote.is_none() {
             call.note_seen(Some(committed.seq));
+            call.renew_receipt(cx.ids, cx.sessions);
         }
         let before = object.state().outline();
         let tried = run_once(&mut object, &mut call, remote.unwrap_or(own));

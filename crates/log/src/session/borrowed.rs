@@ -2,7 +2,8 @@
 //!
 //! A client that only reads has none of its own. So the [progress](sixfold_protocol::progress) that goes ahead of each answer
 //! names the newest that each store has synced, and the client **borrows** that. At the next session the server says whether it
-//! still has it. Only the write's author could raise it again, and that one refuses a set which has lost its acknowledged write.
+//! still has it. Only the write's author could raise it again. That one refuses the set if it has had its answer, and
+//! otherwise leaves the lane.
 //!
 //! The write may never be committed, so its receipt proves something only of the store that has named it. And that store may
 //! lose it within the fault budget, which the chronicle then shows.

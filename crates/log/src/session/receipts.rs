@@ -56,6 +56,11 @@ impl Sessions {
         }
     }
 
+    /// How many sessions this client has begun with the servers of a set.
+    pub(crate) fn count_begun(&self, set: SetId) -> u64 {
+        set.servers().map(|server| self[server].serial).sum()
+    }
+
     /// The last write in each lane that a set has acknowledged.
     pub(crate) fn receipts(&self, set: SetId) -> impl Iterator<Item = OpId> {
         self.rollbacks

@@ -239,6 +239,7 @@ fn forward<P: Payloads>(sender: Sender, inode: InodeId, forward: &Forward) -> Ch
         reaches_five: _,
         is_clean: _,
         park_for: _,
+        receipt: _,
     } = forward;
     sender.is("a forwarded operation", id.client)?;
     // An operation that the home has kept was checked for this inode when it came.

@@ -78,6 +78,7 @@ forms! {
     struct Forward for message::Forward {
         0 serial: u64, 1 id: OpId, 2 op: Blob, 3 in_doubt: bool, 4 confirmed: u64, 5 seen: Option<u64>,
         6 start_by: Instant, 7 lease_from: Option<Instant>, 8 reaches_five: bool, 9 is_clean: bool, 10 park_for: Duration,
+        11 receipt: Option<u64>,
     }
     enum Forwarded for message::Forwarded {
         0 Done { 0 result: Blob, 1 take_lock: bool, 2 seen: Option<u64> },

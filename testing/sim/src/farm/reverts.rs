@@ -182,6 +182,42 @@ fn a_client_that_has_slept_since_its_one_read_notices_reverted_servers() {
     });
 }
 
+/// The only receipt that the reader has borrowed is of a write whose author has had no answer, and so trusts the reverted set.
+#[test]
+fn a_writer_that_has_had_no_answer_hides_no_revert_from_a_reader() {
+    on_cases(8, |case| {
+        let mut scene = Writer::at_snapshot(case, Locking::Home, true);
+        let (file, farm) = (scene.file, &mut scene.farm);
+        let (reader, author) = (farm.mount(), farm.mount());
+        for mount in [reader, author] {
+            farm.call(mount, async move |client| client.read(file, 0, 1).await);
+        }
+        let answers = Vec::from_iter((0..SET_SIZE).map(|server| (server, author)));
+        farm.world.network.block(&answers);
+        farm.start(author, async move |client| client.append(file, LINE).await);
+        farm.pass(50 * MILLISECOND);
+        let is_retried = case % 2 == 0;
+        if is_retried {
+            farm.world.pause(author);
+        }
+        scene.mount = reader;
+        assert_eq!(scene.read().unwrap(), LINE);
+        let revert_and_write = |scene: &mut Writer| {
+            scene.farm.pass(30 * SECOND);
+            revert_and_restart(scene);
+            scene.farm.world.network.break_calls(author, &Vec::from_iter(0..SET_SIZE), true);
+            scene.farm.world.network.unblock(&answers);
+            if is_retried {
+                scene.farm.world.resume(author);
+            }
+            scene.farm.pass(5 * SECOND);
+            scene.farm.call(author, async move |client| client.write(file, 0, b"later"[..].into()).await);
+        };
+        scene.sleep_through(revert_and_write, SECOND);
+        scene.check_refuses()
+    });
+}
+
 #[test]
 fn a_client_that_has_only_read_goes_on_after_any_losses_that_come_in_turn() {
     on_cases(12, |case| {

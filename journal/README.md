@@ -78,6 +78,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [parallel-changes](decisions/parallel-changes.md) | A tree that many changes can edit at once | current |
 | [parallel-checks](decisions/parallel-checks.md) | The checks run side by side | current |
 | [parent-pointers](decisions/parent-pointers.md) | Inodes list their names | current |
+| [parts-of-ring-reads](decisions/parts-of-ring-reads.md) | A ring gets no part of a read | current |
 | [permissions](decisions/permissions.md) | Checking permissions where the operation runs | current |
 | [permits](decisions/permits.md) | Checking permissions on a hot directory | current |
 | [putting-back](decisions/putting-back.md) | When a salvage puts a version back | superseded |

@@ -1,6 +1,6 @@
 # Refusing rings, and the other calls that the mount cannot see
 
-Status: current.
+Status: current, but for its rules about reads with `O_NONBLOCK`, which [a later entry](parts-of-ring-reads.md) replaces.
 
 It supersedes [the covers](hiding-tears.md), [the forecasts](forecasting-hidden-writes.md), and the use of [`FUSE_ASYNC_DIO`](kernel-modes.md).
 
@@ -65,5 +65,4 @@ A first comparison showed every call 5 to 20% slower. It had set a debug build a
 - A failed asynchronous write at the end makes the kernel send a truncation, and a refused one does too. Under the option the mount still tells that from an `ftruncate` by the file's size.
 - Machines still take turns at emptying a file, which was built for hidden first writes. It is bound up with the turns of truncations.
 - A file that is registered with a ring while it has `O_NONBLOCK`, and loses that flag later, is read with no poll and no flag. If such a read at offset -1 meets the end of a growing file, the position can stay.
-  It did in 9 of 600 tries. So a file that was opened with that flag counts as having it for good. One that gets it and loses it by `fcntl` sends the mount nothing, which is `ring-read-goes-unnoticed`.
-  Only a look at every short read would close that, and nearly every program that reads a file makes one.
+  It did in 9 of 600 tries. That was `ring-read-goes-unnoticed`, and [is fixed](parts-of-ring-reads.md).

@@ -13,7 +13,6 @@ use sixfold_transport::SystemClock;
 use crate::notices::Following;
 use crate::ops::Place;
 use crate::paths::Paths;
-use crate::quirks::RingSigns;
 use crate::top::Top;
 
 pub(crate) struct Handles {
@@ -34,7 +33,8 @@ pub(crate) struct Handle {
     opening: Opening,
     /// When the kernel was last given the size on this handle's behalf: as it was opened, or as it took a file lock.
     caught_up_at: Instant,
-    ring_signs: RingSigns,
+    /// It has been polled as a ring polls.
+    is_polled: bool,
     _open: Open,
     following: Following,
 }
@@ -68,7 +68,7 @@ impl Handles {
                 access: Some(following.flags.0 & libc::O_ACCMODE),
             },
             caught_up_at: Instant::now(),
-            ring_signs: RingSigns::Unknown,
+            is_polled: false,
             _open,
             following,
         };
@@ -105,18 +105,12 @@ impl Handles {
         self.table.lock().open.get(&id).map(|handle| handle.caught_up_at)
     }
 
-    pub(crate) fn note_ring_signs(&self, id: FileHandle, signs: RingSigns) {
-        if let Some(handle) = self.table.lock().open.get_mut(&id) {
-            handle.ring_signs = handle.ring_signs.max(signs);
-        }
+    pub(crate) fn note_poll(&self, id: FileHandle) {
+        self.table.lock().open.get_mut(&id).into_iter().for_each(|handle| handle.is_polled = true);
     }
 
-    pub(crate) fn ring_signs(&self, id: FileHandle) -> RingSigns {
-        self.table.lock().open.get(&id).map(|handle| handle.ring_signs).unwrap_or_default()
-    }
-
-    pub(crate) fn opened_with(&self, id: FileHandle) -> i32 {
-        self.table.lock().open.get(&id).map_or(0, |handle| handle.following.flags.0)
+    pub(crate) fn is_polled(&self, id: FileHandle) -> bool {
+        self.table.lock().open.get(&id).is_some_and(|handle| handle.is_polled)
     }
 
     pub(crate) fn note_name(&self, place: &Place, inode: InodeId) {

@@ -20,7 +20,7 @@ mod syscall;
 mod tree;
 mod waking;
 
-pub(crate) use hidden_calls::{MAY_HAVE_RINGS, RingSigns, Worker};
+pub(crate) use hidden_calls::{MAY_HAVE_RINGS, Worker};
 pub(crate) use link_count::LinkCount;
 pub(crate) use proc_readers::ProcReaders;
 pub(crate) use source::{Source, Transfer};

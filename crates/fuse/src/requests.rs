@@ -204,7 +204,7 @@ impl Filesystem for Requests {
         // Only a read on behalf of one process names an owner.
         match owner {
             Some(_) => self.on_inode("read", request, ino, DirectRead(reply), |inode| {
-                mount.read(from(inode), length, (handle, flags, request.pid()))
+                mount.read(from(inode), length, (handle, request.pid()))
             }),
             // This is a prefetch, and nothing looks after the pages of a file that nobody can read.
             None if flags.acc_mode() == OpenAccMode::O_WRONLY => reply.error(Errno::EBADF),

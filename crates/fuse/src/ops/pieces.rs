@@ -16,10 +16,10 @@ use sixfold_protocol::{IO_BYTES_MAX, InodeId, STRIPE};
 
 use super::Position;
 use crate::failure::Result;
-use crate::kernel::may_fill_a_request;
+use crate::kernel::{behaviour, may_fill_a_request};
 use crate::mount::Mount;
 use crate::mount_point::Device;
-use crate::quirks::{RingSigns, Source, Syscall, Transfer};
+use crate::quirks::{Source, Syscall, Transfer};
 
 /// A request has the `O_APPEND` of its descriptor, but neither of these.
 const APPEND_FLAGS: i32 = libc::RWF_APPEND | libc::RWF_NOAPPEND;
@@ -219,9 +219,9 @@ impl Mount {
     pub(super) async fn call_of(&self, piece: &Piece, earlier: Option<WriteCall>) -> Result<WriteCall> {
         let (Position { inode, node, offset }, may_go_on) = (piece.to, may_fill_a_request(piece.data.len()));
         let is_inside = self.is_surely_inside(node, offset);
-        // A ring polls before any other write.
-        let may_be_rings = piece.has(libc::O_NONBLOCK | libc::O_DIRECT)
-            || self.handles.ring_signs(piece.handle) == RingSigns::Polled;
+        // A ring polls before any other write. It remembers an `O_NONBLOCK` that the file had as it was registered.
+        let may_be_rings = self.handles.is_polled(piece.handle)
+            || piece.has(libc::O_DIRECT) && (piece.has(libc::O_NONBLOCK) || !behaviour().moves_position);
         if is_inside && earlier.is_none() && !may_go_on && !may_be_rings {
             return Ok(WriteCall::of(piece, false));
         }

@@ -3,53 +3,50 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::{FileHandle, OpenFlags};
+use fuser::FileHandle;
 use futures::future::join;
 use sixfold_fs::Capacity;
 use sixfold_protocol::{IO_BYTES_MAX, InodeId};
 
 use super::Position;
 use crate::failure::Result;
-use crate::kernel::behaviour;
+use crate::kernel::{behaviour, may_fill_a_request};
 use crate::mount::Mount;
-use crate::quirks::{MAY_HAVE_RINGS, RingSigns};
+use crate::quirks::MAY_HAVE_RINGS;
 
 impl Mount {
     /// Reads into a thread's buffer.
     ///
-    /// Many programs read with `O_NONBLOCK`, which also spares a ring its poll. So the mount looks at only the first such
-    /// read, and at those that a ring would get wrong. A ring remembers that flag of a registered file after it is cleared.
+    /// A ring follows a part of a read with a request for the rest, and no answer to that is sure to be right. So a ring must not get a
+    /// part: neither a short answer, nor the first of several. Only a look at the caller shows that it is none.
     pub(crate) async fn read(
         self: Arc<Self>,
         from: Position,
         length: u32,
-        (handle, flags, thread): (FileHandle, OpenFlags, u32),
+        (handle, thread): (FileHandle, u32),
     ) -> Result<Bytes> {
-        let signs = self.handles.ring_signs(handle);
-        let may_skip_poll =
-            *MAY_HAVE_RINGS && (flags.0 | self.handles.opened_with(handle)) & libc::O_NONBLOCK != 0;
-        let looks_first = signs == RingSigns::Polled
-            || may_skip_poll && (signs == RingSigns::Unknown || !behaviour().moves_position);
-        let look = || Box::pin(self.refuse_rings_read(from.inode, handle, thread));
+        let minds_rings = *MAY_HAVE_RINGS && !self.serves_hidden_calls;
+        let looks_first = self.handles.is_polled(handle)
+            || minds_rings && (may_fill_a_request(length as usize) || !behaviour().moves_position);
+        let look = || Box::pin(self.refuse_hidden(from.inode, thread));
         let data = if looks_first {
             let (looked, data) = Box::pin(join(look(), self.fetch(from, length))).await;
             looked.and(data)?
         } else {
             self.fetch(from, length).await?
         };
-        if may_skip_poll && !looks_first && (1..length as usize).contains(&data.len()) {
+        if minds_rings && !looks_first && (1..length as usize).contains(&data.len()) {
             look().await?;
         }
         self.save_mapped_parts(from, &data, thread).await?;
         Ok(data)
     }
 
-    async fn refuse_rings_read(&self, inode: InodeId, handle: FileHandle, thread: u32) -> Result<()> {
-        if !self.serves_hidden_calls && self.call_behind(thread).await.is_none() {
-            self.admit_hidden(inode, thread).await?;
+    async fn refuse_hidden(&self, inode: InodeId, thread: u32) -> Result<()> {
+        match self.call_behind(thread).await {
+            Some(_) => Ok(()),
+            None => self.admit_hidden(inode, thread).await,
         }
-        self.handles.note_ring_signs(handle, RingSigns::Cleared);
-        Ok(())
     }
 
     pub(crate) async fn fetch(&self, from: Position, length: u32) -> Result<Bytes> {

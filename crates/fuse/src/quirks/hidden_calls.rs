@@ -2,7 +2,7 @@
 //!
 //! A request lacks its call's flags, its further bytes and its buffer's place, and a right answer can need each of them.
 //! A ring also joins two short reads into one result. A look at a caller costs more than a cached read, so the mount takes one only
-//! if it needs those facts, or the request may be a ring's. A ring polls a file before it uses it, unless that has `O_NONBLOCK`.
+//! if it needs those facts, or the request may be a ring's. A ring polls a file before it uses it, unless that has or had `O_NONBLOCK`.
 
 use std::fs;
 use std::sync::LazyLock;
@@ -25,16 +25,6 @@ const LOGGED_EVERY: Duration = Duration::from_secs(10);
 /// Whether the machine's settings let anybody make a ring. That the mount itself cannot would prove nothing.
 pub(crate) static MAY_HAVE_RINGS: LazyLock<bool> =
     LazyLock::new(|| !fs::read("/proc/sys/kernel/io_uring_disabled").is_ok_and(|it| it.starts_with(b"2")));
-
-/// What the requests through one handle have shown.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum RingSigns {
-    #[default]
-    Unknown,
-    /// A read has been looked at, and was no ring's.
-    Cleared,
-    Polled,
-}
 
 /// What a thread is that makes no call of a program's.
 #[derive(Clone, Copy, PartialEq)]
@@ -69,7 +59,7 @@ impl Mount {
         if events.intersects(PollEvents::POLLIN | PollEvents::POLLOUT)
             && !events.intersects(PollEvents::POLLHUP | PollEvents::POLLWRBAND)
         {
-            self.handles.note_ring_signs(handle, RingSigns::Polled);
+            self.handles.note_poll(handle);
         }
         Ok(PollEvents::POLLIN | PollEvents::POLLRDNORM | PollEvents::POLLOUT | PollEvents::POLLWRNORM)
     }

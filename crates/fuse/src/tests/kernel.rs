@@ -241,7 +241,7 @@ impl SimKernel {
     /// A plain read of the whole file.
     pub(super) async fn read(&self, handle: FileHandle) -> Result<Bytes> {
         self.wake().await;
-        self.mount().read(self.at(0), 1 << 20, (handle, OpenFlags(0), PROGRAM.thread)).await
+        self.mount().read(self.at(0), 1 << 20, (handle, PROGRAM.thread)).await
     }
 
     pub(super) async fn set_attrs(&self, changes: SetAttrs) -> Result<()> {

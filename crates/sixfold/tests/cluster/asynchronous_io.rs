@@ -104,6 +104,12 @@ pub(crate) fn ring_list(file: impl AsFd, buffers: &[io::IoSlice], offset: u64) -
     enter([2 | fd << 32, offset, list, buffers.len() as u64, 0, 0, 0, 0])
 }
 
+/// Reads from the position into a list of buffers through `io_uring`.
+pub(crate) fn ring_read_list(file: impl AsFd, buffers: &mut [io::IoSliceMut]) -> Result<usize> {
+    let (fd, list) = (file.as_fd().as_raw_fd() as u64, buffers.as_mut_ptr().expose_provenance() as u64);
+    enter([1 | fd << 32, u64::MAX, list, buffers.len() as u64, 0, 0, 0, 0])
+}
+
 fn list_request(file: impl AsFd, buffers: &[io::IoSlice], offset: u64) -> [u64; 8] {
     const VECTORED_WRITE: u64 = 8;
     let (fd, list) = (file.as_fd().as_raw_fd() as u64, buffers.as_ptr().expose_provenance() as u64);

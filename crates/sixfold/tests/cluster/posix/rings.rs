@@ -1,7 +1,7 @@
 //! Reads and writes that `/proc` does not show, such as those of `io_uring`, are refused unless the mount has the option `io-uring`.
 
 use std::fs::{self, File};
-use std::io::{IoSlice, Seek, Write};
+use std::io::{IoSlice, IoSliceMut, Seek, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::process::Command;
@@ -22,7 +22,9 @@ use super::stale_ends::BlindMount;
 use super::unprivileged::blindfolded;
 use super::{may_switch_user, open, open_named, shell, together};
 use crate::asynchronous_io::Interface::{self, LinkedRing, Native, Ring};
-use crate::asynchronous_io::{has_rings, read_registered, ring_list, submit_list, truncate_through_ring};
+use crate::asynchronous_io::{
+    has_rings, read_registered, ring_list, ring_read_list, submit_list, truncate_through_ring,
+};
 use crate::support::{Cluster, Node, Ran};
 
 const REFUSED: rustix::io::Result<usize> = Err(Errno::OPNOTSUPP);
@@ -57,7 +59,16 @@ fn every_kind_of_ring_call_is_refused_and_changes_nothing() {
         };
         for ring in [Ring, LinkedRing] {
             for offset in [0, AT_POSITION] {
-                refuses("a read", &|file| ring.read(file, &mut [0; 2], offset));
+                if flags & O_NONBLOCK == 0 {
+                    refuses("a read", &|file| ring.read(file, &mut [0; 2], offset));
+                } else {
+                    // Nothing gives this one away, and it needs no hidden fact.
+                    let (mut file, mut bytes) = (open_with(&cluster, flags), [0; 2]);
+                    let outcome =
+                        (ring.read(&file, &mut bytes, offset), bytes, file.stream_position().unwrap());
+                    let served = (Ok(2), *b"ol", offset.min(2));
+                    assert!(outcome == served || outcome == (REFUSED, [0; 2], 0), "{outcome:?}");
+                }
                 refuses("a short read", &|file| ring.read(file, &mut [0; 9], offset));
                 refuses("a write", &|file| ring.write(file, b"N", offset, 0));
             }
@@ -93,7 +104,6 @@ fn a_ring_is_refused_through_a_descriptor_that_has_served_plain_calls() {
 }
 
 #[test]
-#[ignore = "known issue: ring-read-goes-unnoticed"]
 fn a_rings_read_moves_the_position_if_its_file_was_nonblocking_only_while_it_was_registered() {
     let (cluster, mut buffer) = (four_bytes(), vec![0; 1 << 19]);
     let mut log = open_with(&cluster, O_APPEND);
@@ -106,6 +116,24 @@ fn a_rings_read_moves_the_position_if_its_file_was_nonblocking_only_while_it_was
             assert_eq!(file.stream_position().unwrap(), count as u64, "the position is wrong");
         }
     });
+}
+
+/// The call's first request is full. If that were served, a refusal of the rest would give a count, and leave the position.
+#[test]
+fn a_rings_read_of_several_requests_is_refused_from_its_first() {
+    if !has_rings() {
+        return;
+    }
+    let (cluster, mut buffer) = (four_bytes(), vec![0; 12 << 20]);
+    fs::write(cluster.path(1, "file"), &buffer[..10 << 20]).unwrap();
+    let used = || {
+        let file = open_with(&cluster, O_NONBLOCK);
+        file.read_exact_at(&mut [0; 4], 0).map(|()| file).unwrap()
+    };
+    assert_eq!(Ring.read(used(), &mut buffer, AT_POSITION), REFUSED);
+    let (tiny, rest) = buffer.split_at_mut(300);
+    let mut list = Vec::from_iter(tiny.chunks_mut(1).chain([rest]).map(IoSliceMut::new));
+    assert_eq!(ring_read_list(used(), &mut list), REFUSED);
 }
 
 /// `/proc` still shows the system call that the thread has just finished.

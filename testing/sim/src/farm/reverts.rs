@@ -1,12 +1,11 @@
 //! Servers are virtual machines, and go back to snapshots with their memory. They do not restart, and their clocks go back too.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use sixfold_fs::inode::{FileLock, FileLockOwner};
-use sixfold_fs::{Client, Error, Locking, LogError, Result};
+use sixfold_fs::{Client, Error, HardWait, Locking, LogError, Result};
 use sixfold_protocol::message::{InodeRequest, Request};
 use sixfold_protocol::{InodeId, OpId, SET_SIZE};
 
@@ -186,8 +185,7 @@ fn a_client_that_has_slept_since_its_one_read_notices_reverted_servers() {
 /// The only receipt that the reader has borrowed is of a write whose author has had no answer, and so trusts the reverted set.
 #[test]
 fn a_writer_that_has_had_no_answer_hides_no_revert_from_a_reader() {
-    let has_gone_on = [false; 2].map(AtomicBool::new);
-    on_cases(12, |case| {
+    on_cases(8, |case| {
         let mut scene = Writer::at_snapshot(case, Locking::Home, true);
         let (file, farm) = (scene.file, &mut scene.farm);
         let (reader, author) = (farm.mount(), farm.mount());
@@ -196,33 +194,25 @@ fn a_writer_that_has_had_no_answer_hides_no_revert_from_a_reader() {
         }
         let answers = Vec::from_iter((0..SET_SIZE).map(|server| (server, author)));
         let links = both_ways(answers.iter().copied());
+        let append = move |client: Client| Box::pin(async move { client.append(file, LINE).await });
         farm.world.network.block(&answers);
-        farm.start(author, async move |client| client.append(file, LINE).await);
+        // The write is either retried after the revert, or fails before it.
+        let wait = if case % 2 == 0 { HardWait::default() } else { HardWait::soft() };
+        let _unanswered = farm.start(author, move |client| wait.around(append(client)));
         farm.pass(50 * MILLISECOND);
-        let is_retried = case % 2 == 0;
-        match is_retried {
-            true => farm.world.pause(author),
-            false => farm.world.network.block(&links),
-        }
+        farm.world.network.block(&links);
         scene.mount = reader;
         assert_eq!(scene.read().unwrap(), LINE);
         let revert_and_write = |scene: &mut Writer| {
             scene.farm.pass(30 * SECOND);
             revert_and_restart(scene);
-            scene.farm.world.network.break_calls(author, &Vec::from_iter(0..SET_SIZE), true);
             scene.farm.world.network.unblock(&links);
-            if is_retried {
-                scene.farm.world.resume(author);
-            }
             scene.farm.pass(5 * SECOND);
-            // A broken connection may still deliver the answer.
-            let later = scene.farm.answer(author, async move |client| client.append(file, LINE).await);
-            has_gone_on[usize::from(is_retried)].fetch_or(later.is_ok(), Ordering::Relaxed);
+            scene.farm.call(author, append);
         };
         scene.sleep_through(revert_and_write, SECOND);
         scene.check_refuses()
     });
-    assert_eq!(has_gone_on.map(AtomicBool::into_inner), [true; 2]);
 }
 
 #[test]

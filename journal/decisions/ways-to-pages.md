@@ -90,5 +90,5 @@ Somebody who had not written this tried it as a user, on a machine with a load o
 
 - If the keeper is killed or stopped while its mount is paused, programs go on with their old pages. The manual has that among the limits.
 - `hidden-mapper-keeps-pages`. A program outside the mount's PID namespace is refused every page-in, but can load the pages that one inside has brought. The keeper can neither see it nor name it to the kernel.
-  To abort the connection at every late sweep would drop those pages, but would lose the stores of ordinary programs, for a pause of 6 s.
+  To abort the connection at every late sweep would drop those pages, but would lose the stores of ordinary programs, for a pause of 6 s. [It has since been fixed](unseen-mappers.md).
 - `killed-keeper-hang` and `old-path-is-interrupted` have other causes, and stay.

@@ -12,6 +12,7 @@
 //!
 //! This file is the mount's side.
 
+mod census;
 mod halt;
 mod last_requests;
 mod life;
@@ -41,9 +42,11 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal};
 use sixfold_protocol::InodeId;
 
+pub(crate) use self::census::IS_CONFINED;
 pub use self::life::{fail_calls_in_time, keep_device};
 pub(crate) use self::readers::{MAY_PASS, Question};
 pub(crate) use self::spares::Orders;
+pub(crate) use self::sweep::WRITABLE_PAGES_MAX;
 pub(crate) use self::watch::Watch;
 use crate::mount_point::{MountPoint, control_file};
 use crate::quirks::IS_PROC_OURS;

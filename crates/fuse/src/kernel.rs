@@ -48,7 +48,11 @@ pub(crate) trait Kernel: Send + Sync {
     fn drop_pages(&self, node: INodeNo, runs: Vec<Range<u64>>) -> BoxFuture<'_, ()>;
 
     /// Makes sure that a file's pages can be dropped even after an abort. This waits for no server and no page.
-    fn keep_spare(&self, node: INodeNo, generation: u32) -> BoxFuture<'_, ()>;
+    /// Returns whether it could.
+    fn keep_spare(&self, node: INodeNo, generation: u32) -> BoxFuture<'_, bool>;
+
+    /// Whether programs can have pages without the fd keeper being able to find them.
+    fn is_confined(&self) -> bool;
 
     /// Must follow once no program has that file, or the volume could never be unmounted.
     fn release_spare(&self, node: INodeNo);

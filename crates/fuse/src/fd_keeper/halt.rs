@@ -5,88 +5,135 @@
 //! A program that cannot be traced, as under a debugger, is killed.
 
 use std::collections::HashSet;
+use std::io::ErrorKind;
 use std::mem::MaybeUninit;
 use std::ptr::null_mut;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::mappers::{Mappers, UNREAD_MAX, own_processes};
-use super::watch::{Watch, read_proc};
+use super::census::{Census, IS_CONFINED, Visit};
+use super::life::run_first;
+use super::mappers::{Mappers, UNREAD_MAX, unless_ended};
+use super::watch::{Watch, try_read_proc};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// A thread that another tracer is just leaving cannot be stopped for a moment.
 const REFUSALS_MAX: u32 = 2;
 
 /// The programs go on when this is dropped.
-pub(super) struct Halt {
-    shared: Arc<Shared>,
-    seen: HashSet<Pid>,
-    looked_at: Option<Instant>,
-}
+pub(super) struct Halt(Arc<Shared>);
 
 struct Shared {
     watch: &'static Watch,
     mappers: Mappers,
     traced: Mutex<HashSet<Pid>>,
+    is_complete: AtomicBool,
     is_over: AtomicBool,
 }
 
+#[derive(PartialEq)]
+enum Verdict {
+    Mapper,
+    Stranger,
+    Hidden,
+}
+
 impl Halt {
-    pub(super) fn new(watch: &'static Watch, mappers: Mappers) -> Self {
-        let (traced, is_over) = Default::default();
-        let shared = Arc::new(Shared { watch, mappers, traced, is_over });
-        Self { shared, seen: own_processes(), looked_at: None }
+    pub(super) fn start(watch: &'static Watch, mappers: Mappers) -> Option<Self> {
+        let (traced, is_complete, is_over) = Default::default();
+        let halt = Self(Arc::new(Shared { watch, mappers, traced, is_complete, is_over }));
+        let shared = halt.0.clone();
+        thread::Builder::new().name("halter".into()).spawn(move || shared.keep_up()).ok().map(|_| halt)
     }
 
-    /// Must be called all the time, since a program may have forked just before it was stopped.
-    pub(super) fn keep_up(&mut self) {
-        if self.looked_at.is_some_and(|at| at.elapsed() < LOOK_EVERY) {
-            return;
-        }
-        for process in self.shared.mappers.list(".") {
-            let shared = self.shared.clone();
-            let hold =
-                || thread::Builder::new().name("halter".into()).spawn(move || shared.hold_if_mapper(process));
-            if !self.seen.contains(&process) && hold().is_ok() {
-                self.seen.insert(process);
-            }
-        }
-        self.shared.traced.lock().retain(|thread| !pass_on_end(*thread));
-        self.looked_at = Some(Instant::now());
+    /// Whether every program that could reach the pages is known to be halted.
+    pub(super) fn is_complete(&self) -> bool {
+        self.0.is_complete.load(Ordering::Relaxed) && !*IS_CONFINED
     }
 }
 
 impl Drop for Halt {
     fn drop(&mut self) {
-        self.shared.is_over.store(true, Ordering::Relaxed);
+        self.0.is_over.store(true, Ordering::Relaxed);
     }
 }
 
 impl Shared {
-    /// A process whose mappings are slow to be read is halted until they have been.
-    fn hold_if_mapper(self: Arc<Self>, process: Pid) {
+    fn goes_on(&self) -> bool {
+        !self.is_over.load(Ordering::Relaxed)
+    }
+
+    /// Looks again and again, since a thread finishes the fork in which it is stopped.
+    fn keep_up(self: Arc<Self>) {
+        // Busy programs must not outrun the census. Its threads inherit this.
+        run_first();
+        let (mut census, own) = (Census::new(self.mappers.proc), self.clone());
+        let hold = move |process, visit| own.hold_if_mapper(process, visit);
+        let mut take = || census.take(2 * UNREAD_MAX, || self.goes_on(), hold.clone());
+        self.is_complete.store(take(), Ordering::Relaxed);
+        while self.goes_on() {
+            self.traced.lock().retain(|thread| !pass_on_end(*thread));
+            thread::sleep(LOOK_EVERY);
+            take();
+        }
+    }
+
+    /// A process whose mappings are slow to be read is halted until they have been. One whose mappings are denied is left
+    /// alone, and its visit never ends.
+    fn hold_if_mapper(self: Arc<Self>, process: Pid, visit: Visit) {
         let (own, (report, reported)) = (self.clone(), mpsc::channel());
-        let reader = thread::Builder::new().spawn(move || _ = report.send(own.mappers.include(process)));
-        let mut is_mapper = match reader {
+        let reader = thread::Builder::new().spawn(move || _ = report.send(own.judge(process)));
+        let mut verdict = match reader {
             Ok(_) => reported.recv_timeout(UNREAD_MAX).ok(),
-            Err(_) => Some(self.mappers.include(process)),
+            Err(_) => Some(self.judge(process)),
         };
-        let (mut stopped, mut refusals) = (HashSet::new(), 0);
-        while is_mapper != Some(false) && !self.is_over.load(Ordering::Relaxed) {
-            let mut others = self.mappers.list(&format!("{process}/task"));
-            others.retain(|thread| !stopped.contains(thread));
-            stopped.extend(others.extract_if(.., |thread| self.stop(*thread)));
-            refusals = if others.into_iter().any(|thread| self.runs_free(thread)) { refusals + 1 } else { 0 };
-            if refusals >= REFUSALS_MAX && is_mapper == Some(true) {
-                _ = kill_process(process, Signal::KILL);
+        let (mut visit, mut stopped, mut refusals) = (Some(visit), HashSet::new(), 0);
+        while verdict != Some(Verdict::Stranger) && self.goes_on() {
+            if verdict != Some(Verdict::Hidden) {
+                let is_halted = self.stop_all(process, &mut stopped);
+                refusals = if is_halted { 0 } else { refusals + 1 };
+                let must_die = refusals >= REFUSALS_MAX && verdict == Some(Verdict::Mapper);
+                let is_still = is_halted || must_die && kill_process(process, Signal::KILL).is_ok();
+                visit.take_if(|_| is_still);
             }
             thread::sleep(LOOK_EVERY);
-            is_mapper = is_mapper.or_else(|| reported.try_recv().ok());
+            verdict = verdict.or_else(|| reported.try_recv().ok());
+        }
+    }
+
+    fn judge(&self, process: Pid) -> Verdict {
+        loop {
+            match self.mappers.include(process) {
+                Ok(true) => return Verdict::Mapper,
+                // Some machines hide their first process from everybody, and none can do without it.
+                Err(error) if error.kind() == ErrorKind::PermissionDenied && !process.is_init() => {
+                    return Verdict::Hidden;
+                }
+                // The keeper may be out of descriptors for a moment.
+                Err(_) if self.goes_on() && !process.is_init() => thread::sleep(LOOK_EVERY),
+                _ => return Verdict::Stranger,
+            }
+        }
+    }
+
+    /// Returns whether no thread runs any more. One that has ended meanwhile may have started another.
+    fn stop_all(&self, process: Pid, stopped: &mut HashSet<Pid>) -> bool {
+        let mut met = stopped.clone();
+        loop {
+            let Ok(mut others) = self.mappers.threads(process) else { return false };
+            others.retain(|thread| met.insert(*thread));
+            if others.is_empty() {
+                return true;
+            }
+            stopped.extend(others.extract_if(.., |thread| self.stop(*thread)));
+            if others.into_iter().any(|thread| self.runs_free(thread)) {
+                return false;
+            }
         }
     }
 
@@ -106,7 +153,9 @@ impl Shared {
 
     /// Whether a thread has not ended, and no other sweep of this keeper has stopped it.
     fn runs_free(&self, thread: Pid) -> bool {
-        let status = read_proc(Some(self.mappers.proc), &format!("{thread}/status")).unwrap_or_default();
+        let Ok(status) = unless_ended(try_read_proc(self.mappers.proc, &format!("{thread}/status"))) else {
+            return true;
+        };
         let field = |name| status.lines().find_map(|line| Some(line.strip_prefix(name)?.trim()));
         let tracer = field("TracerPid:").and_then(|it| it.parse().ok());
         field("VmSize:").is_some() && !tracer.is_some_and(|it| self.watch.is_keeper(it))

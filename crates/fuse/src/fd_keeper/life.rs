@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, FromRawFd, OwnedFd};
+use std::sync::LazyLock;
 use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use rustix::process::{Resource, Rlimit, Signal, getpid, getrlimit, kill_process,
 use sixfold_protocol::Instant;
 use sixfold_protocol::timing::FORWARD_OVER_AFTER;
 
+use super::census::IS_CONFINED;
 use super::mappers::private_proc;
 use super::spares::Spares;
 use super::sweep::Sweeper;
@@ -33,8 +35,9 @@ pub fn keep_device() {
     let watch: &Watch = Box::leak(Box::new(Watch::of_files(watched)));
     watch.keeper.store(std::process::id(), Ordering::Relaxed);
     let Some(socket) = files.next() else { return };
+    LazyLock::force(&IS_CONFINED);
     let (is_proc_ours, proc) = (*IS_PROC_OURS, leave_all_mounts().map(|proc| &*Box::leak(Box::new(proc))));
-    let own_proc = proc.filter(|_| is_proc_ours).or_else(|| Some(Box::leak(Box::new(private_proc()?))));
+    let own_proc = private_proc().map(|it| &*Box::leak(Box::new(it))).or(proc.filter(|_| is_proc_ours));
     let spares: &Spares = Box::leak(Box::new(Spares::new(socket, watch, own_proc)));
     let sweeper = Sweeper { watch, spares, proc: own_proc };
     let maximum = getrlimit(Resource::Nofile).maximum;
@@ -60,8 +63,7 @@ pub fn keep_device() {
         readers::serve(watch, proc);
     });
     thread::spawn(|| {
-        // SAFETY: the pointer is valid. Where this is refused, the thread has the mount's priority.
-        unsafe { libc::sched_setscheduler(0, libc::SCHED_FIFO, &libc::sched_param { sched_priority: 1 }) };
+        run_first();
         loop {
             watch.marks.shut();
             watch.fence_alarm.wait();
@@ -71,7 +73,7 @@ pub fn keep_device() {
         thread::spawn(move || {
             loop {
                 alarm.wait();
-                sweeper.drop_pages(is_shared, || alarm.is_pending());
+                sweeper.drop_pages(is_shared, Some(alarm));
             }
         });
     }
@@ -81,7 +83,7 @@ pub fn keep_device() {
     watch.fence_alarm.set(Instant(0));
     watch.marks.shut();
     for is_shared in [true, false] {
-        _ = thread::Builder::new().spawn(move || sweeper.drop_pages(is_shared, || false));
+        _ = thread::Builder::new().spawn(move || sweeper.drop_pages(is_shared, None));
     }
     _ = thread::Builder::new().spawn(|| last_requests::answer(watch));
     fail_calls_in_time(io::stderr());
@@ -90,6 +92,12 @@ pub fn keep_device() {
     while watch.stands(proc) {
         thread::sleep(LOOKS_FOR_UNMOUNT_EVERY);
     }
+}
+
+/// Puts this thread before all plain ones. Where that is refused, it has the mount's priority.
+pub(super) fn run_first() {
+    // SAFETY: the pointer is valid.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_FIFO, &libc::sched_param { sched_priority: 1 }) };
 }
 
 /// The keeper stays until the volume is unmounted, so it must not keep a namespace alive in which that is mounted. Gives `/proc`.

@@ -2,16 +2,16 @@
 
 use std::collections::HashSet;
 use std::fs::File;
-use std::sync::{Arc, mpsc};
-use std::thread;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::fs::{Dir, Mode, OFlags, openat};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
-use rustix::process::{Pid, Signal, getpid, getppid, kill_process};
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::Bequest;
-use super::watch::{Watch, read_proc};
+use super::census::{Census, list};
+use super::watch::{Watch, try_read_proc};
 
 /// One thread's wait for a mount can keep a process's mappings from being read, while its others run.
 pub(super) const UNREAD_MAX: Duration = Duration::from_millis(400);
@@ -24,16 +24,11 @@ pub(super) struct Mappers {
     numbers: HashSet<u64>,
 }
 
-/// A `/proc` that numbers processes as this one does, whatever is mounted at that path.
+/// A `/proc` that numbers processes as this one does and hides none, whatever is mounted at that path.
 pub(super) fn private_proc() -> Option<File> {
     let context = fsopen("proc", FsOpenFlags::FSOPEN_CLOEXEC).ok()?;
     fsconfig_create(&context).ok()?;
     fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty()).ok().map(File::from)
-}
-
-/// The keeper and the mount, which must run whatever they map.
-pub(super) fn own_processes() -> HashSet<Pid> {
-    HashSet::from_iter([getpid()].into_iter().chain(getppid()))
 }
 
 impl Mappers {
@@ -47,45 +42,47 @@ impl Mappers {
         })
     }
 
-    /// A process's first thread may have ended, and then shows no mappings.
-    pub(super) fn include(&self, process: Pid) -> bool {
-        let maps_of =
-            |thread| read_proc(Some(self.proc), &format!("{thread}/maps")).filter(|it| !it.is_empty());
+    /// A process's first thread may have ended, and then shows no mappings. Any other may end while it is looked at.
+    pub(super) fn include(&self, process: Pid) -> io::Result<bool> {
         let is_of_files = |line: &str| {
             let mut words = line.split(' ').skip(3);
             words.next() == Some(&self.device)
                 && words.next().and_then(|it| it.parse().ok()).is_some_and(|it| self.numbers.contains(&it))
         };
-        let threads = self.list(&format!("{process}/task"));
-        threads.into_iter().find_map(maps_of).is_some_and(|maps| maps.lines().any(is_of_files))
-    }
-
-    /// Looks again after each find, since that process may just have forked.
-    pub(super) fn kill(self) {
-        let (this, mut seen) = (Arc::new(self), own_processes());
+        let mut seen = HashSet::new();
         loop {
-            let (report, reported) = mpsc::channel();
-            for process in this.list(".").into_iter().filter(|it| seen.insert(*it)) {
-                let (this, report) = (this.clone(), report.clone());
-                let kill = move || {
-                    _ = report.send(this.include(process) && kill_process(process, Signal::KILL).is_ok());
-                };
-                if thread::Builder::new().spawn(kill.clone()).is_err() {
-                    kill();
-                }
+            let mut threads = self.threads(process)?;
+            threads.retain(|thread| seen.insert(*thread));
+            if threads.is_empty() {
+                return Ok(false);
             }
-            drop(report);
-            let reports = std::iter::from_fn(|| reported.recv_timeout(UNREAD_MAX).ok());
-            if reports.filter(|is_killed| *is_killed).count() == 0 {
-                return;
+            for thread in threads {
+                let maps = unless_ended(try_read_proc(self.proc, &format!("{thread}/maps")))?;
+                if !maps.is_empty() {
+                    return Ok(maps.lines().any(is_of_files));
+                }
             }
         }
     }
 
-    pub(super) fn list(&self, dir: &str) -> Vec<Pid> {
-        let entries = openat(self.proc, dir, OFlags::CLOEXEC, Mode::empty()).and_then(Dir::new);
-        let number =
-            |entry: rustix::fs::DirEntry| Pid::from_raw(entry.file_name().to_str().ok()?.parse().ok()?);
-        entries.into_iter().flatten().map_while(Result::ok).filter_map(number).collect()
+    pub(super) fn kill(self) {
+        let (mut census, this) = (Census::new(self.proc), Arc::new(self));
+        let kill = move |process, _visit| {
+            if this.include(process).is_ok_and(|is_mapper| is_mapper) {
+                _ = kill_process(process, Signal::KILL);
+            }
+        };
+        census.take(UNREAD_MAX, || true, kill);
     }
+
+    pub(super) fn threads(&self, process: Pid) -> io::Result<Vec<Pid>> {
+        let threads = unless_ended(list(self.proc, &format!("{process}/task"), 0).map_err(Into::into))?;
+        Ok(threads.into_iter().map(|(thread, _)| thread).collect())
+    }
+}
+
+pub(super) fn unless_ended<T: Default>(read: io::Result<T>) -> io::Result<T> {
+    let has_ended =
+        |it: &io::Error| it.kind() == ErrorKind::NotFound || it.raw_os_error() == Some(libc::ESRCH);
+    read.or_else(|error| if has_ended(&error) { Ok(T::default()) } else { Err(error) })
 }

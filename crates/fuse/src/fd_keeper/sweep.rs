@@ -6,10 +6,11 @@
 //!
 //! Exclusive leases have no limit on their pages, and each page with stores keeps a thread for as long as the mount is paused.
 //! So if their sweep is late, the programs that map those files are [halted](super::halt) until it ends.
+//! If it cannot be shown in time that all of them are, the connection is aborted.
 
 use std::collections::VecDeque;
 use std::fs::File;
-use std::io::{self, Seek};
+use std::io::{self, Seek, Write};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use sixfold_protocol::timing::SWEEP_TIME_MAX;
 use super::halt::Halt;
 use super::mappers::Mappers;
 use super::spares::Spares;
+use super::watch::Alarm;
 use super::{Bequest, Watch};
 use crate::kernel::{notifications, page_bytes};
 use crate::mount_point::is_connected;
@@ -34,10 +36,13 @@ const LOOK_EVERY: Duration = Duration::from_micros(200);
 const SLOW_DROP: Duration = Duration::from_millis(1);
 /// An exclusive lease can lapse 1.3 s after its alarm, and a halt may take half of that.
 const LATE_AFTER: Duration = Duration::from_millis(300);
+const ABORT_AFTER: Duration = Duration::from_millis(1100);
 const PARTS: u64 = 8;
 /// How many threads are at work besides those whose drops have been split, and how many there may be in all.
 const WORKERS: usize = 8;
 const THREADS_MAX: usize = 1024;
+/// So many pages can be dropped even if all have stores. Each split makes at least two parts, so they keep fewer than two threads each.
+pub(crate) const WRITABLE_PAGES_MAX: u64 = THREADS_MAX as u64 / 2;
 
 #[derive(Default)]
 struct Work {
@@ -56,8 +61,10 @@ pub(super) struct Sweeper {
 }
 
 impl Sweeper {
-    /// Drops the pages in the will that are under one kind of lease. Unless it is late, the sweep is left to a mount that `is_back`.
-    pub(super) fn drop_pages(self, is_shared: bool, is_back: impl Fn() -> bool) {
+    /// Drops the pages in the will that are under one kind of lease. Unless it is late, the sweep is left to a mount that puts
+    /// its `alarm` off again. A sweep with no alarm is for a mount that has just died, whose calls must not fail yet.
+    pub(super) fn drop_pages(self, is_shared: bool, alarm: Option<&Alarm>) {
+        let is_back = || alarm.is_some_and(Alarm::is_pending);
         let runs = Vec::from_iter(will().filter(|it| it.is_shared == is_shared));
         let queue = runs.iter().map(|it| (it.node, it.bytes.clone())).collect();
         let (shared, began) = (Arc::new(Mutex::new(Work { queue, ..Work::default() })), Instant::now());
@@ -67,10 +74,13 @@ impl Sweeper {
                 return;
             }
             if !is_shared && began.elapsed() >= LATE_AFTER {
-                halt =
-                    halt.or_else(|| Some(Halt::new(self.watch, Mappers::of(&runs, self.watch, self.proc)?)));
+                halt = halt.or_else(|| Halt::start(self.watch, Mappers::of(&runs, self.watch, self.proc)?));
             }
-            halt.iter_mut().for_each(Halt::keep_up);
+            let is_safe = || is_shared || halt.as_ref().is_some_and(Halt::is_complete) || is_back();
+            if alarm.is_some() && began.elapsed() >= ABORT_AFTER && !is_safe() {
+                _ = io::stderr().write_all(b"1");
+                self.spares.drop_pages_after_abort();
+            }
             thread::sleep(if halt.is_some() { SLOW_DROP } else { LOOK_EVERY });
         }
         shared.lock().queue.clear();

@@ -63,10 +63,14 @@ impl Watch {
 }
 
 pub(super) fn read_proc(proc: Option<&File>, name: &str) -> Option<String> {
+    try_read_proc(proc?, name).ok()
+}
+
+pub(super) fn try_read_proc(proc: &File, name: &str) -> io::Result<String> {
     let mut bytes = Vec::new();
-    File::from(openat(proc?, name, OFlags::CLOEXEC, Mode::empty()).ok()?).read_to_end(&mut bytes).ok()?;
+    File::from(openat(proc, name, OFlags::CLOEXEC, Mode::empty())?).read_to_end(&mut bytes)?;
     // The name of a file or of a thread need not be text.
-    Some(String::from_utf8_lossy(&bytes).into_owned())
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
 }
 
 impl Alarm {

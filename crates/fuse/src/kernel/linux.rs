@@ -120,8 +120,12 @@ impl Kernel for Linux {
         })
     }
 
-    fn keep_spare(&self, node: INodeNo, generation: u32) -> BoxFuture<'_, ()> {
+    fn keep_spare(&self, node: INodeNo, generation: u32) -> BoxFuture<'_, bool> {
         self.supplier.keep(node, generation).boxed()
+    }
+
+    fn is_confined(&self) -> bool {
+        *crate::fd_keeper::IS_CONFINED
     }
 
     fn release_spare(&self, node: INodeNo) {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
+use rustix::process::{Resource, getrlimit};
 use sixfold_cluster::Connection;
 use sixfold_protocol::hash::HashMap;
 
@@ -49,11 +50,12 @@ impl Supplier {
         Self { thread, shared: Arc::new(Shared { door, orders, wanted: Mutex::default() }) }
     }
 
-    pub(super) async fn keep(&self, node: INodeNo, generation: u32) {
+    pub(super) async fn keep(&self, node: INodeNo, generation: u32) -> bool {
         if !self.shared.wanted.lock().entry(node).or_insert(Wanted { generation, is_sent: false }).is_sent {
             let shared = self.shared.clone();
             self.thread.run(move || shared.settle(node)).await;
         }
+        self.shared.wanted.lock().get(&node).is_some_and(|it| it.is_sent)
     }
 
     pub(super) fn release(&self, node: INodeNo) {
@@ -100,6 +102,11 @@ impl Shared {
     }
 
     fn send(&self, way: &mut Option<Way>, node: INodeNo, generation: u32) -> io::Result<()> {
+        // The keeper has the same hard limit, and would drop the spare without a word.
+        if getrlimit(Resource::Nofile).maximum.is_some_and(|most| self.wanted.lock().len() as u64 > most / 2)
+        {
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        }
         let Way { last_opened, .. } = match way {
             Some(way) => way,
             None => {

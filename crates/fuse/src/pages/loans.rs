@@ -2,20 +2,25 @@
 //!
 //! A mount that is cut off, paused or killed must take all the shared ones back within
 //! [`SWEEP_TIME`](sixfold_protocol::timing::SWEEP_TIME). journal/decisions/sweep-time.md has the measurements.
+//!
+//! A confined mount cannot count on a halt, so it also lends no more writable pages than its keeper can drop.
 
 use std::collections::BTreeSet;
 use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 use fuser::INodeNo;
+use futures::StreamExt;
 use futures::channel::oneshot;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use sixfold_protocol::InodeId;
 
 use super::Pages;
 use super::sweep::{END, PIECE_BYTES};
-use crate::fd_keeper::{Bequest, LastWill};
+use crate::fd_keeper::{Bequest, LastWill, WRITABLE_PAGES_MAX};
+use crate::kernel::page_bytes;
 use crate::mount::Mount;
 
 /// The most that a mount's shared pages may weigh. A read-only credential gets no more time for `MANY_PAGES`, and so half of that.
@@ -26,6 +31,9 @@ const PIECE_WEIGHT: u64 = 64 << 10;
 const RUN_WEIGHT: u64 = 8 << 10;
 /// So much is dropped at once to make room.
 const ROOM_WEIGHT: u64 = 16 << 20;
+
+/// No read ahead gets the last writable pages. So an instruction that needs several gets them together, at the latest on its second try.
+const PAGES_FOR_FAULTS: u64 = 64;
 
 /// Runs of pages, and how many bytes they have.
 #[derive(Default)]
@@ -156,6 +164,27 @@ impl Mount {
         {
             self.sweep_apart(pages, bytes).await;
         }
+    }
+
+    /// Whether these pages fit beside those that could take a store already.
+    pub(super) fn may_lend(&self, pages: &Pages, asked: &Range<u64>) -> bool {
+        if !self.kernel.is_confined() || pages.look(|state| state.mappers == 0) {
+            return true;
+        }
+        let lent: u64 = self.writable_nodes().iter().map(|it| it.look(|state| state.served.bytes)).sum();
+        let kept_back = if asked.end - asked.start > page_bytes() { PAGES_FOR_FAULTS } else { 0 };
+        lent + (asked.end - asked.start) <= (WRITABLE_PAGES_MAX - kept_back) * page_bytes()
+    }
+
+    /// Returns as soon as one file's are gone, since another's stores may be waiting for their set.
+    pub(super) async fn drop_writable_pages(self: &Arc<Self>) {
+        let nodes = self.writable_nodes().into_iter().filter(|it| it.look(|state| state.served.bytes > 0));
+        FuturesUnordered::from_iter(nodes.map(|pages| self.sweep_apart(pages, 0..END))).next().await;
+    }
+
+    fn writable_nodes(&self) -> Vec<Arc<Pages>> {
+        let mapped = self.page_cache.mapped.lock().clone();
+        mapped.into_iter().filter_map(|node| self.pages(node)).collect()
     }
 
     /// A sweep must run to its end, even if the page-in that waits for it gives up.

@@ -161,8 +161,17 @@ impl Mount {
         self.make_room_for_pages().await;
         loop {
             pages.check_alive()?;
+            while !self.may_lend(pages, asked) {
+                if may_fail {
+                    return Err(Errno::EINTR.into());
+                }
+                Box::pin(self.drop_writable_pages()).await;
+            }
             let spare = self.kernel.keep_spare(node, self.generation(node));
-            let (read, ()) = join(self.read_leased(pages, asked.clone(), tries), spare).await;
+            let (read, has_spare) = join(self.read_leased(pages, asked.clone(), tries), spare).await;
+            if !has_spare && self.kernel.is_confined() {
+                return Err(Errno::EIO.into());
+            }
             let (lease, epoch, data) = match read {
                 Ok(read) => read,
                 Err(error) if may_fail => return Err(error.into()),
@@ -196,7 +205,10 @@ impl Mount {
             }
             let fits = self.fit_size(node, asked, &data, matches!(lease, Lease::Shared(_))).await;
             let is_sure = lease.is_sure();
-            if !pages.look(is_current) || !is_sure && !std::mem::replace(&mut was_unsure, true) {
+            if !pages.look(is_current)
+                || !self.may_lend(pages, asked)
+                || !is_sure && !std::mem::replace(&mut was_unsure, true)
+            {
                 continue;
             } else if !fits {
                 // A caller that could still set the size may be waiting for these pages.

@@ -548,8 +548,12 @@ impl Kernel for SimKernel {
         .boxed()
     }
 
-    fn keep_spare(&self, _: INodeNo, _: u32) -> BoxFuture<'_, ()> {
-        async {}.boxed()
+    fn keep_spare(&self, _: INodeNo, _: u32) -> BoxFuture<'_, bool> {
+        async { true }.boxed()
+    }
+
+    fn is_confined(&self) -> bool {
+        false
     }
 
     fn release_spare(&self, _: INodeNo) {}

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use sixfold_protocol::timing::OPEN_REF_LEASE;
@@ -151,23 +151,29 @@ fn a_mount_that_runs_without_its_servers_shows_no_page_and_keeps_thousands_with_
     assert!(saved.iter().step_by(8192).all(|byte| *byte == b'1'), "a store is lost");
 }
 
-/// Mounts under a `command`, and gives what a mapper answers after a pause. `enter` leads that one to the mount's process.
-fn answer_on_a_mount_under(mut command: Command, enter: impl FnOnce(Pid) -> Command) -> String {
-    let cluster = Cluster::up("--sets 1");
+/// Also gives the mount's process.
+fn mount_under(mut command: Command, cluster: &Cluster) -> (BlindMount, Pid) {
     let note = cluster.dir.join("number");
     command.args(["sh", "-c", r#"read own rest </proc/self/stat; echo $own >"$0"; exec "$@""#]).arg(&note);
-    let mount = BlindMount::under(command, &cluster, "apart");
-    let process = Pid::from_raw(fs::read_to_string(note).unwrap().trim().parse().unwrap()).unwrap();
+    let mount = BlindMount::under(command, cluster, "apart");
+    (mount, Pid::from_raw(fs::read_to_string(note).unwrap().trim().parse().unwrap()).unwrap())
+}
+
+/// Mounts under a `command`, and gives what a mapper answers after a pause. `enter` leads that one to the mount's process.
+fn answer_on_a_mount_under(command: Command, enter: impl FnOnce(Pid) -> Command) -> String {
+    let cluster = Cluster::up("--sets 1");
+    let (mount, process) = mount_under(command, &cluster);
     Mapper::under(enter(process), &cluster, &mount.0).answer_after_a_pause_of(process)
+}
+
+fn enter(mount: Pid) -> Command {
+    let mut command = Command::new("nsenter");
+    command.args(["--pid", "--target", &mount.to_string()]);
+    command
 }
 
 #[test]
 fn a_paused_mount_shows_no_page_although_its_proc_is_of_another_namespace() {
-    let enter = |mount: Pid| {
-        let mut command = Command::new("nsenter");
-        command.args(["--pid", "--target", &mount.to_string()]);
-        command
-    };
     assert_eq!(answer_on_a_mount_under(unshare("--pid --fork"), enter), "0\n", "a page is stale");
 }
 
@@ -179,7 +185,6 @@ fn a_paused_mount_shows_no_page_to_a_program_that_it_may_not_trace() {
 
 /// The program is handed the file from inside, and maps it. It then starts the usual mapper there, and answers in its place.
 #[test]
-#[ignore = "known issue: hidden-mapper-keeps-pages"]
 fn a_paused_mount_shows_no_page_to_a_program_outside_its_namespace() {
     const OUTSIDER: &str = "import ctypes, mmap, os, socket, subprocess, sys
 enter, (ours, theirs) = ['nsenter', '--pid', '--target', sys.argv[1]], socket.socketpair()
@@ -196,6 +201,112 @@ print(sum(state & 1 for state in states.raw[1::2]), flush=True), insider.communi
         command
     };
     assert_eq!(answer_on_a_mount_under(unshare("--pid --fork"), stay_outside), "0\n", "a page is stale");
+}
+
+/// The chain begins shortly before the lease lapses, and each of its processes ends as soon as it has forked.
+#[test]
+fn a_paused_mount_shows_no_page_to_a_program_that_keeps_forking_and_exiting() {
+    const CHAIN: &str = r#"#include <fcntl.h>
+#include <poll.h>
+#include <stdio.h>
+#include <sys/mman.h>
+#include <unistd.h>
+int main(int count, char **words) {
+    char *pages = mmap(0, 16 << 20, PROT_READ | PROT_WRITE, MAP_SHARED, open(words[count - 1], O_RDWR), 0);
+    unsigned char states[4096];
+    int left = 0;
+    for (int page = 0; page < 4096; page += 2) pages[page << 12] = '1';
+    write(1, "\n", 1);
+    sleep(4);
+    while (!poll(&(struct pollfd){0, POLLIN}, 1, 0)) if (fork() > 0) _exit(0);
+    mincore(pages, 16 << 20, states);
+    for (int page = 1; page < 4096; page += 2) left += states[page] & 1;
+    dprintf(1, "%d\n", left);
+}"#;
+    let cluster = Cluster::up("--sets 1");
+    fs::write(cluster.dir.join("chain.c"), CHAIN).unwrap();
+    assert!(
+        Command::new("cc")
+            .args(["-o", "chain", "chain.c"])
+            .current_dir(&cluster.dir)
+            .status()
+            .unwrap()
+            .success()
+    );
+    // This reaps the chain, which would otherwise use up the machine's numbers.
+    let mut reaper = unshare("--pid --fork --kill-child bash -c");
+    reaper.args([r#""$0" "$@" | cat"#.as_ref(), cluster.dir.join("chain").as_os_str()]);
+    let answer = Mapper::under(reaper, &cluster, &cluster.path(0, "")).answer_after_a_pause(&cluster);
+    assert_eq!(answer, "0\n", "a page is stale");
+}
+
+/// A mount in a PID namespace of its own, and its process.
+fn confined_mount(cluster: &Cluster) -> (BlindMount, Pid) {
+    mount_under(unshare("--pid --fork"), cluster)
+}
+
+/// Nobody else uses the file during the pause.
+fn assert_stores_outlast_a_pause(cluster: &Cluster, mut mapper: Mapper, mount: Pid) {
+    kill_process(mount, Signal::STOP).unwrap();
+    let began = Instant::now();
+    // Strangers come and go all the while.
+    while began.elapsed() < OPEN_REF_LEASE {
+        Command::new("sleep").arg("0.002").status().unwrap();
+    }
+    kill_process(mount, Signal::CONT).unwrap();
+    mapper.ask();
+    mapper.process.wait().unwrap();
+    let saved = fs::read(cluster.path(1, "file")).unwrap();
+    assert!(saved.iter().step_by(8192).all(|byte| *byte == b'1'), "a store is lost");
+}
+
+#[test]
+fn a_halt_on_a_busy_machine_loses_no_store() {
+    let cluster = Cluster::up("--sets 1");
+    assert_stores_outlast_a_pause(&cluster, Mapper::start(&cluster), cluster.pid(Node::Client(0)).unwrap());
+}
+
+#[test]
+fn a_confined_mount_keeps_thousands_of_stores_over_a_pause() {
+    let cluster = Cluster::up("--sets 1");
+    let (mount, process) = confined_mount(&cluster);
+    assert_stores_outlast_a_pause(&cluster, Mapper::under(enter(process), &cluster, &mount.0), process);
+}
+
+#[test]
+fn a_paused_mount_shows_no_page_to_a_program_that_it_may_neither_trace_nor_kill() {
+    let cluster = Cluster::up("--sets 1");
+    let (mount, process) = mount_under(super::unprivileged::handcuffed("env"), &cluster);
+    let mut mapper = Mapper::under(Command::new("env"), &cluster, &mount.0);
+    assert_eq!(mapper.answer_after_a_pause_of(process), "0\n", "a page is stale");
+}
+
+#[test]
+fn a_confined_mount_serves_many_mappers_and_deleted_files_but_no_page_without_a_spare() {
+    const SCRIPT: &str = "import fcntl, mmap, os, signal
+def fill(name):
+    file = os.open(name, os.O_RDWR)
+    os.unlink(name)
+    data, pages = os.urandom(int(name)), mmap.mmap(file, 0)
+    pages[:] = data
+    assert pages[:] == data and pages.flush() is None
+for name in filter(str.isdigit, os.listdir()):
+    if os.fork() == 0: fill(name), os._exit(0)
+assert [os.wait()[1] for _ in range(4)] == [0] * 4
+signal.signal(signal.SIGIO, signal.SIG_IGN)
+file = os.open('leased', os.O_RDONLY)
+if open('/proc/sys/fs/leases-enable').read() != '0\\n':
+    fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+    if os.fork() == 0: mmap.mmap(file, 0, mmap.MAP_PRIVATE)[0], os._exit(0)
+    assert os.WTERMSIG(os.wait()[1]) == signal.SIGBUS, 'a page has no spare'";
+    let cluster = Cluster::up("--sets 1");
+    for size in [4 << 20, 3 << 20, 1 << 20, 5000_u64] {
+        File::create(cluster.path(1, &size.to_string())).unwrap().set_len(size).unwrap();
+    }
+    fs::write(cluster.path(1, "leased"), "x").unwrap();
+    let (mount, process) = confined_mount(&cluster);
+    let script = format!("import os; os.chdir({:?})\n{SCRIPT}", mount.0);
+    assert!(enter(process).args(["python3", "-Ic", &script]).status().unwrap().success());
 }
 
 #[test]

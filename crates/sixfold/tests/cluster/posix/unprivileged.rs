@@ -19,9 +19,17 @@ use crate::support::{Cluster, PROGRAM, Ran, eventually};
 
 /// A program that a security module, Landlock, keeps from tracing any process but its own children.
 pub(super) fn blindfolded(program: &str) -> Command {
-    let confine = || {
-        // The rules must forbid something, and any rule on files would forbid mounting. This one is against binding a TCP port.
-        let rules = [0_u64, 1];
+    // The rules must forbid something, and any rule on files would forbid mounting. This one is against binding a TCP port.
+    under_landlock(program, [0, 1, 0])
+}
+
+/// Such a program cannot signal those processes either (`LANDLOCK_SCOPE_SIGNAL`).
+pub(super) fn handcuffed(program: &str) -> Command {
+    under_landlock(program, [0, 0, 2])
+}
+
+fn under_landlock(program: &str, rules: [u64; 3]) -> Command {
+    let confine = move || {
         // SAFETY: the kernel only reads the rules.
         let result = unsafe {
             let ruleset = libc::syscall(libc::SYS_landlock_create_ruleset, &rules, size_of_val(&rules), 0);

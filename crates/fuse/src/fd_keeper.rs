@@ -42,7 +42,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal};
 use sixfold_protocol::InodeId;
 
-pub(crate) use self::census::IS_CONFINED;
+pub(crate) use self::census::IS_BLIND;
 pub use self::life::{fail_calls_in_time, keep_device};
 pub(crate) use self::readers::{MAY_PASS, Question};
 pub(crate) use self::spares::Orders;

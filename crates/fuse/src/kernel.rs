@@ -52,7 +52,7 @@ pub(crate) trait Kernel: Send + Sync {
     fn keep_spare(&self, node: INodeNo, generation: u32) -> BoxFuture<'_, bool>;
 
     /// Whether programs can have pages without the fd keeper being able to find them.
-    fn is_confined(&self) -> bool;
+    fn is_blind(&self) -> bool;
 
     /// Must follow once no program has that file, or the volume could never be unmounted.
     fn release_spare(&self, node: INodeNo);

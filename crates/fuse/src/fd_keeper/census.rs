@@ -18,8 +18,8 @@ use super::watch::read_proc;
 /// Linux gives it a fixed number (`PROC_PID_INIT_INO`).
 const FIRST_PID_NAMESPACE: &str = "pid:[4026531836]";
 
-/// Whether a census can miss programs, because this one is in a PID namespace or under a security module's profile.
-pub(crate) static IS_CONFINED: LazyLock<bool> = LazyLock::new(|| {
+/// Whether the mount is **blind**: a census can miss programs, because it is in a PID namespace or under a security module's profile.
+pub(crate) static IS_BLIND: LazyLock<bool> = LazyLock::new(|| {
     !fs::read_link("/proc/self/ns/pid").is_ok_and(|link| *link == *FIRST_PID_NAMESPACE)
         || fs::read_to_string("/proc/self/attr/current").is_ok_and(|label| confines(&label))
 });

@@ -16,7 +16,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::census::{Census, IS_CONFINED, Visit};
+use super::census::{Census, IS_BLIND, Visit};
 use super::life::run_first;
 use super::mappers::{Mappers, UNREAD_MAX, unless_ended};
 use super::watch::{Watch, try_read_proc};
@@ -53,7 +53,7 @@ impl Halt {
 
     /// Whether every program that could reach the pages is known to be halted.
     pub(super) fn is_complete(&self) -> bool {
-        self.0.is_complete.load(Ordering::Relaxed) && !*IS_CONFINED
+        self.0.is_complete.load(Ordering::Relaxed) && !*IS_BLIND
     }
 }
 

@@ -14,7 +14,7 @@ use rustix::process::{Resource, Rlimit, Signal, getpid, getrlimit, kill_process,
 use sixfold_protocol::Instant;
 use sixfold_protocol::timing::FORWARD_OVER_AFTER;
 
-use super::census::IS_CONFINED;
+use super::census::IS_BLIND;
 use super::mappers::private_proc;
 use super::spares::Spares;
 use super::sweep::Sweeper;
@@ -35,7 +35,7 @@ pub fn keep_device() {
     let watch: &Watch = Box::leak(Box::new(Watch::of_files(watched)));
     watch.keeper.store(std::process::id(), Ordering::Relaxed);
     let Some(socket) = files.next() else { return };
-    LazyLock::force(&IS_CONFINED);
+    LazyLock::force(&IS_BLIND);
     let (is_proc_ours, proc) = (*IS_PROC_OURS, leave_all_mounts().map(|proc| &*Box::leak(Box::new(proc))));
     let own_proc = private_proc().map(|it| &*Box::leak(Box::new(it))).or(proc.filter(|_| is_proc_ours));
     let spares: &Spares = Box::leak(Box::new(Spares::new(socket, watch, own_proc)));

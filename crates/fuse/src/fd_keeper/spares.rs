@@ -5,7 +5,7 @@
 //! that file open or mapped. Spares are of a private mount, and so keep nobody from unmounting.
 //!
 //! A file may have none: it is under a write lease from `F_SETLEASE`, say, or the keeper has no room. Its mappers are then killed.
-//! A confined mount could miss some of those, and so serves no page without a spare.
+//! A blind mount could miss some of those, and so serves no page without a spare.
 
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut};

@@ -124,8 +124,8 @@ impl Kernel for Linux {
         self.supplier.keep(node, generation).boxed()
     }
 
-    fn is_confined(&self) -> bool {
-        *crate::fd_keeper::IS_CONFINED
+    fn is_blind(&self) -> bool {
+        *crate::fd_keeper::IS_BLIND
     }
 
     fn release_spare(&self, node: INodeNo) {

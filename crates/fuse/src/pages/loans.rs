@@ -3,7 +3,7 @@
 //! A mount that is cut off, paused or killed must take all the shared ones back within
 //! [`SWEEP_TIME`](sixfold_protocol::timing::SWEEP_TIME). journal/decisions/sweep-time.md has the measurements.
 //!
-//! A confined mount cannot count on a halt, so it also lends no more writable pages than its keeper can drop.
+//! A blind mount cannot count on a halt, so it also lends no more writable pages than its keeper can drop.
 
 use std::collections::BTreeSet;
 use std::ops::{Deref, Range};
@@ -168,7 +168,7 @@ impl Mount {
 
     /// Whether these pages fit beside those that could take a store already.
     pub(super) fn may_lend(&self, pages: &Pages, asked: &Range<u64>) -> bool {
-        if !self.kernel.is_confined() || pages.look(|state| state.mappers == 0) {
+        if !self.kernel.is_blind() || pages.look(|state| state.mappers == 0) {
             return true;
         }
         let lent: u64 = self.writable_nodes().iter().map(|it| it.look(|state| state.served.bytes)).sum();

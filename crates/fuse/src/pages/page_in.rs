@@ -169,7 +169,7 @@ impl Mount {
             }
             let spare = self.kernel.keep_spare(node, self.generation(node));
             let (read, has_spare) = join(self.read_leased(pages, asked.clone(), tries), spare).await;
-            if !has_spare && self.kernel.is_confined() {
+            if !has_spare && self.kernel.is_blind() {
                 return Err(Errno::EIO.into());
             }
             let (lease, epoch, data) = match read {

@@ -552,7 +552,7 @@ impl Kernel for SimKernel {
         async { true }.boxed()
     }
 
-    fn is_confined(&self) -> bool {
+    fn is_blind(&self) -> bool {
         false
     }
 

@@ -241,7 +241,7 @@ int main(int count, char **words) {
 }
 
 /// A mount in a PID namespace of its own, and its process.
-fn confined_mount(cluster: &Cluster) -> (BlindMount, Pid) {
+fn blind_mount(cluster: &Cluster) -> (BlindMount, Pid) {
     mount_under(unshare("--pid --fork"), cluster)
 }
 
@@ -267,9 +267,9 @@ fn a_halt_on_a_busy_machine_loses_no_store() {
 }
 
 #[test]
-fn a_confined_mount_keeps_thousands_of_stores_over_a_pause() {
+fn a_blind_mount_keeps_thousands_of_stores_over_a_pause() {
     let cluster = Cluster::up("--sets 1");
-    let (mount, process) = confined_mount(&cluster);
+    let (mount, process) = blind_mount(&cluster);
     assert_stores_outlast_a_pause(&cluster, Mapper::under(enter(process), &cluster, &mount.0), process);
 }
 
@@ -282,7 +282,7 @@ fn a_paused_mount_shows_no_page_to_a_program_that_it_may_neither_trace_nor_kill(
 }
 
 #[test]
-fn a_confined_mount_serves_many_mappers_and_deleted_files_but_no_page_without_a_spare() {
+fn a_blind_mount_serves_many_mappers_and_deleted_files_but_no_page_without_a_spare() {
     const SCRIPT: &str = "import fcntl, mmap, os, signal
 def fill(name):
     file = os.open(name, os.O_RDWR)
@@ -304,7 +304,7 @@ if open('/proc/sys/fs/leases-enable').read() != '0\\n':
         File::create(cluster.path(1, &size.to_string())).unwrap().set_len(size).unwrap();
     }
     fs::write(cluster.path(1, "leased"), "x").unwrap();
-    let (mount, process) = confined_mount(&cluster);
+    let (mount, process) = blind_mount(&cluster);
     let script = format!("import os; os.chdir({:?})\n{SCRIPT}", mount.0);
     assert!(enter(process).args(["python3", "-Ic", &script]).status().unwrap().success());
 }

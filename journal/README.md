@@ -113,6 +113,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [unasked-calls](decisions/unasked-calls.md) | Calls that the kernel answers without asking | current |
 | [unmarked-requests](decisions/unmarked-requests.md) | What the kernel's requests leave out | current |
 | [unrecorded-locks](decisions/unrecorded-locks.md) | Shared file locks on four servers | current |
+| [unseen-mappers](decisions/unseen-mappers.md) | Mappers that the keeper cannot see | current |
 | [volume-changes](decisions/volume-changes.md) | Commands that check first, and can be run again | current |
 | [ways-to-pages](decisions/ways-to-pages.md) | A way to every node and page | current |
 | [who-combines](decisions/who-combines.md) | Who combines: a server, although the holder is quicker on one hot file | current |

@@ -7,6 +7,7 @@
 
 mod args;
 mod cost;
+pub mod fs;
 mod harness;
 mod kind;
 mod programs;
@@ -18,6 +19,7 @@ use std::path::PathBuf;
 
 pub use args::{Args, Drafts, Greedy, Part, Stage, Workload};
 pub use cost::{Cost, Costs, Meter, combine_costs};
+pub use harness::allow_many_open_files;
 pub use kind::Kind;
 pub use report::{Cpu, Figures, Floor, Machine, Report, Second};
 

@@ -1,23 +1,28 @@
 //! `sixfold bench`: runs a workload, on a cluster of its own if it is given no mounts.
 
+mod crowd;
 mod distance;
 mod nodes;
 mod own_cluster;
+mod unmounted;
 
 use std::cell::RefCell;
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use sixfold_bench::{Costs, Floor, Report, Stage, Workload};
+use sixfold_bench::{Cost, Floor, Report, Stage, Workload};
+use sixfold_cluster::{Access, credential_path};
+use sixfold_protocol::access::Role;
 
+use self::crowd::Crowd;
 use self::nodes::Nodes;
 use self::own_cluster::OwnCluster;
 use crate::process::{on_termination, say};
-use crate::trust;
+use crate::{access, trust};
 
 /// More mounts than this would set up no sooner, and take longer to start.
 const SET_UP_MOUNTS_MAX: usize = 32;
@@ -29,6 +34,12 @@ pub(crate) struct Args {
     load: sixfold_bench::Args,
     #[command(flatten)]
     cluster: own_cluster::Args,
+    /// Run the clients inside this process, with no mounts. That needs far fewer cores, and so finds the servers' limits.
+    #[arg(long, conflicts_with_all = ["mounts", "program", "locking"])]
+    without_fuse: bool,
+    /// With --without-fuse, load this running volume, with the client's credential that is kept beside it.
+    #[arg(long, value_name = "FILE", requires = "without_fuse", conflicts_with_all = ["round_trip", "slow_server"])]
+    volume: Option<PathBuf>,
     /// Count what the load costs this machine's servers and mounts whose command lines name a path in this folder.
     /// For all but processor time they must serve metrics.
     #[arg(long, value_name = "FOLDER")]
@@ -50,7 +61,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
-    let Args { load, cluster, nodes, round_trip, slow_server, save, floor } = args;
+    let Args { load, cluster, without_fuse, volume, nodes, round_trip, slow_server, save, floor } = args;
     load.mounts.iter().try_for_each(|mount| trust::check_mount_point(mount))?;
     let read = |path: PathBuf| {
         trust::check_file(&path)?;
@@ -76,12 +87,12 @@ pub(crate) fn run(args: Args) -> Result<()> {
         );
         distance::add(Duration::from_micros(micros))?;
     }
-    if !load.mounts.is_empty() || load.mounts_needed() == 0 {
-        return publish(measure(
-            &load,
-            &load.mounts,
-            nodes.as_deref().map(Nodes::find).transpose()?.as_ref(),
-        )?);
+    if !load.mounts.is_empty() || load.mounts_needed() == 0 || volume.is_some() {
+        let clients = match volume {
+            Some(volume) => Clients::without_fuse(&volume, load.mounts_needed())?,
+            None => Clients::Mounts(load.mounts.clone()),
+        };
+        return publish(measure(&load, &clients, nodes.as_deref().map(Nodes::find).transpose()?.as_ref())?);
     }
 
     let (end, ended) = mpsc::channel();
@@ -93,9 +104,10 @@ pub(crate) fn run(args: Args) -> Result<()> {
     thread::Builder::new().name("bench".into()).spawn(move || {
         // The whole cluster is about to go, so removing the files one by one would only waste time.
         let load = sixfold_bench::Args { keep: true, ..load };
+        let bench = Bench { cluster: &measured, without_fuse, slow_server };
         drop(end.send(match load.workload {
-            Workload::Peak => peak_from_cold(&measured, load, wants_floor, slow_server),
-            _ => start_and_measure(&measured, &load, slow_server),
+            Workload::Peak => bench.peak_from_cold(load, wants_floor),
+            _ => bench.start_and_measure(&load),
         }));
     })?;
     let outcome = ended.recv()?.and_then(publish);
@@ -103,42 +115,74 @@ pub(crate) fn run(args: Args) -> Result<()> {
     outcome
 }
 
-fn peak_from_cold(
-    cluster: &OwnCluster,
-    load: sixfold_bench::Args,
-    wants_floor: bool,
-    slow_server: Option<usize>,
-) -> Result<Option<Report>> {
-    let run_name = load.run_name.clone().or(Some("peak".into()));
-    let stage =
-        |stage| sixfold_bench::Args { stage: Some(stage), run_name: run_name.clone(), ..load.clone() };
-    measure(&stage(Stage::SetUp), &cluster.up(load.mounts_needed().min(SET_UP_MOUNTS_MAX))?, None)?;
-    cluster.stop_and_cool()?;
-
-    // While the cluster is down, since hundreds of idle mounts would raise the floor.
-    let floor = sixfold_bench::Args { workload: Workload::FarmFloor, ..load.clone() };
-    let floor = if wants_floor { measure(&floor, &[cluster.dir().into()], None)? } else { None };
-    let report = start_and_measure(cluster, &stage(Stage::Load), slow_server)?;
-    Ok(report.map(|report| Report { floor: floor.map(Floor::from), ..report }))
+enum Clients {
+    Mounts(Vec<PathBuf>),
+    WithoutFuse(Crowd),
 }
 
-fn start_and_measure(
-    cluster: &OwnCluster,
-    load: &sixfold_bench::Args,
-    slow_server: Option<usize>,
-) -> Result<Option<Report>> {
-    let mounts = cluster.up(load.mounts_needed())?;
-    let nodes = Nodes::find(cluster.dir())?;
-    let _slowed = slow_server.map(|server| nodes.slow_down(server)).transpose()?;
-    measure(load, &mounts, Some(&nodes))
+impl Clients {
+    fn without_fuse(volume: &Path, count: usize) -> Result<Self> {
+        let credential = access::load_credential(&credential_path(volume, Role::Client))?;
+        Ok(Self::WithoutFuse(Crowd::start(&Access::new(access::load_volume(volume)?, credential)?, count)?))
+    }
+
+    fn tops(&self) -> &[PathBuf] {
+        match self {
+            Self::Mounts(mounts) => mounts,
+            Self::WithoutFuse(crowd) => &crowd.tops,
+        }
+    }
 }
 
-fn measure(load: &sixfold_bench::Args, mounts: &[PathBuf], nodes: Option<&Nodes>) -> Result<Option<Report>> {
-    let Some(nodes) = nodes else { return sixfold_bench::run(load, mounts, &Costs::new) };
+/// A run on its own cluster.
+struct Bench<'a> {
+    cluster: &'a OwnCluster,
+    without_fuse: bool,
+    slow_server: Option<usize>,
+}
+
+impl Bench<'_> {
+    fn start(&self, clients: usize) -> Result<Clients> {
+        if !self.without_fuse {
+            return self.cluster.up(clients).map(Clients::Mounts);
+        }
+        self.cluster.up(0)?;
+        Clients::without_fuse(&self.cluster.volume_file(), clients)
+    }
+
+    fn peak_from_cold(&self, load: sixfold_bench::Args, wants_floor: bool) -> Result<Option<Report>> {
+        let run_name = load.run_name.clone().or(Some("peak".into()));
+        let stage =
+            |stage| sixfold_bench::Args { stage: Some(stage), run_name: run_name.clone(), ..load.clone() };
+        measure(&stage(Stage::SetUp), &self.start(load.mounts_needed().min(SET_UP_MOUNTS_MAX))?, None)?;
+        self.cluster.stop_and_cool()?;
+
+        // While the cluster is down, since hundreds of idle mounts would raise the floor.
+        let floor = sixfold_bench::Args { workload: Workload::FarmFloor, ..load.clone() };
+        let disk = Clients::Mounts(vec![self.cluster.dir().into()]);
+        let floor = if wants_floor { measure(&floor, &disk, None)? } else { None };
+        let report = self.start_and_measure(&stage(Stage::Load))?;
+        Ok(report.map(|report| Report { floor: floor.map(Floor::from), ..report }))
+    }
+
+    fn start_and_measure(&self, load: &sixfold_bench::Args) -> Result<Option<Report>> {
+        let clients = self.start(load.mounts_needed())?;
+        let nodes = Nodes::find(self.cluster.dir())?;
+        let _slowed = self.slow_server.map(|server| nodes.slow_down(server)).transpose()?;
+        measure(load, &clients, Some(&nodes))
+    }
+}
+
+fn measure(load: &sixfold_bench::Args, clients: &Clients, nodes: Option<&Nodes>) -> Result<Option<Report>> {
     let readings = RefCell::new(Vec::new());
-    let report = sixfold_bench::run(load, mounts, &|| {
-        readings.borrow_mut().push((Instant::now(), nodes.servers_processor_seconds()));
-        nodes.costs()
+    let report = sixfold_bench::run(load, clients.tops(), &|| {
+        readings.borrow_mut().extend(nodes.map(|nodes| (Instant::now(), nodes.servers_processor_seconds())));
+        // A machine that runs only clients without FUSE has no process to ask.
+        let mut costs = nodes.map(Nodes::costs);
+        if let Clients::WithoutFuse(crowd) = clients {
+            crowd.add_costs(costs.get_or_insert_with(|| Cost::ALL.map(|cost| (cost, 0.0)).into()));
+        }
+        costs.unwrap_or_default()
     })?;
     // The last two readings enclose the measured part of the load.
     let server_cores = match &readings.borrow()[..] {

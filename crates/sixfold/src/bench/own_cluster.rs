@@ -73,13 +73,17 @@ impl OwnCluster {
         &self.dir
     }
 
+    pub(super) fn volume_file(&self) -> PathBuf {
+        self.dir.join("volume.toml")
+    }
+
     /// Returns the mount points, once every server has caught up.
     pub(super) fn up(&self, mounts: usize) -> Result<Vec<PathBuf>> {
         eprintln!("Starting a cluster in {}. Mounts: {mounts}.", self.dir.display());
         let count = format!("--mounts={mounts}");
         let shape = self.shape.iter().map(String::as_str);
         self.run(&Vec::from_iter(["dev", "up", &count].into_iter().chain(shape)), "--dir", &self.dir)?;
-        self.run(&["heal", "--wait", HEAL_SECONDS], "--volume", &self.dir.join("volume.toml"))?;
+        self.run(&["heal", "--wait", HEAL_SECONDS], "--volume", &self.volume_file())?;
         Ok((0..mounts).map(|index| self.dir.join(format!("mnt/{index}"))).collect())
     }
 

@@ -102,6 +102,23 @@ fn bench_adds_a_round_trip_to_its_cluster_and_its_floor_and_slows_a_server() {
 }
 
 #[test]
+fn bench_runs_clients_without_fuse_on_its_own_cluster_and_on_a_running_one() {
+    let place = Cluster::planned();
+    let line = "bench peak --without-fuse --seconds 3 --clients 6 --library 160 --sets 1 --json --dir {}";
+    let report: Value = serde_json::from_str(&sixfold(line, &[&place.dir]).succeeded()).unwrap();
+    let costs = &report["costs_per_operation"];
+    assert!(costs["messages"].as_f64() > Some(0.0) && costs["fuse_requests"].is_null(), "{report}");
+
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    for workload in ["flock --writers 3", "rotation --writers 3", "smallfiles"] {
+        let report = cluster.tool(&format!("bench {workload} --without-fuse --seconds 1 --json")).succeeded();
+        let report: Value = serde_json::from_str(&report).unwrap();
+        assert!(report["headline"]["served"].as_u64() > Some(0), "{report}");
+    }
+    assert_eq!(cluster.path(0, "").read_dir().unwrap().count(), 0);
+}
+
+#[test]
 fn advice_can_be_pasted_as_it_stands() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     std::fs::write(cluster.path(0, "file"), "work").unwrap();

@@ -56,7 +56,7 @@ fn seconds(clock: ClockId) -> f64 {
 }
 
 /// 600 clients keep thousands of files open. If this is refused, the open that fails will say so.
-pub(super) fn allow_many_open_files() {
+pub fn allow_many_open_files() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }

@@ -15,8 +15,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use fs_err as fs;
 
+pub use self::machine::allow_many_open_files;
+use crate::fs;
 use crate::programs::Program;
 use crate::site::Site;
 use crate::{Args, Kind, Meter, Stage};
@@ -103,7 +104,7 @@ impl Plan {
 
 /// Returns the total in part 0, and a machine's own share in the others.
 pub(crate) fn run(args: &Args, site: &Site, plan: Plan, meter: Meter) -> Result<Option<Tally>> {
-    machine::allow_many_open_files();
+    allow_many_open_files();
     let mut parts = Parts::join(args)?;
     if let Err(error) = make_directory(args, site) {
         parts.give_up(&error);
@@ -142,7 +143,7 @@ fn run_stages(
     let (Plan { fixtures, programs, mut audits, sightings, shared_threads }, patience) =
         (plan, args.patience());
     parts.meet()?;
-    let look = |root: PathBuf| Box::new(move || Ok(fs::metadata(root).map(drop)?)) as Job<()>;
+    let look = |root: PathBuf| Box::new(move || Ok(fs::stat(root).map(drop)?)) as Job<()>;
     Crew::start_with_at_most(FIXTURES_PER_MOUNT, site.roots().iter().cloned().map(look).collect())?
         .finish(patience)
         .context("the mounts must all show one volume")?;
@@ -193,13 +194,10 @@ fn clean_up(roots: &[PathBuf], patience: Duration) -> Result<()> {
     let root = roots[0].clone();
     let subtrees = crew::within(patience, move || {
         let mut subtrees = Vec::new();
-        for area in fs::read_dir(&root)? {
-            for entry in fs::read_dir(area?.path())? {
-                let entry = entry?;
-                if entry.file_type()?.is_dir() {
-                    subtrees.push(entry.path().strip_prefix(&root)?.to_owned());
-                }
-            }
+        for (area, _) in fs::list(&root)? {
+            let directories =
+                fs::list(root.join(&area))?.into_iter().filter(|&(_, is_directory)| is_directory);
+            subtrees.extend(directories.map(|(name, _)| PathBuf::from(&area).join(name)));
         }
         Ok(subtrees)
     })?;

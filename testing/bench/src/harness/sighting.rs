@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hasher};
-use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use fs_err::File;
 use serde::{Deserialize, Serialize};
 
+use crate::fs::File;
+
 /// This takes in every file that is overwritten. A longer one is a log, of which each part has checked every line.
-const HASHED_BYTES: u64 = 1 << 20;
+const HASHED_BYTES: usize = 1 << 20;
 
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(super) struct Sighting {
@@ -21,10 +21,9 @@ pub(super) struct Sighting {
 
 impl Sighting {
     pub(super) fn of(root: &Path, path: PathBuf) -> Result<Self> {
-        let (file, mut bytes, mut hasher) = (File::open(root.join(&path))?, Vec::new(), DefaultHasher::new());
-        (&file).take(HASHED_BYTES).read_to_end(&mut bytes)?;
-        hasher.write(&bytes);
-        Ok(Self { path, size: file.metadata()?.len(), hash: hasher.finish() })
+        let (file, mut hasher) = (File::open(root.join(&path))?, DefaultHasher::new());
+        hasher.write(&file.read_up_to(HASHED_BYTES)?);
+        Ok(Self { path, size: file.stat()?.size, hash: hasher.finish() })
     }
 }
 

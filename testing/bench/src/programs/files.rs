@@ -2,35 +2,25 @@
 //! acknowledged write is a durable one.
 
 use std::collections::BTreeSet;
-use std::io::{ErrorKind, Write};
-use std::os::fd::IntoRawFd;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
-use fs_err::os::unix::fs::{FileExt, OpenOptionsExt};
-use fs_err::{self as fs, File, OpenOptions};
-use rustix::fs::OFlags;
+use anyhow::{Result, ensure};
+
+use crate::fs::{self, File, OFlags};
 
 /// Opens a file to write, and to read too unless `flags` has `O_WRONLY`.
 pub(super) fn open(path: &Path, flags: OFlags) -> Result<File> {
-    let (reads, flags) = (!flags.contains(OFlags::WRONLY), (flags | OFlags::DSYNC).bits() as i32);
-    Ok(OpenOptions::new().read(reads).write(true).custom_flags(flags).open(path)?)
+    let access = if flags.contains(OFlags::WRONLY) { OFlags::WRONLY } else { OFlags::RDWR };
+    Ok(File::open_with(path, flags | access | OFlags::DSYNC)?)
 }
 
-/// Unlike dropping the file, this reports an error, which is how some file systems refuse a write.
 pub(super) fn close(file: File) -> Result<()> {
-    let (file, path) = file.into_parts();
-    // SAFETY: the descriptor was just taken from its only owner, and is not used again.
-    unsafe { rustix::io::try_close(file.into_raw_fd()) }
-        .with_context(|| format!("closing {}", path.display()))
+    Ok(file.close()?)
 }
 
 /// One `pwrite`, or with no offset one `write`. A second call for a remainder would not be atomic.
-pub(super) fn write(mut file: &File, offset: Option<usize>, bytes: &[u8]) -> Result<()> {
-    let written = match offset {
-        Some(offset) => file.write_at(bytes, offset as u64)?,
-        None => file.write(bytes)?,
-    };
+pub(super) fn write(file: &File, offset: Option<usize>, bytes: &[u8]) -> Result<()> {
+    let written = file.write(bytes, offset.map(|offset| offset as u64))?;
     ensure!(written == bytes.len(), "{} took {written} of {} bytes", file.path().display(), bytes.len());
     Ok(())
 }
@@ -81,15 +71,12 @@ pub(super) fn expect_size(path: &Path, found: u64, expected: usize) -> Result<()
 }
 
 pub(super) fn expect_stat(path: &Path, size: usize) -> Result<()> {
-    expect_size(path, fs::metadata(path)?.len(), size)
+    expect_size(path, fs::stat(path)?.size, size)
 }
 
 pub(super) fn expect_absent(path: &Path) -> Result<()> {
-    match fs::symlink_metadata(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        Err(error) => Err(error.into()),
-        Ok(_) => bail!("{} should not exist", path.display()),
-    }
+    ensure!(!fs::exists(path)?, "{} should not exist", path.display());
+    Ok(())
 }
 
 /// Of the names in `directory` that are `relevant`, there must be exactly those `expected`, once each.
@@ -99,8 +86,7 @@ pub(super) fn expect_names(
     expected: impl IntoIterator<Item = String>,
 ) -> Result<()> {
     let mut missing: BTreeSet<String> = expected.into_iter().collect();
-    for entry in fs::read_dir(directory)? {
-        let name = entry?.file_name();
+    for (name, _) in fs::list(directory)? {
         let name = name.to_string_lossy();
         ensure!(missing.remove(&*name) || !relevant(&name), "{} has a stray {name}", directory.display());
     }

@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use fs_err::{self as fs, File};
 use parking_lot::Mutex;
 use rand::RngCore;
 use rand::rngs::SmallRng;
@@ -16,6 +15,7 @@ use rand::seq::IndexedRandom;
 
 use super::content::Salt;
 use super::{Done, Program, files, keys};
+use crate::fs::{self, File};
 use crate::kind::{Kind, Mix};
 use crate::site::View;
 
@@ -100,7 +100,7 @@ impl Frame {
 
     fn read(&self, root: &Path, random: &mut SmallRng) -> Result<()> {
         let file = File::open(root.join(&self.path))?;
-        files::expect_size(file.path(), file.metadata()?.len(), self.size)?;
+        files::expect_size(file.path(), file.stat()?.size, self.size)?;
         self.chunks(random, |offset, chunk| {
             files::expect_bytes(file.path(), &files::read(&file, offset, chunk.len())?, chunk)
                 .with_context(|| format!("in the chunk at byte {offset}"))
@@ -176,6 +176,8 @@ impl Program for Reader {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::super::testing::{Scratch, assert_caught};
     use super::*;
 

@@ -4,7 +4,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Result;
-use fs_err::File;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rustix::fs::OFlags;
@@ -12,6 +11,7 @@ use rustix::fs::OFlags;
 use super::content::Salt;
 use super::{Program, files};
 use crate::Part;
+use crate::fs::File;
 use crate::kind::Mix;
 
 /// The size of a greedy client's large writes. It is not a multiple of any block size.

@@ -11,16 +11,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use fs_err as fs;
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rustix::fs::{CWD, OFlags, RenameFlags, renameat_with};
-use rustix::io::Errno;
+use rustix::fs::OFlags;
 
 use super::content::Salt;
 use super::hot::{Habit, HotFile, Spec};
 use super::log::Log;
 use super::{Done, Program, files};
+use crate::fs;
 use crate::kind::Kind;
 use crate::site::View;
 
@@ -130,9 +129,9 @@ impl Worker {
 
         let claim = directory.join(self.name());
         files::create(&claim, self.name().as_bytes())?;
-        let leads = match renameat_with(CWD, &claim, CWD, directory.join("leader"), RenameFlags::NOREPLACE) {
-            Err(Errno::EXIST) => false,
-            outcome => outcome.map(|()| true).with_context(|| format!("renaming {}", claim.display()))?,
+        let leads = match fs::rename_with(&claim, &directory.join("leader"), false) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => false,
+            outcome => outcome.map(|()| true)?,
         };
         self.task = Some(Task { job, log, writer: Box::new(writer), leads });
         Ok(())
@@ -141,7 +140,7 @@ impl Worker {
     /// A second winner would have replaced the first one's file, and a winner told otherwise would find its own.
     fn check(&self, task: &Task, root: &Path) -> Result<()> {
         let path = root.join(self.directory(task.job)).join("leader");
-        let (leader, me) = (fs::read_to_string(&path)?, self.name());
+        let (leader, me) = (String::from_utf8(fs::read(&path)?)?, self.name());
         let outcome = if task.leads { "won" } else { "lost" };
         let is_right = leader.starts_with("task-") && (leader == me) == task.leads;
         ensure!(is_right, "{me} {outcome} the race for {}, which holds {leader:?}", path.display());
@@ -164,10 +163,9 @@ impl Worker {
         // Several tasks may see that all are done. Only the one that moves the directory away removes it.
         let removed = self.spec.path.join(format!("removed-{}-by-{}", job.number, self.name()));
         let claim = || -> std::io::Result<bool> {
-            let mut ended = 0;
-            for entry in fs::read_dir(&directory)? {
-                ended += u32::from(entry?.file_name().to_string_lossy().starts_with(DONE));
-            }
+            let names = fs::list(&directory)?;
+            let ended =
+                names.iter().filter(|(name, _)| name.to_string_lossy().starts_with(DONE)).count() as u32;
             Ok(ended == job.tasks && fs::rename(&directory, self.view.root.join(&removed)).map(|()| true)?)
         };
         match claim() {
@@ -201,6 +199,8 @@ impl Program for Worker {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::super::testing::{Scratch, assert_caught};
     use super::*;
 

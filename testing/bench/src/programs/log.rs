@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::SeqCst};
 
 use anyhow::{Context, Result, ensure};
-use fs_err::{self as fs, File};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rustix::fs::OFlags;
@@ -19,6 +18,7 @@ use rustix::fs::OFlags;
 use super::content::Record;
 use super::hot::{Habit, Handle, HotFile, STREAM_BYTES, Spec};
 use super::{Done, Program, files, keys};
+use crate::fs::{self, File};
 use crate::kind::{Kind, Mix};
 
 const LINE_BYTES: Range<usize> = 60..400;
@@ -206,7 +206,7 @@ impl Program for Follower {
     fn operate(&mut self, kind: Kind, _: &mut SmallRng) -> Result<Done> {
         let before = self.offset;
         if kind == Kind::HotStat {
-            self.log.check_size(|| Ok(fs::metadata(self.file.path())?.len() as usize))?;
+            self.log.check_size(|| Ok(fs::stat(self.file.path())?.size as usize))?;
         } else {
             self.catch_up(self.log.spec.allow_torn_reads)?;
         }
@@ -216,6 +216,8 @@ impl Program for Follower {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::super::testing::{Scratch, assert_caught};
     use super::*;
 

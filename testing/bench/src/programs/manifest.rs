@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use fs_err::File;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -17,6 +16,7 @@ use super::content::Record;
 use super::history::{History, Write};
 use super::hot::{Habit, Handle, HotFile, STREAM_BYTES, Spec};
 use super::{Done, Program, files, keys};
+use crate::fs::File;
 use crate::kind::{Kind, Mix};
 
 const SMALL_ROWS: usize = 512;

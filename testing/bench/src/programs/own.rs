@@ -5,13 +5,13 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use fs_err::File;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore};
 use rustix::fs::OFlags;
 
 use super::content::Salt;
 use super::{Done, Program, files, keys};
+use crate::fs::File;
 use crate::kind::{Kind, Mix};
 use crate::site::View;
 

@@ -6,13 +6,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use fs_err::{self as fs, File};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 
 use super::content::{Record, Salt};
 use super::history::History;
 use super::{Done, Program, files, keys};
+use crate::fs::{self, File};
 use crate::kind::{Kind, Mix};
 use crate::site::View;
 use crate::{Drafts, Part};
@@ -96,6 +96,8 @@ impl Program for Publisher {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::super::testing::{Scratch, assert_caught};
     use super::*;
 

@@ -9,7 +9,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use fs_err as fs;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -18,6 +17,7 @@ use super::content::Salt;
 use super::race::{Baton, Race};
 use super::{Done, Program, files, keys};
 use crate::Part;
+use crate::fs;
 use crate::kind::{Kind, Mix};
 use crate::site::View;
 
@@ -197,7 +197,7 @@ impl Mover {
         let member = || self.queues.members.lock()[index];
         let before = member();
         let path = self.path(before.status());
-        let size = fs::metadata(&path)?.len() as usize;
+        let size = fs::stat(&path)?.size as usize;
         let mut possible = before.status_version..=member().status_version + 1;
         ensure!(possible.any(|version| status_size(version) == size), "{} is stale", path.display());
         Ok(())
@@ -245,6 +245,8 @@ impl Program for Mover {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::super::testing::{Scratch, assert_caught};
     use super::*;
 

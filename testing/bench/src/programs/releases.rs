@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
 use anyhow::{Context, Result, ensure};
-use fs_err::{self as fs, File};
 use rand::rngs::SmallRng;
 
 use super::content::{Record, Salt};
 use super::{Done, Program, files, keys};
+use crate::fs::{self, File};
 use crate::kind::Kind;
 
 const TOOLS: usize = 4;
@@ -42,7 +42,7 @@ impl Releases {
             let bytes = record.encode(self.salt.with(tool as u32));
             files::create(&tools.join(format!("{name}/tool-{tool}")), &bytes)?;
         }
-        fs::os::unix::fs::symlink(name, tools.join("next"))?;
+        fs::symlink(name, tools.join("next"))?;
         fs::rename(tools.join("next"), tools.join("current"))?;
         self.newest.fetch_max(number, SeqCst);
         Ok(())
@@ -71,6 +71,8 @@ impl Program for Releaser {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::super::testing::{Scratch, assert_caught};
     use super::*;
 
@@ -84,7 +86,7 @@ mod tests {
         reader.read(&root, &mut random).unwrap();
 
         fs::remove_file(root.join("tools/current")).unwrap();
-        fs::os::unix::fs::symlink("release-0", root.join("tools/current")).unwrap();
+        std::os::unix::fs::symlink("release-0", root.join("tools/current")).unwrap();
         assert_caught(reader.read(&root, &mut random), "stale");
     }
 }

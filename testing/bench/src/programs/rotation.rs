@@ -3,19 +3,18 @@
 //! The old logs and the last one together must hold every line once, and each author's in order.
 
 use std::io::ErrorKind;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use fs_err as fs;
 use rand::rngs::SmallRng;
 use rustix::fs::OFlags;
 
 use super::hot::{Habit, HotFile};
 use super::log::{Log, Writer};
 use super::{Done, Program, files};
+use crate::fs;
 use crate::kind::{Kind, Mix};
 
 pub(crate) const WRITING: Mix = &[(Kind::RotatedAppend, 1)];
@@ -41,8 +40,8 @@ fn old(path: &Path, number: u32) -> PathBuf {
 
 pub(crate) fn audit(log: Arc<Log>, root: &Path) -> Result<()> {
     let path = root.join(&log.spec().path);
-    let olds = (0..).map(|number| old(&path, number)).take_while(|old| old.exists());
-    log.audit_in_turn(olds.chain(path.exists().then(|| path.clone())))
+    let olds = (0..).map(|number| old(&path, number)).take_while(|old| fs::stat(old).is_ok());
+    log.audit_in_turn(olds.chain(fs::exists(&path)?.then(|| path.clone())))
 }
 
 impl Logger {
@@ -57,9 +56,9 @@ impl Logger {
 impl Program for Logger {
     fn operate(&mut self, kind: Kind, random: &mut SmallRng) -> Result<Done> {
         let file = self.writer.handle.kept_open.as_mut().expect("a logger keeps its file open");
-        let is_current = match fs::metadata(&self.path) {
+        let is_current = match fs::stat(&self.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => false,
-            named => named?.ino() == file.metadata()?.ino(),
+            named => named?.inode == file.stat()?.inode,
         };
         if !is_current {
             let new = files::open(&self.path, OFlags::WRONLY | OFlags::APPEND | OFlags::CREATE)?;
@@ -88,6 +87,8 @@ impl Program for Rotator {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::super::testing::{Scratch, assert_caught};
     use super::*;
 

@@ -6,11 +6,11 @@ use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use fs_err as fs;
 use rand::rngs::SmallRng;
 
 use super::content::Salt;
 use super::{Done, Program, files, keys};
+use crate::fs;
 use crate::kind::{Kind, Mix};
 use crate::site::View;
 
@@ -94,6 +94,8 @@ impl Program for Spooler {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::super::testing::{Scratch, assert_caught};
     use super::*;
 

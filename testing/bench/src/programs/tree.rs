@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use fs_err::{self as fs, File};
 use rand::rngs::SmallRng;
 
 use super::content::Salt;
 use super::keys::small_file_size;
 use super::{Done, Program, files};
+use crate::fs::{self, File};
 use crate::kind::{Kind, Mix};
 use crate::site::View;
 
@@ -53,7 +53,7 @@ impl Tree {
             for number in files_in(index) {
                 let file = File::create_new(directory.join(name(number)))?;
                 files::write(&file, None, &self.contents(number))?;
-                file.file().set_modified(SystemTime::UNIX_EPOCH + ARCHIVE_AGE)?;
+                file.set_modified(SystemTime::UNIX_EPOCH + ARCHIVE_AGE)?;
                 files::close(file)?;
             }
         }
@@ -66,9 +66,9 @@ impl Tree {
             files::expect_names(&directory, |_| true, files_in(index).map(name))?;
             for number in files_in(index) {
                 let path = directory.join(name(number));
-                let metadata = fs::symlink_metadata(&path)?;
-                files::expect_size(&path, metadata.len(), small_file_size(number))?;
-                let kept_its_time = metadata.modified()? == SystemTime::UNIX_EPOCH + ARCHIVE_AGE;
+                let stat = fs::stat(&path)?;
+                files::expect_size(&path, stat.size, small_file_size(number))?;
+                let kept_its_time = stat.modified == SystemTime::UNIX_EPOCH + ARCHIVE_AGE;
                 ensure!(kept_its_time, "{} lost the time that it was given", path.display());
             }
         }
@@ -113,6 +113,8 @@ impl Program for Tree {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::super::testing::{Scratch, assert_caught};
     use super::*;
 

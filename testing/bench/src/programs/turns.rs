@@ -8,13 +8,13 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use fs_err::{self as fs, File, OpenOptions};
+use anyhow::{Result, ensure};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rustix::fs::OFlags;
 
 use super::{Done, Program, files};
+use crate::fs::{self, File};
 use crate::kind::{Kind, Mix};
 use crate::site::View;
 
@@ -85,7 +85,7 @@ impl Taker {
 
 fn take_lock_file(path: &Path, random: &mut SmallRng) -> Result<()> {
     loop {
-        match OpenOptions::new().write(true).create_new(true).open(path) {
+        match File::create_new(path) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
                 thread::sleep(Duration::from_millis(random.random_range(RETRY_MILLISECONDS)))
             }
@@ -97,7 +97,7 @@ fn take_lock_file(path: &Path, random: &mut SmallRng) -> Result<()> {
 impl Program for Taker {
     fn operate(&mut self, kind: Kind, random: &mut SmallRng) -> Result<Done> {
         match kind {
-            Kind::FlockTurn => self.rewrite(0, |file| file.file().lock().context("flock"))?,
+            Kind::FlockTurn => self.rewrite(0, |file| Ok(file.lock()?))?,
             Kind::LockFileTurn => {
                 let lock = self.lock_file(format!("group-{}", self.group.start));
                 take_lock_file(&lock, random)?;
@@ -125,6 +125,8 @@ impl Program for Taker {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::super::testing::{Scratch, assert_caught};
     use super::*;
 

@@ -147,6 +147,9 @@ impl FileSystem for Unmounted {
             if !client.is_sure(inode, wanted) {
                 client.review(inode).await?;
             }
+            if flags.contains(OFlags::TRUNC) {
+                client.set_attrs(inode, SetAttrs { size: Some(0), ..SetAttrs::default() }).await?;
+            }
             Ok((open, following))
         })?;
         Ok(Box::new(File {

@@ -8,9 +8,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 
-/// A peak run has thousands of threads, and none of them recurses.
-const STACK_BYTES: usize = 256 << 10;
-
 pub(super) type Job<T> = Box<dyn FnOnce() -> Result<T> + Send>;
 
 pub(super) struct Crew<T> {
@@ -41,11 +38,7 @@ impl<T: Send + 'static> Crew<T> {
                     drop(sender.send((index, outcome)));
                 }
             };
-            thread::Builder::new()
-                .name("bench".into())
-                .stack_size(STACK_BYTES)
-                .spawn(work)
-                .context("cannot start another thread")?;
+            thread::Builder::new().name("bench".into()).spawn(work).context("cannot start another thread")?;
         }
         Ok(Self { outcomes, size })
     }

@@ -177,12 +177,15 @@ fn measure(load: &sixfold_bench::Args, clients: &Clients, nodes: Option<&Nodes>)
     let readings = RefCell::new(Vec::new());
     let report = sixfold_bench::run(load, clients.tops(), &|| {
         readings.borrow_mut().extend(nodes.map(|nodes| (Instant::now(), nodes.servers_processor_seconds())));
-        // A machine that runs only clients without FUSE has no process to ask.
-        let mut costs = nodes.map(Nodes::costs);
+        let mut costs = nodes.map(Nodes::costs).unwrap_or_default();
         if let Clients::WithoutFuse(crowd) = clients {
-            crowd.add_costs(costs.get_or_insert_with(|| Cost::ALL.map(|cost| (cost, 0.0)).into()));
+            // The servers' own machines tell their share.
+            if nodes.is_none() && !load.servers.is_empty() {
+                costs = Cost::ALL.map(|cost| (cost, 0.0)).into();
+            }
+            crowd.add_costs(&mut costs);
         }
-        costs.unwrap_or_default()
+        costs
     })?;
     // The last two readings enclose the measured part of the load.
     let server_cores = match &readings.borrow()[..] {

@@ -113,7 +113,7 @@ fn bench_runs_clients_without_fuse_on_its_own_cluster_and_on_a_running_one() {
     for workload in ["flock --writers 3", "rotation --writers 3", "smallfiles"] {
         let report = cluster.tool(&format!("bench {workload} --without-fuse --seconds 1 --json")).succeeded();
         let report: Value = serde_json::from_str(&report).unwrap();
-        assert!(report["headline"]["served"].as_u64() > Some(0), "{report}");
+        assert!(report["headline"]["p50_ms"].as_f64() > Some(0.0), "{report}");
     }
     assert_eq!(cluster.path(0, "").read_dir().unwrap().count(), 0);
 }

@@ -118,6 +118,13 @@ fn with_record_marked(text: &str) -> String {
     }))
 }
 
+/// A comment may begin with the mark too.
+fn record_in(line: &str) -> Option<&str> {
+    let record = line.strip_prefix(RECORD_MARK)?;
+    let key = record.split('=').next()?.trim();
+    (["[issued]", "issued_signature"].contains(&key) || key.parse::<CredentialId>().is_ok()).then_some(record)
+}
+
 /// A release from before levels refuses a file that names one.
 fn is_first(level: &Level) -> bool {
     *level == Level::FIRST
@@ -412,7 +419,7 @@ impl Volume {
     }
 
     fn parse(text: &str) -> Result<Self, VolumeError> {
-        let lines = text.split_inclusive('\n').map(|line| line.strip_prefix(RECORD_MARK).unwrap_or(line));
+        let lines = text.split_inclusive('\n').map(|line| record_in(line).unwrap_or(line));
         toml::from_str::<Text>(&String::from_iter(lines))?.try_into()
     }
 
@@ -561,6 +568,14 @@ mod tests {
         let forged = Volume { issued: [(CredentialId(1), "other".into())].into(), ..whole };
         assert!(!credential.verifies(&forged));
         assert!(!credential.verifies(&Volume { issued: forged.issued, ..seen }));
+    }
+
+    #[test]
+    fn a_comment_may_begin_like_the_record_of_credentials() {
+        let volume = Volume::parse(GOOD).unwrap().with_issued([(CredentialId(1), "farm".into())]).unwrap();
+        let text = with_record_marked(&toml::to_string_pretty(&Text::from(volume)).unwrap());
+        let commented = Volume::parse(&format!("#3 racks in room B\n{text}#3 spares = 2\n")).unwrap();
+        assert_eq!(Vec::from_iter(commented.issued()), [(CredentialId(1), "farm")]);
     }
 
     #[test]

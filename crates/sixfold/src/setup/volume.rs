@@ -30,7 +30,7 @@ pub(crate) enum Command {
     /// Make a volume file and its credentials.
     Create {
         /// The servers. Each six in a row are a set.
-        #[arg(value_name = "HOST[:PORT]", required = true, value_parser = address)]
+        #[arg(value_name = "HOST[:PORT]", required = true, value_delimiter = ',')]
         addresses: Vec<String>,
     },
     /// List the servers, and the version of the volume that each has.
@@ -48,7 +48,7 @@ pub(crate) enum Command {
     /// Add six servers. They take no files until `sixfold volume open`.
     AddSet {
         /// Where they will listen.
-        #[arg(value_name = "HOST[:PORT]", required = true, num_args = SET_SIZE, value_parser = address)]
+        #[arg(value_name = "HOST[:PORT]", required = true, value_delimiter = ',')]
         addresses: Vec<String>,
         #[command(flatten)]
         consent: Consent,
@@ -62,12 +62,17 @@ pub(crate) enum Command {
 
 pub(crate) fn run(Args { volume: file, command }: Args<Command>) -> Result<()> {
     match command {
-        Command::Create { addresses } => create(&file, &addresses),
+        Command::Create { addresses } => create(&file, &listed(&addresses)?),
         Command::Show => show(AdminDir::open(&file)?),
         Command::Replace { server, address, consent } => replace(&file, ServerId(server), address, consent),
-        Command::AddSet { addresses, consent } => add_set(&file, &addresses, consent),
+        Command::AddSet { addresses, consent } => add_set(&file, &listed(&addresses)?, consent),
         Command::Open { consent } => open(AdminDir::open(&file)?, consent),
     }
+}
+
+/// A comma and a space between two addresses leave an empty word.
+fn listed(words: &[String]) -> Result<Vec<String>> {
+    words.iter().map(|word| word.trim()).filter(|word| !word.is_empty()).map(address).collect()
 }
 
 fn create(file: &Path, addresses: &[String]) -> Result<()> {
@@ -148,6 +153,7 @@ fn replace(file: &Path, server: ServerId, address: String, consent: Consent) -> 
 }
 
 fn add_set(file: &Path, addresses: &[String], consent: Consent) -> Result<()> {
+    ensure!(addresses.len() == SET_SIZE, "a set has {SET_SIZE} servers, not {}", addresses.len());
     let mut admin_dir = AdminDir::open(file)?;
     let (held, sets) = (admin_dir.synchronize()?, admin_dir.open_sets());
     let mut open = admin_dir.volume().addresses().chunks(SET_SIZE).take(sets.len());

@@ -33,6 +33,14 @@ fn servers_of_a_set_that_share_a_host_are_warned_of() {
 }
 
 #[test]
+fn servers_may_be_listed_with_commas() {
+    let place = Cluster::planned();
+    place.tool("volume create a, b, c,d:1 , e f,").succeeded();
+    assert!(place.tool("volume create a b c d:1 e f").succeeded().contains("Kept volume"));
+    place.tool("volume add-set g, h, i").failed_with(&["a set has 6 servers, not 3"]);
+}
+
+#[test]
 fn a_change_that_would_hurt_clients_is_refused() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     cluster.tool("volume replace 2 elsewhere").failed_with(&["server 2 is still running"]);

@@ -2,6 +2,7 @@
 
 use std::error::Error;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
@@ -9,10 +10,22 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::sign::Signer;
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection};
 
 /// The host name that every server's certificate must carry, after the name that says which server it is.
 pub const SERVER_NAME: &str = "server.sixfold";
+
+/// Credentials are revoked and never expire, so their dates are checked against the start of 2000. A machine's own clock
+/// may say 1970, which is before every certificate begins.
+#[derive(Debug)]
+struct FixedTime;
+
+impl TimeProvider for FixedTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(946_684_800)))
+    }
+}
 
 /// How a node proves who it is, whom it believes, and which version of the protocol it speaks.
 #[derive(Clone, Debug)]
@@ -46,11 +59,11 @@ impl Endpoint {
         let signer = provider.key_provider.load_private_key(key.clone_key())?.choose_scheme(&schemes);
         let signer = signer.ok_or("its key cannot sign")?.into();
 
-        let calling = ClientConfig::builder_with_provider(provider.clone())
+        let calling = ClientConfig::builder_with_details(provider.clone(), Arc::new(FixedTime))
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
             .with_client_auth_cert(vec![own.clone()], key.clone_key())?;
-        let mut answering = ServerConfig::builder_with_provider(provider)
+        let mut answering = ServerConfig::builder_with_details(provider, Arc::new(FixedTime))
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(verifier.clone())
             .with_single_cert(vec![own.clone()], key)?;
@@ -80,7 +93,7 @@ impl Endpoint {
         let (length, rest) = signed.split_first_chunk()?;
         let (certificate, signature) = rest.split_at_checked(u32::from_be_bytes(*length) as usize)?;
         let certificate = CertificateDer::from(certificate);
-        self.verifier.verify_client_cert(&certificate, &[], UnixTime::now()).ok()?;
+        self.verifier.verify_client_cert(&certificate, &[], FixedTime.current_time()?).ok()?;
         first_name(&certificate).filter(|_| self.is_signed_by(&certificate, message, signature))
     }
 
@@ -121,5 +134,37 @@ fn provider() -> CryptoProvider {
         cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
         kx_groups: vec![aws_lc_rs::kx_group::X25519],
         ..aws_lc_rs::default_provider()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair, date_time_ymd};
+
+    use super::*;
+
+    /// To this certificate, today's clock is as wrong as one that says 1970 is to a real one.
+    #[test]
+    fn the_wall_clock_shuts_no_machine_out() {
+        let mut params = CertificateParams::new([SERVER_NAME.into()]).unwrap();
+        params.not_after = date_time_ymd(2001, 1, 1);
+        let mut authority = CertificateParams::default();
+        authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        let issuer = CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap();
+        let key = KeyPair::generate().unwrap();
+        let text =
+            [params.signed_by(&key, &issuer).unwrap().pem(), issuer.pem(), key.serialize_pem()].concat();
+        let endpoint = Endpoint::from_pem(&text, 1).unwrap();
+        assert_eq!(endpoint.signer_of(b"news", &endpoint.sign(b"news")).as_deref(), Some(SERVER_NAME));
+
+        let (mut from, mut to) = (endpoint.start_calling().unwrap(), endpoint.start_answering().unwrap());
+        while from.wants_write() {
+            let mut flight = Vec::new();
+            from.write_tls(&mut flight).unwrap();
+            to.read_tls(&mut &flight[..]).unwrap();
+            to.process_new_packets().unwrap();
+            std::mem::swap(&mut from, &mut to);
+        }
+        assert!(!from.is_handshaking() && !to.is_handshaking());
     }
 }

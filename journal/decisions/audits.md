@@ -1,6 +1,6 @@
 # A move leaves its receipts with the other set
 
-Status: current.
+Status: current, but [a later decision](audits-before-sessions.md) stops a reverted set, and closes what was left.
 
 How a running set finds out that it has lost its half of a move, and why no file is deleted before that.
 [The design](../../docs/design/admission.md#audits) has the rules.

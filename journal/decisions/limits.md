@@ -18,7 +18,7 @@ POSIX was checked against quotations. The arguments about servers are reasoned, 
 | Case | The argument | Why it falls | Now |
 |---|---|---|---|
 | `cut-without-a-hold`, behind a write of over 8 MiB | The kernel's | The mount chose to [give its hold up](../bugs/mount/turns-wait-too-long.md). It can wait, as ext4 does | Fixed, by deleting that rule |
-| `unnoticed-restore` | A reverted set equals a paused one, which must serve while the others are down | That covers only an outage, and in its test the other set is up. Every mount needs a new session after a revert, which could wait for an audit. The other objection was that a lying writer could then stop a set. That would be a clear stop, which is better than a wrong answer | A known issue. The cure changes admission and both its models |
+| `unnoticed-restore` | A reverted set equals a paused one, which must serve while the others are down | That covers only an outage, and in its test the other set is up. Every mount needs a new session after a revert, which could wait for an audit. The other objection was that a lying writer could then stop a set. That would be a clear stop, which is better than a wrong answer | [Fixed](audits-before-sessions.md). The limit `revert-in-an-outage` is left |
 | `reader-misses-a-revert`, within 0.7 s | Too costly | [Its own entry](borrowed-receipts.md#what-stays) names the cure: receipts in every answer | A known issue again, with a new test |
 
 `an_append_behind_a_long_write_is_right_beside_a_truncation` failed on its first seed before the fix, with a position that was 1 GiB too high.

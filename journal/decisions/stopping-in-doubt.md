@@ -30,6 +30,7 @@ So sets that start together wait for nothing, and one that restarts beside runni
 
 **What is left.** A vote that is sent to an unsure witness may be held up until that is admitted. This needs a set to be stopped, restored and started within 2 s of its vote, just after the other has restarted.
 The audit then mends it a moment later, as after a revert with memory. We thought of holding such votes back at the client. But a vote that is in doubt after a plain restart would then fail with `EIO`.
+[It is now sent with a mark](audits-before-sessions.md), and refused.
 
 ## A dispute
 

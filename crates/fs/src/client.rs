@@ -56,6 +56,7 @@ pub struct Client {
     /// The sets on whose answers the calls rest.
     rests_on: Vec<SetId>,
     debts: Debts,
+    wants_receipts: bool,
     far_votes: Option<Arc<FarVotes>>,
     shared: Arc<Shared>,
 }
@@ -87,6 +88,7 @@ impl Client {
             is_admitted: false,
             rests_on,
             debts: Debts::new(),
+            wants_receipts: false,
             far_votes: None,
             shared,
         }
@@ -103,6 +105,7 @@ impl Client {
             is_admitted: self.is_admitted,
             rests_on: self.rests_on.clone(),
             debts: self.debts.clone(),
+            wants_receipts: self.wants_receipts,
             far_votes: self.far_votes.clone(),
             shared: self.shared.clone(),
         }
@@ -132,6 +135,11 @@ impl Client {
     /// The same client, whose changes also leave these [debts](sixfold_protocol::audit) in the other sets.
     pub(crate) fn owed(self, debts: Debts) -> Self {
         Self { debts, ..self }
+    }
+
+    /// A clone whose resolves and questions to deciders have receipts.
+    pub(crate) fn wanting_receipts(&self) -> Self {
+        Self { wants_receipts: true, ..self.clone() }
     }
 
     /// The same client, whose calls start only while these votes are known not to have been lost.
@@ -267,6 +275,7 @@ impl Client {
             request.dependencies.insert(set, self.positions(set));
         }
         request.debts.extend(self.debts.iter().filter(|(set, _)| *set != inode.set()));
+        request.wants_receipt = self.wants_receipts;
         request.validate(inode, Sender::new(self.role(), self.id()))?;
         let properties = request.op.properties();
         let _admissions = match properties.needs_admission() && !self.is_admitted {

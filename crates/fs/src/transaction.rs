@@ -43,14 +43,16 @@ const TIE_BREAK_BITS: u32 = 18;
 /// A name, with its directory.
 pub(crate) type Place = (InodeId, Name);
 
+type FarRecord = (OpId, Vec<SetId>);
+
 /// What a client keeps from one transaction to the next.
 #[derive(Default)]
 pub(crate) struct Coordinator {
     pub(crate) hints: Hints,
     /// The numbers of the vote slots whose records may still be asked for.
     vote_slots: Mutex<BTreeSet<u32>>,
-    /// By directory and vote slot, the other sets that the record there names. The oldest come first.
-    far_records: Mutex<LinkedHashMap<(InodeId, u32), Vec<SetId>>>,
+    /// By directory and vote slot, the transaction whose record is there, and the other sets that it names. The oldest come first.
+    far_records: Mutex<LinkedHashMap<(InodeId, u32), FarRecord>>,
     /// The attempts that are still collecting votes.
     under_way: Mutex<BTreeSet<OpId>>,
     last_refusal: LastRefusal,

@@ -341,10 +341,14 @@ impl<'a, S: StateMachine> Object<'a, S> {
         self.batch.as_ref().map_or(0, |batch| batch.debts.len())
     }
 
-    /// Fails while the object's set cannot tell whether it has gone back in time.
-    pub fn check_admitted(&self) -> Result<(), S::Error> {
+    /// Fails while the object's set cannot tell whether it has gone back in time, or if it `could_not` when the call was sent.
+    pub fn check_admitted(&self, could_not: bool) -> Result<(), S::Error> {
         let set = self.id.set();
-        if self.sessions.is_unadmitted(set) { Err(LogError::Unadmitted(set).into()) } else { Ok(()) }
+        if could_not || self.sessions.is_unadmitted(set) {
+            Err(LogError::Unadmitted(set).into())
+        } else {
+            Ok(())
+        }
     }
 
     pub(crate) fn is_deleted(&self) -> bool {

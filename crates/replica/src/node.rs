@@ -338,9 +338,7 @@ impl ServerState {
         self.review_voting();
         self.peering.tick(&mut self.store, self.now);
         self.announce_lineage();
-        for link in self.sessions.waiting() {
-            self.welcome_if_ready(link);
-        }
+        self.welcome_all_that_are_ready();
         for link in self.sessions.tick(self.now) {
             self.forget(link);
         }

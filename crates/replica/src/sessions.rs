@@ -26,6 +26,7 @@ use sixfold_protocol::timing::{
 };
 use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId, WRITE_QUORUM, unless_planted};
 
+use crate::audit::Moment;
 use crate::references::References;
 
 /// For this long after a server has lost touch with its set, it blames the network for its clients' silence.
@@ -98,6 +99,8 @@ pub(crate) struct Sessions {
 struct Session {
     hello: Hello,
     state: State,
+    /// For a mount, the moment after which the audits that it waits for must begin.
+    awaits: Option<Moment>,
     /// The client is the one inside a server that heals and probes, and not that server's home.
     is_healer: bool,
     /// When anything last came from the client. Its pings may be queued behind its own log entries.
@@ -137,7 +140,7 @@ pub(crate) struct Vouch {
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
-    /// The client has said hello, but the server has only just started.
+    /// The client has said hello, but the server has only just started, or has yet to hear the other sets.
     Waiting,
     Open,
     Closed,
@@ -231,12 +234,13 @@ impl Sessions {
     }
 
     /// Adds a session, which waits until [`open_if_ready`](Self::open_if_ready) opens it.
-    pub(crate) fn add(&mut self, link: LinkId, hello: Hello, now: Instant) {
+    pub(crate) fn add(&mut self, link: LinkId, hello: Hello, awaits: Option<Moment>, now: Instant) {
         let (vouch, awaited, awaited_locks, advisory_locks, usage) = Default::default();
         let (state, heard_at, expires_at) = (State::Waiting, now, now);
         let session = Session {
             hello,
             state,
+            awaits,
             is_healer: false,
             heard_at,
             excused_at: now,
@@ -253,6 +257,10 @@ impl Sessions {
             usage,
         };
         self.by_link.insert(link, session);
+    }
+
+    pub(crate) fn awaited_audit(&self, link: LinkId) -> Option<Moment> {
+        self.by_link.get(&link)?.awaits
     }
 
     /// A restart forgets the lock table, so nothing may be granted until every lease of the last run has ended.

@@ -23,8 +23,11 @@ To wait for another set would turn each double outage into a stop of the sound s
 
 ## A revert with memory
 
-`unnoticed-restore`. The twin is a set whose machines were paused for as long. It could ask the other sets before it serves again. But they may be down, which is the case above.
-And if they answer, their evidence is [a debt](../../decisions/audits.md) that a writer can have made up. To stop for it would let any writer stop every set at will.
+`revert-in-an-outage`. The twin is a set whose machines were paused for as long. It [asks the other sets](../../decisions/audits-before-sessions.md) before it opens a session. Three cases are left, and nobody has yet tried to refute these:
+
+- The set that has the evidence does not answer. The paused twin must serve while that is down, and within a second.
+- The mount was reverted too, with its connections and its clock. Its twin answers from its cache, with no message.
+- The deciding vote of a move arrives after the audit. Until then no node within reach has evidence, and the twin has only reconnected. To wait out that vote would cost every new session 5 s.
 
 ## Inode numbers
 

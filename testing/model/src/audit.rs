@@ -1,4 +1,4 @@
-//! No file is deleted for the removal of a name that a revert has brought back.
+//! No file is deleted for the removal of a name that a revert has brought back, and no new session is shown that name.
 //!
 //! A name moves from the first set to the second, and the first is reverted with its memory at any moment. The
 //! file is on a third set, as it can be if the name is its directory's. Each set is one server here. There is no
@@ -10,12 +10,16 @@ use crate::search::{Model, Next, Promise, require};
 pub const MOVED_FILE_STAYS: Promise = "a file that has been moved is not deleted";
 /// The audit is all that can find this out.
 pub const LOSS_IS_FOUND: Promise = "a set that lacks a move passes no audit that began afterwards";
+/// Unless the second set was silent, or had yet to decide, when the session began.
+pub const OLD_NAME_IS_HIDDEN: Promise = "a new session is not shown a name that has been moved away";
 
 /// The bounds of a search.
 #[derive(Clone, Copy, Debug)]
 pub struct Audit {
     /// How many audits begin.
     pub audits: u8,
+    /// A mount looks for the old name. Otherwise a resolve has no receipt, as if another client had made it.
+    pub has_mount: bool,
     /// A rule to weaken.
     pub flaw: Option<Flaw>,
 }
@@ -33,6 +37,12 @@ pub enum Flaw {
     HeedsEarlierAudit,
     /// A mend leaves a file without a name as it is.
     MendsNoOrphan,
+    /// A session opens on an audit that began before its hello.
+    OpensOnEarlierAudit,
+    /// Mounts are served while a loss waits for its mend.
+    ServesBeforeMend,
+    /// The vote that replaces a record leaves no receipt of the resolve.
+    ResolvesWithoutReceipt,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Hash)]
@@ -48,6 +58,7 @@ enum Name {
 struct FirstSet {
     name: Name,
     has_receipt: bool,
+    has_resolve: bool,
     has_other_write: bool,
     /// How many debts it has compared.
     bookmark: u8,
@@ -68,8 +79,12 @@ pub struct State {
     is_decided: bool,
     /// The mover has had its resolve acknowledged, and has used its slot again.
     is_forgotten: bool,
-    /// The first debt is the vote's receipt, and nothing pays a second.
+    /// The first debt is the vote's receipt, the second is the resolve's if `owes_resolve`, and nothing pays any other.
     debts: u8,
+    owes_resolve: bool,
+    /// How many audits had begun at the hello of a mount that came after the decision. A revert ends its session.
+    hello: Option<u8>,
+    has_shown_old_name: bool,
     shown: u8,
     audits: u8,
     has_missed_loss: bool,
@@ -97,7 +112,9 @@ impl Audit {
                 it.debts += u8::from(!self.has(Flaw::TrustsMissingRecord));
             }),
             Name::Voted if state.is_decided => next.step(format_args!("the intent is resolved"), |it| {
-                (it.first.name, it.is_forgotten) = (Name::Gone, true);
+                (it.first.name, it.first.has_resolve, it.is_forgotten) = (Name::Gone, true, true);
+                it.owes_resolve = self.has_mount && !self.has(Flaw::ResolvesWithoutReceipt);
+                it.debts += u8::from(it.owes_resolve);
             }),
             _ => {}
         }
@@ -107,11 +124,33 @@ impl Audit {
         next.step(format_args!("another mount writes"), |it| it.first.has_other_write = true);
     }
 
+    fn mount(&self, state: &State, next: &mut Next<State>) {
+        let FirstSet { name, begun, awaits_mend, .. } = state.first;
+        match state.hello {
+            None if state.is_decided => {
+                next.step(format_args!("a mount says hello"), |it| it.hello = Some(begun))
+            }
+            Some(then)
+                if begun + u8::from(self.has(Flaw::OpensOnEarlierAudit)) > then
+                    && (!awaits_mend || self.has(Flaw::ServesBeforeMend)) =>
+            {
+                next.step(format_args!("it looks the old name up"), |it| {
+                    it.has_shown_old_name = name == Name::Present
+                });
+            }
+            _ => {}
+        }
+    }
+
     fn begin_audit(&self, state: &mut State) {
         let first = &mut state.first;
         let from = if self.has(Flaw::ShowsDebtsOnce) { state.shown } else { first.bookmark };
         let has_paid = first.has_receipt || self.has(Flaw::CountsWrites) && first.has_other_write;
-        first.awaits_mend = (from..state.debts).any(|debt| debt > 0 || !has_paid);
+        first.awaits_mend = (from..state.debts).any(|debt| match debt {
+            0 => !has_paid,
+            1 if state.owes_resolve => !first.has_resolve,
+            _ => true,
+        });
         (first.bookmark, state.shown) = (state.debts, state.debts);
         (first.begun, state.audits) = (first.begun + 1, state.audits + 1);
         state.has_missed_loss |= state.is_decided && first.name == Name::Present && !first.awaits_mend;
@@ -151,17 +190,21 @@ impl Model for Audit {
             None => next.step(format_args!("a snapshot is taken"), |it| it.snapshot = Some(it.first)),
             Some(snapshot) if !state.is_reverted => {
                 next.step(format_args!("the first set is reverted"), |it| {
-                    (it.first, it.is_reverted) = (snapshot, true);
+                    (it.first, it.is_reverted, it.hello) = (snapshot, true, None);
                 })
             }
             Some(_) => {}
         }
         self.calls(state, next);
         self.servers(state, next);
+        if self.has_mount {
+            self.mount(state, next);
+        }
     }
 
     fn check(&self, state: &State) -> Result<(), Promise> {
         require(!state.has_missed_loss, LOSS_IS_FOUND)?;
+        require(!state.has_shown_old_name, OLD_NAME_IS_HIDDEN)?;
         require(!state.is_deleted, MOVED_FILE_STAYS)
     }
 }

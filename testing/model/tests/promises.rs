@@ -301,11 +301,12 @@ fn every_rule_of_admission_is_needed() {
     breaks(Admission { flaw: Some(RunningSetHeedsHearsay), ..RESTORES }, admission::NO_NEEDLESS_MEND);
 }
 
-const REVERTS: Audit = Audit { audits: 5, flaw: None };
+const REVERTS: Audit = Audit { audits: 5, has_mount: false, flaw: None };
 
 #[test]
 fn a_revert_at_any_moment_costs_no_moved_file() {
     holds(REVERTS);
+    holds(Audit { has_mount: true, ..REVERTS });
 }
 
 #[test]
@@ -316,5 +317,8 @@ fn every_rule_of_audits_is_needed() {
     }
     for flaw in [HeedsEarlierAudit, MendsNoOrphan] {
         breaks(Audit { flaw: Some(flaw), ..REVERTS }, audit::MOVED_FILE_STAYS);
+    }
+    for flaw in [OpensOnEarlierAudit, ServesBeforeMend, ResolvesWithoutReceipt] {
+        breaks(Audit { flaw: Some(flaw), has_mount: true, ..REVERTS }, audit::OLD_NAME_IS_HIDDEN);
     }
 }

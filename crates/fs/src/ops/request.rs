@@ -52,6 +52,10 @@ pub struct Request {
     pub dependencies: Dependencies,
     /// The client's receipts from those sets.
     pub debts: Debts,
+    /// It is a step that ends a transaction, and is to have a receipt like a write that may run only once.
+    pub wants_receipt: bool,
+    /// It rests on other sets, and was sent before this one was admitted. Those may have been cleared by the time it runs.
+    pub is_early: bool,
     /// It is a change that a [fenced](crate::Client::fenced) client must not make once it has lost a lock on any other file.
     #[serde(skip)]
     pub(crate) is_guarded: bool,
@@ -72,7 +76,8 @@ sixfold_format::forms! {
         3 verdicts: Vec<(wire::forms::OpId, bool)>, 4 may_pause: bool,
         5 dependencies: sixfold_format::Sparse<sixfold_format::Map<wire::forms::SetId, [Option<wire::forms::Synced>; 6]>>,
         6 debts: sixfold_format::Sparse<sixfold_format::Set<(wire::forms::SetId, wire::forms::OpId)>>,
-        21 pass: Option<forms::Pass>;
+        21 pass: Option<forms::Pass>, 170 wants_receipt: sixfold_format::Sparse<bool>,
+        171 is_early: sixfold_format::Sparse<bool>;
         without is_guarded, earlier, extra_waits, held_up_at
     }
 }
@@ -91,6 +96,8 @@ impl Request {
             pass: None,
             dependencies,
             debts: Debts::new(),
+            wants_receipt: false,
+            is_early: false,
             is_guarded: false,
             earlier: None,
             extra_waits: 0,
@@ -118,6 +125,8 @@ impl Request {
             pass: _,
             dependencies,
             debts,
+            wants_receipt,
+            is_early: _,
             is_guarded: _,
             earlier: _,
             extra_waits: _,
@@ -128,6 +137,10 @@ impl Request {
         {
             sender.needs(Role::Client)?;
         }
+        ensure(
+            !wants_receipt || matches!(op, Op::ResolveNow(_) | Op::Decide(_)),
+            "this operation has no receipt",
+        )?;
         if inode.is_counter()
             && !matches!(
                 op,
@@ -168,7 +181,7 @@ impl Request {
     fn try_once(&mut self, object: &mut Object<InodeState>) -> Step<Output> {
         unless_planted!(check_tokens(object, &self.lock_tokens)?, "fence-nobody");
         if self.op.begins_change() {
-            object.check_admitted()?;
+            object.check_admitted(self.is_early)?;
         }
         // A change that waits here keeps its mount from serving pages, which a cut may need. So the refusal comes first.
         let next_phase = check_pass(object, &self.op, self.pass)?;
@@ -288,7 +301,12 @@ impl StateMachine for InodeState {
     }
 
     fn properties(request: &Request) -> Properties {
-        request.op.properties()
+        let properties = request.op.properties();
+        if request.wants_receipt {
+            Properties { caches_reply: true, waits_for_room: true, ..properties }
+        } else {
+            properties
+        }
     }
 
     fn changes(request: &Request) -> Vec<Part> {
@@ -337,6 +355,11 @@ impl StateMachine for InodeState {
 
     fn forgotten(write: OpId) -> Error {
         Error::Conflict(Conflict::Forgotten(write))
+    }
+
+    fn note_unadmitted(request: &mut Request) {
+        request.is_early = !request.dependencies.is_empty()
+            && !sixfold_protocol::is_planted!("run-a-vote-that-was-sent-too-early");
     }
 
     fn encode_op(request: &Request) -> Bytes {

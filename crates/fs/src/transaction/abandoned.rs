@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::{join_all, ready, try_join, try_join_all};
+use futures::future::{join, join_all, ready, try_join, try_join_all};
 use sixfold_protocol::audit::Debts;
 use sixfold_protocol::ledger::LANES;
 use sixfold_protocol::timing::{EXTRA_PATIENCE_MAX, INTENT_PATIENCE, RECONNECT_AFTER, WAIT_MAX};
-use sixfold_protocol::{InodeId, OpId, unless_planted};
+use sixfold_protocol::{InodeId, LogError, OpId, unless_planted};
 
 use crate::inode::{Decider, Intent, TxRecord};
 use crate::ops::{
@@ -56,10 +56,11 @@ pub async fn resolve_abandoned_if(
     }
     let committed = verdict(client, inode, intent, Decide).await.map_err(Error::nothing_changed)?;
     let mut client = client.resting_on(intent.deciders.iter().map(|decider| decider.inode.set()));
-    if !committed {
-        let debts = call_for_mend(&client, inode, intent).await.map_err(Error::nothing_changed)?;
-        client = client.owed(debts);
-    }
+    let debts = match committed {
+        true => receipts_of_commit(&client, inode, intent).await,
+        false => call_for_mend(&client, inode, intent).await,
+    };
+    client = client.owed(debts.map_err(Error::nothing_changed)?);
     if !is_still_needed.await {
         return Ok(());
     }
@@ -74,6 +75,26 @@ pub async fn resolve_abandoned_if(
 /// The sole decider of an intent on `inode`, if that is on another set.
 pub(super) fn far_decider(intent: &Intent, inode: InodeId) -> Option<Decider> {
     intent.deciders.first().copied().filter(|it| intent.deciders.len() == 1 && it.inode.set() != inode.set())
+}
+
+/// A receipt that a far decider's set loses if it loses its vote. The transaction's client has one too, but may be dead.
+async fn receipts_of_commit(client: &Client, inode: InodeId, intent: &Intent) -> Result<Debts> {
+    let Some(decider) = far_decider(intent, inode) else { return Ok(Debts::new()) };
+    let (before, set) = (client.new_id(), decider.inode.set());
+    let question = HasVoted { tx: intent.tx, slot: intent.slot, decider, asker: inode };
+    apply_for_receipt(client, decider.inode, Decide(question)).await?;
+    Ok(client.receipts_after(set, before).into_iter().map(|receipt| (set, receipt)).collect())
+}
+
+/// An inode that is deleted gives no receipt, and nor does one that cannot tell whether it has given one.
+async fn apply_for_receipt<O: Operation>(client: &Client, inode: InodeId, op: O) -> Result<O::Output> {
+    match client.wanting_receipts().apply_once(inode, op.clone()).await {
+        Err(Error::Log(LogError::Unknown { down, .. })) if down.is_empty() => {
+            client.apply_once(inode, op).await
+        }
+        Err(Error::Gone(_) | Error::Conflict(_)) => client.apply_once(inode, op).await,
+        answer => answer,
+    }
 }
 
 /// A decider drops its record once every intent is resolved. So an intent that has outlasted its record's place may be
@@ -132,10 +153,20 @@ pub(super) async fn resolve(
 }
 
 /// Carries out intents so that nobody sees one take effect before that is committed (rule 14).
-pub(super) async fn carry_out_now(client: &Client, tx: OpId, inodes: &[InodeId]) -> Result<()> {
+async fn carry_out_now(client: &Client, tx: OpId, inodes: &[InodeId]) -> Result<()> {
     let resolves =
         inodes.iter().map(|inode| client.apply(*inode, ResolveNow(Resolve { tx, committed: true })));
     join_all(Vec::from_iter(resolves)).await.into_iter().try_for_each(|resolved| resolved.map(drop))
+}
+
+/// The same for a transaction's own client. A directory gives it a receipt, to leave with the vote that replaces the record.
+pub(super) async fn carry_out_for_receipts(client: &Client, tx: OpId, inodes: &[InodeId]) -> Result<()> {
+    let (dirs, files): (Vec<_>, Vec<_>) = inodes.iter().partition(|inode| inode.is_directory());
+    let resolve = ResolveNow(Resolve { tx, committed: true });
+    let resolves = dirs.into_iter().map(|dir| apply_for_receipt(client, dir, resolve.clone()));
+    let (of_dirs, of_files) =
+        join(join_all(Vec::from_iter(resolves)), carry_out_now(client, tx, &files)).await;
+    of_dirs.into_iter().try_for_each(|resolved| resolved.map(drop)).and(of_files)
 }
 
 /// Resolves the intents of this client's own attempt, which an outage has left on `inodes`, as soon as their sets are back.
@@ -238,7 +269,15 @@ async fn verdict_for_stat(client: &Client, inode: InodeId, intent: &Intent) -> R
         // Another client may not reach the deciders, so what they say is shown only by storing it.
         let is_in_reach = || intent.deciders.iter().all(|it| !client.is_out_of_reach(it.inode.set()));
         if client.is_writable(inode.set()) && is_in_reach() && ask().await == Ok(true) {
-            _ = client.apply_once(inode, ResolveNow(Resolve { tx: intent.tx, committed: true })).await;
+            // The decider's set may take no write now. That leaves the loss of its vote to the marks.
+            let is_writable = intent.deciders.iter().all(|it| client.is_writable(it.inode.set()));
+            let debts =
+                if is_writable { receipts_of_commit(client, inode, intent).await } else { Ok(Debts::new()) };
+            let client = client.resting_on(intent.deciders.iter().map(|it| it.inode.set()));
+            _ = client
+                .owed(debts.unwrap_or_default())
+                .apply_once(inode, ResolveNow(Resolve { tx: intent.tx, committed: true }))
+                .await;
         }
         return Ok(None);
     }

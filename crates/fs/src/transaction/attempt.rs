@@ -8,7 +8,7 @@ use futures::future::{OptionFuture, RemoteHandle, join, join_all, pending, selec
 use sixfold_protocol::timing::{INTENT_PATIENCE, RECALL_AHEAD_AFTER};
 use sixfold_protocol::{InodeId, Instant, OpId, TermId, is_planted, unless_planted};
 
-use super::abandoned::{carry_out_now, far_decider, resolve, resolve_after_outage};
+use super::abandoned::{carry_out_for_receipts, far_decider, resolve, resolve_after_outage};
 use super::{FarVotes, Lessons, Transaction, ancestry};
 use crate::inode::{Decider, Intent, Role};
 use crate::item::DirEntry;
@@ -105,7 +105,7 @@ impl<'a> Attempt<'a> {
             edits.iter().any(Edit::changes_stat) && self.intent(edits.to_vec()).shows_once_resolved(**inode)
         };
         let awaited = Vec::from_iter(self.parts.iter().filter(is_awaited).map(|(inode, _)| *inode));
-        if carry_out_now(&self.marking(), self.tx, &awaited).await.is_err() {
+        if carry_out_for_receipts(&self.marking(), self.tx, &awaited).await.is_err() {
             let sets = BTreeSet::from_iter(awaited.iter().map(|inode| inode.set()));
             let down = sets.into_iter().flat_map(|set| self.client.down(set)).collect();
             return Err(LogError::Unknown { inode: self.directory(), down }.into());
@@ -236,9 +236,11 @@ impl<'a> Attempt<'a> {
         let earlier =
             self.client.coordinator().far_records.lock().get(&(self.directory(), self.slot)).cloned();
         let sets = BTreeSet::from_iter(self.parts.keys().map(|inode| inode.set()));
-        let receipts = |&set| self.client.receipts_after(set, self.tx).into_iter().map(move |it| (set, it));
-        let debts = sets.iter().filter(|_| sets.len() > 1).flat_map(receipts).collect();
-        self.client.resting_on(sets.into_iter().chain(earlier.unwrap_or_default())).owed(debts)
+        let (replaced, earlier) = earlier.unwrap_or((self.tx, Vec::new()));
+        let own = sets.iter().filter(|_| sets.len() > 1).map(|set| (*set, self.tx));
+        let receipts = |(set, tx)| self.client.receipts_after(set, tx).into_iter().map(move |it| (set, it));
+        let debts = own.chain(earlier.iter().map(|set| (*set, replaced))).flat_map(receipts).collect();
+        self.client.resting_on(sets.into_iter().chain(earlier)).owed(debts)
     }
 
     /// The client with which to ask a decider.
@@ -255,7 +257,7 @@ impl<'a> Attempt<'a> {
         let far = Vec::from_iter(self.parts.keys().map(|inode| inode.set()).filter(|set| *set != dir.set()));
         far_records.remove(&(dir, self.slot));
         if !far.is_empty() {
-            far_records.insert((dir, self.slot), far);
+            far_records.insert((dir, self.slot), (self.tx, far));
         }
         if far_records.len() > FAR_RECORDS_MAX {
             far_records.pop_front();

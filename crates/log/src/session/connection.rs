@@ -200,6 +200,19 @@ impl Sessions {
         self.handle_lost(server, now);
     }
 
+    pub(crate) fn redial_if_silent(&mut self, server: ServerId, silence: Duration, now: Instant) {
+        match self[server].unanswered_since() {
+            _ if self[server].state != State::Open => {}
+            None => self.ping(server, now),
+            Some(since) if now - since >= silence => {
+                self.act(Action::Disconnect(server));
+                self.handle_lost(server, now);
+                self.get(server).state = State::Closed { retry_at: now };
+            }
+            Some(_) => {}
+        }
+    }
+
     pub(crate) fn handle_lost(&mut self, server: ServerId, now: Instant) {
         if self[server].state == State::Open {
             tracing::warn!(%server, "lost the session with a server");

@@ -92,9 +92,10 @@ impl Sessions {
         self.answering(set).any(|session| session.admission == Admission::Mending)
     }
 
-    /// Whether most of a set's servers cannot tell yet if the set has gone back in time.
+    /// Whether half of a set's servers may be unable to tell yet if the set has gone back in time, and one says so.
     pub(crate) fn is_unadmitted(&self, set: SetId) -> bool {
-        self.answering(set).filter(|session| !session.admission.is_decided()).count() >= SET_SIZE / 2
+        let decided = self.answering(set).filter(|session| session.admission.is_decided()).count();
+        decided <= SET_SIZE / 2 && decided < self.answering(set).count()
     }
 
     /// Whether a set would be short of servers even with those that are expected to answer soon.

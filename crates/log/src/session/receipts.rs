@@ -16,6 +16,8 @@ use super::Sessions;
 pub(super) struct Receipts {
     /// By lane, the last write that was acknowledged.
     acknowledged: BTreeMap<u16, OpId>,
+    /// The same for a client inside a server, which refuses no set, and only passes receipts on.
+    unchecked: BTreeMap<u16, OpId>,
     /// By slot, those writes as they were when the client last called the server.
     expected: [Vec<OpId>; SET_SIZE],
     /// By slot, those that the store lacked when it was last seen intact.
@@ -51,9 +53,8 @@ impl Receipts {
 impl Sessions {
     /// Notes a write of this client's that has been committed with a receipt.
     pub(crate) fn note_acknowledged(&mut self, set: SetId, write: OpId) {
-        if self.config.host.is_none() {
-            self.rollbacks[usize::from(set.0)].receipts.acknowledged.insert(write.lane().1, write);
-        }
+        let Receipts { acknowledged, unchecked, .. } = &mut self.rollbacks[usize::from(set.0)].receipts;
+        if self.config.host.is_none() { acknowledged } else { unchecked }.insert(write.lane().1, write);
     }
 
     /// The last write in each lane that a set has acknowledged.
@@ -61,7 +62,7 @@ impl Sessions {
         self.rollbacks
             .get(usize::from(set.0))
             .into_iter()
-            .flat_map(|it| it.receipts.acknowledged.values().copied())
+            .flat_map(|it| it.receipts.acknowledged.values().chain(it.receipts.unchecked.values()).copied())
     }
 
     /// Doubts a server that has just shown that it lacks a write, or has been reverted. It may be the first of a reverted set to

@@ -12,6 +12,8 @@ use super::Healer;
 
 /// How often a server asks while its set waits for the answers, and looks whether a mend is due.
 const POLL: Duration = Duration::from_millis(100);
+/// How soon it asks again if a mount waits, and the last question has led to nothing.
+const RETRY_AFTER: Duration = Duration::from_millis(20);
 /// An admitted server asks each server of so many sets once a second, and those of more sets less often.
 const SETS_EACH_SECOND: usize = 8;
 /// Each server leaves the mend this long to the slot before it. Two at once would only waste work.
@@ -35,19 +37,54 @@ impl Healer {
     async fn watch(self, witness: ServerId) {
         loop {
             self.local().note_asked(witness);
-            let asked_at = self.now();
-            if let Some(Answer::Testimony(said)) = self.peers.ask(witness, Query::Testimony).await {
-                if self.with_local(|local| local.handle_testimony(witness, &said, asked_at)).is_err() {
+            let now = self.now();
+            let question = self.local().audit().question(now);
+            if let Some(Answer::Testimony(said)) = self.ask_witness(witness).await {
+                if self.with_local(|local| local.handle_testimony(witness, &said, question.at)).is_err() {
                     return;
                 }
-                if said.is_intact && self.local().audit().handle_accounts(witness, asked_at, said.accounts) {
-                    self.spawn(self.clone().audit(witness, asked_at, said.accounts.latest));
+                let now = self.now();
+                if said.is_intact
+                    && self.local().audit().handle_accounts(witness, question.at, said.accounts, now)
+                {
+                    self.spawn(self.clone().audit(witness, question, said.accounts.latest));
                 }
             }
             let is_admitted = self.local().peering().admission() == Admission::Admitted;
             let rounds = self.peers.sets().div_ceil(SETS_EACH_SECOND) as u32;
-            self.peers.sleep(rounds * if is_admitted { Duration::from_secs(1) } else { POLL }).await;
+            let rest = self.peers.sleep(rounds * if is_admitted { Duration::from_secs(1) } else { POLL });
+            let needed = pin!(async {
+                self.await_need(witness).await;
+                if !self.local().audit().is_outdated(question) {
+                    self.peers.sleep(RETRY_AFTER).await;
+                }
+            });
+            select(rest, needed).await;
         }
+    }
+
+    /// Waits until a mount's session waits for a witness.
+    async fn await_need(&self, witness: ServerId) {
+        loop {
+            let (now, alarm) = (self.now(), self.local().audit().alarm(witness));
+            if self.local().audit().needs(witness, now) {
+                return;
+            }
+            _ = alarm.await;
+        }
+    }
+
+    /// After a revert the old connection may be dead and show nothing of that, so a mount does not wait in vain for it.
+    async fn ask_witness(&self, witness: ServerId) -> Option<Answer> {
+        let redial = pin!(async {
+            loop {
+                self.await_need(witness).await;
+                let patience = self.local().audit().patience(witness);
+                self.peers.sleep(RETRY_AFTER).await;
+                self.peers.redial_if_silent(witness, patience / 2);
+            }
+        });
+        select(self.peers.ask(witness, Query::Testimony), redial).await.factor_first().0
     }
 
     pub(super) async fn mend_when_due(self) {
@@ -70,7 +107,7 @@ impl Healer {
         }
     }
 
-    /// A writer can make a debt up, so a set that only lacks one is mended while it goes on serving.
+    /// A writer can make a debt up, so a set that only lacks one begins no new timeline.
     async fn is_mend_due(&self) -> bool {
         let may_begin = || self.local().peering().may_mend_while_serving();
         may_begin() && self.has_unmended_losses().await && may_begin() || self.local().peering().may_mend()

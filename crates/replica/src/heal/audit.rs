@@ -1,26 +1,23 @@
 //! The tasks that compare this set's [debts](sixfold_protocol::audit) with its receipts.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use sixfold_protocol::audit::{Arrears, Bookmark, DebtsOf};
 use sixfold_protocol::ledger::{LACKING_MAX, LedgerPage, PAGE_RECEIPTS_MAX, next_page};
 use sixfold_protocol::query::{Answer, Query};
-use sixfold_protocol::{Instant, OpId, READ_QUORUM, ServerId};
+use sixfold_protocol::{OpId, READ_QUORUM, ServerId};
 
 use super::{Healer, Result, RetryReason};
-
-/// How often an audit looks whether a mend has made its losses good.
-const POLL: Duration = Duration::from_millis(100);
+use crate::audit::Moment;
 
 impl Healer {
-    /// Goes through the debts that a witness had when it answered the question of `asked_at`.
-    pub(super) async fn audit(self, witness: ServerId, asked_at: Instant, latest: Bookmark) {
+    /// Goes through the debts that a witness had when it answered a question.
+    pub(super) async fn audit(self, witness: ServerId, question: Moment, latest: Bookmark) {
         let outcome = self.audit_up_to(witness, latest).await;
-        self.local().audit().end(witness, outcome.ok().map(|()| (asked_at, latest)));
+        self.local().end_audit(witness, question, outcome.ok().map(|lacked| (latest, lacked)));
     }
 
-    async fn audit_up_to(&self, witness: ServerId, latest: Bookmark) -> Result<()> {
+    async fn audit_up_to(&self, witness: ServerId, latest: Bookmark) -> Result<BTreeSet<OpId>> {
         let (set, since) = (self.id.set(), self.local().audit().bookmark(witness));
         let (mut next, mut lost) = ((since != Some(latest)).then(Default::default), BTreeSet::new());
         while let Some(from) = next {
@@ -32,11 +29,7 @@ impl Healer {
             next = next_page(&debts, from);
             lost.append(&mut self.arrears_of_set(debts).await?.lacked);
         }
-        self.local().audit().lost.extend(&lost);
-        while !self.local().audit().lost.is_disjoint(&lost) {
-            self.peers.sleep(POLL).await;
-        }
-        Ok(())
+        Ok(lost)
     }
 
     /// What the set as a whole lacks of a page of debts. A store that has only missed a write lacks its receipt too.

@@ -68,6 +68,9 @@ pub trait Peers: Send + Sync {
     /// Whether a session with a server is open, even if the server has stopped answering.
     fn has_session(&self, server: ServerId) -> bool;
 
+    /// Calls a server afresh, if it has left a ping unanswered for so long on an open connection.
+    fn redial_if_silent(&self, server: ServerId, silence: Duration);
+
     /// The server that its peers report as much slower than the rest.
     fn laggard(&self) -> Option<ServerId>;
 

@@ -40,12 +40,26 @@ impl ServerState {
             }
         }
         if self.charge(link, hello.client.credential(), Resource::Sessions, 1) {
-            self.sessions.add(link, hello, self.now);
+            let awaits = hello.host.is_none().then(|| self.audit.note_hello(self.now));
+            self.sessions.add(link, hello, awaits, self.now);
             self.welcome_if_ready(link);
         }
     }
 
-    pub(super) fn welcome_if_ready(&mut self, link: LinkId) {
+    pub(super) fn welcome_all_that_are_ready(&mut self) {
+        self.sessions.waiting().into_iter().for_each(|link| self.welcome_if_ready(link));
+    }
+
+    fn welcome_if_ready(&mut self, link: LinkId) {
+        // A store that falls short of the marks gives its peers time to say the same.
+        let accuses = |witness| self.peering.is_accused_by(witness);
+        if self
+            .sessions
+            .awaited_audit(link)
+            .is_some_and(|hello| !self.audit.has_checked(hello, self.now, accuses))
+        {
+            return;
+        }
         // The newcomer must be told the same as the others were last told, or it might miss the next change.
         self.room.announce_change(&self.store, &self.sessions, &mut self.outbox, self.now);
         if self.sessions.open_if_ready(link, self.now) {

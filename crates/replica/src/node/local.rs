@@ -9,6 +9,7 @@ use std::ops::Range;
 use futures::channel::oneshot::Receiver;
 use parking_lot::{Mutex, MutexGuard};
 use sixfold_protocol::admission::{Admission, Leftover, Testimony};
+use sixfold_protocol::audit::Bookmark;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::inventory;
 use sixfold_protocol::item::{Key, Page};
@@ -19,12 +20,12 @@ use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Inspected;
 use sixfold_protocol::relay::{Finding, Offer, Question, Signed, Subject};
 use sixfold_protocol::salvage::{Plan, Step};
-use sixfold_protocol::{BootId, ClientId, InodeId, Instant, SET_SIZE, ServerId, SetId, Version};
+use sixfold_protocol::{BootId, ClientId, InodeId, Instant, OpId, SET_SIZE, ServerId, SetId, Version};
 use sixfold_store::{Deferred, Extents, InventoryRows, Replica, Store, TombstoneBatch, WalRecord};
 
 use super::ServerState;
 use crate::acceptor::Buffer;
-use crate::audit::Audit;
+use crate::audit::{Audit, Moment};
 use crate::heal::Backlog;
 use crate::laggards::Findings;
 use crate::peering::Peering;
@@ -269,6 +270,20 @@ impl<'a> Local<'a> {
 
     pub(crate) fn audit(&mut self) -> &mut Audit {
         &mut self.0.audit
+    }
+
+    pub(crate) fn end_audit(
+        &mut self,
+        witness: ServerId,
+        question: Moment,
+        found: Option<(Bookmark, BTreeSet<OpId>)>,
+    ) {
+        let node = &mut *self.0;
+        node.audit.end(witness, question, found, node.now);
+        if node.audit.stops_mounts() {
+            node.review_voting();
+        }
+        node.welcome_all_that_are_ready();
     }
 
     /// No name that was removed before this time was one that a set had back through a loss that is yet to be mended.

@@ -130,6 +130,7 @@ impl ServerState {
         self.review_participation();
         self.peering.review_dispute();
         self.peering.review_accusations(&self.store);
+        self.peering.note_arrears(self.audit.stops_mounts());
         self.peering.review_admission(self.now);
         let admission = self.peering.admission_for_mounts();
         if admission == std::mem::replace(&mut self.admission, admission) {

@@ -30,6 +30,8 @@ pub(super) struct Inquiry {
     is_admitted: bool,
     /// An operator lets mounts make changes meanwhile.
     is_waived: bool,
+    /// An audit has found a loss that keeps mounts out until it is mended.
+    is_in_arrears: bool,
     /// When mounts first could.
     writable_since: Option<Instant>,
     is_mending_here: bool,
@@ -92,9 +94,14 @@ impl Peering {
     /// A set that an operator has admitted goes on asking, and deletes no inode, so a mend can still put most things right.
     pub(crate) fn admission_for_mounts(&self) -> Admission {
         match self.admission() {
+            admission if admission.serves_mounts() && self.inquiry.is_in_arrears => Admission::Mending,
             Admission::Unsure if self.inquiry.is_waived => Admission::Admitted,
             admission => admission,
         }
+    }
+
+    pub(crate) fn note_arrears(&mut self, is_in_arrears: bool) {
+        self.inquiry.is_in_arrears = is_in_arrears;
     }
 
     /// Takes an operator's word that the set has not gone back, unless the server knows better. Returns whether it has.
@@ -342,6 +349,10 @@ impl Peering {
         if standing != std::mem::replace(&mut self.inquiry.standing, standing) {
             self.greet_all();
         }
+    }
+
+    pub(crate) fn is_accused_by(&self, witness: ServerId) -> bool {
+        self.inquiry.findings.get(&witness).is_some_and(|it| it.occasion == self.occasion() && it.lacks_word)
     }
 
     /// A writer can make hearsay up, and must not be able to stop a running set, or to prolong a mend.

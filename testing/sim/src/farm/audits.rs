@@ -128,6 +128,33 @@ impl Scene {
         });
     }
 
+    /// The old name shows only while the sets cannot ask each other.
+    fn revert_and_remove_old_name_if(&mut self, frozen: Frozen, removes: bool) {
+        let cuts = if removes { self.part_sets() } else { Vec::new() };
+        self.revert(frozen);
+        if removes {
+            self.remove_old_name();
+        }
+        self.farm.world.network.unblock(&cuts);
+    }
+
+    /// A mount may get an error, but never the old name, nor the absence of the new one.
+    fn check_shows_only_new_name(&mut self, mount: NodeId) -> Verdict {
+        let Self { old, new, .. } = *self;
+        for _ in 0..40 {
+            let [old, new] = [old, new].map(|dir| {
+                let found =
+                    self.farm.start(mount, async move |it| it.lookup(dir, "it".into()).await.map(drop));
+                self.farm.wait(found, 200 * SECOND).expect("a lookup hangs")
+            });
+            if old.is_ok() || new == Err(Error::NotFound) {
+                return Err(format!("the old name gives {old:?}, and the new one {new:?}"));
+            }
+            self.farm.pass(100 * MILLISECOND);
+        }
+        Ok(())
+    }
+
     fn count_mends(&self) -> u64 {
         (0..self.farm.world.servers())
             .map(|server| self.farm.world.server(server).stats().replica.mends)
@@ -165,10 +192,7 @@ async fn directory_on(client: &Client, set: SetId, parent: InodeId) -> Result<In
 fn a_set_that_is_reverted_to_a_moment_before_a_move_is_mended() {
     on_cases(6, |seed| {
         let (mut scene, frozen) = Scene::moved(seed, Kind::File);
-        scene.revert(frozen);
-        if seed % 2 == 0 {
-            scene.remove_old_name();
-        }
+        scene.revert_and_remove_old_name_if(frozen, seed % 2 == 0);
         scene.check_is_mended()
     });
 }
@@ -312,10 +336,7 @@ fn a_set_that_is_reverted_to_the_middle_of_a_move_is_mended() {
             it.rename(new, "other".into(), new, "next".into(), Rename::Replace).await
         });
         scene.farm.world.stop(mover, Stop::PowerCut);
-        scene.revert(frozen);
-        if seed % 2 == 0 {
-            scene.remove_old_name();
-        }
+        scene.revert_and_remove_old_name_if(frozen, seed % 2 == 0);
         scene.check_is_mended()
     });
 }
@@ -407,7 +428,6 @@ fn false_debts_stop_no_call_and_keep_no_file() {
 }
 
 #[test]
-#[ignore = "known issue: unnoticed-restore"]
 fn a_set_that_is_reverted_shows_no_old_name_before_its_mend() {
     let (mut scene, frozen) = Scene::moved(0, Kind::File);
     scene.revert(frozen);
@@ -416,4 +436,107 @@ fn a_set_that_is_reverted_shows_no_old_name_before_its_mend() {
         scene.farm.attempt(mount, async move |client| client.lookup(dir, "it".into()).await).is_ok()
     });
     assert_ne!(is_found, [true; 2], "the file has both its names");
+}
+
+#[test]
+fn a_set_that_is_reverted_while_the_other_is_down_shows_no_old_name_once_that_is_back() {
+    on_cases(4, |seed| {
+        let (mut scene, frozen) = Scene::moved(seed, Kind::File);
+        let cuts = scene.part_sets();
+        scene.revert(frozen);
+        scene.make_up_for_the_loss();
+        let (mount, old) = (scene.farm.mount(), scene.old);
+        scene.farm.call(mount, async move |client| client.stat(old).await);
+        // No mend can finish while the second set refuses it.
+        scene.farm.fill_set(1);
+        scene.farm.world.network.unblock(&cuts);
+        scene.farm.pass(2 * SECOND);
+        let mount = if seed % 2 == 0 { mount } else { scene.farm.mount() };
+        scene.check_shows_only_new_name(mount)
+    });
+}
+
+#[test]
+fn a_set_that_is_reverted_to_the_middle_of_a_move_shows_no_old_name() {
+    on_cases(4, |seed| {
+        let (mut scene, frozen, renamed) = Scene::with_snapshot(seed, Kind::File, |it| it.move_up_to(it.new));
+        assert_eq!(scene.farm.wait(renamed, SECOND), Some(Ok(())));
+        let Scene { new, mover, .. } = scene;
+        scene.farm.call(mover, async move |it| {
+            it.rename(new, "other".into(), new, "next".into(), Rename::Replace).await
+        });
+        scene.farm.world.stop(mover, Stop::PowerCut);
+        let cuts = scene.part_sets();
+        scene.revert(frozen);
+        scene.make_up_for_the_loss();
+        scene.farm.world.network.unblock(&cuts);
+        let mount = scene.farm.mount();
+        scene.check_shows_only_new_name(mount)
+    });
+}
+
+/// The mover dies as it asks for the deciding vote. Here it is the second set that is reverted.
+#[test]
+fn a_move_that_others_have_finished_leaves_a_name_when_its_decider_is_reverted() {
+    on_cases(4, |seed| {
+        let (mut scene, mut frozen, ()) = Scene::with_snapshot(seed, Kind::File, |_| ());
+        let Scene { old, new, file, mover, .. } = scene;
+        let _renamed = scene.move_up_to(new);
+        scene.farm.world.pause(mover);
+        scene.farm.pass(100 * MILLISECOND);
+        scene.farm.world.stop(mover, Stop::PowerCut);
+        if seed % 2 == 0 {
+            let mount = scene.farm.mount();
+            scene.farm.call(mount, async move |client| client.stat(old).await);
+        }
+        scene.farm.pass(15 * SECOND);
+        let admin = scene.farm.admin();
+        assert_eq!(scene.farm.call(admin, names).0[&file], [(new, "it".into())]);
+        let cuts = scene.part_sets();
+        servers_of(1).for_each(|server| scene.farm.world.revert(server, &mut frozen));
+        scene.old = new;
+        scene.make_up_for_the_loss();
+        scene.farm.world.network.unblock(&cuts);
+        scene.farm.pass(30 * SECOND);
+        let admin = scene.farm.admin();
+        scene.farm.attempt(admin, names)?.get(&file).map(drop).ok_or("the file has no name".into())
+    });
+}
+
+#[test]
+fn a_new_mount_is_served_within_a_second_whatever_has_become_of_the_other_set() {
+    on_cases(6, |seed| {
+        let mut scene = Scene::new(TrueTime::default(), seed, Kind::File);
+        match seed % 3 {
+            0 => scene.farm.cut_power(1),
+            1 => servers_of(1).for_each(|server| scene.farm.world.pause(server)),
+            _ => drop(scene.part_sets()),
+        }
+        scene.farm.pass(seed as u32 / 3 * 10 * SECOND);
+        let (mount, file) = (scene.farm.mount(), scene.file);
+        let appended = scene.farm.start(mount, async move |client| client.append(file, LINE).await.map(drop));
+        scene.farm.wait(appended, SECOND).ok_or("the call is slow")?.map_err(|error| error.to_string())
+    });
+}
+
+#[test]
+#[ignore = "known issue: revert-in-an-outage"]
+fn a_set_that_is_reverted_and_hears_no_other_shows_no_old_name() {
+    let (mut scene, frozen) = Scene::moved(0, Kind::File);
+    scene.part_sets();
+    scene.revert(frozen);
+    let mount = scene.farm.mount();
+    scene.check_shows_only_new_name(mount).unwrap();
+}
+
+#[test]
+fn a_set_that_is_reverted_shows_no_old_name_although_its_dead_links_look_open() {
+    on_cases(8, |seed| {
+        let (mut scene, frozen) = Scene::moved(seed, Kind::File);
+        let witnesses = Vec::from_iter(servers_of(1));
+        servers_of(0).for_each(|server| scene.farm.world.network.break_calls(server, &witnesses, false));
+        scene.revert(frozen);
+        let mount = scene.farm.mount();
+        scene.check_shows_only_new_name(mount)
+    });
 }

@@ -698,6 +698,44 @@ fn a_set_that_is_restored_in_the_middle_of_a_move_takes_no_write_while_the_file_
     });
 }
 
+/// The first set has restarted, and is still unsure when the deciding vote is sent. That arrives once both sets are admitted.
+#[test]
+fn a_vote_that_is_sent_to_an_unsure_set_does_not_run_after_a_restore_of_the_other() {
+    on_cases(12, |seed| {
+        let Move { mut farm, dirs, file, backup } = Move::backed_up(seed);
+        let (mount, new, old) = (farm.mount(), dirs[0], dirs[1]);
+        let _renamed = move_until_far_votes(&mut farm, mount, file, (old, new));
+        farm.cut_power(0);
+        farm.start_set(0);
+        let (votes, sent) = channel();
+        farm.world.tamper(mount, move |request| {
+            if let Request::Inode(_, InodeRequest::Forward(forward)) = request
+                && ops::Request::decode(&forward.op).is_ok_and(|it| matches!(it.op, Op::Vote(_)))
+            {
+                _ = votes.send(());
+            }
+        });
+        farm.pass(2500 * MILLISECOND);
+        sent.try_iter().for_each(drop);
+        let (cuts, end) =
+            (Vec::from_iter(servers_of(0).map(|server| (mount, server))), farm.world.now() + SECOND);
+        while sent.try_recv().is_err() {
+            assert!(farm.world.step(end), "no vote is sent");
+        }
+        farm.world.network.block(&cuts);
+        farm.world.pause(mount);
+        farm.start_on(1, &backup);
+        farm.pass(2100 * MILLISECOND + seed as u32 * 25 * MILLISECOND);
+        farm.world.network.unblock(&cuts);
+        farm.pass(100 * MILLISECOND);
+        let reader = farm.mount();
+        let is_found = [old, new].map(|dir| {
+            farm.attempt(reader, async move |client| client.lookup(dir, "file".into()).await).is_ok()
+        });
+        if is_found == [true; 2] { Err("the file has both its names".into()) } else { Ok(()) }
+    });
+}
+
 /// The second set has voted, and loses those votes while the mount sleeps. The first set has yet to decide.
 #[test]
 fn a_mount_that_sleeps_between_two_votes_does_not_finish_its_move_after_a_restore() {

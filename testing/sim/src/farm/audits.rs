@@ -447,8 +447,6 @@ fn a_set_that_is_reverted_while_the_other_is_down_shows_no_old_name_once_that_is
         scene.make_up_for_the_loss();
         let (mount, old) = (scene.farm.mount(), scene.old);
         scene.farm.call(mount, async move |client| client.stat(old).await);
-        // No mend can finish while the second set refuses it.
-        scene.farm.fill_set(1);
         scene.farm.world.network.unblock(&cuts);
         scene.farm.pass(2 * SECOND);
         let mount = if seed % 2 == 0 { mount } else { scene.farm.mount() };
@@ -475,11 +473,18 @@ fn a_set_that_is_reverted_to_the_middle_of_a_move_shows_no_old_name() {
     });
 }
 
-/// The mover dies as it asks for the deciding vote. Here it is the second set that is reverted.
+/// The mover dies as it asks for the deciding vote. Here the file moves from the second set to the first.
 #[test]
 fn a_move_that_others_have_finished_leaves_a_name_when_its_decider_is_reverted() {
     on_cases(4, |seed| {
-        let (mut scene, mut frozen, ()) = Scene::with_snapshot(seed, Kind::File, |_| ());
+        let (mut scene, frozen, ()) = Scene::with_snapshot(seed, Kind::File, |scene| {
+            let Scene { old, new, .. } = *scene;
+            scene.file = scene.farm.make(async move |client| {
+                client.unlink(old, "it".into()).await?;
+                create(&client, new, "it", Kind::File).await
+            });
+            (scene.old, scene.new) = (new, old);
+        });
         let Scene { old, new, file, mover, .. } = scene;
         let _renamed = scene.move_up_to(new);
         scene.farm.world.pause(mover);
@@ -493,7 +498,7 @@ fn a_move_that_others_have_finished_leaves_a_name_when_its_decider_is_reverted()
         let admin = scene.farm.admin();
         assert_eq!(scene.farm.call(admin, names).0[&file], [(new, "it".into())]);
         let cuts = scene.part_sets();
-        servers_of(1).for_each(|server| scene.farm.world.revert(server, &mut frozen));
+        scene.revert(frozen);
         scene.old = new;
         scene.make_up_for_the_loss();
         scene.farm.world.network.unblock(&cuts);

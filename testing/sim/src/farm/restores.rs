@@ -719,13 +719,13 @@ fn a_vote_that_is_sent_to_an_unsure_set_does_not_run_after_a_restore_of_the_othe
         sent.try_iter().for_each(drop);
         let (cuts, end) =
             (Vec::from_iter(servers_of(0).map(|server| (mount, server))), farm.world.now() + SECOND);
+        farm.world.network.block(&cuts);
         while sent.try_recv().is_err() {
             assert!(farm.world.step(end), "no vote is sent");
         }
-        farm.world.network.block(&cuts);
         farm.world.pause(mount);
         farm.start_on(1, &backup);
-        farm.pass(2100 * MILLISECOND + seed as u32 * 25 * MILLISECOND);
+        farm.pass(2000 * MILLISECOND + seed as u32 * 30 * MILLISECOND);
         farm.world.network.unblock(&cuts);
         farm.pass(100 * MILLISECOND);
         let reader = farm.mount();

@@ -16,6 +16,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [alibis](decisions/alibis.md) | Proving a commit false after its witnesses have restarted | current |
 | [append-positions](decisions/append-positions.md) | The position after an append | current |
 | [appends-wait](decisions/appends-wait.md) | Appends wait while the kernel's size is false | superseded |
+| [audits-before-sessions](decisions/audits-before-sessions.md) | A mount's session waits for an audit | current |
 | [audits](decisions/audits.md) | A move leaves its receipts with the other set | current |
 | [borrowed-receipts](decisions/borrowed-receipts.md) | A reader borrows other mounts' receipts | current |
 | [bulk-data](decisions/bulk-data.md) | Bulk data: where the time goes | current |

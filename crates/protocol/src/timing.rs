@@ -202,8 +202,10 @@ pub const START_WITHIN: Duration = millis(2400);
 pub const READ_WITHIN: Timeout = Timeout::new(2400, 7);
 /// A forwarded request can no longer start this long after it was sent, even if the home's clock runs slow.
 pub const FORWARD_OVER_AFTER: Duration = millis(3000);
-/// A deciding vote starts within this time of the votes in other sets on which it rests, and is sent within a lease of them.
-pub const FAR_VOTES_TRUSTED_FOR: Duration = FORWARD_OVER_AFTER.saturating_add(LEASE_MAX);
+/// A deciding vote is sent within this time of the votes in other sets, or those are read again.
+pub const FAR_VOTES_FRESH_FOR: Duration = millis(1250);
+/// A deciding vote starts within this time of the votes in other sets on which it rests.
+pub const FAR_VOTES_TRUSTED_FOR: Duration = FORWARD_OVER_AFTER.saturating_add(FAR_VOTES_FRESH_FOR);
 /// A home that answers pings but not this call is given up on.
 pub const ANSWER_WITHIN: Timeout = Timeout::new(7000, 10);
 /// How long a home that has declined a call is passed over.

@@ -4,7 +4,7 @@
 //! admitted before the deciding vote leaves its mark. So that vote must start soon after the others, or else
 //! the client first reads from their sets again. If one has lost a vote, its receipts make that read fail.
 
-use sixfold_protocol::timing::{FAR_VOTES_TRUSTED_FOR, LEASE_MAX};
+use sixfold_protocol::timing::{FAR_VOTES_FRESH_FOR, FAR_VOTES_TRUSTED_FOR};
 use sixfold_protocol::{InodeId, Instant, OpId};
 
 use crate::ops::HasIntent;
@@ -22,7 +22,7 @@ impl FarVotes {
     pub(crate) async fn confirm(&self, client: &Client) -> Result<Instant> {
         let now = client.now();
         // No healthy transaction takes so long, so none sends a further message.
-        if now < self.asked_at + LEASE_MAX {
+        if now < self.asked_at + FAR_VOTES_FRESH_FOR {
             return Ok(self.asked_at + FAR_VOTES_TRUSTED_FOR);
         }
         // The intent may be gone because an earlier try has committed, so only the decider can judge that.

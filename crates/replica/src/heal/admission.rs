@@ -98,6 +98,15 @@ impl Healer {
             } else if !self.local().peering().may_mend() && self.local().audit().lost.is_empty() {
                 continue;
             }
+            // Mounts may be waiting for this server to learn that a peer's mend is over.
+            let has_losses = !self.local().audit().lost.is_empty();
+            if has_losses
+                && !self.has_unmended_losses().await
+                && !looks_for_room
+                && !self.local().peering().may_mend()
+            {
+                continue;
+            }
             self.peers.sleep(self.id.slot() as u32 * TURN).await;
             let is_due = self.is_mend_due().await || looks_for_room && self.may_finish_mend().await;
             if is_due && !self.mend_set().await {

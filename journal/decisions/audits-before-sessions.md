@@ -26,7 +26,7 @@ It had four causes, each of which now has a test in `farm/audits.rs` or `farm/re
 | When a server has lost all its connections | It learns of that too late, or by asking |
 | **At each hello** | Chosen. Hellos are counted, and a question serves all that came before it, so a crowd shares its audits. Each witness has one question at a time |
 
-A witness that is silent is waited for 0.5 s, or twelve times as long as its last answer took. A question that fails proves nothing, because a revert has just broken every connection.
+A witness that is silent is waited for 0.3 s, or sixteen times as long as its quickest answer took. We first chose 0.5 s, which failed a test of calls beside a paused set. A question that fails proves nothing, because a revert has just broken every connection.
 Nor does silence on an old connection, which may be dead and show nothing of that for 3 s. So a server calls afresh halfway through. An audit that has begun is waited for, however long it takes.
 
 ## When to stop
@@ -34,6 +34,7 @@ Nor does silence on an old connection, which may be dead and show nothing of tha
 To stop for every lost debt would let a writer stop a set at will. Worse, a dropped intent leaves a debt that nobody can pay, and that can follow a plain outage.
 But a revert breaks every connection. So only a loss that the first audit on a connection finds keeps mounts out. Any other is mended while the set serves, as before,
 and `false_debts_stop_no_call_and_keep_no_file` passes unchanged. An audit used to wait for that mend. It now ends at once, or no session could open meanwhile.
+Servers used to learn of a finished mend only at their turn to run one, up to 2.5 s later. A test of inode numbers failed until they asked before that wait.
 
 ## The early vote
 
@@ -44,7 +45,7 @@ Otherwise it fails as it would have on time, and its client confirms the other v
 
 These are counted from the code, and not measured.
 
-- A new session takes one more round trip between the sets, and 0.5 s while another set has fewer than four servers. A volume of one set pays nothing.
+- A new session takes one more round trip between the sets, and 0.3 s while another set has fewer than four servers. A volume of one set pays nothing.
 - The first audit on a connection reads all of the set's debts, which are never deleted. After a cut, sessions wait for that, so a volume with very many past mounts reconnects more slowly.
 - A server that restarts or reconnects while a harmless debt is being mended keeps mounts out until that is over. A writer that lies can bring that about.
 - A far directory's resolve stores a reply. It needs no further message or sync.
@@ -54,6 +55,6 @@ These are counted from the code, and not measured.
 The limit [`revert-in-an-outage`](../bugs/restores/what-a-restore-forgets.md#a-revert-with-memory).
 
 Three steps still have no receipt, and rest on marks: a record that is concluded when replies are pruned, a `stat` that finishes a move while the decider's set takes no writes, and a question to a decider that has been deleted.
-A session also waits 0.5 s if two witnesses' marks show its server short, so that the set can stop first. Marks miss a revert only if new writes have made up for it.
+A session also waits 0.3 s if two witnesses' marks show its server short, so that the set can stop first. Marks miss a revert only if new writes have made up for it.
 
 The model of audits has the mount and three more flaws. That of admission has no clock, and is unchanged.

@@ -139,7 +139,7 @@ pub const HANGS_AFTER: Duration = secs(5);
 /// The pause before a lost server is called again.
 pub const RECONNECT_AFTER: Duration = millis(200);
 /// How long a mount's new session waits for a server of another set that does not answer an [audit](crate::audit).
-pub const WITNESS_PATIENCE: Timeout = Timeout::new(500, 12);
+pub const WITNESS_PATIENCE: Timeout = Timeout::new(300, 16);
 /// Each call waits this long for a set that is short of servers, which rides out a restart.
 pub const OUTAGE_GRACE: Duration = secs(5);
 /// A call that would wait through any outage waits only this long once its program has been interrupted.

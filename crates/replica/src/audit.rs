@@ -41,8 +41,8 @@ struct Witness {
     checked: (Moment, Instant),
     /// The question of the last that has failed.
     failed: Moment,
-    /// How long its last answer took.
-    latency: Duration,
+    /// How long its quickest answer took.
+    latency: Option<Duration>,
     /// Wakes the task that asks it.
     alarm: Option<oneshot::Sender<()>>,
     /// The witness's debts have been compared up to here.
@@ -65,7 +65,11 @@ impl Witness {
     fn is_awaited(&self, hello: Moment, now: Instant) -> bool {
         !self.has_checked(hello)
             && (self.is_being_audited && self.failed.hellos < hello.hellos
-                || now < hello.at.max(self.checked.1) + WITNESS_PATIENCE.under(self.latency))
+                || now < hello.at.max(self.checked.1) + self.patience())
+    }
+
+    fn patience(&self) -> Duration {
+        WITNESS_PATIENCE.under(self.latency.unwrap_or_default())
     }
 
     fn wake(&mut self) {
@@ -124,7 +128,7 @@ impl Audit {
 
     /// How long a mount waits for a witness that is silent.
     pub(crate) fn patience(&mut self, witness: ServerId) -> Duration {
-        WITNESS_PATIENCE.under(self.witness(witness).latency)
+        self.witness(witness).patience()
     }
 
     /// Rings at the next hello, or when the witness's audit ends.
@@ -148,7 +152,7 @@ impl Audit {
         now: Instant,
     ) -> bool {
         let witness = self.witness(from);
-        witness.latency = now - asked_at;
+        witness.latency = Some(witness.latency.unwrap_or(Duration::MAX).min(now - asked_at));
         witness.awaited.take_if(|(_, then)| then.latest.connection != said.latest.connection);
         if let Some((asked_at, _)) = witness.awaited.take_if(|(_, then)| then.now < said.audited_through) {
             witness.sound_through = asked_at;

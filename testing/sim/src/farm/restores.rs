@@ -725,14 +725,14 @@ fn a_vote_that_is_sent_to_an_unsure_set_does_not_run_after_a_restore_of_the_othe
         }
         farm.world.pause(mount);
         farm.start_on(1, &backup);
-        farm.pass(2000 * MILLISECOND + seed as u32 * 30 * MILLISECOND);
+        farm.pass(1900 * MILLISECOND + seed as u32 * 40 * MILLISECOND);
         farm.world.network.unblock(&cuts);
-        farm.pass(100 * MILLISECOND);
+        farm.pass(20 * SECOND);
         let reader = farm.mount();
-        let is_found = [old, new].map(|dir| {
-            farm.attempt(reader, async move |client| client.lookup(dir, "file".into()).await).is_ok()
-        });
-        if is_found == [true; 2] { Err("the file has both its names".into()) } else { Ok(()) }
+        match farm.attempt(reader, names)?.remove(&file) {
+            Some(found) if found == [(old, "file".into())] => Ok(()),
+            found => Err(format!("the file has the names {found:?}")),
+        }
     });
 }
 

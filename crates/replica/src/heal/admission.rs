@@ -87,6 +87,16 @@ impl Healer {
         select(self.peers.ask(witness, Query::Testimony), redial).await.factor_first().0
     }
 
+    /// Lets mounts in as soon as a peer's mend is over, and not only at this server's turn to run one.
+    pub(super) async fn follow_mends(self) {
+        loop {
+            self.peers.sleep(POLL).await;
+            if self.local().audit().stops_mounts() {
+                self.has_unmended_losses().await;
+            }
+        }
+    }
+
     pub(super) async fn mend_when_due(self) {
         let mut look_for_room_at = self.now();
         loop {
@@ -96,15 +106,6 @@ impl Healer {
             if looks_for_room {
                 look_for_room_at = self.now() + ROOM_POLL;
             } else if !self.local().peering().may_mend() && self.local().audit().lost.is_empty() {
-                continue;
-            }
-            // Mounts may be waiting for this server to learn that a peer's mend is over.
-            let has_losses = !self.local().audit().lost.is_empty();
-            if has_losses
-                && !self.has_unmended_losses().await
-                && !looks_for_room
-                && !self.local().peering().may_mend()
-            {
                 continue;
             }
             self.peers.sleep(self.id.slot() as u32 * TURN).await;

@@ -140,6 +140,7 @@ impl Healer {
         if !healer.local().store().options().is_backup {
             healer.spawn(healer.clone().follow_sets());
             healer.spawn(healer.clone().mend_when_due());
+            healer.spawn(healer.clone().follow_mends());
         }
         healer
     }
